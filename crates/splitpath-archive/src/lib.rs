@@ -1,0 +1,1 @@
+//! Replicated storage of published report versions.

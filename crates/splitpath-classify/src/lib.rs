@@ -1,0 +1,1 @@
+//! Rule parsing and indexed rule matching.

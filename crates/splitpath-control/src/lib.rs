@@ -1,0 +1,1 @@
+//! The replicated control state and its Raft adapter.

@@ -1,0 +1,1 @@
+//! Turns saved batches into published reports.

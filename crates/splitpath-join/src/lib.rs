@@ -1,0 +1,1 @@
+//! Routing of half-flow summaries and their join into labelled flows.

@@ -1,0 +1,1 @@
+//! The segment log, slice index and blob files of one node.

@@ -1,0 +1,1 @@
+//! Flow records, event time, partitions and the batch format.

@@ -1,0 +1,1 @@
+//! Exact totals, report versions and their output formats.

@@ -1,0 +1,1 @@
+//! Disk, network, clock and executor interfaces that the simulator can replace.

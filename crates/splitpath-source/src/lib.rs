@@ -1,0 +1,1 @@
+//! Readers of flow record files.

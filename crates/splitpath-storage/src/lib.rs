@@ -1,0 +1,1 @@
+//! Replicated storage of batches and blobs.

@@ -1,0 +1,1 @@
+//! The tap: saves the records of a source on two nodes.

@@ -1,0 +1,1 @@
+//! RPC over TCP: framing, connections and deadlines.
