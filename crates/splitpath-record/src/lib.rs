@@ -1,1 +1,22 @@
 //! Flow records, event time, partitions and the batch format.
+
+mod batch;
+mod identifiers;
+mod partition;
+mod record;
+mod settings;
+mod source;
+pub mod time;
+
+pub use batch::{Batch, BatchHeader, BlockInfo, TapCounters};
+pub use identifiers::{BlobRef, Digest, NodeId, StreamId, TapId};
+pub use partition::{PARTITION_COUNT, PartitionSet};
+pub use record::{
+    Address, Direction, Endpoint, MAX_RECORD_DURATION_MS, MAX_SERVER_NAME_BYTES, Record, Role, protocol, tcp_flags,
+    trim_server_name,
+};
+pub use settings::JoinSettings;
+pub use source::{Source, SourceProgress, SourceQuality};
+
+/// Builds batches from records.
+pub struct BatchBuilder;

@@ -1,1 +1,14 @@
 //! Disk, network, clock and executor interfaces that the simulator can replace.
+//!
+//! Protocol code reaches the world only through [`Environment`], `tokio::spawn`, `tokio::time` and `tokio::sync`.
+
+mod disk;
+mod environment;
+pub mod os;
+mod router;
+mod rpc;
+
+pub use disk::{Disk, File, OpenMode};
+pub use environment::{Environment, Host, WorkClass};
+pub use router::{Request, Router};
+pub use rpc::{Access, Lane, MAX_BODY_BYTES, MAX_HEADER_BYTES, Message, Network, Peer, Rpc, RpcError};

@@ -1,0 +1,55 @@
+//! The batch: the immutable unit that a tap saves on two nodes.
+
+use crate::SourceQuality;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+/// A header and the concatenated blocks that it describes.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Batch {
+    pub header: BatchHeader,
+    pub payload: Bytes,
+}
+
+/// Everything that a node needs to index a batch without decoding its records.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BatchHeader {
+    /// Later batches of this tap have no on-time record with `start_ms` below this.
+    pub watermark_ms: u64,
+    /// Where the source resumes after this batch.
+    pub source_position: Bytes,
+    /// The defects found since the previous batch. They are reported in the hour of `watermark_ms`.
+    pub quality: SourceQuality,
+    /// The blocks, in payload order.
+    pub blocks: Vec<BlockInfo>,
+}
+
+/// Describes the records of one batch that start in one slice and are either all on time or all late.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BlockInfo {
+    pub slice_start_ms: u64,
+    /// The records start before the watermark of the tap's previous batch.
+    pub is_late: bool,
+    /// The encoded size in bytes.
+    pub length: u32,
+    /// CRC-32 (IEEE) of the encoded block.
+    pub checksum: u32,
+    pub record_count: u32,
+    /// Counted by the tap before it encoded the records.
+    pub counters: TapCounters,
+}
+
+/// The counters that a tap keeps itself. Reports are checked against them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TapCounters {
+    pub bytes: u128,
+    pub packets: u128,
+}
+
+impl std::ops::AddAssign for TapCounters {
+    #[inline]
+    fn add_assign(&mut self, other: Self) {
+        self.bytes += other.bytes;
+        self.packets += other.packets;
+    }
+}

@@ -1,0 +1,36 @@
+//! The cluster settings that define flows.
+
+use crate::time::{HOUR_MS, INTERVAL_MS};
+use anyhow::{Result, ensure};
+use serde::{Deserialize, Serialize};
+
+/// The join window and idle timeouts, fixed when a cluster is created.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct JoinSettings {
+    /// The length of a flow's head, and the idle timeout of one-sided and closed flows.
+    pub join_window_ms: u64,
+    /// The idle timeout of a non-TCP flow that lasted less than 1 s.
+    pub request_timeout_ms: u64,
+    /// The idle timeout of all other flows.
+    pub idle_timeout_ms: u64,
+}
+
+impl Default for JoinSettings {
+    fn default() -> Self {
+        Self { join_window_ms: 30_000, request_timeout_ms: 60_000, idle_timeout_ms: 600_000 }
+    }
+}
+
+impl JoinSettings {
+    pub fn check_limits(&self) -> Result<()> {
+        for (name, value, range) in [
+            ("join_window_ms", self.join_window_ms, 1_000..=INTERVAL_MS),
+            ("request_timeout_ms", self.request_timeout_ms, self.join_window_ms..=HOUR_MS),
+            ("idle_timeout_ms", self.idle_timeout_ms, self.join_window_ms..=HOUR_MS),
+        ] {
+            ensure!(range.contains(&value), "{name} must be in {range:?}, got {value}");
+        }
+        Ok(())
+    }
+}

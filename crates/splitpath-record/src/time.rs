@@ -1,0 +1,24 @@
+//! Event time, in milliseconds since the Unix epoch, and its fixed divisions.
+
+/// The unit in which the log indexes records and owners process them.
+pub const SLICE_MS: u64 = 30_000;
+/// The unit in which bytes are counted and billed.
+pub const INTERVAL_MS: u64 = 300_000;
+/// The unit in which reports are published.
+pub const HOUR_MS: u64 = 3_600_000;
+/// 2000-01-01T00:00:00Z, the earliest valid record time.
+pub const MIN_TIME_MS: u64 = 946_684_800_000;
+/// 2100-01-01T00:00:00Z, the exclusive upper bound of record times.
+pub const MAX_TIME_MS: u64 = 4_102_444_800_000;
+
+/// Rounds `time_ms` down to a multiple of `unit_ms`.
+#[inline]
+pub const fn align_down(time_ms: u64, unit_ms: u64) -> u64 {
+    time_ms - time_ms % unit_ms
+}
+
+/// Formats `time_ms` as RFC 3339 in UTC.
+pub fn format_time(time_ms: u64) -> String {
+    jiff::Timestamp::from_millisecond(i64::try_from(time_ms).unwrap_or(i64::MAX))
+        .map_or_else(|_| format!("{time_ms} ms"), |timestamp| timestamp.to_string())
+}

@@ -1,0 +1,55 @@
+//! Blocking file access. Call it inside [`Environment::run_blocking`](crate::Environment::run_blocking).
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum OpenMode {
+    /// Fails with `NotFound` if the file does not exist.
+    Existing,
+    /// Creates the file if it does not exist, and keeps its content if it does.
+    Create,
+}
+
+/// A file system. A creation, rename or removal is durable only after `sync_directory`.
+pub trait Disk: Send + Sync {
+    /// Opens `path` for reading and writing.
+    fn open_file(&self, path: &Path, mode: OpenMode) -> io::Result<Arc<dyn File>>;
+    /// Durably creates `path` and its missing ancestors.
+    fn create_directory(&self, path: &Path) -> io::Result<()>;
+    /// Returns the names of the entries of `path`, sorted.
+    fn list_directory(&self, path: &Path) -> io::Result<Vec<String>>;
+    fn sync_directory(&self, path: &Path) -> io::Result<()>;
+    fn rename_file(&self, source: &Path, destination: &Path) -> io::Result<()>;
+    fn remove_file(&self, path: &Path) -> io::Result<()>;
+    /// Returns the free bytes of the file system that holds `path`.
+    fn get_available_bytes(&self, path: &Path) -> io::Result<u64>;
+
+    fn read_file(&self, path: &Path) -> io::Result<Vec<u8>> {
+        let file = self.open_file(path, OpenMode::Existing)?;
+        file.read_at(0, file.get_length()? as usize)
+    }
+
+    /// Atomically and durably replaces `path`, by way of a file with the added extension `tmp`.
+    fn replace_file(&self, path: &Path, content: &[u8]) -> io::Result<()> {
+        let temporary_path = path.with_added_extension("tmp");
+        let file = self.open_file(&temporary_path, OpenMode::Create)?;
+        file.write_at(0, content)?;
+        file.set_length(content.len() as u64)?;
+        file.sync_data()?;
+        self.rename_file(&temporary_path, path)?;
+        self.sync_directory(path.parent().unwrap_or(path))
+    }
+}
+
+/// An open file. A write is durable only after `sync_data`.
+pub trait File: Send + Sync {
+    /// Reads exactly `length` bytes, or fails with `UnexpectedEof`.
+    fn read_at(&self, offset: u64, length: usize) -> io::Result<Vec<u8>>;
+    /// Writes all of `content`.
+    fn write_at(&self, offset: u64, content: &[u8]) -> io::Result<()>;
+    fn sync_data(&self) -> io::Result<()>;
+    fn get_length(&self) -> io::Result<u64>;
+    fn set_length(&self, length: u64) -> io::Result<()>;
+}

@@ -1,0 +1,70 @@
+//! The handle through which one process reaches the world.
+
+use crate::{Disk, Message, Network, Rpc, RpcError};
+use bytes::Bytes;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::sync::oneshot;
+
+/// The scheduling class of blocking work, in the order of priority under overload.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum WorkClass {
+    /// Disk access and a tap's source. Starts at once, at normal priority.
+    Io,
+    /// Scatter, join and classification. One thread per core, at reduced priority.
+    Compute,
+    /// Repair, scrubbing and corrections. One thread per core, at the lowest priority.
+    Background,
+}
+
+/// The clocks, randomness and threads of a process.
+pub trait Host: Send + Sync {
+    /// Unix time. It can step in either direction; measure durations with `tokio::time::Instant`.
+    fn get_wall_time_ms(&self) -> u64;
+    /// The CPU time that the calling thread has used.
+    fn get_thread_cpu_time(&self) -> Duration;
+    /// Cryptographically secure, except in the simulator.
+    fn generate_random(&self) -> u64;
+    fn get_core_count(&self) -> usize;
+    fn spawn_blocking(&self, class: WorkClass, work: Box<dyn FnOnce() + Send>);
+}
+
+#[derive(Clone)]
+pub struct Environment {
+    pub disk: Arc<dyn Disk>,
+    pub network: Arc<dyn Network>,
+    pub host: Arc<dyn Host>,
+}
+
+impl Environment {
+    /// Schedules `work` on a blocking thread now. It runs even if the returned future is dropped.
+    pub fn run_blocking<T: Send + 'static, W: FnOnce() -> T + Send + 'static>(
+        &self,
+        class: WorkClass,
+        work: W,
+    ) -> impl Future<Output = T> + use<T, W> {
+        let (sender, receiver) = oneshot::channel();
+        self.host.spawn_blocking(class, Box::new(move || drop(sender.send(work()))));
+        async move { receiver.await.expect("blocking work panicked") }
+    }
+
+    /// Calls the node at `address`, without a body in either direction.
+    pub async fn call<R: Rpc>(&self, address: &str, request: &R, timeout: Duration) -> Result<R::Response, RpcError> {
+        Ok(self.call_with_body(address, request, Vec::new(), timeout).await?.0)
+    }
+
+    /// Calls the node at `address`, and returns its response and the response's body.
+    pub async fn call_with_body<R: Rpc>(
+        &self,
+        address: &str,
+        request: &R,
+        body: Vec<Bytes>,
+        timeout: Duration,
+    ) -> Result<(R::Response, Bytes), RpcError> {
+        let response = self.network.send_request(address, R::LANE, R::METHOD, Message::encode_value(request, body)?);
+        tokio::time::timeout(timeout, response)
+            .await
+            .map_err(|_| RpcError::Unreachable(format!("{address} did not respond within {timeout:?}")))??
+            .decode_value()
+    }
+}

@@ -1,0 +1,65 @@
+//! Real clocks, randomness and prioritized thread pools.
+
+use crate::{Host, WorkClass};
+use rayon_core::{ThreadPool, ThreadPoolBuilder};
+use rustix::time::{ClockId, clock_gettime};
+use std::sync::OnceLock;
+use std::time::{Duration, UNIX_EPOCH};
+
+const COMPUTE_NICENESS: i32 = 5;
+const BACKGROUND_NICENESS: i32 = 15;
+
+#[derive(Default)]
+pub struct OsHost {
+    core_count: OnceLock<usize>,
+    compute_pool: OnceLock<ThreadPool>,
+    background_pool: OnceLock<ThreadPool>,
+}
+
+impl OsHost {
+    /// Returns a host that computes on `core_count` threads, instead of one per available core.
+    pub fn with_core_count(core_count: usize) -> Self {
+        Self { core_count: core_count.into(), ..Self::default() }
+    }
+
+    fn build_pool(&self, name: &'static str, niceness: i32) -> ThreadPool {
+        ThreadPoolBuilder::new()
+            .num_threads(self.get_core_count())
+            .thread_name(move |_| name.to_owned())
+            .start_handler(move |_| {
+                // On Linux, niceness is an attribute of the calling thread.
+                if let Err(error) = rustix::process::nice(niceness) {
+                    tracing::warn!(%error, niceness, "cannot lower the thread priority");
+                }
+            })
+            .build()
+            .expect("cannot start a thread pool")
+    }
+}
+
+impl Host for OsHost {
+    fn get_wall_time_ms(&self) -> u64 {
+        UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+    }
+
+    fn get_thread_cpu_time(&self) -> Duration {
+        clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
+    }
+
+    fn generate_random(&self) -> u64 {
+        getrandom::u64().expect("the operating system has no random source")
+    }
+
+    fn get_core_count(&self) -> usize {
+        *self.core_count.get_or_init(|| std::thread::available_parallelism().map_or(1, usize::from))
+    }
+
+    fn spawn_blocking(&self, class: WorkClass, work: Box<dyn FnOnce() + Send>) {
+        let (pool, name, niceness) = match class {
+            WorkClass::Io => return drop(tokio::task::spawn_blocking(work)),
+            WorkClass::Compute => (&self.compute_pool, "compute", COMPUTE_NICENESS),
+            WorkClass::Background => (&self.background_pool, "background", BACKGROUND_NICENESS),
+        };
+        pool.get_or_init(|| self.build_pool(name, niceness)).spawn(work);
+    }
+}

@@ -1,0 +1,15 @@
+//! The implementations that use the operating system.
+
+mod disk;
+mod host;
+
+pub use disk::OsDisk;
+pub use host::OsHost;
+
+use crate::{Environment, Network};
+use std::sync::Arc;
+
+/// Returns the environment of a real process that uses `network`.
+pub fn create_environment(network: Arc<dyn Network>) -> Environment {
+    Environment { disk: Arc::new(OsDisk), network, host: Arc::new(OsHost::default()) }
+}

@@ -1,0 +1,70 @@
+//! Dispatches incoming requests to their handlers.
+
+use crate::{Message, Peer, Rpc, RpcError};
+use bytes::Bytes;
+use futures::future::{self, BoxFuture};
+use futures::{FutureExt, TryFutureExt};
+use parking_lot::RwLock;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+/// An authorized, decoded request.
+pub struct Request<R> {
+    pub peer: Peer,
+    pub header: R,
+    pub body: Bytes,
+}
+
+type ResponseFuture = BoxFuture<'static, Result<Message, RpcError>>;
+type Handler = Arc<dyn Fn(Peer, Message) -> Result<ResponseFuture, RpcError> + Send + Sync>;
+
+/// The handlers of one process. Requests run concurrently, in no guaranteed order.
+///
+/// Every handler must finish in bounded time: a long poll needs its own timeout.
+#[derive(Clone, Default)]
+pub struct Router {
+    handlers: Arc<RwLock<BTreeMap<u16, Handler>>>,
+}
+
+impl Router {
+    /// Registers the handler of a request type whose response has no body.
+    pub fn register_handler<R: Rpc, F>(&self, handler: impl Fn(Request<R>) -> F + Send + Sync + 'static)
+    where
+        F: Future<Output = anyhow::Result<R::Response>> + Send + 'static,
+    {
+        self.register_body_handler(move |request| handler(request).map_ok(|response| (response, Vec::new())));
+    }
+
+    /// Registers a handler that returns a response and the parts of its body.
+    pub fn register_body_handler<R: Rpc, F>(&self, handler: impl Fn(Request<R>) -> F + Send + Sync + 'static)
+    where
+        F: Future<Output = anyhow::Result<(R::Response, Vec<Bytes>)>> + Send + 'static,
+    {
+        let handler: Handler = Arc::new(move |peer, message| {
+            peer.authorize_access(R::ACCESS)?;
+            let (header, body) = message.decode_value()?;
+            let response = handler(Request { peer, header, body }).map(|result| match result {
+                Ok((response, body)) => Message::encode_value(&response, body),
+                Err(error) => Err(match error.downcast_ref() {
+                    Some(RpcError::Denied(cause)) => RpcError::Denied(cause.clone()),
+                    _ => RpcError::Failed(format!("{error:#}")),
+                }),
+            });
+            Ok(response.boxed())
+        });
+        assert!(self.handlers.write().insert(R::METHOD, handler).is_none(), "method {} has two handlers", R::METHOD);
+    }
+
+    pub fn dispatch_request(&self, peer: Peer, method: u16, request: Message) -> ResponseFuture {
+        let handler = self.handlers.read().get(&method).cloned();
+        handler
+            .ok_or_else(|| RpcError::Failed(format!("method {method} is unknown, or the node is still starting")))
+            .and_then(|handler| handler(peer, request))
+            .unwrap_or_else(|error| future::err(error).boxed())
+    }
+
+    /// Drops all handlers, which frees the services that they refer to.
+    pub fn remove_handlers(&self) {
+        self.handlers.write().clear();
+    }
+}

@@ -1,0 +1,143 @@
+//! Typed remote procedure calls: a postcard header and an opaque body.
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use std::fmt;
+
+/// The largest serialized request or response.
+pub const MAX_HEADER_BYTES: usize = 16 << 20;
+/// The largest body of a request or response.
+pub const MAX_BODY_BYTES: usize = 64 << 20;
+
+/// A request type. It may be delivered more than once, or after its caller has timed out.
+pub trait Rpc: Serialize + DeserializeOwned + Send + Sync + 'static {
+    /// Unique among all request types.
+    const METHOD: u16;
+    const LANE: Lane;
+    const ACCESS: Access;
+    type Response: Serialize + DeserializeOwned + Send + 'static;
+}
+
+/// Each lane has its own connection, so that large transfers do not delay heartbeats or saving.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Lane {
+    Control,
+    Save,
+    Bulk,
+}
+
+/// The credential that a request needs. A node may send every request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Access {
+    Node,
+    /// A tap or an administrator. The handler also calls [`Peer::authorize_tap`].
+    Tap,
+    Admin,
+    /// Any authenticated peer.
+    Read,
+}
+
+/// The authenticated sender of a request, with the name in its credential.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Peer {
+    Node(String),
+    Tap(String),
+    Admin(String),
+    Reader(String),
+}
+
+impl Peer {
+    /// Fails unless this peer has `access`.
+    pub fn authorize_access(&self, access: Access) -> Result<(), RpcError> {
+        match (self, access) {
+            (Self::Node(_), _) | (_, Access::Read) => Ok(()),
+            (Self::Admin(_), Access::Admin | Access::Tap) | (Self::Tap(_), Access::Tap) => Ok(()),
+            _ => Err(RpcError::Denied(format!("the credential of {self} does not grant {access:?} access"))),
+        }
+    }
+
+    /// Fails unless this peer may act as the tap `tap_name`.
+    pub fn authorize_tap(&self, tap_name: &str) -> Result<(), RpcError> {
+        match self {
+            Self::Tap(name) if name != tap_name => {
+                Err(RpcError::Denied(format!("the credential of {self} is not valid for tap {tap_name:?}")))
+            }
+            _ => self.authorize_access(Access::Tap),
+        }
+    }
+}
+
+impl fmt::Display for Peer {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self::Node(name) => write!(formatter, "node {name:?}"),
+            Self::Tap(name) => write!(formatter, "tap {name:?}"),
+            Self::Admin(name) => write!(formatter, "admin {name:?}"),
+            Self::Reader(name) => write!(formatter, "reader {name:?}"),
+        }
+    }
+}
+
+/// A serialized request or response. The parts of `body` arrive concatenated.
+#[derive(Clone, Debug, Default)]
+pub struct Message {
+    pub header: Bytes,
+    pub body: Vec<Bytes>,
+}
+
+impl Message {
+    pub fn encode_value(value: &impl Serialize, body: Vec<Bytes>) -> Result<Self, RpcError> {
+        let header = postcard::to_vec(value).map_err(|error| RpcError::Malformed(error.to_string()))?;
+        let message = Self { header: header.into(), body };
+        Self::check_lengths(message.header.len(), message.get_body_length())?;
+        Ok(message)
+    }
+
+    pub fn decode_value<T: DeserializeOwned>(mut self) -> Result<(T, Bytes), RpcError> {
+        let value = postcard::from_bytes(&self.header).map_err(|error| RpcError::Malformed(error.to_string()))?;
+        Ok((value, if self.body.len() == 1 { self.body.remove(0) } else { self.body.concat().into() }))
+    }
+
+    pub fn get_body_length(&self) -> usize {
+        self.body.iter().map(Bytes::len).sum()
+    }
+
+    pub fn check_lengths(header_length: usize, body_length: usize) -> Result<(), RpcError> {
+        if header_length > MAX_HEADER_BYTES || body_length > MAX_BODY_BYTES {
+            return Err(RpcError::Malformed(format!(
+                "header of {header_length} bytes or body of {body_length} bytes exceeds its limit \
+                 ({MAX_HEADER_BYTES} and {MAX_BODY_BYTES})"
+            )));
+        }
+        Ok(())
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
+pub enum RpcError {
+    /// The connection failed or the call timed out. The request may or may not have been executed.
+    #[error("{0}")]
+    Unreachable(String),
+    /// The handler returned an error, or is not registered yet.
+    #[error("{0}")]
+    Failed(String),
+    /// Retrying with the same credential cannot succeed.
+    #[error("access denied: {0}")]
+    Denied(String),
+    #[error("malformed message: {0}")]
+    Malformed(String),
+}
+
+/// Delivers requests to the [`Router`](crate::Router) at an address (`host:port`), the caller's own included.
+pub trait Network: Send + Sync {
+    /// The future may never complete. Dropping it abandons the call; a handler that has started still finishes.
+    fn send_request<'a>(
+        &'a self,
+        address: &'a str,
+        lane: Lane,
+        method: u16,
+        request: Message,
+    ) -> BoxFuture<'a, Result<Message, RpcError>>;
+}
