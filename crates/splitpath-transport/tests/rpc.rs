@@ -1,0 +1,69 @@
+//! Calls and frames over real loopback sockets.
+
+use bytes::Bytes;
+use proptest::collection::vec;
+use proptest::prelude::*;
+use proptest::test_runner::RngSeed;
+use serde::{Deserialize, Serialize};
+use splitpath_runtime::{Access, Lane, MAX_BODY_BYTES, Message, Request, Rpc, RpcError};
+use splitpath_transport::frame::{Frame, read_frame, write_frame};
+use splitpath_transport::testing::start_endpoint;
+use std::time::Duration;
+
+const TIMEOUT: Duration = Duration::from_secs(60);
+
+#[derive(Serialize, Deserialize)]
+struct Echo(usize);
+
+impl Rpc for Echo {
+    const METHOD: u16 = 9;
+    const LANE: Lane = Lane::Bulk;
+    const ACCESS: Access = Access::Node;
+    type Response = usize;
+}
+
+#[tokio::test]
+async fn concurrent_calls_get_their_own_responses() {
+    let (client, ..) = start_endpoint().await;
+    let (_, router, address) = start_endpoint().await;
+    router.register_body_handler(|request: Request<Echo>| async move {
+        anyhow::ensure!(request.header.0 > 0, "index is 0");
+        tokio::time::sleep(Duration::from_millis(request.header.0 as u64 % 7)).await;
+        Ok((request.header.0, vec![request.body]))
+    });
+    let check_call = async |index: usize| {
+        let body = Bytes::from(vec![index as u8; index * 10_000]);
+        assert_eq!(client.call_with_body(&address, &Echo(index), vec![body.clone()], TIMEOUT).await, Ok((index, body)));
+    };
+    futures::future::join_all((1..50).map(|index| check_call(index * 2))).await;
+
+    assert_eq!(client.call(&address, &Echo(0), TIMEOUT).await, Err(RpcError::Failed("index is 0".to_owned())));
+    let oversized = vec![Bytes::from(vec![0; MAX_BODY_BYTES + 1])];
+    assert!(matches!(client.call_with_body(&address, &Echo(1), oversized, TIMEOUT).await, Err(RpcError::Malformed(_))));
+}
+
+#[tokio::test]
+async fn oversized_frame_is_refused_from_its_prefix() {
+    let prefix = [1, 0, 9, 0, 1, 0, 0, 0, 0, 0, 0, 0, 255, 255, 255, 255];
+    assert!(read_frame(&mut &prefix[..]).await.unwrap_err().to_string().contains("exceeds its limit"));
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
+
+    #[test]
+    fn frame_round_trips_and_truncation_fails(
+        method: u16, call_id: u32, header: Vec<u8>, lengths in vec(0..100_000usize, 0..5), cut: prop::sample::Index,
+    ) {
+        let body: Vec<Bytes> = lengths.iter().map(|&length| vec![length as u8; length].into()).collect();
+        let frame = Frame { method, call_id, message: Message { header: header.into(), body } };
+        tokio::runtime::Builder::new_current_thread().enable_time().build()?.block_on(async {
+            let mut encoded = Vec::new();
+            write_frame(&mut encoded, &frame).await.unwrap();
+            let decoded = read_frame(&mut &encoded[..]).await.unwrap();
+            assert_eq!((decoded.method, decoded.call_id, decoded.message.header), (method, call_id, frame.message.header));
+            assert_eq!(decoded.message.body.concat(), frame.message.body.concat());
+            assert!(read_frame(&mut &encoded[..cut.index(encoded.len())]).await.is_err());
+        });
+    }
+}
