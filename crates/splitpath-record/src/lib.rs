@@ -1,6 +1,8 @@
 //! Flow records, event time, partitions and the batch format.
 
 mod batch;
+mod block;
+mod builder;
 mod identifiers;
 mod partition;
 mod record;
@@ -9,6 +11,8 @@ mod source;
 pub mod time;
 
 pub use batch::{Batch, BatchHeader, BlockInfo, TapCounters};
+pub use block::{Attributes, BlockEntry, BlockError, BlockReader, BlockRecord, decode_block};
+pub use builder::BatchBuilder;
 pub use identifiers::{BlobRef, Digest, NodeId, StreamId, TapId};
 pub use partition::{PARTITION_COUNT, PartitionSet};
 pub use record::{
@@ -17,6 +21,3 @@ pub use record::{
 };
 pub use settings::JoinSettings;
 pub use source::{Source, SourceProgress, SourceQuality};
-
-/// Builds batches from records.
-pub struct BatchBuilder;

@@ -1,0 +1,70 @@
+//! Dictionaries of byte strings, each stored as a length byte and its content.
+
+use hashbrown::hash_table::Entry;
+use hashbrown::{DefaultHashBuilder, HashTable};
+use std::hash::BuildHasher;
+
+/// Numbers distinct values in order of first appearance, so the random hash seed does not affect the encoding.
+#[derive(Default)]
+pub(super) struct Dictionary {
+    hasher: DefaultHashBuilder,
+    slots: HashTable<Slot>,
+    encoded: Vec<u8>,
+}
+
+#[derive(Clone, Copy)]
+struct Slot {
+    offset: u32,
+    index: u32,
+}
+
+impl Slot {
+    #[inline]
+    fn get_value(self, encoded: &[u8]) -> &[u8] {
+        let offset = self.offset as usize;
+        &encoded[offset + 1..][..usize::from(encoded[offset])]
+    }
+}
+
+impl Dictionary {
+    /// Returns the index of the first 255 bytes of `value`, and adds them if they are new.
+    #[inline]
+    pub fn intern_value(&mut self, value: &[u8]) -> u32 {
+        let value = &value[..value.len().min(u8::MAX.into())];
+        let Self { hasher, slots, encoded } = self;
+        let index = slots.len() as u32;
+        let is_match = |slot: &Slot| slot.get_value(encoded) == value;
+        match slots.entry(hasher.hash_one(value), is_match, |slot| hasher.hash_one(slot.get_value(encoded))) {
+            Entry::Occupied(slot) => slot.get().index,
+            Entry::Vacant(slot) => {
+                slot.insert(Slot { offset: encoded.len() as u32, index });
+                encoded.push(value.len() as u8);
+                encoded.extend_from_slice(value);
+                index
+            }
+        }
+    }
+
+    pub fn value_count(&self) -> u32 {
+        self.slots.len() as u32
+    }
+
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.encoded
+    }
+
+    pub fn clear(&mut self) {
+        self.slots.clear();
+        self.encoded.clear();
+    }
+}
+
+/// Moves `value_count` encoded values from the front of `input` to `values`. Returns `None` if `input` is too short.
+pub(super) fn read_values<'a>(input: &mut &'a [u8], value_count: u32, values: &mut Vec<&'a [u8]>) -> Option<()> {
+    values.reserve(input.len().min(value_count as usize));
+    for _ in 0..value_count {
+        let length = *input.split_off_first()?;
+        values.push(input.split_off(..usize::from(length))?);
+    }
+    Some(())
+}

@@ -1,0 +1,135 @@
+//! The block header, and the column encodings whose parameters it holds.
+
+use super::bits::{BitReader, BitWriter, get_bit_length, keep_low_bits};
+use serde::{Deserialize, Serialize};
+
+pub(super) const FORMAT_VERSION: u8 = 1;
+
+/// Entry flag: the entry has two records, one from each side.
+pub(super) const IS_PAIR: u8 = 1;
+/// Entry flag: an address is not IPv4, so the entry uses the second set of address columns.
+pub(super) const IS_IPV6: u8 = 2;
+/// Entry flag: the second of the sorted endpoints sent the first record.
+pub(super) const IS_SENDER_SECOND: u8 = 4;
+/// Entry flag: the second of the sorted endpoints is inside the tapped network, so its address is stored first.
+pub(super) const IS_INSIDE_SECOND: u8 = 8;
+pub(super) const FLAGS_WIDTH: u32 = 4;
+
+/// The lower port of an entry is stored as an index into this table. Index 0 is followed by the port itself.
+pub(super) const COMMON_PORTS: [u16; 4] = [0, 443, 53, 80];
+pub(super) const PORT_CODE_WIDTH: u32 = 2;
+/// The flags, the code of the lower port, and the higher port.
+pub(super) const ENTRY_PREFIX_WIDTH: u32 = FLAGS_WIDTH + PORT_CODE_WIDTH + u16::BITS;
+
+/// A record's attributes index, server name index, start offset, duration, byte count and packet count. In the second
+/// record of a pair, the start offset and the duration are zigzag differences from the first record's.
+pub(super) type RecordNumbers = [u64; 6];
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct BlockHeader {
+    pub slice_start_ms: u64,
+    pub entry_count: u32,
+    pub record_count: u32,
+    pub attributes_count: u32,
+    /// The size of the dictionary of `app_protocol` and `content_type` values.
+    pub term_count: u32,
+    /// Excludes the empty name, which is not stored.
+    pub server_name_count: u32,
+    /// For IPv4 and for IPv6 entries: the high and low words of the inside address, then of the outside address.
+    pub address_columns: [[AddressColumn; 4]; 2],
+    /// For the first and for the second record of an entry.
+    pub number_columns: [NumberColumns; 2],
+}
+
+/// Stores only the span of bits in which the column's values differ.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(super) struct AddressColumn {
+    common_bits: u64,
+    shift: u8,
+    width: u8,
+}
+
+impl AddressColumn {
+    /// `any_set` has the bits that are 1 in some value, and `any_clear` those that are 0 in some value.
+    pub fn new(any_set: u64, any_clear: u64) -> Self {
+        let varying_bits = any_set & any_clear;
+        let shift = varying_bits.trailing_zeros() % u64::BITS;
+        Self {
+            common_bits: any_set & !any_clear,
+            shift: shift as u8,
+            width: get_bit_length(varying_bits >> shift) as u8,
+        }
+    }
+
+    pub fn is_valid(&self) -> bool {
+        self.shift < 64 && self.width <= 64
+    }
+
+    #[inline(always)]
+    pub fn write_word(&self, writer: &mut BitWriter, word: u64) {
+        writer.write_wide_bits(keep_low_bits(word >> self.shift, self.width.into()), self.width.into());
+    }
+
+    #[inline(always)]
+    pub fn read_word(&self, reader: &mut BitReader) -> u64 {
+        reader.read_bits(self.width.into()) << self.shift | self.common_bits
+    }
+}
+
+/// Stores the bit length of each number, then each number without its leading 1 bit.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct NumberColumns {
+    length_widths: [u8; 6],
+}
+
+impl NumberColumns {
+    /// `any_set` is the bitwise OR of each column.
+    pub fn new(any_set: RecordNumbers) -> Self {
+        Self { length_widths: any_set.map(|bits| get_bit_length(get_bit_length(bits).into()) as u8) }
+    }
+
+    pub fn is_valid(&self) -> bool {
+        self.length_widths.iter().all(|&width| width <= 7)
+    }
+
+    #[inline(always)]
+    pub fn write_numbers(&self, writer: &mut BitWriter, numbers: RecordNumbers) {
+        let (mut lengths, mut lengths_width) = (0, 0);
+        for (number, width) in numbers.into_iter().zip(self.length_widths) {
+            lengths |= u64::from(get_bit_length(number)) << lengths_width;
+            lengths_width += u32::from(width);
+        }
+        writer.write_bits(lengths, lengths_width);
+        for number in numbers {
+            let width = (number | 1).ilog2();
+            writer.write_mostly_narrow_bits(number & !(1 << width), width);
+        }
+    }
+
+    #[inline(always)]
+    pub fn read_numbers(&self, reader: &mut BitReader) -> RecordNumbers {
+        let mut lengths = reader.read_bits(self.length_widths.iter().sum::<u8>().into());
+        let mut numbers = RecordNumbers::default();
+        for (number, length_width) in numbers.iter_mut().zip(self.length_widths) {
+            let length = keep_low_bits(lengths, length_width.into()) as u32;
+            lengths >>= length_width;
+            let leading_bit = u32::from(length > 0);
+            let width = length - leading_bit;
+            *number = reader.read_bits(width) | u64::from(leading_bit).wrapping_shl(width);
+        }
+        numbers
+    }
+}
+
+/// Returns `value - base` as an unsigned number that is small when the difference is.
+#[inline(always)]
+pub(super) fn encode_difference(value: u32, base: u32) -> u32 {
+    let difference = value.wrapping_sub(base) as i32;
+    (difference << 1 ^ difference >> 31) as u32
+}
+
+/// Inverts `encode_difference`.
+#[inline(always)]
+pub(super) fn decode_difference(encoded: u32, base: u32) -> u32 {
+    base.wrapping_add(encoded >> 1 ^ (encoded & 1).wrapping_neg())
+}

@@ -1,0 +1,90 @@
+//! The block: one batch's records of one slice, self-contained and bit-packed.
+//!
+//! A block is a version byte, a postcard `BlockHeader`, three dictionaries (terms, attributes, server names) and a
+//! stream of entries. An entry is one flow key with one record, or with one record from each side.
+
+mod bits;
+mod dictionary;
+mod layout;
+mod reader;
+mod writer;
+
+pub use reader::{BlockError, BlockReader, decode_block};
+pub(crate) use writer::{BlockWriter, WriterCaches};
+
+use crate::{Direction, Endpoint, Record, Role};
+
+/// The fields of a record that take few distinct combinations of values.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Attributes<'a> {
+    pub protocol: u8,
+    pub direction: Direction,
+    pub tcp_flags: u8,
+    pub role: Role,
+    pub is_bypassed: bool,
+    /// At most 255 bytes.
+    pub app_protocol: &'a [u8],
+    /// At most 255 bytes.
+    pub content_type: &'a [u8],
+}
+
+impl<'a> Attributes<'a> {
+    /// Packs the attributes of `record` that are not text.
+    #[inline]
+    pub fn pack_scalars(record: &Record) -> [u8; 3] {
+        let enumerations = record.direction as u8 | (record.role as u8) << 2 | u8::from(record.is_bypassed) << 4;
+        [record.protocol, record.tcp_flags, enumerations]
+    }
+
+    /// Inverts `pack_scalars`.
+    #[inline]
+    pub fn from_packed(scalars: [u8; 3], app_protocol: &'a [u8], content_type: &'a [u8]) -> Self {
+        const DIRECTIONS: [Direction; 4] = [Direction::Unknown, Direction::In, Direction::Out, Direction::Unknown];
+        const ROLES: [Role; 4] = [Role::Unknown, Role::Client, Role::Server, Role::Unknown];
+        let [protocol, tcp_flags, enumerations] = scalars;
+        Self {
+            protocol,
+            direction: DIRECTIONS[usize::from(enumerations & 3)],
+            tcp_flags,
+            role: ROLES[usize::from(enumerations >> 2 & 3)],
+            is_bypassed: enumerations & 16 != 0,
+            app_protocol,
+            content_type,
+        }
+    }
+}
+
+/// One record of a `BlockEntry`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct BlockRecord {
+    /// The index of the sender in `BlockEntry::endpoints`; 0 if the endpoints are equal.
+    pub side: u8,
+    /// `start_ms` minus the start of the slice: below `SLICE_MS`.
+    pub start_offset_ms: u32,
+    /// At most `INTERVAL_MS`.
+    pub duration_ms: u32,
+    pub byte_count: u64,
+    pub packet_count: u64,
+    /// A valid index into `BlockReader::attributes`.
+    pub attributes_index: u32,
+    /// A valid index into `BlockReader::server_names`.
+    pub server_name_index: u32,
+}
+
+/// A flow key with one record, or with one record from each side. A key may occur in several entries of a block.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct BlockEntry {
+    pub protocol: u8,
+    /// In ascending order.
+    pub endpoints: [Endpoint; 2],
+    is_pair: bool,
+    records: [BlockRecord; 2],
+}
+
+impl BlockEntry {
+    /// Returns the one or two records, in no particular order.
+    #[inline]
+    pub fn records(&self) -> &[BlockRecord] {
+        &self.records[..1 + usize::from(self.is_pair)]
+    }
+}

@@ -1,0 +1,116 @@
+//! Properties of the batch builder and the block codec.
+
+use proptest::prelude::*;
+use proptest::sample::{Index, select};
+use proptest::test_runner::RngSeed;
+use splitpath_record::time::{INTERVAL_MS, MIN_TIME_MS, SLICE_MS, align_down};
+use splitpath_record::{
+    Address, Batch, BatchBuilder, BlockError, BlockReader, Direction, Endpoint, Record, Role, SourceProgress,
+    TapCounters, decode_block,
+};
+use std::net::IpAddr;
+
+fn generate_endpoint() -> impl Strategy<Value = Endpoint> {
+    let address = prop_oneof![any::<[u8; 4]>().prop_map(IpAddr::from), any::<[u8; 16]>().prop_map(IpAddr::from)];
+    (address, prop_oneof![select(&[0, 53, 80, 443][..]), any::<u16>()])
+        .prop_map(|(address, port)| Endpoint { address: address.into(), port })
+}
+
+prop_compose! {
+    fn generate_record(endpoints: Vec<Endpoint>)(
+        [source, destination] in [select(endpoints.clone()), select(endpoints)],
+        start_ms in MIN_TIME_MS..MIN_TIME_MS + 3 * SLICE_MS,
+        duration_ms in prop_oneof![0..3u64, 0..3 * INTERVAL_MS],
+        counters in prop::array::uniform2((any::<u64>(), 0..64)),
+        protocol in select(&[6, 17][..]),
+        direction in select(&[Direction::Unknown, Direction::In, Direction::Out][..]),
+        role in select(&[Role::Unknown, Role::Client, Role::Server][..]),
+        (tcp_flags, is_bypassed) in (select(&[0, 255][..]), any::<bool>()),
+        evidence in prop::array::uniform3(select(&["", "", "", "\0", "t", "tt", "tls", "tlls", "tles", "a.example"][..])),
+    ) -> Record<'static> {
+        let [byte_count, packet_count] = counters.map(|(value, shift)| value >> shift);
+        let [app_protocol, server_name, content_type] = evidence.map(str::as_bytes);
+        Record {
+            start_ms, end_ms: start_ms + duration_ms, protocol, source, destination, byte_count, packet_count,
+            direction, tcp_flags, role, is_bypassed, app_protocol, server_name, content_type,
+        }
+    }
+}
+
+fn generate_records() -> impl Strategy<Value = Vec<Record<'static>>> {
+    prop::collection::vec(generate_endpoint(), 1..5)
+        .prop_flat_map(|endpoints| prop::collection::vec(generate_record(endpoints), 1..200))
+}
+
+fn build_batch(builder: &mut BatchBuilder, records: &[Record], watermark_ms: u64) -> Batch {
+    records.iter().for_each(|record| builder.push(record));
+    builder.finish(&SourceProgress { watermark_ms, ..SourceProgress::default() })
+}
+
+/// Decodes `batch`, and checks each `BlockInfo` against the records of its block.
+fn decode_batch(batch: &Batch, previous_watermark_ms: u64) -> Vec<Record<'_>> {
+    let (mut payload, mut records) = (&batch.payload[..], Vec::new());
+    for info in &batch.header.blocks {
+        let block = payload.split_off(..info.length as usize).unwrap();
+        assert_eq!(crc32fast::hash(block), info.checksum);
+        BlockReader::parse(block).unwrap().for_each_entry(|entry| assert!(entry.endpoints.is_sorted())).unwrap();
+        let (mut counters, first_index) = (TapCounters::default(), records.len());
+        decode_block(block, |record| records.push(*record)).unwrap();
+        for record in &records[first_index..] {
+            assert_eq!(align_down(record.start_ms, SLICE_MS), info.slice_start_ms);
+            assert_eq!(record.start_ms < previous_watermark_ms, info.is_late);
+            counters += TapCounters { bytes: record.byte_count.into(), packets: record.packet_count.into() };
+        }
+        assert_eq!((counters, records.len() - first_index), (info.counters, info.record_count as usize));
+    }
+    assert!(payload.is_empty());
+    records
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..Default::default() })]
+
+    #[test]
+    fn consecutive_batches_decode_to_the_cut_records(batches in prop::collection::vec(generate_records(), 1..4)) {
+        let mut builder = BatchBuilder::new(0);
+        let mut watermark_ms = 0;
+        for records in batches {
+            let batch = build_batch(&mut builder, &records, records[0].start_ms);
+            let (mut decoded, mut expected) = (decode_batch(&batch, watermark_ms), Vec::new());
+            records.iter().for_each(|record| record.cut_at_intervals(|piece| expected.push(*piece)));
+            decoded.sort();
+            expected.sort();
+            prop_assert_eq!(decoded, expected);
+            watermark_ms = watermark_ms.max(records[0].start_ms);
+            prop_assert_eq!(batch.header.watermark_ms, watermark_ms);
+        }
+    }
+
+    #[test]
+    fn damaged_blocks_give_an_error_or_records_in_range(records in generate_records(), damage: Vec<(Index, u8)>) {
+        let batch = build_batch(&mut BatchBuilder::new(0), &records, 0);
+        let block = &batch.payload[..batch.header.blocks[0].length as usize];
+        for (index, byte) in damage {
+            prop_assert!(decode_block(&block[..index.index(block.len())], |_| ()).is_err());
+            let mut damaged = block.to_vec();
+            *index.get_mut(&mut damaged) = byte;
+            let _ = decode_block(&damaged, |record| assert!(record.end_ms - record.start_ms <= INTERVAL_MS));
+        }
+    }
+}
+
+#[test]
+fn opposite_halves_share_one_entry() {
+    let client = Endpoint { address: Address([1; 16]), port: 40_000 };
+    let server = Endpoint { address: Address([2; 16]), port: 443 };
+    let request = Record { source: client, destination: server, ..Record::default() };
+    let response = Record { source: server, destination: client, ..request };
+    let batch = build_batch(&mut BatchBuilder::new(0), &[request, response], 0);
+    let block = BlockReader::parse(&batch.payload).unwrap();
+    assert_eq!((block.entry_count(), block.record_count()), (1, 2));
+}
+
+#[test]
+fn an_unknown_format_version_is_refused() {
+    assert_eq!(decode_block(&[200, 0, 0], |_| ()), Err(BlockError::UnsupportedVersion(200)));
+}
