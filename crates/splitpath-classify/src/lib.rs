@@ -1,1 +1,21 @@
 //! Rule parsing and indexed rule matching.
+//!
+//! A rule with a name, a regular expression or a prefix is found through that condition's index, so the cost per flow
+//! does not depend on the number of such rules. The conditions on ports and protocols are precomputed bit sets.
+
+mod attribute_index;
+mod classifier;
+mod parser;
+mod range_index;
+mod regex_index;
+mod rule_set;
+mod suffix_index;
+
+pub use classifier::{Classifier, Features};
+pub use rule_set::{
+    Class, ClassIndex, ONE_SIDED_CLASS, ONE_SIDED_LABEL, OTHER_CLASS, OTHER_LABEL, OVERLOAD_CLASS, OVERLOAD_LABEL,
+    RuleError, RuleSet,
+};
+
+/// The position of a rule in its file, from 0. The lowest matching index wins.
+type RuleIndex = u16;

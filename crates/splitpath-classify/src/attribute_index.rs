@@ -1,0 +1,173 @@
+//! The conditions on port, IP protocol, application protocols and content type.
+//!
+//! Each attribute maps its value to a row of a bit matrix, which has a bit for each rule that accepts the value. Rules
+//! with equal conditions share a bit, so the rows stay short.
+
+use crate::parser::RuleDefinition;
+use crate::range_index::split_segments;
+use crate::{Features, RuleIndex};
+use anyhow::{Result, ensure};
+use hashbrown::HashMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+
+const MAX_MATRIX_WORDS: usize = 16 << 20;
+
+/// The conditions of one column of the matrix. An empty list accepts every value.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+struct Column<'a> {
+    ranges: [&'a [RangeInclusive<u16>]; 2],
+    texts: [&'a [Vec<u8>]; 3],
+}
+
+/// The offset of a row's first word in the matrix.
+type RowOffset = u32;
+
+/// The rows of one flow's five attribute values.
+#[derive(Clone, Copy)]
+pub(crate) struct AttributeRows([RowOffset; 5]);
+
+struct TextAttribute {
+    rows: HashMap<Box<[u8]>, RowOffset>,
+    /// The distinct lengths of the listed values, descending.
+    lengths: Vec<usize>,
+    unlisted_row: RowOffset,
+    empty_value_row: RowOffset,
+}
+
+impl TextAttribute {
+    #[inline]
+    fn find_exact_row(&self, value: &[u8]) -> RowOffset {
+        self.rows.get(value).copied().unwrap_or(self.unlisted_row)
+    }
+
+    #[inline]
+    fn find_prefix_row(&self, value: &[u8]) -> RowOffset {
+        if value.is_empty() {
+            return self.empty_value_row;
+        }
+        let longest_match = self.lengths.iter().find_map(|&length| self.rows.get(value.get(..length)?));
+        longest_match.copied().unwrap_or(self.unlisted_row)
+    }
+}
+
+pub(crate) struct AttributeIndex {
+    matrix: Vec<u64>,
+    port_rows: Vec<RowOffset>,
+    protocol_rows: Vec<RowOffset>,
+    client_protocol: TextAttribute,
+    server_protocol: TextAttribute,
+    content_type: TextAttribute,
+}
+
+impl AttributeIndex {
+    /// Returns the index and each rule's column. The rules in `leading_rules` get columns 0, 1, 2 and so on.
+    pub fn build(rules: &[RuleDefinition], leading_rules: &[RuleIndex]) -> Result<(Self, Vec<u16>)> {
+        let get_column = |index: RuleIndex| {
+            let rule = &rules[usize::from(index)];
+            Column {
+                ranges: [&rule.server_ports, &rule.protocols],
+                texts: [&rule.client_protocols, &rule.server_protocols, &rule.content_types],
+            }
+        };
+        let mut columns: Vec<Column> = leading_rules.iter().copied().map(get_column).collect();
+        let mut shared_columns = HashMap::new();
+        let assign_column = |index: RuleIndex| {
+            leading_rules.binary_search(&index).unwrap_or_else(|_| {
+                *shared_columns.entry(get_column(index)).or_insert_with(|| {
+                    columns.push(get_column(index));
+                    columns.len() - 1
+                })
+            }) as u16
+        };
+        let column_by_rule = (0..rules.len() as RuleIndex).map(assign_column).collect();
+        let mut builder = MatrixBuilder { columns, words: Vec::new() };
+        let index = Self {
+            port_rows: builder.add_number_attribute(0, u16::MAX)?,
+            protocol_rows: builder.add_number_attribute(1, u8::MAX.into())?,
+            client_protocol: builder.add_text_attribute(0, false)?,
+            server_protocol: builder.add_text_attribute(1, false)?,
+            content_type: builder.add_text_attribute(2, true)?,
+            matrix: builder.words,
+        };
+        Ok((index, column_by_rule))
+    }
+
+    #[inline]
+    pub fn find_rows(&self, features: &Features) -> AttributeRows {
+        AttributeRows([
+            self.port_rows[usize::from(features.server.port)],
+            self.protocol_rows[usize::from(features.protocol)],
+            self.client_protocol.find_exact_row(features.client_protocol),
+            self.server_protocol.find_exact_row(features.server_protocol),
+            self.content_type.find_prefix_row(features.content_type),
+        ])
+    }
+
+    /// Returns a bit for each of the 64 columns from `word_index * 64` whose conditions all hold.
+    #[inline]
+    pub fn intersect_rows(&self, rows: AttributeRows, word_index: usize) -> u64 {
+        rows.0.iter().fold(u64::MAX, |word, &row| word & self.matrix[row as usize + word_index])
+    }
+}
+
+struct MatrixBuilder<'a> {
+    columns: Vec<Column<'a>>,
+    words: Vec<u64>,
+}
+
+impl MatrixBuilder<'_> {
+    fn create_row(&self, is_set: impl Fn(&Column) -> bool) -> Vec<u64> {
+        let pack_word =
+            |columns: &[Column]| columns.iter().rfold(0, |word, column| word << 1 | u64::from(is_set(column)));
+        self.columns.chunks(64).map(pack_word).collect()
+    }
+
+    /// Appends a copy of `base_row` in which `columns` are also set.
+    fn append_row<'a>(&mut self, base_row: &[u64], columns: impl IntoIterator<Item = &'a u16>) -> Result<RowOffset> {
+        let offset = self.words.len();
+        ensure!(offset < MAX_MATRIX_WORDS, "the port and protocol index needs over {} bytes", MAX_MATRIX_WORDS * 8);
+        self.words.extend(base_row);
+        for &column in columns {
+            self.words[offset + usize::from(column / 64)] |= 1 << (column % 64);
+        }
+        Ok(offset as RowOffset)
+    }
+
+    /// Returns the row of each value from 0 to `max_value`.
+    fn add_number_attribute(&mut self, attribute_index: usize, max_value: u16) -> Result<Vec<RowOffset>> {
+        let base_row = self.create_row(|column| column.ranges[attribute_index].is_empty());
+        let mut ranges = Vec::new();
+        for (column, index) in self.columns.iter().zip(0..) {
+            let listed = column.ranges[attribute_index].iter();
+            ranges.extend(listed.map(|range| ((*range.start()).into()..=(*range.end()).into(), index)));
+        }
+        let mut rows = vec![0; usize::from(max_value) + 1];
+        let mut end = rows.len();
+        for segment in split_segments(&ranges, max_value.into())?.iter().rev() {
+            rows[segment.start as usize..end].fill(self.append_row(&base_row, &segment.rules)?);
+            end = segment.start as usize;
+        }
+        Ok(rows)
+    }
+
+    fn add_text_attribute(&mut self, attribute_index: usize, is_prefix_match: bool) -> Result<TextAttribute> {
+        let base_row = self.create_row(|column| column.texts[attribute_index].is_empty());
+        let mut columns_by_value = BTreeMap::<&[u8], Vec<u16>>::new();
+        for (column, index) in self.columns.iter().zip(0..) {
+            for value in column.texts[attribute_index] {
+                columns_by_value.entry(value).or_default().push(index);
+            }
+        }
+        let mut rows = HashMap::<Box<[u8]>, RowOffset>::new();
+        for &value in columns_by_value.keys() {
+            let min_length = if is_prefix_match { 0 } else { value.len() };
+            let columns = (min_length..=value.len()).filter_map(|length| columns_by_value.get(&value[..length]));
+            rows.insert(value.into(), self.append_row(&base_row, columns.flatten())?);
+        }
+        let lengths: BTreeSet<usize> = columns_by_value.keys().map(|value| value.len()).collect();
+        let unlisted_row = self.append_row(&base_row, [])?;
+        let empty_value_row = rows.get(b"".as_slice()).copied().unwrap_or(unlisted_row);
+        Ok(TextAttribute { rows, lengths: lengths.into_iter().rev().collect(), unlisted_row, empty_value_row })
+    }
+}

@@ -1,0 +1,137 @@
+//! A rules file, compiled into indexes.
+
+use crate::RuleIndex;
+use crate::attribute_index::AttributeIndex;
+use crate::parser::{RuleDefinition, VolumeCondition, parse_rules};
+use crate::range_index::PrefixIndex;
+use crate::regex_index::RegexIndex;
+use crate::suffix_index::SuffixIndex;
+use anyhow::Context;
+use std::collections::BTreeMap;
+use std::fmt;
+
+/// An index into [`RuleSet::classes`].
+pub type ClassIndex = u16;
+
+/// The class of a flow that matches no rule. Every rule set has it at this index.
+pub const OTHER_CLASS: ClassIndex = 0;
+/// The class of a flow with one side only. Every rule set has it at this index.
+pub const ONE_SIDED_CLASS: ClassIndex = 1;
+/// The class of a bypassed or shed flow. Every rule set has it at this index.
+pub const OVERLOAD_CLASS: ClassIndex = 2;
+
+pub const OTHER_LABEL: &str = "other";
+pub const ONE_SIDED_LABEL: &str = "unclassified-one-sided";
+pub const OVERLOAD_LABEL: &str = "unclassified-overload";
+
+/// A report row and its drill-down.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Class {
+    pub label: String,
+    pub application: String,
+}
+
+/// An invalid rules file. The message names the rule, its line, the key and the cause.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("invalid rules: {0}")]
+pub struct RuleError(String);
+
+/// The conditions that remain to be checked once an index has proposed a rule.
+pub(crate) struct CompiledRule {
+    pub class: ClassIndex,
+    pub attribute_column: u16,
+    pub has_patterns: bool,
+    /// The rule has a `server_prefix`, but is indexed by its name or pattern.
+    pub needs_prefix_check: bool,
+    pub volume: Option<Box<VolumeCondition>>,
+}
+
+/// Immutable compiled rules, shared by any number of [`Classifier`](crate::Classifier)s.
+pub struct RuleSet {
+    classes: Vec<Class>,
+    pub(crate) rules: Vec<CompiledRule>,
+    /// The rules without a name, pattern or prefix, in the order of their attribute columns.
+    pub(crate) attribute_rules: Vec<RuleIndex>,
+    pub(crate) attributes: AttributeIndex,
+    pub(crate) names: SuffixIndex,
+    pub(crate) patterns: RegexIndex,
+    pub(crate) prefixes: PrefixIndex,
+    /// The lowest rule in each index. A lookup is skipped if a lower rule has already matched.
+    pub(crate) first_name_rule: RuleIndex,
+    pub(crate) first_pattern_rule: RuleIndex,
+    pub(crate) first_prefix_rule: RuleIndex,
+}
+
+impl RuleSet {
+    /// Parses and compiles the text of a rules file. An empty text has no rules.
+    pub fn parse(text: &str) -> Result<Self, RuleError> {
+        parse_rules(text).and_then(Self::compile_rules).map_err(|error| RuleError(format!("{error:#}")))
+    }
+
+    /// Returns the three fixed classes, then the distinct classes of the rules in order of first use.
+    pub fn classes(&self) -> &[Class] {
+        &self.classes
+    }
+
+    /// Returns the number of rules that can match a flow.
+    pub fn rule_count(&self) -> usize {
+        self.rules.len()
+    }
+
+    fn compile_rules(mut definitions: Vec<RuleDefinition>) -> anyhow::Result<Self> {
+        definitions.retain(|rule| !rule.has_empty_list);
+        let indexed_rules = || definitions.iter().zip(0..);
+        let uses_name = |rule: &RuleDefinition| !rule.server_names.is_empty() || !rule.server_name_patterns.is_empty();
+        let nameless_rules = || indexed_rules().filter(|(rule, _)| !uses_name(rule));
+        let attribute_rules: Vec<RuleIndex> =
+            nameless_rules().filter(|(rule, _)| rule.server_prefixes.is_empty()).map(|(_, index)| index).collect();
+        let (attributes, attribute_columns) = AttributeIndex::build(&definitions, &attribute_rules)?;
+
+        let mut classes = Vec::new();
+        let mut class_indexes = BTreeMap::new();
+        let mut intern_class = |label: &str, application: &str| {
+            let class = Class { label: label.to_owned(), application: application.to_owned() };
+            *class_indexes.entry(class).or_insert_with_key(|class| {
+                classes.push(class.clone());
+                (classes.len() - 1) as ClassIndex
+            })
+        };
+        for label in [OTHER_LABEL, ONE_SIDED_LABEL, OVERLOAD_LABEL] {
+            intern_class(label, label);
+        }
+        let compile_rule = |(rule, attribute_column): (&RuleDefinition, u16)| CompiledRule {
+            class: intern_class(&rule.label, rule.application.as_ref().unwrap_or(&rule.label)),
+            attribute_column,
+            has_patterns: !rule.server_name_patterns.is_empty(),
+            needs_prefix_check: uses_name(rule) && !rule.server_prefixes.is_empty(),
+            volume: rule.volume.map(Box::new),
+        };
+        let rules = definitions.iter().zip(attribute_columns).map(compile_rule).collect();
+
+        let names = indexed_rules().flat_map(|(rule, index)| rule.server_names.iter().map(move |name| (name, index)));
+        let prefixes =
+            indexed_rules().flat_map(|(rule, index)| rule.server_prefixes.iter().map(move |prefix| (prefix, index)));
+        let first_pattern_rule =
+            indexed_rules().find(|(rule, _)| uses_name(rule) && rule.server_names.is_empty()).map(|(_, index)| index);
+        Ok(Self {
+            classes,
+            rules,
+            attribute_rules,
+            attributes,
+            first_name_rule: names.clone().next().map_or(RuleIndex::MAX, |(_, index)| index),
+            first_pattern_rule: first_pattern_rule.unwrap_or(RuleIndex::MAX),
+            first_prefix_rule: nameless_rules()
+                .find(|(rule, _)| !rule.server_prefixes.is_empty())
+                .map_or(RuleIndex::MAX, |(_, index)| index),
+            names: SuffixIndex::build(names),
+            patterns: RegexIndex::build(&definitions)?,
+            prefixes: PrefixIndex::build(prefixes).context("server_prefix")?,
+        })
+    }
+}
+
+impl fmt::Debug for RuleSet {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.debug_struct("RuleSet").field("rule_count", &self.rules.len()).finish_non_exhaustive()
+    }
+}
