@@ -6,6 +6,7 @@ mod builder;
 mod identifiers;
 mod partition;
 mod record;
+mod sequence_set;
 mod settings;
 mod source;
 pub mod time;
@@ -19,5 +20,6 @@ pub use record::{
     Address, Direction, Endpoint, MAX_RECORD_DURATION_MS, MAX_SERVER_NAME_BYTES, Record, Role, protocol, tcp_flags,
     trim_server_name,
 };
+pub use sequence_set::SequenceSet;
 pub use settings::JoinSettings;
 pub use source::{Source, SourceProgress, SourceQuality};
