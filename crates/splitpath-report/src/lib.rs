@@ -1,1 +1,23 @@
-//! Exact totals, report versions and their output formats.
+//! Exact totals, report versions and their output formats. This crate has no I/O and reads no clock.
+//!
+//! Owners produce [`Totals`]. The totals of a closed hour and the taps' own counters form an [`HourContent`], which is
+//! checked and then encoded as an immutable [`ReportVersion`]. Readers get an [`HourReport`].
+
+mod cell;
+mod codec;
+mod content;
+mod counters;
+mod hour_report;
+pub mod output;
+mod rollup;
+mod totals;
+mod version;
+
+pub use cell::{CellKey, ClassId, ClassName, FlowOutcome, Interval, OutcomeKey};
+pub use codec::{DecodeError, decode_versioned, encode_versioned};
+pub use content::{BatchRange, CheckError, HourContent};
+pub use counters::Counters;
+pub use hour_report::{CoveredBatches, HourReport, LabelRow, OutcomeBytes, TapRow};
+pub use rollup::{ClassDetail, Dimensions};
+pub use totals::Totals;
+pub use version::{ReportVersion, Section, SectionKind, SectionReader, VersionHeader};

@@ -1,0 +1,109 @@
+//! What is known about one closed hour, and the check that precedes its publication.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use splitpath_record::time::format_time;
+use splitpath_record::{Digest, SourceQuality, StreamId, TapCounters, TapId};
+
+use crate::{Counters, Interval, Totals};
+
+/// The batches of one stream that a version covers.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BatchRange {
+    pub stream: StreamId,
+    pub sequences: Range<u64>,
+}
+
+/// One hour's totals with the evidence that they are checked against.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HourContent {
+    pub hour_start_ms: u64,
+    pub totals: Totals,
+    /// Must name every tap that the other fields refer to. Other entries are not stored.
+    pub tap_names: BTreeMap<TapId, String>,
+    /// The taps' own counters for the batches in `batches`. Never derived from `totals`.
+    pub tap_counters: BTreeMap<(Interval, TapId), TapCounters>,
+    pub source_quality: BTreeMap<TapId, SourceQuality>,
+    /// The rule sets that were in force, oldest first. A difference here alone makes no new version.
+    pub rules_digests: Vec<Digest>,
+    /// A difference here alone makes no new version.
+    pub batches: Vec<BatchRange>,
+    /// Sentences for readers, such as the retirement of a tap. A difference here alone makes no new version.
+    pub notes: Vec<String>,
+}
+
+/// Why an hour must not be published.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CheckError {
+    #[error(
+        "tap {tap:?} counted {} bytes and {} packets in the interval at {}, but the rows hold {} bytes and {} packets",
+        .counted.bytes, .counted.packets, format_time(.interval.start_ms()), .rows.bytes, .rows.packets
+    )]
+    Mismatch { tap: String, interval: Interval, counted: TapCounters, rows: Counters },
+    #[error("label {label:?} has a negative counter in the interval at {}: {counters:?}", format_time(.interval.start_ms()))]
+    NegativeCell { label: String, interval: Interval, counters: Counters },
+    #[error("the interval at {} is outside the hour {}", format_time(.interval.start_ms()), format_time(*.hour_start_ms))]
+    IntervalOutsideHour { interval: Interval, hour_start_ms: u64 },
+    #[error("tap_names has no entry for tap {0}")]
+    UnnamedTap(TapId),
+}
+
+impl HourContent {
+    /// An hour without records.
+    pub fn new(hour_start_ms: u64) -> Self {
+        Self { hour_start_ms, ..Self::default() }
+    }
+
+    /// Adds `counters` to what `tap` counted in the interval that contains `time_ms`.
+    pub fn add_tap_counters(&mut self, time_ms: u64, tap: TapId, counters: TapCounters) {
+        *self.tap_counters.entry((Interval::from_time_ms(time_ms), tap)).or_default() += counters;
+    }
+
+    /// Checks that, for each tap and interval, the rows are non-negative and sum to the tap's own counters.
+    pub fn check_tap_counters(&self) -> Result<(), CheckError> {
+        if let Some(tap) = self.list_referenced_taps().into_iter().find(|tap| !self.tap_names.contains_key(tap)) {
+            return Err(CheckError::UnnamedTap(tap));
+        }
+        let mut row_sums: FxHashMap<_, _> = self.tap_counters.keys().map(|key| (*key, Counters::default())).collect();
+        for (key, class, counters) in self.totals.iter_traffic() {
+            if counters.is_negative() {
+                return Err(CheckError::NegativeCell { label: class.label.clone(), interval: key.interval, counters });
+            }
+            *row_sums.entry((key.interval, key.tap)).or_default() += counters;
+        }
+        for ((interval, tap), rows) in row_sums {
+            if interval.hour_start_ms() != self.hour_start_ms {
+                return Err(CheckError::IntervalOutsideHour { interval, hour_start_ms: self.hour_start_ms });
+            }
+            let counted = self.tap_counters.get(&(interval, tap)).copied().unwrap_or_default();
+            if (rows.bytes.unsigned_abs(), rows.packets.unsigned_abs()) != (counted.bytes, counted.packets) {
+                return Err(CheckError::Mismatch { tap: self.tap_names[&tap].clone(), interval, counted, rows });
+            }
+        }
+        Ok(())
+    }
+
+    /// The taps with a non-zero cell, counter or quality counter.
+    pub(crate) fn list_active_taps(&self) -> BTreeSet<TapId> {
+        let mut taps = BTreeSet::new();
+        taps.extend(self.totals.iter_traffic().map(|(key, ..)| key.tap));
+        taps.extend(self.totals.iter_outcomes().map(|(key, _)| key.tap));
+        taps.extend(drop_defaults(&self.tap_counters).keys().map(|(_, tap)| tap));
+        taps.extend(drop_defaults(&self.source_quality).keys());
+        taps
+    }
+
+    fn list_referenced_taps(&self) -> BTreeSet<TapId> {
+        let mut taps = self.list_active_taps();
+        taps.extend(self.batches.iter().map(|range| range.stream.tap));
+        taps
+    }
+}
+
+/// Copies the entries of `map` whose value is not the default.
+pub(crate) fn drop_defaults<K: Copy + Ord, V: Copy + Default + PartialEq>(map: &BTreeMap<K, V>) -> BTreeMap<K, V> {
+    map.iter().filter(|(_, value)| **value != V::default()).map(|(key, value)| (*key, *value)).collect()
+}

@@ -1,0 +1,107 @@
+//! Renderings of hourly reports.
+
+use std::cmp::Reverse;
+
+use splitpath_record::SourceQuality;
+
+use super::sheet::escape_control_characters;
+use super::{Report, Sheet, Value, compute_percent, format_bytes, format_count};
+use crate::{HourReport, LabelRow, OutcomeBytes, TapRow};
+
+const HEADLINE_LABEL_COUNT: usize = 4;
+const LABEL_COLUMNS: [&str; 5] = ["label", "share_percent", "bytes", "packets", "flows"];
+const OUTCOME_COLUMNS: [&str; 5] =
+    ["matched_percent", "split_percent", "one_sided_percent", "bypassed_percent", "shed_percent"];
+
+impl Report for [HourReport] {
+    fn to_sheets(&self) -> Vec<Sheet> {
+        let rows = self.iter().flat_map(|report| {
+            let prefix = [Value::from(&report.hour), Value::Count(report.version.into())];
+            report.rows.iter().map(move |row| [&prefix[..], &list_label_values(row, report.total_bytes)].concat())
+        });
+        vec![Sheet::new("Labels", &[&["hour", "version"], &LABEL_COLUMNS[..]].concat(), rows)]
+    }
+
+    fn to_text(&self) -> String {
+        if self.is_empty() {
+            return "No published report.\n".to_owned();
+        }
+        self.iter().map(format_hour).collect::<Vec<_>>().join("\n")
+    }
+}
+
+fn format_hour(report: &HourReport) -> String {
+    let mut rows: Vec<&LabelRow> = report.rows.iter().collect();
+    rows.sort_by_key(|row| Reverse(row.bytes));
+    let mut text = format_line(&format!("Hour {}, version {} ({})", report.hour, report.version, report.reason));
+    if !rows.is_empty() {
+        text += &format_line(&format_headline(&rows, report.total_bytes));
+        let label_rows = rows.iter().map(|row| list_label_values(row, report.total_bytes));
+        text += &Sheet::new("Labels", &LABEL_COLUMNS, label_rows).to_text();
+        let tap_columns = [&["tap", "bytes", "packets"], &OUTCOME_COLUMNS[..]].concat();
+        text += &Sheet::new("Taps", &tap_columns, report.taps.iter().map(list_tap_values)).to_text();
+    }
+    text += &format!(
+        "Total: {} bytes ({}), {} packets, {} flows. The taps counted {} bytes.\n",
+        format_count(report.total_bytes),
+        format_bytes(report.total_bytes),
+        format_count(report.total_packets),
+        format_count(report.total_flows),
+        format_count(report.taps.iter().map(|tap| tap.bytes).sum()),
+    );
+    for tap in &report.taps {
+        if let Some(description) = describe_source_quality(&tap.source_quality) {
+            text += &format_line(&format!("Source of {}: {description}.", tap.tap));
+        }
+    }
+    text + &format_notes(&report.notes)
+}
+
+/// Formats `rows`, which descend by bytes, as "video-streaming 41%, conferencing 9%, unclassified 6%".
+fn format_headline(rows: &[&LabelRow], total_bytes: i128) -> String {
+    let (unclassified, classified): (Vec<&LabelRow>, Vec<_>) =
+        rows.iter().partition(|row| row.label.starts_with("unclassified-"));
+    let shares = classified.iter().take(HEADLINE_LABEL_COUNT).map(|row| (row.label.as_str(), row.bytes));
+    let shares = shares.chain([("unclassified", unclassified.iter().map(|row| row.bytes).sum())]);
+    let format_share = |(label, bytes)| format!("{label} {:.0}%", compute_percent(bytes, total_bytes));
+    shares.map(format_share).collect::<Vec<_>>().join(", ")
+}
+
+fn list_label_values(row: &LabelRow, total_bytes: i128) -> Vec<Value> {
+    let share = Value::Percent(compute_percent(row.bytes, total_bytes));
+    vec![Value::from(&row.label), share, Value::Bytes(row.bytes), Value::Count(row.packets), Value::Count(row.flows)]
+}
+
+fn list_tap_values(tap: &TapRow) -> Vec<Value> {
+    let counters = [Value::from(&tap.tap), Value::Bytes(tap.bytes), Value::Count(tap.packets)];
+    [&counters[..], &list_outcome_values(&tap.outcomes, tap.bytes)].concat()
+}
+
+fn list_outcome_values(outcomes: &OutcomeBytes, total_bytes: i128) -> [Value; 5] {
+    let OutcomeBytes { matched_bytes, split_bytes, one_sided_bytes, bypassed_bytes, shed_bytes } = *outcomes;
+    [matched_bytes, split_bytes, one_sided_bytes, bypassed_bytes, shed_bytes]
+        .map(|bytes| Value::Percent(compute_percent(bytes, total_bytes)))
+}
+
+/// Lists the non-zero counters of `quality`, if there are any.
+fn describe_source_quality(quality: &SourceQuality) -> Option<String> {
+    let counters = [
+        (quality.estimated_bytes, "bytes are an ESTIMATE scaled up from samples"),
+        (quality.rejected_records.into(), "rejected records"),
+        (quality.rejected_bytes, "rejected bytes"),
+        (quality.sequence_gaps.into(), "sequence gaps"),
+        (quality.undecodable_sets.into(), "undecodable sets"),
+        (quality.socket_drops.into(), "socket drops"),
+    ];
+    let describe_counter = |(count, name): &(u128, &str)| format!("{} {name}", format_count(count.cast_signed()));
+    let parts: Vec<_> = counters.iter().filter(|(count, _)| *count > 0).map(describe_counter).collect();
+    (!parts.is_empty()).then(|| parts.join(", "))
+}
+
+fn format_notes(notes: &[String]) -> String {
+    notes.iter().map(|note| format_line(&format!("Note: {note}"))).collect()
+}
+
+fn format_line(text: &str) -> String {
+    escape_control_characters(text) + "\n"
+}

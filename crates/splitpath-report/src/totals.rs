@@ -1,0 +1,148 @@
+//! Signed, exact and mergeable traffic totals.
+
+use std::collections::BTreeMap;
+
+use indexmap::IndexSet;
+use rustc_hash::{FxBuildHasher, FxHashMap};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use splitpath_record::{Direction, TapId};
+
+use crate::cell::{CellKey, CellTable, ClassId, ClassName, FlowOutcome, Interval, OutcomeKey};
+use crate::codec::{DecodeError, decode_versioned, encode_versioned};
+use crate::counters::Counters;
+
+/// Counter deltas by (interval, tap, direction, class) and by (interval, tap, outcome).
+///
+/// Equality and the encoding depend only on the non-zero sums, not on the order of additions.
+#[derive(Clone, Debug, Default)]
+pub struct Totals {
+    classes: IndexSet<ClassName, FxBuildHasher>,
+    cells: FxHashMap<CellKey, Counters>,
+    outcomes: FxHashMap<OutcomeKey, Counters>,
+}
+
+impl Totals {
+    /// Returns the identifier of (`label`, `application`) within these totals.
+    pub fn intern_class(&mut self, label: &str, application: &str) -> ClassId {
+        let name = ClassName { label: label.to_owned(), application: application.to_owned() };
+        ClassId::from_index(self.classes.insert_full(name).0)
+    }
+
+    /// Adds `delta` to the traffic cell of the interval that contains `time_ms`.
+    pub fn add_traffic(&mut self, time_ms: u64, tap: TapId, direction: Direction, class: ClassId, delta: Counters) {
+        let key = CellKey { interval: Interval::from_time_ms(time_ms), tap, direction, class };
+        *self.cells.entry(key).or_default() += delta;
+    }
+
+    /// Adds `delta` to the outcome cell of the interval that contains `time_ms`.
+    pub fn add_outcome(&mut self, time_ms: u64, tap: TapId, outcome: FlowOutcome, delta: Counters) {
+        let key = OutcomeKey { interval: Interval::from_time_ms(time_ms), tap, outcome };
+        *self.outcomes.entry(key).or_default() += delta;
+    }
+
+    /// Adds every cell of `other`.
+    pub fn merge(&mut self, other: &Totals) {
+        let class_ids: Vec<ClassId> =
+            other.classes.iter().map(|name| self.intern_class(&name.label, &name.application)).collect();
+        self.cells.reserve(other.cells.len().saturating_sub(self.cells.len()));
+        for (key, delta) in &other.cells {
+            *self.cells.entry(CellKey { class: class_ids[key.class.index()], ..*key }).or_default() += *delta;
+        }
+        for (key, delta) in &other.outcomes {
+            *self.outcomes.entry(*key).or_default() += *delta;
+        }
+    }
+
+    /// Whether every cell is zero.
+    pub fn is_empty(&self) -> bool {
+        self.iter_traffic().next().is_none() && self.iter_outcomes().next().is_none()
+    }
+
+    /// The non-zero traffic cells, in unspecified order.
+    pub fn iter_traffic(&self) -> impl Iterator<Item = (CellKey, &ClassName, Counters)> {
+        let cells = self.cells.iter().filter(|(_, counters)| !counters.is_zero());
+        cells.map(|(key, counters)| (*key, &self.classes[key.class.index()], *counters))
+    }
+
+    /// The non-zero outcome cells, in unspecified order.
+    pub fn iter_outcomes(&self) -> impl Iterator<Item = (OutcomeKey, Counters)> {
+        self.outcomes.iter().filter(|(_, counters)| !counters.is_zero()).map(|(key, counters)| (*key, *counters))
+    }
+
+    /// Partitions the non-zero cells by the start of their hour, in milliseconds.
+    pub fn split_by_hour(&self) -> BTreeMap<u64, Totals> {
+        let mut hours = BTreeMap::new();
+        let create_hour = || Totals { classes: self.classes.clone(), ..Totals::default() };
+        for (key, _, counters) in self.iter_traffic() {
+            hours.entry(key.interval.hour_start_ms()).or_insert_with(create_hour).cells.insert(key, counters);
+        }
+        for (key, counters) in self.iter_outcomes() {
+            hours.entry(key.interval.hour_start_ms()).or_insert_with(create_hour).outcomes.insert(key, counters);
+        }
+        hours
+    }
+
+    /// Canonical, versioned encoding: equal totals give equal bytes.
+    pub fn encode(&self) -> Vec<u8> {
+        encode_versioned(self)
+    }
+
+    /// Inverse of [`Totals::encode`].
+    pub fn decode(encoded: &[u8]) -> Result<Totals, DecodeError> {
+        decode_versioned(encoded)
+    }
+
+    pub(crate) fn to_cell_table(&self) -> CellTable {
+        let mut cells: Vec<_> = self.iter_traffic().map(|(key, _, counters)| (key, counters)).collect();
+        let mut is_used = vec![false; self.classes.len()];
+        for (key, _) in &cells {
+            is_used[key.class.index()] = true;
+        }
+        let mut used_indices: Vec<usize> = (0..self.classes.len()).filter(|&index| is_used[index]).collect();
+        used_indices.sort_unstable_by_key(|&index| &self.classes[index]);
+        let mut ranks = vec![0; self.classes.len()];
+        for (rank, &index) in used_indices.iter().enumerate() {
+            ranks[index] = rank;
+        }
+        for (key, _) in &mut cells {
+            key.class = ClassId::from_index(ranks[key.class.index()]);
+        }
+        cells.sort_unstable_by_key(|(key, _)| *key);
+        CellTable { classes: used_indices.iter().map(|&index| self.classes[index].clone()).collect(), cells }
+    }
+
+    pub(crate) fn to_outcome_table(&self) -> Vec<(OutcomeKey, Counters)> {
+        let mut outcomes: Vec<_> = self.iter_outcomes().collect();
+        outcomes.sort_unstable_by_key(|(key, _)| *key);
+        outcomes
+    }
+
+    pub(crate) fn from_tables(table: CellTable, outcomes: Vec<(OutcomeKey, Counters)>) -> Self {
+        Self {
+            classes: table.classes.into_iter().collect(),
+            cells: table.cells.into_iter().collect(),
+            outcomes: outcomes.into_iter().collect(),
+        }
+    }
+}
+
+impl PartialEq for Totals {
+    fn eq(&self, other: &Self) -> bool {
+        self.to_cell_table() == other.to_cell_table() && self.to_outcome_table() == other.to_outcome_table()
+    }
+}
+
+impl Eq for Totals {}
+
+impl Serialize for Totals {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        (self.to_cell_table(), self.to_outcome_table()).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Totals {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let (table, outcomes) = Deserialize::deserialize(deserializer)?;
+        Ok(Self::from_tables(table, outcomes))
+    }
+}
