@@ -1,0 +1,226 @@
+//! The tap registry and the life cycle of streams: open, fenced, sealed.
+
+use super::{ClusterState, Rejection};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use splitpath_record::{BatchHeader, NodeId, StreamId, TapId};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// The number of nodes that must sync a batch before it is saved.
+pub const COPY_COUNT: usize = 2;
+const MAX_ELIGIBLE_COUNT: usize = 8;
+const MAX_TAP_NAME_BYTES: usize = 128;
+const MAX_POSITION_BYTES: usize = 1 << 20;
+
+/// States that the batches `0..batch_count` of a stream are saved, and where its source continues after them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SavedPrefix {
+    pub batch_count: u64,
+    pub watermark_ms: u64,
+    pub source_position: Bytes,
+}
+
+impl SavedPrefix {
+    /// Returns the prefix whose last batch has `sequence` and `header`.
+    pub fn from_last_batch(sequence: u64, header: &BatchHeader) -> Self {
+        let source_position = header.source_position.clone();
+        Self { batch_count: sequence + 1, watermark_ms: header.watermark_ms, source_position }
+    }
+
+    /// Replaces this prefix if `other` is longer.
+    pub fn extend_to(&mut self, other: &Self) {
+        if other.batch_count > self.batch_count {
+            *self = other.clone();
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tap {
+    pub name: String,
+    /// The epoch of the tap's next stream.
+    pub next_epoch: u32,
+    /// The end of the tap's last sealed stream.
+    pub last_seal: SavedPrefix,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum StreamStatus {
+    Open,
+    /// Nodes acknowledge no more batches, and the eligible set is final.
+    Fenced,
+    /// `saved_prefix` is the whole stream. Stored batches beyond it must never be read.
+    Sealed,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stream {
+    pub status: StreamStatus,
+    /// A random number that identifies the tap process that opened the stream.
+    pub writer_id: u64,
+    /// Every saved batch beyond `saved_prefix` was acknowledged by two of these nodes.
+    pub eligible: BTreeSet<NodeId>,
+    /// The number of changes to `eligible`.
+    pub eligible_version: u64,
+    /// Exact once the stream is sealed. Until then it is a lower bound, and nodes know a longer one.
+    pub saved_prefix: SavedPrefix,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StreamsState {
+    pub taps: BTreeMap<TapId, Tap>,
+    /// Only a tap's newest stream can be unsealed. A stream that is sealed without batches is removed.
+    pub streams: BTreeMap<StreamId, Stream>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum StreamsCommand {
+    /// Opens the tap's next stream. The previous one must be sealed.
+    Open { stream: StreamId, writer_id: u64, eligible: BTreeSet<NodeId> },
+    /// Replaces the eligible set. `saved_prefix` covers every batch that was saved by way of a removed node.
+    SetEligible { stream: StreamId, eligible_version: u64, eligible: BTreeSet<NodeId>, saved_prefix: SavedPrefix },
+    Fence { stream: StreamId },
+    /// Ends a stream. The first seal wins, and a later one has no effect.
+    Seal { stream: StreamId, saved_prefix: SavedPrefix },
+}
+
+impl StreamsCommand {
+    /// Returns the tap whose credential may propose this command. `None` means that no tap may.
+    pub fn get_authorized_tap(&self) -> Option<TapId> {
+        match self {
+            Self::Open { stream, .. }
+            | Self::SetEligible { stream, .. }
+            | Self::Fence { stream }
+            | Self::Seal { stream, .. } => Some(stream.tap),
+        }
+    }
+}
+
+impl StreamsState {
+    pub fn find_tap(&self, name: &str) -> Option<TapId> {
+        self.taps.iter().find(|(_, tap)| tap.name == name).map(|(tap_id, _)| *tap_id)
+    }
+
+    /// Returns the streams of `tap`, oldest first.
+    pub fn list_streams(&self, tap: TapId) -> impl DoubleEndedIterator<Item = (StreamId, &Stream)> {
+        let range = StreamId { tap, epoch: 0 }..=StreamId { tap, epoch: u32::MAX };
+        self.streams.range(range).map(|(stream_id, stream)| (*stream_id, stream))
+    }
+
+    pub fn find_unsealed_stream(&self, tap: TapId) -> Option<(StreamId, &Stream)> {
+        self.list_streams(tap).next_back().filter(|(_, stream)| stream.status != StreamStatus::Sealed)
+    }
+
+    /// Returns `None` if `stream` has not been opened yet. A removed stream is sealed.
+    pub fn get_status(&self, stream: StreamId) -> Option<StreamStatus> {
+        let is_opened = self.taps.get(&stream.tap).is_some_and(|tap| stream.epoch < tap.next_epoch);
+        is_opened.then(|| self.streams.get(&stream).map_or(StreamStatus::Sealed, |stream| stream.status))
+    }
+
+    /// Adds a tap to the registry, or returns the identifier that `name` already has.
+    pub fn register_tap(&mut self, name: &str) -> Result<TapId, Rejection> {
+        if let Some(tap_id) = self.find_tap(name) {
+            return Ok(tap_id);
+        }
+        if name.is_empty() || name.len() > MAX_TAP_NAME_BYTES || name.contains(char::is_control) {
+            return Err(Rejection(format!(
+                "tap name {name:?} must have 1 to {MAX_TAP_NAME_BYTES} bytes and no control character"
+            )));
+        }
+        let tap_id = TapId::try_from(self.taps.len())
+            .map_err(|_| Rejection(format!("the tap registry is full with {} taps", self.taps.len())))?;
+        self.taps.insert(tap_id, Tap { name: name.to_owned(), next_epoch: 0, last_seal: SavedPrefix::default() });
+        Ok(tap_id)
+    }
+
+    fn get_tap_mut(&mut self, tap: TapId) -> Result<&mut Tap, Rejection> {
+        self.taps.get_mut(&tap).ok_or_else(|| Rejection(format!("tap {tap} is not registered")))
+    }
+
+    /// Returns `None` if the stream is sealed.
+    fn get_unsealed_mut(&mut self, stream: StreamId) -> Result<Option<&mut Stream>, Rejection> {
+        self.get_status(stream).ok_or_else(|| Rejection(format!("stream {stream} has not been opened")))?;
+        Ok(self.streams.get_mut(&stream).filter(|stream| stream.status != StreamStatus::Sealed))
+    }
+
+    fn open_stream(&mut self, stream: StreamId, writer_id: u64, eligible: BTreeSet<NodeId>) -> Result<(), Rejection> {
+        if self.streams.get(&stream).is_some_and(|existing| existing.writer_id == writer_id) {
+            return Ok(());
+        }
+        let has_unsealed_stream = self.find_unsealed_stream(stream.tap).is_some();
+        let tap = self.get_tap_mut(stream.tap)?;
+        if has_unsealed_stream || stream.epoch != tap.next_epoch {
+            return Err(Rejection(format!("another process has opened a stream of tap {:?}", tap.name)));
+        }
+        tap.next_epoch += 1;
+        let saved_prefix = SavedPrefix { batch_count: 0, ..tap.last_seal.clone() };
+        let status = StreamStatus::Open;
+        self.streams.insert(stream, Stream { status, writer_id, eligible, eligible_version: 0, saved_prefix });
+        Ok(())
+    }
+}
+
+fn check_eligible(eligible: &BTreeSet<NodeId>) -> Result<(), Rejection> {
+    if (COPY_COUNT..=MAX_ELIGIBLE_COUNT).contains(&eligible.len()) {
+        return Ok(());
+    }
+    let node_count = eligible.len();
+    Err(Rejection(format!("a stream needs {COPY_COUNT} to {MAX_ELIGIBLE_COUNT} eligible nodes, not {node_count}")))
+}
+
+fn check_position(saved_prefix: &SavedPrefix) -> Result<(), Rejection> {
+    match saved_prefix.source_position.len() {
+        ..=MAX_POSITION_BYTES => Ok(()),
+        length => Err(Rejection(format!("source position of {length} bytes exceeds {MAX_POSITION_BYTES} bytes"))),
+    }
+}
+
+fn seal_stream(state: &mut ClusterState, stream_id: StreamId, saved_prefix: SavedPrefix) -> Result<(), Rejection> {
+    check_position(&saved_prefix)?;
+    let planned_count = state.processing.get_planned_batch_count(stream_id);
+    let Some(stream) = state.streams.get_unsealed_mut(stream_id)? else { return Ok(()) };
+    let known_count = planned_count.max(stream.saved_prefix.batch_count);
+    if saved_prefix.batch_count < known_count {
+        return Err(Rejection(format!(
+            "stream {stream_id} cannot end after {} batches, because {known_count} are saved",
+            saved_prefix.batch_count
+        )));
+    }
+    stream.status = StreamStatus::Sealed;
+    stream.saved_prefix.extend_to(&saved_prefix);
+    if saved_prefix.batch_count == 0 {
+        state.streams.streams.remove(&stream_id);
+    } else {
+        state.streams.get_tap_mut(stream_id.tap)?.last_seal = saved_prefix;
+    }
+    Ok(())
+}
+
+pub(crate) fn apply(state: &mut ClusterState, command: StreamsCommand) -> Result<(), Rejection> {
+    match command {
+        StreamsCommand::Open { stream, writer_id, eligible } => {
+            check_eligible(&eligible)?;
+            state.streams.open_stream(stream, writer_id, eligible)?;
+        }
+        StreamsCommand::SetEligible { stream: stream_id, eligible_version, eligible, saved_prefix } => {
+            check_eligible(&eligible)?;
+            check_position(&saved_prefix)?;
+            let stream = state.streams.get_unsealed_mut(stream_id)?;
+            let stream = stream
+                .filter(|stream| stream.status == StreamStatus::Open)
+                .ok_or_else(|| Rejection(format!("stream {stream_id} is no longer open")))?;
+            if eligible_version > stream.eligible_version {
+                stream.eligible_version = eligible_version;
+                stream.eligible = eligible;
+                stream.saved_prefix.extend_to(&saved_prefix);
+            }
+        }
+        StreamsCommand::Fence { stream } => {
+            if let Some(stream) = state.streams.get_unsealed_mut(stream)? {
+                stream.status = StreamStatus::Fenced;
+            }
+        }
+        StreamsCommand::Seal { stream, saved_prefix } => seal_stream(state, stream, saved_prefix)?,
+    }
+    Ok(())
+}

@@ -1,0 +1,105 @@
+//! The requests that a tap sends to the eligible nodes of its stream.
+//!
+//! For each request, the node first:
+//! - authorizes the peer for the stream's tap,
+//! - fails unless `node` is its own identity, since a node with an empty disk can reuse an address,
+//! - fails unless its control state has caught up since the process started, since the fence is part of that state.
+
+use anyhow::{Result, ensure};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+pub use splitpath_control::state::streams::SavedPrefix;
+use splitpath_record::{Batch, BatchHeader, NodeId, StreamId};
+use splitpath_runtime::{Access, Lane, Rpc};
+use std::ops::Range;
+
+/// Tells a node the saved prefix, and stores zero or more consecutive batches. The body is their payloads.
+///
+/// The node waits (briefly) until its control state has the stream, and responds `Fenced` unless the stream is open.
+/// It then adopts `saved_prefix` if that is longer than the one it knows. If it holds every batch from its prefix to
+/// `first_sequence`, it stores those of the batches that it lacks, together with the prefix, and syncs them.
+/// Otherwise it stores nothing. A request without batches does not write to the disk.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AppendBatches {
+    pub node: NodeId,
+    pub stream: StreamId,
+    pub saved_prefix: SavedPrefix,
+    /// The `incarnation` of this node's latest response. Beyond `saved_prefix`, the tap relies on no acknowledgement
+    /// from another incarnation. If it is the current one, the node becomes a witness of the stream.
+    pub known_incarnation: Option<u64>,
+    pub first_sequence: u64,
+    pub headers: Vec<BatchHeader>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AppendResponse {
+    Acknowledged {
+        /// A random number that the node draws at each start.
+        incarnation: u64,
+        /// The first sequence, at or after the node's saved prefix, that the node has not synced.
+        synced_until: u64,
+    },
+    /// The stream is fenced or sealed. The node checks this again after the sync, just before it acknowledges.
+    Fenced,
+}
+
+impl AppendBatches {
+    /// Pairs each header with its part of `body`.
+    pub fn split_body(headers: Vec<BatchHeader>, mut body: Bytes) -> Result<Vec<Batch>> {
+        let get_length = |header: &BatchHeader| header.blocks.iter().map(|block| block.length as usize).sum::<usize>();
+        let expected_length: usize = headers.iter().map(get_length).sum();
+        ensure!(body.len() == expected_length, "the body has {} bytes, the headers list {expected_length}", body.len());
+        Ok(headers.into_iter().map(|header| Batch { payload: body.split_to(get_length(&header)), header }).collect())
+    }
+}
+
+impl Rpc for AppendBatches {
+    const METHOD: u16 = 200;
+    const LANE: Lane = Lane::Save;
+    const ACCESS: Access = Access::Tap;
+    type Response = AppendResponse;
+}
+
+/// Reads the end of a fenced stream. The node waits (briefly) until its control state shows that the stream is no
+/// longer open, so the response covers every batch that it will ever acknowledge.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadStreamTail {
+    pub node: NodeId,
+    pub stream: StreamId,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StreamTail {
+    /// The longest saved prefix that the node knows.
+    pub saved_prefix: SavedPrefix,
+    /// [`SavedPrefix::from_last_batch`] of each synced batch beyond `saved_prefix`, in ascending order.
+    pub held: Vec<SavedPrefix>,
+    /// Proves that the node has lost no batch that the tap relies on. True if the stream was opened after this process
+    /// caught up, or an append named this incarnation; and if the node has found no damage to the stream since.
+    /// It is kept in memory only, because a restarted node cannot tell whether its disk is old.
+    pub is_witness: bool,
+}
+
+impl Rpc for ReadStreamTail {
+    const METHOD: u16 = 201;
+    const LANE: Lane = Lane::Save;
+    const ACCESS: Access = Access::Tap;
+    type Response = StreamTail;
+}
+
+/// Makes `node` fetch those of `sequences` that it lacks from `source`, also for a fenced stream and beyond the saved
+/// prefix. It succeeds once all of `sequences` are synced on `node`, and does not change the saved prefix.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CopyBatches {
+    pub node: NodeId,
+    pub stream: StreamId,
+    pub sequences: Range<u64>,
+    pub source: NodeId,
+}
+
+impl Rpc for CopyBatches {
+    const METHOD: u16 = 202;
+    const LANE: Lane = Lane::Save;
+    const ACCESS: Access = Access::Tap;
+    type Response = ();
+}
