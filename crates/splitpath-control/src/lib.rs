@@ -1,1 +1,11 @@
 //! The replicated control state and its Raft adapter.
+
+mod client;
+mod control;
+pub mod state;
+
+pub use client::ControlClient;
+pub use control::{Control, ControlConfig, ControlError};
+pub use state::membership::{Member, MemberStatus, MembershipCommand, MembershipState, NodeDescriptor};
+pub use state::settings::{BootstrapConfig, ClusterSettings, Initialization};
+pub use state::{ClusterState, Command, Rejection};

@@ -76,12 +76,26 @@ pub struct StreamsState {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum StreamsCommand {
     /// Opens the tap's next stream. The previous one must be sealed.
-    Open { stream: StreamId, writer_id: u64, eligible: BTreeSet<NodeId> },
+    Open {
+        stream: StreamId,
+        writer_id: u64,
+        eligible: BTreeSet<NodeId>,
+    },
     /// Replaces the eligible set. `saved_prefix` covers every batch that was saved by way of a removed node.
-    SetEligible { stream: StreamId, eligible_version: u64, eligible: BTreeSet<NodeId>, saved_prefix: SavedPrefix },
-    Fence { stream: StreamId },
+    SetEligible {
+        stream: StreamId,
+        eligible_version: u64,
+        eligible: BTreeSet<NodeId>,
+        saved_prefix: SavedPrefix,
+    },
+    Fence {
+        stream: StreamId,
+    },
     /// Ends a stream. The first seal wins, and a later one has no effect.
-    Seal { stream: StreamId, saved_prefix: SavedPrefix },
+    Seal {
+        stream: StreamId,
+        saved_prefix: SavedPrefix,
+    },
 }
 
 impl StreamsCommand {

@@ -1,0 +1,81 @@
+//! The replicated state machine. Applying a command is deterministic and has no side effects.
+
+pub mod membership;
+pub mod settings;
+pub mod streams;
+
+use serde::{Deserialize, Serialize};
+
+/// All replicated metadata. Every node holds a copy in memory.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct ClusterState {
+    /// The number of commands accepted so far. Equal versions have equal content on all nodes.
+    pub version: u64,
+    pub settings: settings::ClusterSettings,
+    pub membership: membership::MembershipState,
+    pub streams: streams::StreamsState,
+    pub processing: processing::ProcessingState,
+    pub archive: archive::ArchiveState,
+}
+
+/// A change of the [`ClusterState`]. Proposals are retried, so a command can be applied again at any later time.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Command {
+    Initialize(settings::Initialization),
+    Membership(membership::MembershipCommand),
+    Streams(streams::StreamsCommand),
+    Processing(processing::ProcessingCommand),
+    Archive(archive::ArchiveCommand),
+}
+
+/// The reason why the state machine refused a command.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
+#[error("{0}")]
+pub struct Rejection(pub String);
+
+impl ClusterState {
+    pub fn is_initialized(&self) -> bool {
+        self.version > 0
+    }
+
+    /// Applies `command`. Raft calls this on a copy that it discards after a rejection, so commands are atomic.
+    pub fn apply_command(&mut self, command: Command) -> Result<(), Rejection> {
+        match command {
+            Command::Initialize(initialization) => settings::apply(self, initialization),
+            _ if !self.is_initialized() => Err(Rejection("the cluster is not initialized".into())),
+            Command::Membership(command) => membership::apply(self, command),
+            Command::Streams(command) => streams::apply(self, command),
+            Command::Processing(command) => processing::apply(self, command),
+            Command::Archive(command) => archive::apply(self, command),
+        }?;
+        self.version += 1;
+        Ok(())
+    }
+}
+
+// Placeholder: the owner replaces this block with `pub mod archive;`.
+pub mod archive {
+    #[derive(Clone, Default, serde::Serialize, serde::Deserialize)]
+    pub struct ArchiveState {}
+    #[derive(Clone, serde::Serialize, serde::Deserialize)]
+    pub enum ArchiveCommand {}
+    pub(crate) fn apply(_: &mut super::ClusterState, command: ArchiveCommand) -> Result<(), super::Rejection> {
+        match command {}
+    }
+}
+
+// Placeholder: the owner replaces this block with `pub mod processing;`.
+pub mod processing {
+    #[derive(Clone, Default, serde::Serialize, serde::Deserialize)]
+    pub struct ProcessingState {}
+    impl ProcessingState {
+        pub fn get_planned_batch_count(&self, _: splitpath_record::StreamId) -> u64 {
+            0
+        }
+    }
+    #[derive(Clone, serde::Serialize, serde::Deserialize)]
+    pub enum ProcessingCommand {}
+    pub(crate) fn apply(_: &mut super::ClusterState, command: ProcessingCommand) -> Result<(), super::Rejection> {
+        match command {}
+    }
+}

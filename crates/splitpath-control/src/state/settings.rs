@@ -1,0 +1,48 @@
+//! The settings that are fixed when a cluster is created, and the command that creates it.
+
+use super::membership::NodeDescriptor;
+use super::{ClusterState, Rejection};
+use serde::{Deserialize, Serialize};
+use splitpath_record::JoinSettings;
+use std::sync::Arc;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct ClusterSettings {
+    /// Random. It keeps the data directories of different clusters apart.
+    pub cluster_id: u64,
+    /// The key of the flow-key hash. A secret of the nodes: clients see 0.
+    pub hash_seed: u64,
+    pub join: JoinSettings,
+    /// The initial classification rules, as TOML.
+    pub rules_text: Arc<str>,
+}
+
+/// The operator's description of a new cluster.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct BootstrapConfig {
+    pub taps: Vec<String>,
+    pub rules_text: String,
+    pub join: JoinSettings,
+}
+
+/// The first command of a cluster.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Initialization {
+    pub cluster_id: u64,
+    pub hash_seed: u64,
+    pub config: BootstrapConfig,
+    pub nodes: Vec<NodeDescriptor>,
+}
+
+pub(crate) fn apply(state: &mut ClusterState, initialization: Initialization) -> Result<(), Rejection> {
+    if state.is_initialized() {
+        return Err(Rejection("the cluster is already initialized".into()));
+    }
+    let Initialization { cluster_id, hash_seed, config, nodes } = initialization;
+    state.settings = ClusterSettings { cluster_id, hash_seed, join: config.join, rules_text: config.rules_text.into() };
+    state.membership = super::membership::MembershipState::from_nodes(nodes)?;
+    for tap in &config.taps {
+        state.streams.register_tap(tap)?;
+    }
+    Ok(())
+}
