@@ -1,1 +1,71 @@
 //! Routing of half-flow summaries and their join into labelled flows.
+//!
+//! A holder of log blocks uses [`Scatter`] to sort one slice's records by partition. The owner of a set of partitions
+//! gives the frames from all holders to a [`Joiner`], which turns them into totals. Both are pure and synchronous.
+
+mod accumulator;
+mod boundary;
+mod checkpoint;
+mod dictionary;
+mod entry;
+mod flow;
+mod frame;
+mod grouping;
+mod head;
+mod joiner;
+mod key;
+mod key_join;
+mod label;
+mod live_flows;
+mod scatter;
+mod slice_join;
+
+pub use joiner::{Joiner, SlicePolicy, get_lookahead_ms};
+pub use scatter::{Scatter, ScatteredChunk};
+
+/// An input that cannot be scattered, joined or restored.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum JoinError {
+    #[error(transparent)]
+    InvalidBlock(#[from] splitpath_record::BlockError),
+    #[error("{format} format version is {actual}, expected {expected}")]
+    UnsupportedVersion { format: &'static str, actual: u8, expected: u8 },
+    #[error("summary frame is truncated or has a value out of range")]
+    InvalidFrame,
+    #[error("checkpoint part is truncated or has a value out of range")]
+    InvalidCheckpoint,
+    #[error("{subject} is for time {actual_ms} ms, expected {expected_ms} ms")]
+    TimeMismatch { subject: &'static str, actual_ms: u64, expected_ms: u64 },
+    #[error("slice start {slice_start_ms} ms is before the joiner's time {time_ms} ms")]
+    SliceOutOfOrder { slice_start_ms: u64, time_ms: u64 },
+    #[error("cannot merge joiners whose partitions overlap")]
+    OverlappingPartitions,
+}
+
+/// Removes the version byte from the front of `input`, if there is one, and compares it with `expected`.
+fn check_version(format: &'static str, input: &mut &[u8], expected: u8) -> Result<(), JoinError> {
+    match input.split_off_first() {
+        Some(&actual) if actual != expected => Err(JoinError::UnsupportedVersion { format, actual, expected }),
+        _ => Ok(()),
+    }
+}
+
+/// Removes the first `N` bytes from `input`. Returns `None` if it is shorter.
+#[inline(always)]
+fn take_array<const N: usize>(input: &mut &[u8]) -> Option<[u8; N]> {
+    let (array, rest) = input.split_first_chunk()?;
+    *input = rest;
+    Some(*array)
+}
+
+/// Removes one postcard value from the front of `input`.
+fn take_value<'a, T: serde::Deserialize<'a>>(input: &mut &'a [u8]) -> Option<T> {
+    let (value, rest) = postcard::take_from_bytes(input).ok()?;
+    *input = rest;
+    Some(value)
+}
+
+/// Appends the postcard encoding of `value` to `output`.
+fn append_value(output: &mut Vec<u8>, value: &impl serde::Serialize) {
+    postcard::to_extend(value, output).expect("a Vec accepts any value");
+}

@@ -1,0 +1,94 @@
+//! Where one flow of a key ends and the next begins: idle timeouts and port reuse.
+
+use crate::key_join::Summary;
+use splitpath_record::tcp_flags::{FIN, PSH, RST, SYN};
+use splitpath_record::{Attributes, JoinSettings, protocol};
+
+/// A non-TCP flow that ends sooner than this after its start is a request and its reply.
+pub(crate) const MAX_REQUEST_DURATION_MS: u64 = 1000;
+
+/// Side flag: the side has a record. `FIN` and `RST` are side flags too.
+const IS_PRESENT: u8 = 2;
+/// Side flag: a record of the side is past the handshake.
+pub(crate) const IS_PAST_HANDSHAKE: u8 = 8;
+
+/// Returns the side flags that a record with `attributes` sets. They fit in 4 bits.
+pub(crate) fn compute_side_flags(attributes: &Attributes, has_server_name: bool) -> u8 {
+    let is_past_handshake = attributes.protocol != protocol::TCP
+        || attributes.tcp_flags & (PSH | FIN | RST) != 0
+        || has_server_name
+        || !attributes.app_protocol.is_empty()
+        || !attributes.content_type.is_empty();
+    IS_PRESENT | attributes.tcp_flags & (FIN | RST) | (u8::from(is_past_handshake) * IS_PAST_HANDSHAKE)
+}
+
+/// What decides whether a later record continues a flow. The arrays are indexed by side.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Boundary {
+    pub is_tcp: bool,
+    pub start_ms: u64,
+    pub side_end_ms: [u64; 2],
+    pub side_flags: [u8; 2],
+    /// The `Summary::name_digest` of each side's earliest server name, or 0 if it has none.
+    pub name_digests: [u64; 2],
+}
+
+impl Boundary {
+    #[inline(always)]
+    pub fn new(is_tcp: bool, start_ms: u64) -> Self {
+        Self { is_tcp, start_ms, ..Self::default() }
+    }
+
+    /// Records are added in order of start, then of server name.
+    #[inline(always)]
+    pub fn add_record(&mut self, record: &Summary) {
+        let side = record.side();
+        self.side_end_ms[side] = self.side_end_ms[side].max(record.end_ms);
+        self.side_flags[side] |= record.side_flags;
+        if self.name_digests[side] == 0 {
+            self.name_digests[side] = record.name_digest;
+        }
+    }
+
+    #[inline(always)]
+    pub fn has_side(&self, side: usize) -> bool {
+        self.side_flags[side] & IS_PRESENT != 0
+    }
+
+    /// Returns the latest start of a record that can continue the flow.
+    #[inline(always)]
+    pub fn get_expiry_ms(&self, settings: &JoinSettings) -> u64 {
+        let [first, second] = self.side_flags;
+        let is_open = first & second & (IS_PRESENT | FIN) | (first | second) & RST == IS_PRESENT;
+        let is_request = !self.is_tcp & (self.end_ms() < self.start_ms + MAX_REQUEST_DURATION_MS);
+        let open_timeout_ms = if is_request { settings.request_timeout_ms } else { settings.idle_timeout_ms };
+        self.end_ms() + if is_open { open_timeout_ms } else { settings.join_window_ms }
+    }
+
+    /// Returns whether the `simultaneous` records, which have equal starts, begin a new flow.
+    #[inline]
+    pub fn is_ended_by(&self, simultaneous: &[Summary], settings: &JoinSettings) -> bool {
+        simultaneous[0].start_ms > self.get_expiry_ms(settings)
+            || simultaneous.iter().any(|record| self.is_port_reuse(record))
+    }
+
+    #[inline(always)]
+    fn end_ms(&self) -> u64 {
+        self.side_end_ms[0].max(self.side_end_ms[1])
+    }
+
+    #[inline]
+    fn is_port_reuse(&self, record: &Summary) -> bool {
+        let side = record.side();
+        let has_ended = self.end_ms() < record.start_ms;
+        if !self.is_tcp {
+            let name_digest = self.name_digests[side];
+            return has_ended && name_digest != 0 && record.name_digest != 0 && name_digest != record.name_digest;
+        }
+        let is_side_established = self.side_flags[side] & IS_PAST_HANDSHAKE != 0;
+        let is_closing = (self.side_flags[0] | self.side_flags[1]) & (FIN | RST) != 0;
+        record.origin.attributes.tcp_flags & SYN != 0
+            && self.has_side(side)
+            && (self.side_end_ms[side] < record.start_ms && is_side_established || has_ended && is_closing)
+    }
+}

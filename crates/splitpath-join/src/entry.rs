@@ -1,0 +1,169 @@
+//! The summary entry: one flow key with one or two records.
+//!
+//! An entry is a shape byte, the key, and 14 bytes per record: the attributes index, the server name index, a word of
+//! bit fields and the packet count. Counters that exceed their fields follow each record as two 64-bit numbers.
+
+use crate::key::{FlowKey, IPV6_KEY_BYTES};
+use splitpath_record::time::{INTERVAL_MS, SLICE_MS};
+use splitpath_record::{BlockEntry, BlockRecord};
+
+const IS_IPV6: u8 = 1;
+const IS_PAIR: u8 = 2;
+const HAS_WIDE_COUNTERS: u8 = 4;
+
+const NARROW_RECORD_BYTES: usize = 14;
+const WIDE_RECORD_BYTES: usize = NARROW_RECORD_BYTES + 16;
+pub(crate) const MAX_ENTRY_BYTES: usize = 1 + IPV6_KEY_BYTES + 2 * WIDE_RECORD_BYTES;
+
+const DURATION_SHIFT: u32 = 16;
+const SIDE_SHIFT: u32 = 35;
+const BYTE_COUNT_SHIFT: u32 = 36;
+const _: () = assert!(SLICE_MS <= 1 << DURATION_SHIFT && INTERVAL_MS < 1 << (SIDE_SHIFT - DURATION_SHIFT));
+
+/// The attributes index and the server name index of a record.
+pub(crate) type DictionaryIndexes = [u16; 2];
+
+/// The first byte of an entry, which determines its layout.
+#[derive(Clone, Copy)]
+pub(crate) struct Shape(pub u8);
+
+impl Shape {
+    #[inline(always)]
+    fn is_ipv6(self) -> bool {
+        self.0 & IS_IPV6 != 0
+    }
+
+    #[inline(always)]
+    fn has_wide_counters(self) -> bool {
+        self.0 & HAS_WIDE_COUNTERS != 0
+    }
+
+    #[inline(always)]
+    pub fn record_count(self) -> usize {
+        1 + usize::from(self.0 & IS_PAIR != 0)
+    }
+
+    #[inline(always)]
+    fn get_record_offset(self, record_index: usize) -> usize {
+        let record_bytes = if self.has_wide_counters() { WIDE_RECORD_BYTES } else { NARROW_RECORD_BYTES };
+        1 + FlowKey::get_length(self.is_ipv6()) + record_index * record_bytes
+    }
+
+    #[inline(always)]
+    pub fn entry_length(self) -> usize {
+        self.get_record_offset(self.record_count())
+    }
+}
+
+/// An encoded entry.
+#[derive(Clone, Copy)]
+pub(crate) struct Entry<'a>(&'a [u8]);
+
+impl<'a> Entry<'a> {
+    /// Encodes `source` in `buffer`. `get_indexes` translates each record's dictionary indexes.
+    #[inline(always)]
+    pub fn encode(
+        source: &BlockEntry,
+        buffer: &'a mut [u8; MAX_ENTRY_BYTES],
+        mut get_indexes: impl FnMut(&BlockRecord) -> DictionaryIndexes,
+    ) -> Self {
+        let key_buffer = buffer[1..].first_chunk_mut().expect("the buffer has room for any key");
+        let is_ipv6 = FlowKey::encode(source.protocol, &source.endpoints, key_buffer).is_ipv6();
+        let records = source.records();
+        let excess_bits = records.iter().fold(0, |bits, record| {
+            bits | record.byte_count >> (u64::BITS - BYTE_COUNT_SHIFT) | record.packet_count >> u16::BITS
+        });
+        let shape = Shape(
+            (u8::from(is_ipv6) * IS_IPV6)
+                | (u8::from(records.len() == 2) * IS_PAIR)
+                | (u8::from(excess_bits != 0) * HAS_WIDE_COUNTERS),
+        );
+        buffer[0] = shape.0;
+        // A flow between identical endpoints has one side only.
+        let side_mask = u8::from(source.endpoints[0] != source.endpoints[1]);
+        for (record_index, record) in records.iter().enumerate() {
+            let output = &mut buffer[shape.get_record_offset(record_index)..][..WIDE_RECORD_BYTES];
+            let fields = u64::from(record.start_offset_ms)
+                | u64::from(record.duration_ms) << DURATION_SHIFT
+                | u64::from(record.side & side_mask) << SIDE_SHIFT
+                | record.byte_count << BYTE_COUNT_SHIFT;
+            write_indexes(output, get_indexes(record));
+            output[4..12].copy_from_slice(&fields.to_le_bytes());
+            output[12..14].copy_from_slice(&(record.packet_count as u16).to_le_bytes());
+            output[14..22].copy_from_slice(&record.byte_count.to_le_bytes());
+            output[22..].copy_from_slice(&record.packet_count.to_le_bytes());
+        }
+        Self(&buffer[..shape.entry_length()])
+    }
+
+    /// Returns the entry at the front of `input`, or `None` if it is truncated.
+    #[inline(always)]
+    pub fn from_prefix(input: &'a [u8]) -> Option<Self> {
+        input.get(..Shape(*input.first()?).entry_length()).map(Self)
+    }
+
+    #[inline(always)]
+    pub fn as_bytes(self) -> &'a [u8] {
+        self.0
+    }
+
+    #[inline(always)]
+    pub fn shape(self) -> Shape {
+        Shape(self.0[0])
+    }
+
+    #[inline(always)]
+    pub fn key(self) -> FlowKey<'a> {
+        FlowKey::take_from(&mut &self.0[1..], self.shape().is_ipv6()).expect("an entry contains its key")
+    }
+
+    /// Decodes the entry's records. Their indexes refer to the dictionaries of the entry's frame.
+    #[inline(always)]
+    pub fn records(self) -> impl Iterator<Item = BlockRecord> {
+        (0..self.shape().record_count()).map(move |record_index| self.decode_record(record_index))
+    }
+
+    #[inline(always)]
+    pub fn decode_record(self, record_index: usize) -> BlockRecord {
+        let input = &self.0[self.shape().get_record_offset(record_index)..];
+        let read_word = |offset: usize| u64::from_le_bytes(std::array::from_fn(|index| input[offset..][..8][index]));
+        let narrow_packet_count = u16::from_le_bytes([input[12], input[13]]);
+        let fields = read_word(4);
+        let (byte_count, packet_count) = if self.shape().has_wide_counters() {
+            (read_word(14), read_word(22))
+        } else {
+            (fields >> BYTE_COUNT_SHIFT, narrow_packet_count.into())
+        };
+        let [attributes_index, server_name_index] = read_indexes(input).map(u32::from);
+        BlockRecord {
+            side: (fields >> SIDE_SHIFT) as u8 & 1,
+            start_offset_ms: fields as u32 % (1 << DURATION_SHIFT),
+            duration_ms: ((fields % (1 << SIDE_SHIFT)) >> DURATION_SHIFT) as u32,
+            byte_count,
+            packet_count,
+            attributes_index,
+            server_name_index,
+        }
+    }
+}
+
+/// Replaces the dictionary indexes of each record of the encoded `entry`.
+#[inline(always)]
+pub(crate) fn translate_indexes(entry: &mut [u8], mut translate: impl FnMut(DictionaryIndexes) -> DictionaryIndexes) {
+    let shape = Shape(entry[0]);
+    for record_index in 0..shape.record_count() {
+        let record = &mut entry[shape.get_record_offset(record_index)..];
+        write_indexes(record, translate(read_indexes(record)));
+    }
+}
+
+#[inline(always)]
+fn read_indexes(record: &[u8]) -> DictionaryIndexes {
+    let record = &record[..4];
+    [u16::from_le_bytes([record[0], record[1]]), u16::from_le_bytes([record[2], record[3]])]
+}
+
+#[inline(always)]
+fn write_indexes(record: &mut [u8], indexes: DictionaryIndexes) {
+    record[..4].copy_from_slice(indexes.map(u16::to_le_bytes).as_flattened());
+}

@@ -1,0 +1,122 @@
+//! A live flow and its compact encoding, which is the same in memory and in checkpoints.
+//!
+//! The encoding is a layout byte, the key, three time offsets in one word, the side flags, the label, the non-zero
+//! name digests and, for a flow that still waits for its second side, a postcard `PendingJoin`.
+
+use crate::accumulator::Link;
+use crate::boundary::{Boundary, MAX_REQUEST_DURATION_MS};
+use crate::head::Head;
+use crate::key::FlowKey;
+use crate::label::Label;
+use crate::{append_value, take_array, take_value};
+use serde::{Deserialize, Serialize};
+use splitpath_record::time::{HOUR_MS, INTERVAL_MS, MAX_TIME_MS, SLICE_MS, align_down};
+use splitpath_report::Counters;
+
+/// Layout bits 0 and 1 say whether each side has a name digest.
+const IS_IPV6: u8 = 4;
+const HAS_PENDING_JOIN: u8 = 8;
+const TIME_OFFSET_BITS: usize = 21;
+const _: () = assert!(MAX_REQUEST_DURATION_MS + SLICE_MS + INTERVAL_MS < 1 << TIME_OFFSET_BITS);
+/// No flow has 2^40 records in an interval, so a larger stored counter is corrupt.
+const MAX_STORED_COUNTER: i128 = 1 << 104;
+
+pub(crate) struct Flow<'a> {
+    pub boundary: Boundary,
+    pub label: Label,
+    /// Present while the flow has one side only.
+    pub pending_join: Option<Box<PendingJoin<'a>>>,
+}
+
+/// What a late join needs from the records before it.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct PendingJoin<'a> {
+    /// The evidence of all records so far.
+    #[serde(borrow)]
+    pub head: Head<'a>,
+    /// What was counted under the first label in the flow's latest hour, by interval start and link.
+    counted: Vec<(u64, Link, Counters)>,
+}
+
+impl PendingJoin<'_> {
+    /// Notes the `counters` of a record that starts at `time_ms`.
+    pub fn add_counters(&mut self, time_ms: u64, link: Link, counters: Counters) {
+        let interval_start_ms = align_down(time_ms, INTERVAL_MS);
+        match self.counted.iter_mut().rfind(|cell| (cell.0, cell.1) == (interval_start_ms, link)) {
+            Some((_, _, sum)) => *sum += counters,
+            None => {
+                self.retain_hour(time_ms);
+                self.counted.push((interval_start_ms, link, counters));
+            }
+        }
+    }
+
+    /// Drops the counters of the hours before that of `time_ms`, and returns the rest.
+    pub fn retain_hour(&mut self, time_ms: u64) -> &[(u64, Link, Counters)] {
+        self.counted.retain(|&(interval_start_ms, ..)| interval_start_ms >= align_down(time_ms, HOUR_MS));
+        &self.counted
+    }
+
+    fn is_valid(&self) -> bool {
+        self.counted.iter().all(|&(time_ms, _, Counters { bytes, packets, flows })| {
+            time_ms < MAX_TIME_MS && [bytes, packets, flows].iter().all(|sum| (0..MAX_STORED_COUNTER).contains(sum))
+        })
+    }
+}
+
+impl<'a> Flow<'a> {
+    /// Appends the flow, whose last record starts in the slice at `slice_start_ms`, to `output`.
+    #[inline(always)]
+    pub fn write_to(&self, key: FlowKey, slice_start_ms: u64, output: &mut Vec<u8>) {
+        let Boundary { start_ms, side_end_ms, side_flags, name_digests, .. } = self.boundary;
+        let base_ms = get_base_time_ms(slice_start_ms);
+        let times = [start_ms, side_end_ms[0], side_end_ms[1]];
+        let offsets = times.iter().rfold(0, |word, time_ms| word << TIME_OFFSET_BITS | time_ms.saturating_sub(base_ms));
+        output.push(
+            u8::from(name_digests[0] != 0)
+                | u8::from(name_digests[1] != 0) << 1
+                | (u8::from(key.is_ipv6()) * IS_IPV6)
+                | (u8::from(self.pending_join.is_some()) * HAS_PENDING_JOIN),
+        );
+        output.extend_from_slice(key.as_bytes());
+        output.extend(offsets.to_le_bytes());
+        output.push(side_flags[0] | side_flags[1] << 4);
+        output.extend(self.label.0.to_le_bytes());
+        for digest in name_digests.into_iter().filter(|&digest| digest != 0) {
+            output.extend(digest.to_le_bytes());
+        }
+        if let Some(pending_join) = &self.pending_join {
+            append_value(output, pending_join);
+        }
+    }
+
+    /// Inverts `write_to`. Returns `None` if `input` is invalid.
+    #[inline]
+    pub fn decode(mut input: &'a [u8], slice_start_ms: u64) -> Option<(FlowKey<'a>, Self)> {
+        let [layout] = take_array(&mut input)?;
+        let key = FlowKey::take_from(&mut input, layout & IS_IPV6 != 0)?;
+        let offsets = u64::from_le_bytes(take_array(&mut input)?);
+        let [start_ms, side_end_ms @ ..] = [0, 1, 2].map(|index| {
+            get_base_time_ms(slice_start_ms) + (offsets >> (index * TIME_OFFSET_BITS)) % (1 << TIME_OFFSET_BITS)
+        });
+        let [flags, label @ ..] = take_array::<5>(&mut input)?;
+        let mut name_digests = [0; 2];
+        for side in (0..2).filter(|side| layout >> side & 1 == 1) {
+            name_digests[side] = u64::from_le_bytes(take_array(&mut input)?);
+        }
+        let pending_join = match layout & HAS_PENDING_JOIN {
+            0 => None,
+            _ => Some(Box::new(take_value(&mut input).filter(PendingJoin::is_valid)?)),
+        };
+        let side_flags = [flags & 15, flags >> 4];
+        let boundary = Boundary { is_tcp: key.is_tcp(), start_ms, side_end_ms, side_flags, name_digests };
+        Some((key, Self { boundary, label: Label(u32::from_le_bytes(label)), pending_join }))
+    }
+}
+
+/// Earlier times are stored as this time. That changes no decision: they are before every later record's start, and a
+/// flow that started by then is too long to be a request.
+#[inline(always)]
+fn get_base_time_ms(slice_start_ms: u64) -> u64 {
+    slice_start_ms.saturating_sub(MAX_REQUEST_DURATION_MS)
+}

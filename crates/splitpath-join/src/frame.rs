@@ -1,0 +1,149 @@
+//! The summary frame: the self-contained unit that a holder sends to an owner.
+//!
+//! A frame is a version byte, a postcard `FrameHeader`, the entries in partition order, the dictionary of attributes
+//! and the dictionary of server names. Index 0 of the server names is the empty name.
+
+use crate::dictionary::ValueBounds;
+use crate::entry::Entry;
+use crate::key::Fingerprint;
+use crate::{JoinError, append_value, check_version, take_array, take_value};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use splitpath_record::time::{INTERVAL_MS, MAX_TIME_MS, SLICE_MS};
+use splitpath_record::{Attributes, PartitionSet, Record, TapId};
+use std::ops::Range;
+
+const FORMAT_VERSION: u8 = 1;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct FrameHeader {
+    pub slice_start_ms: u64,
+    /// Each partition that has entries, ascending, with its entry count.
+    pub entry_counts: Vec<(u16, u32)>,
+}
+
+impl FrameHeader {
+    pub fn write_to(&self, output: &mut Vec<u8>) {
+        output.push(FORMAT_VERSION);
+        append_value(output, self);
+    }
+}
+
+/// Replaces `output` with the dictionary value for records of `tap` with `attributes`.
+pub(crate) fn encode_attributes(tap: TapId, attributes: &Attributes, output: &mut Vec<u8>) {
+    let Attributes { protocol, direction, tcp_flags, role, is_bypassed, app_protocol, content_type } = *attributes;
+    output.clear();
+    output.extend(tap.to_le_bytes());
+    output.extend(Attributes::pack_scalars(&Record {
+        protocol,
+        direction,
+        tcp_flags,
+        role,
+        is_bypassed,
+        ..Record::default()
+    }));
+    output.push(app_protocol.len() as u8);
+    output.extend_from_slice(app_protocol);
+    output.extend_from_slice(content_type);
+}
+
+fn decode_attributes(mut input: &[u8]) -> Option<(TapId, Attributes<'_>)> {
+    let tap = TapId::from_le_bytes(take_array(&mut input)?);
+    let [scalars @ .., app_protocol_length] = take_array::<4>(&mut input)?;
+    let (app_protocol, content_type) = input.split_at_checked(app_protocol_length.into())?;
+    Some((tap, Attributes::from_packed(scalars, app_protocol, content_type)))
+}
+
+/// A validated frame with an index of its entries.
+pub(crate) struct Frame {
+    pub slice_start_ms: u64,
+    /// The partitions that the owner reads from this frame, ascending, with their entry indexes.
+    pub partitions: Vec<(u16, Range<usize>)>,
+    pub fingerprints: Vec<Fingerprint>,
+    pub encoded: Bytes,
+    entry_offsets: Vec<u32>,
+    attributes: ValueBounds,
+    server_names: ValueBounds,
+}
+
+impl Frame {
+    /// Removes one frame from the front of `input`.
+    pub fn take_from(input: &mut Bytes, hash_seed: u64) -> Result<Self, JoinError> {
+        let mut body = &input[..];
+        check_version("summary frame", &mut body, FORMAT_VERSION)?;
+        let mut frame = Self::parse_body(&mut body, input, hash_seed).ok_or(JoinError::InvalidFrame)?;
+        frame.encoded = input.split_to(input.len() - body.len());
+        Ok(frame)
+    }
+
+    /// Parses the part of `buffer` after the version byte, which is at the front of `input`.
+    fn parse_body<'a>(input: &mut &'a [u8], buffer: &'a [u8], hash_seed: u64) -> Option<Self> {
+        let FrameHeader { slice_start_ms, entry_counts } = take_value(input)?;
+        let entry_count: usize = entry_counts.iter().map(|&(_, count)| count as usize).sum();
+        let mut is_valid = slice_start_ms < MAX_TIME_MS
+            && slice_start_ms.is_multiple_of(SLICE_MS)
+            && entry_counts.is_sorted_by(|left, right| left.0 < right.0);
+        let mut fingerprints = Vec::with_capacity(entry_count.min(input.len()));
+        let mut entry_offsets = Vec::with_capacity(fingerprints.capacity());
+        let mut partitions = Vec::with_capacity(entry_counts.len());
+        let (mut max_attributes_index, mut max_server_name_index) = (0, 0);
+        let mut offset = buffer.len() - input.len();
+        for (partition, count) in entry_counts {
+            partitions.push((partition, fingerprints.len()..fingerprints.len() + count as usize));
+            for _ in 0..count {
+                let entry = Entry::from_prefix(&buffer[offset..])?;
+                let (key_partition, fingerprint) = entry.key().compute_hash(hash_seed);
+                is_valid &= key_partition == partition;
+                for record in entry.records() {
+                    is_valid &= u64::from(record.start_offset_ms) < SLICE_MS;
+                    is_valid &= u64::from(record.duration_ms) <= INTERVAL_MS;
+                    max_attributes_index = max_attributes_index.max(record.attributes_index as usize);
+                    max_server_name_index = max_server_name_index.max(record.server_name_index as usize);
+                }
+                fingerprints.push(fingerprint);
+                entry_offsets.push(offset as u32);
+                offset += entry.as_bytes().len();
+            }
+        }
+        *input = &buffer[offset..];
+        let attributes = ValueBounds::take_from(input, buffer)?;
+        let server_names = ValueBounds::take_from(input, buffer)?;
+        is_valid &= max_attributes_index < attributes.value_count()
+            && max_server_name_index < server_names.value_count()
+            && (0..attributes.value_count())
+                .all(|index| decode_attributes(attributes.get_value(buffer, index)).is_some());
+        let encoded = Bytes::new();
+        is_valid.then_some(Self {
+            slice_start_ms,
+            partitions,
+            fingerprints,
+            encoded,
+            entry_offsets,
+            attributes,
+            server_names,
+        })
+    }
+
+    /// Stops reading the partitions outside `partitions`. Returns whether any entries remain.
+    pub fn retain_partitions(&mut self, partitions: &PartitionSet) -> bool {
+        self.partitions.retain(|(partition, _)| partitions.contains(*partition));
+        !self.partitions.is_empty()
+    }
+
+    #[inline(always)]
+    pub fn get_entry(&self, entry_index: usize) -> Entry<'_> {
+        Entry::from_prefix(&self.encoded[self.entry_offsets[entry_index] as usize..]).expect("the frame was validated")
+    }
+
+    #[inline(always)]
+    pub fn get_server_name(&self, index: usize) -> &[u8] {
+        self.server_names.get_value(&self.encoded, index)
+    }
+
+    /// Decodes the dictionary of attributes, in index order.
+    pub fn iter_attributes(&self) -> impl Iterator<Item = (TapId, Attributes<'_>)> {
+        (0..self.attributes.value_count()).map(|index| {
+            decode_attributes(self.attributes.get_value(&self.encoded, index)).expect("the frame was validated")
+        })
+    }
+}

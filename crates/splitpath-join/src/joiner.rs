@@ -1,0 +1,183 @@
+//! The owner's side: the state of a set of partitions as event time advances.
+
+use crate::JoinError;
+use crate::accumulator::Accumulator;
+use crate::frame::Frame;
+use crate::key_join::KeyJoin;
+use crate::label::{ClassTable, Labeller};
+use crate::live_flows::FlowRun;
+use crate::slice_join::join_slice;
+use bytes::Bytes;
+use splitpath_classify::RuleSet;
+use splitpath_record::time::{SLICE_MS, align_down};
+use splitpath_record::{JoinSettings, PartitionSet};
+use splitpath_report::Totals;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+/// How the flows whose heads close during a call are labelled.
+#[derive(Clone, Debug)]
+pub struct SlicePolicy {
+    /// Pass the same `Arc` while the rules are unchanged: another one rebuilds the classifier.
+    pub rules: Arc<RuleSet>,
+    /// Flows that need the rules get `unclassified-overload` instead, for life.
+    pub is_shed: bool,
+}
+
+/// Returns the time by which a joiner's totals trail its input: the join window, rounded up to whole slices.
+pub fn get_lookahead_ms(settings: &JoinSettings) -> u64 {
+    settings.join_window_ms.next_multiple_of(SLICE_MS)
+}
+
+/// Joins, labels and counts the records of a set of partitions.
+///
+/// A slice is joined once the input of the following join window is known, so every flow is labelled when its first
+/// record is counted. At time T, the totals produced so far are those of exactly the records that start before
+/// T - [`get_lookahead_ms`]. They depend neither on the chunking of the input nor on checkpoints.
+pub struct Joiner {
+    settings: JoinSettings,
+    pub(crate) hash_seed: u64,
+    pub(crate) partitions: PartitionSet,
+    pub(crate) time_ms: u64,
+    /// The input that is not yet joined.
+    pub(crate) frames: Vec<Frame>,
+    pub(crate) live_flows: BTreeMap<u16, Vec<FlowRun>>,
+    pub(crate) classes: ClassTable,
+    labeller: Option<Labeller>,
+    accumulator: Accumulator,
+}
+
+impl Joiner {
+    /// Creates a joiner without flows. `time_ms` is rounded down to the start of a slice.
+    pub fn new(settings: JoinSettings, hash_seed: u64, partitions: PartitionSet, time_ms: u64) -> Self {
+        Self {
+            settings,
+            hash_seed,
+            partitions,
+            time_ms: align_down(time_ms, SLICE_MS),
+            frames: Vec::new(),
+            live_flows: BTreeMap::new(),
+            classes: ClassTable::default(),
+            labeller: None,
+            accumulator: Accumulator::default(),
+        }
+    }
+
+    /// Returns the time before which all input has been received.
+    pub fn time_ms(&self) -> u64 {
+        self.time_ms
+    }
+
+    pub fn partitions(&self) -> &PartitionSet {
+        &self.partitions
+    }
+
+    /// Returns the number of stored flows, including expired ones that are not yet freed.
+    pub fn live_flow_count(&self) -> usize {
+        self.live_flows.values().flatten().map(FlowRun::flow_count).sum()
+    }
+
+    /// Returns the approximate size of the live flows and of the input that is not yet joined.
+    pub fn memory_bytes(&self) -> usize {
+        let flow_bytes: usize = self.live_flows.values().flatten().map(FlowRun::memory_bytes).sum();
+        flow_bytes + self.frames.iter().map(|frame| frame.encoded.len()).sum::<usize>()
+    }
+
+    /// Takes all `inputs` of one slice, in any order, and advances to the slice's end. Slices without records may be
+    /// skipped. Each input is a concatenation of frames from `ScatteredChunk::extract`. An error changes nothing.
+    pub fn process_slice(
+        &mut self,
+        slice_start_ms: u64,
+        inputs: &[Bytes],
+        policy: &SlicePolicy,
+    ) -> Result<(), JoinError> {
+        if slice_start_ms < self.time_ms {
+            return Err(JoinError::SliceOutOfOrder { slice_start_ms, time_ms: self.time_ms });
+        }
+        let mut frames = Vec::new();
+        for mut input in inputs.iter().cloned() {
+            while !input.is_empty() {
+                let mut frame = Frame::take_from(&mut input, self.hash_seed)?;
+                let (actual_ms, expected_ms) = (frame.slice_start_ms, slice_start_ms);
+                if actual_ms != expected_ms {
+                    return Err(JoinError::TimeMismatch { subject: "summary frame", actual_ms, expected_ms });
+                }
+                if frame.retain_partitions(&self.partitions) {
+                    frames.push(frame);
+                }
+            }
+        }
+        self.advance_to(slice_start_ms, policy);
+        self.frames.append(&mut frames);
+        self.advance_to(slice_start_ms + SLICE_MS, policy);
+        Ok(())
+    }
+
+    /// Declares that there is no further input before `time_ms`, which is rounded down to the start of a slice.
+    pub fn advance_to(&mut self, time_ms: u64, policy: &SlicePolicy) {
+        let time_ms = align_down(time_ms, SLICE_MS);
+        if time_ms <= self.time_ms {
+            return;
+        }
+        self.time_ms = time_ms;
+        let lookahead_ms = get_lookahead_ms(&self.settings);
+        let joined_until_ms = time_ms.saturating_sub(lookahead_ms);
+        while let Some(slice_start_ms) = self.frames.iter().map(|frame| frame.slice_start_ms).min()
+            && slice_start_ms < joined_until_ms
+        {
+            let labeller = Labeller::get_or_create(&mut self.labeller, policy, &mut self.classes);
+            self.accumulator.start_slice(slice_start_ms, &self.classes);
+            let key_join = KeyJoin {
+                settings: self.settings,
+                slice_start_ms,
+                lookahead_end_ms: slice_start_ms + SLICE_MS + lookahead_ms,
+                labeller,
+                accumulator: &mut self.accumulator,
+                new_runs: Default::default(),
+            };
+            join_slice(key_join, self.hash_seed, &self.frames, &mut self.live_flows);
+            self.frames.retain(|frame| frame.slice_start_ms != slice_start_ms);
+        }
+        self.live_flows.retain(|_, runs| {
+            runs.retain(|run| run.is_live_at(joined_until_ms));
+            !runs.is_empty()
+        });
+    }
+
+    /// Returns the signed deltas produced since the last call.
+    pub fn take_totals(&mut self) -> Totals {
+        std::mem::take(self.accumulator.flush_cells(&self.classes))
+    }
+
+    /// Takes over the partitions, flows and untaken totals of `other`, which must be at the same time.
+    pub fn merge(&mut self, mut other: Joiner) -> Result<(), JoinError> {
+        if other.time_ms != self.time_ms {
+            return Err(JoinError::TimeMismatch {
+                subject: "merged joiner",
+                actual_ms: other.time_ms,
+                expected_ms: self.time_ms,
+            });
+        }
+        if !self.partitions.is_disjoint(&other.partitions) {
+            return Err(JoinError::OverlappingPartitions);
+        }
+        self.accumulator.flush_cells(&self.classes).merge(&other.take_totals());
+        self.partitions = self.partitions.union(&other.partitions);
+        self.frames.append(&mut other.frames);
+        let class_indexes = self.classes.import_names(other.classes.names());
+        if class_indexes.iter().zip(0..).any(|(&index, other_index)| index != other_index) {
+            for run in other.live_flows.values_mut().flatten() {
+                *run = run.translate_classes(&class_indexes).expect("a joiner's flows use its own classes");
+            }
+        }
+        self.live_flows.append(&mut other.live_flows);
+        Ok(())
+    }
+
+    /// Drops the state of the partitions outside `partitions`. Totals that were not yet taken are kept.
+    pub fn retain(&mut self, partitions: &PartitionSet) {
+        self.partitions = self.partitions.intersection(partitions);
+        self.frames.retain_mut(|frame| frame.retain_partitions(partitions));
+        self.live_flows.retain(|&partition, _| partitions.contains(partition));
+    }
+}

@@ -1,0 +1,79 @@
+//! The flow key's byte layout and its keyed hash.
+
+use splitpath_record::{Address, Endpoint, PARTITION_COUNT, protocol};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+pub(crate) const IPV4_KEY_BYTES: usize = 13;
+pub(crate) const IPV6_KEY_BYTES: usize = 37;
+const IPV4_MAPPED_PREFIX: [u8; 12] = [0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0xff, 0xff];
+
+/// 32 bits of a key's hash, independent of its partition. Never 0, which marks a removed flow.
+pub(crate) type Fingerprint = u32;
+
+/// The protocol, both ports, the last 4 bytes of both addresses and, unless both are IPv4, their first 12 bytes.
+///
+/// The endpoints are in sorted order, so both directions of a connection have the same key and hash.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct FlowKey<'a>(&'a [u8]);
+
+impl<'a> FlowKey<'a> {
+    /// Encodes the key of the sorted `endpoints` in `buffer`.
+    #[inline(always)]
+    pub fn encode(protocol: u8, endpoints: &[Endpoint; 2], buffer: &'a mut [u8; IPV6_KEY_BYTES]) -> Self {
+        buffer[0] = protocol;
+        for (side, endpoint) in endpoints.iter().enumerate() {
+            buffer[1 + 2 * side..][..2].copy_from_slice(&endpoint.port.to_le_bytes());
+            buffer[5 + 4 * side..][..4].copy_from_slice(&endpoint.address.0[12..]);
+            buffer[IPV4_KEY_BYTES + 12 * side..][..12].copy_from_slice(&endpoint.address.0[..12]);
+        }
+        let is_ipv4 = endpoints[0].address.is_ipv4() & endpoints[1].address.is_ipv4();
+        Self(&buffer[..Self::get_length(!is_ipv4)])
+    }
+
+    /// Removes a key from the front of `input`.
+    #[inline(always)]
+    pub fn take_from(input: &mut &'a [u8], is_ipv6: bool) -> Option<Self> {
+        input.split_off(..Self::get_length(is_ipv6)).map(Self)
+    }
+
+    #[inline(always)]
+    pub const fn get_length(is_ipv6: bool) -> usize {
+        IPV4_KEY_BYTES + is_ipv6 as usize * (IPV6_KEY_BYTES - IPV4_KEY_BYTES)
+    }
+
+    #[inline(always)]
+    pub fn as_bytes(self) -> &'a [u8] {
+        self.0
+    }
+
+    #[inline(always)]
+    pub fn is_ipv6(self) -> bool {
+        self.0.len() == IPV6_KEY_BYTES
+    }
+
+    #[inline(always)]
+    pub fn protocol(self) -> u8 {
+        self.0[0]
+    }
+
+    #[inline(always)]
+    pub fn is_tcp(self) -> bool {
+        self.protocol() == protocol::TCP
+    }
+
+    #[inline(always)]
+    pub fn get_endpoint(self, side: usize) -> Endpoint {
+        let mut address = [0; 16];
+        let prefix = if self.is_ipv6() { &self.0[IPV4_KEY_BYTES + 12 * side..][..12] } else { &IPV4_MAPPED_PREFIX };
+        address[..12].copy_from_slice(prefix);
+        address[12..].copy_from_slice(&self.0[5 + 4 * side..][..4]);
+        Endpoint { address: Address(address), port: u16::from_le_bytes([self.0[1 + 2 * side], self.0[2 + 2 * side]]) }
+    }
+
+    /// Returns the key's partition and fingerprint under the cluster's secret `hash_seed`.
+    #[inline(always)]
+    pub fn compute_hash(self, hash_seed: u64) -> (u16, Fingerprint) {
+        let hash = xxh3_64_with_seed(self.0, hash_seed);
+        ((hash >> 32) as u16 % PARTITION_COUNT, (hash as u32).max(1))
+    }
+}

@@ -1,0 +1,181 @@
+//! Turns the records of one flow key into flows, labels them and counts them.
+
+use crate::accumulator::Accumulator;
+use crate::boundary::Boundary;
+use crate::flow::Flow;
+use crate::head::{Head, compute_volume};
+use crate::key::{Fingerprint, FlowKey};
+use crate::label::Labeller;
+use crate::live_flows::FlowRun;
+use splitpath_record::time::SLICE_MS;
+use splitpath_record::{Attributes, JoinSettings, TapId};
+use splitpath_report::Counters;
+
+/// Flows that expire within this time after their slice share a run, so that longer timeouts do not retain them.
+const SHORT_LIFETIME_MS: u64 = 90_000;
+
+/// An entry of a frame's dictionary of attributes, with the values derived from it.
+pub(crate) struct Origin<'a> {
+    pub tap: TapId,
+    pub attributes: Attributes<'a>,
+    /// The accumulator's row for the tap and direction.
+    pub row_offset: usize,
+    /// The side flags of a record without and with a server name.
+    pub side_flags: [u8; 2],
+}
+
+/// A decoded record without its key.
+#[derive(Clone, Copy)]
+pub(crate) struct Summary<'a> {
+    pub start_ms: u64,
+    pub end_ms: u64,
+    pub byte_count: u64,
+    pub packet_count: u64,
+    pub is_second_side: bool,
+    pub side_flags: u8,
+    pub origin: &'a Origin<'a>,
+    pub server_name: &'a [u8],
+    /// A keyed 64-bit hash of `server_name`, which an idle flow keeps instead of the name. It is 0 for an empty name
+    /// and for TCP, whose port reuse does not depend on names.
+    pub name_digest: u64,
+}
+
+impl Summary<'_> {
+    #[inline(always)]
+    pub fn side(&self) -> usize {
+        self.is_second_side.into()
+    }
+}
+
+/// The outputs of the join of one slice.
+pub(crate) struct KeyJoin<'a> {
+    pub settings: JoinSettings,
+    pub slice_start_ms: u64,
+    /// At least a join window after the end of the slice. All records that start before it are known.
+    pub lookahead_end_ms: u64,
+    pub labeller: &'a mut Labeller,
+    pub accumulator: &'a mut Accumulator,
+    /// The current partition's flows that outlive the slice: those with a short lifetime, then the others.
+    pub new_runs: [FlowRun; 2],
+}
+
+impl KeyJoin<'_> {
+    /// Counts those of one key's `records` that start in the slice. `records` also has all of the key's records before
+    /// `lookahead_end_ms`. `flow` is the key's live flow.
+    pub fn join_records<'a, 'b: 'a>(
+        &mut self,
+        key: FlowKey,
+        fingerprint: Fingerprint,
+        mut flow: Option<Flow<'a>>,
+        records: &mut [Summary<'b>],
+    ) {
+        // The link decides ties, so that the flow is counted on the same link in any order of arrival.
+        records.sort_unstable_by_key(|record| {
+            (record.start_ms, record.server_name, record.origin.tap, record.origin.attributes.direction)
+        });
+        let mut remaining = &*records;
+        let slice_end_ms = self.slice_start_ms + SLICE_MS;
+        for simultaneous in group_by_start(records).take_while(|group| group[0].start_ms < slice_end_ms) {
+            match &mut flow {
+                Some(flow) if !flow.boundary.is_ended_by(simultaneous, &self.settings) => {
+                    if flow.pending_join.is_some()
+                        && simultaneous.iter().any(|record| !flow.boundary.has_side(record.side()))
+                    {
+                        self.join_late(key, flow, remaining);
+                    }
+                    self.count_records(flow, simultaneous, false);
+                }
+                _ => {
+                    let flow = flow.insert(self.start_flow(key, remaining));
+                    self.count_records(flow, simultaneous, true);
+                }
+            }
+            remaining = &remaining[simultaneous.len()..];
+        }
+        if let Some(flow) = &flow {
+            self.store_flow(
+                key,
+                fingerprint,
+                flow,
+                remaining.first().map_or(self.lookahead_end_ms, |record| record.start_ms),
+            );
+        }
+    }
+
+    /// Keeps `flow` unless it expires before `next_start_ms`, the earliest possible start of the key's next record.
+    #[inline(always)]
+    fn store_flow(&mut self, key: FlowKey, fingerprint: Fingerprint, flow: &Flow, next_start_ms: u64) {
+        let expiry_ms = flow.boundary.get_expiry_ms(&self.settings);
+        if expiry_ms >= next_start_ms {
+            let is_long_lived = expiry_ms >= self.slice_start_ms + SLICE_MS + SHORT_LIFETIME_MS;
+            self.new_runs[usize::from(is_long_lived)].push_flow(fingerprint, key, flow, expiry_ms);
+        }
+    }
+
+    /// Returns the labelled, still empty flow that starts with the first of `records`.
+    #[inline]
+    fn start_flow<'a>(&mut self, key: FlowKey, records: &[Summary<'a>]) -> Flow<'a> {
+        let boundary = Boundary::new(key.is_tcp(), records[0].start_ms);
+        let mut head = Head::default();
+        let volumes = self.read_head(&mut head, boundary, records);
+        let label = head.decide_label(key, volumes, self.labeller);
+        Flow { boundary, label, pending_join: (!head.is_two_sided()).then(Box::default) }
+    }
+
+    /// Relabels `flow`, whose second side appears at the start of `records`, and moves the counters of that hour.
+    #[cold]
+    fn join_late<'a>(&mut self, key: FlowKey, flow: &mut Flow<'a>, records: &[Summary<'a>]) {
+        let Some(mut pending_join) = flow.pending_join.take() else { return };
+        self.read_head(&mut pending_join.head, flow.boundary, records);
+        let label = pending_join.head.decide_label(key, [0; 2], self.labeller);
+        for &(time_ms, link, counters) in pending_join.retain_hour(records[0].start_ms) {
+            self.accumulator.add_delta(time_ms, link, flow.label, -counters);
+            self.accumulator.add_delta(time_ms, link, label, counters);
+        }
+        flow.label = label;
+    }
+
+    /// Adds to `head` the flow's records that start within a join window of the first of `records`. `boundary`
+    /// describes the flow before them. Returns each side's volume.
+    #[inline(always)]
+    fn read_head<'a>(&self, head: &mut Head<'a>, mut boundary: Boundary, records: &[Summary<'a>]) -> [u128; 2] {
+        let head_end_ms = records[0].start_ms + self.settings.join_window_ms;
+        let mut volumes = [0; 2];
+        for (index, simultaneous) in group_by_start(records).enumerate() {
+            if index > 0
+                && (simultaneous[0].start_ms > head_end_ms || boundary.is_ended_by(simultaneous, &self.settings))
+            {
+                break;
+            }
+            head.add_records(simultaneous);
+            for record in simultaneous {
+                boundary.add_record(record);
+                volumes[record.side()] += compute_volume(record, head_end_ms);
+            }
+        }
+        volumes
+    }
+
+    #[inline(always)]
+    fn count_records<'a>(&mut self, flow: &mut Flow<'a>, simultaneous: &[Summary<'a>], mut is_first: bool) {
+        for record in simultaneous {
+            let Summary { start_ms, byte_count, packet_count, origin, .. } = *record;
+            flow.boundary.add_record(record);
+            self.accumulator.add_record(origin.row_offset, flow.label, byte_count, packet_count, is_first);
+            if let Some(pending_join) = &mut flow.pending_join {
+                let counters =
+                    Counters { bytes: byte_count.into(), packets: packet_count.into(), flows: is_first.into() };
+                pending_join.add_counters(start_ms, (origin.tap, origin.attributes.direction), counters);
+            }
+            is_first = false;
+        }
+        if let Some(pending_join) = &mut flow.pending_join {
+            pending_join.head.add_records(simultaneous);
+        }
+    }
+}
+
+#[inline(always)]
+fn group_by_start<'a, 'b>(records: &'b [Summary<'a>]) -> impl Iterator<Item = &'b [Summary<'a>]> {
+    records.chunk_by(|left, right| left.start_ms == right.start_ms)
+}
