@@ -53,3 +53,26 @@ impl std::ops::AddAssign for TapCounters {
         self.packets += other.packets;
     }
 }
+
+/// States that the batches `0..batch_count` of a stream are saved, and where its source continues after them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SavedPrefix {
+    pub batch_count: u64,
+    pub watermark_ms: u64,
+    pub source_position: Bytes,
+}
+
+impl SavedPrefix {
+    /// Returns the prefix whose last batch has `sequence` and `header`.
+    pub fn from_last_batch(sequence: u64, header: &BatchHeader) -> Self {
+        let source_position = header.source_position.clone();
+        Self { batch_count: sequence + 1, watermark_ms: header.watermark_ms, source_position }
+    }
+
+    /// Replaces this prefix if `other` is longer.
+    pub fn extend_to(&mut self, other: &Self) {
+        if other.batch_count > self.batch_count {
+            *self = other.clone();
+        }
+    }
+}

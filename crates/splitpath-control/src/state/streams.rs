@@ -1,9 +1,9 @@
 //! The tap registry and the life cycle of streams: open, fenced, sealed.
 
 use super::{ClusterState, Rejection};
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use splitpath_record::{BatchHeader, NodeId, StreamId, TapId};
+pub use splitpath_record::SavedPrefix;
+use splitpath_record::{NodeId, StreamId, TapId};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// The number of nodes that must sync a batch before it is saved.
@@ -11,29 +11,6 @@ pub const COPY_COUNT: usize = 2;
 const MAX_ELIGIBLE_COUNT: usize = 8;
 const MAX_TAP_NAME_BYTES: usize = 128;
 const MAX_POSITION_BYTES: usize = 1 << 20;
-
-/// States that the batches `0..batch_count` of a stream are saved, and where its source continues after them.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SavedPrefix {
-    pub batch_count: u64,
-    pub watermark_ms: u64,
-    pub source_position: Bytes,
-}
-
-impl SavedPrefix {
-    /// Returns the prefix whose last batch has `sequence` and `header`.
-    pub fn from_last_batch(sequence: u64, header: &BatchHeader) -> Self {
-        let source_position = header.source_position.clone();
-        Self { batch_count: sequence + 1, watermark_ms: header.watermark_ms, source_position }
-    }
-
-    /// Replaces this prefix if `other` is longer.
-    pub fn extend_to(&mut self, other: &Self) {
-        if other.batch_count > self.batch_count {
-            *self = other.clone();
-        }
-    }
-}
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tap {
