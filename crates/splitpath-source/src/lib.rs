@@ -1,1 +1,17 @@
 //! Readers of flow record files.
+//!
+//! A `Decoder` turns bytes into records and does no I/O. `FileSource` runs decoders over files, and adds exact
+//! watermarks and a position from which it resumes.
+
+mod decoder;
+mod file_source;
+mod input;
+mod position;
+mod record_file;
+mod start_index;
+mod text;
+
+pub use decoder::{DecodeResult, Decoder, InvalidRecord, MAX_UNIT_BYTES, create_decoder};
+pub use file_source::{FileOptions, FileSource};
+pub use record_file::read_file_records;
+pub use text::parse_time;

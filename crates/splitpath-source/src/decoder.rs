@@ -1,0 +1,48 @@
+//! The interface of input formats, and their detection.
+
+use crate::text::{CsvDecoder, JsonDecoder};
+use jiff::tz::TimeZone;
+use splitpath_record::Record;
+
+/// The largest row, object or frame. A reader refuses input if a decoder needs more bytes than this to continue.
+pub const MAX_UNIT_BYTES: usize = 1 << 20;
+
+/// A unit of input that is not a valid record.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{location}: {cause}")]
+pub struct InvalidRecord {
+    /// The line and column, or the byte offset in a binary format.
+    pub location: String,
+    pub cause: String,
+    /// The number of bytes to skip to continue with the next unit.
+    pub length: usize,
+    /// The record's `bytes` value, if it is readable.
+    pub byte_count: Option<u64>,
+}
+
+/// The length of the decoded unit, or 0 if the input does not hold a whole unit.
+pub type DecodeResult = Result<usize, Box<InvalidRecord>>;
+
+/// Decodes one input stream, one unit at a time. A unit is a row, an object or a message, with any number of records.
+pub trait Decoder: Send {
+    /// Decodes the unit at the front of `input`, and passes its valid, normalised records to `emit_record`.
+    ///
+    /// `is_last` says that no bytes follow `input`, so that an incomplete unit is an error. A call that returns 0 or an
+    /// error emits no record.
+    fn decode_unit(&mut self, input: &[u8], is_last: bool, emit_record: &mut dyn FnMut(&Record)) -> DecodeResult;
+
+    /// Like `decode_unit`, but only lowers `min_start_ms` to the records' earliest start. It may skip validation and
+    /// cover several units. A decoder is used either for scanning or for decoding.
+    fn scan_unit(&mut self, input: &[u8], is_last: bool, min_start_ms: &mut u64) -> DecodeResult {
+        self.decode_unit(input, is_last, &mut |record| *min_start_ms = record.start_ms.min(*min_start_ms))
+    }
+}
+
+/// Returns the decoder for a stream that begins with `head`, which holds at least its first non-blank line.
+/// `time_zone` applies to times that have no UTC offset.
+pub fn create_decoder(head: &[u8], time_zone: Option<TimeZone>) -> Box<dyn Decoder> {
+    match head.trim_ascii_start() {
+        [b'{' | b'[', ..] => Box::new(JsonDecoder::new(time_zone)),
+        _ => Box::new(CsvDecoder::new(time_zone)),
+    }
+}

@@ -1,0 +1,256 @@
+//! The `Source` of a tap that sends a list of files.
+
+use crate::input::Input;
+use crate::position::{MAX_LISTED_FILE_COUNT, Position, SavedFile};
+use crate::record_file::RecordFile;
+use crate::start_index::StartIndex;
+use anyhow::{Context, Result, ensure};
+use jiff::tz::TimeZone;
+use splitpath_record::time::{HOUR_MS, align_down, format_time};
+use splitpath_record::{BatchBuilder, JoinSettings, Record, Source, SourceProgress};
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+use xxhash_rust::xxh3::xxh3_64;
+
+/// How a `FileSource` reads times and where its watermark ends.
+#[derive(Clone, Debug)]
+pub struct FileOptions {
+    /// The final watermark. By default it is the end of the last hour that has records, plus `join_window_ms`.
+    pub until_ms: Option<u64>,
+    pub join_window_ms: u64,
+    /// The zone of times that have no UTC offset. Without it they are invalid.
+    pub time_zone: Option<TimeZone>,
+}
+
+impl Default for FileOptions {
+    fn default() -> Self {
+        Self { until_ms: None, join_window_ms: JoinSettings::default().join_window_ms, time_zone: None }
+    }
+}
+
+struct ScannedFile {
+    path: PathBuf,
+    path_hash: u64,
+    stored_length: u64,
+    start_index: StartIndex,
+    /// The part that was saved when the source last resumed.
+    saved: Option<SavedFile>,
+}
+
+impl ScannedFile {
+    fn scan(path: &Path, options: &FileOptions) -> Result<Self> {
+        Ok(Self {
+            path: path.to_owned(),
+            path_hash: xxh3_64(path.canonicalize()?.as_os_str().as_encoded_bytes()),
+            stored_length: path.metadata()?.len(),
+            start_index: RecordFile::new(Input::open(path, false)?, options.time_zone.clone())?.scan_start_times(),
+            saved: None,
+        })
+    }
+
+    fn format_path(&self) -> String {
+        self.path.display().to_string()
+    }
+
+    /// Returns the longest of `candidates` whose saved bytes are a prefix of this file.
+    fn find_saved_part<'a>(
+        &self,
+        candidates: impl Iterator<Item = &'a mut SavedFile>,
+    ) -> Result<Option<&'a mut SavedFile>> {
+        let mut candidates: Vec<_> = candidates.collect();
+        candidates.sort_by_key(|candidate| candidate.prefix.length);
+        let (mut input, mut longest_match) = (Input::open(&self.path, true)?, None);
+        for candidate in candidates {
+            input.skip_to(candidate.prefix.length)?;
+            if input.compute_prefix() == candidate.prefix {
+                longest_match = Some(candidate);
+            }
+        }
+        Ok(longest_match)
+    }
+
+    /// Finds this file in `position`: by path, or else by content among the entries whose path is not in
+    /// `command_path_hashes`, which recognises a file that was moved or compressed.
+    fn restore_saved_part(&mut self, position: &mut Position, command_path_hashes: &BTreeSet<u64>) -> Result<()> {
+        self.saved = position.files.iter().find(|saved| saved.path_hash == self.path_hash).copied();
+        if let Some(mut saved) = self.saved {
+            ensure!(
+                self.find_saved_part(std::iter::once(&mut saved))?.is_some(),
+                "the first {} records ({} bytes) are already saved, and that part of the file has changed; \
+                 restore it, or give a file of new records another name",
+                saved.record_count,
+                saved.prefix.length
+            );
+            return Ok(());
+        }
+        let unclaimed = position.files.iter_mut().filter(|saved| !command_path_hashes.contains(&saved.path_hash));
+        if let Some(saved) = self.find_saved_part(unclaimed)? {
+            tracing::info!("{}: {} records were saved under another path", self.path.display(), saved.record_count);
+            saved.path_hash = self.path_hash;
+            self.saved = Some(*saved);
+            return Ok(());
+        }
+        ensure!(
+            position.unidentified_start_ms == 0
+                || self.start_index.get_min_start_after(0) > position.unidentified_start_ms,
+            "cannot tell whether this file was sent: a tap identifies its last {MAX_LISTED_FILE_COUNT} files, and any \
+             other file must have only valid records that start after {}",
+            format_time(position.unidentified_start_ms)
+        );
+        Ok(())
+    }
+}
+
+/// The file being sent.
+struct OpenFile {
+    records: RecordFile,
+    record_count: u64,
+    min_start_ms: u64,
+}
+
+impl OpenFile {
+    /// Opens `file` after its saved records. They are decoded again, because decoders have state.
+    fn open(file: &ScannedFile, options: &FileOptions) -> Result<Self> {
+        let mut records = RecordFile::new(Input::open(&file.path, true)?, options.time_zone.clone())?;
+        let (saved_count, min_start_ms) =
+            file.saved.map_or((0, u64::MAX), |saved| (saved.record_count, saved.min_start_ms));
+        let mut record_count = 0;
+        while record_count < saved_count && records.read_unit(&mut |_| record_count += 1)? {}
+        ensure!(record_count == saved_count, "{saved_count} records are saved, but that part now has {record_count}");
+        Ok(Self { records, record_count, min_start_ms })
+    }
+}
+
+/// Sends files in the given order, each record once, with the exact watermark of the records not yet read.
+pub struct FileSource {
+    options: FileOptions,
+    files: Vec<ScannedFile>,
+    position: Position,
+    /// `files[position.completed_count]`, once reading has begun.
+    open_file: Option<OpenFile>,
+    /// The error that ended the previous read, which returned the valid records before it.
+    pending_error: Option<anyhow::Error>,
+}
+
+impl FileSource {
+    /// Scans the start times of all files.
+    pub fn open(paths: impl IntoIterator<Item = impl AsRef<Path>>, options: FileOptions) -> Result<Self> {
+        let (mut files, mut path_hashes) = (Vec::new(), BTreeSet::new());
+        for path in paths {
+            let path = path.as_ref();
+            let file = ScannedFile::scan(path, &options).with_context(|| path.display().to_string())?;
+            ensure!(path_hashes.insert(file.path_hash), "{} is given twice", path.display());
+            files.push(file);
+        }
+        Ok(Self { options, files, position: Position::default(), open_file: None, pending_error: None })
+    }
+
+    /// Returns whether the leading files are the ones that the position's command completed.
+    fn is_same_command(&self) -> bool {
+        let Some(files) = self.files.get(..self.position.completed_count) else { return false };
+        let digest = files.iter().try_fold(0u64, |sum, file| {
+            let mut input = Input::open(&file.path, true).ok()?;
+            input.skip_to(u64::MAX).ok()?;
+            Some(sum.wrapping_add(input.compute_prefix().digest))
+        });
+        digest == Some(self.position.completed_digest)
+    }
+
+    /// Reads from the current file until it ends or `builder` holds `piece_limit` records, and updates the position.
+    fn read_file(
+        &mut self,
+        builder: &mut BatchBuilder,
+        piece_limit: usize,
+        progress: &mut SourceProgress,
+    ) -> Result<()> {
+        let file = &self.files[self.position.completed_count];
+        let open_file = match &mut self.open_file {
+            Some(open_file) => open_file,
+            None => self.open_file.insert(OpenFile::open(file, &self.options)?),
+        };
+        let (previous_count, latest_time_ms) = (open_file.record_count, &mut self.position.latest_time_ms);
+        let mut has_more = Ok(true);
+        while matches!(has_more, Ok(true)) && builder.record_count() < piece_limit {
+            has_more = open_file.records.read_unit(&mut |record: &Record| {
+                open_file.record_count += 1;
+                open_file.min_start_ms = open_file.min_start_ms.min(record.start_ms);
+                // A record that ends exactly on an hour boundary has no piece in the next hour.
+                *latest_time_ms = record.start_ms.max(record.end_ms - 1).max(*latest_time_ms);
+                builder.push(record);
+            });
+        }
+        progress.record_count += open_file.record_count - previous_count;
+        let saved = SavedFile {
+            path_hash: file.path_hash,
+            prefix: open_file.records.input.compute_prefix(),
+            record_count: open_file.record_count,
+            min_start_ms: open_file.min_start_ms,
+        };
+        if matches!(has_more, Ok(false)) {
+            self.position.complete_file(saved);
+            self.open_file = None;
+        } else {
+            self.position.update_file(saved);
+        }
+        has_more.map(drop)
+    }
+
+    fn compute_watermark(&self) -> u64 {
+        let mut current_offset = self.open_file.as_ref().map(|file| file.records.input.consumed_length());
+        let unread_minima = self.files[self.position.completed_count..].iter().map(|file| {
+            let offset = current_offset.take().or(file.saved.map(|saved| saved.prefix.length));
+            file.start_index.get_min_start_after(offset.unwrap_or(0))
+        });
+        match (unread_minima.min().unwrap_or(u64::MAX), self.options.until_ms) {
+            (min_start_ms, Some(until_ms)) => min_start_ms.min(until_ms),
+            (u64::MAX, None) if self.position.latest_time_ms == 0 => 0,
+            (u64::MAX, None) => {
+                align_down(self.position.latest_time_ms, HOUR_MS) + HOUR_MS + self.options.join_window_ms
+            }
+            (min_start_ms, None) => min_start_ms,
+        }
+    }
+
+    fn compute_completed_fraction(&mut self) -> Result<f64> {
+        let sum_lengths =
+            |files: &[ScannedFile]| files.iter().map(|file| file.stored_length.max(1)).sum::<u64>() as f64;
+        let offset = self.open_file.as_mut().map_or(Ok(0.0), |file| file.records.input.estimate_stored_offset())?;
+        Ok(((sum_lengths(&self.files[..self.position.completed_count]) + offset) / sum_lengths(&self.files)).min(1.0))
+    }
+}
+
+impl Source for FileSource {
+    fn resume_from(&mut self, position: &[u8], _watermark_ms: u64) -> Result<()> {
+        (self.position, self.open_file, self.pending_error) = (Position::decode(position)?, None, None);
+        if self.position.completed_count == 0 || !self.is_same_command() {
+            self.position.start_command();
+        }
+        let path_hashes = self.files.iter().map(|file| file.path_hash).collect();
+        for file in &mut self.files[self.position.completed_count..] {
+            file.restore_saved_part(&mut self.position, &path_hashes).with_context(|| file.format_path())?;
+        }
+        Ok(())
+    }
+
+    fn read_records(&mut self, builder: &mut BatchBuilder, max_record_count: usize) -> Result<SourceProgress> {
+        let piece_limit = builder.record_count().saturating_add(max_record_count);
+        let mut progress = SourceProgress::default();
+        while self.pending_error.is_none()
+            && self.position.completed_count < self.files.len()
+            && builder.record_count() < piece_limit
+        {
+            let result = self.read_file(builder, piece_limit, &mut progress);
+            self.pending_error = result.with_context(|| self.files[self.position.completed_count].format_path()).err();
+        }
+        if let Some(error) = self.pending_error.take_if(|_| progress.record_count == 0) {
+            return Err(error);
+        }
+        Ok(SourceProgress {
+            watermark_ms: self.compute_watermark(),
+            position: self.position.encode(),
+            completed_fraction: Some(self.compute_completed_fraction()?),
+            is_finished: self.position.completed_count == self.files.len(),
+            ..progress
+        })
+    }
+}

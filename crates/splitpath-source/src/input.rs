@@ -1,0 +1,127 @@
+//! A sliding window over a file's decompressed bytes, with a digest of the bytes consumed.
+
+use crate::MAX_UNIT_BYTES;
+use anyhow::{Result, ensure};
+use encoding_rs_io::DecodeReaderBytesBuilder;
+use flate2::read::MultiGzDecoder;
+use serde::{Deserialize, Serialize};
+use std::fs::File;
+use std::io::Read;
+use std::io::Seek;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::sync::Arc;
+use xxhash_rust::xxh3::Xxh3Default;
+
+/// Small enough to stay in the L2 cache between the read and the decoder.
+const INITIAL_BUFFER_BYTES: usize = 128 << 10;
+
+/// Identifies the first `length` decompressed bytes of a file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Prefix {
+    pub length: u64,
+    /// XXH3-64.
+    pub digest: u64,
+}
+
+pub(crate) struct Input {
+    file: Arc<File>,
+    reader: Box<dyn Read + Send>,
+    buffer: Vec<u8>,
+    /// The decompressed offset of `buffer[0]`.
+    buffer_offset: u64,
+    window_start: usize,
+    window_end: usize,
+    is_at_end: bool,
+    /// Covers the bytes before `buffer_offset`.
+    hasher: Option<Xxh3Default>,
+}
+
+impl Input {
+    /// Opens a plain, gzip or zstd file. A byte order mark is removed, and UTF-16 after one becomes UTF-8.
+    pub fn open(path: &Path, needs_digest: bool) -> Result<Self> {
+        ensure!(path.metadata()?.is_file(), "expected a regular file, because it is read more than once");
+        let file = Arc::new(File::open(path)?);
+        let mut magic = [0; 4];
+        file.read_at(&mut magic, 0)?;
+        let decompressed: Box<dyn Read + Send> = match magic {
+            [0x1f, 0x8b, ..] => Box::new(MultiGzDecoder::new(file.clone())),
+            [0x28, 0xb5, 0x2f, 0xfd] | [0x50..=0x5f, 0x2a, 0x4d, 0x18] => Box::new(zstd::Decoder::new(file.clone())?),
+            _ => Box::new(file.clone()),
+        };
+        Ok(Self {
+            file,
+            reader: Box::new(DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(decompressed)),
+            buffer: vec![0; INITIAL_BUFFER_BYTES],
+            buffer_offset: 0,
+            window_start: 0,
+            window_end: 0,
+            is_at_end: false,
+            hasher: needs_digest.then(Xxh3Default::new),
+        })
+    }
+
+    /// Returns the bytes that are read but not consumed.
+    #[inline]
+    pub fn window(&self) -> &[u8] {
+        &self.buffer[self.window_start..self.window_end]
+    }
+
+    /// Returns whether the window reaches the end of the file.
+    #[inline]
+    pub fn is_at_end(&self) -> bool {
+        self.is_at_end
+    }
+
+    #[inline]
+    pub fn consume_bytes(&mut self, length: usize) {
+        self.window_start += length;
+    }
+
+    #[inline]
+    pub fn consumed_length(&self) -> u64 {
+        self.buffer_offset + self.window_start as u64
+    }
+
+    /// Reads more bytes into the window, or finds the end of the file.
+    pub fn extend_window(&mut self) -> Result<()> {
+        if let Some(hasher) = &mut self.hasher {
+            hasher.update(&self.buffer[..self.window_start]);
+        }
+        self.buffer_offset = self.consumed_length();
+        self.buffer.copy_within(self.window_start..self.window_end, 0);
+        self.window_end -= std::mem::take(&mut self.window_start);
+        if self.window_end == self.buffer.len() {
+            let offset = self.buffer_offset;
+            ensure!(self.window_end < MAX_UNIT_BYTES, "the record at byte {offset} exceeds {MAX_UNIT_BYTES} bytes");
+            self.buffer.resize(2 * self.window_end, 0);
+        }
+        let length = self.reader.read(&mut self.buffer[self.window_end..])?;
+        self.window_end += length;
+        self.is_at_end = length == 0;
+        Ok(())
+    }
+
+    /// Consumes bytes up to `offset` or the end of the file, whichever is first.
+    pub fn skip_to(&mut self, offset: u64) -> Result<()> {
+        while self.buffer_offset + (self.window_end as u64) < offset && !self.is_at_end {
+            self.window_start = self.window_end;
+            self.extend_window()?;
+        }
+        self.window_start = (offset - self.buffer_offset).min(self.window_end as u64) as usize;
+        Ok(())
+    }
+
+    /// Identifies the consumed bytes. The input must have been opened with `needs_digest`.
+    pub fn compute_prefix(&self) -> Prefix {
+        let mut hasher = self.hasher.clone().expect("the input was opened with needs_digest");
+        hasher.update(&self.buffer[..self.window_start]);
+        Prefix { length: self.consumed_length(), digest: hasher.digest() }
+    }
+
+    /// Estimates how many stored (compressed) bytes the consumed bytes came from.
+    pub fn estimate_stored_offset(&mut self) -> Result<f64> {
+        let read_length = self.buffer_offset + self.window_end as u64;
+        Ok(self.file.stream_position()? as f64 * self.consumed_length() as f64 / read_length.max(1) as f64)
+    }
+}

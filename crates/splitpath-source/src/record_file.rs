@@ -1,0 +1,86 @@
+//! Runs a decoder over one file.
+
+use crate::input::Input;
+use crate::start_index::{StartIndex, StartIndexBuilder};
+use crate::{DecodeResult, Decoder, create_decoder};
+use anyhow::{Context, Result};
+use jiff::tz::TimeZone;
+use splitpath_record::Record;
+use std::path::Path;
+
+/// The number of bytes from which the format is detected.
+const HEAD_BYTES: usize = 512;
+
+pub(crate) struct RecordFile {
+    pub input: Input,
+    decoder: Box<dyn Decoder>,
+}
+
+impl RecordFile {
+    pub fn new(mut input: Input, time_zone: Option<TimeZone>) -> Result<Self> {
+        while input.window().len() < HEAD_BYTES && !input.is_at_end() {
+            input.extend_window()?;
+        }
+        Ok(Self { decoder: create_decoder(input.window(), time_zone), input })
+    }
+
+    /// Decodes and consumes the next unit. Returns false at the end of the file. An invalid unit is not consumed.
+    #[inline]
+    pub fn read_unit(&mut self, emit_record: &mut dyn FnMut(&Record)) -> Result<bool> {
+        self.consume_unit(|decoder, input| decoder.decode_unit(input.window(), input.is_at_end(), emit_record))
+    }
+
+    /// Reads the start times of the whole file. If one is unreadable it could become any time when the file is
+    /// repaired, so the index then promises nothing. The error is reported when `read_unit` reaches it.
+    pub fn scan_start_times(mut self) -> StartIndex {
+        let mut index = StartIndexBuilder::default();
+        loop {
+            let mut min_start_ms = u64::MAX;
+            match self
+                .consume_unit(|decoder, input| decoder.scan_unit(input.window(), input.is_at_end(), &mut min_start_ms))
+            {
+                Ok(true) => index.add_unit(self.input.consumed_length(), min_start_ms),
+                Ok(false) => return index.finish(),
+                Err(_) => {
+                    index.add_unit(u64::MAX, 0);
+                    return index.finish();
+                }
+            }
+        }
+    }
+
+    #[inline]
+    fn consume_unit(&mut self, mut decode: impl FnMut(&mut dyn Decoder, &Input) -> DecodeResult) -> Result<bool> {
+        loop {
+            let length = decode(self.decoder.as_mut(), &self.input)?;
+            if length > 0 || self.input.is_at_end() {
+                self.input.consume_bytes(length);
+                return Ok(length > 0);
+            }
+            self.input.extend_window()?;
+        }
+    }
+}
+
+/// Calls `visit_record` with each record of the file at `path`, in file order, and stops at the first error.
+pub fn read_file_records(
+    path: &Path,
+    time_zone: Option<TimeZone>,
+    mut visit_record: impl FnMut(&Record) -> Result<()>,
+) -> Result<()> {
+    let format_path = || path.display().to_string();
+    let mut file =
+        Input::open(path, false).and_then(|input| RecordFile::new(input, time_zone)).with_context(format_path)?;
+    let mut result = Ok(());
+    while result.is_ok() {
+        let mut emit_record = |record: &Record| {
+            if result.is_ok() {
+                result = visit_record(record);
+            }
+        };
+        if !file.read_unit(&mut emit_record).with_context(format_path)? {
+            break;
+        }
+    }
+    result
+}

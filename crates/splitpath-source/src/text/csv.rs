@@ -1,0 +1,211 @@
+//! CSV with a header. The header decides the delimiter; title, blank and comment rows are skipped.
+
+use super::address::parse_address;
+use super::column::{COLUMN_COUNT, Column, Fields};
+use super::csv_row::{Row, RowError, RowSplitter};
+use super::field::Field;
+use super::record_parser::{FieldError, RecordParser};
+use crate::{DecodeResult, Decoder, InvalidRecord};
+use jiff::tz::TimeZone;
+use memchr::{memchr, memchr2};
+use splitpath_record::Record;
+
+const DELIMITERS: [u8; 4] = *b",;\t|";
+/// A row with this many column names is the header.
+const MIN_HEADER_NAME_COUNT: usize = 3;
+const ABSENT_FIELD_INDEX: u16 = u16::MAX;
+
+struct Header {
+    field_indexes: [u16; COLUMN_COUNT],
+    /// Excludes blank names at the end of the row.
+    field_count: usize,
+}
+
+impl Header {
+    /// Returns `None` if `row` is not a header, and the cause if it is an invalid one.
+    fn parse(row: Row) -> Option<Result<Self, String>> {
+        let columns: Vec<_> = row
+            .iter_fields()
+            .zip(0..)
+            .filter_map(|(name, index)| Some((Column::from_name(name.as_bytes())?, index)))
+            .collect();
+        if columns.len() < MIN_HEADER_NAME_COUNT {
+            return None;
+        }
+        let mut field_indexes = [ABSENT_FIELD_INDEX; COLUMN_COUNT];
+        for (column, index) in columns {
+            if std::mem::replace(&mut field_indexes[column as usize], index) != ABSENT_FIELD_INDEX {
+                return Some(Err(format!("the header has the column {} twice", column.get_name())));
+            }
+        }
+        let missing =
+            join_names(Column::list_required().filter(|&column| field_indexes[column as usize] == ABSENT_FIELD_INDEX));
+        if !missing.is_empty() {
+            return Some(Err(format!("the header lacks required columns: {missing}")));
+        }
+        let last_index = (0..row.field_count()).rfind(|&index| !row.get_field(index).trim_whitespace().is_empty())?;
+        Some(Ok(Self { field_indexes, field_count: last_index + 1 }))
+    }
+}
+
+fn join_names(columns: impl Iterator<Item = Column>) -> String {
+    columns.map(Column::get_name).collect::<Vec<_>>().join(", ")
+}
+
+struct RowFields<'a> {
+    row: Row<'a>,
+    header: &'a Header,
+}
+
+impl<'a> Fields<'a> for RowFields<'a> {
+    #[inline(always)]
+    fn get_field(&self, column: Column) -> Field<'a> {
+        self.row.get_field(self.header.field_indexes[column as usize].into())
+    }
+}
+
+/// Returns whether `row` has an IP address. Such a row is never skipped as a title or comment.
+fn has_address(row: Row) -> bool {
+    row.iter_fields().any(|field| parse_address(field).is_some())
+}
+
+pub(crate) struct CsvDecoder {
+    splitter: RowSplitter,
+    parser: RecordParser,
+    header: Option<Header>,
+    /// The number of the next line, from 1.
+    line_number: usize,
+    /// The first line that was skipped as a title while no header is known.
+    title_line_number: Option<usize>,
+}
+
+impl CsvDecoder {
+    pub fn new(time_zone: Option<TimeZone>) -> Self {
+        let parser = RecordParser::new(time_zone);
+        Self { splitter: RowSplitter::default(), parser, header: None, line_number: 1, title_line_number: None }
+    }
+
+    /// Passes the next row to `parse_row` if it has the header's fields.
+    #[inline(always)]
+    fn read_row(
+        &mut self,
+        input: &[u8],
+        is_last: bool,
+        parse_row: impl FnOnce(&mut RecordParser, &RowFields) -> Result<(), FieldError>,
+    ) -> DecodeResult {
+        let Some(header) = &self.header else { return self.find_header(input, is_last) };
+        let mut field_error = None;
+        if let Ok(Some(row)) = self.splitter.split_row(input, is_last)
+            && (row.field_count() == header.field_count
+                || row.field_count() > header.field_count && row.is_blank_from(header.field_count))
+        {
+            field_error = parse_row(&mut self.parser, &RowFields { row, header }).err();
+            if field_error.is_none() {
+                self.line_number += row.line_count;
+                return Ok(row.length);
+            }
+        }
+        self.read_irregular_row(input, is_last, field_error)
+    }
+
+    /// Skips a blank row or a comment, adopts the header of a concatenated file, or reports the row as invalid.
+    #[cold]
+    fn read_irregular_row(&mut self, input: &[u8], is_last: bool, field_error: Option<FieldError>) -> DecodeResult {
+        let row = match self.splitter.split_row(input, is_last) {
+            Ok(Some(row)) => row,
+            Ok(None) => return Ok(0),
+            Err(error) => return Err(self.reject_line(input, &error)),
+        };
+        let (line_number, length) = (self.line_number, row.length);
+        self.line_number += row.line_count;
+        if !has_address(row) {
+            if row.is_blank_from(0) || input.starts_with(b"#") {
+                return Ok(length);
+            }
+            if let Some(header) = Header::parse(row) {
+                self.header = Some(header.map_err(|cause| build_line_error(line_number, cause, length))?);
+                return Ok(length);
+            }
+        }
+        let header = self.header.as_ref().expect("read_row has found the header");
+        Err(match field_error {
+            Some(error) => {
+                let column_number = usize::from(header.field_indexes[error.column as usize]) + 1;
+                let location = format!("line {line_number}, column {column_number} ({})", error.column.get_name());
+                error.describe_record(&RowFields { row, header }, location, length)
+            }
+            None => {
+                let location = format!("line {line_number}, column {}", row.field_count().min(header.field_count) + 1);
+                let cause =
+                    format!("expected {} fields as in the header, got {}", header.field_count, row.field_count());
+                Box::new(InvalidRecord { location, cause, length, byte_count: None })
+            }
+        })
+    }
+
+    /// Reports only the first line of a row that cannot be split, so that a live source continues after it.
+    fn reject_line(&mut self, input: &[u8], error: &RowError) -> Box<InvalidRecord> {
+        let location = format!("line {}, column {}", self.line_number, error.field_index + 1);
+        let length = memchr(self.splitter.terminator, input).map_or(input.len(), |end| end + 1);
+        self.line_number += 1;
+        Box::new(InvalidRecord { location, cause: error.cause.to_owned(), length, byte_count: None })
+    }
+
+    /// Reads one line before the first record, and tries it as the header with each delimiter.
+    #[cold]
+    fn find_header(&mut self, input: &[u8], is_last: bool) -> DecodeResult {
+        let report_missing_header = |line_number, length| {
+            let cause = format!("expected a CSV header with the columns {}", join_names(Column::list_required()));
+            Err(build_line_error(line_number, cause, length))
+        };
+        let end = memchr2(b'\n', b'\r', input).unwrap_or(input.len());
+        let carriage_return_count = input[end..].iter().take_while(|&&byte| byte == b'\r').count();
+        let length;
+        (self.splitter.terminator, length) = match input.get(end + carriage_return_count) {
+            Some(b'\n') => (b'\n', end + carriage_return_count + 1),
+            Some(_) => (b'\r', end + carriage_return_count),
+            None if !is_last => return Ok(0),
+            None if input.is_empty() => {
+                return self
+                    .title_line_number
+                    .take()
+                    .map_or(Ok(0), |line_number| report_missing_header(line_number, 0));
+            }
+            None => (b'\n', input.len()),
+        };
+        let line_number = self.line_number;
+        self.line_number += if self.splitter.terminator == b'\r' { carriage_return_count } else { 1 };
+        for delimiter in DELIMITERS {
+            self.splitter.delimiter = delimiter;
+            let Ok(Some(row)) = self.splitter.split_row(&input[..end], true) else { continue };
+            if let Some(header) = Header::parse(row) {
+                self.header = Some(header.map_err(|cause| build_line_error(line_number, cause, length))?);
+                break;
+            }
+            if row.field_count() >= Column::list_required().count() && has_address(row) {
+                return report_missing_header(line_number, length);
+            }
+            if !row.is_blank_from(0) {
+                self.title_line_number.get_or_insert(line_number);
+            }
+        }
+        Ok(length)
+    }
+}
+
+fn build_line_error(line_number: usize, cause: String, length: usize) -> Box<InvalidRecord> {
+    Box::new(InvalidRecord { location: format!("line {line_number}"), cause, length, byte_count: None })
+}
+
+impl Decoder for CsvDecoder {
+    fn decode_unit(&mut self, input: &[u8], is_last: bool, emit_record: &mut dyn FnMut(&Record)) -> DecodeResult {
+        self.read_row(input, is_last, |parser, fields| parser.parse_record(fields, emit_record))
+    }
+
+    fn scan_unit(&mut self, input: &[u8], is_last: bool, min_start_ms: &mut u64) -> DecodeResult {
+        self.read_row(input, is_last, |parser, fields| {
+            *min_start_ms = parser.parse_time(fields, Column::Start)?.min(*min_start_ms);
+            Ok(())
+        })
+    }
+}

@@ -1,0 +1,96 @@
+//! JSON Lines, or one JSON array of objects.
+
+use super::column::Column;
+use super::json_object::{Object, ObjectError, ObjectSplitter};
+use super::record_parser::{FieldError, RecordParser};
+use crate::{DecodeResult, Decoder, InvalidRecord};
+use jiff::tz::TimeZone;
+use memchr::memchr;
+use splitpath_record::Record;
+
+pub(crate) struct JsonDecoder {
+    splitter: ObjectSplitter,
+    parser: RecordParser,
+    /// The number of the current line, from 1.
+    line_number: usize,
+    is_in_array: bool,
+}
+
+impl JsonDecoder {
+    pub fn new(time_zone: Option<TimeZone>) -> Self {
+        Self {
+            splitter: ObjectSplitter::default(),
+            parser: RecordParser::new(time_zone),
+            line_number: 1,
+            is_in_array: false,
+        }
+    }
+
+    /// Passes the next object to `parse_object`, or skips one byte between objects.
+    #[inline(always)]
+    fn read_object(
+        &mut self,
+        input: &[u8],
+        is_last: bool,
+        parse_object: impl FnOnce(&mut RecordParser, &Object) -> Result<(), FieldError>,
+    ) -> DecodeResult {
+        if input.first() != Some(&b'{') {
+            return self.read_separator(input, is_last);
+        }
+        let object = match self.splitter.split_object(input) {
+            Ok(object) => object,
+            Err(ObjectError::Incomplete) if !is_last => return Ok(0),
+            Err(ObjectError::Incomplete) => {
+                return self.reject_line(input, input.trim_ascii_end().len(), "the rest of the object");
+            }
+            Err(ObjectError::Syntax { offset, expected }) => return self.reject_line(input, offset, expected),
+        };
+        let terminator_length = usize::from(input.get(object.length) == Some(&b'\n'));
+        let (line_number, length) = (self.line_number, object.length + terminator_length);
+        self.line_number += object.newline_count + terminator_length;
+        parse_object(&mut self.parser, &object).map(|()| length).map_err(|error| {
+            error.describe_record(&object, format!("line {line_number}, column {}", error.column.get_name()), length)
+        })
+    }
+
+    fn read_separator(&mut self, input: &[u8], is_last: bool) -> DecodeResult {
+        match input.first() {
+            None if is_last && std::mem::take(&mut self.is_in_array) => return self.reject_line(input, 0, "']'"),
+            None => return Ok(0),
+            Some(b'\n') => self.line_number += 1,
+            Some(b' ' | b'\t' | b'\r' | b',') => {}
+            Some(b'[') if !self.is_in_array => self.is_in_array = true,
+            Some(b']') if self.is_in_array => self.is_in_array = false,
+            Some(_) if !is_last && memchr(b'\n', input).is_none() => return Ok(0),
+            Some(_) => return self.reject_line(input, 0, "'{'"),
+        }
+        Ok(1)
+    }
+
+    /// Reports a syntax error at `offset`. Only the first line is invalid, so that a live source continues after it.
+    #[cold]
+    fn reject_line(&mut self, input: &[u8], offset: usize, expected: &str) -> DecodeResult {
+        let lines = input[..offset].split(|&byte| byte == b'\n').zip(self.line_number..);
+        let (line, line_number) = lines.last().expect("split yields at least one item");
+        self.line_number += 1;
+        Err(Box::new(InvalidRecord {
+            location: format!("line {line_number}, column {}", line.len() + 1),
+            cause: format!("invalid JSON: expected {expected}"),
+            length: memchr(b'\n', input).map_or(input.len(), |end| end + 1),
+            byte_count: None,
+        }))
+    }
+}
+
+impl Decoder for JsonDecoder {
+    fn decode_unit(&mut self, input: &[u8], is_last: bool, emit_record: &mut dyn FnMut(&Record)) -> DecodeResult {
+        self.read_object(input, is_last, |parser, object| parser.parse_record(object, emit_record))
+    }
+
+    fn scan_unit(&mut self, input: &[u8], is_last: bool, min_start_ms: &mut u64) -> DecodeResult {
+        self.read_object(input, is_last, |parser, object| {
+            *min_start_ms = parser.parse_time(object, Column::Start)?.min(*min_start_ms);
+            Ok(())
+        })
+    }
+}

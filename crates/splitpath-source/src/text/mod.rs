@@ -1,0 +1,18 @@
+//! The text formats. Each splits its input into `Fields`, which one `RecordParser` validates and normalises.
+//!
+//! Every value parser has a branch-free path for the usual spelling and a general path for all others.
+
+mod address;
+mod column;
+mod csv;
+mod csv_row;
+mod field;
+mod integer;
+mod json;
+mod json_object;
+mod record_parser;
+mod time;
+
+pub(crate) use csv::CsvDecoder;
+pub(crate) use json::JsonDecoder;
+pub use time::parse_time;
