@@ -1,1 +1,22 @@
 //! Replicated storage of published report versions.
+//!
+//! A *publication* is one immutable file with the versions that one Raft entry published. Each publication names the
+//! digest of the previous one and Raft holds the digest of the newest, so a node can verify every byte that it reads
+//! from its own disk or from a peer. A publication is synced to three nodes before it is committed, and every other
+//! node copies it afterwards.
+
+mod archive;
+mod catalog;
+mod client;
+mod protocol;
+mod publication;
+mod publish;
+mod query;
+mod repair;
+mod store;
+mod transfer;
+
+pub use archive::Archive;
+pub use client::fetch_reports;
+pub use publish::PublicationRequest;
+pub use query::{HourQuery, ReportPage, VersionSelection};

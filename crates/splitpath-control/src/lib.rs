@@ -6,6 +6,7 @@ pub mod state;
 
 pub use client::ControlClient;
 pub use control::{Control, ControlConfig, ControlError};
+pub use state::archive::{ArchiveCommand, ArchiveState, PublicationId};
 pub use state::membership::{Member, MemberStatus, MembershipCommand, MembershipState, NodeDescriptor};
 pub use state::settings::{BootstrapConfig, ClusterSettings, Initialization};
 pub use state::{ClusterState, Command, Rejection};

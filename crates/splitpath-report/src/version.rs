@@ -88,7 +88,7 @@ impl VersionHeader {
     }
 
     /// The smallest section that holds what `required` describes.
-    fn find_section(&self, required: SectionKind) -> Option<&Section> {
+    pub fn find_section(&self, required: SectionKind) -> Option<&Section> {
         let is_sufficient = |section: &&Section| match (section.kind, required) {
             (SectionKind::Cells(stored), SectionKind::Cells(required)) => stored.covers(required),
             (stored, required) => stored == required,

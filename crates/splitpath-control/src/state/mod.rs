@@ -1,5 +1,6 @@
 //! The replicated state machine. Applying a command is deterministic and has no side effects.
 
+pub mod archive;
 pub mod membership;
 pub mod settings;
 pub mod streams;
@@ -50,17 +51,6 @@ impl ClusterState {
         }?;
         self.version += 1;
         Ok(())
-    }
-}
-
-// Placeholder: the owner replaces this block with `pub mod archive;`.
-pub mod archive {
-    #[derive(Clone, Default, serde::Serialize, serde::Deserialize)]
-    pub struct ArchiveState {}
-    #[derive(Clone, serde::Serialize, serde::Deserialize)]
-    pub enum ArchiveCommand {}
-    pub(crate) fn apply(_: &mut super::ClusterState, command: ArchiveCommand) -> Result<(), super::Rejection> {
-        match command {}
     }
 }
 

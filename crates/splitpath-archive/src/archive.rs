@@ -1,0 +1,102 @@
+//! The archive service of one node.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::Result;
+use parking_lot::RwLock;
+use splitpath_control::{Control, PublicationId};
+use splitpath_runtime::{Environment, Router, WorkClass};
+
+use crate::catalog::{ArchivedVersion, Catalog};
+use crate::protocol::register_handlers;
+use crate::publication::Manifest;
+use crate::store::Store;
+
+/// Stores, replicates and serves report versions. Clones share one service.
+#[derive(Clone)]
+pub struct Archive {
+    pub(crate) environment: Environment,
+    pub(crate) control: Control,
+    pub(crate) store: Arc<Store>,
+    pub(crate) catalog: Arc<RwLock<Catalog>>,
+    /// Held while the catalog is being extended.
+    catch_up_lock: Arc<tokio::sync::Mutex<()>>,
+}
+
+impl Archive {
+    /// Opens `directory`, registers the handlers and starts the background repair.
+    pub async fn start(
+        environment: Environment,
+        directory: PathBuf,
+        control: Control,
+        router: &Router,
+    ) -> Result<Self> {
+        let disk = environment.disk.clone();
+        let store = Arc::new(environment.run_blocking(WorkClass::Io, || Store::open(disk, directory)).await?);
+        let archive = Self { environment, control, store, catalog: Arc::default(), catch_up_lock: Arc::default() };
+        register_handlers(&archive, router);
+        tokio::spawn(archive.clone().run_repair());
+        Ok(archive)
+    }
+
+    /// Runs `operation` on a blocking thread.
+    pub(crate) fn access_store<T: Send + 'static, O: FnOnce(&Store) -> T + Send + 'static>(
+        &self,
+        operation: O,
+    ) -> impl Future<Output = T> + use<T, O> {
+        let store = self.store.clone();
+        self.environment.run_blocking(WorkClass::Io, move || operation(&store))
+    }
+
+    /// Extends the catalog to `head`, which must be committed. This needs manifests only, not whole files.
+    pub(crate) async fn extend_catalog(&self, head: Option<PublicationId>) -> Result<()> {
+        let _guard = self.catch_up_lock.lock().await;
+        let known_count = self.catalog.read().chain.len() as u64;
+        let mut manifests = Vec::new();
+        let mut next_id = head;
+        while let Some(id) = next_id.filter(|id| id.sequence >= known_count) {
+            let manifest = match self.access_store(move |store| Manifest::decode(id, &store.read_manifest(id)?)).await {
+                Ok(manifest) => manifest,
+                Err(_) => self.download_manifest(id).await?,
+            };
+            next_id = manifest.previous;
+            manifests.push((id, manifest));
+        }
+        let mut catalog = self.catalog.write();
+        for (id, manifest) in manifests.into_iter().rev() {
+            catalog.append_publication(&self.store, id, manifest);
+        }
+        Ok(())
+    }
+
+    /// Calls `visit` for each of `versions` on a blocking thread, and returns the final `state`.
+    ///
+    /// If `visit` fails, the version's file is restored from a peer and `visit` is called once more, so a failing
+    /// call must leave `state` unchanged.
+    pub(crate) async fn fold_versions<S: Send + 'static>(
+        &self,
+        versions: Vec<Arc<ArchivedVersion>>,
+        mut state: S,
+        visit: fn(&mut S, &ArchivedVersion) -> Result<()>,
+    ) -> Result<S> {
+        let versions: Arc<[_]> = versions.into();
+        let mut retried_index = None;
+        loop {
+            let remaining = versions.clone();
+            let visit_remaining = move || {
+                let mut indexed = remaining.iter().enumerate().skip(retried_index.unwrap_or(0));
+                let failure = indexed.find_map(|(index, version)| Some((index, visit(&mut state, version).err()?)));
+                (state, failure)
+            };
+            let failure;
+            (state, failure) = self.environment.run_blocking(WorkClass::Io, visit_remaining).await;
+            let Some((index, error)) = failure else { return Ok(state) };
+            match versions[index].get_publication() {
+                Some(id) if retried_index != Some(index) => self.restore_if_damaged(id, WorkClass::Io).await?,
+                _ => return Err(error),
+            };
+            retried_index = Some(index);
+        }
+    }
+}

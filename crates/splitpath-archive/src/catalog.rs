@@ -1,0 +1,89 @@
+//! The in-memory index of all committed versions, and the reader of one version.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use anyhow::Result;
+use splitpath_control::PublicationId;
+use splitpath_report::{ReportVersion, Section, SectionReader, VersionHeader};
+
+use crate::publication::{Manifest, verify_section};
+use crate::store::Store;
+
+/// A committed version.
+pub enum ArchivedVersion {
+    Stored {
+        store: Arc<Store>,
+        publication: PublicationId,
+        body_offset: u64,
+        header: VersionHeader,
+    },
+    /// Version 1 of an hour that closed without records.
+    Empty(ReportVersion),
+}
+
+impl ArchivedVersion {
+    pub fn new_empty(hour_start_ms: u64) -> Arc<Self> {
+        Arc::new(Self::Empty(ReportVersion::new_empty(hour_start_ms)))
+    }
+
+    pub fn get_publication(&self) -> Option<PublicationId> {
+        match self {
+            Self::Stored { publication, .. } => Some(*publication),
+            Self::Empty(_) => None,
+        }
+    }
+}
+
+impl SectionReader for ArchivedVersion {
+    type Error = anyhow::Error;
+
+    fn get_header(&self) -> &VersionHeader {
+        match self {
+            Self::Stored { header, .. } | Self::Empty(ReportVersion { header, .. }) => header,
+        }
+    }
+
+    fn read_section(&self, section: &Section) -> Result<Vec<u8>> {
+        match self {
+            Self::Stored { store, publication, body_offset, .. } => {
+                let content = store.read_range(*publication, body_offset + section.offset, section.length as usize)?;
+                verify_section(section, &content)?;
+                Ok(content)
+            }
+            Self::Empty(version) => Ok(version.read_section(section)?),
+        }
+    }
+}
+
+/// A prefix of the committed chain. It only grows.
+#[derive(Default)]
+pub struct Catalog {
+    /// Indexed by sequence.
+    pub chain: Vec<PublicationId>,
+    /// By hour start. Element `i` is version `i + 1`.
+    hours: BTreeMap<u64, Vec<Arc<ArchivedVersion>>>,
+}
+
+impl Catalog {
+    pub fn append_publication(&mut self, store: &Arc<Store>, publication: PublicationId, manifest: Manifest) {
+        self.chain.push(publication);
+        for (body_offset, header) in manifest.into_located_headers() {
+            let versions = self.hours.entry(header.hour_start_ms).or_default();
+            if versions.is_empty() && header.version > 1 {
+                versions.push(ArchivedVersion::new_empty(header.hour_start_ms));
+            }
+            versions.push(Arc::new(ArchivedVersion::Stored { store: store.clone(), publication, body_offset, header }));
+        }
+    }
+
+    /// The versions, oldest first, of each hour that starts in `range_ms` and has a stored version.
+    pub fn iter_hours(&self, range_ms: Range<u64>) -> impl DoubleEndedIterator<Item = &[Arc<ArchivedVersion>]> {
+        self.hours.range(range_ms.start..range_ms.end.max(range_ms.start)).map(|(_, versions)| versions.as_slice())
+    }
+
+    pub fn get_latest_version(&self, hour_start_ms: u64) -> Option<&Arc<ArchivedVersion>> {
+        self.hours.get(&hour_start_ms)?.last()
+    }
+}

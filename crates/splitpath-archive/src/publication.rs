@@ -1,0 +1,102 @@
+//! The publication file format: magic, manifest length, manifest, and the body of each version.
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+use splitpath_control::PublicationId;
+use splitpath_record::Digest;
+use splitpath_report::{ReportVersion, Section, VersionHeader, decode_versioned, encode_versioned};
+
+const MAGIC: &[u8; 4] = b"SPAR";
+/// The magic and the little-endian `u32` length of the manifest.
+pub const PREFIX_LENGTH: usize = 8;
+
+/// The index of a publication. The publication's digest is that of the encoded manifest.
+#[derive(Serialize, Deserialize)]
+pub struct Manifest {
+    pub previous: Option<PublicationId>,
+    pub headers: Vec<VersionHeader>,
+    /// The file offset of the first version's body.
+    #[serde(skip)]
+    pub body_offset: u64,
+}
+
+impl Manifest {
+    /// Decodes the manifest of `id` after checking its digest.
+    pub fn decode(id: PublicationId, encoded: &[u8]) -> Result<Self> {
+        let digest = Digest::from_content(encoded);
+        ensure!(digest == id.digest, "the manifest has digest {digest}, expected {}", id.digest);
+        Ok(Self { body_offset: (PREFIX_LENGTH + encoded.len()) as u64, ..decode_versioned(encoded)? })
+    }
+
+    pub fn get_file_length(&self) -> u64 {
+        self.body_offset + self.headers.iter().map(VersionHeader::get_body_length).sum::<u64>()
+    }
+
+    /// Each header with the file offset of its version's body.
+    pub fn into_located_headers(self) -> impl Iterator<Item = (u64, VersionHeader)> {
+        self.headers.into_iter().scan(self.body_offset, |next_offset, header| {
+            let offset = *next_offset;
+            *next_offset += header.get_body_length();
+            Some((offset, header))
+        })
+    }
+}
+
+/// Returns the identifier and file content of the publication of `versions` that follows `previous`.
+pub fn encode_publication(previous: Option<PublicationId>, versions: Vec<ReportVersion>) -> (PublicationId, Vec<u8>) {
+    let (headers, bodies): (_, Vec<_>) = versions.into_iter().map(|version| (version.header, version.body)).unzip();
+    let manifest = encode_versioned(&Manifest { previous, headers, body_offset: 0 });
+    let sequence = previous.map_or(0, |previous| previous.sequence + 1);
+    let mut content = [MAGIC, &(manifest.len() as u32).to_le_bytes(), &manifest[..]].concat();
+    bodies.iter().for_each(|body| content.extend_from_slice(body));
+    (PublicationId { sequence, digest: Digest::from_content(&manifest) }, content)
+}
+
+/// Returns the manifest length that the start of a file states.
+pub fn parse_manifest_length(content: &[u8]) -> Result<usize> {
+    let length = content.strip_prefix(MAGIC).and_then(<[u8]>::first_chunk);
+    Ok(u32::from_le_bytes(*length.context("the file does not start with the publication magic")?) as usize)
+}
+
+/// Checks that `content` is exactly the file of `id`.
+pub fn verify_publication(id: PublicationId, content: &[u8]) -> Result<()> {
+    let encoded_manifest = content.get(PREFIX_LENGTH..PREFIX_LENGTH + parse_manifest_length(content)?);
+    let manifest = Manifest::decode(id, encoded_manifest.context("the file ends inside its manifest")?)?;
+    let expected_length = manifest.get_file_length();
+    ensure!(
+        content.len() as u64 == expected_length,
+        "the file has {} bytes, expected {expected_length}",
+        content.len()
+    );
+    for (body_offset, header) in manifest.into_located_headers() {
+        for section in &header.sections {
+            verify_section(section, &content[(body_offset + section.offset) as usize..][..section.length as usize])?;
+        }
+    }
+    Ok(())
+}
+
+pub fn verify_section(section: &Section, content: &[u8]) -> Result<()> {
+    let digest = Digest::from_content(content);
+    ensure!(digest == section.digest, "section {:?} has digest {digest}, expected {}", section.kind, section.digest);
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn detects_every_flipped_bit_and_truncation() {
+        let (id, content) = encode_publication(None, [0, 3_600_000].map(ReportVersion::new_empty).into());
+        verify_publication(id, &content).unwrap();
+        for index in 0..content.len() {
+            assert!(verify_publication(id, &content[..index]).is_err(), "truncation at {index}");
+            for bit in 0..8 {
+                let mut damaged = content.clone();
+                damaged[index] ^= 1 << bit;
+                assert!(verify_publication(id, &damaged).is_err(), "bit {bit} of byte {index}");
+            }
+        }
+    }
+}

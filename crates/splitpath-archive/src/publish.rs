@@ -1,0 +1,146 @@
+//! Numbers new versions and syncs them to enough nodes for their publication to be committed.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use futures::{FutureExt, StreamExt, stream};
+use splitpath_control::{ArchiveCommand, ArchiveState, ClusterState, PublicationId};
+use splitpath_record::NodeId;
+use splitpath_record::time::{HOUR_MS, align_down, format_time};
+use splitpath_report::{HourContent, ReportVersion, SectionReader};
+use splitpath_runtime::WorkClass;
+use tokio::time::{Instant, sleep};
+
+use crate::Archive;
+use crate::catalog::ArchivedVersion;
+use crate::protocol::CopyPublication;
+use crate::publication::encode_publication;
+
+const MIN_COPY_COUNT: usize = 2;
+const TARGET_COPY_COUNT: usize = 3;
+/// More peers are asked than are needed, so that a slow one delays nothing.
+const CONCURRENT_COPY_COUNT: usize = 4;
+const REPLICATION_TIMEOUT: Duration = Duration::from_secs(30);
+const RETRY_DELAY: Duration = Duration::from_millis(250);
+/// One copy may take this long, plus the time to transfer the file at [`MIN_COPY_BYTES_PER_MS`].
+const BASE_COPY_TIMEOUT: Duration = Duration::from_secs(5);
+const MIN_COPY_BYTES_PER_MS: u64 = 2_000;
+
+/// Hours to publish together.
+#[derive(Clone, Debug, Default)]
+pub struct PublicationRequest {
+    /// Closed hours, each at most once. An hour that has never had records may be left out.
+    pub hours: Vec<HourContent>,
+    pub reason: String,
+    /// Every hour that ends at or before this time is closed. A value below the committed one has no effect.
+    pub published_until_ms: u64,
+}
+
+impl Archive {
+    /// Checks the hours against their tap counters, gives each changed hour its next version, and syncs the versions
+    /// to three nodes, or to two while only two are up.
+    ///
+    /// Nothing is published until the returned command is committed. It is rejected if another publication was
+    /// committed in between. A failed check is returned as a [`CheckError`](splitpath_report::CheckError).
+    pub async fn prepare_publication(&self, request: PublicationRequest) -> Result<ArchiveCommand> {
+        let PublicationRequest { hours, reason, published_until_ms } = request;
+        let expected = self.control.get_state().archive.clone();
+        let published_until_ms = expected.published_until_ms.max(align_down(published_until_ms, HOUR_MS));
+        let mut next = ArchiveState { published_until_ms, ..expected.clone() };
+        check_hours(&hours, published_until_ms)?;
+        self.extend_catalog(expected.head).await?;
+        let pair_with_previous = |content: HourContent| {
+            let previous = self.find_latest_version(&expected, content.hour_start_ms);
+            (content, previous)
+        };
+        let hours: Vec<_> = hours.into_iter().map(pair_with_previous).collect();
+        let (head, wall_time_ms) = (expected.head, self.environment.host.get_wall_time_ms());
+        let encode_file = move || {
+            let versions = build_versions(hours, &reason, wall_time_ms)?;
+            anyhow::Ok((!versions.is_empty()).then(|| encode_publication(head, versions)))
+        };
+        if let Some((id, content)) = self.environment.run_blocking(WorkClass::Io, encode_file).await? {
+            let copy_timeout = BASE_COPY_TIMEOUT + Duration::from_millis(content.len() as u64 / MIN_COPY_BYTES_PER_MS);
+            self.access_store(move |store| store.write_publication(id, &content)).await?;
+            next.holders = self.replicate_publication(id, copy_timeout).await?;
+            next.head = Some(id);
+        }
+        Ok(ArchiveCommand { expected, next })
+    }
+
+    /// Has peers copy the local file of `id`, and returns the nodes that have synced it.
+    async fn replicate_publication(&self, id: PublicationId, copy_timeout: Duration) -> Result<Vec<NodeId>> {
+        let request = &CopyPublication { id, source: self.control.node_id() };
+        let request_copy =
+            |address: String| async move { self.environment.call(&address, request, copy_timeout).await };
+        let deadline = Instant::now() + REPLICATION_TIMEOUT;
+        let mut states = self.control.subscribe();
+        let mut holders = BTreeSet::from([request.source]);
+        let mut last_error = anyhow!("the cluster has no other member");
+        while Instant::now() < deadline {
+            let mut copies =
+                stream::iter(self.list_peer_addresses()).map(request_copy).buffer_unordered(CONCURRENT_COPY_COUNT);
+            loop {
+                let copy_count = holders.len();
+                let has_enough_copies = states.wait_for(|state| copy_count >= count_required_copies(state));
+                tokio::select! {
+                    biased;
+                    true = has_enough_copies.map(|result| result.is_ok()) => return Ok(holders.into_iter().collect()),
+                    response = copies.next() => match response {
+                        Some(Ok(holder)) => drop(holders.insert(holder)),
+                        Some(Err(error)) => last_error = error.into(),
+                        None => break,
+                    },
+                }
+            }
+            sleep(RETRY_DELAY).await;
+        }
+        Err(last_error).with_context(|| format!("only {} nodes synced publication {}", holders.len(), id.sequence))
+    }
+}
+
+fn count_required_copies(state: &ClusterState) -> usize {
+    state.membership.members.values().filter(|member| member.is_up()).count().clamp(MIN_COPY_COUNT, TARGET_COPY_COUNT)
+}
+
+fn check_hours(hours: &[HourContent], published_until_ms: u64) -> Result<()> {
+    let mut seen_hours = BTreeSet::new();
+    for &HourContent { hour_start_ms, .. } in hours {
+        ensure!(
+            hour_start_ms.is_multiple_of(HOUR_MS) && hour_start_ms < published_until_ms,
+            "hour_start_ms {} is not the start of an hour before published_until_ms {}",
+            format_time(hour_start_ms),
+            format_time(published_until_ms)
+        );
+        ensure!(seen_hours.insert(hour_start_ms), "hour {} appears twice", format_time(hour_start_ms));
+    }
+    Ok(())
+}
+
+/// Encodes the next version of each hour that differs from its previous version.
+fn build_versions(
+    hours: Vec<(HourContent, Option<Arc<ArchivedVersion>>)>,
+    reason: &str,
+    wall_time_ms: u64,
+) -> Result<Vec<ReportVersion>> {
+    let mut versions = Vec::new();
+    for (content, previous) in hours {
+        let mut version = ReportVersion::new(&content, reason, Some(wall_time_ms))?;
+        let is_needed = match previous {
+            Some(previous) => {
+                version.header.link_after(previous.get_header());
+                !version.header.has_same_counters(previous.get_header())
+            }
+            None => {
+                let empty = ReportVersion::new_empty(content.hour_start_ms);
+                !content.notes.is_empty() || !version.header.has_same_counters(&empty.header)
+            }
+        };
+        if is_needed {
+            versions.push(version);
+        }
+    }
+    Ok(versions)
+}

@@ -1,0 +1,83 @@
+//! Keeps an intact local copy of every committed publication.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::time::Duration;
+
+use anyhow::Result;
+use splitpath_control::PublicationId;
+use splitpath_runtime::WorkClass;
+use tokio::time::{Instant, timeout_at};
+
+use crate::Archive;
+
+const SCRUB_PERIOD: Duration = Duration::from_hours(24);
+const RETRY_DELAY: Duration = Duration::from_secs(2);
+
+/// The progress of one pass over the chain.
+#[derive(Default)]
+struct ScrubPass {
+    /// The length of the prefix of the chain that has been added to `unverified`.
+    queued_count: usize,
+    unverified: BTreeSet<PublicationId>,
+}
+
+impl Archive {
+    /// Copies each new publication, and verifies all local files at start and once per [`SCRUB_PERIOD`].
+    pub(crate) async fn run_repair(self) {
+        let mut states = self.control.subscribe();
+        loop {
+            let mut pass = ScrubPass::default();
+            let next_pass_time = Instant::now() + SCRUB_PERIOD;
+            while Instant::now() < next_pass_time {
+                let head = self.control.get_state().archive.head;
+                let deadline = match self.repair_chain(head, &mut pass).await {
+                    Ok(()) => next_pass_time,
+                    Err(error) => {
+                        tracing::warn!("archive repair will be retried: {error:#}");
+                        Instant::now() + RETRY_DELAY
+                    }
+                };
+                if let Ok(Err(_closed)) =
+                    timeout_at(deadline, states.wait_for(|state| state.archive.head != head)).await
+                {
+                    return;
+                }
+            }
+        }
+    }
+
+    /// Verifies or restores the unverified publications, newest first, until `head` is no longer the newest.
+    async fn repair_chain(&self, head: Option<PublicationId>, pass: &mut ScrubPass) -> Result<()> {
+        self.extend_catalog(head).await?;
+        let chain = self.catalog.read().chain.clone();
+        pass.unverified.extend(&chain[pass.queued_count..]);
+        pass.queued_count = chain.len();
+        let mut result = self.access_store(move |store| store.remove_superseded(&chain)).await;
+        for id in pass.unverified.clone().into_iter().rev() {
+            // Copying a new publication must not wait for idle CPU.
+            let class = if Some(id) == head { WorkClass::Io } else { WorkClass::Background };
+            match self.restore_if_damaged(id, class).await {
+                Ok(_) => drop(pass.unverified.remove(&id)),
+                Err(error) => result = Err(error),
+            }
+            if self.control.get_state().archive.head != head {
+                break;
+            }
+        }
+        result
+    }
+
+    /// Verifies the local file of `id`. Returns whether it was missing or corrupt, and has been downloaded.
+    pub(crate) async fn restore_if_damaged(&self, id: PublicationId, class: WorkClass) -> Result<bool> {
+        let store = self.store.clone();
+        let Err(error) = self.environment.run_blocking(class, move || store.verify_file(id)).await else {
+            return Ok(false);
+        };
+        if error.downcast_ref::<io::Error>().is_none_or(|error| error.kind() != io::ErrorKind::NotFound) {
+            tracing::warn!(sequence = id.sequence, "replacing a damaged publication file: {error:#}");
+        }
+        self.download_publication(id).await?;
+        Ok(true)
+    }
+}

@@ -1,0 +1,77 @@
+//! One node's directory of publication files. All methods block.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use parking_lot::Mutex;
+use splitpath_control::PublicationId;
+use splitpath_runtime::{Disk, OpenMode};
+
+use crate::publication::{PREFIX_LENGTH, parse_manifest_length, verify_publication};
+
+pub struct Store {
+    disk: Arc<dyn Disk>,
+    directory: PathBuf,
+    /// Two writers of one publication would share a temporary file.
+    write_lock: Mutex<()>,
+}
+
+impl Store {
+    pub fn open(disk: Arc<dyn Disk>, directory: PathBuf) -> Result<Self> {
+        disk.create_directory(&directory).with_context(|| format!("cannot create {}", directory.display()))?;
+        Ok(Self { disk, directory, write_lock: Mutex::new(()) })
+    }
+
+    /// Verifies `content` and syncs it as the file of `id`.
+    pub fn write_publication(&self, id: PublicationId, content: &[u8]) -> Result<()> {
+        verify_publication(id, content)?;
+        let _guard = self.write_lock.lock();
+        let path = self.get_path(id);
+        let result = self.disk.create_directory(&self.directory).and_then(|()| self.disk.replace_file(&path, content));
+        result.with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    /// Reads unverified bytes of the file of `id`.
+    pub fn read_range(&self, id: PublicationId, offset: u64, length: usize) -> Result<Vec<u8>> {
+        let path = self.get_path(id);
+        let read_file = || {
+            let file = self.disk.open_file(&path, OpenMode::Existing)?;
+            let file_length = file.get_length()?;
+            ensure!(offset.saturating_add(length as u64) <= file_length, "the file has only {file_length} bytes");
+            Ok(file.read_at(offset, length)?)
+        };
+        read_file().with_context(|| format!("cannot read {length} bytes at offset {offset} of {}", path.display()))
+    }
+
+    /// Reads the unverified, encoded manifest of `id`.
+    pub fn read_manifest(&self, id: PublicationId) -> Result<Vec<u8>> {
+        let length = parse_manifest_length(&self.read_range(id, 0, PREFIX_LENGTH)?)?;
+        self.read_range(id, PREFIX_LENGTH as u64, length)
+    }
+
+    /// Checks every byte of the file of `id`.
+    pub fn verify_file(&self, id: PublicationId) -> Result<()> {
+        verify_publication(id, &self.disk.read_file(&self.get_path(id))?)
+    }
+
+    /// Removes the files that were prepared for a sequence at which `chain` has a different publication.
+    pub fn remove_superseded(&self, chain: &[PublicationId]) -> Result<()> {
+        for name in self.disk.list_directory(&self.directory)? {
+            let sequence = name.split_once('-').and_then(|(sequence, _)| sequence.parse::<usize>().ok());
+            if sequence.and_then(|sequence| chain.get(sequence)).is_some_and(|id| !name.starts_with(&format_name(*id)))
+            {
+                self.disk.remove_file(&self.directory.join(name))?;
+            }
+        }
+        Ok(())
+    }
+
+    fn get_path(&self, id: PublicationId) -> PathBuf {
+        self.directory.join(format_name(id))
+    }
+}
+
+fn format_name(id: PublicationId) -> String {
+    format!("{:010}-{}.publication", id.sequence, id.digest)
+}

@@ -1,0 +1,95 @@
+//! Downloads of publications from other nodes.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow};
+use futures::{Stream, StreamExt, stream};
+use splitpath_control::PublicationId;
+use splitpath_record::NodeId;
+
+use crate::Archive;
+use crate::protocol::{CopyPublication, MAX_RANGE_LENGTH, ReadManifest, ReadRange};
+use crate::publication::Manifest;
+
+const READ_TIMEOUT: Duration = Duration::from_secs(5);
+/// Peers are asked concurrently, so that one paused peer delays nothing.
+const CONCURRENT_PEER_COUNT: usize = 3;
+
+impl Archive {
+    /// Downloads the manifest of `id` from the first peer that has an intact one.
+    pub(crate) async fn download_manifest(&self, id: PublicationId) -> Result<Manifest> {
+        self.try_holders(id, |_, manifest| async { Ok(manifest) }).await
+    }
+
+    /// Downloads and syncs the file of `id` from the first peer that has an intact one.
+    pub(crate) async fn download_publication(&self, id: PublicationId) -> Result<()> {
+        self.try_holders(id, |address, manifest| async move { self.download_file(&address, id, &manifest).await }).await
+    }
+
+    /// Stores a prepared publication, and returns this node's identifier.
+    pub(crate) async fn accept_copy(&self, CopyPublication { id, source }: CopyPublication) -> Result<NodeId> {
+        let state = self.control.get_state();
+        let member = state.membership.members.get(&source).with_context(|| format!("node {source} is not a member"))?;
+        let manifest = self.request_manifest(&member.address, id).await?;
+        self.download_file(&member.address, id, &manifest).await?;
+        Ok(self.control.node_id())
+    }
+
+    /// The addresses of all other members: those that are up first, and among them the holders of the newest
+    /// publication first. The order is otherwise random, which spreads the load.
+    pub(crate) fn list_peer_addresses(&self) -> Vec<String> {
+        let state = self.control.get_state();
+        let mut peers: Vec<_> =
+            state.membership.members.iter().filter(|(id, _)| **id != self.control.node_id()).collect();
+        peers.sort_by_cached_key(|(id, member)| {
+            (!member.is_up(), !state.archive.holders.contains(id), self.environment.host.generate_random())
+        });
+        peers.into_iter().map(|(_, member)| member.address.clone()).collect()
+    }
+
+    /// Calls `attempt` with the address and manifest of each peer that holds `id`, until it succeeds.
+    async fn try_holders<T, F>(&self, id: PublicationId, attempt: impl Fn(String, Manifest) -> F) -> Result<T>
+    where
+        F: Future<Output = Result<T>>,
+    {
+        let mut responses = pin!(self.request_manifests(id));
+        let mut last_error = anyhow!("the cluster has no other member");
+        while let Some(response) = responses.next().await {
+            let result = match response {
+                Ok((address, manifest)) => attempt(address, manifest).await,
+                Err(error) => Err(error),
+            };
+            match result {
+                Ok(value) => return Ok(value),
+                Err(error) => last_error = error,
+            }
+        }
+        Err(last_error.context(format!("no reachable node has an intact copy of publication {}", id.sequence)))
+    }
+
+    fn request_manifests(&self, id: PublicationId) -> impl Stream<Item = Result<(String, Manifest)>> + Send {
+        let request_from = move |address: String| async move {
+            let manifest = self.request_manifest(&address, id).await?;
+            Ok((address, manifest))
+        };
+        stream::iter(self.list_peer_addresses()).map(request_from).buffer_unordered(CONCURRENT_PEER_COUNT)
+    }
+
+    async fn request_manifest(&self, address: &str, id: PublicationId) -> Result<Manifest> {
+        let ((), encoded) =
+            self.environment.call_with_body(address, &ReadManifest(id), Vec::new(), READ_TIMEOUT).await?;
+        Manifest::decode(id, &encoded)
+    }
+
+    async fn download_file(&self, address: &str, id: PublicationId, manifest: &Manifest) -> Result<()> {
+        let file_length = manifest.get_file_length() as usize;
+        let mut content = Vec::with_capacity(file_length);
+        for offset in (0..file_length).step_by(MAX_RANGE_LENGTH) {
+            let request = ReadRange { id, offset: offset as u64, length: MAX_RANGE_LENGTH.min(file_length - offset) };
+            let ((), range) = self.environment.call_with_body(address, &request, Vec::new(), READ_TIMEOUT).await?;
+            content.extend_from_slice(&range);
+        }
+        self.access_store(move |store| store.write_publication(id, &content)).await
+    }
+}

@@ -1,0 +1,44 @@
+//! The head of the chain of publications. The versions themselves are stored outside Raft.
+
+use serde::{Deserialize, Serialize};
+use splitpath_record::{Digest, NodeId};
+
+use super::{ClusterState, Rejection};
+
+/// Names one publication: the report versions that one entry published.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct PublicationId {
+    /// Position in the chain, from 0.
+    pub sequence: u64,
+    /// Covers the publication's versions and the identifier of the previous publication.
+    pub digest: Digest,
+}
+
+/// What has been published.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ArchiveState {
+    /// The newest publication.
+    pub head: Option<PublicationId>,
+    /// The nodes that synced `head` before it was committed. All other nodes copy it afterwards.
+    pub holders: Vec<NodeId>,
+    /// Every hour that starts before this time is published. One without a stored version has no records.
+    pub published_until_ms: u64,
+}
+
+/// Replaces the archive state with `next` if it equals `expected`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ArchiveCommand {
+    pub expected: ArchiveState,
+    pub next: ArchiveState,
+}
+
+pub(crate) fn apply(state: &mut ClusterState, command: ArchiveCommand) -> Result<(), Rejection> {
+    if state.archive != command.expected && state.archive != command.next {
+        return Err(Rejection(format!(
+            "the publication was prepared for {:?}, but the archive is at {:?}",
+            command.expected, state.archive
+        )));
+    }
+    state.archive = command.next;
+    Ok(())
+}
