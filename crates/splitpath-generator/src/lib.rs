@@ -1,1 +1,23 @@
 //! Seeded synthetic traffic with its ground truth.
+//!
+//! A connection is a pure function of the seed and its index. Any tap's records for any span of time can therefore be
+//! generated alone, without state. The ground truth comes from the connections, not from the join or the classifier.
+
+mod catalog;
+mod connection;
+mod csv_writer;
+mod load_curve;
+mod population;
+mod profiles;
+mod random;
+mod settings;
+mod source;
+mod topology;
+mod trace;
+mod truth;
+
+pub use csv_writer::{TraceFiles, write_trace_files};
+pub use settings::{TraceSettings, parse_duration_ms};
+pub use source::{GeneratorSource, TruthHandle};
+pub use trace::Trace;
+pub use truth::{GroundTruth, HourTruth, TruthCounters, compare_reports};

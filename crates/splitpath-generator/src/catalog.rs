@@ -1,0 +1,148 @@
+//! The invented services of a trace and the rules that recognise them. Names and addresses are from reserved ranges.
+
+use crate::TraceSettings;
+use crate::profiles::{Identity, MIX_COUNT, Mix, PROFILES, Profile};
+use crate::random::Random;
+use std::net::{Ipv4Addr, Ipv6Addr};
+
+/// An index into [`Catalog::labels`].
+pub(crate) type LabelIndex = u8;
+pub(crate) const ONE_SIDED_LABEL: LabelIndex = 0;
+pub(crate) const OVERLOAD_LABEL: LabelIndex = 1;
+
+/// A service's servers fill one IPv4 /28.
+pub(crate) const SERVERS_PER_SERVICE: u32 = 16;
+const HOST_NAMES: [&str; 8] = ["www", "api", "cdn", "static", "edge-1.eu", "edge-2.us", "edge-3.asia", "telemetry"];
+/// The first half of 198.18.0.0/15 has this many networks, for prefix rules. Other services share the second half.
+const NETWORK_COUNT: u32 = 4096;
+
+pub(crate) struct Service {
+    pub profile: &'static Profile,
+    pub label: LabelIndex,
+    /// The number of the service's first server.
+    pub first_server: u32,
+    application: String,
+    has_regex_rule: bool,
+    /// Empty strings unless the service is identified by name.
+    names: [Box<str>; HOST_NAMES.len()],
+}
+
+impl Service {
+    #[inline]
+    pub fn draw_name(&self, random: &mut Random) -> &[u8] {
+        self.names[random.draw_zipf(HOST_NAMES.len() as u32) as usize].as_bytes()
+    }
+
+    fn format_rule(&self) -> Option<String> {
+        let Self { profile, application, first_server, .. } = self;
+        let identity = match profile.identity {
+            Identity::Name if self.has_regex_rule => {
+                format!("server_name_regex = ['^([a-z0-9-]+\\.)+{application}\\.(example|test)$']\n")
+            }
+            Identity::Name => format!("server_name = [\"{application}.example\"]\n"),
+            Identity::Prefix => {
+                format!(
+                    "server_prefix = [\"{}/28\", \"{}/48\"]\n",
+                    get_server_ipv4(*first_server),
+                    get_server_ipv6(*first_server)
+                )
+            }
+            Identity::Conditions => String::new(),
+            Identity::Unknown => return None,
+        };
+        let Profile { label, conditions, .. } = profile;
+        let rule = format!("[[rule]]\nlabel = \"{label}\"\napplication = \"{application}\"\n{identity}{conditions}");
+        Some(format!("{}\n", rule.trim_end()))
+    }
+}
+
+#[inline]
+pub(crate) fn get_server_ipv4(server: u32) -> Ipv4Addr {
+    Ipv4Addr::from_bits(Ipv4Addr::new(198, 18, 0, 0).to_bits() + server)
+}
+
+#[inline]
+pub(crate) fn get_server_ipv6(server: u32) -> Ipv6Addr {
+    Ipv6Addr::new(
+        0x2001,
+        0xdb8,
+        (server / SERVERS_PER_SERVICE) as u16,
+        0,
+        0,
+        0,
+        0,
+        (server % SERVERS_PER_SERVICE) as u16,
+    )
+}
+
+/// Returns a server that no prefix rule covers, such as a shared cache or the target of a scan.
+#[inline]
+pub(crate) fn draw_shared_server(random: &mut Random) -> u32 {
+    NETWORK_COUNT * SERVERS_PER_SERVICE + random.draw_zipf(NETWORK_COUNT * SERVERS_PER_SERVICE)
+}
+
+/// The services of one profile, as indexes into the catalog.
+#[derive(Clone, Copy)]
+struct ServiceRange {
+    first_index: u32,
+    count: u32,
+}
+
+pub(crate) struct Catalog {
+    pub labels: Vec<&'static str>,
+    services: Vec<Service>,
+    /// For each mix, each profile's services, repeated as often as its weight.
+    weighted_profiles: [Vec<ServiceRange>; MIX_COUNT],
+}
+
+impl Catalog {
+    pub fn new(settings: &TraceSettings) -> Self {
+        let has_many_services = |profile: &Profile| matches!(profile.identity, Identity::Name | Identity::Prefix);
+        let family_count = PROFILES.iter().filter(|profile| has_many_services(profile)).count() as u32;
+        let mut labels = vec!["unclassified-one-sided", "unclassified-overload"];
+        let mut services = Vec::new();
+        let mut weighted_profiles: [Vec<ServiceRange>; MIX_COUNT] = Default::default();
+        let mut prefix_count = 0;
+        let mut random = Random::new(settings.seed, 1);
+        for profile in &PROFILES {
+            let label = labels.iter().position(|&label| label == profile.label).unwrap_or_else(|| {
+                labels.push(profile.label);
+                labels.len() - 1
+            }) as LabelIndex;
+            let count = if has_many_services(profile) { settings.service_count.div_ceil(family_count) } else { 1 };
+            let range = ServiceRange { first_index: services.len() as u32, count };
+            for (ranges, weight) in weighted_profiles.iter_mut().zip(profile.weights) {
+                ranges.extend(std::iter::repeat_n(range, weight.into()));
+            }
+            for number in 1..=count {
+                let stem = profile.stem;
+                let application = if has_many_services(profile) { format!("{stem}{number}") } else { stem.to_owned() };
+                let network = if profile.identity == Identity::Prefix {
+                    prefix_count += 1;
+                    prefix_count
+                } else {
+                    NETWORK_COUNT + random.draw_below(NETWORK_COUNT.into()) as u32
+                };
+                let names = HOST_NAMES.map(|host| match profile.identity {
+                    Identity::Name => format!("{host}.{application}.example").into(),
+                    _ => Box::default(),
+                });
+                let has_regex_rule = random.draw_bool(settings.regex_share);
+                let first_server = network * SERVERS_PER_SERVICE;
+                services.push(Service { profile, label, first_server, application, has_regex_rule, names });
+            }
+        }
+        Self { labels, services, weighted_profiles }
+    }
+
+    #[inline]
+    pub fn draw_service(&self, mix: Mix, random: &mut Random) -> &Service {
+        let ranges = &self.weighted_profiles[mix as usize];
+        let range = ranges[random.draw_below(ranges.len() as u64) as usize];
+        &self.services[(range.first_index + random.draw_zipf(range.count)) as usize]
+    }
+
+    pub fn format_rules(&self) -> String {
+        self.services.iter().filter_map(Service::format_rule).collect::<Vec<_>>().join("\n")
+    }
+}
