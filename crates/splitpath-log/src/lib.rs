@@ -1,1 +1,21 @@
-//! The segment log, slice index and blob files of one node.
+//! The segment log, slice index and blob files of one node. `docs/storage.md` specifies the formats.
+//!
+//! All streams share one log, and so share each `fdatasync`. Memory holds the index of the active segment and a
+//! summary of each sealed segment; the indexes of sealed segments stay on disk.
+
+mod blob_store;
+mod catalog;
+mod frame;
+mod index;
+mod inventory;
+mod log;
+mod reader;
+mod recovery;
+mod segment;
+mod writer;
+
+pub use blob_store::BlobStore;
+pub use frame::{MAX_PAYLOAD_BYTES, validate_batch};
+pub use inventory::{Inventory, StreamInventory};
+pub use log::{Append, Log};
+pub use reader::StoredBlock;

@@ -1,5 +1,6 @@
 //! Blocking file access. Call it inside [`Environment::run_blocking`](crate::Environment::run_blocking).
 
+use bytes::Bytes;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
@@ -49,6 +50,10 @@ pub trait File: Send + Sync {
     fn read_at(&self, offset: u64, length: usize) -> io::Result<Vec<u8>>;
     /// Writes all of `content`.
     fn write_at(&self, offset: u64, content: &[u8]) -> io::Result<()>;
+    /// Writes the concatenation of `parts`.
+    fn write_parts_at(&self, offset: u64, parts: &[Bytes]) -> io::Result<()> {
+        self.write_at(offset, &parts.concat())
+    }
     fn sync_data(&self) -> io::Result<()>;
     fn get_length(&self) -> io::Result<u64>;
     fn set_length(&self, length: u64) -> io::Result<()>;

@@ -1,0 +1,127 @@
+//! What the log knows in memory about its segments and streams.
+
+use crate::frame::{Entry, FrameBounds};
+use crate::index::{SegmentIndex, SegmentSummary, StreamSummary};
+use crate::inventory::{Inventory, StreamInventory};
+use crate::segment::SegmentId;
+use splitpath_record::time::SLICE_MS;
+use splitpath_record::{SavedPrefix, SequenceSet, StreamId};
+use std::collections::BTreeMap;
+use tokio::sync::watch;
+
+pub(crate) enum Segment {
+    /// The active segment, or one whose index file could not be written.
+    IndexInMemory(Box<SegmentIndex>),
+    IndexOnDisk {
+        length: u64,
+        streams: Vec<(StreamId, StreamSummary)>,
+    },
+}
+
+impl Segment {
+    pub fn from_summary(summary: &SegmentSummary) -> Self {
+        Self::IndexOnDisk { length: summary.length, streams: summary.streams.clone().into_iter().collect() }
+    }
+
+    /// Returns the end offset of the last synced frame.
+    pub fn get_length(&self) -> u64 {
+        match self {
+            Self::IndexInMemory(index) => index.summary.length,
+            Self::IndexOnDisk { length, .. } => *length,
+        }
+    }
+
+    pub fn list_streams(&self) -> impl Iterator<Item = (&StreamId, &StreamSummary)> {
+        let (in_memory, on_disk) = match self {
+            Self::IndexInMemory(index) => (Some(&index.summary.streams), &[][..]),
+            Self::IndexOnDisk { streams, .. } => (None, &streams[..]),
+        };
+        in_memory.into_iter().flatten().chain(on_disk.iter().map(|(stream, summary)| (stream, summary)))
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct StreamState {
+    pub held: SequenceSet,
+    late: SequenceSet,
+    pub saved_prefix: SavedPrefix,
+    /// The sequence after the last batch that has ceased to be held since the log was opened.
+    pub lost_until: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct Catalog {
+    pub segments: BTreeMap<SegmentId, Segment>,
+    pub streams: BTreeMap<StreamId, StreamState>,
+    /// See [`Log::subscribe`](crate::Log::subscribe).
+    pub changes: watch::Sender<()>,
+}
+
+impl Catalog {
+    pub fn get_inventory(&self) -> Inventory {
+        let describe_stream = |state: &StreamState| StreamInventory {
+            held: state.held.clone(),
+            late: state.late.clone(),
+            saved_count: state.saved_prefix.batch_count,
+            saved_watermark_ms: state.saved_prefix.watermark_ms,
+        };
+        Inventory { streams: self.streams.iter().map(|(stream, state)| (*stream, describe_stream(state))).collect() }
+    }
+
+    pub fn is_held(&self, stream: StreamId, sequence: u64) -> bool {
+        self.streams.get(&stream).is_some_and(|state| state.held.contains(sequence))
+    }
+
+    /// Adopts `prefix` if it is longer than the known saved prefix of `stream`.
+    pub fn extend_saved_prefix(&mut self, stream: StreamId, prefix: &SavedPrefix) {
+        let state = self.streams.entry(stream).or_default();
+        if prefix.batch_count <= state.saved_prefix.batch_count {
+            return;
+        }
+        let previous = std::mem::replace(&mut state.saved_prefix, prefix.clone());
+        if previous.watermark_ms / SLICE_MS != prefix.watermark_ms / SLICE_MS
+            || state.late.get_bounds().end > previous.batch_count
+        {
+            self.changes.send_replace(());
+        }
+    }
+
+    /// Indexes a synced frame of the active segment.
+    pub fn add_frame(&mut self, segment: SegmentId, entry: &Entry, bounds: FrameBounds) {
+        let segment = self.segments.entry(segment).or_insert_with(|| Segment::IndexInMemory(Box::default()));
+        let Segment::IndexInMemory(index) = segment else { unreachable!("a sealed segment is never appended to") };
+        index.add_frame(entry, bounds);
+        match entry {
+            Entry::SavedPrefix { stream, prefix } => self.extend_saved_prefix(*stream, prefix),
+            &Entry::Batch { stream, sequence, ref header } => {
+                let state = self.streams.entry(stream).or_default();
+                if sequence != state.held.get_bounds().end || sequence < state.saved_prefix.batch_count {
+                    self.changes.send_replace(());
+                }
+                state.held.insert_range(sequence..sequence + 1);
+                if header.blocks.iter().any(|info| info.is_late) {
+                    state.late.insert_range(sequence..sequence + 1);
+                }
+            }
+        }
+    }
+
+    /// Recomputes the held batches from the segments.
+    pub fn recompute_streams(&mut self) {
+        let mut previously_held = BTreeMap::new();
+        for (stream, state) in &mut self.streams {
+            previously_held.insert(*stream, std::mem::take(&mut state.held));
+            state.late = SequenceSet::default();
+        }
+        for (stream, summary) in self.segments.values().flat_map(Segment::list_streams) {
+            let state = self.streams.entry(*stream).or_default();
+            summary.held.ranges().iter().for_each(|range| state.held.insert_range(range.clone()));
+            summary.late.ranges().iter().for_each(|range| state.late.insert_range(range.clone()));
+        }
+        for (stream, state) in &mut self.streams {
+            let lost = previously_held.get(stream).map(|held| held.difference(&state.held)).unwrap_or_default();
+            state.lost_until = state.lost_until.max(lost.get_bounds().end);
+        }
+        self.changes.send_replace(());
+    }
+}

@@ -1,0 +1,110 @@
+//! The frame format: marker (8 bytes), entry length (4), entry CRC-32 (4), entry (postcard), payload.
+//!
+//! The entry of a batch lists the length and CRC-32 of each block, which cover the payload.
+
+use anyhow::{Result, ensure};
+use serde::{Deserialize, Serialize};
+use splitpath_record::{Batch, BatchHeader, SavedPrefix, StreamId};
+
+pub(crate) const MARKER_BYTES: usize = 8;
+/// The size of the length and checksum before a value written by [`encode_checked`].
+pub(crate) const CHECK_BYTES: usize = 8;
+/// The largest payload of a batch.
+pub const MAX_PAYLOAD_BYTES: usize = 32 << 20;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Entry {
+    Batch { stream: StreamId, sequence: u64, header: BatchHeader },
+    SavedPrefix { stream: StreamId, prefix: SavedPrefix },
+}
+
+/// The offsets of a frame in its segment.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct FrameBounds {
+    pub start: u64,
+    pub payload_start: u64,
+    pub end: u64,
+}
+
+/// Fails unless the payload of `batch` has the block lengths and checksums in its header.
+pub fn validate_batch(batch: &Batch) -> Result<()> {
+    let length = batch.payload.len();
+    ensure!(length <= MAX_PAYLOAD_BYTES, "a batch of {length} bytes exceeds the limit of {MAX_PAYLOAD_BYTES}");
+    ensure!(
+        verify_blocks(&batch.header, &batch.payload) == Some(length),
+        "a payload of {length} bytes does not match the block lengths and checksums in its header"
+    );
+    Ok(())
+}
+
+/// Returns the total length of the blocks of `header`, if `content` starts with them.
+fn verify_blocks(header: &BatchHeader, content: &[u8]) -> Option<usize> {
+    header.blocks.iter().try_fold(0, |offset, info| {
+        let block = content[offset..].get(..info.length as usize)?;
+        (crc32fast::hash(block) == info.checksum).then_some(offset + block.len())
+    })
+}
+
+/// Appends the postcard encoding of `value` to `output`.
+pub(crate) fn encode_value(value: &impl Serialize, output: &mut Vec<u8>) {
+    postcard::to_extend(value, output).expect("serialization to memory cannot fail");
+}
+
+/// Appends the length, the CRC-32 and the postcard encoding of `value` to `output`.
+pub(crate) fn encode_checked(value: &impl Serialize, output: &mut Vec<u8>) {
+    let start = output.len();
+    output.extend([0; CHECK_BYTES]);
+    encode_value(value, output);
+    let (check, encoded) = output[start..].split_at_mut(CHECK_BYTES);
+    check[..4].copy_from_slice(&(encoded.len() as u32).to_le_bytes());
+    check[4..].copy_from_slice(&crc32fast::hash(encoded).to_le_bytes());
+}
+
+/// Returns the unverified total length of the value that [`encode_checked`] wrote at the start of `content`.
+pub(crate) fn get_checked_length(content: &[u8]) -> Option<usize> {
+    Some(CHECK_BYTES + u32::from_le_bytes(*content.first_chunk()?) as usize)
+}
+
+/// Decodes the value that [`encode_checked`] wrote at the start of `content`, and returns its total length.
+pub(crate) fn decode_checked<'a, T: Deserialize<'a>>(content: &'a [u8]) -> Option<(T, usize)> {
+    let length = get_checked_length(content)?;
+    let encoded = content.get(CHECK_BYTES..length)?;
+    if content[4..CHECK_BYTES] != crc32fast::hash(encoded).to_le_bytes() {
+        return None;
+    }
+    Some((postcard::from_bytes(encoded).ok()?, length))
+}
+
+/// Returns the bytes of a frame that precede its payload.
+pub(crate) fn encode_frame_head(marker: u64, entry: &Entry) -> Vec<u8> {
+    let mut head = Vec::with_capacity(256);
+    head.extend(marker.to_le_bytes());
+    encode_checked(entry, &mut head);
+    head
+}
+
+/// Decodes the frame at offset `start` of `content`. Returns `None` unless it is complete and intact.
+pub(crate) fn decode_frame(marker: u64, content: &[u8], start: usize) -> Option<(Entry, FrameBounds)> {
+    let (entry, entry_length) = decode_checked(content[start..].strip_prefix(&marker.to_le_bytes())?)?;
+    let payload_start = start + MARKER_BYTES + entry_length;
+    let end = match &entry {
+        Entry::Batch { header, .. } => payload_start + verify_blocks(header, &content[payload_start..])?,
+        Entry::SavedPrefix { .. } => payload_start,
+    };
+    Some((entry, FrameBounds { start: start as u64, payload_start: payload_start as u64, end: end as u64 }))
+}
+
+/// Returns the intact frames of a segment. Damage loses only the frames that it touches.
+pub(crate) fn scan_frames(marker: u64, content: &[u8]) -> impl Iterator<Item = (Entry, FrameBounds)> {
+    let mut offset = 0;
+    std::iter::from_fn(move || {
+        loop {
+            offset += memchr::memmem::find(&content[offset..], &marker.to_le_bytes())?;
+            if let Some((entry, bounds)) = decode_frame(marker, content, offset) {
+                offset = bounds.end as usize;
+                return Some((entry, bounds));
+            }
+            offset += 1;
+        }
+    })
+}

@@ -1,0 +1,205 @@
+//! The index of one segment: rows grouped into sections by stream and slice.
+//!
+//! Rows have the same encoding in memory and on disk, and a query decodes only the sections that it asks for. An
+//! index file is derived data: it is checksummed but not synced, and is rebuilt from its segment if it is damaged.
+
+use crate::frame::{CHECK_BYTES, Entry, FrameBounds, decode_checked, encode_checked, encode_value, get_checked_length};
+use anyhow::{Context, Result, ensure};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use splitpath_record::{BatchHeader, BlockInfo, SavedPrefix, SequenceSet, SourceQuality, StreamId};
+use splitpath_runtime::{Disk, File, OpenMode};
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::path::Path;
+use std::sync::Arc;
+
+/// Each row of a section is a sequence number and a value of the type named here.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Section {
+    /// [`FrameRow`], for every batch.
+    Frames,
+    /// [`QualityRow`], for each batch whose source had defects.
+    Quality,
+    /// [`BlockRow`], for each block of the slice that starts at this time.
+    Slice(u64),
+}
+
+/// The offset and length of a frame.
+pub(crate) type FrameRow = (u64, u64);
+/// The watermark and quality counters of a batch.
+pub(crate) type QualityRow = (u64, SourceQuality);
+/// The offset and description of a block.
+pub(crate) type BlockRow = (u64, BlockInfo);
+
+pub(crate) type SectionKey = (StreamId, Section);
+
+/// What a segment holds of one stream. It stays in memory while the segment exists.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct StreamSummary {
+    pub held: SequenceSet,
+    pub late: SequenceSet,
+    /// The start times of the earliest and the latest slice with a block.
+    slice_bounds_ms: Option<(u64, u64)>,
+    has_quality_rows: bool,
+}
+
+impl StreamSummary {
+    /// Returns false if the segment certainly has no row in `sections`, which are all of one kind.
+    pub fn may_have_rows(&self, sections: &RangeInclusive<Section>) -> bool {
+        match *sections.start() {
+            Section::Frames => true,
+            Section::Quality => self.has_quality_rows,
+            Section::Slice(start_ms) => self
+                .slice_bounds_ms
+                .is_some_and(|(first_ms, last_ms)| start_ms <= last_ms && Section::Slice(first_ms) <= *sections.end()),
+        }
+    }
+}
+
+/// The part of an index that is loaded when the log is opened.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct SegmentSummary {
+    /// The end offset of the last intact frame.
+    pub length: u64,
+    pub streams: BTreeMap<StreamId, StreamSummary>,
+    /// The longest saved prefix of each stream that the segment records.
+    pub saved_prefixes: BTreeMap<StreamId, SavedPrefix>,
+}
+
+/// An index in memory.
+#[derive(Clone, Default)]
+pub(crate) struct SegmentIndex {
+    pub summary: SegmentSummary,
+    sections: BTreeMap<SectionKey, Vec<u8>>,
+    row_bytes: usize,
+}
+
+#[derive(Serialize, Deserialize)]
+struct SectionInfo {
+    key: SectionKey,
+    length: u32,
+    checksum: u32,
+}
+
+impl SegmentIndex {
+    pub fn add_frame(&mut self, entry: &Entry, bounds: FrameBounds) {
+        self.summary.length = bounds.end;
+        match entry {
+            Entry::Batch { stream, sequence, header } => self.add_batch(*stream, *sequence, header, bounds),
+            Entry::SavedPrefix { stream, prefix } => {
+                let longest = self.summary.saved_prefixes.entry(*stream).or_default();
+                if prefix.batch_count >= longest.batch_count {
+                    longest.clone_from(prefix);
+                }
+            }
+        }
+    }
+
+    fn add_batch(&mut self, stream: StreamId, sequence: u64, header: &BatchHeader, bounds: FrameBounds) {
+        let summary = self.summary.streams.entry(stream).or_default();
+        let has_defects = header.quality != SourceQuality::default();
+        summary.held.insert_range(sequence..sequence + 1);
+        summary.has_quality_rows |= has_defects;
+        for info in &header.blocks {
+            let (first_ms, last_ms) = summary.slice_bounds_ms.unwrap_or((u64::MAX, 0));
+            summary.slice_bounds_ms = Some((first_ms.min(info.slice_start_ms), last_ms.max(info.slice_start_ms)));
+            if info.is_late {
+                summary.late.insert_range(sequence..sequence + 1);
+            }
+        }
+
+        self.add_row::<FrameRow>((stream, Section::Frames), sequence, (bounds.start, bounds.end - bounds.start));
+        if has_defects {
+            self.add_row::<QualityRow>((stream, Section::Quality), sequence, (header.watermark_ms, header.quality));
+        }
+        let mut offset = bounds.payload_start;
+        for info in &header.blocks {
+            self.add_row::<BlockRow>((stream, Section::Slice(info.slice_start_ms)), sequence, (offset, *info));
+            offset += u64::from(info.length);
+        }
+    }
+
+    fn add_row<T: Serialize>(&mut self, key: SectionKey, sequence: u64, value: T) {
+        let rows = self.sections.entry(key).or_default();
+        let old_length = rows.len();
+        encode_value(&(sequence, value), rows);
+        self.row_bytes += rows.len() - old_length;
+    }
+
+    pub fn get_row_bytes(&self) -> usize {
+        self.row_bytes
+    }
+
+    /// Returns the concatenated rows of the sections in `keys`.
+    pub fn copy_sections(&self, keys: RangeInclusive<SectionKey>) -> Vec<u8> {
+        self.sections.range(keys).map(|(_, rows)| rows.as_slice()).collect::<Vec<_>>().concat()
+    }
+
+    /// Writes the summary and the section table under one checksum, then the sections. Returns the file's length.
+    pub fn write_file(&self, disk: &dyn Disk, path: &Path) -> Result<u64> {
+        let describe_section = |(key, rows): (&SectionKey, &Vec<u8>)| SectionInfo {
+            key: *key,
+            length: rows.len() as u32,
+            checksum: crc32fast::hash(rows),
+        };
+        let mut content = Vec::new();
+        encode_checked(&(&self.summary, Vec::from_iter(self.sections.iter().map(describe_section))), &mut content);
+        content.reserve(self.row_bytes);
+        self.sections.values().for_each(|rows| content.extend_from_slice(rows));
+        let length = content.len() as u64;
+        disk.open_file(path, OpenMode::Create)
+            .and_then(|file| file.write_at(0, &content).and_then(|()| file.set_length(length)))
+            .with_context(|| format!("cannot write {}", path.display()))?;
+        Ok(length)
+    }
+}
+
+/// An index on disk.
+pub(crate) struct IndexFile {
+    pub summary: SegmentSummary,
+    file: Arc<dyn File>,
+    table: Vec<SectionInfo>,
+    head_length: usize,
+}
+
+impl IndexFile {
+    pub fn open(disk: &dyn Disk, path: &Path) -> Result<Self> {
+        let file = disk.open_file(path, OpenMode::Existing)?;
+        let length = file.get_length()?;
+        let head_length = get_checked_length(&file.read_at(0, CHECK_BYTES)?).unwrap_or(0).min(length as usize);
+        let ((summary, table), _): ((_, Vec<SectionInfo>), _) =
+            decode_checked(&file.read_at(0, head_length)?).context("the index head fails its checksum")?;
+        let expected_length = (head_length + sum_lengths(&table)) as u64;
+        ensure!(length == expected_length, "the index has {length} bytes, expected {expected_length}");
+        Ok(Self { summary, file, table, head_length })
+    }
+
+    /// Returns the concatenated rows of the sections in `keys`.
+    pub fn read_sections(&self, keys: RangeInclusive<SectionKey>) -> Result<Vec<u8>> {
+        let (skipped, rest) = self.table.split_at(self.table.partition_point(|info| info.key < *keys.start()));
+        let selected = &rest[..rest.partition_point(|info| info.key <= *keys.end())];
+        let content = self.file.read_at((self.head_length + sum_lengths(skipped)) as u64, sum_lengths(selected))?;
+        let mut unverified = content.as_slice();
+        for info in selected {
+            let rows;
+            (rows, unverified) = unverified.split_at(info.length as usize);
+            ensure!(crc32fast::hash(rows) == info.checksum, "index section {:?} fails its checksum", info.key);
+        }
+        Ok(content)
+    }
+}
+
+fn sum_lengths(sections: &[SectionInfo]) -> usize {
+    sections.iter().map(|info| info.length as usize).sum()
+}
+
+/// Calls `visit_row` with the sequence number and the value of each row in `rows`.
+pub(crate) fn decode_rows<T: DeserializeOwned>(mut rows: &[u8], mut visit_row: impl FnMut(u64, T)) -> Result<()> {
+    while !rows.is_empty() {
+        let ((sequence, value), rest) = postcard::take_from_bytes(rows).ok().context("an index row is malformed")?;
+        visit_row(sequence, value);
+        rows = rest;
+    }
+    Ok(())
+}

@@ -1,0 +1,24 @@
+//! The description of a log's content that other nodes see.
+
+use serde::{Deserialize, Serialize};
+use splitpath_record::{SequenceSet, StreamId};
+use std::collections::BTreeMap;
+
+/// What one node's log holds.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Inventory {
+    pub streams: BTreeMap<StreamId, StreamInventory>,
+}
+
+/// What one node's log holds of one stream.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StreamInventory {
+    /// The batches synced on this node. Those from `saved_count` on may not be saved.
+    pub held: SequenceSet,
+    /// The held batches that have late blocks.
+    pub late: SequenceSet,
+    /// Batches `0..saved_count` are saved.
+    pub saved_count: u64,
+    /// The watermark of batch `saved_count - 1`.
+    pub saved_watermark_ms: u64,
+}

@@ -1,0 +1,235 @@
+//! The asynchronous interface of the log, and its group commit.
+
+use crate::catalog::Segment;
+use crate::inventory::Inventory;
+use crate::reader::{Reader, StoredBlock, UnreadableSegment};
+use crate::recovery::{load_catalog, scan_segment};
+use crate::segment::{SegmentDirectory, SegmentId};
+use crate::writer::Writer;
+use anyhow::{Context, Result, anyhow};
+use bytes::Bytes;
+use parking_lot::{Mutex, RwLock};
+use splitpath_record::{Batch, SavedPrefix, SequenceSet, SourceQuality, StreamId};
+use splitpath_runtime::{Environment, OpenMode, WorkClass};
+use std::io;
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::Arc;
+use tokio::sync::{oneshot, watch};
+
+/// Appends are refused while this much waits behind the current group.
+const MAX_QUEUED_BYTES: usize = 128 << 20;
+/// What a batch adds to the queue apart from its payload, so that empty batches are bounded too.
+const BATCH_OVERHEAD_BYTES: usize = 1024;
+
+/// Batches of one stream that become durable together.
+pub struct Append {
+    pub stream: StreamId,
+    pub saved_prefix: Option<SavedPrefix>,
+    /// Sequence numbers and batches that have passed [`validate_batch`](crate::validate_batch).
+    pub batches: Vec<(u64, Batch)>,
+}
+
+#[derive(Default)]
+struct Queue {
+    appends: Vec<Append>,
+    waiters: Vec<oneshot::Sender<Result<(), String>>>,
+    byte_count: usize,
+    has_committer: bool,
+}
+
+struct Shared {
+    environment: Environment,
+    reader: Reader,
+    /// Locked before the catalog, and by whatever adds, replaces or removes a segment.
+    writer: Mutex<Writer>,
+    queue: Mutex<Queue>,
+}
+
+/// The batches on one node's disk. Everything that it reports as held has been synced.
+#[derive(Clone)]
+pub struct Log {
+    shared: Arc<Shared>,
+}
+
+impl Log {
+    /// Opens or creates the log in `path`. A segment is sealed once it reaches `segment_bytes`.
+    pub async fn open(environment: Environment, path: PathBuf, segment_bytes: u64) -> Result<Self> {
+        let directory = Arc::new(SegmentDirectory { disk: environment.disk.clone(), path });
+        let catalog = environment.run_blocking(WorkClass::Io, {
+            let directory = directory.clone();
+            move || {
+                directory.disk.create_directory(&directory.path)?;
+                load_catalog(&directory)
+            }
+        });
+        let catalog = catalog.await.with_context(|| format!("cannot open the log in {}", directory.path.display()))?;
+        let catalog = Arc::new(RwLock::new(catalog));
+        let writer = Writer::new(directory.clone(), catalog.clone(), environment.host.clone(), segment_bytes).into();
+        let reader = Reader { directory, catalog };
+        Ok(Self { shared: Arc::new(Shared { environment, reader, writer, queue: Mutex::default() }) })
+    }
+
+    /// Returns once every batch of `append` is synced. Batches that are already held are not written again.
+    pub async fn append_batches(&self, append: Append) -> Result<()> {
+        let (sender, receiver) = oneshot::channel();
+        let had_committer = {
+            let mut queue = self.shared.queue.lock();
+            anyhow::ensure!(
+                queue.byte_count < MAX_QUEUED_BYTES,
+                "the disk is too slow: {} bytes wait to be written",
+                queue.byte_count
+            );
+            queue.byte_count +=
+                append.batches.iter().map(|(_, batch)| BATCH_OVERHEAD_BYTES + batch.payload.len()).sum::<usize>();
+            queue.appends.push(append);
+            queue.waiters.push(sender);
+            std::mem::replace(&mut queue.has_committer, true)
+        };
+        if !had_committer {
+            tokio::spawn(self.clone().commit_queued_groups());
+        }
+        receiver.await.context("the log is closed")?.map_err(|message| anyhow!(message))
+    }
+
+    /// Commits everything that is queued as one group, until the queue is empty.
+    async fn commit_queued_groups(self) {
+        loop {
+            let group = {
+                let mut queue = self.shared.queue.lock();
+                let has_committer = !queue.appends.is_empty();
+                std::mem::replace(&mut *queue, Queue { has_committer, ..Queue::default() })
+            };
+            if group.appends.is_empty() {
+                return;
+            }
+            let result = self.run_blocking(move |shared| shared.writer.lock().commit_group(group.appends)).await;
+            let result = result.map_err(|error| format!("{error:#}"));
+            group.waiters.into_iter().for_each(|waiter| drop(waiter.send(result.clone())));
+        }
+    }
+
+    /// Adopts `prefix` in memory if it is longer than the known saved prefix of `stream`.
+    pub fn extend_saved_prefix(&self, stream: StreamId, prefix: &SavedPrefix) {
+        self.shared.reader.catalog.write().extend_saved_prefix(stream, prefix);
+    }
+
+    pub fn get_saved_prefix(&self, stream: StreamId) -> SavedPrefix {
+        self.shared
+            .reader
+            .catalog
+            .read()
+            .streams
+            .get(&stream)
+            .map(|state| state.saved_prefix.clone())
+            .unwrap_or_default()
+    }
+
+    /// Returns the held batches of `stream` among `sequences`.
+    pub fn find_held(&self, stream: StreamId, sequences: &SequenceSet) -> SequenceSet {
+        let catalog = self.shared.reader.catalog.read();
+        catalog.streams.get(&stream).map(|state| sequences.intersection(&state.held)).unwrap_or_default()
+    }
+
+    /// Returns whether a batch beyond the saved prefix of `stream` has been lost since the log was opened.
+    pub fn is_tail_damaged(&self, stream: StreamId) -> bool {
+        self.shared
+            .reader
+            .catalog
+            .read()
+            .streams
+            .get(&stream)
+            .is_some_and(|state| state.lost_until > state.saved_prefix.batch_count)
+    }
+
+    pub fn get_inventory(&self) -> Inventory {
+        self.shared.reader.catalog.read().get_inventory()
+    }
+
+    /// Signals when a saved watermark enters another slice, a late batch becomes saved, or the held batches change
+    /// in any other way than by the next unsaved batch of a stream.
+    pub fn subscribe(&self) -> watch::Receiver<()> {
+        self.shared.reader.catalog.read().changes.subscribe()
+    }
+
+    /// Returns the blocks of `sequences`, late ones included, whose slice starts in `time_ms`, ordered by sequence and
+    /// slice. Reads only the index. Fails unless all of `sequences` are held.
+    pub async fn list_blocks(
+        &self,
+        stream: StreamId,
+        sequences: &SequenceSet,
+        time_ms: Range<u64>,
+    ) -> Result<Vec<StoredBlock>> {
+        let sequences = sequences.clone();
+        self.run_query(move |reader| reader.list_blocks(stream, &sequences, &time_ms)).await
+    }
+
+    /// Returns the watermark and quality counters of each batch of `sequences` whose source had defects.
+    /// Reads only the index. Fails unless all of `sequences` are held.
+    pub async fn list_quality(&self, stream: StreamId, sequences: &SequenceSet) -> Result<Vec<(u64, SourceQuality)>> {
+        let sequences = sequences.clone();
+        self.run_query(move |reader| reader.list_quality(stream, &sequences)).await
+    }
+
+    /// Returns the verified content of each of `blocks`. A batch that fails its checksum is no longer held afterwards.
+    pub async fn read_blocks(&self, blocks: &[StoredBlock]) -> Result<Vec<Bytes>> {
+        let blocks = blocks.to_vec();
+        self.run_query(move |reader| reader.read_blocks(&blocks)).await
+    }
+
+    /// Returns the first batches of `sequences`, until they reach `max_bytes`. Fails unless all of them are held.
+    pub async fn read_batches(
+        &self,
+        stream: StreamId,
+        sequences: SequenceSet,
+        max_bytes: u64,
+    ) -> Result<Vec<(u64, Batch)>> {
+        self.run_query(move |reader| reader.read_batches(stream, &sequences, max_bytes)).await
+    }
+
+    /// Runs `query`, and again after rebuilding the index of each segment that it cannot read.
+    async fn run_query<T: Send + 'static>(&self, query: impl Fn(&Reader) -> Result<T> + Send + 'static) -> Result<T> {
+        self.run_blocking(move |shared| {
+            let mut rebuilt_segments = Vec::new();
+            loop {
+                let result = query(&shared.reader);
+                match result.as_ref().map_err(|error| (error, error.downcast_ref())) {
+                    Err((error, Some(&UnreadableSegment(id)))) if !rebuilt_segments.contains(&id) => {
+                        tracing::warn!("{error:#}");
+                        shared.rebuild_index(id)?;
+                        rebuilt_segments.push(id);
+                    }
+                    _ => return result,
+                }
+            }
+        })
+        .await
+    }
+
+    async fn run_blocking<T: Send + 'static>(&self, work: impl FnOnce(&Shared) -> T + Send + 'static) -> T {
+        let shared = self.shared.clone();
+        self.shared.environment.run_blocking(WorkClass::Io, move || work(&shared)).await
+    }
+}
+
+impl Shared {
+    /// Scans segment `id` again. Its damaged batches are then no longer held, so that repair can replace them.
+    fn rebuild_index(&self, id: SegmentId) -> Result<()> {
+        let Reader { directory, catalog } = &self.reader;
+        self.writer.lock().close_segment(id);
+        let Some(length) = catalog.read().segments.get(&id).map(Segment::get_length) else { return Ok(()) };
+        let scan = match directory.disk.open_file(&directory.get_segment_path(id), OpenMode::Existing) {
+            Ok(file) => Some(scan_segment(id, &*file, length.min(file.get_length()?))),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => None,
+            Err(error) => return Err(error).with_context(|| format!("cannot open segment {id}")),
+        };
+        let _writer = self.writer.lock();
+        if catalog.read().segments.contains_key(&id) {
+            let segment = scan.map_or(Segment::IndexInMemory(Box::default()), |scan| scan.store_index(directory, id));
+            let mut catalog = catalog.write();
+            catalog.segments.insert(id, segment);
+            catalog.recompute_streams();
+        }
+        Ok(())
+    }
+}

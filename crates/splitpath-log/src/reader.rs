@@ -1,0 +1,183 @@
+//! Blocking index queries and checksummed reads. No file stays open between calls.
+
+use crate::catalog::{Catalog, Segment};
+use crate::frame::{Entry, decode_frame};
+use crate::index::{BlockRow, FrameRow, IndexFile, QualityRow, Section, decode_rows};
+use crate::segment::{SegmentDirectory, SegmentId};
+use anyhow::{Context, Result, anyhow, ensure};
+use bytes::Bytes;
+use parking_lot::RwLock;
+use serde::de::DeserializeOwned;
+use splitpath_record::{Batch, BlockInfo, SequenceSet, StreamId};
+use splitpath_runtime::OpenMode;
+use std::fmt;
+use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
+
+/// Two extents share a read if the gap between them is cheaper to copy than a second system call.
+const MAX_READ_GAP_BYTES: u64 = 4 << 10;
+/// A shared read ends at this size.
+const MAX_SHARED_READ_BYTES: u64 = 256 << 10;
+
+/// A block and its location in the log.
+#[derive(Clone, Copy, Debug)]
+pub struct StoredBlock {
+    pub stream: StreamId,
+    pub sequence: u64,
+    pub info: BlockInfo,
+    segment: SegmentId,
+    offset: u64,
+}
+
+/// The context of an error that a new scan of the segment may resolve.
+#[derive(Debug)]
+pub(crate) struct UnreadableSegment(pub SegmentId);
+
+impl fmt::Display for UnreadableSegment {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "cannot read segment {}", self.0)
+    }
+}
+
+struct Row<T> {
+    segment: SegmentId,
+    sequence: u64,
+    value: T,
+}
+
+pub(crate) struct Reader {
+    pub directory: Arc<SegmentDirectory>,
+    pub catalog: Arc<RwLock<Catalog>>,
+}
+
+impl Reader {
+    pub fn list_blocks(
+        &self,
+        stream: StreamId,
+        sequences: &SequenceSet,
+        time_ms: &Range<u64>,
+    ) -> Result<Vec<StoredBlock>> {
+        if time_ms.is_empty() {
+            return Ok(Vec::new());
+        }
+        let sections = Section::Slice(time_ms.start)..=Section::Slice(time_ms.end - 1);
+        let rows = self.list_rows::<BlockRow>(stream, sequences, sections)?.into_iter();
+        let blocks = rows.map(|Row { segment, sequence, value: (offset, info) }| StoredBlock {
+            stream,
+            sequence,
+            info,
+            segment,
+            offset,
+        });
+        Ok(blocks.collect())
+    }
+
+    pub fn list_quality(&self, stream: StreamId, sequences: &SequenceSet) -> Result<Vec<QualityRow>> {
+        let rows = self.list_rows(stream, sequences, Section::Quality..=Section::Quality)?;
+        Ok(rows.into_iter().map(|row| row.value).collect())
+    }
+
+    /// Returns the rows of `sections` in ascending order of sequence. Fails unless all of `sequences` are held.
+    fn list_rows<T: DeserializeOwned>(
+        &self,
+        stream: StreamId,
+        sequences: &SequenceSet,
+        sections: RangeInclusive<Section>,
+    ) -> Result<Vec<Row<T>>> {
+        let keys = (stream, *sections.start())..=(stream, *sections.end());
+        let mut sources = Vec::new();
+        // A batch can be in several segments. Only the newest one supplies its rows.
+        let mut unassigned = sequences.clone();
+        for (id, segment) in self.catalog.read().segments.iter().rev() {
+            if unassigned.is_empty() {
+                break;
+            }
+            let Some((_, summary)) = segment.list_streams().find(|(other, _)| **other == stream) else { continue };
+            let assigned = summary.held.intersection(&unassigned);
+            if assigned.is_empty() {
+                continue;
+            }
+            unassigned = unassigned.difference(&assigned);
+            match segment {
+                _ if !summary.may_have_rows(&sections) => {}
+                Segment::IndexInMemory(index) => sources.push((*id, assigned, Some(index.copy_sections(keys.clone())))),
+                Segment::IndexOnDisk { .. } => sources.push((*id, assigned, None)),
+            }
+        }
+        ensure!(unassigned.is_empty(), "this node lacks batches {:?} of stream {stream}", unassigned.ranges()[0]);
+
+        let mut rows = Vec::new();
+        for (segment, assigned, copied_rows) in sources.into_iter().rev() {
+            let read_sections = || {
+                IndexFile::open(&*self.directory.disk, &self.directory.get_index_path(segment))?
+                    .read_sections(keys.clone())
+            };
+            let encoded_rows = copied_rows.map_or_else(read_sections, Ok).context(UnreadableSegment(segment))?;
+            decode_rows(&encoded_rows, |sequence, value| {
+                rows.extend(assigned.contains(sequence).then_some(Row { segment, sequence, value }));
+            })?;
+        }
+        rows.sort_by_key(|row| row.sequence);
+        Ok(rows)
+    }
+
+    pub fn read_blocks(&self, blocks: &[StoredBlock]) -> Result<Vec<Bytes>> {
+        let extents =
+            blocks.iter().map(|block| (block.segment, block.offset..block.offset + u64::from(block.info.length)));
+        let contents = self.read_extents(extents)?;
+        for (block, content) in blocks.iter().zip(&contents) {
+            if crc32fast::hash(content) != block.info.checksum {
+                return Err(create_checksum_error(block.segment, block.stream, block.sequence));
+            }
+        }
+        Ok(contents)
+    }
+
+    pub fn read_batches(&self, stream: StreamId, sequences: &SequenceSet, max_bytes: u64) -> Result<Vec<(u64, Batch)>> {
+        let mut rows = self.list_rows::<FrameRow>(stream, sequences, Section::Frames..=Section::Frames)?;
+        let mut byte_count = 0;
+        rows.retain(|Row { value: (_, length), .. }| {
+            byte_count += length;
+            byte_count - length < max_bytes
+        });
+        let extents =
+            rows.iter().map(|&Row { segment, value: (offset, length), .. }| (segment, offset..offset + length));
+        let decode_batch = |(row, frame): (&Row<_>, Bytes)| match decode_frame(row.segment.marker, &frame, 0) {
+            Some((Entry::Batch { stream: found_stream, sequence, header }, bounds))
+                if (found_stream, sequence) == (stream, row.sequence) =>
+            {
+                Ok((sequence, Batch { header, payload: frame.slice(bounds.payload_start as usize..) }))
+            }
+            _ => Err(create_checksum_error(row.segment, stream, row.sequence)),
+        };
+        rows.iter().zip(self.read_extents(extents)?).map(decode_batch).collect()
+    }
+
+    /// Returns the content of each extent, in the given order. Reads them in disk order.
+    fn read_extents(&self, extents: impl Iterator<Item = (SegmentId, Range<u64>)>) -> Result<Vec<Bytes>> {
+        let mut extents: Vec<_> =
+            extents.enumerate().map(|(index, (segment, range))| (segment, range, index)).collect();
+        extents.sort_by_key(|(segment, range, _)| (*segment, range.start));
+        let mut contents = vec![Bytes::new(); extents.len()];
+        for segment_extents in extents.chunk_by(|left, right| left.0 == right.0) {
+            let segment = segment_extents[0].0;
+            let file = self.directory.open_segment(segment, OpenMode::Existing).context(UnreadableSegment(segment))?;
+            for run in segment_extents.chunk_by(|(_, left, _), (_, right, _)| {
+                right.start <= left.end + MAX_READ_GAP_BYTES
+                    && left.start / MAX_SHARED_READ_BYTES == right.start / MAX_SHARED_READ_BYTES
+            }) {
+                let start = run[0].1.start;
+                let content = file.read_at(start, (run[run.len() - 1].1.end - start) as usize);
+                let content = Bytes::from(content.context(UnreadableSegment(segment))?);
+                for (_, range, index) in run {
+                    contents[*index] = content.slice((range.start - start) as usize..(range.end - start) as usize);
+                }
+            }
+        }
+        Ok(contents)
+    }
+}
+
+fn create_checksum_error(segment: SegmentId, stream: StreamId, sequence: u64) -> anyhow::Error {
+    anyhow!("batch {sequence} of stream {stream} fails its checksum").context(UnreadableSegment(segment))
+}

@@ -1,0 +1,78 @@
+//! Loads segments when the log is opened, and rebuilds the index of a torn or damaged one.
+
+use crate::catalog::{Catalog, Segment};
+use crate::frame::scan_frames;
+use crate::index::{IndexFile, SegmentIndex};
+use crate::segment::{SegmentDirectory, SegmentId};
+use anyhow::{Context, Result};
+use splitpath_runtime::{File, OpenMode};
+
+/// A scan reads this much at a time, and loses at most this much to an unreadable sector.
+const SCAN_READ_BYTES: u64 = 256 << 10;
+
+/// Reads the summary of each segment, and scans those without a valid index file.
+pub(crate) fn load_catalog(directory: &SegmentDirectory) -> Result<Catalog> {
+    let mut catalog = Catalog::default();
+    for id in directory.list_segments()? {
+        let file = directory.open_segment(id, OpenMode::Existing)?;
+        let file_length = file.get_length()?;
+        let (saved_prefixes, segment) = match IndexFile::open(&*directory.disk, &directory.get_index_path(id)) {
+            Ok(IndexFile { summary, .. }) if summary.length <= file_length => {
+                (summary.saved_prefixes.clone(), Segment::from_summary(&summary))
+            }
+            _ => {
+                // After a process crash, the page cache can hold frames that never reached the disk.
+                file.sync_data().with_context(|| format!("cannot sync segment {id}"))?;
+                let scan = scan_segment(id, &*file, file_length);
+                (scan.index.summary.saved_prefixes.clone(), scan.store_index(directory, id))
+            }
+        };
+        saved_prefixes.iter().for_each(|(stream, prefix)| catalog.extend_saved_prefix(*stream, prefix));
+        catalog.segments.insert(id, segment);
+    }
+    catalog.recompute_streams();
+    Ok(catalog)
+}
+
+/// The intact frames of a segment.
+pub(crate) struct Scan {
+    pub index: SegmentIndex,
+    has_read_errors: bool,
+}
+
+/// Indexes the intact frames in the first `length` bytes of `file`.
+pub(crate) fn scan_segment(id: SegmentId, file: &dyn File, length: u64) -> Scan {
+    let mut scan = Scan { index: SegmentIndex::default(), has_read_errors: false };
+    let mut content = Vec::with_capacity(length as usize);
+    for offset in (0..length).step_by(SCAN_READ_BYTES as usize) {
+        let read_length = SCAN_READ_BYTES.min(length - offset) as usize;
+        content.extend(file.read_at(offset, read_length).unwrap_or_else(|error| {
+            tracing::warn!(segment = %id, offset, %error, "cannot read part of a segment");
+            scan.has_read_errors = true;
+            vec![0; read_length]
+        }));
+    }
+    let mut skipped_bytes = 0;
+    for (entry, bounds) in scan_frames(id.marker, &content) {
+        skipped_bytes += bounds.start - scan.index.summary.length;
+        scan.index.add_frame(&entry, bounds);
+    }
+    if skipped_bytes > 0 {
+        tracing::warn!(segment = %id, skipped_bytes, "skipped damaged frames");
+    }
+    scan
+}
+
+impl Scan {
+    /// Writes the index file, unless a read failed: that can be transient, so the next start tries again.
+    pub fn store_index(self, directory: &SegmentDirectory, id: SegmentId) -> Segment {
+        let stored = if self.has_read_errors { None } else { write_index(directory, id, &self.index) };
+        stored.unwrap_or_else(|| Segment::IndexInMemory(Box::new(self.index)))
+    }
+}
+
+/// Writes the index file of segment `id`. Returns `None` if that fails and `index` must stay in memory.
+pub(crate) fn write_index(directory: &SegmentDirectory, id: SegmentId, index: &SegmentIndex) -> Option<Segment> {
+    let result = index.write_file(&*directory.disk, &directory.get_index_path(id));
+    result.inspect_err(|error| tracing::warn!("{error:#}")).ok().map(|_| Segment::from_summary(&index.summary))
+}

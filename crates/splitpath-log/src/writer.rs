@@ -1,0 +1,141 @@
+//! Appends frames to the active segment, with one write and one `fdatasync` for a group of requests.
+
+use crate::catalog::{Catalog, Segment};
+use crate::frame::{Entry, FrameBounds, encode_frame_head};
+use crate::log::Append;
+use crate::recovery::write_index;
+use crate::segment::{SegmentDirectory, SegmentId};
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use parking_lot::RwLock;
+use splitpath_runtime::{File, Host, OpenMode};
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+/// A segment is sealed early once its index rows have this size, which bounds memory when blocks are small.
+const MAX_INDEX_BYTES: usize = 4 << 20;
+
+struct ActiveSegment {
+    id: SegmentId,
+    file: Arc<dyn File>,
+    synced_length: u64,
+}
+
+pub(crate) struct Writer {
+    directory: Arc<SegmentDirectory>,
+    catalog: Arc<RwLock<Catalog>>,
+    host: Arc<dyn Host>,
+    segment_bytes: u64,
+    next_number: u64,
+    active: Option<ActiveSegment>,
+}
+
+impl Writer {
+    pub fn new(
+        directory: Arc<SegmentDirectory>,
+        catalog: Arc<RwLock<Catalog>>,
+        host: Arc<dyn Host>,
+        segment_bytes: u64,
+    ) -> Self {
+        let next_number = catalog.read().segments.keys().next_back().map_or(0, |id| id.number + 1);
+        Self { directory, catalog, host, segment_bytes, next_number, active: None }
+    }
+
+    /// Writes and syncs the batches of `appends` that are not held yet. Only then do they enter the catalog.
+    pub fn commit_group(&mut self, appends: Vec<Append>) -> Result<()> {
+        let mut entries = Vec::new();
+        let mut added_names = BTreeSet::new();
+        let catalog = self.catalog.read();
+        for Append { stream, saved_prefix, batches } in appends {
+            entries.extend(saved_prefix.map(|prefix| (Entry::SavedPrefix { stream, prefix }, Bytes::new())));
+            for (sequence, batch) in batches {
+                if !catalog.is_held(stream, sequence) && added_names.insert((stream, sequence)) {
+                    entries.push((Entry::Batch { stream, sequence, header: batch.header }, batch.payload));
+                }
+            }
+        }
+        drop(catalog);
+        self.write_entries(&entries)
+    }
+
+    fn write_entries(&mut self, entries: &[(Entry, Bytes)]) -> Result<()> {
+        if entries.is_empty() {
+            return Ok(());
+        }
+        let mut active = self.active.take().map_or_else(|| self.create_segment(), Ok)?;
+        let mut parts = Vec::with_capacity(2 * entries.len());
+        let mut frame_bounds = Vec::with_capacity(entries.len());
+        let mut end = active.synced_length;
+        for (entry, payload) in entries {
+            let head = encode_frame_head(active.id.marker, entry);
+            let (start, payload_start) = (end, end + head.len() as u64);
+            end = payload_start + payload.len() as u64;
+            frame_bounds.push(FrameBounds { start, payload_start, end });
+            parts.extend([Bytes::from(head), payload.clone()]);
+        }
+        if let Err(error) = self.write_durably(&active, &parts) {
+            self.abandon_segment(&active);
+            return Err(error);
+        }
+        active.synced_length = end;
+
+        let mut catalog = self.catalog.write();
+        entries.iter().zip(frame_bounds).for_each(|((entry, _), bounds)| catalog.add_frame(active.id, entry, bounds));
+        let is_index_full = matches!(
+            &catalog.segments[&active.id], Segment::IndexInMemory(index) if index.get_row_bytes() >= MAX_INDEX_BYTES
+        );
+        drop(catalog);
+        if is_index_full || end >= self.segment_bytes {
+            self.seal_segment(active.id);
+        } else {
+            self.active = Some(active);
+        }
+        Ok(())
+    }
+
+    fn create_segment(&mut self) -> Result<ActiveSegment> {
+        let id = SegmentId { number: self.next_number, marker: self.host.generate_random() };
+        self.next_number += 1;
+        Ok(ActiveSegment { id, file: self.directory.open_segment(id, OpenMode::Create)?, synced_length: 0 })
+    }
+
+    fn write_durably(&self, active: &ActiveSegment, parts: &[Bytes]) -> Result<()> {
+        if active.synced_length == 0 {
+            self.directory.sync_entries()?;
+        }
+        let result = active.file.write_parts_at(active.synced_length, parts).and_then(|()| active.file.sync_data());
+        result.with_context(|| format!("cannot append to {}", self.directory.get_segment_path(active.id).display()))
+    }
+
+    /// Ends a segment after a failed write or sync. The sync is never retried: the kernel has marked the failed pages
+    /// clean, so a retry would succeed without writing them. The truncation hides those pages from a later scan.
+    fn abandon_segment(&self, active: &ActiveSegment) {
+        let result = match active.synced_length {
+            0 => self.directory.disk.remove_file(&self.directory.get_segment_path(active.id)),
+            length => active.file.set_length(length),
+        };
+        if let Err(error) = result {
+            tracing::warn!(segment = %active.id, %error, "cannot discard unsynced frames");
+        }
+        self.seal_segment(active.id);
+    }
+
+    /// Moves the index of segment `id` to disk.
+    fn seal_segment(&self, id: SegmentId) {
+        // The copy keeps the catalog unlocked during the write.
+        let index = match self.catalog.read().segments.get(&id) {
+            Some(Segment::IndexInMemory(index)) => index.clone(),
+            _ => return,
+        };
+        if let Some(segment) = write_index(&self.directory, id, &index) {
+            self.catalog.write().segments.insert(id, segment);
+        }
+    }
+
+    /// Seals segment `id` if it is the active one.
+    pub fn close_segment(&mut self, id: SegmentId) {
+        if self.active.take_if(|active| active.id == id).is_some() {
+            self.seal_segment(id);
+        }
+    }
+}

@@ -1,0 +1,59 @@
+//! Copies batches from another node's log into this one.
+
+use crate::Storage;
+use crate::protocol::AppendBatches;
+use anyhow::{Result, ensure};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use splitpath_log::{Append, validate_batch};
+use splitpath_record::{BatchHeader, NodeId, SequenceSet, StreamId};
+use splitpath_runtime::{Access, Lane, Request, Router, Rpc};
+
+/// A response ends with the batch that reaches this size. Its sync delays the appends of taps by a few milliseconds.
+const RESPONSE_BYTES: u64 = 2 << 20;
+
+/// Returns the headers of the first batches of `sequences`, and their payloads as the body.
+#[derive(Serialize, Deserialize)]
+struct FetchBatches {
+    node: NodeId,
+    stream: StreamId,
+    sequences: SequenceSet,
+}
+
+impl Rpc for FetchBatches {
+    const METHOD: u16 = 210;
+    const LANE: Lane = Lane::Bulk;
+    const ACCESS: Access = Access::Node;
+    type Response = Vec<BatchHeader>;
+}
+
+pub(crate) fn register_handlers(storage: &Storage, router: &Router) {
+    let storage = storage.clone();
+    router.register_body_handler(move |request| storage.clone().serve_batches(request));
+}
+
+impl Storage {
+    async fn serve_batches(self, request: Request<FetchBatches>) -> Result<(Vec<BatchHeader>, Vec<Bytes>)> {
+        let FetchBatches { node, stream, sequences } = request.header;
+        self.check_identity(node)?;
+        let batches = self.log.read_batches(stream, sequences, RESPONSE_BYTES).await?;
+        Ok(batches.into_iter().map(|(_, batch)| (batch.header, batch.payload)).unzip())
+    }
+
+    /// Fetches from `source` those of `sequences` that this node lacks, and syncs them.
+    pub(crate) async fn copy_batches(&self, source: NodeId, stream: StreamId, sequences: &SequenceSet) -> Result<()> {
+        loop {
+            let missing = sequences.difference(&self.log.find_held(stream, sequences));
+            if missing.is_empty() {
+                return Ok(());
+            }
+            let request = FetchBatches { node: source, stream, sequences: missing };
+            let (headers, body) = self.call_node(source, &request, Vec::new()).await?;
+            let batches = AppendBatches::split_body(headers, body)?;
+            ensure!(!batches.is_empty(), "node {source:016x} returned no batches of stream {stream}");
+            batches.iter().try_for_each(validate_batch)?;
+            let batches = request.sequences.iter().zip(batches).collect();
+            self.log.append_batches(Append { stream, saved_prefix: None, batches }).await?;
+        }
+    }
+}

@@ -1,0 +1,158 @@
+//! Stores blobs on two nodes, and finds them again.
+
+use crate::Storage;
+use anyhow::{Context, Result, anyhow, ensure};
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use serde::{Deserialize, Serialize};
+use splitpath_control::Member;
+use splitpath_control::state::streams::COPY_COUNT;
+use splitpath_record::{BlobRef, Digest, NodeId};
+use splitpath_runtime::{Access, Lane, MAX_BODY_BYTES, Request, Router, Rpc, WorkClass};
+use std::time::Duration;
+
+/// A transfer that takes longer than this, plus its length at [`SLOW_BYTES_PER_SECOND`], is also sent to another node.
+const HEDGE_DELAY: Duration = Duration::from_millis(500);
+const SLOW_BYTES_PER_SECOND: f64 = 4e6;
+/// Smaller content is hashed on the calling thread, which costs less than waking another.
+const MAX_INLINE_HASH_BYTES: usize = 256 << 10;
+
+/// Syncs the body as a blob.
+#[derive(Serialize, Deserialize)]
+struct WriteBlob {
+    node: NodeId,
+    digest: Digest,
+}
+
+impl Rpc for WriteBlob {
+    const METHOD: u16 = 220;
+    const LANE: Lane = Lane::Bulk;
+    const ACCESS: Access = Access::Node;
+    type Response = ();
+}
+
+/// Returns a blob as the body. Fails if the node has no intact copy.
+#[derive(Serialize, Deserialize)]
+struct ReadBlob {
+    digest: Digest,
+}
+
+impl Rpc for ReadBlob {
+    const METHOD: u16 = 221;
+    const LANE: Lane = Lane::Bulk;
+    const ACCESS: Access = Access::Node;
+    type Response = ();
+}
+
+pub(crate) fn register_handlers(storage: &Storage, router: &Router) {
+    let (write_storage, read_storage) = (storage.clone(), storage.clone());
+    router.register_handler(move |request| write_storage.clone().serve_blob_write(request));
+    router.register_body_handler(move |request| read_storage.clone().serve_blob_read(request));
+}
+
+impl Storage {
+    /// Syncs `content` on two nodes, normally this one and one that its digest selects.
+    pub async fn put_blob(&self, content: Bytes) -> Result<BlobRef> {
+        let length = content.len() as u64;
+        ensure!(content.len() <= MAX_BODY_BYTES, "a blob of {length} bytes exceeds the limit of {MAX_BODY_BYTES}");
+        let digest = self.compute_digest(content.clone()).await;
+        let own_id = self.control.node_id();
+        let candidates =
+            self.rank_members(digest, |node, member| (!member.is_up(), member.is_draining, node != own_id));
+        let holders = run_hedged(candidates, COPY_COUNT, length, |node| self.write_copy(node, digest, content.clone()));
+        let holders = holders.await.with_context(|| format!("cannot store a blob on {COPY_COUNT} nodes"))?;
+        Ok(BlobRef { digest, length, holders })
+    }
+
+    /// Returns the verified content of `blob` from this node, else from its first holders, else from any member.
+    pub async fn get_blob(&self, blob: &BlobRef) -> Result<Bytes> {
+        let own_id = self.control.node_id();
+        let candidates = self
+            .rank_members(blob.digest, |node, member| (node != own_id, !member.is_up(), !blob.holders.contains(&node)));
+        let contents = run_hedged(candidates, 1, blob.length, |node| self.read_copy(node, blob.digest)).await;
+        Ok(contents.with_context(|| format!("no reachable node has blob {}", blob.digest))?.swap_remove(0))
+    }
+
+    /// Returns the members in ascending order of `get_rank`. Ties follow a rotation that `digest` selects.
+    fn rank_members<K: Ord>(&self, digest: Digest, get_rank: impl Fn(NodeId, &Member) -> K) -> Vec<NodeId> {
+        let state = self.control.get_state();
+        let mut members = Vec::from_iter(&state.membership.members);
+        let rotation = usize::from(u16::from_le_bytes([digest.0[0], digest.0[1]])) % members.len().max(1);
+        members.rotate_left(rotation);
+        members.sort_by_key(|(node, member)| get_rank(**node, member));
+        members.into_iter().map(|(node, _)| *node).collect()
+    }
+
+    async fn write_copy(&self, node: NodeId, digest: Digest, content: Bytes) -> Result<NodeId> {
+        if node == self.control.node_id() {
+            self.blob_store.write_blob(digest, content).await?;
+        } else {
+            self.call_node(node, &WriteBlob { node, digest }, vec![content]).await?;
+        }
+        Ok(node)
+    }
+
+    async fn read_copy(&self, node: NodeId, digest: Digest) -> Result<Bytes> {
+        if node == self.control.node_id() {
+            return self.blob_store.read_blob(digest).await?.context("the node has no copy");
+        }
+        let ((), content) = self.call_node(node, &ReadBlob { digest }, Vec::new()).await?;
+        self.verify_digest(digest, &content).await?;
+        Ok(content)
+    }
+
+    async fn serve_blob_write(self, request: Request<WriteBlob>) -> Result<()> {
+        let WriteBlob { node, digest } = request.header;
+        self.check_identity(node)?;
+        self.verify_digest(digest, &request.body).await?;
+        self.write_copy(node, digest, request.body).await.map(drop)
+    }
+
+    async fn serve_blob_read(self, request: Request<ReadBlob>) -> Result<((), Vec<Bytes>)> {
+        Ok(((), vec![self.read_copy(self.control.node_id(), request.header.digest).await?]))
+    }
+
+    async fn verify_digest(&self, digest: Digest, content: &Bytes) -> Result<()> {
+        ensure!(
+            self.compute_digest(content.clone()).await == digest,
+            "the received blob does not have digest {digest}"
+        );
+        Ok(())
+    }
+
+    async fn compute_digest(&self, content: Bytes) -> Digest {
+        if content.len() <= MAX_INLINE_HASH_BYTES {
+            return Digest::from_content(&content);
+        }
+        self.environment.run_blocking(WorkClass::Io, move || Digest::from_content(&content)).await
+    }
+}
+
+/// Runs `transfer` on the first `required_count` of `candidates`, and on one more after each failure or hedge delay,
+/// until `required_count` have succeeded. `length` is the size of one transfer in bytes.
+async fn run_hedged<T, F: Future<Output = Result<T>>>(
+    candidates: Vec<NodeId>,
+    required_count: usize,
+    length: u64,
+    transfer: impl Fn(NodeId) -> F,
+) -> Result<Vec<T>> {
+    let hedge_delay = HEDGE_DELAY + Duration::from_secs_f64(length as f64 / SLOW_BYTES_PER_SECOND);
+    let mut last_error = anyhow!("the cluster has {} members", candidates.len());
+    let mut candidates = candidates.into_iter();
+    let mut running: FuturesUnordered<F> = candidates.by_ref().take(required_count).map(&transfer).collect();
+    let mut results = Vec::new();
+    while results.len() < required_count {
+        match tokio::time::timeout(hedge_delay, running.next()).await {
+            Ok(Some(Ok(result))) => {
+                results.push(result);
+                continue;
+            }
+            Ok(Some(Err(error))) => last_error = error,
+            Ok(None) => return Err(last_error),
+            Err(_) => {}
+        }
+        running.extend(candidates.next().map(&transfer));
+    }
+    Ok(results)
+}

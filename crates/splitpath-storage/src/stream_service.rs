@@ -1,0 +1,139 @@
+//! Serves the requests of taps, as [`crate::protocol`] specifies them.
+
+use crate::Storage;
+use crate::protocol::{AppendBatches, AppendResponse, CopyBatches, ReadStreamTail, StreamTail};
+use anyhow::{Context, Result};
+use parking_lot::Mutex;
+use splitpath_control::state::streams::StreamStatus;
+use splitpath_log::{Append, validate_batch};
+use splitpath_record::{NodeId, SavedPrefix, SequenceSet, StreamId, TapId};
+use splitpath_runtime::{Peer, Request, Router};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::sync::SetOnce;
+
+/// How long a request waits for the local control state to catch up with the tap's.
+const CONTROL_STATE_TIMEOUT: Duration = Duration::from_secs(2);
+/// The size of each read of a stream's tail.
+const TAIL_READ_BYTES: u64 = 8 << 20;
+
+struct StreamService {
+    storage: Storage,
+    incarnation: u64,
+    /// The next epoch of each tap when the control state caught up. No earlier process served those streams.
+    first_new_epochs: SetOnce<BTreeMap<TapId, u32>>,
+    /// The older streams whose tap has named this incarnation.
+    confirmed_streams: Mutex<BTreeSet<StreamId>>,
+}
+
+pub(crate) fn register_handlers(storage: &Storage, router: &Router) {
+    let service = Arc::new(StreamService {
+        storage: storage.clone(),
+        incarnation: storage.environment.host.generate_random(),
+        first_new_epochs: SetOnce::new(),
+        confirmed_streams: Mutex::default(),
+    });
+    let [append_service, tail_service, copy_service] = [(); 3].map(|()| service.clone());
+    router.register_handler(move |request| append_service.clone().append_batches(request));
+    router.register_handler(move |request| tail_service.clone().read_stream_tail(request));
+    router.register_handler(move |request| copy_service.clone().copy_batches(request));
+    tokio::spawn(async move {
+        service.storage.control.wait_until_ready().await;
+        let state = service.storage.control.get_state();
+        let next_epochs = state.streams.taps.iter().map(|(tap_id, tap)| (*tap_id, tap.next_epoch));
+        service.first_new_epochs.set(next_epochs.collect()).expect("only this task sets the epochs");
+    });
+}
+
+impl StreamService {
+    /// Makes the checks common to all requests, once the control state has `stream` with an expected status.
+    async fn admit_request(
+        &self,
+        peer: &Peer,
+        node: NodeId,
+        stream: StreamId,
+        is_expected: impl Fn(StreamStatus) -> bool,
+    ) -> Result<()> {
+        self.storage.check_identity(node)?;
+        let wait_for_stream = async {
+            self.first_new_epochs.wait().await;
+            let mut states = self.storage.control.subscribe();
+            let state = states.wait_for(|state| state.streams.get_status(stream).is_some_and(&is_expected)).await?;
+            Ok(peer.authorize_tap(&state.streams.taps[&stream.tap].name)?)
+        };
+        tokio::time::timeout(CONTROL_STATE_TIMEOUT, wait_for_stream)
+            .await
+            .ok()
+            .with_context(|| format!("the control state of this node has not caught up with stream {stream}"))?
+    }
+
+    fn is_open(&self, stream: StreamId) -> bool {
+        self.storage.control.get_state().streams.get_status(stream) == Some(StreamStatus::Open)
+    }
+
+    fn is_opened_after_start(&self, stream: StreamId) -> bool {
+        self.first_new_epochs
+            .get()
+            .is_some_and(|epochs| epochs.get(&stream.tap).is_none_or(|&epoch| stream.epoch >= epoch))
+    }
+
+    /// Returns the saved prefix of `stream`, and the first sequence from there on that is not held.
+    fn get_progress(&self, stream: StreamId) -> (SavedPrefix, u64) {
+        let prefix = self.storage.log.get_saved_prefix(stream);
+        let tail = self.storage.log.find_held(stream, &(prefix.batch_count..u64::MAX).into());
+        let synced_until = tail.find_first_missing(prefix.batch_count);
+        (prefix, synced_until)
+    }
+
+    async fn append_batches(self: Arc<Self>, request: Request<AppendBatches>) -> Result<AppendResponse> {
+        let AppendBatches { node, stream, saved_prefix, known_incarnation, first_sequence, headers } = request.header;
+        self.admit_request(&request.peer, node, stream, |_| true).await?;
+        if !self.is_open(stream) {
+            return Ok(AppendResponse::Fenced);
+        }
+        let batches = AppendBatches::split_body(headers, request.body)?;
+        batches.iter().try_for_each(validate_batch)?;
+        let end_sequence = first_sequence.checked_add(batches.len() as u64).context("the sequence number overflows")?;
+
+        self.storage.log.extend_saved_prefix(stream, &saved_prefix);
+        if known_incarnation == Some(self.incarnation) && !self.is_opened_after_start(stream) {
+            self.confirmed_streams.lock().insert(stream);
+        }
+        let (saved_prefix, synced_until) = self.get_progress(stream);
+        if !batches.is_empty() && first_sequence <= synced_until {
+            let batches = (first_sequence..end_sequence).zip(batches).collect();
+            self.storage.log.append_batches(Append { stream, saved_prefix: Some(saved_prefix), batches }).await?;
+        }
+        // The fence is checked after the log is read, so that any later `ReadStreamTail` sees what is acknowledged.
+        let (_, synced_until) = self.get_progress(stream);
+        if !self.is_open(stream) {
+            return Ok(AppendResponse::Fenced);
+        }
+        Ok(AppendResponse::Acknowledged { incarnation: self.incarnation, synced_until })
+    }
+
+    async fn read_stream_tail(self: Arc<Self>, request: Request<ReadStreamTail>) -> Result<StreamTail> {
+        let ReadStreamTail { node, stream } = request.header;
+        self.admit_request(&request.peer, node, stream, |status| status != StreamStatus::Open).await?;
+        let log = &self.storage.log;
+        // Read before the prefix, which the confirming append extended first.
+        let is_confirmed = self.is_opened_after_start(stream) || self.confirmed_streams.lock().contains(&stream);
+        let saved_prefix = log.get_saved_prefix(stream);
+        let mut held: Vec<SavedPrefix> = Vec::new();
+        loop {
+            let unread = log.find_held(stream, &(held.last().unwrap_or(&saved_prefix).batch_count..u64::MAX).into());
+            if unread.is_empty() {
+                return Ok(StreamTail { saved_prefix, held, is_witness: is_confirmed && !log.is_tail_damaged(stream) });
+            }
+            let batches = log.read_batches(stream, unread, TAIL_READ_BYTES).await?;
+            held.extend(batches.iter().map(|(sequence, batch)| SavedPrefix::from_last_batch(*sequence, &batch.header)));
+        }
+    }
+
+    async fn copy_batches(self: Arc<Self>, request: Request<CopyBatches>) -> Result<()> {
+        let CopyBatches { node, stream, sequences, source } = request.header;
+        self.admit_request(&request.peer, node, stream, |_| true).await?;
+        self.storage.copy_batches(source, stream, &SequenceSet::from(sequences)).await
+    }
+}
