@@ -1,1 +1,20 @@
 //! The tap: saves the records of a source on two nodes.
+//!
+//! A run seals the tap's previous stream, resumes the source from that seal, opens a new stream, sends batches until
+//! the source ends, and seals its own stream. It keeps no state on the tap's disk, which may be old or empty.
+
+mod config;
+mod eligible;
+mod observer;
+mod placement;
+mod reader;
+mod retry;
+mod run;
+mod seal;
+mod sender;
+mod window;
+
+pub use config::TapConfig;
+pub use observer::{TapEvent, TapObserver, TapSummary};
+pub use run::{fetch_join_settings, run_tap};
+pub use sender::FencedError;

@@ -21,6 +21,13 @@ pub struct Tap {
     pub last_seal: SavedPrefix,
 }
 
+impl Tap {
+    /// Returns the empty prefix with which the tap's next stream starts.
+    pub fn get_resume_point(&self) -> SavedPrefix {
+        SavedPrefix { batch_count: 0, ..self.last_seal.clone() }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum StreamStatus {
     Open,
@@ -92,6 +99,15 @@ impl StreamsState {
         self.taps.iter().find(|(_, tap)| tap.name == name).map(|(tap_id, _)| *tap_id)
     }
 
+    /// Like `find_tap`, with an error that lists registered names.
+    pub fn require_tap(&self, name: &str) -> Result<TapId, Rejection> {
+        const MAX_LISTED_COUNT: usize = 30;
+        self.find_tap(name).ok_or_else(|| {
+            let names: Vec<_> = self.taps.values().take(MAX_LISTED_COUNT).map(|tap| &tap.name).collect();
+            Rejection(format!("unknown tap {name:?}: the registered taps include {names:?}"))
+        })
+    }
+
     /// Returns the streams of `tap`, oldest first.
     pub fn list_streams(&self, tap: TapId) -> impl DoubleEndedIterator<Item = (StreamId, &Stream)> {
         let range = StreamId { tap, epoch: 0 }..=StreamId { tap, epoch: u32::MAX };
@@ -144,7 +160,7 @@ impl StreamsState {
             return Err(Rejection(format!("another process has opened a stream of tap {:?}", tap.name)));
         }
         tap.next_epoch += 1;
-        let saved_prefix = SavedPrefix { batch_count: 0, ..tap.last_seal.clone() };
+        let saved_prefix = tap.get_resume_point();
         let status = StreamStatus::Open;
         self.streams.insert(stream, Stream { status, writer_id, eligible, eligible_version: 0, saved_prefix });
         Ok(())

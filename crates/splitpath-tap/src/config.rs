@@ -1,0 +1,37 @@
+//! The settings of one tap process.
+
+use std::num::NonZeroU64;
+use std::time::Duration;
+use tokio_util::sync::CancellationToken;
+
+#[derive(Clone, Debug)]
+pub struct TapConfig {
+    pub name: String,
+    /// The name of the node on the tap's own machine, which gets the first copy.
+    pub home_node: Option<String>,
+    /// Paces the source. `None` sends as fast as the nodes save.
+    pub records_per_second: Option<NonZeroU64>,
+    /// Larger batches compress better and need fewer syncs.
+    pub max_batch_records: usize,
+    /// The longest time for which a paced or live source fills one batch.
+    pub batch_interval: Duration,
+    /// How long to retry until the stream is open. `None` retries forever, as the tap always does afterwards.
+    pub startup_timeout: Option<Duration>,
+    /// Cancel it to stop reading. The tap then saves what it has read, seals its stream and returns.
+    pub shutdown: CancellationToken,
+}
+
+impl TapConfig {
+    /// Returns the default settings for the tap `name`.
+    pub fn new(name: impl Into<String>) -> Self {
+        Self {
+            name: name.into(),
+            home_node: None,
+            records_per_second: None,
+            max_batch_records: 65_536,
+            batch_interval: Duration::from_millis(250),
+            startup_timeout: Some(Duration::from_secs(30)),
+            shutdown: CancellationToken::new(),
+        }
+    }
+}

@@ -1,0 +1,129 @@
+//! Reads the source into batches, and releases each at its scheduled time.
+
+use crate::TapConfig;
+use crate::window::PendingBatch;
+use anyhow::Result;
+use bytes::Bytes;
+use splitpath_record::{Batch, BatchBuilder, Source, SourceProgress, SourceQuality};
+use splitpath_runtime::{Environment, WorkClass};
+use splitpath_storage::protocol::SavedPrefix;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::sync::{mpsc, watch};
+use tokio::time::{Instant, sleep_until};
+
+/// The period of the empty batches with which an idle source advances its watermark.
+const IDLE_BATCH_INTERVAL: Duration = Duration::from_secs(1);
+
+struct Input {
+    source: Box<dyn Source>,
+    builder: BatchBuilder,
+}
+
+/// When the batch under construction is complete.
+#[derive(Clone, Copy)]
+struct BatchLimits {
+    max_record_count: u64,
+    is_interval_over: bool,
+    is_idle_interval_over: bool,
+}
+
+impl Input {
+    /// Reads once, and adds to `previous`, the progress of the current batch. Returns the batch if it is complete.
+    fn read_once(&mut self, previous: &SourceProgress, limits: BatchLimits) -> Result<(SourceProgress, Option<Batch>)> {
+        let remaining_count = limits.max_record_count - previous.record_count;
+        let mut progress = self.source.read_records(&mut self.builder, remaining_count as usize)?;
+        progress.record_count += previous.record_count;
+        progress.quality += previous.quality;
+        let is_complete = progress.is_finished
+            || progress.record_count >= limits.max_record_count
+            || (progress.record_count > 0 && limits.is_interval_over)
+            || limits.is_idle_interval_over;
+        let batch = is_complete.then(|| self.builder.finish(&progress));
+        Ok((progress, batch))
+    }
+}
+
+pub(crate) struct Reader {
+    environment: Environment,
+    input: Arc<parking_lot::Mutex<Input>>,
+    /// The watermark and source position after the last batch.
+    end: (u64, Bytes),
+    saved_position: watch::Receiver<Bytes>,
+}
+
+impl Reader {
+    pub async fn resume_source(
+        environment: Environment,
+        source: Box<dyn Source>,
+        resume_point: &SavedPrefix,
+        saved_position: watch::Receiver<Bytes>,
+    ) -> Result<Self> {
+        let (watermark_ms, position) = (resume_point.watermark_ms, resume_point.source_position.clone());
+        let input = Arc::new(Input { source, builder: BatchBuilder::new(watermark_ms) }.into());
+        let reader = Self { environment, input, end: (watermark_ms, position.clone()), saved_position };
+        reader.access_input(move |input| input.source.resume_from(&position, watermark_ms)).await?;
+        Ok(reader)
+    }
+
+    /// Sends batches to `output` until the source ends or fails, or `config.shutdown` is cancelled.
+    pub async fn read_batches(&mut self, config: &TapConfig, output: mpsc::Sender<PendingBatch>) -> Result<()> {
+        let rate = config.records_per_second.map(|rate| rate.get() as f64);
+        let paced_count = rate.map_or(u64::MAX, |rate| (rate * config.batch_interval.as_secs_f64()) as u64);
+        let max_record_count = paced_count.min(config.max_batch_records as u64).max(1);
+        let mut schedule_start = None;
+        let mut total_record_count = 0;
+        while !config.shutdown.is_cancelled() {
+            self.release_saved().await?;
+            let (progress, batch) = self.read_batch(max_record_count, config.batch_interval).await?;
+            total_record_count += progress.record_count;
+            let mut scheduled_at = Instant::now();
+            if let Some(rate) = rate {
+                let offset = Duration::from_secs_f64(total_record_count as f64 / rate);
+                scheduled_at = *schedule_start.get_or_insert(scheduled_at) + offset;
+                sleep_until(scheduled_at).await;
+            }
+            let end = (batch.header.watermark_ms, batch.header.source_position.clone());
+            if !batch.header.blocks.is_empty() || end != self.end || progress.quality != SourceQuality::default() {
+                self.end = end;
+                let SourceProgress { record_count, completed_fraction, .. } = progress;
+                output.send(PendingBatch { batch, record_count, completed_fraction, scheduled_at }).await?;
+            }
+            if progress.is_finished {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Tells the source how far it is saved, if that has changed.
+    pub async fn release_saved(&mut self) -> Result<()> {
+        if !self.saved_position.has_changed()? {
+            return Ok(());
+        }
+        let position = self.saved_position.borrow_and_update().clone();
+        self.access_input(move |input| input.source.release_saved(&position)).await
+    }
+
+    async fn read_batch(&self, max_record_count: u64, batch_interval: Duration) -> Result<(SourceProgress, Batch)> {
+        let started_at = Instant::now();
+        let mut previous = SourceProgress::default();
+        loop {
+            let elapsed = started_at.elapsed();
+            let limits = BatchLimits {
+                max_record_count,
+                is_interval_over: elapsed >= batch_interval,
+                is_idle_interval_over: elapsed >= IDLE_BATCH_INTERVAL.max(batch_interval),
+            };
+            match self.access_input(move |input| input.read_once(&previous, limits)).await? {
+                (progress, Some(batch)) => return Ok((progress, batch)),
+                (progress, None) => previous = progress,
+            }
+        }
+    }
+
+    async fn access_input<T: Send + 'static>(&self, work: impl FnOnce(&mut Input) -> T + Send + 'static) -> T {
+        let input = self.input.clone();
+        self.environment.run_blocking(WorkClass::Io, move || work(&mut input.lock())).await
+    }
+}

@@ -1,0 +1,126 @@
+//! Carries out the window's requests, and reports what they save.
+
+use crate::window::{OutgoingRequest, PendingBatch, Window};
+use crate::{TapEvent, TapObserver, TapSummary};
+use anyhow::Result;
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use splitpath_record::StreamId;
+use splitpath_runtime::{Environment, RpcError};
+use splitpath_storage::protocol::AppendResponse;
+use std::time::Duration;
+use tokio::sync::{Notify, mpsc, watch};
+use tokio::time::{Instant, sleep_until};
+
+/// Bounds only the retry of a lost request. Hedging bounds the save latency.
+const APPEND_TIMEOUT: Duration = Duration::from_secs(5);
+const STALL_WARNING_INTERVAL: Duration = Duration::from_secs(10);
+
+/// The stream of this run was fenced. The source's unsaved records belong to the tap's next stream.
+#[derive(Debug, thiserror::Error)]
+#[error("stream {0} was fenced: another process has started under this tap's name, or the tap was retired")]
+pub struct FencedError(pub StreamId);
+
+pub(crate) struct Sender {
+    pub environment: Environment,
+    pub stream: StreamId,
+    pub window: Mutex<Window>,
+    pub destinations_changed: Notify,
+    pub saved_position: watch::Sender<Bytes>,
+    pub observer: TapObserver,
+}
+
+impl Sender {
+    /// Returns once `input` is closed and all its batches are saved. It retries for as long as that takes.
+    pub async fn send_batches(&self, mut input: mpsc::Receiver<PendingBatch>) -> Result<TapSummary> {
+        let mut summary = TapSummary { watermark_ms: self.window.lock().saved_prefix().watermark_ms, ..<_>::default() };
+        let mut responses = FuturesUnordered::new();
+        let mut is_input_open = true;
+        let mut warn_at = Instant::now() + STALL_WARNING_INTERVAL;
+        loop {
+            let now = Instant::now();
+            let (is_empty, is_full, deadline) = {
+                let mut window = self.window.lock();
+                responses.extend(window.take_requests(now).into_iter().map(|request| self.send_request(request)));
+                (window.is_empty(), window.is_full(), window.get_next_deadline(now))
+            };
+            if is_empty && !is_input_open {
+                return Ok(summary);
+            }
+            let previous_batch_count = summary.batch_count;
+            tokio::select! {
+                biased;
+                Some((request_id, response)) = responses.next() => {
+                    self.record_response(request_id, response)?;
+                    self.drop_saved_batches(&mut summary);
+                }
+                pending = input.recv(), if is_input_open && !is_full => match pending {
+                    Some(pending) => self.add_batch(pending),
+                    None => is_input_open = false,
+                },
+                () = self.destinations_changed.notified() => {}
+                () = sleep_until(deadline) => {}
+            }
+            let is_stalled = !is_empty && summary.batch_count == previous_batch_count;
+            if is_stalled && now >= warn_at {
+                self.log_stall();
+            }
+            if !is_stalled || now >= warn_at {
+                warn_at = Instant::now() + STALL_WARNING_INTERVAL;
+            }
+        }
+    }
+
+    async fn send_request(&self, request: OutgoingRequest) -> (u64, Result<AppendResponse, RpcError>) {
+        let OutgoingRequest { request_id, address, header, body } = request;
+        let result = self.environment.call_with_body(&address, &header, body, APPEND_TIMEOUT).await;
+        (request_id, result.map(|(response, _)| response))
+    }
+
+    fn add_batch(&self, pending: PendingBatch) {
+        let mut window = self.window.lock();
+        let sequence = window.get_next_sequence();
+        (self.observer)(TapEvent::BatchSent { stream: self.stream, sequence, header: &pending.batch.header });
+        window.push_batch(pending);
+    }
+
+    fn record_response(&self, request_id: u64, response: Result<AppendResponse, RpcError>) -> Result<()> {
+        let mut window = self.window.lock();
+        match response {
+            Ok(AppendResponse::Acknowledged { incarnation, synced_until }) => {
+                if let Some(node) = window.record_acknowledgement(request_id, incarnation, synced_until, Instant::now()) {
+                    (self.observer)(TapEvent::Acknowledged { stream: self.stream, node, synced_until });
+                }
+            }
+            Ok(AppendResponse::Fenced) => return Err(FencedError(self.stream).into()),
+            Err(error @ RpcError::Denied(_)) => return Err(error.into()),
+            Err(error) => window.record_failure(request_id, error.to_string(), Instant::now()),
+        }
+        Ok(())
+    }
+
+    fn drop_saved_batches(&self, summary: &mut TapSummary) {
+        let mut window = self.window.lock();
+        while let Some((sequence, pending)) = window.pop_saved_batch() {
+            let PendingBatch { batch, record_count, completed_fraction, scheduled_at } = pending;
+            let (stream, header, latency) = (self.stream, &batch.header, scheduled_at.elapsed());
+            summary.add_batch(header, record_count, latency);
+            (self.observer)(TapEvent::BatchSaved { stream, sequence, header, record_count, latency, completed_fraction });
+            self.saved_position.send_replace(batch.header.source_position);
+        }
+    }
+
+    fn log_stall(&self) {
+        let window = self.window.lock();
+        let causes: Vec<String> =
+            window.list_failures().map(|(destination, _, cause)| format!("{}: {cause}", destination.address)).collect();
+        tracing::warn!(
+            "batch {} of stream {} is acknowledged by fewer than two nodes; retrying ({})",
+            window.saved_prefix().batch_count,
+            self.stream,
+            causes.join("; ")
+        );
+    }
+}

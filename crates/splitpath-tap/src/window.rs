@@ -1,0 +1,249 @@
+//! The sender's decisions, without input or output: which node gets which batches, and what is saved.
+//!
+//! Each node has at most one request in flight, which carries all the batches that the node lacks. So requests are
+//! never reordered, and a slow disk gets fewer and larger writes.
+
+use bytes::Bytes;
+use splitpath_control::state::streams::COPY_COUNT;
+use splitpath_record::time::SLICE_MS;
+use splitpath_record::{Batch, NodeId, StreamId};
+use splitpath_storage::protocol::{AppendBatches, SavedPrefix};
+use std::collections::VecDeque;
+use std::time::Duration;
+use tokio::time::Instant;
+
+/// A node that has not responded after this long is replaced by the next eligible one.
+const HEDGE_DELAY: Duration = Duration::from_millis(150);
+/// How long a slow or failed node stays behind the others. Each switch fragments the nodes' sequence ranges.
+const DEMOTION_DURATION: Duration = Duration::from_secs(3);
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+/// The longest time without a request. It keeps every node a witness that knows the saved prefix.
+const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_REQUEST_BYTES: usize = 4 << 20;
+const MAX_WINDOW_BYTES: usize = 8 << 20;
+const MAX_WINDOW_BATCHES: usize = 64;
+
+/// A batch that is not saved yet.
+pub(crate) struct PendingBatch {
+    pub batch: Batch,
+    pub record_count: u64,
+    pub completed_fraction: Option<f64>,
+    pub scheduled_at: Instant,
+}
+
+/// An eligible node and its address.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Destination {
+    pub node: NodeId,
+    pub address: String,
+}
+
+pub(crate) struct OutgoingRequest {
+    pub request_id: u64,
+    pub address: String,
+    pub header: AppendBatches,
+    pub body: Vec<Bytes>,
+}
+
+struct InFlightRequest {
+    request_id: u64,
+    sent_at: Instant,
+}
+
+/// What the tap knows about one eligible node.
+struct Replica {
+    destination: Destination,
+    incarnation: Option<u64>,
+    /// Acknowledged by `incarnation`. A restarted node may have lost what it acknowledged before.
+    synced_until: u64,
+    /// The length of the saved prefix in the last request.
+    announced_count: u64,
+    in_flight: Option<InFlightRequest>,
+    /// When the next request is due even without batches. After a failure, no request is sent before then.
+    next_request_at: Instant,
+    demoted_until: Instant,
+    /// The start of the current series of failures, and the latest cause.
+    failure: Option<(Instant, String)>,
+}
+
+impl Replica {
+    fn new(destination: Destination, now: Instant) -> Self {
+        Self {
+            destination,
+            incarnation: None,
+            synced_until: 0,
+            announced_count: 0,
+            in_flight: None,
+            next_request_at: now,
+            demoted_until: now,
+            failure: None,
+        }
+    }
+
+    fn is_slow(&self, now: Instant) -> bool {
+        self.in_flight.as_ref().is_some_and(|request| now >= request.sent_at + HEDGE_DELAY)
+    }
+}
+
+/// The unsaved batches of a stream, and its eligible nodes in order of preference.
+pub(crate) struct Window {
+    stream: StreamId,
+    saved_prefix: SavedPrefix,
+    /// The length of the last prefix that owners wait for: it completed a slice, or ended with late records.
+    urgent_count: u64,
+    batches: VecDeque<PendingBatch>,
+    replicas: Vec<Replica>,
+    request_count: u64,
+}
+
+impl Window {
+    pub fn new(stream: StreamId, saved_prefix: SavedPrefix) -> Self {
+        Self { stream, saved_prefix, urgent_count: 0, batches: VecDeque::new(), replicas: Vec::new(), request_count: 0 }
+    }
+
+    pub fn saved_prefix(&self) -> &SavedPrefix {
+        &self.saved_prefix
+    }
+
+    /// Replaces the eligible nodes. The acknowledgements of a removed node no longer count.
+    pub fn set_destinations(&mut self, destinations: &[Destination], now: Instant) {
+        let mut previous = std::mem::take(&mut self.replicas);
+        for destination in destinations.iter().cloned() {
+            let index = previous.iter().position(|replica| replica.destination.node == destination.node);
+            self.replicas.push(match index {
+                Some(index) => Replica { destination, ..previous.swap_remove(index) },
+                None => Replica::new(destination, now),
+            });
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.batches.is_empty()
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.batches.len() >= MAX_WINDOW_BATCHES
+            || self.batches.iter().map(|pending| pending.batch.payload.len()).sum::<usize>() >= MAX_WINDOW_BYTES
+    }
+
+    pub fn get_next_sequence(&self) -> u64 {
+        self.saved_prefix.batch_count + self.batches.len() as u64
+    }
+
+    pub fn push_batch(&mut self, pending: PendingBatch) {
+        self.batches.push_back(pending);
+    }
+
+    /// Removes the oldest batch if two nodes have synced it, and returns it with its sequence.
+    pub fn pop_saved_batch(&mut self) -> Option<(u64, PendingBatch)> {
+        let sequence = self.saved_prefix.batch_count;
+        let copy_count = self.replicas.iter().filter(|replica| replica.synced_until > sequence).count();
+        let pending = self.batches.pop_front_if(|_| copy_count >= COPY_COUNT)?;
+        let header = &pending.batch.header;
+        let completes_slice = header.watermark_ms / SLICE_MS > self.saved_prefix.watermark_ms / SLICE_MS;
+        if completes_slice || header.blocks.iter().any(|block| block.is_late) {
+            self.urgent_count = sequence + 1;
+        }
+        self.saved_prefix = SavedPrefix::from_last_batch(sequence, header);
+        Some((sequence, pending))
+    }
+
+    /// Returns the requests that are due, and marks them as in flight.
+    pub fn take_requests(&mut self, now: Instant) -> Vec<OutgoingRequest> {
+        let mut ranking: Vec<usize> = (0..self.replicas.len()).collect();
+        ranking.sort_by_key(|&index| {
+            let replica = &self.replicas[index];
+            (replica.is_slow(now), replica.failure.is_some(), replica.demoted_until.max(now))
+        });
+        let ranked_indexes = ranking.into_iter().enumerate();
+        ranked_indexes.filter_map(|(rank, index)| self.take_request(index, rank < COPY_COUNT, now)).collect()
+    }
+
+    fn take_request(&mut self, replica_index: usize, gets_batches: bool, now: Instant) -> Option<OutgoingRequest> {
+        let replica = &mut self.replicas[replica_index];
+        let saved_count = self.saved_prefix.batch_count;
+        let first_sequence = replica.synced_until.max(saved_count);
+        let held_count = if gets_batches { (first_sequence - saved_count) as usize } else { self.batches.len() };
+        let has_update = held_count < self.batches.len() || replica.announced_count < self.urgent_count;
+        let is_due = now >= replica.next_request_at || (has_update && replica.failure.is_none());
+        if replica.in_flight.is_some() || !is_due {
+            return None;
+        }
+        let (mut headers, mut body, mut body_length) = (Vec::new(), Vec::new(), 0);
+        for PendingBatch { batch, .. } in self.batches.iter().skip(held_count) {
+            body_length += batch.payload.len();
+            if body_length > MAX_REQUEST_BYTES && !headers.is_empty() {
+                break;
+            }
+            headers.push(batch.header.clone());
+            body.push(batch.payload.clone());
+        }
+        self.request_count += 1;
+        replica.in_flight = Some(InFlightRequest { request_id: self.request_count, sent_at: now });
+        replica.announced_count = saved_count;
+        let header = AppendBatches {
+            node: replica.destination.node,
+            stream: self.stream,
+            saved_prefix: self.saved_prefix.clone(),
+            known_incarnation: replica.incarnation,
+            first_sequence,
+            headers,
+        };
+        Some(OutgoingRequest { request_id: self.request_count, address: replica.destination.address.clone(), header, body })
+    }
+
+    /// Returns the next time after `now` at which `take_requests` can have a result without another event.
+    pub fn get_next_deadline(&self, now: Instant) -> Instant {
+        let deadlines = self.replicas.iter().map(|replica| match &replica.in_flight {
+            Some(request) => request.sent_at + HEDGE_DELAY,
+            None => replica.next_request_at,
+        });
+        deadlines.filter(|deadline| *deadline > now).min().unwrap_or(now + HEARTBEAT_INTERVAL)
+    }
+
+    /// Returns the node if it acknowledged batches that it had not acknowledged before.
+    pub fn record_acknowledgement(
+        &mut self,
+        request_id: u64,
+        incarnation: u64,
+        synced_until: u64,
+        now: Instant,
+    ) -> Option<NodeId> {
+        let saved_count = self.saved_prefix.batch_count;
+        let replica = self.find_replica(request_id)?;
+        if replica.is_slow(now) {
+            replica.demoted_until = now + DEMOTION_DURATION;
+        }
+        // A new incarnation becomes a witness through the next request, so that one is due at once.
+        let is_witness = replica.incarnation.replace(incarnation) == Some(incarnation);
+        replica.next_request_at = if is_witness { now + HEARTBEAT_INTERVAL } else { now };
+        replica.in_flight = None;
+        replica.failure = None;
+        let previous_until = std::mem::replace(&mut replica.synced_until, synced_until);
+        (synced_until > previous_until.max(saved_count)).then_some(replica.destination.node)
+    }
+
+    pub fn record_failure(&mut self, request_id: u64, cause: String, now: Instant) {
+        let Some(replica) = self.find_replica(request_id) else { return };
+        let sent_at = replica.in_flight.take().map_or(now, |request| request.sent_at);
+        let failing_since = replica.failure.as_ref().map_or(sent_at, |(since, _)| *since);
+        replica.failure = Some((failing_since, cause));
+        replica.next_request_at = now + ((now - failing_since) / 4).clamp(RETRY_DELAY, HEARTBEAT_INTERVAL / 4);
+        replica.demoted_until = now + DEMOTION_DURATION;
+    }
+
+    /// Returns each node whose last request failed, with the start of its failures and their latest cause.
+    pub fn list_failures(&self) -> impl Iterator<Item = (&Destination, Instant, &str)> {
+        self.replicas.iter().filter_map(|replica| {
+            replica.failure.as_ref().map(|(since, cause)| (&replica.destination, *since, cause.as_str()))
+        })
+    }
+
+    fn find_replica(&mut self, request_id: u64) -> Option<&mut Replica> {
+        let mut replicas = self.replicas.iter_mut();
+        replicas.find(|replica| replica.in_flight.as_ref().is_some_and(|request| request.request_id == request_id))
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,102 @@
+use super::*;
+
+const INCARNATION: u64 = 7;
+
+fn list_destinations(nodes: &[NodeId]) -> Vec<Destination> {
+    nodes.iter().map(|&node| Destination { node, address: format!("node-{node}") }).collect()
+}
+
+/// Returns a window whose nodes 1, 2 and 3 are idle witnesses.
+fn create_window(now: Instant) -> Window {
+    let mut window = Window::new(StreamId { tap: 0, epoch: 0 }, SavedPrefix::default());
+    window.set_destinations(&list_destinations(&[1, 2, 3]), now);
+    for expected_incarnation in [None, Some(INCARNATION)] {
+        let requests = window.take_requests(now);
+        assert_eq!(requests.len(), 3);
+        for request in requests {
+            assert_eq!(request.header.known_incarnation, expected_incarnation);
+            window.record_acknowledgement(request.request_id, INCARNATION, 0, now);
+        }
+    }
+    window
+}
+
+fn send_batch(window: &mut Window, watermark_ms: u64, now: Instant) -> Vec<OutgoingRequest> {
+    let mut batch = Batch::default();
+    batch.header.watermark_ms = watermark_ms;
+    window.push_batch(PendingBatch { batch, record_count: 0, completed_fraction: None, scheduled_at: now });
+    window.take_requests(now)
+}
+
+fn count_batches_by_node(requests: &[OutgoingRequest]) -> Vec<(NodeId, usize)> {
+    requests.iter().map(|request| (request.header.node, request.header.headers.len())).collect()
+}
+
+#[test]
+fn saves_after_two_acknowledgements_and_announces_a_completed_slice() {
+    let now = Instant::now();
+    let mut window = create_window(now);
+    let requests = send_batch(&mut window, SLICE_MS, now);
+    assert_eq!(count_batches_by_node(&requests), [(1, 1), (2, 1)]);
+    window.record_acknowledgement(requests[0].request_id, INCARNATION, 1, now);
+    assert!(window.pop_saved_batch().is_none());
+    window.record_acknowledgement(requests[1].request_id, INCARNATION, 1, now);
+    assert!(window.pop_saved_batch().is_some());
+    assert_eq!(count_batches_by_node(&window.take_requests(now)), [(1, 0), (2, 0), (3, 0)]);
+}
+
+#[test]
+fn hedges_to_the_third_node_after_the_delay() {
+    let now = Instant::now();
+    let mut window = create_window(now);
+    let requests = send_batch(&mut window, 0, now);
+    window.record_acknowledgement(requests[1].request_id, INCARNATION, 1, now);
+    assert_eq!(window.get_next_deadline(now), now + HEDGE_DELAY);
+    assert!(window.take_requests(now + HEDGE_DELAY / 2).is_empty());
+    assert_eq!(count_batches_by_node(&window.take_requests(now + HEDGE_DELAY)), [(3, 1)]);
+}
+
+#[test]
+fn replaces_a_failed_node_without_delay() {
+    let now = Instant::now();
+    let mut window = create_window(now);
+    let requests = send_batch(&mut window, 0, now);
+    window.record_failure(requests[0].request_id, "connection refused".into(), now);
+    assert_eq!(count_batches_by_node(&window.take_requests(now)), [(3, 1)]);
+}
+
+#[test]
+fn discards_the_acknowledgements_of_an_earlier_incarnation() {
+    let now = Instant::now();
+    let mut window = create_window(now);
+    let requests = send_batch(&mut window, 0, now);
+    window.record_acknowledgement(requests[0].request_id, INCARNATION, 1, now);
+    let later = now + HEARTBEAT_INTERVAL;
+    let heartbeat = window.take_requests(later).into_iter().find(|request| request.header.node == 1).unwrap();
+    window.record_acknowledgement(heartbeat.request_id, INCARNATION + 1, 0, later);
+    window.record_acknowledgement(requests[1].request_id, INCARNATION, 1, later);
+    assert!(window.pop_saved_batch().is_none());
+}
+
+#[test]
+fn ignores_the_acknowledgement_of_a_removed_node() {
+    let now = Instant::now();
+    let mut window = create_window(now);
+    let requests = send_batch(&mut window, 0, now);
+    window.set_destinations(&list_destinations(&[2, 3, 4]), now);
+    for request in requests {
+        window.record_acknowledgement(request.request_id, INCARNATION, 1, now);
+    }
+    assert!(window.pop_saved_batch().is_none());
+}
+
+#[test]
+fn is_full_at_the_batch_limit() {
+    let now = Instant::now();
+    let mut window = create_window(now);
+    for _ in 0..MAX_WINDOW_BATCHES {
+        assert!(!window.is_full());
+        send_batch(&mut window, 0, now);
+    }
+    assert!(window.is_full());
+}
