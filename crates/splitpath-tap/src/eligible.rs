@@ -4,8 +4,8 @@ use crate::placement::{ELIGIBLE_COUNT, choose_destinations, collect_nodes};
 use crate::retry::retry_operation;
 use crate::sender::Sender;
 use anyhow::Result;
-use splitpath_control::{Command, ControlClient};
 use splitpath_control::state::streams::{COPY_COUNT, StreamsCommand};
+use splitpath_control::{Command, ControlClient};
 use splitpath_record::NodeId;
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
@@ -59,7 +59,10 @@ pub(crate) async fn maintain_eligible_set(
                 let (stream, saved_prefix) = (sender.stream, sender.window.lock().saved_prefix().clone());
                 let command =
                     StreamsCommand::SetEligible { stream, eligible_version, eligible: eligible.clone(), saved_prefix };
-                retry_operation("change the eligible nodes", None, || client.propose(Command::Streams(command.clone()))).await?;
+                retry_operation("change the eligible nodes", None, || {
+                    client.propose(Command::Streams(command.clone()))
+                })
+                .await?;
             }
             sender.window.lock().set_destinations(&destinations, Instant::now());
             sender.destinations_changed.notify_one();

@@ -1,17 +1,17 @@
 //! One run of a tap, from the seal of the previous stream to the seal of its own.
 
-use crate::retry::retry_operation;
 use crate::eligible::maintain_eligible_set;
 use crate::placement::{choose_destinations, collect_nodes};
 use crate::reader::Reader;
+use crate::retry::retry_operation;
 use crate::seal::seal_previous_stream;
 use crate::sender::Sender;
 use crate::window::{Destination, Window};
 use crate::{TapConfig, TapEvent, TapObserver, TapSummary};
 use anyhow::{Result, anyhow, ensure};
 use futures::FutureExt;
-use splitpath_control::{ClusterState, Command, ControlClient, ControlError};
 use splitpath_control::state::streams::{COPY_COUNT, StreamsCommand};
+use splitpath_control::{ClusterState, Command, ControlClient, ControlError};
 use splitpath_record::{JoinSettings, Source, StreamId, TapId};
 use splitpath_runtime::Environment;
 use splitpath_storage::protocol::SavedPrefix;
@@ -54,7 +54,8 @@ pub async fn run_tap(
         reader.read_batches(&config, batch_sender).map(Ok),
         sender.send_batches(batch_receiver),
     );
-    let maintenance = maintain_eligible_set(&client, &sender, config.home_node.as_deref(), collect_nodes(&destinations));
+    let maintenance =
+        maintain_eligible_set(&client, &sender, config.home_node.as_deref(), collect_nodes(&destinations));
     let (read_result, summary) = tokio::select! {
         biased;
         result = transfer => result?,
@@ -73,7 +74,10 @@ pub async fn fetch_join_settings(client: &ControlClient, config: &TapConfig) -> 
     Ok(retry_startup(config, || find_tap(client, &config.name)).await?.0.settings.join)
 }
 
-async fn retry_startup<T, F: Future<Output = Result<T>>>(config: &TapConfig, operation: impl FnMut() -> F) -> Result<T> {
+async fn retry_startup<T, F: Future<Output = Result<T>>>(
+    config: &TapConfig,
+    operation: impl FnMut() -> F,
+) -> Result<T> {
     retry_operation(&format!("start tap {:?}", config.name), config.startup_timeout, operation).await
 }
 
@@ -98,6 +102,8 @@ async fn open_stream(client: &ControlClient, config: &TapConfig) -> Result<Opene
     let registration = &state.streams.taps[&tap];
     let stream = StreamId { tap, epoch: registration.next_epoch };
     let writer_id = client.environment().host.generate_random();
-    client.propose(Command::Streams(StreamsCommand::Open { stream, writer_id, eligible: collect_nodes(&destinations) })).await?;
+    client
+        .propose(Command::Streams(StreamsCommand::Open { stream, writer_id, eligible: collect_nodes(&destinations) }))
+        .await?;
     Ok(OpenedStream { stream, resume_point: registration.get_resume_point(), destinations })
 }

@@ -3,8 +3,8 @@
 use anyhow::{Context, Result, bail};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use splitpath_control::{ClusterState, Command, ControlClient};
 use splitpath_control::state::streams::{COPY_COUNT, Stream, StreamStatus, StreamsCommand};
+use splitpath_control::{ClusterState, Command, ControlClient};
 use splitpath_record::{NodeId, StreamId, TapId};
 use splitpath_storage::protocol::{CopyBatches, ReadStreamTail, SavedPrefix, StreamTail};
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,7 +17,11 @@ const COPY_TIMEOUT: Duration = Duration::from_secs(10);
 type Tails = BTreeMap<NodeId, StreamTail>;
 
 /// Seals the unsealed stream of `tap`, if it has one. Returns a state, not older than `state`, in which it has none.
-pub(crate) async fn seal_previous_stream(client: &ControlClient, mut state: Arc<ClusterState>, tap: TapId) -> Result<Arc<ClusterState>> {
+pub(crate) async fn seal_previous_stream(
+    client: &ControlClient,
+    mut state: Arc<ClusterState>,
+    tap: TapId,
+) -> Result<Arc<ClusterState>> {
     while let Some((stream_id, stream)) = state.streams.find_unsealed_stream(tap) {
         // The eligible set is read after the fence, because the writer can change it until then.
         let command = if stream.status == StreamStatus::Open {
@@ -34,7 +38,12 @@ pub(crate) async fn seal_previous_stream(client: &ControlClient, mut state: Arc<
 }
 
 /// Asks the eligible nodes, and returns as soon as their responses cover every saved batch.
-async fn read_tails(client: &ControlClient, state: &ClusterState, stream_id: StreamId, stream: &Stream) -> Result<Tails> {
+async fn read_tails(
+    client: &ControlClient,
+    state: &ClusterState,
+    stream_id: StreamId,
+    stream: &Stream,
+) -> Result<Tails> {
     let mut removed_nodes = BTreeSet::new();
     let mut responses = FuturesUnordered::new();
     for &node in &stream.eligible {
@@ -98,7 +107,8 @@ async fn replicate_tail(
             for &(&node, destination) in destinations.iter().filter(|(node, _)| *node != source).take(COPY_COUNT) {
                 let sequences = sequence..sequence + 1;
                 let request = CopyBatches { node, stream: stream_id, sequences, source: *source };
-                result = client.environment().call(&destination.address, &request, COPY_TIMEOUT).await.map_err(Into::into);
+                result =
+                    client.environment().call(&destination.address, &request, COPY_TIMEOUT).await.map_err(Into::into);
                 if result.is_ok() {
                     break;
                 }
@@ -114,7 +124,8 @@ mod tests {
     use super::*;
 
     fn is_covered(witnesses: &[NodeId], restarted_nodes: &[NodeId], removed_nodes: &[NodeId]) -> bool {
-        let create_tail = |node: &NodeId| (*node, StreamTail { is_witness: witnesses.contains(node), ..<_>::default() });
+        let create_tail =
+            |node: &NodeId| (*node, StreamTail { is_witness: witnesses.contains(node), ..<_>::default() });
         let tails = witnesses.iter().chain(restarted_nodes).map(create_tail).collect();
         covers_saved_batches(&[1, 2, 3].into(), &removed_nodes.iter().copied().collect(), &tails)
     }

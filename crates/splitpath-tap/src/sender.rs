@@ -90,7 +90,8 @@ impl Sender {
         let mut window = self.window.lock();
         match response {
             Ok(AppendResponse::Acknowledged { incarnation, synced_until }) => {
-                if let Some(node) = window.record_acknowledgement(request_id, incarnation, synced_until, Instant::now()) {
+                if let Some(node) = window.record_acknowledgement(request_id, incarnation, synced_until, Instant::now())
+                {
                     (self.observer)(TapEvent::Acknowledged { stream: self.stream, node, synced_until });
                 }
             }
@@ -107,7 +108,14 @@ impl Sender {
             let PendingBatch { batch, record_count, completed_fraction, scheduled_at } = pending;
             let (stream, header, latency) = (self.stream, &batch.header, scheduled_at.elapsed());
             summary.add_batch(header, record_count, latency);
-            (self.observer)(TapEvent::BatchSaved { stream, sequence, header, record_count, latency, completed_fraction });
+            (self.observer)(TapEvent::BatchSaved {
+                stream,
+                sequence,
+                header,
+                record_count,
+                latency,
+                completed_fraction,
+            });
             self.saved_position.send_replace(batch.header.source_position);
         }
     }

@@ -189,7 +189,12 @@ impl Window {
             first_sequence,
             headers,
         };
-        Some(OutgoingRequest { request_id: self.request_count, address: replica.destination.address.clone(), header, body })
+        Some(OutgoingRequest {
+            request_id: self.request_count,
+            address: replica.destination.address.clone(),
+            header,
+            body,
+        })
     }
 
     /// Returns the next time after `now` at which `take_requests` can have a result without another event.

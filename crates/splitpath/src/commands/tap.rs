@@ -1,0 +1,88 @@
+//! `splitpath tap`: saves the flow records of one link in the cluster.
+
+use crate::client::ClusterArguments;
+use crate::progress::Progress;
+use crate::signals::run_interruptible;
+use anyhow::Result;
+use splitpath_record::time::{HOUR_MS, align_down, format_time};
+use splitpath_runtime::WorkClass;
+use splitpath_source::{FileOptions, FileSource};
+use splitpath_tap::{TapConfig, TapEvent, TapObserver, fetch_join_settings, run_tap};
+use std::num::NonZeroU64;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    cluster: ClusterArguments,
+    /// The registered name of this tap
+    #[arg(long)]
+    name: String,
+    /// Holds input that cannot be read again until it is saved. Files need none
+    #[arg(long, value_name = "DIR")]
+    spool_dir: Option<PathBuf>,
+    /// The node on this machine, which gets the first copy of each batch
+    #[arg(long, value_name = "NODE_NAME")]
+    home_node: Option<String>,
+    /// Send at this rate instead of as fast as possible
+    #[arg(long, value_name = "RECORDS_PER_S")]
+    rate: Option<NonZeroU64>,
+    /// The final watermark: no later run has a record that starts before it [default: the latest record start]
+    #[arg(long, value_name = "TIME", value_parser = splitpath_source::parse_time)]
+    until: Option<u64>,
+    /// Print the completed fraction on standard output, for a parent process
+    #[arg(long, hide = true)]
+    report_progress: bool,
+    /// Flow records as CSV or JSON Lines, optionally compressed with gzip or zstd
+    #[arg(required_unless_present = "until", value_name = "FILE")]
+    files: Vec<PathBuf>,
+}
+
+pub async fn run_command(arguments: Arguments) -> Result<()> {
+    let client = arguments.cluster.connect()?;
+    let environment = client.environment().clone();
+    let config = TapConfig {
+        home_node: arguments.home_node,
+        records_per_second: arguments.rate,
+        ..TapConfig::new(&arguments.name)
+    };
+    let join_window_ms = fetch_join_settings(&client, &config).await?.join_window_ms;
+    let summary = run_interruptible(async {
+        let options = FileOptions { until_ms: arguments.until, join_window_ms, ..FileOptions::default() };
+        let source =
+            environment.run_blocking(WorkClass::Io, move || FileSource::open(&arguments.files, options)).await?;
+        run_tap(environment, client, config, Box::new(source), create_observer(arguments.report_progress)).await
+    })
+    .await?;
+    tracing::info!(
+        "tap {:?} saved {} records ({} late) with {} bytes; watermark {}, worst save latency {:.0?}",
+        arguments.name,
+        summary.record_count,
+        summary.late_record_count,
+        summary.counters.bytes,
+        format_time(summary.watermark_ms),
+        summary.max_latency
+    );
+    if arguments.until.is_none() && summary.watermark_ms > 0 {
+        let closing_time = format_time(align_down(summary.watermark_ms, HOUR_MS) + HOUR_MS + join_window_ms);
+        tracing::info!("the last hour stays open for more files; to close it, run again with --until {closing_time}");
+    }
+    Ok(())
+}
+
+fn create_observer(reports_to_parent: bool) -> TapObserver {
+    const REPORTED_STEP_COUNT: f64 = 200.0;
+    let progress = (!reports_to_parent).then(|| Progress::new("saving"));
+    let reported_step = AtomicU64::new(0);
+    Arc::new(move |event| {
+        let TapEvent::BatchSaved { completed_fraction: Some(fraction), .. } = event else { return };
+        let step = (fraction * REPORTED_STEP_COUNT) as u64;
+        match &progress {
+            Some(progress) => progress.set_fraction(fraction),
+            None if reported_step.fetch_max(step, Ordering::Relaxed) < step => println!("{fraction:.3}"),
+            None => {}
+        }
+    })
+}
