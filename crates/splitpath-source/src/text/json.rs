@@ -43,6 +43,7 @@ impl JsonDecoder {
             Err(ObjectError::Incomplete) => {
                 return self.reject_line(input, input.trim_ascii_end().len(), "the rest of the object");
             }
+            Err(_) if !is_last && memchr(b'\n', input).is_none() => return Ok(0),
             Err(ObjectError::Syntax { offset, expected }) => return self.reject_line(input, offset, expected),
         };
         let terminator_length = usize::from(input.get(object.length) == Some(&b'\n'));

@@ -131,7 +131,8 @@ impl ObjectSplitter {
                 Some(length) if text[length] == b'\n' => {
                     return Err(ObjectError::Syntax { offset: offset + 1 + length, expected: "a closing quote" });
                 }
-                _ => return self.read_general_value(input, offset, column, newline_count),
+                Some(_) => return self.read_escaped_string(input, offset, column),
+                None => return Err(ObjectError::Incomplete),
             },
             [b'n', b'u', b'l', b'l', ..] => (offset, 0, offset + 4),
             text @ [b'0'..=b'9' | b'-' | b't' | b'f', ..] => {
@@ -146,7 +147,25 @@ impl ObjectSplitter {
         Ok(end)
     }
 
-    /// Reads a value after more whitespace, an escaped string or a nested value. Nested evidence is ignored.
+    #[inline(never)]
+    fn read_escaped_string(
+        &mut self,
+        input: &[u8],
+        offset: usize,
+        column: Option<Column>,
+    ) -> Result<usize, ObjectError> {
+        let (value, end) = deserialize_value(input, offset)?;
+        if count_newlines(&input[offset..end]) > 0 {
+            return Err(ObjectError::Syntax { offset, expected: "a closing quote" });
+        }
+        if let Some(column) = column {
+            self.unescaped_values[column as usize] = value;
+            self.values[column as usize] = Value::Unescaped;
+        }
+        Ok(end)
+    }
+
+    /// Reads a value after more whitespace, or a nested value. Nested evidence is ignored.
     #[inline(never)]
     fn read_general_value(
         &mut self,
@@ -162,15 +181,8 @@ impl ObjectSplitter {
         }
         let (IgnoredAny, end) = deserialize_value(input, offset)?;
         *newline_count += count_newlines(&input[offset..end]);
-        match column {
-            Some(column) if input[offset] == b'"' => {
-                self.unescaped_values[column as usize] = deserialize_value(input, offset)?.0;
-                self.values[column as usize] = Value::Unescaped;
-            }
-            Some(column) if !column.is_evidence() => {
-                self.values[column as usize] = Value::InInput { offset: offset as u32, length: (end - offset) as u32 };
-            }
-            _ => {}
+        if let Some(column) = column.filter(|column| !column.is_evidence()) {
+            self.values[column as usize] = Value::InInput { offset: offset as u32, length: (end - offset) as u32 };
         }
         Ok(end)
     }

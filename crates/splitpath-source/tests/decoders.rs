@@ -1,0 +1,193 @@
+//! The input formats, through the `Decoder` interface.
+
+use jiff::tz::TimeZone;
+use proptest::prelude::*;
+use proptest::sample::{Index, select};
+use proptest::test_runner::RngSeed;
+use splitpath_record::{Direction, Endpoint, Record, Role};
+use splitpath_source::create_decoder;
+use std::net::IpAddr;
+
+const CSV: &str = "\
+start,end,protocol,src_ip,dst_ip,src_port,dst_port,bytes,packets,direction,tcp_flags,role,inspected,app_protocol,server_name,content_type
+1799405700000,1799405700500,tcp,192.0.2.1,2001:db8::1,40000,443,9223372036854775807,3,out,258,client,false,TLS,Video.Example.:443,Text/HTML
+1799405700,2027-01-08T10:55:00Z,1,::ffff:192.0.2.1,198.51.100.1,,8.0,84,,,2,,,,,
+";
+
+const JSON_LINES: &str = r#"{"start":1799405700000,"end":"1799405700500","protocol":"tcp","src_ip":"192.0.2.1","dst_ip":"2001:db8::1","src_port":40000,"dst_port":443,"bytes":9223372036854775807,"packets":3,"direction":"out","tcp_flags":258,"role":"client","inspected":false,"app_protocol":"TLS","server_name":"Video.Ex\u0061mple.:443","content_type":"Text\/HTML"}
+{"note":{"bytes":["}",1]},"start":1799405700.0,"end":"2027-01-08T10:55:00Z","protocol":1,"src_ip":"::ffff:192.0.2.1","dst_ip":"198.51.100.1","src_port":null,"dst_port":2048,"bytes":84,"server_name":["not text"]}
+"#;
+
+fn build_endpoint(address: &str, port: u16) -> Endpoint {
+    Endpoint { address: address.parse::<IpAddr>().unwrap().into(), port }
+}
+
+/// Returns the records of `CSV` and of `JSON_LINES`.
+fn build_expected_records() -> [Record<'static>; 2] {
+    let icmp = Record {
+        start_ms: 1_799_405_700_000,
+        end_ms: 1_799_405_700_000,
+        protocol: 1,
+        source: build_endpoint("192.0.2.1", 0),
+        destination: build_endpoint("198.51.100.1", 0),
+        byte_count: 84,
+        ..Record::default()
+    };
+    let tcp = Record {
+        end_ms: 1_799_405_700_500,
+        protocol: 6,
+        source: build_endpoint("192.0.2.1", 40_000),
+        destination: build_endpoint("2001:db8::1", 443),
+        byte_count: i64::MAX as u64,
+        packet_count: 3,
+        direction: Direction::Out,
+        tcp_flags: 2,
+        role: Role::Client,
+        is_bypassed: true,
+        app_protocol: b"tls",
+        server_name: b"video.example",
+        content_type: b"text/html",
+        ..icmp
+    };
+    [tcp, icmp]
+}
+
+/// Each record's debug text, or an error message.
+type Outcomes = Vec<Result<String, String>>;
+
+fn format_records(records: &[Record]) -> Outcomes {
+    records.iter().map(|record| Ok(format!("{record:?}"))).collect()
+}
+
+/// Decodes `input` as it arrives in parts of `part_length` bytes, and continues after errors as a live source does.
+fn decode_in_parts(input: &[u8], part_length: usize) -> Outcomes {
+    let mut decoder = create_decoder(input, Some(TimeZone::UTC));
+    let (mut outcomes, mut start, mut end) = (Vec::new(), 0, 0);
+    loop {
+        let is_last = end == input.len();
+        match decoder
+            .decode_unit(&input[start..end], is_last, &mut |record| outcomes.extend(format_records(&[*record])))
+        {
+            Ok(0) if is_last => return outcomes,
+            Ok(0) => end = input.len().min(end + part_length),
+            Ok(length) => start += length,
+            Err(error) => {
+                outcomes.push(Err(error.to_string()));
+                start += error.length;
+            }
+        }
+    }
+}
+
+fn decode_input(input: impl AsRef<[u8]>) -> Outcomes {
+    decode_in_parts(input.as_ref(), input.as_ref().len())
+}
+
+fn assert_decodes_to(input: impl AsRef<[u8]>, expected: &[Record]) {
+    for part_length in [1, 70, 1 << 20] {
+        let text = String::from_utf8_lossy(input.as_ref());
+        assert_eq!(decode_in_parts(input.as_ref(), part_length), format_records(expected), "{text}");
+    }
+}
+
+fn assert_first_error(input: impl AsRef<[u8]>, expected: &str) {
+    let message = decode_input(input).into_iter().find_map(Result::err).unwrap_or_default();
+    assert!(message.starts_with(expected), "expected {expected:?}, got {message:?}");
+}
+
+#[test]
+fn every_spelling_of_a_file_gives_the_same_normalised_records() {
+    let map_lines = |map_line: fn(&str) -> String| CSV.lines().map(|line| map_line(line) + "\n").collect::<String>();
+    for text in [
+        CSV.to_owned(),
+        CSV.trim_end().to_owned(),
+        CSV.to_uppercase(),
+        CSV.replace(',', ";"),
+        CSV.replace(',', "\t"),
+        CSV.replace(',', " , "),
+        CSV.replace('\n', "\r\n"),
+        CSV.replace('\n', "\r"),
+        CSV.replace('\n', ",\n\n,,,\n# comment\n"),
+        format!("Flows of \"link 1\"\n\n{CSV}"),
+        map_lines(|line| line.rsplit(',').collect::<Vec<_>>().join(",")),
+        map_lines(|line| format!("\"a,\"\"b\"\"\",\"{}\"\r", line.replace(',', "\",\""))),
+        JSON_LINES.to_owned(),
+        JSON_LINES.replace("t\":", "t\" :  ").replace('\n', "\r\n\n"),
+        format!("[\n{}]", JSON_LINES.replacen('\n', ",\n", 1).replace(",\"", ",\n\t\"")),
+    ] {
+        assert_decodes_to(text, &build_expected_records());
+    }
+    assert_decodes_to(CSV.repeat(2), &build_expected_records().repeat(2));
+}
+
+#[test]
+fn errors_name_the_line_the_column_and_the_cause() {
+    for (text, from, to, expected) in [
+        (CSV, ",bytes", ",octets", "line 1: the header lacks required columns: bytes"),
+        (CSV, "packets", "Bytes", "line 1: the header has the column bytes twice"),
+        (CSV, CSV.lines().next().unwrap(), "", "line 2: expected a CSV header"),
+        (CSV, "807", "808", "line 2, column 8 (bytes): expected an integer from 0 to 2^63 - 1"),
+        (CSV, ",84,", ",,", "line 3, column 8 (bytes): expected an integer"),
+        (CSV, ",84,", ",1.000,", "line 3, column 8 (bytes): expected an integer"),
+        (CSV, ",84,", ",-84,", "line 3, column 8 (bytes): expected an integer"),
+        (CSV, "700500", "699999", "line 2, column 2 (end): expected a time from start to 31 days"),
+        (CSV, "2027-01", "2027-03", "line 3, column 2 (end): expected a time from start to 31 days"),
+        (CSV, ",tcp,", ",256,", "line 2, column 3 (protocol): expected an IP protocol number or name, got \"256\""),
+        (CSV, "db8::1", "db8:::1", "line 2, column 5 (dst_ip): expected an IPv4 or IPv6 address"),
+        (CSV, "40000", "65536", "line 2, column 6 (src_port): expected an integer from 0 to 65535"),
+        (CSV, "out", "up", "line 2, column 10 (direction): expected in, out or unknown"),
+        (CSV, ",Text/HTML", "", "line 2, column 16: expected 16 fields as in the header, got 15"),
+        (CSV, "Text/HTML", "\"Text", "line 2, column 16: the opening quote has no closing quote"),
+        (CSV, "Text/HTML\n", "\"a\nb\"\nx", "line 4, column 1 (start): expected an RFC 3339 time"),
+        (JSON_LINES, "\"bytes\":84,", "", "line 2, column bytes: expected an integer"),
+        (JSON_LINES, "\"start\":", "start:", "line 1, column 2: invalid JSON: expected a quoted key"),
+        (JSON_LINES, "text\"]}\n", "", "line 2, column 204: invalid JSON: expected the rest of the object"),
+    ] {
+        assert_first_error(text.replacen(from, to, 1), expected);
+    }
+    assert_first_error(format!("[{JSON_LINES}"), "line 3, column 1: invalid JSON: expected ']'");
+    assert_first_error("plain text\n", "line 1: expected a CSV header");
+}
+
+#[test]
+fn bad_evidence_never_rejects_a_record() {
+    let [tcp, icmp] = build_expected_records();
+    for (text, name) in [(CSV, "Video.Example.:443"), (JSON_LINES, "Video.Ex\\u0061mple.:443")] {
+        let (before, after) = text.split_once(name).unwrap();
+        for (value, server_name) in [(&[b'a'; 256][..], &b""[..]), (b"\xff\x00A'", b"\xff\x00a'")] {
+            assert_decodes_to(
+                [before.as_bytes(), value, after.as_bytes()].concat(),
+                &[Record { server_name, ..tcp }, icmp],
+            );
+        }
+    }
+}
+
+#[test]
+fn decoding_continues_after_a_truncated_line() {
+    for text in [CSV, JSON_LINES] {
+        let outcomes = decode_input(format!("{}\n{}", &text[..text.len() - 30], text.lines().last().unwrap()));
+        assert_eq!(outcomes.iter().map(Result::is_ok).collect::<Vec<_>>(), [true, false, true]);
+    }
+}
+
+fn list_samples() -> Vec<Vec<u8>> {
+    vec![CSV.repeat(2).into(), JSON_LINES.repeat(2).into()]
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig {
+        cases: 3000, rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..Default::default()
+    })]
+
+    #[test]
+    fn damaged_input_gives_the_same_records_however_it_is_divided(
+        mut input in select(list_samples()),
+        damage in prop::collection::vec((any::<Index>(), prop_oneof![any::<u8>(), select(&b"\",\r\n{}[]:\\ "[..])]), 0..4),
+        part_length in 1..200usize,
+    ) {
+        damage.into_iter().for_each(|(index, byte)| *index.get_mut(&mut input) = byte);
+        let keep_records = |outcomes: Outcomes| outcomes.into_iter().flatten().collect::<Vec<_>>();
+        prop_assert_eq!(keep_records(decode_in_parts(&input, part_length)), keep_records(decode_input(&input)));
+    }
+}

@@ -1,0 +1,217 @@
+//! Watermarks and resumption of `FileSource`.
+
+use anyhow::Result;
+use bytes::Bytes;
+use splitpath_record::time::HOUR_MS;
+use splitpath_record::{BatchBuilder, Source, decode_block};
+use splitpath_source::{FileOptions, FileSource};
+use std::io::Write;
+use std::ops::Range;
+use std::path::PathBuf;
+use tempfile::TempDir;
+
+const HEADER: &str = "start,end,protocol,src_ip,dst_ip,src_port,dst_port,bytes\n";
+const HOUR_START_MS: u64 = 1_799_402_400_000;
+
+/// Formats a row whose `bytes` value identifies it.
+fn format_row(start_ms: u64, id: u64) -> String {
+    format!("{start_ms},{start_ms},udp,192.0.2.1,198.51.100.1,40000,53,{id}\n")
+}
+
+fn format_file(ids: Range<u64>) -> String {
+    ids.fold(HEADER.to_owned(), |text, id| text + &format_row(HOUR_START_MS + id * 1000, id))
+}
+
+fn compress_gzip(content: &[u8]) -> Vec<u8> {
+    let mut encoder = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::fast());
+    encoder.write_all(content).unwrap();
+    encoder.finish().unwrap()
+}
+
+/// A directory of input files, and what a cluster has saved from one tap.
+struct Fixture {
+    directory: TempDir,
+    options: FileOptions,
+    batch_record_count: usize,
+    position: Bytes,
+    watermarks: Vec<u64>,
+    saved_ids: Vec<u64>,
+    late_block_count: usize,
+}
+
+impl Fixture {
+    fn new(batch_record_count: usize) -> Self {
+        Self {
+            directory: TempDir::new().unwrap(),
+            options: FileOptions::default(),
+            batch_record_count,
+            position: Bytes::new(),
+            watermarks: Vec::new(),
+            saved_ids: Vec::new(),
+            late_block_count: 0,
+        }
+    }
+
+    fn write_file(&self, name: &str, content: impl AsRef<[u8]>) -> PathBuf {
+        let path = self.directory.path().join(name);
+        std::fs::write(&path, content).unwrap();
+        path
+    }
+
+    /// Runs one tap command, which crashes after `max_batch_count` batches. Returns whether it finished.
+    fn run_batches(&mut self, paths: &[PathBuf], max_batch_count: usize) -> Result<bool> {
+        let watermark_ms = self.watermarks.last().copied().unwrap_or(0);
+        let (mut source, mut builder) =
+            (FileSource::open(paths, self.options.clone())?, BatchBuilder::new(watermark_ms));
+        source.resume_from(&self.position, watermark_ms)?;
+        for _ in 0..max_batch_count {
+            let progress = source.read_records(&mut builder, self.batch_record_count)?;
+            let mut batch = builder.finish(&progress);
+            for info in batch.header.blocks {
+                self.late_block_count += usize::from(info.is_late);
+                decode_block(&batch.payload.split_to(info.length as usize), |record| {
+                    self.saved_ids.push(record.byte_count)
+                })?;
+            }
+            self.position = batch.header.source_position;
+            self.watermarks.push(batch.header.watermark_ms);
+            if progress.is_finished {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    fn run_command(&mut self, paths: &[PathBuf]) {
+        assert!(self.run_batches(paths, usize::MAX).unwrap());
+    }
+
+    fn assert_command_fails(&mut self, paths: &[PathBuf], expected: &str) {
+        let message = format!("{:#}", self.run_batches(paths, usize::MAX).unwrap_err());
+        assert!(message.contains(expected), "{message}");
+    }
+
+    fn assert_saved_once_on_time(&mut self, ids: Range<u64>) {
+        self.saved_ids.sort();
+        assert_eq!(self.saved_ids, Vec::from_iter(ids));
+        assert_eq!(self.late_block_count, 0);
+    }
+}
+
+#[test]
+fn the_watermark_is_the_earliest_unread_start_and_finally_closes_the_last_hour() {
+    let mut fixture = Fixture::new(1);
+    let paths = [("a.csv", [5, 1, 9]), ("b.csv", [3, 8, HOUR_MS])].map(|(name, offsets)| {
+        fixture
+            .write_file(name, HEADER.to_owned() + &offsets.map(|offset| format_row(HOUR_START_MS + offset, 1)).concat())
+    });
+    fixture.run_command(&paths);
+    fixture.watermarks.dedup();
+    assert_eq!(fixture.watermarks, [1, 3, 8, HOUR_MS, 2 * HOUR_MS + 30_000].map(|offset| HOUR_START_MS + offset));
+}
+
+#[test]
+fn until_limits_and_sets_the_final_watermark() {
+    for until_ms in [HOUR_START_MS + 2500, HOUR_START_MS + 9 * HOUR_MS] {
+        let mut fixture = Fixture::new(1);
+        fixture.options.until_ms = Some(until_ms);
+        fixture.run_command(&[fixture.write_file("a.csv", format_file(0..10))]);
+        assert_eq!(fixture.watermarks.last(), Some(&until_ms));
+    }
+}
+
+#[test]
+fn a_large_unordered_file_has_an_advancing_watermark_in_every_compression() {
+    let rows: String = (0..30_000).map(|id| format_row(HOUR_START_MS + id * 10 + id * 7919 % 5000, id)).collect();
+    let text = (HEADER.to_owned() + &rows).into_bytes();
+    let gzip_members = text.chunks(1_000_003).flat_map(compress_gzip).collect();
+    let zstd_frames = text.chunks(1_000_003).flat_map(|part| zstd::encode_all(part, 1).unwrap()).collect();
+    for content in [gzip_members, zstd_frames, text] {
+        let mut fixture = Fixture::new(1001);
+        let paths = [fixture.write_file("link", content)];
+        while !fixture.run_batches(&paths, 7).unwrap() {}
+        fixture.assert_saved_once_on_time(0..30_000);
+        assert!(fixture.watermarks.is_sorted_by(|earlier, later| earlier < later));
+    }
+}
+
+#[test]
+fn a_command_with_many_files_resumes_from_a_bounded_position_and_sends_nothing_twice() {
+    let mut fixture = Fixture::new(7);
+    fixture.options.until_ms = Some(HOUR_START_MS);
+    let paths: Vec<_> = (0..450)
+        .map(|index| fixture.write_file(&format!("{index}.csv"), format_file(index * 2..index * 2 + 2)))
+        .collect();
+    for command in [&paths[..300], &paths[300..]] {
+        while !fixture.run_batches(command, 9).unwrap() {}
+        fixture.run_command(command);
+    }
+    assert!(fixture.position.len() < 4096);
+    fixture.assert_command_fails(&paths[5..6], "cannot tell whether this file was sent");
+    fixture.assert_saved_once_on_time(0..900);
+}
+
+#[test]
+fn later_commands_send_only_new_files_and_appended_rows() {
+    let mut fixture = Fixture::new(3);
+    fixture.options.until_ms = Some(HOUR_START_MS);
+    let [first, second] =
+        [("a.csv", 0..5), ("b.csv", 5..10)].map(|(name, ids)| fixture.write_file(name, format_file(ids)));
+    fixture.run_command(std::slice::from_ref(&first));
+    fixture.run_command(&[fixture.write_file("empty.csv", ""), fixture.write_file("header.csv", HEADER), second]);
+    fixture.run_command(&[fixture.write_file("c.csv", format_file(10..15)), first]);
+    fixture.run_command(&[fixture.write_file("c.csv", format_file(10..20))]);
+    fixture.run_command(&[fixture.write_file("b.csv.gz", compress_gzip(format_file(5..10).as_bytes()))]);
+    fixture.assert_saved_once_on_time(0..20);
+}
+
+#[test]
+fn equal_files_of_one_command_are_both_sent_across_crashes() {
+    let mut fixture = Fixture::new(1);
+    let paths = ["a.csv", "b.csv"].map(|name| fixture.write_file(name, format_file(0..2)));
+    while !fixture.run_batches(&paths, 1).unwrap() {}
+    assert_eq!(fixture.saved_ids, [0, 1, 0, 1]);
+}
+
+#[test]
+fn a_repaired_file_loses_and_repeats_nothing() {
+    let mut fixture = Fixture::new(4);
+    let repaired = format_file(1..10) + &format_row(HOUR_START_MS, 0);
+    let damaged = repaired.replacen(&HOUR_START_MS.to_string(), "noon", 1);
+    fixture.assert_command_fails(&[fixture.write_file("a.csv", damaged)], "a.csv: line 11, column 1 (start): expected");
+    fixture.assert_saved_once_on_time(1..10);
+    fixture.run_command(&[fixture.write_file("a.csv", repaired)]);
+    fixture.assert_saved_once_on_time(0..10);
+}
+
+#[test]
+fn a_truncated_compressed_file_is_an_error_until_it_is_complete() {
+    let text = format_file(0..20_000);
+    for content in [compress_gzip(text.as_bytes()), zstd::encode_all(text.as_bytes(), 1).unwrap()] {
+        let mut fixture = Fixture::new(1000);
+        fixture.assert_command_fails(&[fixture.write_file("link", &content[..content.len() / 2])], "link: ");
+        fixture.run_command(&[fixture.write_file("link", content)]);
+        fixture.assert_saved_once_on_time(0..20_000);
+    }
+}
+
+#[test]
+fn a_file_whose_saved_part_changed_is_refused() {
+    for batch_count in [1, 10] {
+        let mut fixture = Fixture::new(5);
+        fixture.run_batches(&[fixture.write_file("a.csv", format_file(0..10))], batch_count).unwrap();
+        for changed in [format_file(0..10).replacen("udp", "tcp", 1), format_file(0..3)] {
+            fixture.assert_command_fails(&[fixture.write_file("a.csv", changed)], "that part of the file has changed");
+        }
+    }
+}
+
+#[test]
+fn unusable_paths_and_oversized_rows_are_refused() {
+    let mut fixture = Fixture::new(5);
+    let path = fixture.write_file("a.csv", HEADER.to_owned() + &"x".repeat(2 << 20));
+    fixture.assert_command_fails(&[path.with_file_name("missing.csv")], "missing.csv: No such file");
+    fixture.assert_command_fails(&[fixture.directory.path().to_owned()], "expected a regular file");
+    fixture.assert_command_fails(&[path.clone(), path.clone()], "is given twice");
+    fixture.assert_command_fails(&[path], "exceeds 1048576 bytes");
+}
