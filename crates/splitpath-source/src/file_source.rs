@@ -6,26 +6,19 @@ use crate::record_file::RecordFile;
 use crate::start_index::StartIndex;
 use anyhow::{Context, Result, ensure};
 use jiff::tz::TimeZone;
-use splitpath_record::time::{HOUR_MS, align_down, format_time};
-use splitpath_record::{BatchBuilder, JoinSettings, Record, Source, SourceProgress};
+use splitpath_record::time::format_time;
+use splitpath_record::{BatchBuilder, Record, Source, SourceProgress};
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// How a `FileSource` reads times and where its watermark ends.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct FileOptions {
-    /// The final watermark. By default it is the end of the last hour that has records, plus `join_window_ms`.
+    /// The final watermark. By default it is the latest start, which leaves the last hour open for more files.
     pub until_ms: Option<u64>,
-    pub join_window_ms: u64,
     /// The zone of times that have no UTC offset. Without it they are invalid.
     pub time_zone: Option<TimeZone>,
-}
-
-impl Default for FileOptions {
-    fn default() -> Self {
-        Self { until_ms: None, join_window_ms: JoinSettings::default().join_window_ms, time_zone: None }
-    }
 }
 
 struct ScannedFile {
@@ -168,14 +161,13 @@ impl FileSource {
             Some(open_file) => open_file,
             None => self.open_file.insert(OpenFile::open(file, &self.options)?),
         };
-        let (previous_count, latest_time_ms) = (open_file.record_count, &mut self.position.latest_time_ms);
+        let (previous_count, latest_start_ms) = (open_file.record_count, &mut self.position.latest_start_ms);
         let mut has_more = Ok(true);
         while matches!(has_more, Ok(true)) && builder.record_count() < piece_limit {
             has_more = open_file.records.read_unit(&mut |record: &Record| {
                 open_file.record_count += 1;
                 open_file.min_start_ms = open_file.min_start_ms.min(record.start_ms);
-                // A record that ends exactly on an hour boundary has no piece in the next hour.
-                *latest_time_ms = record.start_ms.max(record.end_ms - 1).max(*latest_time_ms);
+                *latest_start_ms = record.start_ms.max(*latest_start_ms);
                 builder.push(record);
             });
         }
@@ -203,10 +195,7 @@ impl FileSource {
         });
         match (unread_minima.min().unwrap_or(u64::MAX), self.options.until_ms) {
             (min_start_ms, Some(until_ms)) => min_start_ms.min(until_ms),
-            (u64::MAX, None) if self.position.latest_time_ms == 0 => 0,
-            (u64::MAX, None) => {
-                align_down(self.position.latest_time_ms, HOUR_MS) + HOUR_MS + self.options.join_window_ms
-            }
+            (u64::MAX, None) => self.position.latest_start_ms,
             (min_start_ms, None) => min_start_ms,
         }
     }

@@ -37,8 +37,8 @@ pub(crate) struct Position {
     evicted_start_ms: u64,
     /// The same, without the files that `completed_digest` covers.
     pub unidentified_start_ms: u64,
-    /// The latest time that a saved record covers, or 0.
-    pub latest_time_ms: u64,
+    /// The latest start of a saved record, or 0.
+    pub latest_start_ms: u64,
 }
 
 impl Position {

@@ -99,15 +99,15 @@ impl Fixture {
 }
 
 #[test]
-fn the_watermark_is_the_earliest_unread_start_and_finally_closes_the_last_hour() {
+fn the_watermark_is_the_earliest_unread_start_and_finally_the_latest_start() {
     let mut fixture = Fixture::new(1);
-    let paths = [("a.csv", [5, 1, 9]), ("b.csv", [3, 8, HOUR_MS])].map(|(name, offsets)| {
+    let paths = [("a.csv", [5, 1, 9]), ("b.csv", [HOUR_MS, 3, 8])].map(|(name, offsets)| {
         fixture
             .write_file(name, HEADER.to_owned() + &offsets.map(|offset| format_row(HOUR_START_MS + offset, 1)).concat())
     });
     fixture.run_command(&paths);
     fixture.watermarks.dedup();
-    assert_eq!(fixture.watermarks, [1, 3, 8, HOUR_MS, 2 * HOUR_MS + 30_000].map(|offset| HOUR_START_MS + offset));
+    assert_eq!(fixture.watermarks, [1, 3, 8, HOUR_MS].map(|offset| HOUR_START_MS + offset));
 }
 
 #[test]

@@ -50,7 +50,7 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     };
     let join_window_ms = fetch_join_settings(&client, &config).await?.join_window_ms;
     let summary = run_interruptible(async {
-        let options = FileOptions { until_ms: arguments.until, join_window_ms, ..FileOptions::default() };
+        let options = FileOptions { until_ms: arguments.until, ..FileOptions::default() };
         let source =
             environment.run_blocking(WorkClass::Io, move || FileSource::open(&arguments.files, options)).await?;
         run_tap(environment, client, config, Box::new(source), create_observer(arguments.report_progress)).await
