@@ -4,6 +4,7 @@
 
 mod disk;
 mod environment;
+pub mod memory;
 pub mod os;
 mod router;
 mod rpc;
