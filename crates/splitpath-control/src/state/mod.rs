@@ -2,6 +2,7 @@
 
 pub mod archive;
 pub mod membership;
+pub mod processing;
 pub mod settings;
 pub mod streams;
 
@@ -44,28 +45,14 @@ impl ClusterState {
         match command {
             Command::Initialize(initialization) => settings::apply(self, initialization),
             _ if !self.is_initialized() => Err(Rejection("the cluster is not initialized".into())),
-            Command::Membership(command) => membership::apply(self, command),
+            Command::Membership(command) => {
+                membership::apply(self, command).map(|()| processing::reassign_pending(self))
+            }
             Command::Streams(command) => streams::apply(self, command),
             Command::Processing(command) => processing::apply(self, command),
             Command::Archive(command) => archive::apply(self, command),
         }?;
         self.version += 1;
         Ok(())
-    }
-}
-
-// Placeholder: the owner replaces this block with `pub mod processing;`.
-pub mod processing {
-    #[derive(Clone, Default, serde::Serialize, serde::Deserialize)]
-    pub struct ProcessingState {}
-    impl ProcessingState {
-        pub fn get_planned_batch_count(&self, _: splitpath_record::StreamId) -> u64 {
-            0
-        }
-    }
-    #[derive(Clone, serde::Serialize, serde::Deserialize)]
-    pub enum ProcessingCommand {}
-    pub(crate) fn apply(_: &mut super::ClusterState, command: ProcessingCommand) -> Result<(), super::Rejection> {
-        match command {}
     }
 }

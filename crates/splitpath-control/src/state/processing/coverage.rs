@@ -1,0 +1,69 @@
+//! A result that owners store in parts, each partition exactly once.
+
+use crate::Rejection;
+use serde::{Deserialize, Serialize};
+use splitpath_record::{BlobRef, NodeId, PartitionSet};
+use std::collections::BTreeMap;
+
+type Assignment = BTreeMap<NodeId, PartitionSet>;
+
+/// The stored result of some partitions.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Part {
+    pub partitions: PartitionSet,
+    pub blob: BlobRef,
+}
+
+/// Every partition is either in one of `parts` or pending with one owner.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Coverage {
+    pub pending: Assignment,
+    pub parts: Vec<Part>,
+}
+
+impl Coverage {
+    pub(super) fn new(assignment: &Assignment) -> Self {
+        let mut pending = assignment.clone();
+        pending.retain(|_, partitions| !partitions.is_empty());
+        Self { pending, parts: Vec::new() }
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.pending.is_empty()
+    }
+
+    /// Adds all of `parts`, or none unless each of their partitions is pending with `owner`.
+    pub(super) fn add_parts(&mut self, owner: NodeId, parts: Vec<Part>) -> Result<(), Rejection> {
+        let mut pending = self.pending.get(&owner).cloned().unwrap_or_default();
+        for part in &parts {
+            if part.partitions.is_empty() || !part.partitions.is_subset(&pending) {
+                return Err(Rejection(format!("the partitions of node {owner} are already committed or reassigned")));
+            }
+            pending = pending.difference(&part.partitions);
+        }
+        if pending.is_empty() {
+            self.pending.remove(&owner);
+        } else {
+            self.pending.insert(owner, pending);
+        }
+        self.parts.extend(parts);
+        Ok(())
+    }
+
+    /// Moves the pending partitions of nodes outside `assignment` to their new owners.
+    ///
+    /// A node that is still an owner keeps all its pending partitions: its totals cannot be split by partition.
+    pub(super) fn reassign_pending(&mut self, assignment: &Assignment) {
+        let orphaned = self
+            .pending
+            .extract_if(.., |owner, _| !assignment.contains_key(owner))
+            .fold(PartitionSet::default(), |orphaned, (_, partitions)| orphaned.union(&partitions));
+        for (owner, assigned) in assignment {
+            let inherited = assigned.intersection(&orphaned);
+            if !inherited.is_empty() {
+                let pending = self.pending.entry(*owner).or_default();
+                *pending = pending.union(&inherited);
+            }
+        }
+    }
+}

@@ -1,0 +1,80 @@
+//! What the coordinator decides: which saved batches form the input of which event time.
+
+use serde::{Deserialize, Serialize};
+use splitpath_record::{NodeId, SequenceSet, SourceQuality, StreamId, TapCounters, TapId};
+use std::collections::BTreeMap;
+use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
+
+/// How much of each stream the steps up to some event time have consumed.
+pub type LogPosition = BTreeMap<StreamId, StreamPosition>;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StreamPosition {
+    /// The plan has taken the saved batches `0..batch_count` into account.
+    pub batch_count: u64,
+    /// Includes every one of those batches that has records of a later event time.
+    pub remaining: SequenceSet,
+}
+
+/// Consecutive slices that owners fetch at once. A step never changes, so processing it is repeatable.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Step {
+    pub time_ms: Range<u64>,
+    /// The input is every block in `time_ms` of these batches, whether on time or late.
+    pub reads: Vec<StreamRead>,
+    /// The stored size of the input.
+    pub byte_count: u64,
+    pub boundary: Boundary,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StreamRead {
+    pub stream: StreamId,
+    pub sequences: SequenceSet,
+    /// The node that all owners ask first, so that the records are hashed once.
+    pub holder: NodeId,
+}
+
+/// What owners store at the end of a step.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Boundary {
+    #[default]
+    None,
+    /// The totals of the span that this step ends.
+    Commit,
+    /// The totals, and then the live flows.
+    Checkpoint,
+}
+
+/// The taps' own counters for some input, by (interval start, tap). They come from batch headers, not from records.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InputCounters {
+    pub traffic: BTreeMap<(u64, TapId), TapCounters>,
+    pub quality: BTreeMap<(u64, TapId), SourceQuality>,
+}
+
+impl InputCounters {
+    pub fn merge(&mut self, other: &Self) {
+        for (key, counters) in &other.traffic {
+            *self.traffic.entry(*key).or_default() += *counters;
+        }
+        for (key, quality) in &other.quality {
+            *self.quality.entry(*key).or_default() += *quality;
+        }
+    }
+}
+
+/// One extension of a track's plan.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Plan {
+    /// The number of plans that the track must have had before this one.
+    pub plan_index: u64,
+    /// The smallest saved watermark of all taps at `position`, rounded down to a slice.
+    pub ready_until_ms: u64,
+    pub position: Arc<LogPosition>,
+    /// The first and last already planned slice for which the newly considered batches have records.
+    pub late_slices_ms: Option<RangeInclusive<u64>>,
+    /// `None` if the plan only records late input.
+    pub step: Option<(Step, InputCounters)>,
+}

@@ -1,0 +1,241 @@
+//! One revision's progress through event time: its plan, commits and checkpoints.
+
+use super::coverage::Coverage;
+use super::plan::{Boundary, InputCounters, LogPosition, Plan, Step};
+use crate::Rejection;
+use serde::{Deserialize, Serialize};
+use splitpath_record::time::{HOUR_MS, align_down};
+use splitpath_record::{BlobRef, JoinSettings, NodeId, PartitionSet};
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+use std::sync::Arc;
+
+/// Identifies a track. It is never reused.
+pub type Revision = u64;
+
+/// Returns the end of the last hour whose totals are complete once all records before `time_ms` are processed.
+pub fn get_closed_until_ms(time_ms: u64, settings: &JoinSettings) -> u64 {
+    align_down(time_ms.saturating_sub(settings.join_window_ms), HOUR_MS)
+}
+
+/// Consecutive steps whose totals each owner commits at once.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Span {
+    pub time_ms: Range<u64>,
+    /// The last step has a boundary. Until then, steps are appended and nothing can be committed.
+    pub is_ended: bool,
+    pub byte_count: u64,
+    pub counters: InputCounters,
+    /// The position after the last step.
+    pub position: Arc<LogPosition>,
+    pub totals: Coverage,
+}
+
+/// Everything that is needed to continue from one event time.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Checkpoint {
+    pub position: Arc<LogPosition>,
+    pub live_flows: Coverage,
+    /// The sums of the hours that were open. Set when the span that ends here is summed.
+    pub open_hours: Option<BlobRef>,
+}
+
+/// The sums of hours that are complete, and not yet published by their track.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ClosedHours {
+    pub until_ms: u64,
+    /// `None` if the hours have no records.
+    pub sums: Option<BlobRef>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Track {
+    pub revision: Revision,
+    pub plan_count: u64,
+    /// Every tap's saved watermark has reached this time, at `position`.
+    pub ready_until_ms: u64,
+    pub planned_until_ms: u64,
+    pub summed_until_ms: u64,
+    pub position: Arc<LogPosition>,
+    /// The steps from the newest usable checkpoint to `planned_until_ms`.
+    pub steps: VecDeque<Arc<Step>>,
+    /// The spans from `summed_until_ms` to `planned_until_ms`.
+    pub spans: VecDeque<Arc<Span>>,
+    /// By event time. At least one is usable.
+    pub checkpoints: BTreeMap<u64, Arc<Checkpoint>>,
+    /// The sums of the hours that are open at `summed_until_ms`.
+    pub open_hours: Option<BlobRef>,
+    pub closed_hours: VecDeque<ClosedHours>,
+    /// The first planned slice with saved records that its step does not read.
+    pub stale_from_ms: Option<u64>,
+    /// The first hour that this track must not publish, as it lacks records saved before that hour closed.
+    pub withheld_from_ms: Option<u64>,
+}
+
+impl Default for Track {
+    fn default() -> Self {
+        Self::from_checkpoints(0, BTreeMap::from([(0, Arc::default())]))
+    }
+}
+
+impl Track {
+    /// Returns a track that continues from the last of `checkpoints`, which must all be usable.
+    pub(super) fn from_checkpoints(revision: Revision, checkpoints: BTreeMap<u64, Arc<Checkpoint>>) -> Self {
+        let (&time_ms, checkpoint) = checkpoints.last_key_value().expect("a track has a checkpoint");
+        Self {
+            revision,
+            plan_count: 0,
+            ready_until_ms: time_ms,
+            planned_until_ms: time_ms,
+            summed_until_ms: time_ms,
+            position: checkpoint.position.clone(),
+            steps: VecDeque::new(),
+            spans: VecDeque::new(),
+            open_hours: checkpoint.open_hours.clone(),
+            closed_hours: VecDeque::new(),
+            stale_from_ms: None,
+            withheld_from_ms: None,
+            checkpoints,
+        }
+    }
+
+    /// Returns the checkpoints that are completely stored, oldest first.
+    pub fn list_usable_checkpoints(&self) -> impl DoubleEndedIterator<Item = (u64, &Arc<Checkpoint>)> {
+        let summed = self.checkpoints.range(..=self.summed_until_ms);
+        summed.filter(|(_, checkpoint)| checkpoint.live_flows.is_complete()).map(|(&time_ms, value)| (time_ms, value))
+    }
+
+    /// Returns the usable checkpoint at which `steps` begin.
+    pub fn get_recovery_checkpoint(&self) -> (u64, &Arc<Checkpoint>) {
+        self.list_usable_checkpoints().next_back().expect("a track has a usable checkpoint")
+    }
+
+    pub fn find_step(&self, start_ms: u64) -> Option<&Arc<Step>> {
+        self.steps.binary_search_by_key(&start_ms, |step| step.time_ms.start).ok().map(|index| &self.steps[index])
+    }
+
+    pub(super) fn extend_plan(
+        &mut self,
+        plan: Plan,
+        assignment: &BTreeMap<NodeId, PartitionSet>,
+        settings: &JoinSettings,
+    ) -> Result<(), Rejection> {
+        if plan.plan_index != self.plan_count {
+            return Err(Rejection(format!("plan_index is {}, expected {}", plan.plan_index, self.plan_count)));
+        }
+        if let Some(late_slices_ms) = plan.late_slices_ms {
+            self.mark_stale(*late_slices_ms.start());
+            let first_open_hour_ms = get_closed_until_ms(self.ready_until_ms, settings);
+            if *late_slices_ms.end() >= first_open_hour_ms {
+                self.withheld_from_ms.get_or_insert(first_open_hour_ms);
+            }
+        }
+        self.plan_count += 1;
+        self.ready_until_ms = self.ready_until_ms.max(plan.ready_until_ms);
+        self.position = plan.position;
+        plan.step.map_or(Ok(()), |(step, counters)| self.append_step(step, &counters, assignment))
+    }
+
+    pub(super) fn mark_stale(&mut self, from_ms: u64) {
+        self.stale_from_ms = Some(self.stale_from_ms.map_or(from_ms, |earlier_ms| earlier_ms.min(from_ms)));
+    }
+
+    fn append_step(
+        &mut self,
+        step: Step,
+        counters: &InputCounters,
+        assignment: &BTreeMap<NodeId, PartitionSet>,
+    ) -> Result<(), Rejection> {
+        let Range { start, end } = step.time_ms;
+        if start != self.planned_until_ms || end <= start || end > self.ready_until_ms {
+            let (planned_ms, ready_ms) = (self.planned_until_ms, self.ready_until_ms);
+            return Err(Rejection(format!("step {start}..{end} is not a prefix of {planned_ms}..{ready_ms}")));
+        }
+        if self.spans.back().is_none_or(|span| span.is_ended) {
+            let totals = Coverage::new(assignment);
+            self.spans.push_back(Arc::new(Span { time_ms: start..start, totals, ..Span::default() }));
+        }
+        let span = Arc::make_mut(self.spans.back_mut().expect("a span is open"));
+        span.time_ms.end = end;
+        span.is_ended = step.boundary != Boundary::None;
+        span.byte_count += step.byte_count;
+        span.counters.merge(counters);
+        span.position = self.position.clone();
+        if step.boundary == Boundary::Checkpoint {
+            let (position, live_flows) = (self.position.clone(), span.totals.clone());
+            self.checkpoints.insert(end, Arc::new(Checkpoint { position, live_flows, open_hours: None }));
+        }
+        self.planned_until_ms = end;
+        self.steps.push_back(Arc::new(step));
+        Ok(())
+    }
+
+    pub(super) fn get_coverage_mut(&mut self, output: Output) -> Result<&mut Coverage, Rejection> {
+        let coverage = match output.kind {
+            OutputKind::Totals => {
+                let span = self.spans.iter_mut().find(|span| span.is_ended && span.time_ms.end == output.time_ms);
+                span.map(|span| &mut Arc::make_mut(span).totals)
+            }
+            OutputKind::LiveFlows => {
+                self.checkpoints.get_mut(&output.time_ms).map(|checkpoint| &mut Arc::make_mut(checkpoint).live_flows)
+            }
+        };
+        coverage.ok_or_else(|| Rejection(format!("revision {} does not need {output:?}", self.revision)))
+    }
+
+    pub(super) fn reassign_pending(&mut self, assignment: &BTreeMap<NodeId, PartitionSet>) {
+        for span in &mut self.spans {
+            Arc::make_mut(span).totals.reassign_pending(assignment);
+        }
+        for checkpoint in self.checkpoints.values_mut().filter(|checkpoint| !checkpoint.live_flows.is_complete()) {
+            Arc::make_mut(checkpoint).live_flows.reassign_pending(assignment);
+        }
+    }
+
+    pub(super) fn record_sum(&mut self, sum: SpanSum, settings: &JoinSettings) -> Result<(), Rejection> {
+        let SpanSum { end_ms, open_hours, closed_hours } = sum;
+        self.spans
+            .pop_front_if(|span| span.time_ms.end == end_ms && span.totals.is_complete())
+            .ok_or_else(|| Rejection(format!("the oldest span is incomplete or does not end at {end_ms}")))?;
+        let until_ms = get_closed_until_ms(end_ms, settings);
+        if until_ms > get_closed_until_ms(self.summed_until_ms, settings) || closed_hours.is_some() {
+            self.closed_hours.push_back(ClosedHours { until_ms, sums: closed_hours });
+        }
+        if let Some(checkpoint) = self.checkpoints.get_mut(&end_ms) {
+            Arc::make_mut(checkpoint).open_hours.clone_from(&open_hours);
+        }
+        self.summed_until_ms = end_ms;
+        self.open_hours = open_hours;
+        self.drop_checkpointed_steps();
+        Ok(())
+    }
+
+    /// Drops the steps and incomplete checkpoints that precede the recovery checkpoint.
+    pub(super) fn drop_checkpointed_steps(&mut self) {
+        let (recovery_ms, _) = self.get_recovery_checkpoint();
+        self.steps.retain(|step| step.time_ms.start >= recovery_ms);
+        self.checkpoints.retain(|&time_ms, checkpoint| time_ms > recovery_ms || checkpoint.live_flows.is_complete());
+    }
+}
+
+/// A result that owners store. Outputs are ordered as an owner produces them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Output {
+    /// The end of a span.
+    pub time_ms: u64,
+    pub kind: OutputKind,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum OutputKind {
+    Totals,
+    LiveFlows,
+}
+
+/// The result of adding the oldest span's commits to the open hours.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SpanSum {
+    pub end_ms: u64,
+    pub open_hours: Option<BlobRef>,
+    pub closed_hours: Option<BlobRef>,
+}
