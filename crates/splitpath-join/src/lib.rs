@@ -17,6 +17,8 @@ mod key;
 mod key_join;
 mod label;
 mod live_flows;
+#[cfg(feature = "reference-model")]
+pub mod reference_model;
 mod scatter;
 mod slice_join;
 

@@ -1,0 +1,178 @@
+//! A plain model of flows and labels that holds all records in memory and shares no code with the join.
+
+use splitpath_classify::{ClassIndex, Classifier, Features, ONE_SIDED_CLASS, OVERLOAD_CLASS, RuleSet};
+use splitpath_record::protocol::TCP;
+use splitpath_record::tcp_flags::{FIN, PSH, RST, SYN};
+use splitpath_record::time::HOUR_MS;
+use splitpath_record::{Endpoint, JoinSettings, Record, Role, TapId};
+use splitpath_report::{Counters, FlowOutcome, Totals};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+type TapRecord<'a> = (TapId, Record<'a>);
+
+/// Returns the totals of `records`, which are normalised, in any order, and need not be cut at intervals.
+pub fn compute_totals(records: &[TapRecord], settings: &JoinSettings, rules: &Arc<RuleSet>) -> Totals {
+    let mut records_by_key = BTreeMap::<_, Vec<TapRecord>>::new();
+    for (tap, record) in records {
+        let key = (record.protocol, record.source.min(record.destination), record.source.max(record.destination));
+        record.cut_at_intervals(|piece| records_by_key.entry(key).or_default().push((*tap, *piece)));
+    }
+    let mut classifier = Classifier::new(rules.clone());
+    let mut totals = Totals::default();
+    for flow in records_by_key.into_values().flat_map(|records| assemble_flows(records, settings)) {
+        let first = flow[0].1;
+        let second_side = flow.iter().find(|(_, record)| record.source != first.source);
+        let join_ms = second_side.map_or(first.start_ms, |(_, record)| record.start_ms);
+        let is_late_join = join_ms > first.start_ms + settings.join_window_ms;
+        let [first_label, joined_label] = [first.start_ms, if is_late_join { join_ms } else { first.start_ms }]
+            .map(|head_start_ms| label_head(&flow, head_start_ms, settings, &mut classifier));
+        for (index, &(tap, record)) in flow.iter().enumerate() {
+            let (class, outcomes) =
+                if record.start_ms / HOUR_MS < join_ms / HOUR_MS { first_label } else { joined_label };
+            let class = &rules.classes()[usize::from(class)];
+            let class = totals.intern_class(&class.label, &class.application);
+            let counters = Counters {
+                bytes: record.byte_count.into(),
+                packets: record.packet_count.into(),
+                flows: (index == 0).into(),
+            };
+            totals.add_traffic(record.start_ms, tap, record.direction, class, counters);
+            outcomes.iter().for_each(|&outcome| totals.add_outcome(record.start_ms, tap, outcome, counters));
+        }
+    }
+    totals
+}
+
+#[derive(Default)]
+struct Side<'a> {
+    end_ms: u64,
+    tcp_flags: u8,
+    is_past_handshake: bool,
+    server_name: &'a [u8],
+}
+
+/// Divides the records of one key into flows.
+fn assemble_flows<'a>(mut records: Vec<TapRecord<'a>>, settings: &JoinSettings) -> Vec<Vec<TapRecord<'a>>> {
+    records.sort_by_key(|&(tap, record)| (record.start_ms, record.server_name, tap, record.direction));
+    let mut flows: Vec<Vec<TapRecord>> = Vec::new();
+    let mut sides = BTreeMap::<Endpoint, Side>::new();
+    for simultaneous in records.chunk_by(|left, right| left.1.start_ms == right.1.start_ms) {
+        let continued_flow = flows.last_mut().filter(|flow| {
+            !simultaneous.iter().any(|(_, record)| begins_new_flow(record, flow[0].1.start_ms, &sides, settings))
+        });
+        if let Some(flow) = continued_flow {
+            flow.extend(simultaneous);
+        } else {
+            flows.push(simultaneous.to_vec());
+            sides.clear();
+        }
+        for (_, record) in simultaneous {
+            let side = sides.entry(record.source).or_default();
+            side.end_ms = side.end_ms.max(record.end_ms);
+            side.tcp_flags |= record.tcp_flags;
+            side.is_past_handshake |= is_past_handshake(record);
+            side.server_name = get_first_non_empty([side.server_name, record.server_name]);
+        }
+    }
+    flows
+}
+
+fn begins_new_flow(
+    record: &Record,
+    flow_start_ms: u64,
+    sides: &BTreeMap<Endpoint, Side>,
+    settings: &JoinSettings,
+) -> bool {
+    let flow_end_ms = sides.values().map(|side| side.end_ms).max().unwrap_or(flow_start_ms);
+    let count_sides_with = |flags: u8| sides.values().filter(|side| side.tcp_flags & flags != 0).count();
+    let timeout_ms = if sides.len() == 1 || count_sides_with(RST) > 0 || count_sides_with(FIN) == 2 {
+        settings.join_window_ms
+    } else if record.protocol != TCP && flow_end_ms - flow_start_ms < 1000 {
+        settings.request_timeout_ms
+    } else {
+        settings.idle_timeout_ms
+    };
+    let has_ended = record.start_ms > flow_end_ms;
+    let is_port_reuse = sides.get(&record.source).is_some_and(|side| {
+        if record.protocol == TCP {
+            let is_side_restarted = record.start_ms > side.end_ms && side.is_past_handshake;
+            record.tcp_flags & SYN != 0 && (is_side_restarted || has_ended && count_sides_with(FIN | RST) > 0)
+        } else {
+            has_ended
+                && !record.server_name.is_empty()
+                && !side.server_name.is_empty()
+                && record.server_name != side.server_name
+        }
+    });
+    record.start_ms > flow_end_ms + timeout_ms || is_port_reuse
+}
+
+/// `head_start_ms` is the flow's start, or the time of a late join.
+fn label_head(
+    flow: &[TapRecord],
+    head_start_ms: u64,
+    settings: &JoinSettings,
+    classifier: &mut Classifier,
+) -> (ClassIndex, &'static [FlowOutcome]) {
+    let head_end_ms = head_start_ms + settings.join_window_ms;
+    let (taps, head): (BTreeSet<TapId>, Vec<Record>) =
+        flow.iter().copied().filter(|(_, record)| record.start_ms <= head_end_ms).unzip();
+    let first = head[0];
+    let declared_servers: BTreeSet<Endpoint> = (head.iter())
+        .filter_map(|record| match record.role {
+            Role::Server => Some(record.source),
+            Role::Client => Some(record.destination),
+            Role::Unknown => None,
+        })
+        .collect();
+    // In a conflict both endpoints are declared, and the first is the lower one.
+    let server = declared_servers.first().copied().unwrap_or(first.source.min(first.destination));
+    let (server_half, client_half): (Vec<Record>, Vec<Record>) =
+        head.iter().partition(|record| record.source == server);
+    if is_bypassed(&server_half) || is_bypassed(&client_half) {
+        return (OVERLOAD_CLASS, &[FlowOutcome::Bypassed]);
+    }
+    if server_half.is_empty() || client_half.is_empty() {
+        return (ONE_SIDED_CLASS, &[FlowOutcome::OneSided]);
+    }
+    let get_volume = |record: &Record| match u128::from(record.byte_count) {
+        _ if head_start_ms != first.start_ms => 0,
+        bytes if record.end_ms <= head_end_ms => bytes,
+        bytes => bytes * u128::from(head_end_ms - record.start_ms) / u128::from(record.end_ms - record.start_ms),
+    };
+    let class = classifier.classify(&Features {
+        protocol: first.protocol,
+        server,
+        server_name: get_first_non_empty(
+            [&client_half, &server_half].map(|half| get_evidence(half, |record| record.server_name)),
+        ),
+        client_protocol: get_evidence(&client_half, |record| record.app_protocol),
+        server_protocol: get_evidence(&server_half, |record| record.app_protocol),
+        content_type: get_evidence(&server_half, |record| record.content_type),
+        server_volume: server_half.iter().map(get_volume).sum(),
+        total_volume: head.iter().map(get_volume).sum(),
+    });
+    (class, if taps.len() > 1 { &[FlowOutcome::Matched, FlowOutcome::Split] } else { &[FlowOutcome::Matched] })
+}
+
+fn is_past_handshake(record: &Record) -> bool {
+    let evidence = get_first_non_empty([record.app_protocol, record.server_name, record.content_type]);
+    record.protocol != TCP || record.tcp_flags & (PSH | FIN | RST) != 0 || !evidence.is_empty()
+}
+
+fn is_bypassed(half: &[Record]) -> bool {
+    let inspected = half.iter().filter(|record| !record.is_bypassed && is_past_handshake(record));
+    let first_inspected_ms = inspected.map(|record| record.start_ms).min().unwrap_or(u64::MAX);
+    half.iter().any(|record| record.is_bypassed && record.start_ms < first_inspected_ms)
+}
+
+/// Returns the earliest non-empty value of a field; the smallest, at equal starts.
+fn get_evidence<'a>(half: &[Record<'a>], get_field: fn(&Record<'a>) -> &'a [u8]) -> &'a [u8] {
+    let values = half.iter().map(|record| (record.start_ms, get_field(record)));
+    values.filter(|(_, value)| !value.is_empty()).min().unwrap_or_default().1
+}
+
+fn get_first_non_empty<const N: usize>(values: [&[u8]; N]) -> &[u8] {
+    values.into_iter().find(|value| !value.is_empty()).unwrap_or_default()
+}

@@ -1,0 +1,83 @@
+//! Cases with known totals, and sizes that random records do not reach.
+
+use crate::harness::{
+    END_MS, HOUR_BOUNDARY_MS, POLICY, START_MS, TapRecord, create_joiner, create_policy, join_records, process_records,
+};
+use crate::strategies::parse_endpoint;
+use splitpath_join::SlicePolicy;
+use splitpath_record::protocol::UDP;
+use splitpath_record::{Endpoint, Record};
+use splitpath_report::Totals;
+use std::collections::BTreeMap;
+
+/// Returns a client half of 100 bytes that names `a.test`, and a server half of 1,000 bytes.
+fn create_halves(start_ms: u64, duration_ms: u64) -> [TapRecord<'static>; 2] {
+    let [client, server] = ["10.0.0.9:50000", "10.0.0.1:443"].map(parse_endpoint);
+    let record = Record { start_ms, end_ms: start_ms + duration_ms, protocol: UDP, ..Record::default() };
+    [
+        (0, Record { source: client, destination: server, byte_count: 100, server_name: b"a.test", ..record }),
+        (1, Record { source: server, destination: client, byte_count: 1000, ..record }),
+    ]
+}
+
+/// Returns the hour, label, bytes and flows of each row.
+fn get_rows(totals: &Totals) -> Vec<(u64, &str, i128, i128)> {
+    let mut rows = BTreeMap::<_, (i128, i128)>::new();
+    for (key, class, counters) in totals.iter_traffic() {
+        let row = rows.entry((key.interval.hour_start_ms(), class.label.as_str())).or_default();
+        *row = (row.0 + counters.bytes, row.1 + counters.flows);
+    }
+    rows.into_iter().map(|((hour_ms, label), (bytes, flows))| (hour_ms, label, bytes, flows)).collect()
+}
+
+#[test]
+fn late_join_relabels_its_own_hour_only() {
+    let [earlier_hour, _] = create_halves(HOUR_BOUNDARY_MS - 50_000, 50_000);
+    let [same_hour, _] = create_halves(HOUR_BOUNDARY_MS, 400_000);
+    let [_, reply] = create_halves(HOUR_BOUNDARY_MS + 400_000, 0);
+    let expected = [(START_MS, "unclassified-one-sided", 100, 1), (HOUR_BOUNDARY_MS, "web", 1100, 0)];
+    assert_eq!(get_rows(&join_records(&[earlier_hour, same_hour, reply])), expected);
+}
+
+#[test]
+fn sums_exceed_64_bits() {
+    let halves =
+        create_halves(START_MS, 60_000).map(|(tap, half)| (tap, Record { byte_count: i64::MAX as u64, ..half }));
+    assert_eq!(get_rows(&join_records(&halves.repeat(5))), [(START_MS, "web", 10 * i128::from(i64::MAX), 1)]);
+}
+
+#[test]
+fn flow_keeps_its_label_through_a_policy_change_and_a_checkpoint() {
+    let shedding_policy = SlicePolicy { is_shed: true, ..POLICY.clone() };
+    let old_policy = create_policy("[[rule]]\nlabel = 'old'");
+    for (first_policy, second_policy, expected_label) in [
+        (&old_policy, &*POLICY, "old"),
+        (&shedding_policy, &POLICY, "unclassified-overload"),
+        (&POLICY, &shedding_policy, "web"),
+    ] {
+        let mut first_joiner = create_joiner(START_MS);
+        process_records(&mut first_joiner, &create_halves(START_MS, 5000), first_policy);
+        first_joiner.advance_to(START_MS + 300_000, first_policy);
+        let mut second_joiner = create_joiner(first_joiner.time_ms());
+        first_joiner.write_checkpoint().iter().for_each(|(_, part)| second_joiner.restore(part).unwrap());
+        process_records(&mut second_joiner, &create_halves(START_MS + 400_000, 0), second_policy);
+        second_joiner.advance_to(END_MS, second_policy);
+        assert_eq!(get_rows(&first_joiner.take_totals()), [(START_MS, expected_label, 1100, 1)]);
+        assert_eq!(get_rows(&second_joiner.take_totals()), [(START_MS, expected_label, 1100, 0)]);
+    }
+}
+
+#[test]
+fn block_with_more_names_than_a_frame_holds() {
+    let flow_count = 70_000;
+    let names: Vec<String> = (0..flow_count).map(|index| format!("{index}.{}.test", ["a", "c"][index % 2])).collect();
+    let mut records = Vec::new();
+    for (name, index) in names.iter().zip(0u32..) {
+        let [(_, request), (_, reply)] = create_halves(START_MS, 0);
+        let client = Endpoint { address: std::net::IpAddr::from(index.to_be_bytes()).into(), ..request.source };
+        records.push((0, Record { source: client, server_name: name.as_bytes(), ..request }));
+        records.push((0, Record { destination: client, ..reply }));
+    }
+    let expected = ["download", "web"].map(|label| (START_MS, label, 550 * flow_count as i128, flow_count as i128 / 2));
+    assert_eq!(get_rows(&join_records(&records)), expected);
+}

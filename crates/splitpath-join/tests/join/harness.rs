@@ -1,0 +1,83 @@
+//! Drives scatters and joiners in one process.
+
+use bytes::Bytes;
+use splitpath_classify::RuleSet;
+use splitpath_join::{Joiner, Scatter, ScatteredChunk, SlicePolicy};
+use splitpath_record::time::HOUR_MS;
+use splitpath_record::{BatchBuilder, JoinSettings, PartitionSet, Record, SourceProgress, TapId};
+use splitpath_report::Totals;
+use std::collections::BTreeMap;
+use std::sync::{Arc, LazyLock};
+
+pub const HASH_SEED: u64 = 0x5eed;
+pub const HOUR_BOUNDARY_MS: u64 = 500_000 * HOUR_MS;
+pub const START_MS: u64 = HOUR_BOUNDARY_MS - HOUR_MS;
+pub const END_MS: u64 = HOUR_BOUNDARY_MS + 1000 * HOUR_MS;
+
+pub type TapRecord<'a> = (TapId, Record<'a>);
+pub type Block = (TapId, Bytes);
+
+/// Every feature of a head decides some rule.
+const RULES: &str = r#"
+rule = [
+    { label = "video", server_name = ["a.test"], content_type = ["video/"] },
+    { label = "call", client_protocol = ["stun"], server_protocol = ["rtp"] },
+    { label = "web", application = "a", server_name = ["a.test"], server_port = [443] },
+    { label = "web", application = "b", server_name = ["b.test"], protocol = ["tcp"] },
+    { label = "pattern", server_name_regex = ["^www\\.b"] },
+    { label = "download", min_download_percent = 60, min_bytes = 900 },
+    { label = "upload", max_download_percent = 40 },
+    { label = "prefix", server_prefix = ["10.0.0.2/31", "2001:db8::/127"] },
+    { label = "unclassified-overload", server_protocol = ["stun"] },
+]
+"#;
+
+pub static POLICY: LazyLock<SlicePolicy> = LazyLock::new(|| create_policy(RULES));
+
+pub fn create_policy(rules: &str) -> SlicePolicy {
+    SlicePolicy { rules: Arc::new(RuleSet::parse(rules).unwrap()), is_shed: false }
+}
+
+/// Returns the blocks of each slice, from batches of at most `batch_size` records.
+pub fn build_blocks(records: &[TapRecord], batch_size: usize) -> BTreeMap<u64, Vec<Block>> {
+    let mut records = records.to_vec();
+    records.sort_by_key(|&(tap, _)| tap);
+    let mut builder = BatchBuilder::new(0);
+    let mut slices = BTreeMap::<_, Vec<_>>::new();
+    for batch_records in
+        records.chunk_by(|left, right| left.0 == right.0).flat_map(|records| records.chunks(batch_size))
+    {
+        batch_records.iter().for_each(|(_, record)| builder.push(record));
+        let mut batch = builder.finish(&SourceProgress::default());
+        for info in batch.header.blocks {
+            let block = batch.payload.split_to(info.length as usize);
+            slices.entry(info.slice_start_ms).or_default().push((batch_records[0].0, block));
+        }
+    }
+    slices
+}
+
+pub fn scatter_blocks(blocks: &[Block]) -> ScatteredChunk {
+    let mut scatter = Scatter::new(HASH_SEED);
+    blocks.iter().for_each(|(tap, block)| scatter.add_block(*tap, block).unwrap());
+    scatter.finish()
+}
+
+pub fn create_joiner(time_ms: u64) -> Joiner {
+    Joiner::new(JoinSettings::default(), HASH_SEED, PartitionSet::all(), time_ms)
+}
+
+/// Gives all slices of `records` to `joiner`.
+pub fn process_records(joiner: &mut Joiner, records: &[TapRecord], policy: &SlicePolicy) {
+    for (slice_start_ms, blocks) in build_blocks(records, usize::MAX) {
+        joiner.process_slice(slice_start_ms, &scatter_blocks(&blocks).extract(&PartitionSet::all()), policy).unwrap();
+    }
+}
+
+/// Returns the totals of `records` from one joiner with the default settings.
+pub fn join_records(records: &[TapRecord]) -> Totals {
+    let mut joiner = create_joiner(START_MS);
+    process_records(&mut joiner, records, &POLICY);
+    joiner.advance_to(END_MS, &POLICY);
+    joiner.take_totals()
+}

@@ -1,0 +1,7 @@
+//! Compares the join with the reference model, and checks its formats against invalid input.
+
+mod examples;
+mod harness;
+mod invalid_input;
+mod properties;
+mod strategies;

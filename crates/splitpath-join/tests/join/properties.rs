@@ -1,0 +1,141 @@
+//! The join equals the reference model under any chunking, ownership and checkpoints.
+
+use crate::harness::{END_MS, HASH_SEED, POLICY, START_MS, TapRecord, build_blocks, join_records, scatter_blocks};
+use crate::strategies::{generate_records, generate_settings};
+use bytes::Bytes;
+use proptest::prelude::*;
+use proptest::strategy::ValueTree;
+use proptest::test_runner::{RngSeed, TestRunner};
+use splitpath_join::reference_model::compute_totals;
+use splitpath_join::{Joiner, get_lookahead_ms};
+use splitpath_record::time::HOUR_MS;
+use splitpath_record::{JoinSettings, PARTITION_COUNT, PartitionSet};
+use splitpath_report::Totals;
+
+/// What happens to the owners before a slice.
+#[derive(Clone, Copy, Debug)]
+enum Event {
+    Nothing,
+    Restore {
+        owner_count: u16,
+    },
+    Merge,
+    /// The first owner keeps the lower half of the partitions, and a new owner restores the rest from its checkpoint.
+    HandOver,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Step {
+    event: Event,
+    blocks_per_chunk: usize,
+    concatenates_frames: bool,
+}
+
+const PLAIN_STEP: Step = Step { event: Event::Nothing, blocks_per_chunk: usize::MAX, concatenates_frames: false };
+
+fn generate_steps() -> impl Strategy<Value = Vec<Step>> {
+    let restore = (1..4u16).prop_map(|owner_count| Event::Restore { owner_count });
+    let event = prop_oneof![Just(Event::Nothing), restore, Just(Event::Merge), Just(Event::HandOver)];
+    let step = (event, 1..4usize, any::<bool>()).prop_map(|(event, blocks_per_chunk, concatenates_frames)| Step {
+        event,
+        blocks_per_chunk,
+        concatenates_frames,
+    });
+    prop::collection::vec(step, 1..6)
+}
+
+fn apply_event(event: Event, owners: &mut Vec<Joiner>, settings: JoinSettings) {
+    let time_ms = owners[0].time_ms();
+    let parts: Vec<_> = owners.iter().flat_map(Joiner::write_checkpoint).collect();
+    let restore_owner = |partitions: PartitionSet| {
+        let mut owner = Joiner::new(settings, HASH_SEED, partitions.clone(), time_ms);
+        parts
+            .iter()
+            .filter(|(covered, _)| !covered.is_disjoint(&partitions))
+            .for_each(|(_, part)| owner.restore(part).unwrap());
+        owner
+    };
+    match event {
+        Event::Nothing => {}
+        Event::Restore { owner_count } => {
+            let get_partitions =
+                |index| (0..PARTITION_COUNT).filter(|partition| partition / 100 % owner_count == index).collect();
+            *owners = (0..owner_count).map(get_partitions).map(restore_owner).collect();
+        }
+        Event::Merge => owners.split_off(1).into_iter().for_each(|other| owners[0].merge(other).unwrap()),
+        Event::HandOver => {
+            let lower_half = PartitionSet::from(0..PARTITION_COUNT / 2);
+            let moved = owners[0].partitions().difference(&lower_half);
+            owners[0].retain(&lower_half);
+            owners.extend((!moved.is_empty()).then(|| restore_owner(moved)));
+        }
+    }
+}
+
+/// Returns the totals produced up to the start of each slice with records, then up to the end, with those times.
+fn run_owners(records: &[TapRecord], settings: JoinSettings, batch_size: usize, steps: &[Step]) -> Vec<(u64, Totals)> {
+    let mut owners = vec![Joiner::new(settings, HASH_SEED, PartitionSet::all(), START_MS)];
+    let mut slices = build_blocks(records, batch_size);
+    slices.insert(END_MS, Vec::new());
+    let (mut totals, mut history) = (Totals::default(), Vec::new());
+    for ((slice_start_ms, blocks), step) in slices.into_iter().zip(steps.iter().cycle()) {
+        for owner in &mut owners {
+            owner.advance_to(slice_start_ms, &POLICY);
+            totals.merge(&owner.take_totals());
+        }
+        history.push((slice_start_ms, totals.clone()));
+        apply_event(step.event, &mut owners, settings);
+        let chunks: Vec<_> = blocks.rchunks(step.blocks_per_chunk).map(scatter_blocks).collect();
+        for owner in &mut owners {
+            let mut inputs: Vec<Bytes> = chunks.iter().flat_map(|chunk| chunk.extract(owner.partitions())).collect();
+            if step.concatenates_frames {
+                inputs = vec![inputs.concat().into()];
+            }
+            owner.process_slice(slice_start_ms, &inputs, &POLICY).unwrap();
+        }
+    }
+    assert!(owners.iter().all(|owner| owner.memory_bytes() == 0), "state remains after all timeouts");
+    history
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..ProptestConfig::default() })]
+
+    #[test]
+    fn one_joiner_equals_the_model(records in generate_records()) {
+        prop_assert_eq!(join_records(&records), compute_totals(&records, &JoinSettings::default(), &POLICY.rules));
+    }
+
+    #[test]
+    fn totals_at_every_time_are_independent_of_ownership(
+        records in generate_records().prop_shuffle(),
+        settings in generate_settings(),
+        batch_size in 1..40usize,
+        steps in generate_steps(),
+    ) {
+        let history = run_owners(&records, settings, batch_size, &steps);
+        prop_assert_eq!(&history, &run_owners(&records, settings, usize::MAX, &[PLAIN_STEP]));
+        let expected_hours = compute_totals(&records, &settings, &POLICY.rules).split_by_hour();
+        for (time_ms, totals) in history {
+            let closed_hours = ..=time_ms - get_lookahead_ms(&settings) - HOUR_MS;
+            let is_equal = totals.split_by_hour().range(closed_hours).eq(expected_hours.range(closed_hours));
+            prop_assert!(is_equal, "the hours closed at {} ms differ from the model", time_ms);
+        }
+    }
+}
+
+/// Many keys at once fill the filters and runs, so that false positives and compaction occur.
+#[test]
+fn many_keys_equal_the_model() {
+    let (strategy, mut runner) = (generate_records(), TestRunner::deterministic());
+    let mut records = Vec::new();
+    for case_index in 0..10_000u16 {
+        for (tap, mut record) in strategy.new_tree(&mut runner).unwrap().current() {
+            for endpoint in [&mut record.source, &mut record.destination] {
+                endpoint.address.0[13..15].copy_from_slice(&case_index.to_be_bytes());
+            }
+            records.push((tap, record));
+        }
+    }
+    assert!(join_records(&records) == compute_totals(&records, &JoinSettings::default(), &POLICY.rules));
+}
