@@ -28,7 +28,7 @@ rule = [
     { label = "download", min_download_percent = 60, min_bytes = 900 },
     { label = "upload", max_download_percent = 40 },
     { label = "prefix", server_prefix = ["10.0.0.2/31", "2001:db8::/127"] },
-    { label = "unclassified-overload", server_protocol = ["stun"] },
+    { label = "probe", server_protocol = ["stun"] },
 ]
 "#;
 
