@@ -1,7 +1,7 @@
 //! The `server_name_regex` conditions.
 //!
-//! One automaton for thousands of patterns thrashes its state cache on names that never repeat. So each pattern is
-//! indexed by a literal that all of its matches contain, and runs only on the names that contain that literal.
+//! Each pattern is indexed by a literal that all of its matches contain. Where a name has that literal, only the parts
+//! of the pattern before and after it are run. Rules tend to share those parts, so their automata stay in the CPU cache.
 
 use crate::RuleIndex;
 use crate::parser::RuleDefinition;
@@ -10,13 +10,14 @@ use anyhow::{Context, Result, ensure};
 use regex_automata::meta::{Cache, Config, Regex};
 use regex_automata::nfa::thompson::WhichCaptures;
 use regex_automata::{Input, MatchKind, PatternSet};
-use regex_syntax::hir::{Hir, HirKind};
+use regex_syntax::hir::{Hir, HirKind, Look};
+use splitpath_record::Digest;
 use std::collections::BTreeMap;
 
 /// The limit on the compiled size of all patterns together.
 const MAX_COMPILED_BYTES: usize = 256 << 20;
-/// The limit on each rule's lazily built automaton.
-const RULE_CACHE_BYTES: usize = 256 << 10;
+/// The limit on each lazily built automaton.
+const REGEX_CACHE_BYTES: usize = 256 << 10;
 /// Above this total literal length, the literal automaton uses its compact representation.
 const MAX_DFA_LITERAL_BYTES: usize = 256 << 10;
 /// A shorter literal occurs in too many names to be a filter.
@@ -24,11 +25,22 @@ const MIN_LITERAL_BYTES: usize = 3;
 
 /// Every match of a pattern contains at least one of these literals.
 type LiteralAlternatives<'a> = Vec<&'a [u8]>;
+/// An index into [`RegexIndex::regexes`].
+type RegexId = u32;
+
+/// What must match, besides a literal, for a pattern to match.
+#[derive(Clone, Copy)]
+enum Remainder {
+    Context { before: RegexId, after: RegexId },
+    WholePattern(RegexId),
+}
 
 pub(crate) struct RegexIndex {
-    regex_by_rule: Vec<Option<Regex>>,
+    regexes: Vec<Regex>,
+    /// The patterns of the rules that also have a `server_name`, which indexes them.
+    unindexed_patterns: BTreeMap<RuleIndex, Vec<RegexId>>,
     literal_automaton: AhoCorasick,
-    rules_by_literal: Vec<Vec<RuleIndex>>,
+    rules_by_literal: Vec<Vec<(RuleIndex, Remainder)>>,
     /// The patterns without a required literal, as one automaton.
     unfiltered_regex: Regex,
     unfiltered_rules: Vec<RuleIndex>,
@@ -36,16 +48,14 @@ pub(crate) struct RegexIndex {
 
 /// The mutable search state of one classifier.
 pub(crate) struct RegexCaches {
-    cache_by_rule: Vec<Option<Box<Cache>>>,
+    cache_by_regex: Vec<Option<Box<Cache>>>,
     unfiltered_cache: Cache,
     unfiltered_matches: PatternSet,
 }
 
 impl RegexIndex {
-    /// Compiles the patterns of all `rules`, and indexes those of the rules without a `server_name`.
     pub fn build(rules: &[RuleDefinition]) -> Result<Self> {
         let patterns: Vec<_> = (rules.iter().zip(0..))
-            .filter(|(rule, _)| rule.server_names.is_empty())
             .flat_map(|(rule, index)| rule.server_name_patterns.iter().map(move |pattern| (pattern, index)))
             .map(|(pattern, index)| (pattern, index, extract_required_literals(pattern)))
             .collect();
@@ -53,25 +63,38 @@ impl RegexIndex {
         for literal in patterns.iter().flat_map(|(_, _, choices)| choices).flatten() {
             *literal_counts.entry(literal).or_default() += 1;
         }
-        let mut rules_by_literal = BTreeMap::<&[u8], Vec<RuleIndex>>::new();
+        let mut compiler = Compiler::default();
+        let mut unindexed_patterns = BTreeMap::<RuleIndex, Vec<_>>::new();
+        let mut rules_by_literal = BTreeMap::<&[u8], Vec<_>>::new();
         let (mut unfiltered_patterns, mut unfiltered_rules) = (Vec::new(), Vec::new());
-        for (pattern, rule, choices) in &patterns {
-            let rarest_choice = choices.iter().min_by_key(|choice| {
+        for (pattern, index, choices) in patterns {
+            let rule = &rules[usize::from(index)];
+            let describe_rule = || format!("{}: server_name_regex", rule.description);
+            let rarest_choice = choices.into_iter().min_by_key(|choice| {
                 let count = choice.iter().map(|literal| literal_counts[literal]).max();
                 (count, std::cmp::Reverse(get_min_length(choice)))
             });
-            for literal in rarest_choice.into_iter().flatten() {
-                rules_by_literal.entry(literal).or_default().push(*rule);
-            }
-            if rarest_choice.is_none() {
-                unfiltered_patterns.push(*pattern);
-                unfiltered_rules.push(*rule);
+            if !rule.server_names.is_empty() {
+                unindexed_patterns
+                    .entry(index)
+                    .or_default()
+                    .push(compiler.intern_regex(pattern).with_context(describe_rule)?);
+            } else if let Some(literals) = rarest_choice {
+                let remainder = compiler.compile_remainder(pattern, &literals).with_context(describe_rule)?;
+                literals
+                    .iter()
+                    .for_each(|literal| rules_by_literal.entry(literal).or_default().push((index, remainder)));
+            } else {
+                compiler.intern_regex(pattern).with_context(describe_rule)?;
+                unfiltered_patterns.push(pattern);
+                unfiltered_rules.push(index);
             }
         }
         let literal_bytes: usize = rules_by_literal.keys().map(|literal| literal.len()).sum();
         let kind = (literal_bytes <= MAX_DFA_LITERAL_BYTES).then_some(AhoCorasickKind::DFA);
         Ok(Self {
-            regex_by_rule: compile_rules(rules)?,
+            regexes: compiler.regexes,
+            unindexed_patterns,
             literal_automaton: AhoCorasick::builder().kind(kind).prefilter(false).build(rules_by_literal.keys())?,
             rules_by_literal: rules_by_literal.into_values().collect(),
             unfiltered_regex: Regex::builder()
@@ -84,37 +107,53 @@ impl RegexIndex {
 
     pub fn create_caches(&self) -> RegexCaches {
         RegexCaches {
-            cache_by_rule: vec![None; self.regex_by_rule.len()],
+            cache_by_regex: vec![None; self.regexes.len()],
             unfiltered_cache: self.unfiltered_regex.create_cache(),
             unfiltered_matches: PatternSet::new(self.unfiltered_rules.len()),
         }
     }
 
-    /// Replaces `candidates` with the indexed rules whose patterns may match `name`, ascending.
-    pub fn find_candidates(&self, name: &[u8], caches: &mut RegexCaches, candidates: &mut Vec<RuleIndex>) {
-        candidates.clear();
+    /// Returns the lowest indexed rule below `best_rule` that `is_eligible` and matches `name`, or else `best_rule`.
+    pub fn find_first_rule(
+        &self,
+        name: &[u8],
+        mut best_rule: RuleIndex,
+        caches: &mut RegexCaches,
+        is_eligible: impl Fn(RuleIndex) -> bool,
+    ) -> RuleIndex {
         for literal in self.literal_automaton.find_overlapping_iter(name) {
-            candidates.extend(&self.rules_by_literal[literal.pattern().as_usize()]);
+            let mut is_remainder_match = |remainder| match remainder {
+                Remainder::Context { before, after } => {
+                    self.run_regex(after, &name[literal.end()..], caches)
+                        && self.run_regex(before, &name[..literal.start()], caches)
+                }
+                Remainder::WholePattern(regex) => self.run_regex(regex, name, caches),
+            };
+            best_rule = (self.rules_by_literal[literal.pattern().as_usize()].iter())
+                .take_while(|(rule, _)| *rule < best_rule)
+                .find(|&&(rule, remainder)| is_eligible(rule) && is_remainder_match(remainder))
+                .map_or(best_rule, |(rule, _)| *rule);
         }
-        if !self.unfiltered_rules.is_empty() {
-            let RegexCaches { unfiltered_cache, unfiltered_matches, .. } = caches;
-            unfiltered_matches.clear();
-            self.unfiltered_regex.which_overlapping_matches_with(
-                unfiltered_cache,
-                &Input::new(name),
-                unfiltered_matches,
-            );
-            candidates.extend(unfiltered_matches.iter().map(|pattern| self.unfiltered_rules[pattern.as_usize()]));
+        if self.unfiltered_rules.first().is_none_or(|&rule| rule >= best_rule) {
+            return best_rule;
         }
-        candidates.sort_unstable();
-        candidates.dedup();
+        let RegexCaches { unfiltered_cache: cache, unfiltered_matches: matches, .. } = caches;
+        matches.clear();
+        self.unfiltered_regex.which_overlapping_matches_with(cache, &Input::new(name), matches);
+        let mut rules = matches.iter().map(|pattern| self.unfiltered_rules[pattern.as_usize()]);
+        rules.find(|&rule| is_eligible(rule)).map_or(best_rule, |rule| rule.min(best_rule))
     }
 
-    /// Returns whether a pattern of `rule` matches `name`. No pattern matches an empty name.
+    /// Returns whether a pattern of `rule`, which has a `server_name` too, matches `name`.
     pub fn is_match(&self, rule: RuleIndex, name: &[u8], caches: &mut RegexCaches) -> bool {
-        let Some(regex) = &self.regex_by_rule[usize::from(rule)] else { return false };
-        let cache = caches.cache_by_rule[usize::from(rule)].get_or_insert_with(|| Box::new(regex.create_cache()));
-        !name.is_empty() && regex.search_half_with(cache, &Input::new(name).earliest(true)).is_some()
+        self.unindexed_patterns[&rule].iter().any(|&regex| self.run_regex(regex, name, caches))
+    }
+
+    #[inline]
+    fn run_regex(&self, id: RegexId, text: &[u8], caches: &mut RegexCaches) -> bool {
+        let regex = &self.regexes[id as usize];
+        let cache = caches.cache_by_regex[id as usize].get_or_insert_with(|| Box::new(regex.create_cache()));
+        regex.search_half_with(cache, &Input::new(text).earliest(true)).is_some()
     }
 }
 
@@ -122,23 +161,50 @@ fn create_config() -> Config {
     Config::new().utf8_empty(false).which_captures(WhichCaptures::Implicit)
 }
 
-fn compile_rules(rules: &[RuleDefinition]) -> Result<Vec<Option<Regex>>> {
-    let mut builder = Regex::builder();
-    builder.configure(create_config().auto_prefilter(false).onepass(false).hybrid_cache_capacity(RULE_CACHE_BYTES));
-    let mut compiled_bytes = 0;
-    let mut compile_patterns = |patterns: &[Hir]| {
-        if patterns.is_empty() {
-            return Ok(None);
+/// Compiles each distinct pattern once.
+#[derive(Default)]
+struct Compiler {
+    regexes: Vec<Regex>,
+    id_by_digest: BTreeMap<[u8; 32], RegexId>,
+    compiled_bytes: usize,
+}
+
+impl Compiler {
+    fn intern_regex(&mut self, pattern: &Hir) -> Result<RegexId> {
+        let unused_id = self.regexes.len() as RegexId;
+        let id =
+            *self.id_by_digest.entry(Digest::from_content(format!("{pattern:?}").as_bytes()).0).or_insert(unused_id);
+        if id == unused_id {
+            let config = create_config().auto_prefilter(false).onepass(false).hybrid_cache_capacity(REGEX_CACHE_BYTES);
+            let regex = Regex::builder().configure(config).build_from_hir(pattern)?;
+            self.compiled_bytes += regex.memory_usage();
+            ensure!(
+                self.compiled_bytes <= MAX_COMPILED_BYTES,
+                "all patterns compile to over {MAX_COMPILED_BYTES} bytes"
+            );
+            self.regexes.push(regex);
         }
-        let regex = builder.build_many_from_hir(patterns)?;
-        compiled_bytes += regex.memory_usage();
-        ensure!(compiled_bytes <= MAX_COMPILED_BYTES, "the file's patterns compile to over {MAX_COMPILED_BYTES} bytes");
-        Ok(Some(regex))
-    };
-    let compile_rule = |rule: &RuleDefinition| {
-        compile_patterns(&rule.server_name_patterns).with_context(|| format!("{}: server_name_regex", rule.description))
-    };
-    rules.iter().map(compile_rule).collect()
+        Ok(id)
+    }
+
+    fn compile_remainder(&mut self, pattern: &Hir, literals: &LiteralAlternatives) -> Result<Remainder> {
+        Ok(match split_at_literal(pattern, literals) {
+            Some([before, after]) => {
+                Remainder::Context { before: self.intern_regex(&before)?, after: self.intern_regex(&after)? }
+            }
+            None => Remainder::WholePattern(self.intern_regex(pattern)?),
+        })
+    }
+}
+
+/// Returns patterns for the whole text before and after a top-level literal, unless an assertion looks across it.
+fn split_at_literal(pattern: &Hir, literals: &LiteralAlternatives) -> Option<[Hir; 2]> {
+    let (HirKind::Concat(parts), &[literal]) = (pattern.kind(), &literals[..]) else { return None };
+    let index = parts.iter().position(|part| matches!(part.kind(), HirKind::Literal(bytes) if *bytes.0 == *literal))?;
+    let [before, after] = [&parts[..index], &parts[index + 1..]].map(|parts| Hir::concat(parts.to_vec()));
+    let asserts_only = |part: &Hir, look: Look| part.properties().look_set().remove(look).is_empty();
+    (asserts_only(&before, Look::Start) && asserts_only(&after, Look::End))
+        .then(|| [Hir::concat(vec![before, Hir::look(Look::End)]), Hir::concat(vec![Hir::look(Look::Start), after])])
 }
 
 fn get_min_length(literals: &LiteralAlternatives) -> Option<usize> {

@@ -40,7 +40,8 @@ pub struct RuleError(String);
 pub(crate) struct CompiledRule {
     pub class: ClassIndex,
     pub attribute_column: u16,
-    pub has_patterns: bool,
+    /// The rule has a `server_name_regex`, but is indexed by its name.
+    pub needs_pattern_check: bool,
     /// The rule has a `server_prefix`, but is indexed by its name or pattern.
     pub needs_prefix_check: bool,
     pub volume: Option<Box<VolumeCondition>>,
@@ -102,7 +103,7 @@ impl RuleSet {
         let compile_rule = |(rule, attribute_column): (&RuleDefinition, u16)| CompiledRule {
             class: intern_class(&rule.label, rule.application.as_ref().unwrap_or(&rule.label)),
             attribute_column,
-            has_patterns: !rule.server_name_patterns.is_empty(),
+            needs_pattern_check: !rule.server_names.is_empty() && !rule.server_name_patterns.is_empty(),
             needs_prefix_check: uses_name(rule) && !rule.server_prefixes.is_empty(),
             volume: rule.volume.map(Box::new),
         };

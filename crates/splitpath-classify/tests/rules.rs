@@ -7,8 +7,21 @@ use std::net::IpAddr;
 use std::sync::Arc;
 
 const NAMES: &[&str] = &["example", "a.example", "b.a.example", "ba.example", "video1.test", "cdn.video22.test", "x"];
-const PATTERNS: &[&str] =
-    &[r"video\d+\.test$", "^b", r"(cdn|a\.exam)", "(?i)EXAMPLE", "^(video)?x?$", "", "(abc|x)", r"(deo2){1,2}2"];
+const PATTERNS: &[&str] = &[
+    r"video\d+\.test$",
+    "^b",
+    r"^(cdn\.)?video\d\.",
+    r"\bdeo\B",
+    r"^b?a\.exam",
+    r"x?ample$",
+    r"vid^.",
+    r"(cdn|a\.exam)",
+    "(?i)EXAMPLE",
+    "^(video)?x?$",
+    "",
+    "(abc|x)",
+    r"(deo2){1,2}2",
+];
 const PREFIXES: &[&str] = &["10.0.0.0/8", "10.1.2.3/16", "0.0.0.0/0", "::/0", "2001:db8::/32", "255.255.255.255/32"];
 const ADDRESSES: &[&str] = &["10.1.255.255", "10.2.0.0", "11.0.0.0", "2001:db8::1", "::1", "255.255.255.255"];
 const APP_PROTOCOLS: &[&str] = &["", "tls", "quic", "tl"];
