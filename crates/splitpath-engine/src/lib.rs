@@ -1,1 +1,53 @@
 //! Turns saved batches into published reports.
+//!
+//! Every node is a *holder*, which hashes the batches in its log and serves them by partition, and an *owner*, which
+//! joins and counts its partitions. The Raft leader is also the *coordinator*, which plans the work, sums the owners'
+//! commits and publishes closed hours. All three derive their work from the replicated state alone, so recovery,
+//! rebalancing and corrections need no path of their own.
+
+mod config;
+mod coordinator;
+mod holder;
+mod holder_client;
+mod owner;
+mod protocol;
+mod services;
+mod status;
+
+pub use config::EngineConfig;
+pub use status::{CorrectionStatus, EngineStatus, GetStatus, TapStatus, fetch_status};
+
+use services::Services;
+use splitpath_archive::Archive;
+use splitpath_control::Control;
+use splitpath_runtime::{Environment, Router};
+use splitpath_storage::Storage;
+use std::sync::Arc;
+use tokio::task::JoinSet;
+
+/// One node's holder, owner and coordinator. Dropping it stops them.
+#[must_use]
+pub struct Engine {
+    _tasks: JoinSet<()>,
+}
+
+impl Engine {
+    /// Registers the handlers and starts the background tasks. Fails if `config` is invalid.
+    pub fn start(
+        environment: Environment,
+        config: EngineConfig,
+        control: Control,
+        storage: Storage,
+        archive: Archive,
+        router: &Router,
+    ) -> anyhow::Result<Self> {
+        config.check_limits()?;
+        let (alarms, holder_history) = Default::default();
+        let services = Arc::new(Services { environment, config, control, storage, archive, alarms, holder_history });
+        let mut tasks = JoinSet::new();
+        tasks.spawn(holder::start_holder(services.clone(), router));
+        tasks.spawn(coordinator::start_coordinator(services.clone(), router));
+        tasks.spawn(owner::run_owner(services));
+        Ok(Self { _tasks: tasks })
+    }
+}

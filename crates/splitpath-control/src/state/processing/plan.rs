@@ -55,6 +55,10 @@ pub struct InputCounters {
 }
 
 impl InputCounters {
+    pub fn count_entries(&self) -> usize {
+        self.traffic.len() + self.quality.len()
+    }
+
     pub fn merge(&mut self, other: &Self) {
         for (key, counters) in &other.traffic {
             *self.traffic.entry(*key).or_default() += *counters;

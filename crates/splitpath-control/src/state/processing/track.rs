@@ -5,7 +5,7 @@ use super::plan::{Boundary, InputCounters, LogPosition, Plan, Step};
 use crate::Rejection;
 use serde::{Deserialize, Serialize};
 use splitpath_record::time::{HOUR_MS, align_down};
-use splitpath_record::{BlobRef, JoinSettings, NodeId, PartitionSet};
+use splitpath_record::{BlobRef, JoinSettings, NodeId, PartitionSet, StreamId};
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
@@ -108,6 +108,16 @@ impl Track {
     /// Returns the usable checkpoint at which `steps` begin.
     pub fn get_recovery_checkpoint(&self) -> (u64, &Arc<Checkpoint>) {
         self.list_usable_checkpoints().next_back().expect("a track has a usable checkpoint")
+    }
+
+    /// Returns how many batches of `stream` the plan has taken into account.
+    pub fn get_batch_count(&self, stream: StreamId) -> u64 {
+        self.position.get(&stream).map_or(0, |position| position.batch_count)
+    }
+
+    /// Whether a summed hour is withheld, so that only a correction can publish further hours.
+    pub fn is_blocked(&self, settings: &JoinSettings) -> bool {
+        self.withheld_from_ms.is_some_and(|hour_ms| hour_ms < get_closed_until_ms(self.summed_until_ms, settings))
     }
 
     pub fn find_step(&self, start_ms: u64) -> Option<&Arc<Step>> {

@@ -1,0 +1,61 @@
+//! The engine's tunables.
+
+use anyhow::{Result, ensure};
+use serde::{Deserialize, Serialize};
+
+/// Sizes are stored log bytes per owner, unless stated otherwise. None of these settings changes a report.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct EngineConfig {
+    /// The input that an owner fetches at once. A single slice may exceed it.
+    pub step_bytes: u64,
+    /// The input after which owners commit their totals.
+    pub commit_bytes: u64,
+    /// The wall time after which the next step ends with a commit.
+    pub commit_interval_ms: u64,
+    /// The input after which owners store their live flows. It bounds the work that a failure repeats.
+    pub checkpoint_bytes: u64,
+    /// The wall time after which the next step ends with a checkpoint.
+    pub checkpoint_interval_ms: u64,
+    /// The input of one stream that a holder hashes at once. A single batch may exceed it.
+    pub chunk_bytes: u64,
+    /// The memory in which a holder keeps hashed chunks until every owner has fetched its share.
+    pub scatter_cache_bytes: u64,
+    /// The shortest time between the starts of two corrections for late records. It doubles while they keep arriving.
+    pub correction_interval_ms: u64,
+}
+
+impl Default for EngineConfig {
+    fn default() -> Self {
+        Self {
+            step_bytes: 16 << 20,
+            commit_bytes: 256 << 20,
+            commit_interval_ms: 60_000,
+            checkpoint_bytes: 1 << 30,
+            checkpoint_interval_ms: 600_000,
+            chunk_bytes: 8 << 20,
+            scatter_cache_bytes: 128 << 20,
+            correction_interval_ms: 10_000,
+        }
+    }
+}
+
+impl EngineConfig {
+    pub(crate) fn check_limits(&self) -> Result<()> {
+        const MAX_BYTES: u64 = 1 << 40;
+        const DAY_MS: u64 = 86_400_000;
+        for (name, value, maximum) in [
+            ("step_bytes", self.step_bytes, 1 << 30),
+            ("commit_bytes", self.commit_bytes, MAX_BYTES),
+            ("commit_interval_ms", self.commit_interval_ms, DAY_MS),
+            ("checkpoint_bytes", self.checkpoint_bytes, MAX_BYTES),
+            ("checkpoint_interval_ms", self.checkpoint_interval_ms, DAY_MS),
+            ("chunk_bytes", self.chunk_bytes, 8 << 20),
+            ("scatter_cache_bytes", self.scatter_cache_bytes, MAX_BYTES),
+            ("correction_interval_ms", self.correction_interval_ms, DAY_MS),
+        ] {
+            ensure!((1..=maximum).contains(&value), "engine.{name} must be in 1..={maximum}, got {value}");
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,123 @@
+//! The saved input that a track has not planned yet, by slice.
+
+use crate::protocol::{SliceExtent, Survey};
+use splitpath_control::state::processing::{InputCounters, LogPosition};
+use splitpath_record::time::{INTERVAL_MS, align_down};
+use splitpath_record::{SequenceSet, StreamId};
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
+/// Bounds the (interval, tap) pairs of a step or span, and with them its totals and its share of the Raft state.
+pub(super) const MAX_COUNTER_COUNT: usize = 4096;
+/// Gaps after this many ranges of a stream's remaining batches are not recorded, which bounds the Raft state.
+const MAX_REMAINING_RANGE_COUNT: usize = 8;
+
+pub(super) struct Catalog {
+    planned_until_ms: u64,
+    position: LogPosition,
+    extents: BTreeMap<(u64, StreamId), SliceExtent>,
+    late_slices_ms: Option<RangeInclusive<u64>>,
+}
+
+/// The input of one step.
+#[derive(Default)]
+pub(super) struct StepContent {
+    pub end_ms: u64,
+    /// Each stream's batches, and the size of their blocks in the step.
+    pub streams: Vec<(StreamId, SequenceSet, u64)>,
+    pub byte_count: u64,
+    pub counters: InputCounters,
+}
+
+impl Catalog {
+    /// The caller must then add the surveys of the remaining batches of `position`.
+    pub fn new(planned_until_ms: u64, position: LogPosition) -> Self {
+        Self { planned_until_ms, position, extents: BTreeMap::new(), late_slices_ms: None }
+    }
+
+    pub fn get_position(&self) -> &LogPosition {
+        &self.position
+    }
+
+    pub fn get_batch_count(&self, stream: StreamId) -> u64 {
+        self.position.get(&stream).map_or(0, |position| position.batch_count)
+    }
+
+    /// Adds the survey of batches that the position already includes. Earlier steps read their planned slices.
+    pub fn add_remaining_batches(&mut self, stream: StreamId, mut survey: Survey) {
+        for (slice_start_ms, extent) in survey.split_off(&self.planned_until_ms) {
+            self.extents.entry((slice_start_ms, stream)).or_default().merge(extent);
+        }
+    }
+
+    /// Extends `stream` to `batch_count` batches. `survey` describes the added ones.
+    pub fn add_new_batches(&mut self, stream: StreamId, batch_count: u64, survey: Survey) {
+        let position = self.position.entry(stream).or_default();
+        position.remaining.insert_range(position.batch_count..batch_count);
+        position.batch_count = batch_count;
+        for (&slice_ms, _) in survey.range(..self.planned_until_ms) {
+            let (first_ms, last_ms) = self.late_slices_ms.take().unwrap_or(slice_ms..=slice_ms).into_inner();
+            self.late_slices_ms = Some(first_ms.min(slice_ms)..=last_ms.max(slice_ms));
+        }
+        self.add_remaining_batches(stream, survey);
+    }
+
+    /// Returns the bounds of the planned slices for which batches added since the last call have input.
+    pub fn take_late_slices(&mut self) -> Option<RangeInclusive<u64>> {
+        self.late_slices_ms.take()
+    }
+
+    pub fn has_input_before(&self, time_ms: u64) -> bool {
+        self.extents.first_key_value().is_some_and(|(&(slice_start_ms, _), _)| slice_start_ms < time_ms)
+    }
+
+    /// Removes whole slices before `limit_ms`, until they have `target_bytes` or [`MAX_COUNTER_COUNT`] counters.
+    pub fn take_step(&mut self, limit_ms: u64, target_bytes: u64) -> StepContent {
+        let mut step = StepContent { end_ms: limit_ms, ..StepContent::default() };
+        let mut streams = BTreeMap::<StreamId, SliceExtent>::new();
+        let mut last_slice_ms = None;
+        while let Some(entry) = self.extents.first_entry().filter(|entry| entry.key().0 < limit_ms) {
+            let (slice_ms, stream) = *entry.key();
+            let is_full = step.byte_count >= target_bytes || step.counters.count_entries() >= MAX_COUNTER_COUNT;
+            if last_slice_ms.replace(slice_ms) != Some(slice_ms) && is_full {
+                step.end_ms = slice_ms;
+                break;
+            }
+            let mut extent = entry.remove();
+            let counter_key = (align_down(slice_ms, INTERVAL_MS), stream.tap);
+            if let Some(quality) = extent.quality.take() {
+                *step.counters.quality.entry(counter_key).or_default() += *quality;
+            }
+            if !extent.sequences.is_empty() {
+                *step.counters.traffic.entry(counter_key).or_default() += extent.counters;
+                step.byte_count += extent.byte_count;
+                streams.entry(stream).or_default().merge(extent);
+            }
+        }
+        for (stream, extent) in streams {
+            // Batches between the remaining ranges may have been deleted.
+            let sequences = self.position[&stream].remaining.intersection(&extent.sequences.into());
+            step.streams.push((stream, sequences, extent.byte_count));
+        }
+        self.planned_until_ms = step.end_ms;
+        self.shrink_remaining_batches();
+        step
+    }
+
+    fn shrink_remaining_batches(&mut self) {
+        let mut needed = BTreeMap::<StreamId, SequenceSet>::new();
+        for ((_, stream), extent) in &self.extents {
+            let needed = needed.entry(*stream).or_default();
+            if needed.find_first_missing(extent.sequences.start) < extent.sequences.end {
+                needed.insert_range(extent.sequences.clone());
+            }
+        }
+        for (stream, position) in &mut self.position {
+            let mut needed = needed.remove(stream).unwrap_or_default();
+            if let Some(range) = needed.ranges().get(MAX_REMAINING_RANGE_COUNT) {
+                needed.insert_range(range.start..position.batch_count);
+            }
+            position.remaining = position.remaining.intersection(&needed);
+        }
+    }
+}

@@ -1,0 +1,133 @@
+//! What the nodes hold, and the saved prefixes and watermarks that follow from it.
+
+use super::Coordinator;
+use crate::protocol::{NodeReport, POLL_DURATION, PollNode};
+use futures::future::join_all;
+use splitpath_control::ClusterState;
+use splitpath_control::state::streams::StreamStatus;
+use splitpath_record::time::{HOUR_MS, MAX_TIME_MS, SLICE_MS, align_down};
+use splitpath_record::{NodeId, SequenceSet, StreamId, TapId};
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::time::Instant;
+
+/// Limits the rate of polls while taps replay files faster than real time.
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
+const FAILED_POLL_DELAY: Duration = Duration::from_millis(500);
+/// Every saved batch is known to two nodes, so one unresponsive node need not be waited for.
+const REFRESH_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// The latest reports of the nodes. They may be out of date, but a saved prefix stays saved.
+#[derive(Default)]
+pub(super) struct Inventories {
+    pub reports: BTreeMap<NodeId, NodeReport>,
+    /// The longest saved prefix reported for each tap's newest stream.
+    pub taps: BTreeMap<TapId, ReportedPrefix>,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct ReportedPrefix {
+    epoch: u32,
+    batch_count: u64,
+    watermark_ms: u64,
+    /// When this coordinator first saw `watermark_ms`.
+    pub advanced_at: Instant,
+}
+
+/// Saved prefixes of all streams, and the watermarks at their ends.
+pub(super) struct SavedInput {
+    pub batch_counts: BTreeMap<StreamId, u64>,
+    pub watermarks_ms: BTreeMap<TapId, u64>,
+    /// No tap has on-time records before this slice boundary beyond its prefix.
+    pub ready_until_ms: u64,
+}
+
+impl Inventories {
+    fn insert_report(&mut self, node: NodeId, report: NodeReport) {
+        for (stream, inventory) in &report.inventory.streams {
+            let (epoch, batch_count, watermark_ms) =
+                (stream.epoch, inventory.saved_count, inventory.saved_watermark_ms);
+            let reported = ReportedPrefix { epoch, batch_count, watermark_ms, advanced_at: Instant::now() };
+            let known = self.taps.entry(stream.tap).or_insert(reported);
+            if (epoch, batch_count) > (known.epoch, known.batch_count) {
+                let advanced_at = if watermark_ms > known.watermark_ms { Instant::now() } else { known.advanced_at };
+                *known = ReportedPrefix { advanced_at, ..reported };
+            }
+        }
+        self.reports.insert(node, report);
+    }
+
+    pub fn get_saved_input(&self, state: &ClusterState) -> SavedInput {
+        let mut batch_counts = BTreeMap::new();
+        let mut watermarks_ms: BTreeMap<_, _> =
+            state.streams.taps.iter().map(|(&tap_id, tap)| (tap_id, tap.last_seal.watermark_ms)).collect();
+        for (&stream_id, stream) in &state.streams.streams {
+            let reported = self
+                .taps
+                .get(&stream_id.tap)
+                .filter(|reported| reported.epoch == stream_id.epoch && stream.status != StreamStatus::Sealed)
+                .map_or((0, 0), |reported| (reported.batch_count, reported.watermark_ms));
+            let (batch_count, watermark_ms) =
+                reported.max((stream.saved_prefix.batch_count, stream.saved_prefix.watermark_ms));
+            batch_counts.insert(stream_id, batch_count.max(state.processing.get_planned_batch_count(stream_id)));
+            watermarks_ms.entry(stream_id.tap).and_modify(|known_ms| *known_ms = watermark_ms.max(*known_ms));
+        }
+        let watermark_ms = watermarks_ms.values().copied().min().unwrap_or(0).min(MAX_TIME_MS + HOUR_MS);
+        SavedInput { batch_counts, watermarks_ms, ready_until_ms: align_down(watermark_ms, SLICE_MS) }
+    }
+
+    /// Returns the node that is up and holds most of `sequences`. Among equals, it has the smallest entry in `loads`.
+    pub fn choose_holder(
+        &self,
+        state: &ClusterState,
+        stream: StreamId,
+        sequences: &SequenceSet,
+        loads: &BTreeMap<NodeId, u64>,
+    ) -> NodeId {
+        let count_held = |node| {
+            let inventory = self.reports.get(&node)?.inventory.streams.get(&stream)?;
+            Some(inventory.held.intersection(sequences).len())
+        };
+        let nodes = state.membership.list_up_members().map(|(node, _)| node);
+        nodes.min_by_key(|&node| (Reverse(count_held(node)), loads.get(&node))).unwrap_or_default()
+    }
+}
+
+impl Coordinator {
+    /// Keeps the reports of all nodes that are up current.
+    pub(super) async fn poll_nodes(self: &Arc<Self>) {
+        let list_nodes = |state: &ClusterState| {
+            self.inventories.send_if_modified(|inventories| {
+                inventories.reports.retain(|&node, _| state.membership.is_up(node));
+                false
+            });
+            state.membership.list_up_members().map(|(node, _)| node).collect()
+        };
+        self.services.run_for_each_key(list_nodes, |node| self.clone().poll_node(node)).await;
+    }
+
+    async fn poll_node(self: Arc<Self>, node: NodeId) {
+        let mut known_version = None;
+        loop {
+            known_version = self.fetch_report(PollNode { node, known_version }, POLL_DURATION * 2).await;
+            tokio::time::sleep(if known_version.is_some() { MIN_POLL_INTERVAL } else { FAILED_POLL_DELAY }).await;
+        }
+    }
+
+    /// Replaces the report of every responsive node with one that was made after this call began.
+    pub(super) async fn refresh_reports(&self) {
+        let state = self.services.control.get_state();
+        let requests = state.membership.list_up_members().map(|(node, _)| PollNode { node, known_version: None });
+        join_all(requests.map(|request| self.fetch_report(request, REFRESH_TIMEOUT))).await;
+    }
+
+    /// Stores the node's report and returns its version. Unreachable nodes are left to the failure detector.
+    async fn fetch_report(&self, request: PollNode, timeout: Duration) -> Option<u64> {
+        let (report, _) = self.services.call_node(request.node, &request, timeout).await.ok()?;
+        let version = report.version;
+        self.inventories.send_modify(|inventories| inventories.insert_report(request.node, report));
+        Some(version)
+    }
+}

@@ -1,0 +1,47 @@
+//! The coordinator role, which runs on the Raft leader. It keeps nothing that a new leader cannot rebuild.
+
+mod catalog;
+mod corrections;
+mod inventories;
+mod planner;
+mod publisher;
+mod status;
+mod sums;
+
+use crate::services::Services;
+use crate::status::GetStatus;
+use futures::future::{join, join3};
+use inventories::Inventories;
+use splitpath_runtime::{Request, Router};
+use std::sync::Arc;
+use tokio::sync::watch;
+
+struct Coordinator {
+    services: Arc<Services>,
+    inventories: watch::Sender<Inventories>,
+}
+
+/// Registers the coordinator's handlers, and returns the task that runs it whenever this node is the leader.
+pub(crate) fn start_coordinator(services: Arc<Services>, router: &Router) -> impl Future<Output = ()> + use<> {
+    let coordinator = Arc::new(Coordinator { services, inventories: watch::Sender::default() });
+    let handle = coordinator.clone();
+    router.register_handler(move |request: Request<GetStatus>| handle.clone().serve_status(request.header));
+    async move {
+        let control = &coordinator.services.control;
+        control.wait_until_ready().await;
+        control.run_while_leader(|| coordinator.clone().coordinate_tracks()).await;
+    }
+}
+
+impl Coordinator {
+    async fn coordinate_tracks(self: Arc<Self>) {
+        self.inventories.send_replace(Inventories::default());
+        let tracks = self.services.run_for_each_track(|revision| {
+            let coordinator = self.clone();
+            async move {
+                join(coordinator.plan_track(revision), coordinator.publish_track(revision)).await;
+            }
+        });
+        join3(self.poll_nodes(), tracks, self.start_corrections()).await;
+    }
+}

@@ -1,0 +1,98 @@
+//! Computes the status on the leader.
+
+use super::Coordinator;
+use super::planner::has_sealed_batches_beyond;
+use crate::status::{CorrectionStatus, EngineStatus, GetStatus, STATUS_TIMEOUT, TapStatus};
+use anyhow::{Context, Result};
+use splitpath_control::ClusterState;
+use splitpath_control::state::processing::get_closed_until_ms;
+use splitpath_join::get_lookahead_ms;
+use splitpath_record::time::{HOUR_MS, format_time};
+use std::sync::Arc;
+
+const MAX_NAMED_TAP_COUNT: usize = 5;
+
+impl Coordinator {
+    pub(super) async fn serve_status(self: Arc<Self>, request: GetStatus) -> Result<EngineStatus> {
+        let control = &self.services.control;
+        if control.is_leader() {
+            control.fetch_state().await?;
+            return Ok(self.compute_status());
+        }
+        let leader = *control.subscribe_leader().borrow();
+        let leader = leader.filter(|_| !request.is_forwarded).context("the cluster has no leader")?;
+        Ok(self.services.call_node(leader, &GetStatus { is_forwarded: true }, STATUS_TIMEOUT).await?.0)
+    }
+
+    fn compute_status(&self) -> EngineStatus {
+        let (state, saved) = self.get_saved_input();
+        let (live, inventories) = (&state.processing.live, self.inventories.borrow());
+        let taps = state.streams.taps.iter().map(|(tap_id, tap)| TapStatus {
+            name: tap.name.clone(),
+            watermark_ms: saved.watermarks_ms[tap_id],
+            unchanged_for_ms: inventories.taps.get(tap_id).map(|tap| tap.advanced_at.elapsed().as_millis() as u64),
+        });
+        let alarms = state.membership.list_up_members().flat_map(|(node, member)| {
+            let alarms = inventories.reports.get(&node).into_iter().flat_map(|report| &report.alarms);
+            alarms.map(|alarm| format!("{}: {alarm}", member.name))
+        });
+        let correction = state.processing.correction.as_ref().map(|correction| CorrectionStatus {
+            processed_until_ms: correction.track.summed_until_ms,
+            target_ms: correction.target_ms,
+        });
+        let ready_until_ms = saved.ready_until_ms.max(live.ready_until_ms);
+        let taps: Vec<_> = taps.collect();
+        EngineStatus {
+            ready_until_ms,
+            processed_until_ms: live.summed_until_ms,
+            pending_bytes: live.spans.iter().map(|span| span.byte_count).sum(),
+            published_until_ms: state.archive.published_until_ms,
+            is_caught_up: state.archive.published_until_ms >= get_closed_until_ms(ready_until_ms, &state.settings.join)
+                && live.stale_from_ms.is_none()
+                && correction.is_none()
+                && !has_sealed_batches_beyond(&state, |stream| live.get_batch_count(stream)),
+            waiting_for: describe_wait(&state, ready_until_ms, &taps),
+            alarms: alarms.collect(),
+            correction,
+            taps,
+        }
+    }
+}
+
+fn describe_wait(state: &ClusterState, ready_until_ms: u64, taps: &[TapStatus]) -> String {
+    let (live, settings) = (&state.processing.live, &state.settings.join);
+    let closed_until_ms = get_closed_until_ms(ready_until_ms, settings);
+    if taps.is_empty() {
+        "a tap to be registered".to_owned()
+    } else if ready_until_ms == 0 {
+        format!("the first watermark of {}", describe_taps_before(taps, 1))
+    } else if closed_until_ms <= state.archive.published_until_ms {
+        let required_ms = closed_until_ms + HOUR_MS + get_lookahead_ms(settings);
+        format!("watermark {} from {}", format_time(required_ms), describe_taps_before(taps, required_ms))
+    } else if live.is_blocked(settings) {
+        "a correction that joins late records".to_owned()
+    } else if let Some(span) = live.spans.front().filter(|span| !span.totals.is_complete()) {
+        let members = span.totals.pending.keys().filter_map(|node| state.membership.members.get(node));
+        let names: Vec<_> = members.map(|member| member.name.as_str()).collect();
+        format!("the totals up to {} from {}", format_time(span.time_ms.end), names.join(", "))
+    } else {
+        format!("the coordinator to plan, sum and publish the hours before {}", format_time(closed_until_ms))
+    }
+}
+
+/// Names the taps whose watermark is below `required_ms`, slowest first.
+fn describe_taps_before(taps: &[TapStatus], required_ms: u64) -> String {
+    let mut taps: Vec<_> = taps.iter().filter(|tap| tap.watermark_ms < required_ms).collect();
+    taps.sort_by_key(|tap| tap.watermark_ms);
+    let describe_tap = |tap: &&TapStatus| match tap.unchanged_for_ms.filter(|_| tap.watermark_ms > 0) {
+        Some(duration_ms) => {
+            format!("{} (at {} for {} s)", tap.name, format_time(tap.watermark_ms), duration_ms / 1000)
+        }
+        None => tap.name.clone(),
+    };
+    let mut descriptions: Vec<_> = taps.iter().take(MAX_NAMED_TAP_COUNT).map(describe_tap).collect();
+    if taps.len() > MAX_NAMED_TAP_COUNT {
+        descriptions.push(format!("{} more taps", taps.len() - MAX_NAMED_TAP_COUNT));
+    }
+    descriptions.join(", ")
+}

@@ -1,0 +1,157 @@
+//! Keeps hashed chunks until every owner has fetched its share, in bounded memory.
+//!
+//! A chunk that is requested for the first time is *reserved*: it stays until all partitions are served. While the
+//! reserved chunks fill the cache, requests for further new chunks wait. This keeps the owners within one cache size
+//! of each other, so a slice of any size is hashed once. A chunk that is hashed again, for a recovering or stalled
+//! owner, never waits and is evicted in least-recently-used order.
+
+use crate::protocol::{BlockSelection, FetchRecords};
+use anyhow::Result;
+use parking_lot::Mutex;
+use splitpath_control::state::processing::Revision;
+use splitpath_record::{PartitionSet, StreamId};
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::sync::{Notify, OnceCell};
+use tokio::time::Instant;
+
+/// A full cache gives up on the owners that have not fetched a reserved chunk for this long.
+const RESERVATION_TIMEOUT: Duration = Duration::from_secs(5);
+/// Any chunk is evicted after one to two times this duration without a request.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(20);
+/// The size charged for an entry that is tiny or still loading. It bounds the number of entries.
+const MIN_ENTRY_BYTES: usize = 128 << 10;
+const MAX_CURSOR_COUNT: usize = 4096;
+
+pub(super) struct ChunkCache<T> {
+    /// The size of the reserved chunks of one revision, and twice that of all repeated chunks.
+    capacity_bytes: usize,
+    state: Mutex<CacheState<T>>,
+    entry_removal: Notify,
+}
+
+struct CacheState<T> {
+    /// In the order of their last access.
+    entries: VecDeque<Entry<T>>,
+    /// The furthest (step start, first sequence) requested so far.
+    cursors: BTreeMap<(Revision, StreamId), (u64, u64)>,
+}
+
+/// A chunk and its size in bytes.
+type Cell<T> = Arc<OnceCell<(Arc<T>, usize)>>;
+
+struct Entry<T> {
+    selection: BlockSelection,
+    cell: Cell<T>,
+    /// The revision whose owners the chunk is reserved for.
+    reservation: Option<Revision>,
+    served: PartitionSet,
+    accessed_at: Instant,
+}
+
+impl<T> ChunkCache<T> {
+    pub fn new(capacity_bytes: usize) -> Self {
+        let state = Mutex::new(CacheState { entries: VecDeque::new(), cursors: BTreeMap::new() });
+        Self { capacity_bytes, state, entry_removal: Notify::new() }
+    }
+
+    /// Returns the chunk of `request`. `load`, which yields a chunk and its size, is polled only on a miss.
+    pub async fn get_or_load(
+        &self,
+        request: &FetchRecords,
+        load: impl Future<Output = Result<(T, usize)>>,
+    ) -> Result<Arc<T>> {
+        let cell = loop {
+            let entry_removal = self.entry_removal.notified();
+            if let Some(cell) = self.state.lock().find_or_admit(request, self.capacity_bytes) {
+                break cell;
+            }
+            // After a timeout, the next attempt evicts the expired reservations.
+            let _ = tokio::time::timeout(RESERVATION_TIMEOUT / 4, entry_removal).await;
+        };
+        let result = cell.get_or_try_init(|| async { load.await.map(|(chunk, size)| (Arc::new(chunk), size)) }).await;
+        let mut state = self.state.lock();
+        let index = state.entries.iter().position(|entry| Arc::ptr_eq(&entry.cell, &cell));
+        if let Some(entry) = index.and_then(|index| state.entries.remove(index)) {
+            let served = entry.served.union(&request.partitions);
+            if result.is_err() || served.is_all() {
+                self.entry_removal.notify_waiters();
+            } else {
+                state.entries.push_back(Entry { served, accessed_at: Instant::now(), ..entry });
+            }
+        }
+        state.evict_until_below(None, self.capacity_bytes / 2, Duration::ZERO);
+        result.map(|(chunk, _)| chunk.clone())
+    }
+
+    /// Frees the chunks that nobody asks for any more. Never returns.
+    pub async fn evict_idle_entries(&self) {
+        loop {
+            tokio::time::sleep(IDLE_TIMEOUT).await;
+            self.state.lock().entries.retain(|entry| !entry.is_idle_for(IDLE_TIMEOUT));
+        }
+    }
+}
+
+impl<T> CacheState<T> {
+    /// Returns `None` if the chunk is new and must wait for space.
+    fn find_or_admit(&mut self, request: &FetchRecords, capacity_bytes: usize) -> Option<Cell<T>> {
+        let selection = &request.selection;
+        if let Some(entry) = self.entries.iter().rev().find(|entry| entry.selection == *selection) {
+            return Some(entry.cell.clone());
+        }
+        let cursor_key = (request.revision, selection.stream);
+        let cursor = (selection.time_ms.start, selection.sequences.get_bounds().start);
+        let is_new = !request.is_replay && self.cursors.get(&cursor_key) < Some(&cursor);
+        let reservation = is_new.then_some(request.revision);
+        if is_new {
+            if !self.evict_until_below(reservation, capacity_bytes, RESERVATION_TIMEOUT) {
+                return None;
+            }
+            self.cursors.insert(cursor_key, cursor);
+            if self.cursors.len() > MAX_CURSOR_COUNT {
+                self.cursors.pop_first();
+            }
+        }
+        let (selection, cell, served) = (selection.clone(), Cell::default(), PartitionSet::default());
+        self.entries.push_back(Entry {
+            selection,
+            cell: cell.clone(),
+            reservation,
+            served,
+            accessed_at: Instant::now(),
+        });
+        Some(cell)
+    }
+
+    /// Evicts entries of `reservation` that are idle for `min_idle_time`. Returns whether the rest are below the limit.
+    fn evict_until_below(
+        &mut self,
+        reservation: Option<Revision>,
+        limit_bytes: usize,
+        min_idle_time: Duration,
+    ) -> bool {
+        let entries = self.entries.iter().filter(|entry| entry.reservation == reservation);
+        let mut used_bytes: usize = entries.map(Entry::get_charged_bytes).sum();
+        self.entries.retain(|entry| {
+            let is_evicted =
+                used_bytes >= limit_bytes && entry.reservation == reservation && entry.is_idle_for(min_idle_time);
+            if is_evicted {
+                used_bytes = used_bytes.saturating_sub(entry.get_charged_bytes());
+            }
+            !is_evicted
+        });
+        used_bytes < limit_bytes
+    }
+}
+
+impl<T> Entry<T> {
+    fn get_charged_bytes(&self) -> usize {
+        self.cell.get().map_or(0, |(_, size)| *size).max(MIN_ENTRY_BYTES)
+    }
+
+    fn is_idle_for(&self, duration: Duration) -> bool {
+        Arc::strong_count(&self.cell) == 1 && self.accessed_at.elapsed() >= duration
+    }
+}

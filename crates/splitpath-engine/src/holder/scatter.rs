@@ -1,0 +1,87 @@
+//! Hashes blocks once, and answers each owner with the records of its partitions.
+
+use super::Holder;
+use crate::protocol::{BlockSelection, FetchRecords, Page, SliceInput};
+use anyhow::Result;
+use bytes::Bytes;
+use splitpath_join::{Scatter, ScatteredChunk};
+use splitpath_record::{PartitionSet, TapId};
+use splitpath_runtime::WorkClass;
+use splitpath_storage::StoredBlock;
+use std::sync::Arc;
+
+/// Bounds the size of a response when the records are highly compressed in the log.
+const MAX_CHUNK_RECORD_COUNT: u64 = 1 << 19;
+
+/// The hashed records of a prefix of a [`BlockSelection`].
+pub(super) struct Chunk {
+    end_sequence: u64,
+    slices: Vec<(u64, ScatteredChunk)>,
+}
+
+type Response = (Page<Vec<SliceInput>>, Vec<Bytes>);
+
+impl Chunk {
+    fn extract_partitions(&self, partitions: &PartitionSet) -> Response {
+        let (mut inputs, mut body) = (Vec::new(), Vec::new());
+        for (slice_start_ms, slice) in &self.slices {
+            let parts = slice.extract(partitions);
+            if !parts.is_empty() {
+                inputs.push(SliceInput { slice_start_ms: *slice_start_ms, length: parts.iter().map(Bytes::len).sum() });
+                body.extend(parts);
+            }
+        }
+        (Page { end_sequence: self.end_sequence, content: inputs }, body)
+    }
+}
+
+impl Holder {
+    pub(super) async fn serve_records(self: Arc<Self>, request: FetchRecords) -> Result<Response> {
+        let work_class = self.services.get_work_class(request.revision);
+        let chunk = self.cache.get_or_load(&request, self.load_chunk(&request.selection, work_class)).await?;
+        Ok(self
+            .services
+            .environment
+            .run_blocking(work_class, move || chunk.extract_partitions(&request.partitions))
+            .await)
+    }
+
+    /// Returns the first chunk of `selection` and its size in memory.
+    async fn load_chunk(&self, selection: &BlockSelection, work_class: WorkClass) -> Result<(Chunk, usize)> {
+        let (storage, state) = (&self.services.storage, self.services.control.get_state());
+        anyhow::ensure!(state.is_initialized(), "the node does not know the hash seed yet");
+        let held = self.find_held_prefix(selection.stream, &selection.sequences)?;
+        let mut blocks = storage.list_blocks(selection.stream, &held, selection.time_ms.clone()).await?;
+        blocks.sort_by_key(|block| block.sequence);
+        let end_sequence = find_chunk_end(&blocks, self.services.config.chunk_bytes).unwrap_or(held.get_bounds().end);
+        blocks.retain(|block| block.sequence < end_sequence);
+        let contents = storage.read_blocks(&blocks).await?;
+        let blocks = blocks.iter().map(|block| block.info.slice_start_ms).zip(contents).collect();
+        let (hash_seed, tap) = (state.settings.hash_seed, selection.stream.tap);
+        let slices = self.services.environment.run_blocking(work_class, move || scatter_blocks(hash_seed, tap, blocks));
+        let slices = slices.await?;
+        let memory_bytes = slices.iter().map(|slice| size_of_val(slice) + slice.1.memory_bytes()).sum();
+        Ok((Chunk { end_sequence, slices }, memory_bytes))
+    }
+}
+
+/// Returns the first batch that does not fit into a chunk with those before it. The first batch always fits.
+fn find_chunk_end(blocks: &[StoredBlock], max_byte_count: u64) -> Option<u64> {
+    let (mut byte_count, mut record_count) = (0, 0);
+    let excess_block = blocks.iter().find(|block| {
+        byte_count += u64::from(block.info.length);
+        record_count += u64::from(block.info.record_count);
+        block.sequence != blocks[0].sequence && (byte_count > max_byte_count || record_count > MAX_CHUNK_RECORD_COUNT)
+    });
+    excess_block.map(|block| block.sequence)
+}
+
+fn scatter_blocks(hash_seed: u64, tap: TapId, mut blocks: Vec<(u64, Bytes)>) -> Result<Vec<(u64, ScatteredChunk)>> {
+    blocks.sort_by_key(|(slice_start_ms, _)| *slice_start_ms);
+    let scatter_slice = |blocks: &[(u64, Bytes)]| {
+        let mut scatter = Scatter::new(hash_seed);
+        blocks.iter().try_for_each(|(_, block)| scatter.add_block(tap, block))?;
+        Ok((blocks[0].0, scatter.finish()))
+    };
+    blocks.chunk_by(|left, right| left.0 == right.0).map(scatter_slice).collect()
+}

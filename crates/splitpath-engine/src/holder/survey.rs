@@ -1,0 +1,44 @@
+//! Summarizes held batches by slice.
+
+use super::Holder;
+use crate::protocol::{Page, SliceExtent, Survey, SurveyBatches};
+use anyhow::Result;
+use splitpath_record::time::{SLICE_MS, align_down};
+use std::sync::Arc;
+
+const MAX_PAGE_BATCH_COUNT: u64 = 1 << 14;
+/// A page ends at the first batch boundary after this many slices.
+const MAX_PAGE_SLICE_COUNT: usize = 1 << 15;
+
+impl Holder {
+    pub(super) async fn survey_batches(self: Arc<Self>, request: SurveyBatches) -> Result<Page<Survey>> {
+        let SurveyBatches { stream, sequences } = request;
+        let storage = &self.services.storage;
+        let held = self.find_held_prefix(stream, &sequences)?;
+        let bounds = held.get_bounds();
+        let mut end_sequence = bounds.end.min(bounds.start.saturating_add(MAX_PAGE_BATCH_COUNT));
+        let mut blocks =
+            storage.list_blocks(stream, &held.intersection(&(0..end_sequence).into()), 0..u64::MAX).await?;
+        blocks.sort_by_key(|block| block.sequence);
+        let mut survey = Survey::new();
+        for batch in blocks.chunk_by(|left, right| left.sequence == right.sequence) {
+            if survey.len() >= MAX_PAGE_SLICE_COUNT {
+                end_sequence = batch[0].sequence;
+                break;
+            }
+            for block in batch {
+                survey.entry(block.info.slice_start_ms).or_default().merge(SliceExtent {
+                    sequences: block.sequence..block.sequence + 1,
+                    byte_count: block.info.length.into(),
+                    counters: block.info.counters,
+                    quality: None,
+                });
+            }
+        }
+        for (time_ms, quality) in storage.list_quality(stream, &held.intersection(&(0..end_sequence).into())).await? {
+            let extent = SliceExtent { quality: Some(Box::new(quality)), ..SliceExtent::default() };
+            survey.entry(align_down(time_ms, SLICE_MS)).or_default().merge(extent);
+        }
+        Ok(Page { end_sequence, content: survey })
+    }
+}

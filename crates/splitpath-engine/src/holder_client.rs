@@ -1,0 +1,109 @@
+//! Sends requests about a stream's batches to whichever nodes hold them.
+
+use crate::protocol::Page;
+use crate::services::Services;
+use anyhow::{Result, bail};
+use bytes::Bytes;
+use splitpath_record::{NodeId, SequenceSet, StreamId, TapId};
+use splitpath_runtime::{Rpc, RpcError};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+use tokio::time::Instant;
+
+/// A holder may be waiting for cache space or for a core. A dead one is noticed sooner, by the failure detector.
+const HOLDER_TIMEOUT: Duration = Duration::from_secs(30);
+/// An unreachable node is asked last for this multiple of the time that the failed call took.
+const PENALTY_FACTOR: u32 = 4;
+const MAX_REPORTED_CAUSE_COUNT: usize = 3;
+
+/// The outcomes of earlier calls, which order the candidates of later ones.
+#[derive(Default)]
+pub(crate) struct HolderHistory {
+    last_holders: BTreeMap<TapId, NodeId>,
+    penalty_deadlines: BTreeMap<NodeId, Instant>,
+}
+
+impl Services {
+    /// Calls `node`, and gives up as soon as the failure detector marks it as down.
+    pub async fn call_node<R: Rpc>(
+        &self,
+        node: NodeId,
+        request: &R,
+        timeout: Duration,
+    ) -> Result<(R::Response, Bytes), RpcError> {
+        let create_error = || RpcError::Unreachable(format!("node {node} is down"));
+        let address = self.control.get_state().membership.get_address(node).ok_or_else(create_error)?.to_owned();
+        let mut states = self.control.subscribe();
+        tokio::select! {
+            biased;
+            response = self.environment.call_with_body(&address, request, Vec::new(), timeout) => response,
+            _ = states.wait_for(|state| !state.membership.is_up(node)) => Err(create_error()),
+        }
+    }
+
+    /// Returns pages that cover `sequences` exactly once, in order. Waits for as long as a batch is unavailable.
+    pub async fn fetch_pages<T, R: Rpc<Response = Page<T>>>(
+        &self,
+        stream: StreamId,
+        mut sequences: SequenceSet,
+        preferred_holder: NodeId,
+        create_request: impl Fn(SequenceSet) -> R,
+    ) -> Vec<(T, Bytes)> {
+        let mut pages = Vec::new();
+        while !sequences.is_empty() {
+            let (request, first_sequence) = (create_request(sequences.clone()), sequences.get_bounds().start);
+            let attempt = || self.call_any_holder(stream, first_sequence, preferred_holder, &request);
+            let (page, body) = self.retry_until_success(format!("reading stream {stream}"), attempt).await;
+            sequences = sequences.difference(&(0..page.end_sequence).into());
+            pages.push((page.content, body));
+        }
+        pages
+    }
+
+    async fn call_any_holder<R: Rpc>(
+        &self,
+        stream: StreamId,
+        first_sequence: u64,
+        preferred_holder: NodeId,
+        request: &R,
+    ) -> Result<(R::Response, Bytes)> {
+        let mut tried_nodes = BTreeSet::new();
+        let mut causes = Vec::new();
+        while let Some(node) = self.choose_candidate(stream, preferred_holder, &tried_nodes) {
+            let started_at = Instant::now();
+            let result = self.call_node(node, request, HOLDER_TIMEOUT).await;
+            let mut history = self.holder_history.lock();
+            let error = match result {
+                Ok(response) => {
+                    history.last_holders.insert(stream.tap, node);
+                    return Ok(response);
+                }
+                Err(error) => error,
+            };
+            if matches!(error, RpcError::Unreachable(_)) {
+                history.penalty_deadlines.insert(node, Instant::now() + started_at.elapsed() * PENALTY_FACTOR);
+            }
+            tried_nodes.insert(node);
+            causes.push(error.to_string());
+        }
+        causes.dedup();
+        causes.truncate(MAX_REPORTED_CAUSE_COUNT);
+        let state = self.control.get_state();
+        let tap_name = &state.streams.taps[&stream.tap].name;
+        bail!("no node that is up serves batch {first_sequence} of tap {tap_name:?} ({})", causes.join("; "))
+    }
+
+    /// Returns the next node to ask. All owners use the same order, so a second holder also hashes only once.
+    fn choose_candidate(&self, stream: StreamId, preferred: NodeId, tried_nodes: &BTreeSet<NodeId>) -> Option<NodeId> {
+        let state = self.control.get_state();
+        let mut history = self.holder_history.lock();
+        history.penalty_deadlines.retain(|_, deadline| *deadline > Instant::now());
+        let eligible = state.streams.streams.get(&stream).into_iter().flat_map(|stream| &stream.eligible);
+        let mut candidates = std::iter::once(&preferred)
+            .chain(history.last_holders.get(&stream.tap))
+            .chain(eligible)
+            .chain(state.membership.members.keys())
+            .filter(|node| state.membership.is_up(**node) && !tried_nodes.contains(node));
+        candidates.clone().find(|node| !history.penalty_deadlines.contains_key(node)).or(candidates.next()).copied()
+    }
+}

@@ -1,0 +1,160 @@
+//! The owner role: loads a checkpoint, processes steps and commits, for whatever is pending with this node.
+
+mod fetch;
+mod outputs;
+mod shards;
+mod task;
+
+use crate::services::{Retry, Services, spawn_task};
+use anyhow::{Context, Result};
+use fetch::{Fetcher, StepInput};
+use shards::{Shard, Shards};
+use splitpath_classify::RuleSet;
+use splitpath_control::ClusterState;
+use splitpath_control::state::processing::{Boundary, Output, OutputKind, Revision, Step};
+use splitpath_join::SlicePolicy;
+use std::sync::Arc;
+use task::Task;
+use tokio::sync::watch;
+use tokio_util::task::AbortOnDropHandle;
+
+type StateReceiver = watch::Receiver<Arc<ClusterState>>;
+
+pub(crate) async fn run_owner(services: Arc<Services>) {
+    services.control.wait_until_ready().await;
+    services.run_for_each_track(|revision| run_worker(services.clone(), revision)).await;
+}
+
+/// This node's share of one track.
+struct Worker {
+    services: Arc<Services>,
+    revision: Revision,
+    shards: Shards,
+    fetcher: Fetcher,
+    rules: Option<Arc<RuleSet>>,
+    /// The furthest time that any shard has reached.
+    processed_until_ms: u64,
+    /// The live flows that are being stored in the background.
+    upload: Option<(Task, AbortOnDropHandle<()>)>,
+}
+
+async fn run_worker(services: Arc<Services>, revision: Revision) {
+    let mut worker = Worker {
+        services: services.clone(),
+        revision,
+        shards: Shards::default(),
+        fetcher: Fetcher::new(services.clone(), revision),
+        rules: None,
+        processed_until_ms: 0,
+        upload: None,
+    };
+    let mut states = services.control.subscribe();
+    let mut retry = Retry::new(&services, format!("processing revision {revision}"));
+    loop {
+        retry.check_result(worker.perform_next_action(&mut states).await).await;
+    }
+}
+
+impl Worker {
+    /// Performs the next action that the current state calls for, or waits until the state changes.
+    async fn perform_next_action(&mut self, states: &mut StateReceiver) -> Result<()> {
+        // An upload finishes only after the local state reflects its commit, so this must precede reading the state.
+        self.upload.take_if(|(_, handle)| handle.is_finished());
+        let state = states.borrow_and_update().clone();
+        let track = state.processing.find_track(self.revision).context("the revision has been replaced")?;
+        let node = self.services.control.node_id();
+        let Some(task) = task::find_task(track, node, self.upload.as_ref().map(|(task, _)| task)) else {
+            self.fetcher.cancel_fetch();
+            if !state.membership.assignment.contains_key(&node) {
+                self.shards = Shards::default();
+            }
+            return self.wait_for_change(states).await;
+        };
+        let (checkpoint_ms, checkpoint) = track.get_recovery_checkpoint();
+        let missing = self.shards.prepare_task(&task, checkpoint_ms);
+        if !missing.is_empty() {
+            self.fetcher.cancel_fetch();
+            let joiner = outputs::load_live_flows(&self.services, self.revision, checkpoint_ms, checkpoint, missing);
+            return self.shards.insert_shard(Shard { joiner: joiner.await?, is_at_span_start: true });
+        }
+        let joiner = &self.shards.get_earliest(&task).joiner;
+        if joiner.time_ms() < task.time_ms.end {
+            let replay_until_ms = self.processed_until_ms.max(task.time_ms.start);
+            let fetch = self.fetcher.fetch_step(track, joiner.time_ms(), joiner.partitions().clone(), replay_until_ms);
+            return tokio::select! {
+                biased;
+                fetched = fetch => {
+                    let (step, input) = fetched?;
+                    self.process_step(&state, &task, step, input).await
+                }
+                change = states.changed() => Ok(change?),
+            };
+        }
+        if task.kind == OutputKind::LiveFlows && self.upload.is_none() {
+            return self.start_upload(task).await;
+        }
+        self.wait_for_change(states).await
+    }
+
+    async fn wait_for_change(&mut self, states: &mut StateReceiver) -> Result<()> {
+        let Some((_, upload)) = &mut self.upload else { return Ok(states.changed().await?) };
+        tokio::select! {
+            biased;
+            result = upload => {
+                self.upload = None;
+                Ok(result?)
+            }
+            change = states.changed() => Ok(change?),
+        }
+    }
+
+    /// Advances the earliest shard of `task` by `step`, and commits its totals if that ends the task's span.
+    async fn process_step(
+        &mut self,
+        state: &ClusterState,
+        task: &Task,
+        step: Arc<Step>,
+        input: StepInput,
+    ) -> Result<()> {
+        let policy = SlicePolicy { rules: self.compile_rules(state).await?, is_shed: false };
+        let mut joiner = self.shards.take_earliest(task).joiner;
+        let (end_ms, is_span_end) = (step.time_ms.end, step.boundary != Boundary::None);
+        let is_committed = task.get_output() == Output { time_ms: end_ms, kind: OutputKind::Totals };
+        let process = move || -> Result<_> {
+            for (slice_start_ms, inputs) in input {
+                joiner.process_slice(slice_start_ms, &inputs, &policy)?;
+            }
+            joiner.advance_to(end_ms, &policy);
+            let totals = is_span_end.then(|| joiner.take_totals());
+            Ok((joiner, totals.filter(|_| is_committed).map(|totals| totals.encode())))
+        };
+        let work_class = self.services.get_work_class(self.revision);
+        let (joiner, totals) = self.services.environment.run_blocking(work_class, process).await?;
+        self.processed_until_ms = self.processed_until_ms.max(end_ms);
+        if let Some(totals) = totals {
+            let parts = vec![(joiner.partitions().clone(), totals.into())];
+            outputs::commit_output(self.services.clone(), self.revision, task.get_output(), parts).await;
+        }
+        self.shards.insert_shard(Shard { joiner, is_at_span_start: is_span_end })
+    }
+
+    async fn start_upload(&mut self, task: Task) -> Result<()> {
+        let shard = self.shards.take_earliest(&task);
+        let write = move || (shard.joiner.write_checkpoint(), shard);
+        let work_class = self.services.get_work_class(self.revision);
+        let (parts, shard) = self.services.environment.run_blocking(work_class, write).await;
+        let upload = spawn_task(outputs::commit_output(self.services.clone(), self.revision, task.get_output(), parts));
+        self.upload = Some((Task { partitions: shard.joiner.partitions().clone(), ..task }, upload));
+        self.shards.insert_shard(shard)
+    }
+
+    async fn compile_rules(&mut self, state: &ClusterState) -> Result<Arc<RuleSet>> {
+        if let Some(rules) = &self.rules {
+            return Ok(rules.clone());
+        }
+        let text = state.settings.rules_text.clone();
+        let work_class = self.services.get_work_class(self.revision);
+        let rules = self.services.environment.run_blocking(work_class, move || RuleSet::parse(&text)).await?;
+        Ok(self.rules.insert(Arc::new(rules)).clone())
+    }
+}

@@ -1,0 +1,46 @@
+//! Stores and commits an owner's outputs, and loads live flows from a checkpoint.
+
+use crate::services::Services;
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use splitpath_control::state::processing::{Checkpoint, Output, Part, Revision, TrackChange};
+use splitpath_join::Joiner;
+use splitpath_record::PartitionSet;
+use splitpath_record::time::format_time;
+use std::sync::Arc;
+
+/// Stores `contents` on two nodes and commits them. Returns once the commit is accepted or rejected.
+pub(super) async fn commit_output(
+    services: Arc<Services>,
+    revision: Revision,
+    output: Output,
+    contents: Vec<(PartitionSet, Bytes)>,
+) {
+    let activity = format!("committing {:?} of revision {revision}", output.kind);
+    let mut parts = Vec::new();
+    for (partitions, content) in contents {
+        let blob = services.retry_until_success(activity.clone(), || services.storage.put_blob(content.clone())).await;
+        parts.push(Part { partitions, blob });
+    }
+    let commit = TrackChange::Commit { owner: services.control.node_id(), output, parts };
+    services.retry_until_success(activity, || services.change_track(revision, commit.clone())).await;
+}
+
+/// Returns a joiner with the live flows that `partitions` have in `checkpoint`, which is at `time_ms`.
+pub(super) async fn load_live_flows(
+    services: &Services,
+    revision: Revision,
+    time_ms: u64,
+    checkpoint: &Checkpoint,
+    partitions: PartitionSet,
+) -> Result<Joiner> {
+    let settings = services.control.get_state().settings.clone();
+    let mut joiner = Joiner::new(settings.join, settings.hash_seed, partitions.clone(), time_ms);
+    for part in checkpoint.live_flows.parts.iter().filter(|part| !part.partitions.is_disjoint(&partitions)) {
+        let content = services.storage.get_blob(&part.blob).await;
+        let content = content.with_context(|| format!("cannot read the checkpoint at {}", format_time(time_ms)))?;
+        let restore = move || joiner.restore(&content).map(|()| joiner);
+        joiner = services.environment.run_blocking(services.get_work_class(revision), restore).await?;
+    }
+    Ok(joiner)
+}

@@ -1,0 +1,62 @@
+//! The live flows that an owner has in memory.
+//!
+//! There is normally one shard. Partitions that a node gains start as a second shard at the last checkpoint, and are
+//! merged into the first once they have caught up.
+
+use super::task::Task;
+use anyhow::Result;
+use splitpath_control::state::processing::OutputKind;
+use splitpath_join::Joiner;
+use splitpath_record::PartitionSet;
+
+/// The live flows of some partitions at one event time, with their totals since the start of the current span.
+pub(super) struct Shard {
+    pub joiner: Joiner,
+    /// The joiner holds no totals, so partitions can be removed from it.
+    pub is_at_span_start: bool,
+}
+
+/// Shards with disjoint partitions, in strictly ascending order of time.
+#[derive(Default)]
+pub(super) struct Shards(Vec<Shard>);
+
+impl Shards {
+    /// Drops what `task` makes useless, and returns the partitions of `task` that must be loaded from the checkpoint.
+    ///
+    /// Afterwards, each shard either has no partition of `task`, or has only such partitions and can produce its output.
+    pub fn prepare_task(&mut self, task: &Task, checkpoint_ms: u64) -> PartitionSet {
+        self.0.retain_mut(|Shard { joiner, is_at_span_start }| {
+            let (time_ms, end_ms) = (joiner.time_ms(), task.time_ms.end);
+            if time_ms < end_ms && *is_at_span_start && !joiner.partitions().is_subset(&task.partitions) {
+                joiner.retain(&task.partitions);
+            }
+            let has_taken_totals = time_ms == end_ms && *is_at_span_start && task.kind == OutputKind::Totals;
+            let is_usable = time_ms <= end_ms && !has_taken_totals && joiner.partitions().is_subset(&task.partitions);
+            let is_ahead = time_ms >= end_ms && joiner.partitions().is_disjoint(&task.partitions);
+            time_ms >= checkpoint_ms && !joiner.partitions().is_empty() && (is_usable || is_ahead)
+        });
+        self.0.iter().fold(task.partitions.clone(), |missing, shard| missing.difference(shard.joiner.partitions()))
+    }
+
+    /// Adds `shard`, merging it with a shard at the same time.
+    pub fn insert_shard(&mut self, shard: Shard) -> Result<()> {
+        match self.0.binary_search_by_key(&shard.joiner.time_ms(), |other| other.joiner.time_ms()) {
+            Ok(index) => self.0[index].joiner.merge(shard.joiner)?,
+            Err(index) => self.0.insert(index, shard),
+        }
+        Ok(())
+    }
+
+    pub fn get_earliest(&self, task: &Task) -> &Shard {
+        &self.0[self.find_earliest_index(task)]
+    }
+
+    pub fn take_earliest(&mut self, task: &Task) -> Shard {
+        self.0.remove(self.find_earliest_index(task))
+    }
+
+    fn find_earliest_index(&self, task: &Task) -> usize {
+        let index = self.0.iter().position(|shard| !shard.joiner.partitions().is_disjoint(&task.partitions));
+        index.expect("the partitions of the task are loaded")
+    }
+}

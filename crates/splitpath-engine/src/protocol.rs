@@ -1,0 +1,117 @@
+//! The requests that the coordinator and the owners send to holders.
+
+use serde::{Deserialize, Serialize};
+use splitpath_control::state::processing::Revision;
+use splitpath_record::{NodeId, PartitionSet, SequenceSet, SourceQuality, StreamId, TapCounters};
+use splitpath_runtime::{Access, Lane, Rpc};
+use splitpath_storage::Inventory;
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+/// The longest time that [`PollNode`] waits for a change.
+pub(crate) const POLL_DURATION: Duration = Duration::from_secs(5);
+
+/// Returns a node's inventory: at once, or when its version differs from `known_version`.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct PollNode {
+    pub node: NodeId,
+    pub known_version: Option<u64>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct NodeReport {
+    pub version: u64,
+    pub inventory: Inventory,
+    pub alarms: Vec<String>,
+}
+
+impl Rpc for PollNode {
+    const METHOD: u16 = 300;
+    const LANE: Lane = Lane::Control;
+    const ACCESS: Access = Access::Node;
+    type Response = NodeReport;
+}
+
+/// A holder's answer for a non-empty prefix of the requested batches. The caller requests the rest again.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Page<T> {
+    /// The answer covers exactly the requested batches below this sequence number.
+    pub end_sequence: u64,
+    pub content: T,
+}
+
+/// Describes batches from the log's index, without reading their records.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct SurveyBatches {
+    pub stream: StreamId,
+    pub sequences: SequenceSet,
+}
+
+/// What some batches of a stream hold, by the start of the slice.
+pub(crate) type Survey = BTreeMap<u64, SliceExtent>;
+
+/// What some batches of a stream hold for one slice.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct SliceExtent {
+    /// From the first to the last batch that contributes.
+    pub sequences: Range<u64>,
+    pub byte_count: u64,
+    pub counters: TapCounters,
+    pub quality: Option<Box<SourceQuality>>,
+}
+
+impl SliceExtent {
+    pub fn merge(&mut self, other: Self) {
+        if self.sequences.is_empty() {
+            self.sequences = other.sequences;
+        } else if !other.sequences.is_empty() {
+            self.sequences =
+                self.sequences.start.min(other.sequences.start)..self.sequences.end.max(other.sequences.end);
+        }
+        self.byte_count += other.byte_count;
+        self.counters += other.counters;
+        if let Some(quality) = other.quality {
+            **self.quality.get_or_insert_default() += *quality;
+        }
+    }
+}
+
+impl Rpc for SurveyBatches {
+    const METHOD: u16 = 301;
+    const LANE: Lane = Lane::Bulk;
+    const ACCESS: Access = Access::Node;
+    type Response = Page<Survey>;
+}
+
+/// The blocks of some batches that lie in `time_ms`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct BlockSelection {
+    pub stream: StreamId,
+    pub sequences: SequenceSet,
+    pub time_ms: Range<u64>,
+}
+
+/// Returns the records of `selection` whose flow keys hash to `partitions`.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct FetchRecords {
+    pub revision: Revision,
+    pub selection: BlockSelection,
+    pub partitions: PartitionSet,
+    /// The owner is repeating past work, so the other owners will not ask for this selection.
+    pub is_replay: bool,
+}
+
+/// Describes consecutive bytes of a response's body: one input of a joiner.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct SliceInput {
+    pub slice_start_ms: u64,
+    pub length: usize,
+}
+
+impl Rpc for FetchRecords {
+    const METHOD: u16 = 302;
+    const LANE: Lane = Lane::Bulk;
+    const ACCESS: Access = Access::Node;
+    type Response = Page<Vec<SliceInput>>;
+}

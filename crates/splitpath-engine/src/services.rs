@@ -1,0 +1,144 @@
+//! The node's services, and the helpers that all engine roles share.
+
+use crate::EngineConfig;
+use crate::holder_client::HolderHistory;
+use anyhow::Result;
+use parking_lot::Mutex;
+use splitpath_archive::Archive;
+use splitpath_control::state::processing::{ProcessingCommand, Revision, TrackChange};
+use splitpath_control::{ClusterState, Command, Control, ControlError};
+use splitpath_runtime::{Environment, WorkClass};
+use splitpath_storage::Storage;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+use tokio::time::Instant;
+use tokio_util::task::AbortOnDropHandle;
+
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(50);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
+/// An activity that has failed for this long is shown in the status.
+const ALARM_DELAY: Duration = Duration::from_secs(2);
+
+pub(crate) struct Services {
+    pub environment: Environment,
+    pub config: EngineConfig,
+    pub control: Control,
+    pub storage: Storage,
+    pub archive: Archive,
+    /// The latest error of each activity that keeps failing.
+    pub alarms: Mutex<BTreeMap<String, String>>,
+    pub holder_history: Mutex<HolderHistory>,
+}
+
+impl Services {
+    /// Proposes `change` and returns whether it was accepted. Either way, the local state then reflects the outcome.
+    pub async fn change_track(&self, revision: Revision, change: TrackChange) -> Result<bool> {
+        match self.control.propose(Command::Processing(ProcessingCommand::Track { revision, change })).await {
+            Ok(()) => Ok(true),
+            Err(ControlError::Rejected(rejection)) => {
+                tracing::debug!(revision, %rejection, "the change of a track was rejected");
+                Ok(false)
+            }
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    /// Returns the scheduling class of the computations of `revision`: live work comes before a correction.
+    pub fn get_work_class(&self, revision: Revision) -> WorkClass {
+        let is_live = self.control.get_state().processing.live.revision == revision;
+        if is_live { WorkClass::Compute } else { WorkClass::Background }
+    }
+
+    /// Keeps one task from `create_task` running for each track, until that track is replaced.
+    pub async fn run_for_each_track<F>(&self, create_task: impl Fn(Revision) -> F)
+    where
+        F: Future<Output = ()> + Send + 'static,
+    {
+        let list_revisions =
+            |state: &ClusterState| state.processing.list_tracks().map(|track| track.revision).collect();
+        self.run_for_each_key(list_revisions, create_task).await;
+    }
+
+    /// Keeps one task from `create_task` running for each key that `list_keys` finds in the current state.
+    pub async fn run_for_each_key<K: Copy + Ord, F: Future<Output = ()> + Send + 'static>(
+        &self,
+        list_keys: impl Fn(&ClusterState) -> BTreeSet<K>,
+        create_task: impl Fn(K) -> F,
+    ) {
+        let mut states = self.control.subscribe();
+        let mut tasks = BTreeMap::new();
+        loop {
+            let state = states.borrow_and_update().clone();
+            let keys = list_keys(&state);
+            tasks.retain(|key, _| keys.contains(key));
+            for key in keys {
+                tasks.entry(key).or_insert_with(|| spawn_task(create_task(key)));
+            }
+            if states.changed().await.is_err() {
+                return;
+            }
+        }
+    }
+
+    /// Repeats `attempt` until it succeeds.
+    pub async fn retry_until_success<T, F>(&self, activity: String, mut attempt: impl FnMut() -> F) -> T
+    where
+        F: Future<Output = Result<T>>,
+    {
+        let mut retry = Retry::new(self, activity);
+        loop {
+            if let Some(value) = retry.check_result(attempt().await).await {
+                return value;
+            }
+        }
+    }
+}
+
+/// Spawns a task that is aborted when its handle is dropped.
+pub(crate) fn spawn_task<T: Send + 'static>(task: impl Future<Output = T> + Send + 'static) -> AbortOnDropHandle<T> {
+    AbortOnDropHandle::new(tokio::spawn(task))
+}
+
+/// Delays the attempts of one activity while it fails, and raises an alarm if that lasts.
+pub(crate) struct Retry<'a> {
+    services: &'a Services,
+    activity: String,
+    first_failure: Option<Instant>,
+}
+
+impl<'a> Retry<'a> {
+    pub fn new(services: &'a Services, activity: String) -> Self {
+        Self { services, activity, first_failure: None }
+    }
+
+    /// Returns the value of a success. After a failure, sleeps until the next attempt is due and returns `None`.
+    pub async fn check_result<T>(&mut self, result: Result<T>) -> Option<T> {
+        let error = match result {
+            Ok(value) => {
+                self.clear_alarm();
+                return Some(value);
+            }
+            Err(error) => format!("{error:#}"),
+        };
+        let failure_duration = self.first_failure.get_or_insert_with(Instant::now).elapsed();
+        if failure_duration < ALARM_DELAY {
+            tracing::debug!(error, "{} failed", self.activity);
+        } else if self.services.alarms.lock().insert(self.activity.clone(), error.clone()).as_ref() != Some(&error) {
+            tracing::warn!(error, "{} keeps failing", self.activity);
+        }
+        tokio::time::sleep((failure_duration / 4).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY)).await;
+        None
+    }
+
+    fn clear_alarm(&mut self) {
+        if self.first_failure.take().is_some() {
+            self.services.alarms.lock().remove(&self.activity);
+        }
+    }
+}
+
+impl Drop for Retry<'_> {
+    fn drop(&mut self) {
+        self.clear_alarm();
+    }
+}

@@ -1,0 +1,60 @@
+//! The engine's progress, as operators see it.
+
+use serde::{Deserialize, Serialize};
+use splitpath_control::ControlClient;
+use splitpath_runtime::{Access, Lane, Rpc, RpcError};
+use std::time::Duration;
+
+pub(crate) const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Asks any node for the status. A node that is not the leader forwards the request.
+#[derive(Default, Serialize, Deserialize)]
+pub struct GetStatus {
+    pub(crate) is_forwarded: bool,
+}
+
+impl Rpc for GetStatus {
+    const METHOD: u16 = 303;
+    const LANE: Lane = Lane::Control;
+    const ACCESS: Access = Access::Read;
+    type Response = EngineStatus;
+}
+
+/// All times are event times, and 0 until there is one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct EngineStatus {
+    pub taps: Vec<TapStatus>,
+    /// Every tap's saved watermark has reached this time.
+    pub ready_until_ms: u64,
+    /// Owners have committed the totals of the input before this time.
+    pub processed_until_ms: u64,
+    /// The stored size of the input that is planned and not yet committed.
+    pub pending_bytes: u64,
+    pub published_until_ms: u64,
+    pub correction: Option<CorrectionStatus>,
+    /// Every closed hour is published with all batches of sealed streams, and no correction is pending.
+    pub is_caught_up: bool,
+    /// What the next report waits for.
+    pub waiting_for: String,
+    /// Activities that keep failing, each with its node and latest error.
+    pub alarms: Vec<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TapStatus {
+    pub name: String,
+    pub watermark_ms: u64,
+    /// The wall time for which the current leader has seen this watermark. `None` if it has seen no batch.
+    pub unchanged_for_ms: Option<u64>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CorrectionStatus {
+    pub processed_until_ms: u64,
+    pub target_ms: u64,
+}
+
+/// Returns a status that reflects every command committed before this call.
+pub async fn fetch_status(client: &ControlClient) -> Result<EngineStatus, RpcError> {
+    client.call_any(&GetStatus::default(), STATUS_TIMEOUT).await
+}
