@@ -1,1 +1,65 @@
 //! Wires the services of one node together.
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+use splitpath_archive::Archive;
+use splitpath_control::{BootstrapConfig, Control, ControlConfig};
+use splitpath_engine::{Engine, EngineConfig};
+use splitpath_runtime::{Access, Environment, Lane, Request, Router, Rpc};
+use splitpath_storage::{Storage, StorageConfig};
+use std::path::PathBuf;
+use std::time::Duration;
+
+const READY_TIMEOUT: Duration = Duration::from_millis(400);
+
+#[derive(Clone)]
+pub struct NodeConfig {
+    pub name: String,
+    pub address: String,
+    pub directory: PathBuf,
+    pub seeds: Vec<String>,
+    pub bootstrap: Option<BootstrapConfig>,
+    pub storage: StorageConfig,
+    pub engine: EngineConfig,
+}
+
+/// Succeeds once all services of the node run and it is a member that has caught up.
+#[derive(Serialize, Deserialize)]
+pub struct WaitUntilReady;
+
+impl Rpc for WaitUntilReady {
+    const METHOD: u16 = 500;
+    const LANE: Lane = Lane::Control;
+    const ACCESS: Access = Access::Read;
+    type Response = ();
+}
+
+/// The running services of one node.
+#[derive(Clone)]
+pub struct Node {
+    pub control: Control,
+    pub storage: Storage,
+    pub archive: Archive,
+    pub engine: Engine,
+}
+
+impl Node {
+    /// Opens the data directory and registers all handlers on `router`. Does not wait for other nodes.
+    pub async fn start(environment: Environment, config: NodeConfig, router: &Router) -> Result<Self> {
+        let NodeConfig { name, address, directory, seeds, bootstrap, storage, engine } = config;
+        let control_config = ControlConfig { name, address, directory: directory.join("control"), seeds, bootstrap };
+        let control = Control::start(environment.clone(), control_config, router).await?;
+        let storage =
+            Storage::start(environment.clone(), directory.join("storage"), storage, control.clone(), router).await?;
+        let archive = Archive::start(environment.clone(), directory.join("reports"), control.clone(), router).await?;
+        let engine = Engine::start(environment, engine, control.clone(), storage.clone(), archive.clone(), router);
+        let node = Self { control: control.clone(), storage, archive, engine };
+        router.register_handler(move |_: Request<WaitUntilReady>| {
+            let control = control.clone();
+            async move {
+                tokio::time::timeout(READY_TIMEOUT, control.wait_until_ready()).await.context("the node has no quorum")
+            }
+        });
+        Ok(node)
+    }
+}

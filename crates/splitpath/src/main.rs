@@ -1,1 +1,56 @@
-fn main() {}
+//! The `splitpath` command line.
+
+mod client;
+mod commands;
+mod config;
+mod local;
+mod progress;
+mod signals;
+
+use anyhow::Result;
+use clap::Parser;
+use commands::Command;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use std::io::{self, IsTerminal};
+use std::process::ExitCode;
+use tracing_subscriber::EnvFilter;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+#[derive(Parser)]
+#[command(version, about)]
+struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+    /// Log filter, such as `debug` or `warn,splitpath_engine=debug`
+    #[arg(long, global = true, env = "SPLITPATH_LOG", value_name = "FILTER", default_value = DEFAULT_LOG_FILTER)]
+    log: String,
+}
+
+const DEFAULT_LOG_FILTER: &str = "splitpath=info";
+
+fn run_program(arguments: Arguments) -> Result<()> {
+    tracing_subscriber::fmt()
+        .with_env_filter(EnvFilter::try_new(&arguments.log)?)
+        .with_writer(io::stderr)
+        .with_ansi(io::stderr().is_terminal())
+        .init();
+    // A node has several connections per peer, which exceeds the usual soft limit of 1,024 in a large cluster.
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
+
+    // Disk access and computation have their own threads, so one thread is enough for the network.
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let result = runtime.block_on(commands::run_command(arguments.command));
+    runtime.shutdown_background();
+    result
+}
+
+fn main() -> ExitCode {
+    let Err(error) = run_program(Arguments::parse()) else { return ExitCode::SUCCESS };
+    if error.downcast_ref::<io::Error>().is_none_or(|error| error.kind() != io::ErrorKind::BrokenPipe) {
+        eprintln!("error: {error:#}");
+    }
+    ExitCode::FAILURE
+}

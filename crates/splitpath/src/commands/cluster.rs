@@ -1,0 +1,66 @@
+//! `splitpath cluster`: a local cluster that outlives the command.
+
+use crate::config::read_rules;
+use crate::local::{ClusterPlan, Layout, Lifetime, start_nodes, stop_nodes};
+use crate::signals::run_interruptible;
+use anyhow::{Result, ensure};
+use futures::future::try_join_all;
+use std::path::PathBuf;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Start or restart node processes on loopback, and return when they are ready
+    Up {
+        /// The number of nodes. A larger number than before adds nodes
+        #[arg(long, default_value_t = 3)]
+        nodes: u16,
+        /// The names of the taps
+        #[arg(long, required = true, value_delimiter = ',', value_name = "A,B")]
+        taps: Vec<String>,
+        /// Holds the configuration, logs and data of all nodes
+        #[arg(long, value_name = "DIR")]
+        data_dir: PathBuf,
+        /// The first of 4 ports per node [default: any free ports]
+        #[arg(long, value_name = "PORT")]
+        base_port: Option<u16>,
+        /// The classification rules
+        #[arg(long, value_name = "FILE")]
+        rules: Option<PathBuf>,
+    },
+    /// Stop the node processes. Their data is kept
+    Down {
+        #[arg(long, value_name = "DIR")]
+        data_dir: PathBuf,
+    },
+}
+
+pub async fn run_command(arguments: Arguments) -> Result<()> {
+    match arguments.action {
+        Action::Up { nodes, taps, data_dir, base_port, rules } => {
+            let rules_text = rules.map(|path| read_rules(Some(&path))).transpose()?;
+            start_cluster(&Layout::new(&data_dir)?, &ClusterPlan { node_count: nodes, taps, rules_text, base_port }).await
+        }
+        Action::Down { data_dir } => {
+            let layout = Layout::new(&data_dir)?;
+            let numbers = layout.list_nodes()?;
+            ensure!(!numbers.is_empty(), "{} holds no cluster", data_dir.display());
+            stop_nodes(&layout, &numbers).await
+        }
+    }
+}
+
+async fn start_cluster(layout: &Layout, plan: &ClusterPlan) -> Result<()> {
+    let mut children = Vec::new();
+    if let Err(error) = run_interruptible(start_nodes(layout, plan, Lifetime::Detached, &mut children)).await {
+        try_join_all(children.iter_mut().map(|(_, child)| child.kill())).await?;
+        return Err(error);
+    }
+    eprintln!("{} nodes are ready. Use --cluster {}", plan.node_count, layout.get_client_path().display());
+    Ok(())
+}

@@ -1,0 +1,43 @@
+//! The subcommands.
+
+mod cluster;
+mod demo;
+mod generate;
+mod node;
+mod replay;
+mod report;
+mod status;
+mod tap;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Run a local cluster on synthetic traffic and print its report
+    Demo(demo::Arguments),
+    /// Run record files through a temporary local cluster and print the reports
+    Replay(replay::Arguments),
+    /// Start or stop a cluster on this machine
+    Cluster(cluster::Arguments),
+    /// Run one node in the foreground
+    Node(node::Arguments),
+    /// Send one link's records to a cluster
+    Tap(tap::Arguments),
+    /// Print published reports
+    Report(report::Arguments),
+    /// Show the nodes, the taps and what the next report waits for
+    Status(status::Arguments),
+    /// Write a synthetic trace with its rules and ground truth
+    Generate(generate::Arguments),
+}
+
+pub async fn run_command(command: Command) -> anyhow::Result<()> {
+    match command {
+        Command::Demo(arguments) => demo::run_command(arguments).await,
+        Command::Replay(arguments) => replay::run_command(arguments).await,
+        Command::Cluster(arguments) => cluster::run_command(arguments).await,
+        Command::Node(arguments) => node::run_command(arguments).await,
+        Command::Tap(arguments) => tap::run_command(arguments).await,
+        Command::Report(arguments) => report::run_command(arguments).await,
+        Command::Status(arguments) => status::run_command(arguments).await,
+        Command::Generate(arguments) => generate::run_command(arguments).await,
+    }
+}

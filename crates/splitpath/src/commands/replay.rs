@@ -1,0 +1,50 @@
+//! `splitpath replay`: record files in, reports out, through a real local cluster.
+
+use super::report::print_report;
+use crate::config::read_rules;
+use crate::local::{ClusterPlan, run_with_cluster};
+use anyhow::{Context, Result};
+use splitpath_archive::{HourQuery, fetch_reports};
+use splitpath_report::output::Format;
+use std::collections::BTreeMap;
+use std::ffi::OsString;
+use std::path::PathBuf;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The number of node processes
+    #[arg(long, default_value_t = 3)]
+    nodes: u16,
+    /// The classification rules
+    #[arg(long, value_name = "FILE")]
+    rules: Option<PathBuf>,
+    /// Keeps the cluster's data here [default: a temporary directory]
+    #[arg(long, value_name = "DIR")]
+    data_dir: Option<PathBuf>,
+    #[arg(long, default_value = "table")]
+    format: Format,
+    /// Record files. Each belongs to the tap named by its file name without extensions
+    #[arg(required = true, value_name = "FILE")]
+    files: Vec<PathBuf>,
+}
+
+pub async fn run_command(arguments: Arguments) -> Result<()> {
+    let mut taps: BTreeMap<String, Vec<OsString>> = BTreeMap::new();
+    for path in &arguments.files {
+        path.metadata().with_context(|| format!("cannot read {}", path.display()))?;
+        let name = path.file_prefix().with_context(|| format!("{} has no file name", path.display()))?;
+        taps.entry(name.to_string_lossy().into_owned()).or_default().push(std::path::absolute(path)?.into());
+    }
+    let plan = ClusterPlan {
+        node_count: arguments.nodes,
+        taps: taps.keys().cloned().collect(),
+        rules_text: arguments.rules.map(|path| read_rules(Some(&path))).transpose()?,
+        base_port: None,
+    };
+    let reports = run_with_cluster(arguments.data_dir.as_deref(), &plan, async |cluster| {
+        cluster.run_taps(&Vec::from_iter(taps)).await?;
+        cluster.wait_for_reports().await?;
+        fetch_reports(&cluster.client, HourQuery::default()).await
+    });
+    print_report(&reports.await?[..], arguments.format)
+}

@@ -1,0 +1,82 @@
+//! Configuration files. A relative path in a file is relative to that file's directory.
+
+use anyhow::{Context, Result};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use splitpath_classify::RuleSet;
+use splitpath_engine::EngineConfig;
+use splitpath_record::JoinSettings;
+use splitpath_runtime::Disk;
+use splitpath_runtime::os::OsDisk;
+use splitpath_storage::StorageConfig;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+/// `client.toml`: how taps and commands reach a cluster.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ClientFile {
+    /// The addresses of some of the nodes. The client learns the others from them.
+    pub nodes: Vec<String>,
+}
+
+/// The configuration of one node.
+#[derive(Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeFile {
+    pub name: String,
+    /// The `host:port` at which other processes reach this node.
+    pub address: String,
+    /// The socket to bind. Default: `address`.
+    pub listen_address: Option<String>,
+    pub data_directory: PathBuf,
+    pub pid_file: Option<PathBuf>,
+    /// The addresses of the founding nodes, or of any running nodes for a node that is added later.
+    pub seeds: Vec<String>,
+    /// Default: one per core.
+    pub compute_threads: Option<std::num::NonZeroUsize>,
+    /// Present on the founding nodes, and used only to create the cluster.
+    pub bootstrap: Option<BootstrapSection>,
+    #[serde(default)]
+    pub storage: StorageConfig,
+    #[serde(default)]
+    pub engine: EngineConfig,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct BootstrapSection {
+    pub taps: Vec<String>,
+    pub rules_file: Option<PathBuf>,
+    #[serde(default)]
+    pub join: JoinSettings,
+}
+
+pub fn read_text(path: &Path) -> Result<String> {
+    fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
+}
+
+/// Atomically writes a file that only its owner can read.
+pub fn write_text(path: &Path, text: &str) -> Result<()> {
+    OsDisk.replace_file(path, text.as_bytes()).with_context(|| format!("cannot write {}", path.display()))
+}
+
+pub fn create_directory(path: &Path) -> Result<()> {
+    OsDisk.create_directory(path).with_context(|| format!("cannot create {}", path.display()))
+}
+
+pub fn read_config<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    toml::from_str(&read_text(path)?).with_context(|| format!("invalid configuration in {}", path.display()))
+}
+
+pub fn write_config(path: &Path, config: &impl Serialize) -> Result<()> {
+    write_text(path, &toml::to_string(config)?)
+}
+
+/// Returns the text of a rules file, after checking it. Without `path`, no rule matches.
+pub fn read_rules(path: Option<&Path>) -> Result<String> {
+    let Some(path) = path else { return Ok(String::new()) };
+    let text = read_text(path)?;
+    RuleSet::parse(&text).with_context(|| format!("invalid rules in {}", path.display()))?;
+    Ok(text)
+}

@@ -1,0 +1,156 @@
+//! Configures, starts and stops the node processes of a local cluster.
+
+use super::directory_lock::find_lock_holder;
+use super::layout::{Layout, PORTS_PER_NODE, find_base_port, format_node_name};
+use super::process::{Lifetime, build_command};
+use crate::client::connect_client;
+use crate::config::{self, BootstrapSection, ClientFile, NodeFile};
+use anyhow::{Context, Result, bail, ensure};
+use rustix::process::{Signal, kill_process};
+use splitpath_control::ControlClient;
+use splitpath_control::state::streams::StreamsState;
+use splitpath_node::WaitUntilReady;
+use std::fs::File;
+use std::net::SocketAddr;
+use std::num::NonZeroUsize;
+use std::time::Duration;
+use tokio::process::Child;
+use tokio::time::{Instant, sleep};
+
+const MAX_NODE_COUNT: u16 = 1000;
+const START_TIMEOUT: Duration = Duration::from_secs(120);
+const STOP_TIMEOUT: Duration = Duration::from_secs(10);
+const READY_CALL_TIMEOUT: Duration = Duration::from_millis(500);
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
+const RULES_FILE_NAME: &str = "initial-rules.toml";
+
+pub struct ClusterPlan {
+    pub node_count: u16,
+    pub taps: Vec<String>,
+    /// `None`: the rules of the existing cluster, or the default rules.
+    pub rules_text: Option<String>,
+    /// `None`: the ports of the existing cluster, or any free ones.
+    pub base_port: Option<u16>,
+}
+
+/// Starts the nodes that are not running, adds them to `children`, and waits until all nodes are ready.
+pub async fn start_nodes(
+    layout: &Layout,
+    plan: &ClusterPlan,
+    lifetime: Lifetime,
+    children: &mut Vec<(u16, Child)>,
+) -> Result<ControlClient> {
+    write_configuration(layout, plan)?;
+    for number in (1..=plan.node_count).filter(|&number| find_lock_holder(&layout.get_node_path(number, "")).is_none()) {
+        let log = File::options().create(true).append(true).open(layout.get_node_path(number, "log"))?;
+        let mut command = build_command(lifetime)?;
+        command.args(["node", "--config"]).arg(layout.get_node_path(number, "toml")).stderr(log);
+        children.push((number, command.spawn().context("cannot start a node process")?));
+    }
+
+    let client = connect_client(&layout.get_client_path())?;
+    let deadline = Instant::now() + START_TIMEOUT;
+    for number in 1..=plan.node_count {
+        let node: NodeFile = config::read_config(&layout.get_node_path(number, "toml"))?;
+        while let Err(error) = client.environment().call(&node.address, &WaitUntilReady, READY_CALL_TIMEOUT).await {
+            check_children(layout, children)?;
+            ensure!(Instant::now() < deadline, "{} is not ready after {START_TIMEOUT:?}: {error}", node.name);
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+    check_children(layout, children)?;
+    let state = client.fetch_state().await?;
+    if let Some(tap) = plan.taps.iter().find(|tap| state.streams.find_tap(tap).is_none()) {
+        bail!("tap {tap:?} is not registered in the existing cluster in {}", layout.directory.display());
+    }
+    Ok(client)
+}
+
+/// Fails with the node's own error if one of `children` has exited.
+pub fn check_children(layout: &Layout, children: &mut [(u16, Child)]) -> Result<()> {
+    for (number, child) in children {
+        if let Some(status) = child.try_wait()? {
+            let log = config::read_text(&layout.get_node_path(*number, "log"))?;
+            let cause = log.rsplit_once("error: ").map_or(log.lines().last().unwrap_or_default(), |(_, cause)| cause);
+            bail!("{} stopped ({status}): {}", format_node_name(*number), cause.trim_end());
+        }
+    }
+    Ok(())
+}
+
+/// Stops the nodes `numbers`: with SIGTERM, then with SIGKILL after a timeout.
+pub async fn stop_nodes(layout: &Layout, numbers: &[u16]) -> Result<()> {
+    let list_processes = || numbers.iter().filter_map(|&number| find_lock_holder(&layout.get_node_path(number, "")));
+    for signal in [Signal::TERM, Signal::KILL] {
+        for process in list_processes() {
+            // SIGCONT lets a paused node handle the signal. The process may have exited meanwhile.
+            let _ = kill_process(process, signal).and_then(|()| kill_process(process, Signal::CONT));
+        }
+        let deadline = Instant::now() + STOP_TIMEOUT;
+        while Instant::now() < deadline {
+            if list_processes().next().is_none() {
+                return Ok(());
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+    bail!("cannot stop the node processes {:?}", list_processes().map(|pid| pid.as_raw_nonzero()).collect::<Vec<_>>())
+}
+
+/// Writes the configuration files that do not exist yet. Existing ones keep the operator's changes.
+fn write_configuration(layout: &Layout, plan: &ClusterPlan) -> Result<()> {
+    let node_count = plan.node_count;
+    ensure!(node_count >= 2, "--nodes is {node_count}, but every batch is saved on two nodes: at least 2 are needed");
+    ensure!(node_count <= MAX_NODE_COUNT, "--nodes is {node_count}, above the limit of {MAX_NODE_COUNT}");
+    let mut registry = StreamsState::default();
+    plan.taps.iter().try_for_each(|tap| registry.register_tap(tap).map(drop))?;
+
+    let client_path = layout.get_client_path();
+    let rules_path = layout.directory.join(RULES_FILE_NAME);
+    // Until a node has created its data directory, the files describe no cluster and can be replaced.
+    let is_new = !(1..=node_count).any(|number| layout.get_node_path(number, "").exists());
+    let base_port = if is_new {
+        plan.base_port.map_or_else(|| find_base_port(node_count), Ok)?
+    } else {
+        let client: ClientFile = config::read_config(&client_path)?;
+        client.nodes.first().context("client.toml lists no node")?.parse::<SocketAddr>()?.port()
+    };
+    let directory = layout.directory.display();
+    ensure!(plan.base_port.is_none_or(|port| port == base_port), "the cluster in {directory} uses --base-port {base_port}");
+    ensure!(
+        base_port > 0 && base_port.checked_add(node_count * PORTS_PER_NODE - 1).is_some(),
+        "--base-port {base_port} leaves no room for {node_count} nodes in the ports 1 to 65535"
+    );
+    let format_address = |number: u16| format!("127.0.0.1:{}", base_port + (number - 1) * PORTS_PER_NODE);
+    let addresses: Vec<String> = (1..=node_count).map(format_address).collect();
+
+    if is_new {
+        for address in &addresses {
+            std::net::TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))?;
+        }
+        config::create_directory(&layout.directory)?;
+        config::write_text(&rules_path, &plan.rules_text.clone().map_or_else(|| config::read_rules(None), Ok)?)?;
+    } else if let Some(rules_text) = &plan.rules_text {
+        ensure!(*rules_text == config::read_text(&rules_path)?, "the cluster in {directory} was created with other rules");
+    }
+    let core_count = std::thread::available_parallelism()?.get();
+    for number in (1..=node_count).filter(|&number| is_new || !layout.get_node_path(number, "toml").exists()) {
+        let name = format_node_name(number);
+        let node = NodeFile {
+            address: format_address(number),
+            data_directory: name.clone().into(),
+            pid_file: Some(format!("{name}.pid").into()),
+            name,
+            seeds: addresses.clone(),
+            compute_threads: NonZeroUsize::new(core_count.div_ceil(node_count.into())),
+            bootstrap: is_new.then(|| BootstrapSection {
+                taps: plan.taps.clone(),
+                rules_file: Some(RULES_FILE_NAME.into()),
+                join: Default::default(),
+            }),
+            ..NodeFile::default()
+        };
+        config::write_config(&layout.get_node_path(number, "toml"), &node)?;
+    }
+    config::write_config(&client_path, &ClientFile { nodes: addresses })
+}

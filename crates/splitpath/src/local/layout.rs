@@ -1,0 +1,56 @@
+//! The files and ports of a local cluster. Nodes are numbered from 1.
+
+use anyhow::{Context, Result, bail};
+use splitpath_runtime::Host;
+use splitpath_runtime::os::OsHost;
+use std::net::{Ipv4Addr, TcpListener};
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+
+pub const PORTS_PER_NODE: u16 = 4;
+/// Below Linux's ephemeral ports, so that no outgoing connection takes the port of a restarting node.
+const AUTOMATIC_BASE_PORTS: Range<u16> = 10_000..28_000;
+const MAX_PORT_ATTEMPTS: usize = 100;
+
+pub struct Layout {
+    pub directory: PathBuf,
+}
+
+impl Layout {
+    pub fn new(directory: &Path) -> Result<Self> {
+        Ok(Self { directory: std::path::absolute(directory)? })
+    }
+
+    pub fn get_client_path(&self) -> PathBuf {
+        self.directory.join("client.toml")
+    }
+
+    /// Returns `node-NUMBER.EXTENSION`. An empty `extension` gives the node's data directory.
+    pub fn get_node_path(&self, number: u16, extension: &str) -> PathBuf {
+        self.directory.join(format_node_name(number)).with_extension(extension)
+    }
+
+    /// Returns the numbers of the nodes that have a configuration file.
+    pub fn list_nodes(&self) -> Result<Vec<u16>> {
+        let entries = self.directory.read_dir().with_context(|| format!("cannot list {}", self.directory.display()))?;
+        let parse_number = |name: &str| name.strip_prefix("node-")?.strip_suffix(".toml")?.parse().ok();
+        Ok(entries.filter_map(|entry| parse_number(entry.ok()?.file_name().to_str()?)).collect())
+    }
+}
+
+pub fn format_node_name(number: u16) -> String {
+    format!("node-{number}")
+}
+
+/// Returns the first of enough consecutive free loopback ports for `node_count` nodes.
+pub fn find_base_port(node_count: u16) -> Result<u16> {
+    for _ in 0..MAX_PORT_ATTEMPTS {
+        let offset = OsHost::default().generate_random() % AUTOMATIC_BASE_PORTS.len() as u64;
+        let base_port = AUTOMATIC_BASE_PORTS.start + offset as u16;
+        let mut ports = base_port..base_port + node_count * PORTS_PER_NODE;
+        if ports.all(|port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok()) {
+            return Ok(base_port);
+        }
+    }
+    bail!("no {} consecutive loopback ports are free in {AUTOMATIC_BASE_PORTS:?}", node_count * PORTS_PER_NODE)
+}

@@ -1,0 +1,108 @@
+//! A local cluster and its tap processes, which live only as long as one command.
+
+use super::cluster::{ClusterPlan, check_children, start_nodes, stop_nodes};
+use super::layout::{Layout, format_node_name};
+use super::process::{Lifetime, build_command};
+use crate::progress::Progress;
+use crate::signals::run_interruptible;
+use anyhow::{Context, Result, ensure};
+use futures::future::try_join_all;
+use splitpath_control::ControlClient;
+use std::cell::Cell;
+use std::ffi::OsString;
+use std::path::Path;
+use std::process::Stdio;
+use std::time::Duration;
+use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::process::Child;
+use tokio::time::sleep;
+
+const STATUS_POLL_INTERVAL: Duration = Duration::from_millis(50);
+const NODE_POLL_INTERVAL: Duration = Duration::from_secs(1);
+
+pub struct LocalCluster<'a> {
+    pub layout: &'a Layout,
+    pub client: ControlClient,
+    plan: &'a ClusterPlan,
+    taps: &'a mut Vec<Child>,
+}
+
+/// Starts a cluster in `data_directory` or a temporary directory, runs `work`, then stops and reaps every process.
+pub async fn run_with_cluster<T>(
+    data_directory: Option<&Path>,
+    plan: &ClusterPlan,
+    work: impl AsyncFnOnce(&mut LocalCluster) -> Result<T>,
+) -> Result<T> {
+    let temporary_directory = tempfile::Builder::new().prefix("splitpath-").tempdir()?;
+    let layout = Layout::new(data_directory.unwrap_or(temporary_directory.path()))?;
+    let (mut nodes, mut taps) = (Vec::new(), Vec::new());
+    let result = run_interruptible(async {
+        let client = start_nodes(&layout, plan, Lifetime::Attached, &mut nodes).await?;
+        let mut cluster = LocalCluster { layout: &layout, client, plan, taps: &mut taps };
+        tokio::select! {
+            result = work(&mut cluster) => result,
+            result = wait_for_node_error(&layout, &mut nodes) => result,
+        }
+    })
+    .await;
+    try_join_all(taps.iter_mut().map(Child::kill)).await?;
+    stop_nodes(&layout, &nodes.iter().map(|(number, _)| *number).collect::<Vec<_>>()).await?;
+    try_join_all(nodes.iter_mut().map(|(_, child)| child.kill())).await?;
+    result
+}
+
+/// Fails when a node ends by an error or a panic. The cluster carries on without a node that was stopped or killed.
+async fn wait_for_node_error<T>(layout: &Layout, nodes: &mut Vec<(u16, Child)>) -> Result<T> {
+    use std::os::unix::process::ExitStatusExt;
+    let is_stopped = |status: std::process::ExitStatus| {
+        status.success() || status.signal() == Some(rustix::process::Signal::KILL.as_raw())
+    };
+    loop {
+        sleep(NODE_POLL_INTERVAL).await;
+        nodes.retain_mut(|(_, child)| !child.try_wait().is_ok_and(|status| status.is_some_and(is_stopped)));
+        check_children(layout, nodes)?;
+    }
+}
+
+impl LocalCluster<'_> {
+    /// Runs one tap process per (name, arguments) pair, and waits until all have saved their input.
+    pub async fn run_taps(&mut self, taps: &[(String, Vec<OsString>)]) -> Result<()> {
+        self.taps.clear();
+        for ((name, arguments), home_node) in taps.iter().zip((1..=self.plan.node_count).cycle()) {
+            let mut command = build_command(Lifetime::Attached)?;
+            command.args(["tap", "--report-progress", &format!("--name={name}")]);
+            command.args(["--home-node", &format_node_name(home_node)]);
+            command.arg("--cluster").arg(self.layout.get_client_path());
+            command.arg("--spool-dir").arg(self.layout.directory.join(format!("spool-{name}")));
+            self.taps.push(command.args(arguments).stdout(Stdio::piped()).spawn().context("cannot start a tap process")?);
+        }
+        let (progress, fraction_sum) = (Progress::new("saving records"), Cell::new(0.0));
+        let wait_for_tap = async |(child, (name, _)): (&mut Child, &(String, _))| {
+            let mut lines = BufReader::new(child.stdout.take().context("the tap has no output pipe")?).lines();
+            let mut fraction = 0.0;
+            while let Some(line) = lines.next_line().await? {
+                let previous_fraction = std::mem::replace(&mut fraction, line.parse()?);
+                fraction_sum.update(|sum| sum + fraction - previous_fraction);
+                progress.set_fraction(fraction_sum.get() / taps.len() as f64);
+            }
+            let status = child.wait().await?;
+            ensure!(status.success(), "tap {name:?} failed ({status})");
+            Ok(())
+        };
+        try_join_all(self.taps.iter_mut().zip(taps).map(|tap| wait_for_tap(tap))).await?;
+        Ok(())
+    }
+
+    /// Waits until the published reports include every saved record, and no correction is pending.
+    pub async fn wait_for_reports(&self) -> Result<()> {
+        let progress = Progress::new("joining flows");
+        loop {
+            let status = splitpath_engine::fetch_status(&self.client).await?;
+            if status.is_caught_up {
+                return Ok(());
+            }
+            progress.set_fraction(0.0);
+            sleep(STATUS_POLL_INTERVAL).await;
+        }
+    }
+}

@@ -1,0 +1,23 @@
+//! Termination signals.
+
+use anyhow::{Result, bail};
+use tokio::signal::unix::{SignalKind, signal};
+
+/// Installs handlers for SIGINT and SIGTERM now, and returns a future that completes at the first signal.
+pub fn wait_for_termination() -> Result<impl Future<Output = ()>> {
+    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    Ok(async move {
+        tokio::select! {
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
+        }
+    })
+}
+
+/// Runs `work`, or cancels it and fails at a termination signal, so that the caller can clean up.
+pub async fn run_interruptible<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
+    tokio::select! {
+        () = wait_for_termination()? => bail!("interrupted"),
+        result = work => result,
+    }
+}
