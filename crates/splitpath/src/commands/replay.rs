@@ -10,6 +10,9 @@ use std::collections::BTreeMap;
 use std::ffi::OsString;
 use std::path::PathBuf;
 
+/// The files are all the input there is, so the taps close every hour.
+const FINAL_WATERMARK: &str = "--until=2099-12-31T23:59:59Z";
+
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The number of node processes
@@ -33,7 +36,8 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     for path in &arguments.files {
         path.metadata().with_context(|| format!("cannot read {}", path.display()))?;
         let name = path.file_prefix().with_context(|| format!("{} has no file name", path.display()))?;
-        taps.entry(name.to_string_lossy().into_owned()).or_default().push(std::path::absolute(path)?.into());
+        let tap_arguments = taps.entry(name.to_string_lossy().into_owned());
+        tap_arguments.or_insert_with(|| vec![FINAL_WATERMARK.into()]).push(std::path::absolute(path)?.into());
     }
     let plan = ClusterPlan {
         node_count: arguments.nodes,

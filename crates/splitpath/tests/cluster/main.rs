@@ -1,0 +1,6 @@
+//! Tests that run real node and tap processes through the command line.
+
+mod crashes;
+mod errors;
+mod replay;
+mod support;
