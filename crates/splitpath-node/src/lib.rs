@@ -1,5 +1,7 @@
 //! Wires the services of one node together.
 
+pub mod status;
+
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use splitpath_archive::Archive;
@@ -35,7 +37,6 @@ impl Rpc for WaitUntilReady {
 }
 
 /// The running services of one node.
-#[derive(Clone)]
 pub struct Node {
     pub control: Control,
     pub storage: Storage,
@@ -52,7 +53,7 @@ impl Node {
         let storage =
             Storage::start(environment.clone(), directory.join("storage"), storage, control.clone(), router).await?;
         let archive = Archive::start(environment.clone(), directory.join("reports"), control.clone(), router).await?;
-        let engine = Engine::start(environment, engine, control.clone(), storage.clone(), archive.clone(), router);
+        let engine = Engine::start(environment, engine, control.clone(), storage.clone(), archive.clone(), router)?;
         let node = Self { control: control.clone(), storage, archive, engine };
         router.register_handler(move |_: Request<WaitUntilReady>| {
             let control = control.clone();

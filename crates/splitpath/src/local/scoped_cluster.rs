@@ -15,9 +15,10 @@ use std::process::Stdio;
 use std::time::Duration;
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::Child;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 const STATUS_POLL_INTERVAL: Duration = Duration::from_millis(50);
+const STATUS_TIMEOUT: Duration = Duration::from_secs(60);
 const NODE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 pub struct LocalCluster<'a> {
@@ -96,12 +97,18 @@ impl LocalCluster<'_> {
     /// Waits until the published reports include every saved record, and no correction is pending.
     pub async fn wait_for_reports(&self) -> Result<()> {
         let progress = Progress::new("joining flows");
+        let (mut max_pending_bytes, mut last_response) = (1, Instant::now());
         loop {
-            let status = splitpath_engine::fetch_status(&self.client).await?;
-            if status.is_caught_up {
-                return Ok(());
+            match splitpath_engine::fetch_status(&self.client).await {
+                Ok(status) if status.is_caught_up => return Ok(()),
+                Ok(status) => {
+                    last_response = Instant::now();
+                    max_pending_bytes = status.pending_bytes.max(max_pending_bytes);
+                    progress.set_detail(status.alarms.first().map_or("", String::as_str));
+                    progress.set_fraction(1.0 - status.pending_bytes as f64 / max_pending_bytes as f64);
+                }
+                Err(error) => ensure!(last_response.elapsed() < STATUS_TIMEOUT, "the cluster has no leader: {error}"),
             }
-            progress.set_fraction(0.0);
             sleep(STATUS_POLL_INTERVAL).await;
         }
     }

@@ -1,0 +1,71 @@
+//! The state of a whole cluster, as operators see it.
+
+use anyhow::Result;
+use serde::Serialize;
+use splitpath_control::ControlClient;
+use splitpath_record::PartitionSet;
+use splitpath_record::time::format_time;
+
+/// Times are event times in RFC 3339, and `None` until there is one.
+#[derive(Debug, Serialize)]
+pub struct ClusterStatus {
+    pub nodes: Vec<NodeStatus>,
+    pub taps: Vec<TapStatus>,
+    pub processed_until: Option<String>,
+    pub published_until: Option<String>,
+    /// Every closed hour is published with all records of finished taps, and no correction is pending.
+    pub is_caught_up: bool,
+    /// What the next report waits for.
+    pub waiting_for: String,
+    /// Conditions that need an operator's attention.
+    pub alarms: Vec<String>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct NodeStatus {
+    pub name: String,
+    pub address: String,
+    /// `up`, `draining` or `down`.
+    pub state: &'static str,
+    pub partitions: usize,
+}
+
+#[derive(Debug, Serialize)]
+pub struct TapStatus {
+    pub name: String,
+    pub watermark: Option<String>,
+    /// The wall time since the watermark last advanced, or since the last change of leader.
+    pub unchanged_seconds: Option<u64>,
+}
+
+pub async fn fetch_cluster_status(client: &ControlClient) -> Result<ClusterStatus> {
+    let state = client.fetch_state().await?;
+    let engine = splitpath_engine::fetch_status(client).await?;
+    let format_known_time = |time_ms: u64| (time_ms > 0).then(|| format_time(time_ms));
+    let nodes = state.membership.members.iter().map(|(id, member)| NodeStatus {
+        name: member.name.clone(),
+        address: member.address.clone(),
+        state: match (member.is_up(), member.is_draining) {
+            (false, _) => "down",
+            (true, true) => "draining",
+            (true, false) => "up",
+        },
+        partitions: state.membership.assignment.get(id).map_or(0, PartitionSet::len),
+    });
+    let mut nodes: Vec<_> = nodes.collect();
+    nodes.sort_by_cached_key(|node| (node.name.len(), node.name.clone()));
+    let taps = engine.taps.into_iter().map(|tap| TapStatus {
+        name: tap.name,
+        watermark: format_known_time(tap.watermark_ms),
+        unchanged_seconds: tap.unchanged_for_ms.map(|duration_ms| duration_ms / 1000),
+    });
+    Ok(ClusterStatus {
+        nodes,
+        taps: taps.collect(),
+        processed_until: format_known_time(engine.processed_until_ms),
+        published_until: format_known_time(engine.published_until_ms),
+        is_caught_up: engine.is_caught_up,
+        waiting_for: engine.waiting_for,
+        alarms: engine.alarms,
+    })
+}
