@@ -2,8 +2,8 @@
 
 use crate::client::ClusterArguments;
 use anyhow::Result;
-use comfy_table::{Table, presets};
 use splitpath_node::status::{ClusterStatus, fetch_cluster_status};
+use splitpath_report::output::{Sheet, Value};
 use std::io::{self, Write};
 
 #[derive(clap::Args)]
@@ -33,24 +33,17 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
 
 fn write_status(output: &mut impl Write, status: &ClusterStatus) -> io::Result<()> {
     let format_time = |time: &Option<String>| time.clone().unwrap_or_else(|| "none".to_owned());
-    let mut nodes = build_table(&["Node", "Address", "State", "Partitions"]);
-    for node in &status.nodes {
-        nodes.add_row([&node.name, &node.address, node.state, &node.partitions.to_string()]);
-    }
-    let mut taps = build_table(&["Tap", "Watermark", "Unchanged for"]);
-    for tap in &status.taps {
+    let nodes = status.nodes.iter().map(|node| {
+        vec![(&node.name).into(), (&node.address).into(), node.state.into(), Value::Count(node.partitions as i128)]
+    });
+    writeln!(output, "{}", Sheet::new("nodes", &["node", "address", "state", "partitions"], nodes).to_text())?;
+    let taps = status.taps.iter().map(|tap| {
         let unchanged = tap.unchanged_seconds.map(|seconds| format!("{seconds} s")).unwrap_or_default();
-        taps.add_row([&tap.name, &format_time(&tap.watermark), &unchanged]);
-    }
-    writeln!(output, "{}\n\n{}\n", nodes.trim_fmt(), taps.trim_fmt())?;
+        vec![(&tap.name).into(), format_time(&tap.watermark).into(), unchanged.into()]
+    });
+    writeln!(output, "{}", Sheet::new("taps", &["tap", "watermark", "unchanged_for"], taps).to_text())?;
     writeln!(output, "Processed until: {}", format_time(&status.processed_until))?;
     writeln!(output, "Published until: {}", format_time(&status.published_until))?;
     writeln!(output, "The next report waits for: {}", status.waiting_for)?;
     status.alarms.iter().try_for_each(|alarm| writeln!(output, "Alarm: {alarm}"))
-}
-
-fn build_table(header: &[&str]) -> Table {
-    let mut table = Table::new();
-    table.load_style(presets::NOTHING).set_header(header);
-    table
 }

@@ -41,7 +41,8 @@ pub async fn start_nodes(
     children: &mut Vec<(u16, Child)>,
 ) -> Result<ControlClient> {
     write_configuration(layout, plan)?;
-    for number in (1..=plan.node_count).filter(|&number| find_lock_holder(&layout.get_node_path(number, "")).is_none()) {
+    for number in (1..=plan.node_count).filter(|&number| find_lock_holder(&layout.get_node_path(number, "")).is_none())
+    {
         let log = File::options().create(true).append(true).open(layout.get_node_path(number, "log"))?;
         let mut command = build_command(lifetime)?;
         command.args(["node", "--config"]).arg(layout.get_node_path(number, "toml")).stderr(log);
@@ -116,7 +117,10 @@ fn write_configuration(layout: &Layout, plan: &ClusterPlan) -> Result<()> {
         client.nodes.first().context("client.toml lists no node")?.parse::<SocketAddr>()?.port()
     };
     let directory = layout.directory.display();
-    ensure!(plan.base_port.is_none_or(|port| port == base_port), "the cluster in {directory} uses --base-port {base_port}");
+    ensure!(
+        plan.base_port.is_none_or(|port| port == base_port),
+        "the cluster in {directory} uses --base-port {base_port}"
+    );
     ensure!(
         base_port > 0 && base_port.checked_add(node_count * PORTS_PER_NODE - 1).is_some(),
         "--base-port {base_port} leaves no room for {node_count} nodes in the ports 1 to 65535"
@@ -131,7 +135,10 @@ fn write_configuration(layout: &Layout, plan: &ClusterPlan) -> Result<()> {
         config::create_directory(&layout.directory)?;
         config::write_text(&rules_path, &plan.rules_text.clone().map_or_else(|| config::read_rules(None), Ok)?)?;
     } else if let Some(rules_text) = &plan.rules_text {
-        ensure!(*rules_text == config::read_text(&rules_path)?, "the cluster in {directory} was created with other rules");
+        ensure!(
+            *rules_text == config::read_text(&rules_path)?,
+            "the cluster in {directory} was created with other rules"
+        );
     }
     let core_count = std::thread::available_parallelism()?.get();
     for number in (1..=node_count).filter(|&number| is_new || !layout.get_node_path(number, "toml").exists()) {

@@ -9,4 +9,4 @@ mod scoped_cluster;
 pub use cluster::{ClusterPlan, start_nodes, stop_nodes};
 pub use layout::Layout;
 pub use process::Lifetime;
-pub use scoped_cluster::{LocalCluster, run_with_cluster};
+pub use scoped_cluster::run_with_cluster;

@@ -75,7 +75,8 @@ impl LocalCluster<'_> {
             command.args(["--home-node", &format_node_name(home_node)]);
             command.arg("--cluster").arg(self.layout.get_client_path());
             command.arg("--spool-dir").arg(self.layout.directory.join(format!("spool-{name}")));
-            self.taps.push(command.args(arguments).stdout(Stdio::piped()).spawn().context("cannot start a tap process")?);
+            self.taps
+                .push(command.args(arguments).stdout(Stdio::piped()).spawn().context("cannot start a tap process")?);
         }
         let (progress, fraction_sum) = (Progress::new("saving records"), Cell::new(0.0));
         let wait_for_tap = async |(child, (name, _)): (&mut Child, &(String, _))| {
@@ -90,7 +91,7 @@ impl LocalCluster<'_> {
             ensure!(status.success(), "tap {name:?} failed ({status})");
             Ok(())
         };
-        try_join_all(self.taps.iter_mut().zip(taps).map(|tap| wait_for_tap(tap))).await?;
+        try_join_all(self.taps.iter_mut().zip(taps).map(wait_for_tap)).await?;
         Ok(())
     }
 

@@ -27,7 +27,8 @@ fn failed_restart_names_the_setting_and_leaves_no_process() {
     let cluster = TestCluster::start(3, &trace.taps, &trace.get_rules_path());
     cluster.stop_nodes();
     let path = cluster.directory.path().join("node-2.toml");
-    fs::write(&path, fs::read_to_string(&path).unwrap().replace("join_window_ms = 30000", "join_window_ms = 7")).unwrap();
+    fs::write(&path, fs::read_to_string(&path).unwrap().replace("join_window_ms = 30000", "join_window_ms = 7"))
+        .unwrap();
     expect_failure(&mut cluster.build_up_command(3), &["node-2", "join_window_ms", "got 7"]);
     assert_eq!(count_processes(cluster.directory.path()), 0);
 }

@@ -20,7 +20,10 @@ fn default_mix_on_two_nodes() {
 
 #[test]
 fn fully_split_skewed_traffic_on_seven_nodes() {
-    check_replay(7, "--seed 2 --taps 9 --rate 10 --duration 90m --split-share 1 --clock-skew 5s --link-failure 10m..70m");
+    check_replay(
+        7,
+        "--seed 2 --taps 9 --rate 10 --duration 90m --split-share 1 --clock-skew 5s --link-failure 10m..70m",
+    );
 }
 
 #[test]
