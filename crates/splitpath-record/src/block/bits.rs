@@ -1,9 +1,9 @@
 //! Branch-free reading and writing of little-endian bit fields.
 
 /// The zero bytes after a bit stream, which let a reader load whole words at any position.
-pub(super) const PADDING_BYTES: usize = 16;
+pub(super) const PADDING_BYTES: usize = 8;
 /// The widest field that fits in one word at any bit offset.
-const MAX_NARROW_WIDTH: u32 = 56;
+pub(super) const MAX_NARROW_WIDTH: u32 = 56;
 
 /// `LOW_BIT_MASKS[n]` has the low `min(n, 64)` bits set.
 static LOW_BIT_MASKS: [u64; 128] = {
@@ -60,12 +60,6 @@ impl<'a> BitWriter<'a> {
         self.write_bits(value >> 32, width.saturating_sub(32));
     }
 
-    /// Like `write_wide_bits`, and faster where `width` is rarely above 56.
-    #[inline(always)]
-    pub fn write_mostly_narrow_bits(&mut self, value: u64, width: u32) {
-        if width <= MAX_NARROW_WIDTH { self.write_bits(value, width) } else { self.write_wide_bits(value, width) }
-    }
-
     /// Returns the bytes written.
     pub fn into_bytes(self) -> &'a [u8] {
         &self.buffer[..self.byte_count + usize::from(self.pending_width > 0)]
@@ -83,14 +77,26 @@ impl<'a> BitReader<'a> {
         Self { bytes, bit_offset: 0 }
     }
 
-    /// Reads a field of up to 64 bits.
+    /// Reads a field of up to 56 bits.
     #[inline(always)]
     pub fn read_bits(&mut self, width: u32) -> u64 {
+        keep_low_bits(self.read_unmasked_bits(width), width)
+    }
+
+    /// Like `read_bits`, but leaves arbitrary bits above the field.
+    #[inline(always)]
+    pub fn read_unmasked_bits(&mut self, width: u32) -> u64 {
         let byte_offset = self.bit_offset / 8;
-        let window = self.bytes.get(byte_offset..byte_offset + PADDING_BYTES).and_then(|bytes| bytes.try_into().ok());
-        let value = window.map_or(0, u128::from_le_bytes) >> (self.bit_offset % 8);
+        let word = self.bytes.get(byte_offset..byte_offset + PADDING_BYTES).and_then(|bytes| bytes.try_into().ok());
+        let value = word.map_or(0, u64::from_le_bytes) >> (self.bit_offset % 8);
         self.bit_offset += width as usize;
-        keep_low_bits(value as u64, width)
+        value
+    }
+
+    /// Reads a field of up to 64 bits.
+    #[inline(always)]
+    pub fn read_wide_bits(&mut self, width: u32) -> u64 {
+        self.read_bits(width.min(32)) | self.read_bits(width.saturating_sub(32)) << 32
     }
 
     #[inline(always)]

@@ -1,6 +1,6 @@
 //! The block header, and the column encodings whose parameters it holds.
 
-use super::bits::{BitReader, BitWriter, get_bit_length, keep_low_bits};
+use super::bits::{BitReader, BitWriter, MAX_NARROW_WIDTH, get_bit_length, keep_low_bits};
 use serde::{Deserialize, Serialize};
 
 pub(super) const FORMAT_VERSION: u8 = 1;
@@ -25,6 +25,9 @@ pub(super) const ENTRY_PREFIX_WIDTH: u32 = FLAGS_WIDTH + PORT_CODE_WIDTH + u16::
 /// record of a pair, the start offset and the duration are zigzag differences from the first record's.
 pub(super) type RecordNumbers = [u64; 6];
 
+/// The high and low words of the inside address, then of the outside address.
+pub(super) type AddressWords = [u64; 4];
+
 #[derive(Serialize, Deserialize)]
 pub(super) struct BlockHeader {
     pub slice_start_ms: u64,
@@ -35,7 +38,7 @@ pub(super) struct BlockHeader {
     pub term_count: u32,
     /// Excludes the empty name, which is not stored.
     pub server_name_count: u32,
-    /// For IPv4 and for IPv6 entries: the high and low words of the inside address, then of the outside address.
+    /// For IPv4 and for IPv6 entries.
     pub address_columns: [[AddressColumn; 4]; 2],
     /// For the first and for the second record of an entry.
     pub number_columns: [NumberColumns; 2],
@@ -65,14 +68,47 @@ impl AddressColumn {
         self.shift < 64 && self.width <= 64
     }
 
+    /// `IS_WIDE` must be true unless the column is known to be at most 56 bits wide.
     #[inline(always)]
-    pub fn write_word(&self, writer: &mut BitWriter, word: u64) {
-        writer.write_wide_bits(keep_low_bits(word >> self.shift, self.width.into()), self.width.into());
+    fn write_word<const IS_WIDE: bool>(&self, writer: &mut BitWriter, word: u64) {
+        let (value, width) = ((word ^ self.common_bits) >> self.shift, self.width.into());
+        if IS_WIDE { writer.write_wide_bits(value, width) } else { writer.write_bits(value, width) }
     }
 
     #[inline(always)]
-    pub fn read_word(&self, reader: &mut BitReader) -> u64 {
-        reader.read_bits(self.width.into()) << self.shift | self.common_bits
+    fn read_word<const IS_WIDE: bool>(&self, reader: &mut BitReader) -> u64 {
+        let value =
+            if IS_WIDE { reader.read_wide_bits(self.width.into()) } else { reader.read_bits(self.width.into()) };
+        value << self.shift ^ self.common_bits
+    }
+}
+
+impl BlockHeader {
+    /// The high words of IPv4 entries are 0, so their columns are skipped.
+    #[inline(always)]
+    pub fn write_addresses(&self, writer: &mut BitWriter, flags: u8, words: AddressWords) {
+        let [ipv4_columns, ipv6_columns] = &self.address_columns;
+        if flags & IS_IPV6 == 0 {
+            ipv4_columns[1].write_word::<false>(writer, words[1]);
+            ipv4_columns[3].write_word::<false>(writer, words[3]);
+        } else {
+            for (column, word) in ipv6_columns.iter().zip(words) {
+                column.write_word::<true>(writer, word);
+            }
+        }
+    }
+
+    #[inline(always)]
+    pub fn read_addresses(&self, reader: &mut BitReader, flags: u8) -> AddressWords {
+        let [ipv4_columns, ipv6_columns] = &self.address_columns;
+        if flags & IS_IPV6 == 0 {
+            return [0, ipv4_columns[1].read_word::<false>(reader), 0, ipv4_columns[3].read_word::<false>(reader)];
+        }
+        let mut words = AddressWords::default();
+        for (column, word) in ipv6_columns.iter().zip(&mut words) {
+            *word = column.read_word::<true>(reader);
+        }
+        words
     }
 }
 
@@ -100,26 +136,81 @@ impl NumberColumns {
             lengths_width += u32::from(width);
         }
         writer.write_bits(lengths, lengths_width);
-        for number in numbers {
-            let width = (number | 1).ilog2();
-            writer.write_mostly_narrow_bits(number & !(1 << width), width);
+        for group in numbers.as_chunks::<3>().0 {
+            let (mut mantissas, mut group_width) = (0, 0);
+            for &number in group {
+                let (mantissa, width) = split_mantissa(number);
+                mantissas |= mantissa.wrapping_shl(group_width);
+                group_width += width;
+            }
+            if group_width <= MAX_NARROW_WIDTH {
+                writer.write_bits(mantissas, group_width);
+            } else {
+                std::hint::cold_path();
+                for &number in group {
+                    let (mantissa, width) = split_mantissa(number);
+                    writer.write_wide_bits(mantissa, width);
+                }
+            }
         }
     }
 
     #[inline(always)]
     pub fn read_numbers(&self, reader: &mut BitReader) -> RecordNumbers {
-        let mut lengths = reader.read_bits(self.length_widths.iter().sum::<u8>().into());
+        let mut lengths = reader.read_unmasked_bits(self.length_widths.iter().sum::<u8>().into());
         let mut numbers = RecordNumbers::default();
-        for (number, length_width) in numbers.iter_mut().zip(self.length_widths) {
-            let length = keep_low_bits(lengths, length_width.into()) as u32;
-            lengths >>= length_width;
-            let leading_bit = u32::from(length > 0);
-            let width = length - leading_bit;
-            *number = reader.read_bits(width) | u64::from(leading_bit).wrapping_shl(width);
+        for (group, length_widths) in
+            numbers.as_chunks_mut::<3>().0.iter_mut().zip(self.length_widths.as_chunks::<3>().0)
+        {
+            let shapes = length_widths.map(|length_width| {
+                let length = keep_low_bits(lengths, length_width.into());
+                lengths >>= length_width;
+                &NUMBER_SHAPES[length as usize % NUMBER_SHAPES.len()]
+            });
+            let group_width = shapes[0].mantissa_width + shapes[1].mantissa_width + shapes[2].mantissa_width;
+            if group_width <= MAX_NARROW_WIDTH {
+                let mut mantissas = reader.read_unmasked_bits(group_width);
+                for (number, shape) in group.iter_mut().zip(shapes) {
+                    *number = mantissas & shape.mantissa_mask | shape.leading_bit;
+                    mantissas >>= shape.mantissa_width;
+                }
+            } else {
+                std::hint::cold_path();
+                for (number, shape) in group.iter_mut().zip(shapes) {
+                    *number = reader.read_wide_bits(shape.mantissa_width) | shape.leading_bit;
+                }
+            }
         }
         numbers
     }
 }
+
+/// Returns the bits of `number` below its leading 1, and how many there are.
+#[inline(always)]
+fn split_mantissa(number: u64) -> (u64, u32) {
+    let width = (number | 1).ilog2();
+    (number & !(1 << width), width)
+}
+
+/// How to rebuild a number from its mantissa.
+#[derive(Clone, Copy)]
+struct NumberShape {
+    leading_bit: u64,
+    mantissa_mask: u64,
+    mantissa_width: u32,
+}
+
+/// The shape for each bit length. The invalid lengths above 64 decode as 0.
+static NUMBER_SHAPES: [NumberShape; 128] = {
+    let mut shapes = [NumberShape { leading_bit: 0, mantissa_mask: 0, mantissa_width: 0 }; 128];
+    let mut width = 0;
+    while width < 64 {
+        shapes[width as usize + 1] =
+            NumberShape { leading_bit: 1 << width, mantissa_mask: (1 << width) - 1, mantissa_width: width };
+        width += 1;
+    }
+    shapes
+};
 
 /// Returns `value - base` as an unsigned number that is small when the difference is.
 #[inline(always)]

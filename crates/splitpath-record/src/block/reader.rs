@@ -3,7 +3,7 @@
 use super::bits::BitReader;
 use super::dictionary::read_values;
 use super::layout::{
-    BlockHeader, COMMON_PORTS, ENTRY_PREFIX_WIDTH, FLAGS_WIDTH, FORMAT_VERSION, IS_INSIDE_SECOND, IS_IPV6, IS_PAIR,
+    BlockHeader, COMMON_PORTS, ENTRY_PREFIX_WIDTH, FLAGS_WIDTH, FORMAT_VERSION, IS_INSIDE_SECOND, IS_PAIR,
     IS_SENDER_SECOND, PORT_CODE_WIDTH, decode_difference,
 };
 use super::{Attributes, BlockEntry, BlockRecord};
@@ -128,11 +128,10 @@ impl<'a> BlockReader<'a> {
         let common_port = COMMON_PORTS[(prefix >> FLAGS_WIDTH) as usize % COMMON_PORTS.len()];
         entry.endpoints[0].port = common_port | reader.read_bits(u16::BITS * u32::from(common_port == 0)) as u16;
         entry.endpoints[1].port = (prefix >> (FLAGS_WIDTH + PORT_CODE_WIDTH)) as u16;
-        let columns = &self.header.address_columns[usize::from(flags & IS_IPV6 != 0)];
+        let words = self.header.read_addresses(reader, flags);
         let inside_index = usize::from(flags & IS_INSIDE_SECOND != 0);
         for order in 0..2 {
-            let high_word = columns[2 * order].read_word(reader);
-            let address = u128::from(high_word) << 64 | u128::from(columns[2 * order + 1].read_word(reader));
+            let address = u128::from(words[2 * order]) << 64 | u128::from(words[2 * order + 1]);
             entry.endpoints[inside_index ^ order].address = Address(address.to_be_bytes());
         }
         flags

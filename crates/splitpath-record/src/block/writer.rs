@@ -271,10 +271,7 @@ fn write_entry(writer: &mut BitWriter, header: &BlockHeader, entry: &PendingEntr
         u64::from(entry.flags) | port_code << FLAGS_WIDTH | u64::from(high_port) << (FLAGS_WIDTH + PORT_CODE_WIDTH);
     let (explicit_port, port_width) = select_unpredictable(port_code == 0, (u64::from(low_port), u16::BITS), (0, 0));
     writer.write_bits(prefix | explicit_port << ENTRY_PREFIX_WIDTH, ENTRY_PREFIX_WIDTH + port_width);
-    let columns = &header.address_columns[usize::from(entry.flags & IS_IPV6 != 0)];
-    for (column, word) in columns.iter().zip(entry.get_address_words()) {
-        column.write_word(writer, word);
-    }
+    header.write_addresses(writer, entry.flags, entry.get_address_words());
     header.number_columns[0].write_numbers(writer, entry.records[0].to_numbers());
     if entry.flags & IS_PAIR != 0 {
         header.number_columns[1].write_numbers(writer, entry.records[1].to_numbers());
