@@ -203,6 +203,15 @@ impl Decoder for CsvDecoder {
     }
 
     fn scan_unit(&mut self, input: &[u8], is_last: bool, min_start_ms: &mut u64) -> DecodeResult {
+        if let Some(header) = &self.header
+            && let Some((field, length)) =
+                self.splitter.find_unquoted_field(input, header.field_indexes[Column::Start as usize].into())
+            && let Ok(start_ms) = self.parser.times.parse_field(field)
+        {
+            *min_start_ms = start_ms.min(*min_start_ms);
+            return Ok(length);
+        }
+
         self.read_row(input, is_last, |parser, fields| {
             *min_start_ms = parser.parse_time(fields, Column::Start)?.min(*min_start_ms);
             Ok(())

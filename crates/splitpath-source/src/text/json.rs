@@ -28,7 +28,7 @@ impl JsonDecoder {
 
     /// Passes the next object to `parse_object`, or skips one byte between objects.
     #[inline(always)]
-    fn read_object(
+    fn read_object<const NEEDS_ONLY_START: bool>(
         &mut self,
         input: &[u8],
         is_last: bool,
@@ -37,7 +37,7 @@ impl JsonDecoder {
         if input.first() != Some(&b'{') {
             return self.read_separator(input, is_last);
         }
-        let object = match self.splitter.split_object(input) {
+        let object = match self.splitter.split_object::<NEEDS_ONLY_START>(input) {
             Ok(object) => object,
             Err(ObjectError::Incomplete) if !is_last => return Ok(0),
             Err(ObjectError::Incomplete) => {
@@ -85,11 +85,11 @@ impl JsonDecoder {
 
 impl Decoder for JsonDecoder {
     fn decode_unit(&mut self, input: &[u8], is_last: bool, emit_record: &mut dyn FnMut(&Record)) -> DecodeResult {
-        self.read_object(input, is_last, |parser, object| parser.parse_record(object, emit_record))
+        self.read_object::<false>(input, is_last, |parser, object| parser.parse_record(object, emit_record))
     }
 
     fn scan_unit(&mut self, input: &[u8], is_last: bool, min_start_ms: &mut u64) -> DecodeResult {
-        self.read_object(input, is_last, |parser, object| {
+        self.read_object::<true>(input, is_last, |parser, object| {
             *min_start_ms = parser.parse_time(object, Column::Start)?.min(*min_start_ms);
             Ok(())
         })

@@ -61,7 +61,7 @@ impl FieldError {
 }
 
 pub(super) struct RecordParser {
-    times: TimeParser,
+    pub times: TimeParser,
     /// Lower-case copies of the evidence fields, where the input is not already in lower case.
     evidence_buffers: [Vec<u8>; 3],
 }
