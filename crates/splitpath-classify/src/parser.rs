@@ -2,6 +2,7 @@
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use ipnet::IpNet;
+use regex_syntax::hir::{Class, ClassUnicode, ClassUnicodeRange, Hir, HirKind};
 use serde::Deserialize;
 use splitpath_record::{MAX_SERVER_NAME_BYTES, protocol, trim_server_name};
 use std::net::IpAddr;
@@ -27,7 +28,7 @@ pub(crate) struct RuleDefinition {
     /// A condition was written as `[]`, so the rule matches nothing.
     pub has_empty_list: bool,
     pub server_names: Vec<Vec<u8>>,
-    pub server_name_patterns: Vec<regex_syntax::hir::Hir>,
+    pub server_name_patterns: Vec<Hir>,
     pub server_prefixes: Vec<IpNet>,
     pub server_ports: Vec<RangeInclusive<u16>>,
     pub protocols: Vec<RangeInclusive<u16>>,
@@ -164,14 +165,31 @@ fn parse_server_name(value: &Value) -> Result<Vec<u8>> {
     Ok(name)
 }
 
-fn parse_pattern(value: &Value) -> Result<regex_syntax::hir::Hir> {
+fn parse_pattern(value: &Value) -> Result<Hir> {
     let pattern = get_string(value)?;
     ensure!(
         pattern.len() <= MAX_PATTERN_BYTES,
         "a pattern has {} bytes; the limit is {MAX_PATTERN_BYTES}",
         pattern.len()
     );
-    Ok(regex_syntax::ParserBuilder::new().utf8(false).build().parse(pattern)?)
+    Ok(remove_upper_case(&regex_syntax::ParserBuilder::new().utf8(false).build().parse(pattern)?))
+}
+
+/// Removes groups, and the letters A to Z from classes. Names are in lower case, so the pattern matches the same
+/// names, but a case-insensitive one gains literals by which it can be indexed.
+fn remove_upper_case(pattern: &Hir) -> Hir {
+    match pattern.kind() {
+        HirKind::Class(Class::Unicode(class)) => {
+            let mut class = class.clone();
+            class.difference(&ClassUnicode::new([ClassUnicodeRange::new('A', 'Z')]));
+            Hir::class(Class::Unicode(class))
+        }
+        HirKind::Capture(capture) => remove_upper_case(&capture.sub),
+        HirKind::Repetition(repetition) => Hir::repetition(repetition.with(remove_upper_case(&repetition.sub))),
+        HirKind::Concat(parts) => Hir::concat(parts.iter().map(remove_upper_case).collect()),
+        HirKind::Alternation(branches) => Hir::alternation(branches.iter().map(remove_upper_case).collect()),
+        _ => pattern.clone(),
+    }
 }
 
 fn parse_prefix(value: &Value) -> Result<IpNet> {
