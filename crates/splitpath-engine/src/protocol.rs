@@ -65,7 +65,7 @@ impl SliceExtent {
     pub fn merge(&mut self, other: Self) {
         if self.sequences.is_empty() {
             self.sequences = other.sequences;
-        } else if !other.sequences.is_empty() {
+        } else {
             self.sequences =
                 self.sequences.start.min(other.sequences.start)..self.sequences.end.max(other.sequences.end);
         }

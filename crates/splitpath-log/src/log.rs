@@ -164,9 +164,13 @@ impl Log {
         self.run_query(move |reader| reader.list_blocks(stream, &sequences, &time_ms)).await
     }
 
-    /// Returns the watermark and quality counters of each batch of `sequences` whose source had defects.
+    /// Returns the sequence, watermark and quality counters of each batch of `sequences` whose source had defects.
     /// Reads only the index. Fails unless all of `sequences` are held.
-    pub async fn list_quality(&self, stream: StreamId, sequences: &SequenceSet) -> Result<Vec<(u64, SourceQuality)>> {
+    pub async fn list_quality(
+        &self,
+        stream: StreamId,
+        sequences: &SequenceSet,
+    ) -> Result<Vec<(u64, (u64, SourceQuality))>> {
         let sequences = sequences.clone();
         self.run_query(move |reader| reader.list_quality(stream, &sequences)).await
     }

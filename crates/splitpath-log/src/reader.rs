@@ -72,9 +72,9 @@ impl Reader {
         Ok(blocks.collect())
     }
 
-    pub fn list_quality(&self, stream: StreamId, sequences: &SequenceSet) -> Result<Vec<QualityRow>> {
+    pub fn list_quality(&self, stream: StreamId, sequences: &SequenceSet) -> Result<Vec<(u64, QualityRow)>> {
         let rows = self.list_rows(stream, sequences, Section::Quality..=Section::Quality)?;
-        Ok(rows.into_iter().map(|row| row.value).collect())
+        Ok(rows.into_iter().map(|row| (row.sequence, row.value)).collect())
     }
 
     /// Returns the rows of `sections` in ascending order of sequence. Fails unless all of `sequences` are held.

@@ -62,7 +62,11 @@ impl Storage {
     }
 
     /// See [`Log::list_quality`].
-    pub async fn list_quality(&self, stream: StreamId, sequences: &SequenceSet) -> Result<Vec<(u64, SourceQuality)>> {
+    pub async fn list_quality(
+        &self,
+        stream: StreamId,
+        sequences: &SequenceSet,
+    ) -> Result<Vec<(u64, (u64, SourceQuality))>> {
         self.log.list_quality(stream, sequences).await
     }
 

@@ -88,11 +88,10 @@ impl Catalog {
             if let Some(quality) = extent.quality.take() {
                 *step.counters.quality.entry(counter_key).or_default() += *quality;
             }
-            if !extent.sequences.is_empty() {
-                *step.counters.traffic.entry(counter_key).or_default() += extent.counters;
-                step.byte_count += extent.byte_count;
-                streams.entry(stream).or_default().merge(extent);
-            }
+
+            *step.counters.traffic.entry(counter_key).or_default() += extent.counters;
+            step.byte_count += extent.byte_count;
+            streams.entry(stream).or_default().merge(extent);
         }
         for (stream, extent) in streams {
             // Batches between the remaining ranges may have been deleted.
@@ -119,5 +118,69 @@ impl Catalog {
             }
             position.remaining = position.remaining.intersection(&needed);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use proptest::collection::{btree_set, vec};
+    use splitpath_record::time::SLICE_MS;
+    use std::collections::BTreeSet;
+
+    const STREAM: StreamId = StreamId { tap: 0, epoch: 0 };
+
+    /// Each batch is the set of slice indexes for which it has a block of one byte.
+    fn survey_batches(batches: &[BTreeSet<u64>], sequences: &SequenceSet) -> Survey {
+        let mut survey = Survey::new();
+        for sequence in sequences.iter() {
+            for slice_index in &batches[sequence as usize] {
+                let extent = SliceExtent { sequences: sequence..sequence + 1, byte_count: 1, ..SliceExtent::default() };
+                survey.entry(slice_index * SLICE_MS).or_default().merge(extent);
+            }
+        }
+        survey
+    }
+
+    proptest::proptest! {
+        #[test]
+        fn steps_read_every_block_once_across_reloads(
+            batches in vec(btree_set(0..60u64, 0..3), 0..80),
+            target_bytes in 1..8u64,
+            reload_period in 1..5usize,
+        ) {
+            let batch_count = batches.len() as u64;
+            let mut catalog = Catalog::new(0, LogPosition::new());
+            catalog.add_new_batches(STREAM, batch_count, survey_batches(&batches, &(0..batch_count).into()));
+            let (mut unread, mut start_ms) = (batches.clone(), 0);
+            for step_index in 0.. {
+                let remaining = catalog.get_position()[&STREAM].remaining.clone();
+                if step_index % reload_period == 0 {
+                    catalog = Catalog::new(start_ms, catalog.get_position().clone());
+                    catalog.add_remaining_batches(STREAM, survey_batches(&batches, &remaining));
+                }
+                if !catalog.has_input_before(60 * SLICE_MS) {
+                    break;
+                }
+                let step = catalog.take_step(60 * SLICE_MS, target_bytes);
+                let (_, sequences, _) = &step.streams[0];
+                assert!(sequences.is_subset(&remaining));
+                let read_blocks = sequences.iter().map(|sequence| {
+                    unread[sequence as usize].extract_if(start_ms / SLICE_MS..step.end_ms / SLICE_MS, |_| true).count()
+                });
+                assert_eq!(read_blocks.sum::<usize>() as u64, step.byte_count);
+                start_ms = step.end_ms;
+            }
+            assert!(unread.iter().all(BTreeSet::is_empty));
+            assert_eq!(catalog.take_late_slices(), None);
+        }
+    }
+
+    #[test]
+    fn only_new_blocks_of_planned_slices_are_late() {
+        let mut catalog = Catalog::new(5 * SLICE_MS, LogPosition::new());
+        catalog.add_new_batches(STREAM, 1, survey_batches(&[BTreeSet::from([2, 4, 5])], &(0..1).into()));
+        assert_eq!(catalog.take_late_slices(), Some(2 * SLICE_MS..=4 * SLICE_MS));
+        assert_eq!(catalog.take_step(6 * SLICE_MS, 100).byte_count, 1);
     }
 }

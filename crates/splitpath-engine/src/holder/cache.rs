@@ -155,3 +155,57 @@ impl<T> Entry<T> {
         Arc::strong_count(&self.cell) == 1 && self.accessed_at.elapsed() >= duration
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::ops::Range;
+
+    const CHUNK_BYTES: usize = 1 << 20;
+    const FIRST_HALF: Range<u16> = 0..2048;
+    const SECOND_HALF: Range<u16> = 2048..4096;
+
+    /// Requests the chunk that starts at `sequence`, and returns whether it had to be loaded.
+    async fn request_chunk(cache: &ChunkCache<()>, sequence: u64, partitions: Range<u16>) -> bool {
+        let stream = StreamId { tap: 0, epoch: 0 };
+        let selection = BlockSelection { stream, sequences: (sequence..100).into(), time_ms: 0..1 };
+        let request = FetchRecords { revision: 0, selection, partitions: partitions.into(), is_replay: false };
+        let mut is_loaded = false;
+        let load = async {
+            is_loaded = true;
+            Ok(((), CHUNK_BYTES))
+        };
+        cache.get_or_load(&request, load).await.unwrap();
+        is_loaded
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn fast_owner_waits_so_that_each_chunk_is_loaded_once() {
+        let cache = &ChunkCache::new(3 * CHUNK_BYTES);
+        let count_loads = async |partitions: Range<u16>, delay| {
+            let mut load_count = 0;
+            for sequence in 0..20 {
+                tokio::time::sleep(delay).await;
+                load_count += usize::from(request_chunk(cache, sequence, partitions.clone()).await);
+                assert!(cache.state.lock().entries.len() <= 3);
+            }
+            load_count
+        };
+        let owners = [count_loads(FIRST_HALF, Duration::ZERO), count_loads(SECOND_HALF, Duration::from_secs(1))];
+        assert_eq!(futures::future::join_all(owners).await, [20, 0]);
+        assert!(cache.state.lock().entries.is_empty());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn stalled_owner_delays_others_for_a_bounded_time_and_never_waits_itself() {
+        let (cache, started_at) = (ChunkCache::new(3 * CHUNK_BYTES), Instant::now());
+        for sequence in 0..6 {
+            request_chunk(&cache, sequence, FIRST_HALF).await;
+        }
+        assert_eq!(started_at.elapsed(), RESERVATION_TIMEOUT);
+        for sequence in 0..6 {
+            assert_eq!(request_chunk(&cache, sequence, SECOND_HALF).await, sequence < 3);
+        }
+        assert_eq!(started_at.elapsed(), RESERVATION_TIMEOUT);
+    }
+}

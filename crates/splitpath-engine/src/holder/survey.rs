@@ -35,9 +35,18 @@ impl Holder {
                 });
             }
         }
-        for (time_ms, quality) in storage.list_quality(stream, &held.intersection(&(0..end_sequence).into())).await? {
-            let extent = SliceExtent { quality: Some(Box::new(quality)), ..SliceExtent::default() };
-            survey.entry(align_down(time_ms, SLICE_MS)).or_default().merge(extent);
+        let qualities = storage.list_quality(stream, &held.intersection(&(0..end_sequence).into())).await?;
+        for (sequence, (watermark_ms, quality)) in qualities {
+            // A final watermark can be years after its batch's records, in an hour that nobody looks at.
+            let batch = blocks[blocks.partition_point(|block| block.sequence < sequence)..].iter();
+            let slices_ms = batch.take_while(|block| block.sequence == sequence).map(|block| block.info.slice_start_ms);
+            let slice_start_ms = align_down(watermark_ms, SLICE_MS).min(slices_ms.max().unwrap_or(u64::MAX));
+            let (sequences, quality) = (sequence..sequence + 1, Some(Box::new(quality)));
+            survey.entry(slice_start_ms).or_default().merge(SliceExtent {
+                sequences,
+                quality,
+                ..SliceExtent::default()
+            });
         }
         Ok(Page { end_sequence, content: survey })
     }

@@ -97,7 +97,8 @@ pub async fn check_content(log: &Log, time_ms: Range<u64>) {
         let (mut expected_blocks, mut expected_quality) = (Vec::new(), Vec::new());
         for (sequence, Batch { header, mut payload }) in batches {
             assert_eq!(inventory.late.contains(sequence), header.blocks.iter().any(|info| info.is_late));
-            expected_quality.extend((header.quality.socket_drops > 0).then_some((header.watermark_ms, header.quality)));
+            expected_quality
+                .extend((header.quality.socket_drops > 0).then_some((sequence, (header.watermark_ms, header.quality))));
             expected_blocks
                 .extend(header.blocks.iter().map(|info| (sequence, *info, payload.split_to(info.length as usize))));
         }

@@ -6,6 +6,8 @@
 mod correction;
 mod coverage;
 mod plan;
+#[cfg(test)]
+mod tests;
 mod track;
 
 pub use correction::Correction;

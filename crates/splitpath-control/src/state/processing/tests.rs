@@ -1,0 +1,130 @@
+use super::*;
+use crate::state::archive::ArchiveState;
+use crate::{Command, Initialization, MembershipCommand, NodeDescriptor};
+use splitpath_record::time::{HOUR_MS, SLICE_MS};
+use splitpath_record::{BlobRef, Digest, PartitionSet};
+
+/// Returns the time at which the hour before `hour_index` closes.
+fn get_close_ms(hour_index: u64) -> u64 {
+    hour_index * HOUR_MS + SLICE_MS
+}
+
+/// A cluster of the nodes 1, 2 and 3.
+struct Cluster(ClusterState);
+
+impl Cluster {
+    fn new() -> Self {
+        let nodes = (1..=3).map(|id| NodeDescriptor { id, name: id.to_string(), address: id.to_string() }).collect();
+        let mut cluster = Self(ClusterState::default());
+        assert!(cluster.apply_command(Command::Initialize(Initialization { nodes, ..Initialization::default() })));
+        cluster
+    }
+
+    /// Returns whether `command` was accepted.
+    fn apply_command(&mut self, command: Command) -> bool {
+        let mut next = self.0.clone();
+        next.apply_command(command).map(|()| self.0 = next).is_ok()
+    }
+
+    fn change_track(&mut self, revision: Revision, change: TrackChange) -> bool {
+        self.apply_command(Command::Processing(ProcessingCommand::Track { revision, change }))
+    }
+
+    fn get_track(&self, revision: Revision) -> &Track {
+        self.0.processing.find_track(revision).unwrap()
+    }
+
+    fn plan_step(&mut self, revision: Revision, end_ms: u64, boundary: Boundary) {
+        let track = self.get_track(revision);
+        let step = Step { time_ms: track.planned_until_ms..end_ms, boundary, ..Step::default() };
+        let step = Some((step, InputCounters::default()));
+        let plan = Plan { plan_index: track.plan_count, ready_until_ms: end_ms, step, ..Plan::default() };
+        assert!(self.change_track(revision, TrackChange::Plan(plan.clone())));
+        assert!(!self.change_track(revision, TrackChange::Plan(plan)));
+    }
+
+    fn add_late_slice(&mut self, revision: Revision, slice_ms: u64) {
+        let plan_index = self.get_track(revision).plan_count;
+        let plan = Plan { plan_index, late_slices_ms: Some(slice_ms..=slice_ms), ..Plan::default() };
+        assert!(self.change_track(revision, TrackChange::Plan(plan)));
+    }
+
+    fn commit_part(&mut self, revision: Revision, owner: NodeId, output: Output, partitions: PartitionSet) -> bool {
+        let blob = BlobRef { digest: Digest::default(), length: 0, holders: Vec::new() };
+        self.change_track(revision, TrackChange::Commit { owner, output, parts: vec![Part { partitions, blob }] })
+    }
+
+    /// Plans, commits, checkpoints and sums one span.
+    fn process_until(&mut self, revision: Revision, end_ms: u64) {
+        self.plan_step(revision, end_ms, Boundary::Checkpoint);
+        for (owner, partitions) in self.0.membership.assignment.clone() {
+            for kind in [OutputKind::Totals, OutputKind::LiveFlows] {
+                assert!(self.commit_part(revision, owner, Output { time_ms: end_ms, kind }, partitions.clone()));
+            }
+        }
+        assert!(
+            self.change_track(revision, TrackChange::Sum(SpanSum { end_ms, open_hours: None, closed_hours: None }))
+        );
+    }
+
+    fn publish_until(&mut self, revision: Revision, hour_index: u64) -> bool {
+        let expected = self.0.archive.clone();
+        let next = ArchiveState { published_until_ms: hour_index * HOUR_MS, ..expected.clone() };
+        self.change_track(revision, TrackChange::Publish(ArchiveCommand { expected, next }))
+    }
+}
+
+#[test]
+fn commits_cover_each_partition_once_whatever_a_stale_owner_does() {
+    let mut cluster = Cluster::new();
+    let original = cluster.0.membership.assignment.clone();
+    let output = Output { time_ms: HOUR_MS, kind: OutputKind::Totals };
+    cluster.plan_step(0, HOUR_MS, Boundary::Commit);
+    assert!(cluster.commit_part(0, 1, output, original[&1].clone()));
+    assert!(!cluster.commit_part(0, 1, output, original[&1].clone()));
+    assert!(cluster.apply_command(Command::Membership(MembershipCommand::MarkDown(vec![3]))));
+    assert!(!cluster.commit_part(0, 3, output, original[&3].clone()));
+    for (owner, partitions) in cluster.get_track(0).spans[0].totals.pending.clone() {
+        assert!(cluster.commit_part(0, owner, output, partitions));
+    }
+    let totals = &cluster.get_track(0).spans[0].totals;
+    let mut committed: Vec<_> = totals.parts.iter().flat_map(|part| part.partitions.iter()).collect();
+    committed.sort_unstable();
+    assert!(totals.is_complete() && PartitionSet::all().iter().eq(committed));
+}
+
+#[test]
+fn hour_is_published_only_after_its_join_window_is_summed() {
+    let mut cluster = Cluster::new();
+    cluster.process_until(0, HOUR_MS);
+    assert!(!cluster.publish_until(0, 1));
+    cluster.process_until(0, get_close_ms(1));
+    assert!(cluster.publish_until(0, 1));
+    assert!(cluster.get_track(0).steps.is_empty() && cluster.get_track(0).closed_hours.is_empty());
+}
+
+#[test]
+fn late_record_of_an_open_hour_delays_it_by_one_correction() {
+    let mut cluster = Cluster::new();
+    cluster.process_until(0, 10 * SLICE_MS);
+    cluster.process_until(0, 20 * SLICE_MS);
+    cluster.add_late_slice(0, 19 * SLICE_MS);
+    cluster.process_until(0, get_close_ms(1));
+    assert!(!cluster.publish_until(0, 1));
+    assert!(cluster.change_track(0, TrackChange::StartCorrection));
+    assert_eq!(cluster.get_track(1).planned_until_ms, 10 * SLICE_MS);
+    assert!(!cluster.publish_until(1, 0));
+    cluster.process_until(1, get_close_ms(1));
+    cluster.add_late_slice(1, 19 * SLICE_MS);
+    assert!(cluster.publish_until(1, 1));
+    assert_eq!((cluster.0.processing.live.revision, cluster.0.processing.live.stale_from_ms), (1, Some(19 * SLICE_MS)));
+}
+
+#[test]
+fn late_record_of_a_closed_hour_does_not_delay_later_hours() {
+    let mut cluster = Cluster::new();
+    cluster.process_until(0, get_close_ms(1));
+    cluster.add_late_slice(0, SLICE_MS);
+    cluster.process_until(0, get_close_ms(2));
+    assert!(cluster.publish_until(0, 2));
+}
