@@ -1,39 +1,76 @@
 //! Access to the control state for taps and the command line.
-#![allow(unused)]
 
+use crate::locator::{Locator, REQUEST_TIMEOUT};
+use crate::protocol::{Propose, ReadState};
 use crate::{ClusterState, Command, ControlError};
+use bytes::Bytes;
+use parking_lot::Mutex;
 use splitpath_runtime::{Environment, Rpc, RpcError};
 use std::sync::Arc;
 use std::time::Duration;
 
+/// A client of a cluster. It starts from the configured addresses, and learns the members' from each state it fetches.
 #[derive(Clone)]
-pub struct ControlClient {}
+pub struct ControlClient {
+    locator: Arc<Locator>,
+    cached_state: Arc<Mutex<Arc<ClusterState>>>,
+    /// The node that last answered `call_any`.
+    preferred_address: Arc<Mutex<String>>,
+}
 
 impl ControlClient {
     pub fn new(environment: Environment, addresses: Vec<String>) -> Self {
-        todo!()
+        let locator = Arc::new(Locator::new(environment, addresses));
+        Self { locator, cached_state: Arc::default(), preferred_address: Arc::default() }
     }
+
     pub fn environment(&self) -> &Environment {
-        todo!()
+        &self.locator.environment
     }
-    /// Returns a state with every command committed before this call, without secrets. Retries for up to 10 s.
+
+    /// Returns a state with every command committed before this call, without secrets. Retries for 10 s.
     pub async fn fetch_state(&self) -> Result<Arc<ClusterState>, ControlError> {
-        todo!()
+        let cached = self.cached_state.lock().clone();
+        let request = ReadState { cluster_id: cached.settings.cluster_id, version: cached.version };
+        let Some(state) = self.locator.call_leader(&request, REQUEST_TIMEOUT).await?.map(Arc::new) else {
+            return Ok(cached);
+        };
+        self.locator.update_addresses(&state);
+        *self.cached_state.lock() = state.clone();
+        Ok(state)
     }
-    /// Commits `command`, retrying for up to 10 s.
+
+    /// Commits `command`, retrying for 10 s.
     pub async fn propose(&self, command: Command) -> Result<(), ControlError> {
-        todo!()
+        Ok(self.locator.call_leader(&Propose(command), REQUEST_TIMEOUT).await?.result?)
     }
+
     /// Tries each known node once, with `timeout` for each, and returns the first successful response.
     pub async fn call_any<R: Rpc>(&self, request: &R, timeout: Duration) -> Result<R::Response, RpcError> {
-        todo!()
+        Ok(self.call_any_with_body(request, timeout).await?.0)
     }
+
     /// Like `call_any`, and also returns the body of the response.
     pub async fn call_any_with_body<R: Rpc>(
         &self,
         request: &R,
         timeout: Duration,
-    ) -> Result<(R::Response, bytes::Bytes), RpcError> {
-        todo!()
+    ) -> Result<(R::Response, Bytes), RpcError> {
+        let preferred_address = self.preferred_address.lock().clone();
+        let mut addresses = self.locator.list_addresses();
+        addresses.sort_by_key(|address| *address != preferred_address);
+        let mut failure = RpcError::Unreachable("no node address is configured".into());
+        for address in addresses {
+            match self.environment().call_with_body(&address, request, Vec::new(), timeout).await {
+                Ok(response) => {
+                    *self.preferred_address.lock() = address;
+                    return Ok(response);
+                }
+                // The error of a node that answered is more informative than that of one that did not.
+                Err(error) if matches!(failure, RpcError::Unreachable(_)) => failure = error,
+                Err(_) => {}
+            }
+        }
+        Err(failure)
     }
 }

@@ -1,12 +1,29 @@
 //! A node's handle to the control state.
-#![allow(unused)]
 
-use crate::{BootstrapConfig, ClusterState, Command, Rejection};
+use crate::identity::Identity;
+use crate::locator::{Locator, REQUEST_TIMEOUT};
+use crate::protocol::{Propose, ReadVersion};
+use crate::raft::network::ClientFactory;
+use crate::raft::state_machine::StateMachine;
+use crate::raft::store::Store;
+use crate::raft::{self, Raft, SeededRuntime};
+use crate::service::Service;
+use crate::{
+    BootstrapConfig, ClusterState, Command, Initialization, NodeDescriptor, Rejection, bootstrap, follower, leader,
+};
+use anyhow::{Context, anyhow, ensure};
+use openraft::async_runtime::WatchReceiver;
 use splitpath_record::NodeId;
 use splitpath_runtime::{Environment, Router};
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 use tokio::sync::watch;
+use tokio::task::AbortHandle;
+use tokio::time::timeout;
+
+/// The limit of each step of `shut_down`.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_millis(300);
 
 #[derive(Clone, Debug)]
 pub struct ControlConfig {
@@ -30,53 +47,156 @@ pub enum ControlError {
     Unavailable(String),
 }
 
+/// The control service of a node. Its tasks run until `shut_down`, or until the runtime stops.
 #[derive(Clone)]
-pub struct Control {}
+pub struct Control {
+    service: Arc<Service>,
+    tasks: Arc<[AbortHandle]>,
+}
 
 impl Control {
     /// Opens the directory and registers the handlers. Does not wait for a quorum.
     pub async fn start(environment: Environment, config: ControlConfig, router: &Router) -> anyhow::Result<Self> {
-        todo!()
+        let stored_identity = Identity::read_file(&environment, &config.directory).await?;
+        let identity = stored_identity.unwrap_or_else(|| Identity::generate(&environment));
+        let node = NodeDescriptor { id: identity.node_id, name: config.name.clone(), address: config.address.clone() };
+        check_config(&config, &node)?;
+        if stored_identity.is_none() {
+            identity.write_file(&environment, &config.directory).await?;
+        }
+
+        // The file is named after the node id, so that a new identity never inherits a log.
+        let store = Store::open(environment.clone(), config.directory.join(format!("raft-{:016x}", node.id))).await?;
+        let writer_task = tokio::spawn(store.clone().run_writer()).abort_handle();
+        let state_machine = StateMachine::new(store.clone());
+        let applied = state_machine.subscribe();
+        let clients = ClientFactory { environment: environment.clone() };
+        let raft = Raft::new(node.id, Arc::new(raft::create_config()), clients, store, state_machine);
+        let raft = SeededRuntime::scope(environment.host.generate_random(), raft).await.context("cannot start Raft")?;
+
+        let service = Arc::new(Service {
+            locator: Locator::new(environment.clone(), config.seeds.clone()),
+            environment,
+            config,
+            node,
+            identity: identity.into(),
+            raft,
+            applied,
+            heartbeats: Default::default(),
+            state: Default::default(),
+            leader: Default::default(),
+            is_ready: Default::default(),
+            failure: Default::default(),
+        });
+        raft::network::register_handlers(&service, router);
+        leader::handlers::register_handlers(&service, router);
+        follower::register_handlers(&service, router);
+        bootstrap::register_handlers(&service, router);
+        let tasks = SeededRuntime::scope(service.environment.host.generate_random(), run_tasks(service.clone()));
+        Ok(Self { service, tasks: [writer_task, tokio::spawn(tasks).abort_handle()].into() })
     }
+
     pub fn node_id(&self) -> NodeId {
-        todo!()
+        self.service.node.id
     }
+
     /// Returns the local copy of the state. It is empty until it has caught up, and never goes back.
     pub fn get_state(&self) -> Arc<ClusterState> {
-        todo!()
+        self.service.state.borrow().clone()
     }
+
     pub fn subscribe(&self) -> watch::Receiver<Arc<ClusterState>> {
-        todo!()
+        self.service.state.subscribe()
     }
+
     /// Watches the leader that this node is in contact with.
     pub fn subscribe_leader(&self) -> watch::Receiver<Option<NodeId>> {
-        todo!()
+        self.service.leader.subscribe()
     }
+
+    /// A deposed leader can return `true` for a few more seconds.
     pub fn is_leader(&self) -> bool {
-        todo!()
+        *self.service.leader.borrow() == Some(self.node_id())
     }
+
     /// Runs a future from `create_task` whenever this node becomes leader, and drops it when that ends. Never returns.
-    pub async fn run_while_leader<F: Future<Output = ()>>(&self, create_task: impl FnMut() -> F) {
-        todo!()
+    pub async fn run_while_leader<F: Future<Output = ()>>(&self, mut create_task: impl FnMut() -> F) {
+        let (mut leader, own_id) = (self.subscribe_leader(), Some(self.node_id()));
+        loop {
+            _ = leader.wait_for(|leader| *leader == own_id).await;
+            tokio::select! {
+                biased;
+                _ = leader.wait_for(|leader| *leader != own_id) => {}
+                _ = futures::future::join(create_task(), std::future::pending::<()>()) => {}
+            }
+        }
     }
+
     /// Waits until this node is a member and its state has every command committed before this process started.
     pub async fn wait_until_ready(&self) {
-        todo!()
+        _ = self.service.is_ready.subscribe().wait_for(|&is_ready| is_ready).await;
     }
+
     /// Returns the local state once it has every command committed before this call.
     pub async fn fetch_state(&self) -> Result<Arc<ClusterState>, ControlError> {
-        todo!()
+        self.wait_for_version(self.service.locator.call_leader(&ReadVersion, REQUEST_TIMEOUT).await?).await?;
+        Ok(self.get_state())
     }
-    /// Commits `command`, retrying for up to 10 s. Returns, also on a rejection, once the local state reflects it.
+
+    /// Commits `command`, retrying for 10 s. Returns, also on a rejection, once the local state reflects it.
     pub async fn propose(&self, command: Command) -> Result<(), ControlError> {
-        todo!()
+        let outcome = self.service.locator.call_leader(&Propose(command), REQUEST_TIMEOUT).await?;
+        self.wait_for_version(outcome.version).await?;
+        Ok(outcome.result?)
     }
-    /// Returns when this node cannot continue, for example because the operator removed it. The process should exit.
+
+    /// Returns when this node cannot continue, for example because the cluster refuses it. The process should exit.
     pub async fn wait_for_failure(&self) -> anyhow::Error {
-        todo!()
+        _ = self.service.failure.subscribe().wait_for(Option::is_some).await;
+        anyhow!(self.service.failure.borrow().clone().unwrap_or_default())
     }
+
     /// Hands over the leadership, if any, and stops all tasks.
     pub async fn shut_down(&self) {
-        todo!()
+        let raft = &self.service.raft;
+        let metrics = raft.metrics().borrow_watched().clone();
+        let state = self.get_state();
+        let voters =
+            metrics.membership_config.voter_ids().filter(|&node| node != metrics.id && state.membership.is_up(node));
+        if let Some(replication) = &metrics.replication
+            && let Some(successor) = voters.max_by_key(|node| replication.get(node))
+            && raft.trigger().transfer_leader(successor).await.is_ok()
+        {
+            _ = raft.wait(Some(SHUTDOWN_TIMEOUT)).current_leader(successor, "leadership transfer").await;
+        }
+        _ = timeout(SHUTDOWN_TIMEOUT, raft.shutdown()).await;
+        self.tasks.iter().for_each(AbortHandle::abort);
+        self.service.leader.send_replace(None);
     }
+
+    async fn wait_for_version(&self, version: u64) -> Result<(), ControlError> {
+        timeout(REQUEST_TIMEOUT, self.subscribe().wait_for(|state| state.version >= version))
+            .await
+            .map(drop)
+            .map_err(|_| ControlError::Unavailable(format!("this node did not receive state version {version}")))
+    }
+}
+
+/// Fails on settings that the first command would be rejected for, before anything is written.
+fn check_config(config: &ControlConfig, node: &NodeDescriptor) -> anyhow::Result<()> {
+    ensure!(!config.seeds.is_empty(), "seeds must list at least one node address");
+    let config = config.bootstrap.clone().unwrap_or_default();
+    config.join.check_limits()?;
+    let initialization = Initialization { config, nodes: vec![node.clone()], ..Initialization::default() };
+    Ok(ClusterState::default().apply_command(Command::Initialize(initialization))?)
+}
+
+async fn run_tasks(service: Arc<Service>) {
+    let result = futures::try_join!(
+        bootstrap::create_raft_group(&service),
+        leader::run_leader_tasks(&service),
+        follower::follow_leader(&service),
+    );
+    service.leader.send_replace(None);
+    service.failure.send_replace(result.err().map(|error| format!("{error:#}")));
 }

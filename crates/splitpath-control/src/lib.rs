@@ -1,7 +1,15 @@
 //! The replicated control state and its Raft adapter.
 
+mod bootstrap;
 mod client;
 mod control;
+mod follower;
+mod identity;
+mod leader;
+mod locator;
+mod protocol;
+mod raft;
+mod service;
 pub mod state;
 
 pub use client::ControlClient;

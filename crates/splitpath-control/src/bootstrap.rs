@@ -1,0 +1,82 @@
+//! Creates a cluster, exactly once.
+//!
+//! An empty disk alone proves nothing. The seed with the lowest address creates the Raft group only after every seed
+//! has confirmed that it has the same seeds and has never been in a cluster.
+
+use crate::leader::voters::MAX_VOTER_COUNT;
+use crate::protocol::{Identification, Identify};
+use crate::service::Service;
+use crate::{Command, Initialization, leader};
+use anyhow::Context;
+use openraft::BasicNode;
+use splitpath_runtime::{Request, Router};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::time::{Instant, sleep};
+
+const IDENTIFY_TIMEOUT: Duration = Duration::from_secs(3);
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(20);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
+
+pub fn register_handlers(service: &Arc<Service>, router: &Router) {
+    service.register_handler(router, async |service, _: Request<Identify>| identify_node(&service).await);
+}
+
+async fn identify_node(service: &Service) -> anyhow::Result<Identification> {
+    let mut seeds = service.config.seeds.clone();
+    seeds.sort();
+    Ok(Identification {
+        node: service.node.clone(),
+        has_joined: service.raft.is_initialized().await? || service.identity.lock().cluster_id.is_some(),
+        seeds_checksum: crc32fast::hash(seeds.join(" ").as_bytes()),
+    })
+}
+
+/// Creates the Raft group, if that is this node's job and no cluster exists.
+pub async fn create_raft_group(service: &Service) -> anyhow::Result<()> {
+    let addresses = &service.config.seeds;
+    if service.config.bootstrap.is_none() || addresses.iter().min() != Some(&service.node.address) {
+        return Ok(());
+    }
+    let start = Instant::now();
+    loop {
+        let local = identify_node(service).await?;
+        if local.has_joined {
+            return Ok(());
+        }
+        let mut seeds = service.broadcast_request(addresses, &Identify, IDENTIFY_TIMEOUT).await;
+        if seeds.iter().any(|seed| seed.has_joined) {
+            return Ok(());
+        }
+        seeds.retain(|seed| seed.seeds_checksum == local.seeds_checksum);
+        if seeds.len() == addresses.len() {
+            // Duplicate names are reported now, while the operator can still correct them and start again.
+            crate::MembershipState::from_nodes(seeds.iter().map(|seed| seed.node.clone()).collect())?;
+            seeds.sort_by_key(|seed| seed.node.id != service.node.id);
+            let voters =
+                seeds.into_iter().take(MAX_VOTER_COUNT).map(|seed| (seed.node.id, BasicNode::new(seed.node.address)));
+            return Ok(service.raft.initialize(voters.collect::<BTreeMap<_, _>>()).await?);
+        }
+        let delay = (start.elapsed() / 10).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
+        if delay == MAX_RETRY_DELAY {
+            let missing: Vec<_> =
+                addresses.iter().filter(|&address| seeds.iter().all(|seed| seed.node.address != *address)).collect();
+            tracing::warn!("cannot create the cluster yet: seeds {missing:?} are unreachable or list different seeds");
+        }
+        sleep(delay).await;
+    }
+}
+
+/// Commits the first command. The first leader calls this; it is normally the node that created the Raft group.
+pub async fn initialize_state(service: &Service) -> anyhow::Result<()> {
+    let config = service.config.bootstrap.clone().context("this node has no bootstrap settings")?;
+    let seeds = service.broadcast_request(&service.config.seeds, &Identify, IDENTIFY_TIMEOUT).await;
+    let initialization = Initialization {
+        cluster_id: service.environment.host.generate_random(),
+        hash_seed: service.environment.host.generate_random(),
+        config,
+        nodes: seeds.into_iter().map(|seed| seed.node).collect(),
+    };
+    leader::commit_command(service, Command::Initialize(initialization)).await
+}

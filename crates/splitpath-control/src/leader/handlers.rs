@@ -1,0 +1,119 @@
+//! Serves proposals, reads and the nodes' long polls.
+
+use crate::protocol::{
+    Follow, FollowResponse, LeaderResult, NotLeader, POLL_DURATION, Propose, ReadState, ReadVersion, Update,
+};
+use crate::raft::{EncodedCommand, Outcome};
+use crate::service::Service;
+use crate::{ClusterState, Command, MembershipCommand, Rejection};
+use openraft::async_runtime::WatchReceiver;
+use openraft::{LinearizerOption, ReadPolicy};
+use splitpath_runtime::{Access, Peer, Request, Router, RpcError};
+use std::sync::Arc;
+use tokio::time::timeout;
+
+pub fn register_handlers(service: &Arc<Service>, router: &Router) {
+    service.register_handler(router, async |service, request: Request<Follow>| {
+        Ok(serve_poll(&service, request.header).await)
+    });
+    service.register_handler(router, async |service, request: Request<Propose>| {
+        let Propose(command) = request.header;
+        let state = match read_state(&service, create_lease_policy()).await {
+            Ok(state) => state,
+            Err(redirection) => return Ok(Err(redirection)),
+        };
+        authorize_command(&request.peer, &command, &state)?;
+        Ok(write_command(&service, &command).await)
+    });
+    service.register_handler(router, async |service, _: Request<ReadVersion>| {
+        Ok(read_state(&service, ReadPolicy::ReadIndex.into()).await.map(|state| state.version))
+    });
+    service.register_handler(router, async |service, request: Request<ReadState>| {
+        let ReadState { cluster_id, version } = request.header;
+        Ok(read_state(&service, ReadPolicy::ReadIndex.into()).await.map(|state| {
+            ((state.settings.cluster_id, state.version) != (cluster_id, version)).then(|| {
+                let mut state = Arc::unwrap_or_clone(state);
+                state.settings.hash_seed = 0;
+                state
+            })
+        }))
+    });
+}
+
+fn authorize_command(peer: &Peer, command: &Command, state: &ClusterState) -> Result<(), RpcError> {
+    match (peer, command) {
+        (Peer::Tap(name), Command::Streams(command))
+            if state.streams.find_tap(name).is_some_and(|tap| command.get_authorized_tap() == Some(tap)) =>
+        {
+            Ok(())
+        }
+        _ => peer.authorize_access(Access::Admin),
+    }
+}
+
+/// Accepts a recent acknowledgement from a quorum as proof of leadership. No safety property depends on it.
+fn create_lease_policy() -> LinearizerOption {
+    LinearizerOption::new(None, true)
+}
+
+fn create_redirection(service: &Service) -> NotLeader {
+    let followed = *service.leader.borrow();
+    let leader_address =
+        followed.and_then(|leader| service.state.borrow().membership.get_address(leader).map(Into::into));
+    let leader_address = leader_address.or_else(|| {
+        let metrics = service.raft.server_metrics().borrow_watched().clone();
+        Some(metrics.membership_config.get_node(&metrics.current_leader?)?.addr.clone())
+    });
+    NotLeader { leader_address: leader_address.filter(|address| *address != service.node.address) }
+}
+
+/// Confirms the leadership according to `policy`, and returns the initialized state.
+async fn read_state(service: &Service, policy: LinearizerOption) -> LeaderResult<Arc<ClusterState>> {
+    service.raft.ensure_linearizable(policy).await.map_err(|_| create_redirection(service))?;
+    wait_for_version_after(service, 0).await;
+    Some(service.get_applied_state()).filter(|state| state.is_initialized()).ok_or_else(|| create_redirection(service))
+}
+
+async fn write_command(service: &Service, command: &Command) -> LeaderResult<Outcome> {
+    match EncodedCommand::from_command(command) {
+        Ok(command) => Ok(service.raft.client_write(command).await.map_err(|_| create_redirection(service))?.data),
+        Err(rejection) => Ok(Outcome { version: 0, result: Err(rejection) }),
+    }
+}
+
+async fn wait_for_version_after(service: &Service, version: u64) {
+    _ = timeout(POLL_DURATION, service.applied.clone().wait_for(|applied| applied.state.version > version)).await;
+}
+
+fn check_follower(state: &ClusterState, request: &Follow) -> Result<(), Rejection> {
+    if request.cluster_id.is_some_and(|cluster_id| cluster_id != state.settings.cluster_id) {
+        return Err(Rejection("its data directory belongs to another cluster".into()));
+    }
+    state.membership.check_registration(&request.node)
+}
+
+async fn serve_poll(service: &Service, request: Follow) -> LeaderResult<Result<FollowResponse, Rejection>> {
+    let policy = if request.is_connected { create_lease_policy() } else { ReadPolicy::ReadIndex.into() };
+    let state = read_state(service, policy).await?;
+    if let Err(rejection) = check_follower(&state, &request) {
+        return Ok(Err(rejection));
+    }
+    let Follow { node, version, is_connected, .. } = request;
+    let is_registered = state.membership.is_up(node.id);
+    drop(state);
+    if is_connected {
+        service.heartbeats.record_heartbeat(node.id);
+        if !is_registered {
+            tracing::info!("node {:?} is up", node.name);
+            write_command(service, &Command::Membership(MembershipCommand::Register(node))).await?;
+        }
+        wait_for_version_after(service, version).await;
+    }
+    let applied = service.applied.borrow();
+    let update = match applied.list_commands_after(version) {
+        Some(commands) if version > 0 => Update::Commands(commands),
+        _ if applied.state.version < version => return Err(NotLeader { leader_address: None }),
+        _ => Update::State(applied.state.clone()),
+    };
+    Ok(Ok(FollowResponse { leader: service.node.id, update }))
+}

@@ -1,0 +1,50 @@
+//! The tasks and request handlers of the Raft leader.
+
+pub mod detector;
+pub mod handlers;
+pub mod voters;
+
+use crate::raft::EncodedCommand;
+use crate::service::Service;
+use crate::{Command, bootstrap};
+use openraft::async_runtime::WatchReceiver;
+use openraft::{ReadPolicy, ServerState};
+use std::time::Duration;
+use tokio::time::sleep;
+
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// Runs the leader's tasks during each term in which this node leads. Returns when Raft has stopped.
+pub async fn run_leader_tasks(service: &Service) -> anyhow::Result<()> {
+    let mut metrics = service.raft.server_metrics();
+    loop {
+        let Ok(current) = metrics.wait_until(|metrics| metrics.state == ServerState::Leader).await else {
+            service.raft.is_initialized().await?;
+            anyhow::bail!("Raft has stopped");
+        };
+        tokio::select! {
+            biased;
+            _ = metrics.wait_until(|metrics| metrics.state != current.state || metrics.vote != current.vote) => {}
+            () = lead_term(service, current.vote.leader_id.term) => {}
+        }
+    }
+}
+
+async fn lead_term(service: &Service, term: u64) {
+    while service.raft.ensure_linearizable(ReadPolicy::ReadIndex).await.is_err() {
+        sleep(RETRY_DELAY).await;
+    }
+    tracing::info!(term, "this node is the leader");
+    while !service.get_applied_state().is_initialized() {
+        if let Err(error) = bootstrap::initialize_state(service).await {
+            tracing::warn!("cannot initialize the cluster: {error:#}");
+            sleep(RETRY_DELAY).await;
+        }
+    }
+    futures::join!(detector::detect_failures(service, term), voters::maintain_voters(service));
+}
+
+/// Commits `command` through the local Raft instance.
+pub async fn commit_command(service: &Service, command: Command) -> anyhow::Result<()> {
+    Ok(service.raft.client_write(EncodedCommand::from_command(&command)?).await?.data.result?)
+}

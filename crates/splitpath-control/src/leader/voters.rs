@@ -1,0 +1,91 @@
+//! Chooses the Raft voters among the members, and replaces those that are gone.
+
+use crate::service::Service;
+use crate::{Member, MembershipState};
+use anyhow::{Context, Result};
+use openraft::async_runtime::WatchReceiver;
+use openraft::{BasicNode, ChangeMembers};
+use splitpath_record::NodeId;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+use tokio::time::{Instant, sleep, timeout};
+
+pub const MAX_VOTER_COUNT: usize = 5;
+const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// How long a voter is down before a spare node replaces it.
+const REPLACEMENT_DELAY: Duration = Duration::from_secs(10);
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub async fn maintain_voters(service: &Service) {
+    let mut down_since = BTreeMap::new();
+    loop {
+        let state = service.get_applied_state();
+        let down_nodes = state.membership.select_nodes(|member| !member.is_up());
+        down_since =
+            down_nodes.map(|node| (node, down_since.get(&node).copied().unwrap_or_else(Instant::now))).collect();
+        let has_failed =
+            |node| down_since.get(&node).is_some_and(|since: &Instant| since.elapsed() >= REPLACEMENT_DELAY);
+        if let Err(error) = update_voters(service, &state.membership, has_failed).await {
+            tracing::warn!("cannot change the voters: {error:#}");
+        }
+        sleep(CHECK_INTERVAL).await;
+    }
+}
+
+/// Prefers the current voters, then active members. A failed voter stays if no member can replace it.
+fn choose_voters(
+    membership: &MembershipState,
+    current: &BTreeSet<NodeId>,
+    has_failed: impl Fn(NodeId) -> bool,
+) -> BTreeSet<NodeId> {
+    let retained = membership.select_nodes(|member| !member.is_draining).filter(|node| current.contains(node));
+    let (failed, healthy): (Vec<_>, Vec<_>) = retained.partition(|&node| has_failed(node));
+    let spare = membership.select_nodes(Member::is_active).filter(|node| !current.contains(node));
+    healthy.into_iter().chain(spare).chain(failed).take(MAX_VOTER_COUNT).collect()
+}
+
+async fn update_voters(
+    service: &Service,
+    membership: &MembershipState,
+    has_failed: impl Fn(NodeId) -> bool,
+) -> Result<()> {
+    let raft = &service.raft;
+    let group = raft.server_metrics().borrow_watched().membership_config.membership().clone();
+    let get_raft_node = |node| membership.get_address(node).map(|address| (node, BasicNode::new(address)));
+
+    let moved = group.nodes().filter_map(|(&node, known)| get_raft_node(node).filter(|(_, actual)| actual != known));
+    let moved: BTreeMap<_, _> = moved.collect();
+    if !moved.is_empty() {
+        raft.change_membership(ChangeMembers::SetNodes(moved), false).await?;
+    }
+
+    // A previous leader can have left a joint configuration, whose last set was its goal.
+    let current = group.get_joint_config().last().context("the Raft group has no voters")?;
+    let voters = choose_voters(membership, current, has_failed);
+    let unused_learners: BTreeSet<_> = group.non_write_voter_ids().filter(|node| !voters.contains(node)).collect();
+    if !unused_learners.is_empty() {
+        raft.change_membership(ChangeMembers::RemoveNodes(unused_learners), false).await?;
+    }
+    let up_count = voters.iter().filter(|&&node| membership.is_up(node)).count();
+    if group.get_joint_config().iter().eq([&voters]) || up_count <= voters.len() / 2 {
+        return Ok(());
+    }
+    if !voters.contains(&service.node.id)
+        && let Some(&successor) = voters.intersection(current).find(|&&node| membership.is_up(node))
+    {
+        return Ok(raft.trigger().transfer_leader(successor).await?);
+    }
+
+    let learners: BTreeMap<_, _> = voters.difference(current).filter_map(|&node| get_raft_node(node)).collect();
+    let log_id = raft.change_membership(ChangeMembers::AddNodes(learners.clone()), false).await?.log_id;
+    let mut metrics = raft.metrics();
+    let catch_up = metrics.wait_until(|metrics| {
+        let is_current = |node: &NodeId| metrics.replication.as_ref().and_then(|all| *all.get(node)?) >= Some(log_id);
+        learners.keys().all(is_current) && voters.iter().filter(|node| is_current(node)).count() > voters.len() / 2
+    });
+    timeout(CATCH_UP_TIMEOUT, catch_up).await.context("the new voters did not catch up")??;
+    let names: Vec<_> = voters.iter().map(|node| &membership.members[node].name).collect();
+    raft.change_membership(ChangeMembers::ReplaceAllVoters(voters), false).await?;
+    tracing::info!("the voters are now {names:?}");
+    Ok(())
+}

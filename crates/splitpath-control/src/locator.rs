@@ -1,0 +1,139 @@
+//! Finds the leader, and sends requests to it.
+
+use crate::protocol::{Announcement, LeaderResult, NotLeader};
+use crate::{ClusterState, ControlError, Rejection};
+use parking_lot::Mutex;
+use splitpath_runtime::{Environment, Rpc, RpcError};
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep};
+
+/// How long a proposal or a read is retried.
+pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3);
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(2);
+const MAX_RETRY_DELAY: Duration = Duration::from_millis(250);
+
+struct Candidates {
+    /// The most likely leader comes first.
+    addresses: VecDeque<String>,
+    /// The node that last failed to answer, and when. Others may still name it as the leader for a while.
+    last_failure: Option<(String, Instant)>,
+}
+
+impl Candidates {
+    fn move_to_front(&mut self, address: String) {
+        self.addresses.retain(|other| *other != address);
+        self.addresses.push_front(address);
+    }
+
+    /// Makes another node the first candidate, unless a concurrent request already has.
+    fn skip_address(&mut self, address: &str) {
+        if self.addresses.front().is_some_and(|first| first == address) {
+            self.addresses.rotate_left(1);
+        }
+    }
+}
+
+pub struct Locator {
+    pub environment: Environment,
+    seeds: Vec<String>,
+    candidates: Mutex<Candidates>,
+    /// The highest announced term. A rise interrupts the attempts that wait for an earlier leader.
+    term: watch::Sender<u64>,
+}
+
+impl Locator {
+    pub fn new(environment: Environment, seeds: Vec<String>) -> Self {
+        let candidates = Mutex::new(Candidates { addresses: seeds.clone().into(), last_failure: None });
+        Self { environment, seeds, candidates, term: watch::Sender::default() }
+    }
+
+    pub fn list_addresses(&self) -> Vec<String> {
+        self.candidates.lock().addresses.clone().into()
+    }
+
+    /// Replaces the candidates after the first by the members that are up, the other members, and the seeds.
+    pub fn update_addresses(&self, state: &ClusterState) {
+        let mut members: Vec<_> = state.membership.members.values().collect();
+        members.sort_by_key(|member| !member.is_up());
+        let mut candidates = self.candidates.lock();
+        let first = candidates.addresses.pop_front();
+        let mut seen = BTreeSet::new();
+        let addresses = first.iter().chain(members.iter().map(|member| &member.address)).chain(&self.seeds);
+        candidates.addresses = addresses.filter(|address| seen.insert(*address)).cloned().collect();
+    }
+
+    pub fn accept_announcement(&self, Announcement { term, address }: Announcement) {
+        self.term.send_if_modified(|highest_term| {
+            if term < *highest_term {
+                return false;
+            }
+            self.candidates.lock().move_to_front(address);
+            term > std::mem::replace(highest_term, term)
+        });
+    }
+
+    /// Sends `request` to one candidate after another. No further attempt starts after `timeout`.
+    pub async fn call_leader<T, R: Rpc<Response = LeaderResult<T>>>(
+        &self,
+        request: &R,
+        timeout: Duration,
+    ) -> Result<T, ControlError> {
+        let deadline = Instant::now() + timeout;
+        let mut term = self.term.subscribe();
+        let mut delay = Duration::ZERO;
+        loop {
+            let attempt = async {
+                if !delay.is_zero() {
+                    sleep(delay).await;
+                }
+                self.call_candidate(request).await
+            };
+            let result = tokio::select! {
+                biased;
+                result = attempt => {
+                    delay = (delay * 2).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
+                    result
+                }
+                _ = term.changed() => {
+                    delay = Duration::ZERO;
+                    continue;
+                }
+            };
+            if !matches!(result, Err(ControlError::Unavailable(_))) || Instant::now() >= deadline {
+                return result;
+            }
+        }
+    }
+
+    async fn call_candidate<T, R: Rpc<Response = LeaderResult<T>>>(&self, request: &R) -> Result<T, ControlError> {
+        let address = self.candidates.lock().addresses.front().cloned();
+        let address = address.ok_or_else(|| Rejection("no node address is configured".into()))?;
+        let response = self.environment.call(&address, request, ATTEMPT_TIMEOUT).await;
+        let mut candidates = self.candidates.lock();
+        let cause = match response {
+            Ok(Ok(response)) => return Ok(response),
+            Err(error @ (RpcError::Denied(_) | RpcError::Malformed(_))) => {
+                candidates.skip_address(&address);
+                return Err(Rejection(error.to_string()).into());
+            }
+            Ok(Err(NotLeader { leader_address })) => {
+                candidates.skip_address(&address);
+                candidates.last_failure.take_if(|(_, time)| time.elapsed() > ATTEMPT_TIMEOUT);
+                let failed_address = candidates.last_failure.as_ref().map(|(address, _)| address);
+                if let Some(leader_address) = leader_address.filter(|address| Some(address) != failed_address) {
+                    candidates.move_to_front(leader_address);
+                }
+                format!("{address} is not the leader, or has no quorum")
+            }
+            Err(error) => {
+                candidates.skip_address(&address);
+                candidates.last_failure = Some((address, Instant::now()));
+                error.to_string()
+            }
+        };
+        Err(ControlError::Unavailable(format!("cannot reach the cluster's leader: {cause}")))
+    }
+}

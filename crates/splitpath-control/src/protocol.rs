@@ -1,0 +1,96 @@
+//! The requests of the control service, apart from Raft's own.
+
+use crate::raft::{EncodedCommand, Outcome};
+use crate::{ClusterState, Command, NodeDescriptor, Rejection};
+use serde::{Deserialize, Serialize};
+use splitpath_record::NodeId;
+use std::sync::Arc;
+use std::time::Duration;
+
+/// How long the leader holds a [`Follow`] request while the state does not change.
+pub const POLL_DURATION: Duration = Duration::from_secs(1);
+
+/// Implements `Rpc` for lines of `method, access, request => response;`.
+macro_rules! declare_rpcs {
+    ($($method:literal, $access:ident, $request:ty => $response:ty;)*) => {$(
+        impl splitpath_runtime::Rpc for $request {
+            const METHOD: u16 = $method;
+            const LANE: splitpath_runtime::Lane = splitpath_runtime::Lane::Control;
+            const ACCESS: splitpath_runtime::Access = splitpath_runtime::Access::$access;
+            type Response = $response;
+        }
+    )*};
+}
+pub(crate) use declare_rpcs;
+
+declare_rpcs! {
+    100, Node, Identify => Identification;
+    101, Node, Announcement => ();
+    102, Node, Follow => LeaderResult<Result<FollowResponse, Rejection>>;
+    103, Tap, Propose => LeaderResult<Outcome>;
+    104, Node, ReadVersion => LeaderResult<u64>;
+    105, Read, ReadState => LeaderResult<Option<ClusterState>>;
+}
+
+/// The node is not the leader, or cannot confirm that it is.
+#[derive(Serialize, Deserialize)]
+pub struct NotLeader {
+    pub leader_address: Option<String>,
+}
+
+pub type LeaderResult<T> = Result<T, NotLeader>;
+
+#[derive(Serialize, Deserialize)]
+pub struct Identify;
+
+#[derive(Serialize, Deserialize)]
+pub struct Identification {
+    pub node: NodeDescriptor,
+    /// Whether the node's data directory has ever been part of a cluster.
+    pub has_joined: bool,
+    pub seeds_checksum: u32,
+}
+
+/// Tells a node that does not follow the leader where the leader is.
+#[derive(Serialize, Deserialize)]
+pub struct Announcement {
+    pub term: u64,
+    pub address: String,
+}
+
+/// A long poll for the changes after `version`. It also registers the node, and serves as its heartbeat.
+#[derive(Serialize, Deserialize)]
+pub struct Follow {
+    pub node: NodeDescriptor,
+    pub cluster_id: Option<u64>,
+    pub version: u64,
+    /// The previous request was answered, which proves that both directions work. Otherwise the leader answers at
+    /// once, with a linearizable read, and does not count a heartbeat.
+    pub is_connected: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct FollowResponse {
+    pub leader: NodeId,
+    pub update: Update,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Update {
+    Commands(Vec<EncodedCommand>),
+    State(Arc<ClusterState>),
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Propose(pub Command);
+
+/// A linearizable read of the state's version.
+#[derive(Serialize, Deserialize)]
+pub struct ReadVersion;
+
+/// A linearizable read of the state, without secrets. The response is `None` if the client's copy is current.
+#[derive(Serialize, Deserialize)]
+pub struct ReadState {
+    pub cluster_id: u64,
+    pub version: u64,
+}

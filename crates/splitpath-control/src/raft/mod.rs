@@ -1,0 +1,91 @@
+//! The adapter to openraft.
+
+pub mod network;
+mod record;
+pub mod state_machine;
+pub mod store;
+#[cfg(test)]
+mod tests;
+
+use crate::{Command, Rejection};
+use bytes::Bytes;
+use openraft::type_config::alias;
+use openraft::{Config, SnapshotPolicy};
+use serde::{Deserialize, Serialize};
+use std::fmt;
+
+/// The largest encoded command.
+pub const MAX_COMMAND_BYTES: usize = 8 << 20;
+
+/// Draws election timeouts from a task-local seed. Every task that calls openraft runs in `SeededRuntime::scope`.
+pub type SeededRuntime = openraft_rt::deterministic_rng::DeterministicRng<openraft::TokioRuntime>;
+
+openraft::declare_raft_types!(pub Types: D = EncodedCommand, R = Outcome, AsyncRuntime = SeededRuntime);
+
+pub type Raft = openraft::Raft<Types, state_machine::StateMachine>;
+pub type Entry = alias::EntryOf<Types>;
+pub type LogId = alias::LogIdOf<Types>;
+pub type Vote = alias::VoteOf<Types>;
+pub type SnapshotMeta = alias::SnapshotMetaOf<Types>;
+pub type Snapshot = alias::SnapshotOf<Types, Bytes>;
+
+/// A serialized [`Command`], which is stored and forwarded without being decoded.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct EncodedCommand(Bytes);
+
+impl EncodedCommand {
+    pub fn from_command(command: &Command) -> Result<Self, Rejection> {
+        let content =
+            postcard::to_vec(command).map_err(|error| Rejection(format!("cannot encode command: {error}")))?;
+        if content.len() > MAX_COMMAND_BYTES {
+            return Err(Rejection(format!("command of {} bytes exceeds {MAX_COMMAND_BYTES}", content.len())));
+        }
+        Ok(Self(content.into()))
+    }
+
+    pub fn decode_command(&self) -> Result<Command, Rejection> {
+        postcard::from_bytes(&self.0).map_err(|error| Rejection(format!("cannot decode command: {error}")))
+    }
+}
+
+impl fmt::Display for EncodedCommand {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "command of {} bytes", self.0.len())
+    }
+}
+
+/// Omits the content, which can include the hash seed.
+impl fmt::Debug for EncodedCommand {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        fmt::Display::fmt(self, formatter)
+    }
+}
+
+/// The result of applying a log entry, and the state's version after it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Outcome {
+    pub version: u64,
+    pub result: Result<(), Rejection>,
+}
+
+pub fn create_config() -> Config {
+    Config {
+        cluster_name: "splitpath".into(),
+        heartbeat_interval: 250,
+        heartbeat_min_interval: Some(150),
+        // A voter campaigns after the leader's lease (the maximum) plus a timeout: 1.8 to 2.4 s of silence.
+        election_timeout_min: 600,
+        election_timeout_max: 1200,
+        install_snapshot_timeout: 20_000,
+        snapshot_policy: SnapshotPolicy::LogsSinceLast(1024),
+        max_in_snapshot_log_to_keep: 256,
+        backoff: Some("50ms 100ms ...500ms".into()),
+        enable_pre_vote: Some(true),
+        enable_leader_restore: Some(false),
+        // A leader that can send but not receive must fall silent, or it would prevent elections forever.
+        quorum_loss_probe_interval: Some(3000),
+        // Lets the leader refill a voter that returns with a shorter log.
+        allow_log_reversion: Some(true),
+        ..Config::default()
+    }
+}

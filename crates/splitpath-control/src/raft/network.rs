@@ -1,0 +1,176 @@
+//! Carries openraft's messages between voters.
+
+use super::{LogId, Snapshot, SnapshotMeta, Types, Vote};
+use crate::service::Service;
+use anyhow::ensure;
+use bytes::Bytes;
+use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
+use openraft::network::RPCOption;
+use openraft::raft::{
+    AppendEntriesRequest, AppendError, AppendResult, ConflictHint, SnapshotResponse, TransferLeaderRequest,
+    TransferLeaderResponse, VoteRequest, VoteResponse,
+};
+use openraft::{BasicNode, RaftNetworkFactory, RaftNetworkV2};
+use serde::{Deserialize, Serialize};
+use splitpath_record::NodeId;
+use splitpath_runtime::{Environment, Request, Router, Rpc};
+use std::sync::Arc;
+use std::time::Duration;
+
+/// Includes the receiver's disk sync. openraft's own deadline is the heartbeat interval, too short for a slow disk.
+const APPEND_TIMEOUT: Duration = Duration::from_secs(3);
+/// A heartbeat that is lost must not delay the next one past the leader's lease.
+const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(1);
+pub const VOTE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// A message for one identity. A node with a new disk at the same address refuses it.
+#[derive(Serialize, Deserialize)]
+struct Envelope<T> {
+    target: NodeId,
+    message: T,
+}
+
+#[derive(Serialize, Deserialize)]
+enum AppendResponse {
+    Accepted(Option<LogId>),
+    Conflict(LogId, Option<Vec<LogId>>),
+    HigherVote(Vote),
+}
+
+#[derive(Serialize, Deserialize)]
+struct RequestVote {
+    request: VoteRequest<Types>,
+    is_pre_vote: bool,
+}
+
+/// The body is the snapshot.
+#[derive(Serialize, Deserialize)]
+struct InstallSnapshot {
+    vote: Vote,
+    meta: SnapshotMeta,
+}
+
+crate::protocol::declare_rpcs! {
+    110, Node, Envelope<AppendEntriesRequest<Types>> => AppendResponse;
+    111, Node, Envelope<RequestVote> => VoteResponse<Types>;
+    112, Node, Envelope<InstallSnapshot> => SnapshotResponse<Types>;
+    113, Node, Envelope<TransferLeaderRequest<Types>> => TransferLeaderResponse<Types>;
+}
+
+pub fn register_handlers(service: &Arc<Service>, router: &Router) {
+    service.register_handler(router, async |service, request: Request<Envelope<AppendEntriesRequest<Types>>>| {
+        Ok(match service.raft.append_entries(open_envelope(&service, request.header)?).await? {
+            Ok(log_id) => AppendResponse::Accepted(log_id),
+            Err(AppendError::Conflict { log_id, hint }) => {
+                AppendResponse::Conflict(log_id, hint.map(|hint| hint.log_ids))
+            }
+            Err(AppendError::HigherVote(vote)) => AppendResponse::HigherVote(vote),
+        })
+    });
+    service.register_handler(router, async |service, request: Request<Envelope<RequestVote>>| {
+        let RequestVote { request, is_pre_vote } = open_envelope(&service, request.header)?;
+        Ok(if is_pre_vote { service.raft.pre_vote(request).await? } else { service.raft.vote(request).await? })
+    });
+    service.register_handler(router, async |service, request: Request<Envelope<InstallSnapshot>>| {
+        let InstallSnapshot { vote, meta } = open_envelope(&service, request.header)?;
+        Ok(service.raft.install_full_snapshot(vote, Snapshot { meta, snapshot: request.body }).await?)
+    });
+    service.register_handler(router, async |service, request: Request<Envelope<TransferLeaderRequest<Types>>>| {
+        Ok(service.raft.handle_transfer_leader(open_envelope(&service, request.header)?).await?)
+    });
+}
+
+fn open_envelope<T>(service: &Service, envelope: Envelope<T>) -> anyhow::Result<T> {
+    ensure!(envelope.target == service.node.id, "node {} is no longer at {}", envelope.target, service.node.address);
+    Ok(envelope.message)
+}
+
+#[derive(Clone)]
+pub struct ClientFactory {
+    pub environment: Environment,
+}
+
+impl RaftNetworkFactory<Types> for ClientFactory {
+    type Network = Client;
+
+    async fn new_client(&mut self, target: NodeId, node: &BasicNode) -> Client {
+        Client { factory: self.clone(), target, address: node.addr.clone() }
+    }
+}
+
+pub struct Client {
+    factory: ClientFactory,
+    target: NodeId,
+    address: String,
+}
+
+impl Client {
+    async fn send_message<T>(
+        &self,
+        message: T,
+        body: Vec<Bytes>,
+        timeout: Duration,
+    ) -> Result<<Envelope<T> as Rpc>::Response, Unreachable<Types>>
+    where
+        Envelope<T>: Rpc,
+    {
+        let envelope = Envelope { target: self.target, message };
+        let response = self.factory.environment.call_with_body(&self.address, &envelope, body, timeout).await;
+        response.map(|(response, _)| response).map_err(|error| Unreachable::new(&error))
+    }
+
+    async fn request_vote(&self, request: VoteRequest<Types>, is_pre_vote: bool) -> CallResult<VoteResponse<Types>> {
+        Ok(self.send_message(RequestVote { request, is_pre_vote }, Vec::new(), VOTE_TIMEOUT).await?)
+    }
+}
+
+type CallResult<T> = Result<T, RPCError<Types>>;
+
+impl RaftNetworkV2<Types> for Client {
+    type SnapshotData = Bytes;
+
+    async fn append_entries(
+        &mut self,
+        request: AppendEntriesRequest<Types>,
+        _: RPCOption,
+    ) -> CallResult<AppendResult<Types>> {
+        let timeout = if request.entries.is_empty() { HEARTBEAT_TIMEOUT } else { APPEND_TIMEOUT };
+        Ok(match self.send_message(request, Vec::new(), timeout).await? {
+            AppendResponse::Accepted(log_id) => Ok(log_id),
+            AppendResponse::Conflict(log_id, hint) => {
+                Err(AppendError::Conflict { log_id, hint: hint.map(ConflictHint::new) })
+            }
+            AppendResponse::HigherVote(vote) => Err(AppendError::HigherVote(vote)),
+        })
+    }
+
+    async fn vote(&mut self, request: VoteRequest<Types>, _: RPCOption) -> CallResult<VoteResponse<Types>> {
+        self.request_vote(request, false).await
+    }
+
+    async fn pre_vote(&mut self, request: VoteRequest<Types>, _: RPCOption) -> CallResult<VoteResponse<Types>> {
+        self.request_vote(request, true).await
+    }
+
+    async fn full_snapshot(
+        &mut self,
+        vote: Vote,
+        Snapshot { meta, snapshot }: Snapshot,
+        cancellation: impl Future<Output = ReplicationClosed> + Send + 'static,
+        option: RPCOption,
+    ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
+        tokio::select! {
+            biased;
+            closed = cancellation => Err(closed.into()),
+            response = self.send_message(InstallSnapshot { vote, meta }, vec![snapshot], option.hard_ttl()) => Ok(response?),
+        }
+    }
+
+    async fn transfer_leader(
+        &mut self,
+        request: TransferLeaderRequest<Types>,
+        _: RPCOption,
+    ) -> CallResult<TransferLeaderResponse<Types>> {
+        Ok(self.send_message(request, Vec::new(), VOTE_TIMEOUT).await?)
+    }
+}

@@ -1,0 +1,135 @@
+//! Applies committed entries on a voter, and keeps the recent commands for the nodes that follow it.
+
+use super::record::Record;
+use super::store::Store;
+use super::{EncodedCommand, LogId, MAX_COMMAND_BYTES, Outcome, Snapshot, SnapshotMeta, Types};
+use crate::{ClusterState, Rejection};
+use bytes::Bytes;
+use futures::{Stream, TryStreamExt};
+use openraft::storage::{EntryResponder, RaftStateMachine};
+use openraft::type_config::alias::StoredMembershipOf;
+use openraft::{EntryPayload, RaftSnapshotBuilder};
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+use tokio::sync::watch;
+
+const MAX_RECENT_COMMAND_COUNT: usize = 2048;
+
+/// The committed state, and the latest commands that led to it.
+#[derive(Default)]
+pub struct AppliedState {
+    pub state: Arc<ClusterState>,
+    recent_commands: VecDeque<EncodedCommand>,
+    recent_bytes: usize,
+}
+
+impl AppliedState {
+    /// Returns the accepted commands after `version`, if all of them are still held.
+    pub fn list_commands_after(&self, version: u64) -> Option<Vec<EncodedCommand>> {
+        let start = self.recent_commands.len().checked_sub(self.state.version.checked_sub(version)? as usize)?;
+        Some(self.recent_commands.range(start..).cloned().collect())
+    }
+
+    fn apply_command(&mut self, command: EncodedCommand) -> Result<(), Rejection> {
+        let mut state = ClusterState::clone(&self.state);
+        state.apply_command(command.decode_command()?)?;
+        self.state = Arc::new(state);
+        self.recent_bytes += command.0.len();
+        self.recent_commands.push_back(command);
+        while self.recent_commands.len() > MAX_RECENT_COMMAND_COUNT || self.recent_bytes > MAX_COMMAND_BYTES {
+            self.recent_bytes -= self.recent_commands.pop_front().map_or(0, |oldest| oldest.0.len());
+        }
+        Ok(())
+    }
+}
+
+pub struct StateMachine {
+    store: Store,
+    meta: SnapshotMeta,
+    applied: watch::Sender<AppliedState>,
+}
+
+impl StateMachine {
+    /// Starts empty. openraft restores it from the snapshot and the log in `store`.
+    pub fn new(store: Store) -> Self {
+        Self { store, meta: SnapshotMeta::default(), applied: watch::Sender::default() }
+    }
+
+    pub fn subscribe(&self) -> watch::Receiver<AppliedState> {
+        self.applied.subscribe()
+    }
+}
+
+impl RaftStateMachine<Types> for StateMachine {
+    type SnapshotData = Bytes;
+    type SnapshotBuilder = SnapshotBuilder;
+
+    async fn applied_state(&mut self) -> io::Result<(Option<LogId>, StoredMembershipOf<Types>)> {
+        Ok((self.meta.last_log_id, self.meta.last_membership.clone()))
+    }
+
+    async fn apply<S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin>(
+        &mut self,
+        mut entries: S,
+    ) -> io::Result<()> {
+        while let Some((entry, responder)) = entries.try_next().await? {
+            self.meta.last_log_id = Some(entry.log_id);
+            let mut result = Ok(());
+            match entry.payload {
+                EntryPayload::Blank => {}
+                EntryPayload::Normal(command) => {
+                    self.applied.send_if_modified(|applied| {
+                        result = applied.apply_command(command);
+                        result.is_ok()
+                    });
+                }
+                EntryPayload::Membership(voters) => {
+                    self.meta.last_membership = openraft::StoredMembership::new(Some(entry.log_id), voters);
+                }
+            }
+            if let Some(responder) = responder {
+                responder.send(Outcome { version: self.applied.borrow().state.version, result });
+            }
+        }
+        Ok(())
+    }
+
+    async fn get_snapshot_builder(&mut self) -> SnapshotBuilder {
+        SnapshotBuilder {
+            store: self.store.clone(),
+            meta: self.meta.clone(),
+            state: self.applied.borrow().state.clone(),
+        }
+    }
+
+    async fn install_snapshot(&mut self, meta: &SnapshotMeta, snapshot: Bytes) -> io::Result<()> {
+        let state = postcard::from_bytes(&snapshot).map_err(io::Error::other)?;
+        if self.store.get_snapshot().is_none_or(|stored| stored.meta != *meta) {
+            self.store.write_record(Record::Snapshot(meta.clone(), snapshot)).await?;
+        }
+        self.meta = meta.clone();
+        self.applied.send_replace(AppliedState { state, ..AppliedState::default() });
+        Ok(())
+    }
+
+    async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {
+        Ok(self.store.get_snapshot())
+    }
+}
+
+pub struct SnapshotBuilder {
+    store: Store,
+    meta: SnapshotMeta,
+    state: Arc<ClusterState>,
+}
+
+impl RaftSnapshotBuilder<Types> for SnapshotBuilder {
+    type SnapshotData = Bytes;
+
+    async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
+        let snapshot = Bytes::from(postcard::to_vec(&self.state).map_err(io::Error::other)?);
+        self.store.write_record(Record::Snapshot(self.meta.clone(), snapshot.clone())).await?;
+        Ok(Snapshot { meta: self.meta.clone(), snapshot })
+    }
+}

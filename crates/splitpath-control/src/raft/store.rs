@@ -1,0 +1,225 @@
+//! The vote, log and snapshot of a voter: held in memory, and written in order to one file.
+//!
+//! Every prefix of the file is a valid earlier state, so a damaged file is no worse than an old disk.
+
+use super::record::{MAGIC, Record, decode_record, encode_record};
+use super::{Entry, LogId, MAX_COMMAND_BYTES, Snapshot, Types, Vote};
+use anyhow::{Context, ensure};
+use openraft::storage::{IOFlushed, RaftLogStorage};
+use openraft::{EntryPayload, LogIdOptionExt, LogState, RaftLogReader};
+use parking_lot::Mutex;
+use splitpath_runtime::{Disk, Environment, File, OpenMode, WorkClass};
+use std::collections::BTreeMap;
+use std::ops::RangeBounds;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+use std::{io, mem};
+use tokio::sync::{Notify, oneshot};
+
+const WRITE_RETRY_INTERVAL: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+struct Content {
+    vote: Option<Vote>,
+    snapshot: Option<Snapshot>,
+    last_purged: Option<LogId>,
+    entries: BTreeMap<u64, Entry>,
+    /// The encoded records that are applied to the fields above but not yet written.
+    unwritten: Vec<u8>,
+    /// Called once `unwritten` is durable.
+    callbacks: Vec<Box<dyn FnOnce() + Send>>,
+    needs_compaction: bool,
+}
+
+impl Content {
+    fn apply_record(&mut self, record: Record) {
+        match record {
+            Record::Vote(vote) => self.vote = Some(vote),
+            Record::Entry(entry) => drop(self.entries.insert(entry.log_id.index, entry)),
+            Record::Truncate(index) => drop(self.entries.split_off(&index)),
+            Record::Purge(log_id) => {
+                self.entries = self.entries.split_off(&(log_id.index + 1));
+                self.last_purged = Some(log_id);
+            }
+            // A snapshot that was built locally can finish after a newer one was installed.
+            Record::Snapshot(meta, _)
+                if self.snapshot.as_ref().is_some_and(|newer| newer.meta.last_log_id > meta.last_log_id) => {}
+            Record::Snapshot(meta, snapshot) => {
+                self.snapshot = Some(Snapshot { meta, snapshot });
+                self.needs_compaction = true;
+            }
+        }
+    }
+
+    /// Returns a whole file without obsolete records.
+    fn encode_file(&self) -> Vec<u8> {
+        let mut output = MAGIC.to_vec();
+        (self.vote.map(Record::Vote).into_iter())
+            .chain(self.snapshot.clone().map(|Snapshot { meta, snapshot }| Record::Snapshot(meta, snapshot)))
+            .chain(self.last_purged.map(Record::Purge))
+            .chain(self.entries.values().cloned().map(Record::Entry))
+            .for_each(|record| encode_record(&record, &mut output));
+        output
+    }
+}
+
+#[derive(Clone)]
+pub struct Store {
+    environment: Environment,
+    path: Arc<Path>,
+    content: Arc<Mutex<Content>>,
+    write_request: Arc<Notify>,
+}
+
+impl Store {
+    /// Loads the valid prefix of the file at `path`, if any. Changes complete only while `run_writer` runs.
+    pub async fn open(environment: Environment, path: PathBuf) -> anyhow::Result<Self> {
+        let (disk, file_path) = (environment.disk.clone(), path.clone());
+        let content = environment.run_blocking(WorkClass::Io, move || load_content(&*disk, &file_path)).await;
+        let content = content.with_context(|| format!("cannot open {}", path.display()))?;
+        Ok(Self { environment, path: path.into(), content: Arc::new(content.into()), write_request: Arc::default() })
+    }
+
+    /// Writes changes in groups. After a failed write or sync, it replaces the whole file from memory.
+    pub async fn run_writer(self) {
+        let mut open_file = None;
+        loop {
+            self.write_request.notified().await;
+            let (output, callbacks) = {
+                let mut content = self.content.lock();
+                if mem::take(&mut content.needs_compaction) {
+                    open_file = None;
+                }
+                let unwritten = mem::take(&mut content.unwritten);
+                (if open_file.is_some() { unwritten } else { content.encode_file() }, mem::take(&mut content.callbacks))
+            };
+            let (disk, path, file) = (self.environment.disk.clone(), self.path.clone(), open_file.take());
+            match self.environment.run_blocking(WorkClass::Io, move || write_output(&*disk, &path, file, &output)).await
+            {
+                Ok(file) => {
+                    open_file = Some(file);
+                    callbacks.into_iter().for_each(|callback| callback());
+                }
+                Err(error) => {
+                    tracing::error!("cannot write {}, retrying: {error}", self.path.display());
+                    self.content.lock().callbacks.splice(0..0, callbacks);
+                    tokio::time::sleep(WRITE_RETRY_INTERVAL).await;
+                    self.write_request.notify_one();
+                }
+            }
+        }
+    }
+
+    pub fn get_snapshot(&self) -> Option<Snapshot> {
+        self.content.lock().snapshot.clone()
+    }
+
+    /// Applies `record`, and waits until it is durable.
+    pub(super) async fn write_record(&self, record: Record) -> io::Result<()> {
+        let (sender, receiver) = oneshot::channel();
+        self.submit_records([record], move || _ = sender.send(()));
+        receiver.await.map_err(io::Error::other)
+    }
+
+    fn submit_records(&self, records: impl IntoIterator<Item = Record>, callback: impl FnOnce() + Send + 'static) {
+        let mut content = self.content.lock();
+        for record in records {
+            encode_record(&record, &mut content.unwritten);
+            content.apply_record(record);
+        }
+        content.callbacks.push(Box::new(callback));
+        self.write_request.notify_one();
+    }
+}
+
+fn load_content(disk: &dyn Disk, path: &Path) -> anyhow::Result<Content> {
+    let mut content = Content::default();
+    let file = match disk.read_file(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(content),
+        file => file?,
+    };
+    ensure!(MAGIC.iter().zip(&file).all(|(expected, actual)| expected == actual), "unknown file format or version");
+    let mut input = file.get(MAGIC.len()..).unwrap_or_default();
+    while let Some(record) = decode_record(&mut input) {
+        content.apply_record(record);
+    }
+    if !input.is_empty() {
+        tracing::warn!("discarding {} torn or corrupt bytes at the end of {}", input.len(), path.display());
+    }
+    // What was read may be only in the page cache, if the previous process died before or during a sync.
+    disk.replace_file(path, &content.encode_file())?;
+    Ok(content)
+}
+
+/// Durably appends `output` to `file`. Without a file, replaces the one at `path` by `output`.
+fn write_output(disk: &dyn Disk, path: &Path, file: Option<Arc<dyn File>>, output: &[u8]) -> io::Result<Arc<dyn File>> {
+    let Some(file) = file else {
+        disk.replace_file(path, output)?;
+        return disk.open_file(path, OpenMode::Existing);
+    };
+    file.write_at(file.get_length()?, output)?;
+    file.sync_data()?;
+    Ok(file)
+}
+
+impl RaftLogReader<Types> for Store {
+    async fn try_get_log_entries<R: RangeBounds<u64>>(&mut self, range: R) -> io::Result<Vec<Entry>> {
+        let content = self.content.lock();
+        let entries = content.entries.range((range.start_bound(), std::ops::Bound::Unbounded));
+        Ok(entries.take_while(|(index, _)| range.contains(index)).map(|(_, entry)| entry.clone()).collect())
+    }
+
+    /// Bounds the bytes of one replication request.
+    async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<Entry>> {
+        let mut entries = self.try_get_log_entries(start..end).await?;
+        let mut total_bytes = 0;
+        entries.retain(|entry| {
+            if let EntryPayload::Normal(command) = &entry.payload {
+                total_bytes += command.0.len();
+            }
+            total_bytes <= MAX_COMMAND_BYTES
+        });
+        Ok(entries)
+    }
+
+    async fn read_vote(&mut self) -> io::Result<Option<Vote>> {
+        Ok(self.content.lock().vote)
+    }
+}
+
+impl RaftLogStorage<Types> for Store {
+    type LogReader = Self;
+
+    async fn get_log_state(&mut self) -> io::Result<LogState<Types>> {
+        let content = self.content.lock();
+        let last_log_id = content.entries.last_key_value().map(|(_, entry)| entry.log_id).or(content.last_purged);
+        Ok(LogState { last_purged_log_id: content.last_purged, last_log_id })
+    }
+
+    async fn get_log_reader(&mut self) -> Self {
+        self.clone()
+    }
+
+    async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
+        self.write_record(Record::Vote(*vote)).await
+    }
+
+    async fn append<I: IntoIterator<Item = Entry>>(
+        &mut self,
+        entries: I,
+        callback: IOFlushed<Types>,
+    ) -> io::Result<()> {
+        self.submit_records(entries.into_iter().map(Record::Entry), move || callback.io_completed(Ok(())));
+        Ok(())
+    }
+
+    async fn truncate_after(&mut self, last_log_id: Option<LogId>) -> io::Result<()> {
+        self.write_record(Record::Truncate(last_log_id.next_index())).await
+    }
+
+    async fn purge(&mut self, log_id: LogId) -> io::Result<()> {
+        self.submit_records([Record::Purge(log_id)], || ());
+        Ok(())
+    }
+}

@@ -1,0 +1,67 @@
+//! What the control tasks and request handlers of one node share.
+
+use crate::identity::Identity;
+use crate::leader::detector::HeartbeatTable;
+use crate::locator::Locator;
+use crate::raft::state_machine::AppliedState;
+use crate::raft::{Raft, SeededRuntime};
+use crate::{ClusterState, ControlConfig, NodeDescriptor};
+use anyhow::Context;
+use parking_lot::Mutex;
+use splitpath_record::NodeId;
+use splitpath_runtime::{Environment, Request, Router, Rpc};
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::sync::watch;
+
+/// Ends the handlers that wait for a quorum or a disk after their callers have timed out.
+const HANDLER_TIMEOUT: Duration = Duration::from_secs(20);
+
+pub struct Service {
+    pub environment: Environment,
+    pub config: ControlConfig,
+    pub node: NodeDescriptor,
+    pub identity: Mutex<Identity>,
+    /// Idle unless this node is, or is about to become, a voter.
+    pub raft: Raft,
+    /// The state of the local Raft state machine. Only the leader reads it.
+    pub applied: watch::Receiver<AppliedState>,
+    pub heartbeats: HeartbeatTable,
+    pub locator: Locator,
+    /// The copy of the state that this node received from the leader.
+    pub state: watch::Sender<Arc<ClusterState>>,
+    pub leader: watch::Sender<Option<NodeId>>,
+    pub is_ready: watch::Sender<bool>,
+    pub failure: watch::Sender<Option<String>>,
+}
+
+impl Service {
+    pub fn get_applied_state(&self) -> Arc<ClusterState> {
+        self.applied.borrow().state.clone()
+    }
+
+    pub fn register_handler<R: Rpc, F>(
+        self: &Arc<Self>,
+        router: &Router,
+        handler: impl Fn(Arc<Self>, Request<R>) -> F + Send + Sync + 'static,
+    ) where
+        F: Future<Output = anyhow::Result<R::Response>> + Send + 'static,
+    {
+        let (service, seed) = (self.clone(), self.environment.host.generate_random());
+        router.register_handler(move |request| {
+            let response = SeededRuntime::scope(seed, handler(service.clone(), request));
+            async { tokio::time::timeout(HANDLER_TIMEOUT, response).await.context("the control request timed out")? }
+        });
+    }
+
+    /// Sends `request` to all `addresses` at once, and returns the responses that arrive within `timeout`.
+    pub async fn broadcast_request<R: Rpc>(
+        &self,
+        addresses: &[String],
+        request: &R,
+        timeout: Duration,
+    ) -> Vec<R::Response> {
+        let calls = addresses.iter().map(|address| self.environment.call(address, request, timeout));
+        futures::future::join_all(calls).await.into_iter().flatten().collect()
+    }
+}
