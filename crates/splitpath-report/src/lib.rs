@@ -10,6 +10,7 @@ mod counters;
 mod hour_report;
 pub mod output;
 mod rollup;
+pub mod testing;
 mod totals;
 mod version;
 

@@ -1,0 +1,96 @@
+//! An in-process cluster of nodes that run only control and the archive.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use splitpath_archive::{Archive, HourQuery, PublicationRequest};
+use splitpath_control::{ArchiveCommand, BootstrapConfig, Command, Control, ControlClient, ControlConfig};
+use splitpath_record::time::HOUR_MS;
+use splitpath_report::{HourContent, HourReport};
+use splitpath_runtime::{Environment, Router};
+use splitpath_transport::testing::start_endpoint;
+use tempfile::TempDir;
+
+pub struct TestNode {
+    pub archive: Archive,
+    pub control: Control,
+    pub router: Router,
+    /// Connects to this node.
+    pub client: ControlClient,
+    address: String,
+    directory: TempDir,
+}
+
+/// Starts a cluster with the taps `link0` to `link23`.
+pub async fn start_cluster(node_count: usize) -> Vec<TestNode> {
+    let endpoints = futures::future::join_all((0..node_count).map(|_| start_endpoint())).await;
+    let seeds: Vec<_> = endpoints.iter().map(|(.., address)| address.clone()).collect();
+    let bootstrap = BootstrapConfig { taps: (0..24).map(|tap| format!("link{tap}")).collect(), ..Default::default() };
+    let start_node = |endpoint| TestNode::start(endpoint, seeds.clone(), Some(bootstrap.clone()));
+    futures::future::join_all(endpoints.into_iter().map(start_node)).await
+}
+
+impl TestNode {
+    async fn start(
+        endpoint: (Environment, Router, String),
+        seeds: Vec<String>,
+        bootstrap: Option<BootstrapConfig>,
+    ) -> Self {
+        let (environment, router, address) = endpoint;
+        let directory = TempDir::new().unwrap();
+        let name = address.replace([':', '.'], "-");
+        let config = ControlConfig {
+            name,
+            address: address.clone(),
+            directory: directory.path().join("control"),
+            seeds,
+            bootstrap,
+        };
+        let control = Control::start(environment.clone(), config, &router).await.unwrap();
+        let client = ControlClient::new(environment.clone(), vec![address.clone()]);
+        let archive =
+            Archive::start(environment, directory.path().join("archive"), control.clone(), &router).await.unwrap();
+        control.wait_until_ready().await;
+        Self { archive, control, router, client, address, directory }
+    }
+
+    /// Adds a node with an empty disk to this node's cluster.
+    pub async fn add_peer(&self) -> Self {
+        Self::start(start_endpoint().await, vec![self.address.clone()], None).await
+    }
+
+    /// Prepares `hours`, and closes every hour up to the last of them.
+    pub async fn prepare_hours(&self, hours: Vec<HourContent>) -> anyhow::Result<ArchiveCommand> {
+        self.control.fetch_state().await.unwrap();
+        let published_until_ms = hours.last().unwrap().hour_start_ms + HOUR_MS;
+        self.archive.prepare_publication(PublicationRequest { hours, reason: "test".into(), published_until_ms }).await
+    }
+
+    pub async fn publish_hours(&self, hours: Vec<HourContent>) -> ArchiveCommand {
+        let command = self.prepare_hours(hours).await.unwrap();
+        self.control.propose(Command::Archive(command.clone())).await.unwrap();
+        command
+    }
+
+    pub async fn query_reports(&self, query: HourQuery) -> Vec<HourReport> {
+        self.archive.query_hours(query).await.unwrap().reports
+    }
+
+    /// The complete publication files, in sequence order.
+    pub fn list_files(&self) -> Vec<PathBuf> {
+        let entries = std::fs::read_dir(self.directory.path().join("archive")).unwrap();
+        let mut paths: Vec<_> = entries.map(|entry| entry.unwrap().path()).collect();
+        paths.retain(|path| path.extension().unwrap() == "publication");
+        paths.sort();
+        paths
+    }
+}
+
+pub async fn wait_until(condition: impl Fn() -> bool) {
+    let poll_condition = async {
+        while !condition() {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), poll_condition).await.expect("the condition did not become true");
+}

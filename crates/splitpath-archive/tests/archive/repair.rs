@@ -1,0 +1,55 @@
+//! Corrupt, missing and empty local copies.
+
+use std::fs;
+use std::path::Path;
+
+use splitpath_archive::HourQuery;
+use splitpath_record::time::HOUR_MS;
+use splitpath_report::testing::{START_MS, create_hour};
+
+use crate::cluster::{start_cluster, wait_until};
+
+/// Overwrites each occurrence of the label `video`, which leaves the file well-formed.
+fn corrupt_labels(path: &Path) {
+    let mut content = fs::read(path).unwrap();
+    while let Some(index) = content.windows(5).position(|window| window == b"video") {
+        content[index] = b'x';
+    }
+    fs::write(path, content).unwrap();
+}
+
+#[tokio::test]
+async fn reads_restore_damaged_files_from_the_only_intact_copy() {
+    let nodes = start_cluster(3).await;
+    nodes[0].publish_hours(vec![create_hour(START_MS, 1)]).await;
+    let expected = nodes[0].query_reports(HourQuery::default()).await;
+    let paths: Vec<_> = nodes.iter().map(|node| node.list_files().remove(0)).collect();
+    corrupt_labels(&paths[1]);
+    let faults: [fn(&Path); 3] =
+        [corrupt_labels, |path| fs::write(path, b"SP").unwrap(), |path| fs::remove_file(path).unwrap()];
+    for inject_fault in faults {
+        inject_fault(&paths[0]);
+        assert_eq!(nodes[0].query_reports(HourQuery::default()).await, expected);
+        assert_eq!(fs::read(&paths[0]).unwrap(), fs::read(&paths[2]).unwrap());
+    }
+}
+
+#[tokio::test]
+async fn read_fails_if_no_copy_is_intact() {
+    let nodes = start_cluster(2).await;
+    nodes[0].publish_hours(vec![create_hour(START_MS, 1)]).await;
+    nodes.iter().for_each(|node| corrupt_labels(&node.list_files()[0]));
+    let error = nodes[0].archive.query_hours(HourQuery::default()).await.unwrap_err();
+    assert_eq!(error.to_string(), "no reachable node has an intact copy of publication 0");
+}
+
+#[tokio::test]
+async fn node_with_an_empty_disk_copies_the_whole_chain() {
+    let nodes = start_cluster(2).await;
+    for index in 0..3 {
+        nodes[0].publish_hours(vec![create_hour(START_MS + index * HOUR_MS, 1)]).await;
+    }
+    let new_node = nodes[0].add_peer().await;
+    wait_until(|| new_node.list_files().len() == 3).await;
+    assert_eq!(new_node.query_reports(HourQuery::default()).await, nodes[0].query_reports(HourQuery::default()).await);
+}
