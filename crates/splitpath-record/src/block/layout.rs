@@ -21,8 +21,10 @@ pub(super) const PORT_CODE_WIDTH: u32 = 2;
 /// The flags, the code of the lower port, and the higher port.
 pub(super) const ENTRY_PREFIX_WIDTH: u32 = FLAGS_WIDTH + PORT_CODE_WIDTH + u16::BITS;
 
-/// A record's attributes index, server name index, start offset, duration, byte count and packet count. In the second
-/// record of a pair, the start offset and the duration are zigzag differences from the first record's.
+/// A record's attributes index, server name index, time, duration, byte count and packet count.
+///
+/// The time of an entry's first record is the zigzag difference from the previous entry's, in start or in end. The time
+/// and duration of a second record are zigzag differences from the first record's start and duration.
 pub(super) type RecordNumbers = [u64; 6];
 
 /// The high and low words of the inside address, then of the outside address.
@@ -33,6 +35,8 @@ pub(super) struct BlockHeader {
     pub slice_start_ms: u64,
     pub entry_count: u32,
     pub record_count: u32,
+    /// The time differences between entries are those of `end`, by which exporters order records, not of `start`.
+    pub is_ordered_by_end: bool,
     pub attributes_count: u32,
     /// The size of the dictionary of `app_protocol` and `content_type` values.
     pub term_count: u32,
@@ -84,6 +88,12 @@ impl AddressColumn {
 }
 
 impl BlockHeader {
+    /// Returns how long after a record's start the time lies whose differences are stored.
+    #[inline(always)]
+    pub fn get_time_offset(&self, duration_ms: u32) -> u32 {
+        duration_ms * u32::from(self.is_ordered_by_end)
+    }
+
     /// The high words of IPv4 entries are 0, so their columns are skipped.
     #[inline(always)]
     pub fn write_addresses(&self, writer: &mut BitWriter, flags: u8, words: AddressWords) {

@@ -6,6 +6,7 @@
 mod bits;
 mod dictionary;
 mod layout;
+mod pairing;
 mod reader;
 mod writer;
 

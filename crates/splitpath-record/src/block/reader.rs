@@ -97,10 +97,12 @@ impl<'a> BlockReader<'a> {
     #[inline]
     pub fn for_each_entry(&self, mut visit_entry: impl FnMut(&BlockEntry)) -> Result<(), BlockError> {
         let mut reader = BitReader::new(self.entries);
-        let mut entry = BlockEntry::default();
+        let (mut entry, mut time_ms) = (BlockEntry::default(), 0);
         for entry_index in 0..self.header.entry_count {
             let flags = self.read_key(&mut reader, &mut entry);
-            let first = self.read_record(&mut reader, 0, u8::from(flags & IS_SENDER_SECOND != 0));
+            let mut first = self.read_record(&mut reader, 0, u8::from(flags & IS_SENDER_SECOND != 0));
+            time_ms = decode_difference(first.start_offset_ms, time_ms);
+            first.start_offset_ms = time_ms.wrapping_sub(self.header.get_time_offset(first.duration_ms));
             let mut is_valid = self.is_in_range(&first);
             entry.records[0] = first;
             entry.is_pair = flags & IS_PAIR != 0;

@@ -7,21 +7,18 @@ use super::layout::{
     AddressColumn, BlockHeader, COMMON_PORTS, ENTRY_PREFIX_WIDTH, FLAGS_WIDTH, FORMAT_VERSION, IS_INSIDE_SECOND,
     IS_IPV6, IS_PAIR, IS_SENDER_SECOND, NumberColumns, PORT_CODE_WIDTH, RecordNumbers, encode_difference,
 };
+use super::pairing::{HASH_MULTIPLIER, PairingTable};
+use crate::time::INTERVAL_MS;
 use crate::{Address, BlockInfo, Direction, Record, TapCounters};
 use std::hint::select_unpredictable;
 
 /// An upper bound of the encoded size of an entry.
 const MAX_ENTRY_BYTES: usize = 128;
-const HASH_MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
-const PAIRING_SLOT_BITS: u32 = 14;
-/// The part of a pairing slot that holds an entry index. The other bits hold part of the key's hash.
-const ENTRY_INDEX_MASK: u32 = (1 << 20) - 1;
 const ATTRIBUTES_SLOT_BITS: u32 = 10;
 
 /// Direct-mapped caches and scratch space shared by the blocks of a batch. A collision costs only size or time.
 pub(crate) struct WriterCaches {
-    /// The latest unpaired entry for each key hash.
-    unpaired_entries: Box<[u32; 1 << PAIRING_SLOT_BITS]>,
+    pairing: PairingTable,
     attributes: Box<[CachedAttributes; 1 << ATTRIBUTES_SLOT_BITS]>,
     packed_entries: Vec<u8>,
 }
@@ -37,7 +34,7 @@ struct CachedAttributes {
 impl Default for WriterCaches {
     fn default() -> Self {
         Self {
-            unpaired_entries: Box::new([0; _]),
+            pairing: PairingTable::default(),
             attributes: Box::new([CachedAttributes::default(); _]),
             packed_entries: Vec::new(),
         }
@@ -126,11 +123,8 @@ impl BlockWriter {
     pub fn push_record(&mut self, record: &Record, caches: &mut WriterCaches) {
         self.info.record_count += 1;
         self.info.counters += TapCounters { bytes: record.byte_count.into(), packets: record.packet_count.into() };
-        let hash = hash_key(record);
-        let slot = &mut caches.unpaired_entries[(hash >> (64 - PAIRING_SLOT_BITS)) as usize];
-        let hash_tag = (hash >> 16) as u32 & !ENTRY_INDEX_MASK;
-        let candidate_index = (*slot ^ hash_tag) as usize;
-        *slot = hash_tag | self.entries.len() as u32 & ENTRY_INDEX_MASK;
+        let entry_count = self.entries.len();
+        let candidate_index = caches.pairing.replace_entry(record, entry_count);
         let mut pending = PendingRecord {
             attributes_index: self.find_attributes(record, caches),
             server_name_index: match record.server_name {
@@ -149,6 +143,7 @@ impl BlockWriter {
             pending.duration_ms = encode_difference(pending.duration_ms, entry.records[0].duration_ms);
             entry.records[1] = pending;
             entry.flags |= IS_PAIR;
+            caches.pairing.count_pair(entry_count - candidate_index);
         } else {
             self.entries.push(PendingEntry {
                 addresses: [record.source.address, record.destination.address],
@@ -193,6 +188,7 @@ impl BlockWriter {
 
     /// Appends the encoded block to `output`.
     pub fn write_block(&self, output: &mut Vec<u8>, caches: &mut WriterCaches) -> BlockInfo {
+        caches.pairing.adjust_size();
         let block_offset = output.len();
         let header = self.build_header();
         output.push(FORMAT_VERSION);
@@ -205,8 +201,9 @@ impl BlockWriter {
             caches.packed_entries = vec![0; capacity.next_power_of_two()];
         }
         let mut writer = BitWriter::new(&mut caches.packed_entries);
+        let mut previous_time_ms = 0;
         for entry in &self.entries {
-            write_entry(&mut writer, &header, entry);
+            write_entry(&mut writer, &header, entry, &mut previous_time_ms);
         }
         output.extend_from_slice(writer.into_bytes());
         output.extend_from_slice(&[0; PADDING_BYTES]);
@@ -214,9 +211,23 @@ impl BlockWriter {
         BlockInfo { length: block.len() as u32, checksum: crc32fast::hash(block), ..self.info }
     }
 
+    /// Returns whether, in a sample, consecutive entries differ less in `end` than in `start`.
+    fn is_ordered_by_end(&self) -> bool {
+        const SAMPLE_SIZE: usize = 32;
+        let votes = self.entries.windows(2).step_by(self.entries.len() / SAMPLE_SIZE + 1).map(|entries| {
+            let [earlier, later] = [entries[0].records[0], entries[1].records[0]];
+            let end_distance =
+                (earlier.start_offset_ms + earlier.duration_ms).abs_diff(later.start_offset_ms + later.duration_ms);
+            earlier.start_offset_ms.abs_diff(later.start_offset_ms).cmp(&end_distance) as i32
+        });
+        votes.sum::<i32>() > 0
+    }
+
     fn build_header(&self) -> BlockHeader {
         let (mut any_set, mut any_clear) = ([[0; 4]; 2], [[0; 4]; 2]);
-        let mut number_bits = [RecordNumbers::default(); 2];
+        // The time differences of first records are not known yet, so their column allows the largest possible one.
+        let widest_time = PendingRecord { start_offset_ms: 2 * INTERVAL_MS as u32, ..PendingRecord::default() };
+        let mut number_bits = [widest_time.to_numbers(), RecordNumbers::default()];
         for entry in &self.entries {
             let family = usize::from(entry.flags & IS_IPV6 != 0);
             for (column, word) in entry.get_address_words().into_iter().enumerate() {
@@ -231,6 +242,7 @@ impl BlockWriter {
             slice_start_ms: self.info.slice_start_ms,
             entry_count: self.entries.len() as u32,
             record_count: self.info.record_count,
+            is_ordered_by_end: self.is_ordered_by_end(),
             attributes_count: self.attributes.value_count(),
             term_count: self.terms.value_count(),
             server_name_count: self.server_names.value_count(),
@@ -240,14 +252,6 @@ impl BlockWriter {
             number_columns: number_bits.map(NumberColumns::new),
         }
     }
-}
-
-/// Returns a hash that is equal for the two directions of a connection.
-#[inline(always)]
-fn hash_key(record: &Record) -> u64 {
-    let [source, destination] = [&record.source, &record.destination]
-        .map(|endpoint| u128::from_be_bytes(endpoint.address.0) as u64 ^ u64::from(endpoint.port) << 32);
-    source.wrapping_add(destination).wrapping_mul(HASH_MULTIPLIER)
 }
 
 /// Returns the flags of an entry whose only record is `record`.
@@ -264,7 +268,7 @@ fn compute_flags(record: &Record) -> u8 {
 }
 
 #[inline(always)]
-fn write_entry(writer: &mut BitWriter, header: &BlockHeader, entry: &PendingEntry) {
+fn write_entry(writer: &mut BitWriter, header: &BlockHeader, entry: &PendingEntry, previous_time_ms: &mut u32) {
     let (low_port, high_port) = (entry.ports[0].min(entry.ports[1]), entry.ports[0].max(entry.ports[1]));
     let port_code: u64 = (0..).zip(COMMON_PORTS).map(|(code, port)| code * u64::from(port == low_port)).sum();
     let prefix =
@@ -272,7 +276,10 @@ fn write_entry(writer: &mut BitWriter, header: &BlockHeader, entry: &PendingEntr
     let (explicit_port, port_width) = select_unpredictable(port_code == 0, (u64::from(low_port), u16::BITS), (0, 0));
     writer.write_bits(prefix | explicit_port << ENTRY_PREFIX_WIDTH, ENTRY_PREFIX_WIDTH + port_width);
     header.write_addresses(writer, entry.flags, entry.get_address_words());
-    header.number_columns[0].write_numbers(writer, entry.records[0].to_numbers());
+    let mut first = entry.records[0];
+    let time_ms = first.start_offset_ms + header.get_time_offset(first.duration_ms);
+    first.start_offset_ms = encode_difference(time_ms, std::mem::replace(previous_time_ms, time_ms));
+    header.number_columns[0].write_numbers(writer, first.to_numbers());
     if entry.flags & IS_PAIR != 0 {
         header.number_columns[1].write_numbers(writer, entry.records[1].to_numbers());
     }
