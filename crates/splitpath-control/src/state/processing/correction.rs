@@ -29,7 +29,9 @@ pub(super) fn start_correction(state: &mut ClusterState, revision: Revision) -> 
         .ok_or_else(|| Rejection(format!("revision {revision} needs no further correction")))?;
     let checkpoints = live.list_usable_checkpoints().filter(|&(time_ms, _)| time_ms <= stale_from_ms);
     let checkpoints = checkpoints.map(|(time_ms, checkpoint)| (time_ms, checkpoint.clone())).collect();
-    let track = Track { ready_until_ms: live.ready_until_ms, ..Track::from_checkpoints(revision + 1, checkpoints) };
+    let mut track = Track { ready_until_ms: live.ready_until_ms, ..Track::from_checkpoints(revision + 1, checkpoints) };
+    let closed_until_ms = get_closed_until_ms(track.summed_until_ms, &state.settings.join);
+    track.closed_hours.extend(live.closed_hours.iter().filter(|hours| hours.until_ms <= closed_until_ms).cloned());
     state.processing.correction = Some(Correction { track, target_ms: live.planned_until_ms });
     Ok(())
 }

@@ -128,3 +128,13 @@ fn late_record_of_a_closed_hour_does_not_delay_later_hours() {
     cluster.process_until(0, get_close_ms(2));
     assert!(cluster.publish_until(0, 2));
 }
+
+#[test]
+fn correction_keeps_the_unpublished_hours_before_its_checkpoint() {
+    let mut cluster = Cluster::new();
+    cluster.process_until(0, get_close_ms(1));
+    cluster.process_until(0, get_close_ms(2));
+    cluster.add_late_slice(0, get_close_ms(1));
+    assert!(cluster.change_track(0, TrackChange::StartCorrection));
+    assert!(cluster.get_track(1).closed_hours.iter().map(|hours| hours.until_ms).eq([HOUR_MS]));
+}
