@@ -41,14 +41,12 @@ impl Content {
             Record::Purge(log_id) => {
                 self.entries = self.entries.split_off(&(log_id.index + 1));
                 self.last_purged = Some(log_id);
+                self.needs_compaction = true;
             }
             // A snapshot that was built locally can finish after a newer one was installed.
             Record::Snapshot(meta, _)
                 if self.snapshot.as_ref().is_some_and(|newer| newer.meta.last_log_id > meta.last_log_id) => {}
-            Record::Snapshot(meta, snapshot) => {
-                self.snapshot = Some(Snapshot { meta, snapshot });
-                self.needs_compaction = true;
-            }
+            Record::Snapshot(meta, snapshot) => self.snapshot = Some(Snapshot { meta, snapshot }),
         }
     }
 

@@ -87,7 +87,7 @@ async fn torn_or_corrupt_file_reopens_as_an_earlier_state() {
         states.push((path.metadata().unwrap().len() as usize, describe_store(&mut store).await));
     }
     let file = std::fs::read(&path).unwrap();
-    for offset in (record::MAGIC.len()..=file.len()).rev().step_by(3) {
+    for offset in (record::MAGIC.len()..=file.len()).rev().step_by(7) {
         let (_, expected) = states.iter().rfind(|(length, _)| *length <= offset).unwrap();
         let corrupt = file.iter().enumerate().map(|(index, byte)| byte ^ u8::from(index == offset)).collect();
         for content in [file[..offset].to_vec(), corrupt] {

@@ -1,56 +1,60 @@
-//! Even assignment of partitions with minimal movement.
+//! Even assignment of partitions with minimal movement. See journal/assignment.md.
 
 use splitpath_record::{NodeId, PARTITION_COUNT, PartitionSet};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-/// Gives each of `owners` (not empty) an equal share, within one partition, and returns the number moved.
+type Assignment = BTreeMap<NodeId, PartitionSet>;
+
+/// Gives each of `owners` (not empty) an equal share, within one partition.
 ///
-/// Only the partitions of departed owners and each owner's excess move. To limit fragmentation, an owner releases
-/// its shortest ranges first, and grows its existing ranges before it takes new ones.
-pub(super) fn rebalance_partitions(
-    assignment: &mut BTreeMap<NodeId, PartitionSet>,
-    owners: &BTreeSet<NodeId>,
-) -> usize {
-    if assignment.keys().eq(owners) {
-        return 0;
-    }
-    let partition_count = usize::from(PARTITION_COUNT);
-    let mut previous: Vec<_> = owners.iter().map(|id| (*id, assignment.remove(id).unwrap_or_default())).collect();
-    // The remainder goes to the owners that already have the most.
-    previous.sort_by_key(|(_, partitions)| Reverse(partitions.len()));
-    let get_quota = |rank: usize| partition_count / owners.len() + usize::from(rank < partition_count % owners.len());
+/// An owner takes its `home` partitions first, then keeps its `previous` ones, longest ranges first, then extends
+/// its ranges, and only then takes new ranges.
+pub(super) fn assign_partitions(previous: &Assignment, owners: &BTreeSet<NodeId>, home: &Assignment) -> Assignment {
+    let empty = PartitionSet::default();
+    let mut unassigned = [true; PARTITION_COUNT as usize];
+    let mut claim_partition = |partition: &u16| std::mem::take(&mut unassigned[usize::from(*partition)]);
 
-    let mut unassigned: BTreeSet<u16> = (0..PARTITION_COUNT).collect();
-    let mut shares: Vec<Vec<u16>> = Vec::new();
-    for (rank, (_, partitions)) in previous.iter().enumerate() {
-        let mut ranges = partitions.ranges().to_vec();
-        ranges.sort_by_key(|range| Reverse(range.len()));
-        shares
-            .push(ranges.into_iter().flatten().take(get_quota(rank)).filter(|kept| unassigned.remove(kept)).collect());
-    }
-    let moved_count = unassigned.len();
+    // The remainder of the division goes to the owners that already have the most.
+    let mut ranked: Vec<_> = owners.iter().copied().collect();
+    ranked.sort_by_cached_key(|id| Reverse([home, previous].map(|source| source.get(id).unwrap_or(&empty).len())));
+    let (quotient, remainder) = (PARTITION_COUNT as usize / owners.len(), PARTITION_COUNT as usize % owners.len());
+    let create_share = |(rank, id)| (id, quotient + usize::from(rank < remainder), Vec::new());
+    let mut shares: Vec<(NodeId, usize, Vec<u16>)> = ranked.into_iter().enumerate().map(create_share).collect();
 
-    for (rank, share) in shares.iter_mut().enumerate() {
-        for range in previous[rank].1.ranges() {
-            let above = (range.end..PARTITION_COUNT).take(get_quota(rank) - share.len());
-            share.extend(above.take_while(|partition| unassigned.remove(partition)));
-            let below = (0..range.start).rev().take(get_quota(rank) - share.len());
-            share.extend(below.take_while(|partition| unassigned.remove(partition)));
+    for source in [home, previous] {
+        for (id, quota, share) in &mut shares {
+            let mut ranges = source.get(id).unwrap_or(&empty).ranges().to_vec();
+            ranges.sort_by_key(|range| Reverse(range.len()));
+            share.extend(ranges.into_iter().flatten().filter(&mut claim_partition).take(*quota - share.len()));
         }
     }
-    let mut unassigned = unassigned.into_iter();
-    assignment.clear();
-    for (rank, mut share) in shares.into_iter().enumerate() {
-        share.extend(unassigned.by_ref().take(get_quota(rank) - share.len()));
-        assignment.insert(previous[rank].0, share.into_iter().collect());
+    for (id, quota, share) in &mut shares {
+        for range in previous.get(id).unwrap_or(&empty).ranges() {
+            share.extend((range.end..PARTITION_COUNT).take_while(&mut claim_partition).take(*quota - share.len()));
+            share.extend((0..range.start).rev().take_while(&mut claim_partition).take(*quota - share.len()));
+        }
     }
-    moved_count
+    let mut rest = (0..PARTITION_COUNT).filter(claim_partition);
+    let fill_share =
+        |(id, quota, share): (_, _, Vec<_>)| (id, share.into_iter().chain(&mut rest).take(quota).collect());
+    shares.into_iter().map(fill_share).collect()
+}
+
+pub(super) fn count_moved_partitions(previous: &Assignment, next: &Assignment) -> usize {
+    next.iter().map(|(id, share)| previous.get(id).map_or(share.len(), |old| share.difference(old).len())).sum()
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    fn assert_even_cover(assignment: &Assignment, owners: &BTreeSet<NodeId>) {
+        assert!(assignment.keys().eq(owners));
+        assert!(assignment.values().flat_map(PartitionSet::iter).collect::<PartitionSet>().is_all());
+        assert_eq!(assignment.values().map(PartitionSet::len).sum::<usize>(), 4096);
+        assert!(assignment.values().all(|share| share.len() - 4096 / owners.len() <= 1));
+    }
 
     proptest::proptest! {
         #![proptest_config(proptest::test_runner::Config {
@@ -62,36 +66,33 @@ mod tests {
         #[test]
         fn join_or_leave_moves_only_the_share_of_that_node(changes in proptest::collection::vec(1..40u64, 1..60)) {
             let mut owners = BTreeSet::from([0]);
-            let mut assignment = BTreeMap::from([(0, PartitionSet::all())]);
+            let mut previous = BTreeMap::from([(0, PartitionSet::all())]);
             for node in changes {
-                if !owners.remove(&node) {
-                    owners.insert(node);
-                }
-                let before = assignment.clone();
-                let moved_count = rebalance_partitions(&mut assignment, &owners);
-
-                assert!(assignment.keys().eq(&owners));
-                assert!(assignment.values().flat_map(PartitionSet::iter).collect::<PartitionSet>().is_all());
-                assert_eq!(assignment.values().map(PartitionSet::len).sum::<usize>(), 4096);
-                assert!(assignment.values().all(|share| share.len() - 4096 / owners.len() <= 1));
-                let gained = assignment.iter().map(|(id, share)| share.difference(&before.get(id).cloned().unwrap_or_default()));
-                assert_eq!(gained.map(|share| share.len()).sum::<usize>(), moved_count);
-                assert_eq!(moved_count, before.get(&node).or(assignment.get(&node)).unwrap().len());
+                owners = &owners ^ &BTreeSet::from([node]);
+                let next = assign_partitions(&previous, &owners, &BTreeMap::new());
+                assert_even_cover(&next, &owners);
+                let share = previous.get(&node).or(next.get(&node)).unwrap();
+                assert_eq!(count_moved_partitions(&previous, &next), share.len());
+                previous = next;
             }
         }
-    }
 
-    #[test]
-    fn rolling_restarts_leave_few_ranges() {
-        let owners: BTreeSet<NodeId> = (0..24).collect();
-        let mut assignment = BTreeMap::new();
-        rebalance_partitions(&mut assignment, &owners);
-        assert!(assignment.values().all(|share| share.ranges().len() == 1));
-        for node in (0..24).cycle().take(240) {
-            rebalance_partitions(&mut assignment, &(&owners - &BTreeSet::from([node])));
-            rebalance_partitions(&mut assignment, &owners);
+        #[test]
+        fn failures_leave_no_fragments(changes in proptest::collection::vec(1..24u64, 1..60)) {
+            let members: BTreeSet<NodeId> = (0..24).collect();
+            let home = assign_partitions(&BTreeMap::new(), &members, &BTreeMap::new());
+            assert!(home.values().all(|share| share.ranges().len() == 1));
+            let (mut owners, mut previous) = (members.clone(), home.clone());
+            for node in changes {
+                owners = &owners ^ &BTreeSet::from([node]);
+                let next = assign_partitions(&previous, &owners, &home);
+                assert_even_cover(&next, &owners);
+                assert_eq!(assign_partitions(&next, &owners, &home), next);
+                let share = previous.get(&node).or(next.get(&node)).unwrap();
+                assert!(count_moved_partitions(&previous, &next) <= 2 * share.len());
+                previous = next;
+            }
+            assert_eq!(assign_partitions(&previous, &members, &home), home);
         }
-        let range_count: usize = assignment.values().map(|share| share.ranges().len()).sum();
-        assert!(range_count <= 3 * 24, "{range_count} ranges");
     }
 }

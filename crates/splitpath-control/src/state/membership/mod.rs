@@ -52,6 +52,8 @@ pub struct MembershipState {
     pub members: BTreeMap<NodeId, Member>,
     /// Covers every partition exactly once. All owners are up.
     pub assignment: BTreeMap<NodeId, PartitionSet>,
+    /// The assignment while all members are up. A node that returns takes these partitions back.
+    home_assignment: BTreeMap<NodeId, PartitionSet>,
     /// How often a partition has changed its owner since the cluster was created.
     pub moved_partition_count: u64,
 }
@@ -118,6 +120,9 @@ impl MembershipState {
         self.check_registration(&node)?;
         let NodeDescriptor { id, name, address } = node;
         let is_draining = self.members.values().any(|member| member.name == name && member.is_draining);
+        if let Some(partitions) = self.find_node(&name).and_then(|former_id| self.home_assignment.remove(&former_id)) {
+            self.home_assignment.insert(id, partitions);
+        }
         self.members.retain(|_, member| member.name != name && member.address != address);
         self.members.insert(id, Member { name, address, status: MemberStatus::Up, is_draining });
         Ok(())
@@ -129,7 +134,11 @@ impl MembershipState {
             .map(|predicate| self.select_nodes(predicate).collect::<BTreeSet<_>>())
             .find(|owners| !owners.is_empty())
             .ok_or_else(|| Rejection("no node would be left to own the partitions".into()))?;
-        self.moved_partition_count += assignment::rebalance_partitions(&mut self.assignment, &owners) as u64;
+        let home_owners = self.select_nodes(|member| !member.is_draining).chain(owners.iter().copied()).collect();
+        self.home_assignment = assignment::assign_partitions(&self.home_assignment, &home_owners, &BTreeMap::new());
+        let next = assignment::assign_partitions(&self.assignment, &owners, &self.home_assignment);
+        self.moved_partition_count += assignment::count_moved_partitions(&self.assignment, &next) as u64;
+        self.assignment = next;
         Ok(())
     }
 }

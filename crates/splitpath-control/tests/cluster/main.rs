@@ -1,0 +1,4 @@
+//! Whole control clusters in one process, on virtual time.
+
+mod membership;
+mod support;

@@ -1,0 +1,204 @@
+//! A cluster of control services that are connected in memory.
+
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use splitpath_control::{
+    BootstrapConfig, ClusterState, Command, Control, ControlClient, ControlConfig, MembershipCommand,
+};
+use splitpath_runtime::os::OsDisk;
+use splitpath_runtime::{Environment, Host, Lane, Message, Network, Peer, Router, RpcError, WorkClass};
+use std::collections::{BTreeMap, BTreeSet};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+use tempfile::TempDir;
+use tokio::time::{Instant, sleep};
+
+const LATENCY: Duration = Duration::from_millis(1);
+const WAIT_TIMEOUT: Duration = Duration::from_secs(60);
+
+#[derive(Default)]
+struct SeededHost(AtomicU64);
+
+impl Host for SeededHost {
+    fn get_wall_time_ms(&self) -> u64 {
+        0
+    }
+    fn get_thread_cpu_time(&self) -> Duration {
+        Duration::ZERO
+    }
+    fn generate_random(&self) -> u64 {
+        BuildHasherDefault::<DefaultHasher>::new().hash_one(self.0.fetch_add(1, Ordering::Relaxed))
+    }
+    fn get_core_count(&self) -> usize {
+        1
+    }
+    fn spawn_blocking(&self, _: WorkClass, work: Box<dyn FnOnce() + Send>) {
+        work();
+    }
+}
+
+#[derive(Default)]
+struct Topology {
+    routers: BTreeMap<String, Router>,
+    /// Pairs of source and destination address whose messages are dropped.
+    blocked_links: BTreeSet<(String, String)>,
+}
+
+struct MemoryNetwork {
+    topology: Arc<Mutex<Topology>>,
+    address: String,
+    peer: Peer,
+}
+
+impl MemoryNetwork {
+    async fn transmit_message(&self, source: &str, destination: &str) {
+        let is_blocked = self.topology.lock().blocked_links.contains(&(source.into(), destination.into()));
+        if is_blocked { std::future::pending().await } else { sleep(LATENCY).await }
+    }
+}
+
+impl Network for MemoryNetwork {
+    fn send_request<'a>(
+        &'a self,
+        address: &'a str,
+        _: Lane,
+        method: u16,
+        request: Message,
+    ) -> BoxFuture<'a, Result<Message, RpcError>> {
+        Box::pin(async move {
+            let is_killed =
+                matches!(self.peer, Peer::Node(_)) && !self.topology.lock().routers.contains_key(&self.address);
+            self.transmit_message(&self.address, address).await;
+            let router = self.topology.lock().routers.get(address).filter(|_| !is_killed).cloned();
+            let router = router.ok_or_else(|| RpcError::Unreachable(format!("{address} refused the connection")))?;
+            let response = tokio::spawn(router.dispatch_request(self.peer.clone(), method, request)).await.unwrap();
+            self.transmit_message(address, &self.address).await;
+            response
+        })
+    }
+}
+
+pub struct Cluster {
+    directory: TempDir,
+    host: Arc<SeededHost>,
+    topology: Arc<Mutex<Topology>>,
+    seeds: Vec<String>,
+    pub nodes: BTreeMap<usize, Control>,
+}
+
+/// Returns the name of node `index`, which is also its address.
+pub fn get_name(index: usize) -> String {
+    format!("node-{index}")
+}
+
+/// Returns a command that only raises the state's version.
+pub fn create_empty_command() -> Command {
+    Command::Membership(MembershipCommand::MarkDown(Vec::new()))
+}
+
+impl Cluster {
+    /// Returns a cluster with `seed_count` founding nodes, none of them started.
+    pub fn new(seed_count: usize, random_seed: u64) -> Self {
+        Self {
+            directory: TempDir::new().unwrap(),
+            host: Arc::new(SeededHost((random_seed << 32).into())),
+            topology: Arc::default(),
+            seeds: (0..seed_count).map(get_name).collect(),
+            nodes: BTreeMap::new(),
+        }
+    }
+
+    pub async fn start(node_count: usize) -> Self {
+        let mut cluster = Self::new(node_count, 0);
+        cluster.start_nodes(0..node_count).await;
+        cluster.wait_until_healthy().await;
+        cluster
+    }
+
+    fn create_environment(&self, address: String, peer: Peer) -> Environment {
+        let network = Arc::new(MemoryNetwork { topology: self.topology.clone(), address, peer });
+        Environment { disk: Arc::new(OsDisk), network, host: self.host.clone() }
+    }
+
+    pub fn create_client(&self, peer: Peer) -> ControlClient {
+        ControlClient::new(self.create_environment("client".into(), peer), self.seeds.clone())
+    }
+
+    pub fn get_directory(&self, index: usize) -> PathBuf {
+        self.directory.path().join(get_name(index))
+    }
+
+    pub async fn start_nodes(&mut self, indexes: impl IntoIterator<Item = usize>) {
+        for index in indexes {
+            self.start_named_node(index, get_name(index)).await;
+        }
+    }
+
+    pub async fn start_named_node(&mut self, index: usize, name: String) {
+        let (address, router) = (get_name(index), Router::default());
+        let environment = self.create_environment(address.clone(), Peer::Node(name.clone()));
+        self.topology.lock().routers.insert(address.clone(), router.clone());
+        let bootstrap = Some(BootstrapConfig { taps: vec!["east".into(), "west".into()], ..Default::default() });
+        let config =
+            ControlConfig { name, address, directory: self.get_directory(index), seeds: self.seeds.clone(), bootstrap };
+        self.nodes.insert(index, Control::start(environment, config, &router).await.unwrap());
+    }
+
+    /// Disconnects the nodes before it stops them, so that they cannot hand over the leadership.
+    pub async fn kill_nodes(&mut self, indexes: impl IntoIterator<Item = usize> + Clone) {
+        for index in indexes.clone() {
+            self.topology.lock().routers.remove(&get_name(index));
+        }
+        for index in indexes {
+            self.nodes.remove(&index).unwrap().shut_down().await;
+        }
+    }
+
+    pub fn erase_disk(&self, index: usize) {
+        std::fs::remove_dir_all(self.get_directory(index)).unwrap();
+    }
+
+    /// Drops the messages for which `is_blocked(source, destination)` holds, and no others.
+    pub fn block_links(&self, is_blocked: impl Fn(usize, usize) -> bool) {
+        let links = (0..self.seeds.len()).flat_map(|source| (0..self.seeds.len()).map(move |target| (source, target)));
+        let links = links.filter(|&(source, target)| source != target && is_blocked(source, target));
+        self.topology.lock().blocked_links =
+            links.map(|(source, target)| (get_name(source), get_name(target))).collect();
+    }
+
+    pub fn find_leader(&self) -> Option<usize> {
+        self.nodes.iter().find(|(_, node)| node.is_leader()).map(|(&index, _)| index)
+    }
+
+    pub fn get_state(&self) -> Arc<ClusterState> {
+        self.nodes.values().map(Control::get_state).max_by_key(|state| state.version).unwrap()
+    }
+
+    pub async fn wait_until(&self, description: &str, condition: impl Fn() -> bool) {
+        let deadline = Instant::now() + WAIT_TIMEOUT;
+        while !condition() {
+            assert!(Instant::now() < deadline, "timed out waiting until {description}");
+            sleep(Duration::from_millis(10)).await;
+        }
+    }
+
+    /// Waits until all running nodes have a leader, and see exactly the running nodes as up.
+    pub async fn wait_until_healthy(&self) {
+        let running: BTreeSet<_> = self.nodes.values().map(Control::node_id).collect();
+        let is_healthy = |node: &Control| {
+            node.subscribe_leader().borrow().is_some_and(|leader| running.contains(&leader))
+                && node.get_state().membership.list_up_members().map(|(id, _)| id).eq(running.iter().copied())
+        };
+        self.wait_until("the cluster is healthy", || self.nodes.values().all(is_healthy)).await;
+    }
+
+    /// Commits `count` commands through node `index`, and returns the resulting version.
+    pub async fn commit_commands(&self, index: usize, count: usize) -> u64 {
+        let node = &self.nodes[&index];
+        futures::future::try_join_all((0..count).map(|_| node.propose(create_empty_command()))).await.unwrap();
+        node.get_state().version
+    }
+}
