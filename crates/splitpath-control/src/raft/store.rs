@@ -1,6 +1,6 @@
 //! The vote, log and snapshot of a voter: held in memory, and written in order to one file.
 //!
-//! Every prefix of the file is a valid earlier state, so a damaged file is no worse than an old disk.
+//! Every prefix of the file is a consistent store that lacks only later changes: damage is no worse than an old disk.
 
 use super::record::{MAGIC, Record, decode_record, encode_record};
 use super::{Entry, LogId, MAX_COMMAND_BYTES, Snapshot, Types, Vote};

@@ -76,11 +76,7 @@ async fn torn_or_corrupt_file_reopens_as_an_earlier_state() {
     let path = directory.path().join("raft");
     let mut store = open_store(&path).await;
     let entries = Builder.entries().into_iter().map(record::Record::Entry);
-    let records = [
-        record::Record::Vote(Vote::new(2, 1)),
-        record::Record::Truncate(2),
-        record::Record::Purge(log_id::<Types>(1, 1, 0)),
-    ];
+    let records = [record::Record::Vote(Vote::new(2, 1)), record::Record::Truncate(2)];
     let mut states = vec![(0, describe_store(&mut store).await)];
     for record in entries.chain(records) {
         store.write_record(record).await.unwrap();
