@@ -1,5 +1,6 @@
 //! Immutable files named by the BLAKE3 digest of their content.
 
+use crate::reader::read_extent;
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -17,14 +18,16 @@ const TEMPORARY_SUFFIX: &str = ".tmp";
 pub struct BlobStore {
     environment: Environment,
     directory: Arc<PathBuf>,
+    min_direct_io_bytes: u64,
     /// The length of each synced blob.
     lengths: Arc<Mutex<BTreeMap<Digest, u64>>>,
 }
 
 impl BlobStore {
     /// Opens or creates the store in `directory`, and removes the files of interrupted writes.
-    pub async fn open(environment: Environment, directory: PathBuf) -> Result<Self> {
-        let store = Self { environment, directory: directory.into(), lengths: Arc::default() };
+    /// Blobs of at least `min_direct_io_bytes` bypass the page cache.
+    pub async fn open(environment: Environment, directory: PathBuf, min_direct_io_bytes: u64) -> Result<Self> {
+        let store = Self { environment, directory: directory.into(), min_direct_io_bytes, lengths: Arc::default() };
         let result = store.run_blocking(Self::load_directory).await;
         result.with_context(|| format!("cannot open the blobs in {}", store.directory.display()))?;
         Ok(store)
@@ -51,12 +54,18 @@ impl BlobStore {
             let temporary_name = format!("{:016x}{TEMPORARY_SUFFIX}", store.environment.host.generate_random());
             let temporary_path = store.directory.join(temporary_name);
             let file = disk.open_file(&temporary_path, OpenMode::Create)?;
-            file.write_at(0, &content)
+            let length = content.len() as u64;
+            let result = if length >= store.min_direct_io_bytes {
+                file.write_direct_at(0, &[content]).and_then(|()| file.set_length(length))
+            } else {
+                file.write_at(0, &content)
+            };
+            result
                 .and_then(|()| file.sync_data())
                 .and_then(|()| disk.rename_file(&temporary_path, &store.get_path(digest)))
                 .inspect_err(|_| drop(disk.remove_file(&temporary_path)))?;
             disk.sync_directory(&store.directory)?;
-            store.lengths.lock().insert(digest, content.len() as u64);
+            store.lengths.lock().insert(digest, length);
             Ok(())
         });
         result.await.with_context(|| format!("cannot write {}", self.get_path(digest).display()))
@@ -69,8 +78,9 @@ impl BlobStore {
         }
         let result = self.run_blocking(move |store| {
             let path = store.get_path(digest);
-            match store.environment.disk.read_file(&path) {
-                Ok(content) if Digest::from_content(&content) == digest => return Ok(Some(content.into())),
+            let file = store.environment.disk.open_file(&path, OpenMode::Existing);
+            match file.and_then(|file| read_extent(&*file, 0..file.get_length()?, store.min_direct_io_bytes)) {
+                Ok(content) if Digest::from_content(&content) == digest => return Ok(Some(content)),
                 Ok(_) => {
                     tracing::warn!(path = %path.display(), "removing a blob that does not match its digest");
                     store.environment.disk.remove_file(&path)?;

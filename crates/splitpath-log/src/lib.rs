@@ -17,5 +17,5 @@ mod writer;
 pub use blob_store::BlobStore;
 pub use frame::{MAX_PAYLOAD_BYTES, validate_batch};
 pub use inventory::{Inventory, StreamInventory};
-pub use log::{Append, Log};
+pub use log::{Append, Log, LogOptions};
 pub use reader::StoredBlock;

@@ -22,6 +22,14 @@ const MAX_QUEUED_BYTES: usize = 128 << 20;
 /// What a batch adds to the queue apart from its payload, so that empty batches are bounded too.
 const BATCH_OVERHEAD_BYTES: usize = 1024;
 
+#[derive(Clone, Copy, Debug)]
+pub struct LogOptions {
+    /// A segment is sealed once it has this size.
+    pub segment_bytes: u64,
+    /// Reads and writes of at least this size bypass the page cache.
+    pub min_direct_io_bytes: u64,
+}
+
 /// Batches of one stream that become durable together.
 pub struct Append {
     pub stream: StreamId,
@@ -53,9 +61,9 @@ pub struct Log {
 }
 
 impl Log {
-    /// Opens or creates the log in `path`. A segment is sealed once it reaches `segment_bytes`.
-    pub async fn open(environment: Environment, path: PathBuf, segment_bytes: u64) -> Result<Self> {
-        let directory = Arc::new(SegmentDirectory { disk: environment.disk.clone(), path });
+    /// Opens or creates the log in `path`.
+    pub async fn open(environment: Environment, path: PathBuf, options: LogOptions) -> Result<Self> {
+        let directory = Arc::new(SegmentDirectory { disk: environment.disk.clone(), path, options });
         let catalog = environment.run_blocking(WorkClass::Io, {
             let directory = directory.clone();
             move || {
@@ -65,7 +73,7 @@ impl Log {
         });
         let catalog = catalog.await.with_context(|| format!("cannot open the log in {}", directory.path.display()))?;
         let catalog = Arc::new(RwLock::new(catalog));
-        let writer = Writer::new(directory.clone(), catalog.clone(), environment.host.clone(), segment_bytes).into();
+        let writer = Writer::new(directory.clone(), catalog.clone(), environment.host.clone()).into();
         let reader = Reader { directory, catalog };
         Ok(Self { shared: Arc::new(Shared { environment, reader, writer, queue: Mutex::default() }) })
     }

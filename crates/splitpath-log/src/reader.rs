@@ -9,15 +9,15 @@ use bytes::Bytes;
 use parking_lot::RwLock;
 use serde::de::DeserializeOwned;
 use splitpath_record::{Batch, BlockInfo, SequenceSet, StreamId};
-use splitpath_runtime::OpenMode;
-use std::fmt;
+use splitpath_runtime::{File, OpenMode};
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
+use std::{fmt, io};
 
 /// Two extents share a read if the gap between them is cheaper to copy than a second system call.
-const MAX_READ_GAP_BYTES: u64 = 4 << 10;
+const MAX_READ_GAP_BYTES: u64 = 8 << 10;
 /// A shared read ends at this size.
-const MAX_SHARED_READ_BYTES: u64 = 256 << 10;
+const MAX_SHARED_READ_BYTES: u64 = 4 << 20;
 
 /// A block and its location in the log.
 #[derive(Clone, Copy, Debug)]
@@ -167,14 +167,23 @@ impl Reader {
                     && left.start / MAX_SHARED_READ_BYTES == right.start / MAX_SHARED_READ_BYTES
             }) {
                 let start = run[0].1.start;
-                let content = file.read_at(start, (run[run.len() - 1].1.end - start) as usize);
-                let content = Bytes::from(content.context(UnreadableSegment(segment))?);
+                let content =
+                    read_extent(&*file, start..run[run.len() - 1].1.end, self.directory.options.min_direct_io_bytes);
+                let content = content.context(UnreadableSegment(segment))?;
                 for (_, range, index) in run {
                     contents[*index] = content.slice((range.start - start) as usize..(range.end - start) as usize);
                 }
             }
         }
         Ok(contents)
+    }
+}
+
+/// Reads `extent` of `file`, bypassing the page cache if it has at least `min_direct_io_bytes`.
+pub(crate) fn read_extent(file: &dyn File, extent: Range<u64>, min_direct_io_bytes: u64) -> io::Result<Bytes> {
+    match extent.end - extent.start {
+        length if length >= min_direct_io_bytes => file.read_direct_at(extent.start, length as usize),
+        length => file.read_at(extent.start, length as usize).map(Bytes::from),
     }
 }
 

@@ -5,7 +5,7 @@ use crate::frame::scan_frames;
 use crate::index::{IndexFile, SegmentIndex};
 use crate::segment::{SegmentDirectory, SegmentId};
 use anyhow::{Context, Result};
-use splitpath_runtime::{File, OpenMode};
+use splitpath_runtime::{DIRECT_IO_ALIGNMENT, File, OpenMode};
 
 /// A scan reads this much at a time, and loses at most this much to an unreadable sector.
 const SCAN_READ_BYTES: u64 = 256 << 10;
@@ -40,21 +40,24 @@ pub(crate) struct Scan {
     has_read_errors: bool,
 }
 
-/// Indexes the intact frames in the first `length` bytes of `file`.
+/// Indexes the intact frames in the first `length` bytes of `file`. It reads the medium, because the page cache can
+/// hold frames that a failed sync has dropped.
 pub(crate) fn scan_segment(id: SegmentId, file: &dyn File, length: u64) -> Scan {
     let mut scan = Scan { index: SegmentIndex::default(), has_read_errors: false };
     let mut content = Vec::with_capacity(length as usize);
     for offset in (0..length).step_by(SCAN_READ_BYTES as usize) {
         let read_length = SCAN_READ_BYTES.min(length - offset) as usize;
-        content.extend(file.read_at(offset, read_length).unwrap_or_else(|error| {
+        content.extend_from_slice(&file.read_direct_at(offset, read_length).unwrap_or_else(|error| {
             tracing::warn!(segment = %id, offset, %error, "cannot read part of a segment");
             scan.has_read_errors = true;
-            vec![0; read_length]
+            vec![0; read_length].into()
         }));
     }
     let mut skipped_bytes = 0;
     for (entry, bounds) in scan_frames(id.marker, &content) {
-        skipped_bytes += bounds.start - scan.index.summary.length;
+        let gap = &content[scan.index.summary.length as usize..bounds.start as usize];
+        let is_padding = gap.len() < DIRECT_IO_ALIGNMENT as usize && gap.iter().all(|&byte| byte == 0);
+        skipped_bytes += if is_padding { 0 } else { gap.len() };
         scan.index.add_frame(&entry, bounds);
     }
     if skipped_bytes > 0 {

@@ -1,5 +1,6 @@
 //! The names and files of segments.
 
+use crate::LogOptions;
 use anyhow::{Context, Result};
 use splitpath_runtime::{Disk, File, OpenMode};
 use std::fmt;
@@ -37,6 +38,7 @@ impl fmt::Display for SegmentId {
 pub(crate) struct SegmentDirectory {
     pub disk: Arc<dyn Disk>,
     pub path: PathBuf,
+    pub options: LogOptions,
 }
 
 impl SegmentDirectory {

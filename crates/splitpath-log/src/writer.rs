@@ -8,7 +8,7 @@ use crate::segment::{SegmentDirectory, SegmentId};
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use parking_lot::RwLock;
-use splitpath_runtime::{File, Host, OpenMode};
+use splitpath_runtime::{DIRECT_IO_ALIGNMENT, File, Host, OpenMode};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -25,20 +25,14 @@ pub(crate) struct Writer {
     directory: Arc<SegmentDirectory>,
     catalog: Arc<RwLock<Catalog>>,
     host: Arc<dyn Host>,
-    segment_bytes: u64,
     next_number: u64,
     active: Option<ActiveSegment>,
 }
 
 impl Writer {
-    pub fn new(
-        directory: Arc<SegmentDirectory>,
-        catalog: Arc<RwLock<Catalog>>,
-        host: Arc<dyn Host>,
-        segment_bytes: u64,
-    ) -> Self {
+    pub fn new(directory: Arc<SegmentDirectory>, catalog: Arc<RwLock<Catalog>>, host: Arc<dyn Host>) -> Self {
         let next_number = catalog.read().segments.keys().next_back().map_or(0, |id| id.number + 1);
-        Self { directory, catalog, host, segment_bytes, next_number, active: None }
+        Self { directory, catalog, host, next_number, active: None }
     }
 
     /// Writes and syncs the batches of `appends` that are not held yet. Only then do they enter the catalog.
@@ -65,7 +59,10 @@ impl Writer {
         let mut active = self.active.take().map_or_else(|| self.create_segment(), Ok)?;
         let mut parts = Vec::with_capacity(2 * entries.len());
         let mut frame_bounds = Vec::with_capacity(entries.len());
-        let mut end = active.synced_length;
+        let payload_bytes: u64 = entries.iter().map(|(_, payload)| payload.len() as u64).sum();
+        let is_direct = payload_bytes >= self.directory.options.min_direct_io_bytes;
+        let offset = active.synced_length.next_multiple_of(if is_direct { DIRECT_IO_ALIGNMENT } else { 1 });
+        let mut end = offset;
         for (entry, payload) in entries {
             let head = encode_frame_head(active.id.marker, entry);
             let (start, payload_start) = (end, end + head.len() as u64);
@@ -73,7 +70,7 @@ impl Writer {
             frame_bounds.push(FrameBounds { start, payload_start, end });
             parts.extend([Bytes::from(head), payload.clone()]);
         }
-        if let Err(error) = self.write_durably(&active, &parts) {
+        if let Err(error) = self.write_durably(&active, offset, &parts, is_direct) {
             self.abandon_segment(&active);
             return Err(error);
         }
@@ -85,7 +82,7 @@ impl Writer {
             &catalog.segments[&active.id], Segment::IndexInMemory(index) if index.get_row_bytes() >= MAX_INDEX_BYTES
         );
         drop(catalog);
-        if is_index_full || end >= self.segment_bytes {
+        if is_index_full || end >= self.directory.options.segment_bytes {
             self.seal_segment(active.id);
         } else {
             self.active = Some(active);
@@ -99,12 +96,18 @@ impl Writer {
         Ok(ActiveSegment { id, file: self.directory.open_segment(id, OpenMode::Create)?, synced_length: 0 })
     }
 
-    fn write_durably(&self, active: &ActiveSegment, parts: &[Bytes]) -> Result<()> {
+    fn write_durably(&self, active: &ActiveSegment, offset: u64, parts: &[Bytes], is_direct: bool) -> Result<()> {
         if active.synced_length == 0 {
             self.directory.sync_entries()?;
         }
-        let result = active.file.write_parts_at(active.synced_length, parts).and_then(|()| active.file.sync_data());
-        result.with_context(|| format!("cannot append to {}", self.directory.get_segment_path(active.id).display()))
+        let result = if is_direct {
+            active.file.write_direct_at(offset, parts)
+        } else {
+            active.file.write_at(offset, &parts.concat())
+        };
+        result
+            .and_then(|()| active.file.sync_data())
+            .with_context(|| format!("cannot append to {}", self.directory.get_segment_path(active.id).display()))
     }
 
     /// Ends a segment after a failed write or sync. The sync is never retried: the kernel has marked the failed pages

@@ -5,6 +5,9 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
+/// The alignment of offsets, lengths and buffers in direct I/O.
+pub const DIRECT_IO_ALIGNMENT: u64 = 4096;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum OpenMode {
     /// Fails with `NotFound` if the file does not exist.
@@ -50,9 +53,16 @@ pub trait File: Send + Sync {
     fn read_at(&self, offset: u64, length: usize) -> io::Result<Vec<u8>>;
     /// Writes all of `content`.
     fn write_at(&self, offset: u64, content: &[u8]) -> io::Result<()>;
-    /// Writes the concatenation of `parts`.
-    fn write_parts_at(&self, offset: u64, parts: &[Bytes]) -> io::Result<()> {
-        self.write_at(offset, &parts.concat())
+    /// Like `read_at`, but reads the medium instead of the page cache. No other call on this handle may overlap it.
+    fn read_direct_at(&self, offset: u64, length: usize) -> io::Result<Bytes> {
+        self.read_at(offset, length).map(Bytes::from)
+    }
+    /// Writes `parts` and then zeros up to a multiple of [`DIRECT_IO_ALIGNMENT`], which `offset` must also be.
+    /// Bypasses the page cache, and still needs `sync_data`. No other call on this handle may overlap it.
+    fn write_direct_at(&self, offset: u64, parts: &[Bytes]) -> io::Result<()> {
+        let mut content = parts.concat();
+        content.resize(content.len().next_multiple_of(DIRECT_IO_ALIGNMENT as usize), 0);
+        self.write_at(offset, &content)
     }
     fn sync_data(&self) -> io::Result<()>;
     fn get_length(&self) -> io::Result<u64>;

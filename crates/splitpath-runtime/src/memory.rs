@@ -1,6 +1,7 @@
 //! A deterministic in-memory file system with power loss and I/O errors, for tests and the simulator.
 
 use crate::{Disk, File, OpenMode};
+use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
@@ -245,6 +246,20 @@ impl File for MemoryFile {
         state.inject_error(state.faults.read_error_probability)?;
         let content = state.get_inode(self.inode).content.get(offset as usize..offset as usize + length);
         Ok(content.ok_or(ErrorKind::UnexpectedEof)?.to_vec())
+    }
+
+    fn read_direct_at(&self, offset: u64, length: usize) -> io::Result<Bytes> {
+        let mut content = self.read_at(offset, length)?;
+        let mut state = self.disk.state.lock();
+        let inode = state.get_inode(self.inode);
+        let (start, end) = (offset as usize, inode.durable_content.len().min(offset as usize + length));
+        for sector in start / SECTOR_BYTES..end.div_ceil(SECTOR_BYTES) {
+            let range = start.max(sector * SECTOR_BYTES)..end.min((sector + 1) * SECTOR_BYTES);
+            if !range.is_empty() && !inode.dirty_sectors.contains(&sector) {
+                content[range.start - start..range.end - start].copy_from_slice(&inode.durable_content[range]);
+            }
+        }
+        Ok(content.into())
     }
 
     fn write_at(&self, offset: u64, content: &[u8]) -> io::Result<()> {

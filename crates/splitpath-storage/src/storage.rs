@@ -4,7 +4,7 @@ use crate::{StorageConfig, batch_transfer, blobs, stream_service};
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use splitpath_control::Control;
-use splitpath_log::{BlobStore, Inventory, Log, StoredBlock};
+use splitpath_log::{BlobStore, Inventory, Log, LogOptions, StoredBlock};
 use splitpath_record::{NodeId, SequenceSet, SourceQuality, StreamId};
 use splitpath_runtime::{Environment, Router, Rpc};
 use std::ops::Range;
@@ -33,8 +33,10 @@ impl Storage {
         router: &Router,
     ) -> Result<Self> {
         config.check_limits()?;
-        let log = Log::open(environment.clone(), directory.join("log"), config.segment_bytes).await?;
-        let blob_store = BlobStore::open(environment.clone(), directory.join("blobs")).await?;
+        let StorageConfig { segment_bytes, min_direct_io_bytes, .. } = config;
+        let options = LogOptions { segment_bytes, min_direct_io_bytes };
+        let log = Log::open(environment.clone(), directory.join("log"), options).await?;
+        let blob_store = BlobStore::open(environment.clone(), directory.join("blobs"), min_direct_io_bytes).await?;
         let storage = Self { environment, control, log, blob_store };
         stream_service::register_handlers(&storage, router);
         batch_transfer::register_handlers(&storage, router);

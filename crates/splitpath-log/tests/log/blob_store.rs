@@ -9,7 +9,7 @@ use splitpath_runtime::memory::{DiskFaults, MemoryDisk};
 const CONTENT: &[u8] = &[7; 3000];
 
 async fn open_store(disk: &MemoryDisk) -> BlobStore {
-    BlobStore::open(create_environment(disk.clone()), "/blobs".into()).await.unwrap()
+    BlobStore::open(create_environment(disk.clone()), "/blobs".into(), 2000).await.unwrap()
 }
 
 #[tokio::test]

@@ -79,6 +79,6 @@ async fn transient_read_errors_lose_nothing_for_good() {
 async fn segment_of_another_format_version_is_refused() {
     let (disk, _) = create_filled_log(1).await;
     disk.open_file("/log/0000000009-00000000000000ab.v2.segment".as_ref(), OpenMode::Create).unwrap();
-    let error = Log::open(create_environment(disk), "/log".into(), SEGMENT_BYTES).await.err().unwrap();
+    let error = Log::open(create_environment(disk), "/log".into(), OPTIONS).await.err().unwrap();
     assert!(format!("{error:#}").ends_with("v2.segment is not a segment of format v1"), "{error:#}");
 }

@@ -1,6 +1,6 @@
 //! Batches whose content is a function of their name, and a check of every query against that content.
 
-use splitpath_log::{Append, Log};
+use splitpath_log::{Append, Log, LogOptions};
 use splitpath_record::time::SLICE_MS;
 use splitpath_record::{Batch, BatchHeader, BlockInfo, SavedPrefix, SequenceSet, SourceQuality, StreamId};
 use splitpath_runtime::memory::MemoryDisk;
@@ -10,7 +10,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 pub const STREAMS: [StreamId; 2] = [StreamId { tap: 0, epoch: 0 }, StreamId { tap: 1, epoch: 3 }];
-pub const SEGMENT_BYTES: u64 = 16 << 10;
+pub const OPTIONS: LogOptions = LogOptions { segment_bytes: 16 << 10, min_direct_io_bytes: 2000 };
 
 struct UnusedNetwork;
 
@@ -31,7 +31,7 @@ pub fn create_environment(disk: impl Disk + 'static) -> Environment {
 }
 
 pub async fn open_log(disk: &MemoryDisk) -> Log {
-    Log::open(create_environment(disk.clone()), "/log".into(), SEGMENT_BYTES).await.unwrap()
+    Log::open(create_environment(disk.clone()), "/log".into(), OPTIONS).await.unwrap()
 }
 
 /// Returns a disk with a log of several segments that holds batches `0..batch_count` of each stream.

@@ -11,7 +11,7 @@ use splitpath_runtime::os::OsDisk;
 #[tokio::test]
 async fn real_files_keep_their_content_after_reopening() {
     let directory = tempfile::tempdir().unwrap();
-    let open_real_log = || Log::open(create_environment(OsDisk), directory.path().join("log"), SEGMENT_BYTES);
+    let open_real_log = || Log::open(create_environment(OsDisk), directory.path().join("log"), OPTIONS);
     let log = open_real_log().await.unwrap();
     // The first group has more parts than one `pwritev` call accepts.
     for sequences in [0..1500, 1500..1501, 1501..1503] {

@@ -1,8 +1,8 @@
 //! The real file system. Files and directories are private to their owner.
 
+use super::direct_io;
 use crate::{Disk, File, OpenMode};
 use bytes::Bytes;
-use std::io::IoSlice;
 use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::Path;
 use std::sync::Arc;
@@ -67,18 +67,12 @@ impl File for fs::File {
         self.write_all_at(content, offset)
     }
 
-    fn write_parts_at(&self, mut offset: u64, parts: &[Bytes]) -> io::Result<()> {
-        let mut slices: Vec<_> = parts.iter().filter(|part| !part.is_empty()).map(|part| IoSlice::new(part)).collect();
-        let mut unwritten = slices.as_mut_slice();
-        while !unwritten.is_empty() {
-            let byte_count = rustix::io::retry_on_intr(|| rustix::io::pwritev(self, unwritten, offset))?;
-            if byte_count == 0 {
-                return Err(io::ErrorKind::WriteZero.into());
-            }
-            offset += byte_count as u64;
-            IoSlice::advance_slices(&mut unwritten, byte_count);
-        }
-        Ok(())
+    fn read_direct_at(&self, offset: u64, length: usize) -> io::Result<Bytes> {
+        direct_io::read_at(self, offset, length)
+    }
+
+    fn write_direct_at(&self, offset: u64, parts: &[Bytes]) -> io::Result<()> {
+        direct_io::write_at(self, offset, parts)
     }
 
     fn sync_data(&self) -> io::Result<()> {

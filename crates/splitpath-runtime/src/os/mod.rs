@@ -1,5 +1,6 @@
 //! The implementations that use the operating system.
 
+mod direct_io;
 mod disk;
 mod host;
 
