@@ -15,6 +15,9 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const HASH_SEED: u64 = 0x9e37_79b9_7f4a_7c15;
 
 #[derive(Parser)]
