@@ -3,9 +3,9 @@
 //! Each attribute maps its value to a row of a bit matrix, which has a bit for each rule that accepts the value. Rules
 //! with equal conditions share a bit, so the rows stay short.
 
+use crate::RuleIndex;
 use crate::parser::RuleDefinition;
 use crate::range_index::split_segments;
-use crate::{Features, RuleIndex};
 use anyhow::{Result, ensure};
 use hashbrown::HashMap;
 use std::collections::{BTreeMap, BTreeSet};
@@ -26,6 +26,15 @@ type RowOffset = u32;
 /// The rows of one flow's five attribute values.
 #[derive(Clone, Copy)]
 pub(crate) struct AttributeRows([RowOffset; 5]);
+
+/// The rules that accept the IP protocol, `app_protocol` and `content_type` of one half of a flow.
+#[derive(Clone, Copy)]
+pub struct HalfMatch {
+    protocol: RowOffset,
+    client_protocol: RowOffset,
+    server_protocol: RowOffset,
+    content_type: RowOffset,
+}
 
 struct TextAttribute {
     rows: HashMap<Box<[u8]>, RowOffset>,
@@ -94,14 +103,19 @@ impl AttributeIndex {
     }
 
     #[inline]
-    pub fn find_rows(&self, features: &Features) -> AttributeRows {
-        AttributeRows([
-            self.port_rows[usize::from(features.server.port)],
-            self.protocol_rows[usize::from(features.protocol)],
-            self.client_protocol.find_exact_row(features.client_protocol),
-            self.server_protocol.find_exact_row(features.server_protocol),
-            self.content_type.find_prefix_row(features.content_type),
-        ])
+    pub fn match_half(&self, protocol: u8, app_protocol: &[u8], content_type: &[u8]) -> HalfMatch {
+        HalfMatch {
+            protocol: self.protocol_rows[usize::from(protocol)],
+            client_protocol: self.client_protocol.find_exact_row(app_protocol),
+            server_protocol: self.server_protocol.find_exact_row(app_protocol),
+            content_type: self.content_type.find_prefix_row(content_type),
+        }
+    }
+
+    #[inline(always)]
+    pub fn find_rows(&self, server_port: u16, client: &HalfMatch, server: &HalfMatch) -> AttributeRows {
+        let port_row = self.port_rows[usize::from(server_port)];
+        AttributeRows([port_row, server.protocol, client.client_protocol, server.server_protocol, server.content_type])
     }
 
     /// Returns a bit for each of the 64 columns from `word_index * 64` whose conditions all hold.

@@ -11,7 +11,8 @@ mod regex_index;
 mod rule_set;
 mod suffix_index;
 
-pub use classifier::{Classifier, Features};
+pub use attribute_index::HalfMatch;
+pub use classifier::{Classifier, Features, MatchedFeatures, NameMatch};
 pub use rule_set::{
     Class, ClassIndex, ONE_SIDED_CLASS, ONE_SIDED_LABEL, OTHER_CLASS, OTHER_LABEL, OVERLOAD_CLASS, OVERLOAD_LABEL,
     RuleError, RuleSet,

@@ -113,14 +113,8 @@ impl RegexIndex {
         }
     }
 
-    /// Returns the lowest indexed rule below `best_rule` that `is_eligible` and matches `name`, or else `best_rule`.
-    pub fn find_first_rule(
-        &self,
-        name: &[u8],
-        mut best_rule: RuleIndex,
-        caches: &mut RegexCaches,
-        is_eligible: impl Fn(RuleIndex) -> bool,
-    ) -> RuleIndex {
+    /// Appends the indexed rules whose patterns match `name` to `rules`, in any order and possibly repeated.
+    pub fn find_rules(&self, name: &[u8], caches: &mut RegexCaches, rules: &mut Vec<RuleIndex>) {
         for literal in self.literal_automaton.find_overlapping_iter(name) {
             let mut is_remainder_match = |remainder| match remainder {
                 Remainder::Context { before, after } => {
@@ -129,19 +123,16 @@ impl RegexIndex {
                 }
                 Remainder::WholePattern(regex) => self.run_regex(regex, name, caches),
             };
-            best_rule = (self.rules_by_literal[literal.pattern().as_usize()].iter())
-                .take_while(|(rule, _)| *rule < best_rule)
-                .find(|&&(rule, remainder)| is_eligible(rule) && is_remainder_match(remainder))
-                .map_or(best_rule, |(rule, _)| *rule);
+            let candidates = self.rules_by_literal[literal.pattern().as_usize()].iter();
+            rules.extend(candidates.filter(|(_, remainder)| is_remainder_match(*remainder)).map(|(rule, _)| rule));
         }
-        if self.unfiltered_rules.first().is_none_or(|&rule| rule >= best_rule) {
-            return best_rule;
+        if self.unfiltered_rules.is_empty() {
+            return;
         }
         let RegexCaches { unfiltered_cache: cache, unfiltered_matches: matches, .. } = caches;
         matches.clear();
         self.unfiltered_regex.which_overlapping_matches_with(cache, &Input::new(name), matches);
-        let mut rules = matches.iter().map(|pattern| self.unfiltered_rules[pattern.as_usize()]);
-        rules.find(|&rule| is_eligible(rule)).map_or(best_rule, |rule| rule.min(best_rule))
+        rules.extend(matches.iter().map(|pattern| self.unfiltered_rules[pattern.as_usize()]));
     }
 
     /// Returns whether a pattern of `rule`, which has a `server_name` too, matches `name`.

@@ -57,9 +57,8 @@ pub struct RuleSet {
     pub(crate) names: SuffixIndex,
     pub(crate) patterns: RegexIndex,
     pub(crate) prefixes: PrefixIndex,
-    /// The lowest rule in each index. A lookup is skipped if a lower rule has already matched.
-    pub(crate) first_name_rule: RuleIndex,
-    pub(crate) first_pattern_rule: RuleIndex,
+    pub(crate) has_indexed_patterns: bool,
+    /// The prefix lookup is skipped if a lower rule has already matched.
     pub(crate) first_prefix_rule: RuleIndex,
 }
 
@@ -112,15 +111,12 @@ impl RuleSet {
         let names = indexed_rules().flat_map(|(rule, index)| rule.server_names.iter().map(move |name| (name, index)));
         let prefixes =
             indexed_rules().flat_map(|(rule, index)| rule.server_prefixes.iter().map(move |prefix| (prefix, index)));
-        let first_pattern_rule =
-            indexed_rules().find(|(rule, _)| uses_name(rule) && rule.server_names.is_empty()).map(|(_, index)| index);
         Ok(Self {
             classes,
             rules,
             attribute_rules,
             attributes,
-            first_name_rule: names.clone().next().map_or(RuleIndex::MAX, |(_, index)| index),
-            first_pattern_rule: first_pattern_rule.unwrap_or(RuleIndex::MAX),
+            has_indexed_patterns: definitions.iter().any(|rule| uses_name(rule) && rule.server_names.is_empty()),
             first_prefix_rule: nameless_rules()
                 .find(|(rule, _)| !rule.server_prefixes.is_empty())
                 .map_or(RuleIndex::MAX, |(_, index)| index),

@@ -1,6 +1,7 @@
 //! Dense counters for one interval, which are added to the exact totals once per cell.
 
 use crate::label::{ClassTable, Label};
+use crate::summary::Summary;
 use splitpath_record::time::{INTERVAL_MS, align_down};
 use splitpath_record::{Direction, TapId};
 use splitpath_report::{Counters, Totals};
@@ -15,6 +16,17 @@ struct Cell {
     byte_count: u64,
     packet_count: u32,
     flow_count: u32,
+}
+
+/// Additions are applied in bursts of this length, in which their cache misses overlap.
+const ADDITION_BURST_LENGTH: usize = 256;
+
+#[derive(Clone, Copy)]
+struct Addition {
+    cell_index: usize,
+    byte_count: u64,
+    packet_count: u64,
+    is_first: bool,
 }
 
 struct Delta {
@@ -34,6 +46,7 @@ pub(crate) struct Accumulator {
     cells: Vec<Cell>,
     /// A bit for each cell that was added to since the last flush.
     dirty_bits: Vec<u64>,
+    additions: Vec<Addition>,
     deltas: Vec<Delta>,
     totals: Totals,
 }
@@ -66,8 +79,28 @@ impl Accumulator {
 
     /// Counts a record of the current slice.
     #[inline(always)]
-    pub fn add_record(&mut self, row_offset: usize, label: Label, byte_count: u64, packet_count: u64, is_first: bool) {
-        let cell_index = row_offset + label.0 as usize;
+    pub fn add_record(&mut self, record: &Summary, label: Label, is_first: bool) {
+        let Summary { byte_count, packet_count, origin, .. } = *record;
+        self.additions.push(Addition {
+            cell_index: origin.row_offset + label.0 as usize,
+            byte_count,
+            packet_count,
+            is_first,
+        });
+        if self.additions.len() == ADDITION_BURST_LENGTH {
+            self.apply_additions();
+        }
+    }
+
+    #[inline(never)]
+    fn apply_additions(&mut self) {
+        let mut additions = std::mem::take(&mut self.additions);
+        additions.drain(..).for_each(|addition| self.apply_addition(addition));
+        self.additions = additions;
+    }
+
+    #[inline(always)]
+    fn apply_addition(&mut self, Addition { cell_index, byte_count, packet_count, is_first }: Addition) {
         self.dirty_bits[cell_index / 64] |= 1 << (cell_index % 64);
         let cell = &mut self.cells[cell_index];
         if let Some(byte_count) = cell.byte_count.checked_add(byte_count)
@@ -91,6 +124,7 @@ impl Accumulator {
 
     /// Returns the totals of everything added so far.
     pub fn flush_cells(&mut self, classes: &ClassTable) -> &mut Totals {
+        self.apply_additions();
         for word_index in 0..self.dirty_bits.len() {
             let mut word = std::mem::take(&mut self.dirty_bits[word_index]);
             while word != 0 {

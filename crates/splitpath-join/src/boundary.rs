@@ -1,6 +1,6 @@
 //! Where one flow of a key ends and the next begins: idle timeouts and port reuse.
 
-use crate::key_join::Summary;
+use crate::summary::Summary;
 use splitpath_record::tcp_flags::{FIN, PSH, RST, SYN};
 use splitpath_record::{Attributes, JoinSettings, protocol};
 
@@ -29,7 +29,7 @@ pub(crate) struct Boundary {
     pub start_ms: u64,
     pub side_end_ms: [u64; 2],
     pub side_flags: [u8; 2],
-    /// The `Summary::name_digest` of each side's earliest server name, or 0 if it has none.
+    /// The `Summary::get_name_digest` of each side's earliest server name, or 0 if it has none.
     pub name_digests: [u64; 2],
 }
 
@@ -39,14 +39,26 @@ impl Boundary {
         Self { is_tcp, start_ms, ..Self::default() }
     }
 
+    /// Returns the boundary of a flow with exactly one record from each side.
+    #[inline(always)]
+    pub fn from_halves(is_tcp: bool, halves: [&Summary; 2]) -> Self {
+        Self {
+            is_tcp,
+            start_ms: halves[0].start_ms.min(halves[1].start_ms),
+            side_end_ms: halves.map(|half| half.end_ms),
+            side_flags: halves.map(|half| half.side_flags),
+            name_digests: if is_tcp { [0; 2] } else { halves.map(Summary::get_name_digest) },
+        }
+    }
+
     /// Records are added in order of start, then of server name.
     #[inline(always)]
     pub fn add_record(&mut self, record: &Summary) {
         let side = record.side();
         self.side_end_ms[side] = self.side_end_ms[side].max(record.end_ms);
         self.side_flags[side] |= record.side_flags;
-        if self.name_digests[side] == 0 {
-            self.name_digests[side] = record.name_digest;
+        if !self.is_tcp && self.name_digests[side] == 0 {
+            self.name_digests[side] = record.get_name_digest();
         }
     }
 
@@ -83,7 +95,10 @@ impl Boundary {
         let has_ended = self.end_ms() < record.start_ms;
         if !self.is_tcp {
             let name_digest = self.name_digests[side];
-            return has_ended && name_digest != 0 && record.name_digest != 0 && name_digest != record.name_digest;
+            return has_ended
+                && name_digest != 0
+                && record.has_server_name()
+                && name_digest != record.get_name_digest();
         }
         let is_side_established = self.side_flags[side] & IS_PAST_HANDSHAKE != 0;
         let is_closing = (self.side_flags[0] | self.side_flags[1]) & (FIN | RST) != 0;

@@ -105,6 +105,7 @@ impl Joiner {
             return Err(JoinError::TimeMismatch { subject: "checkpoint", actual_ms, expected_ms: self.time_ms });
         }
         let class_indexes = self.classes.import_names(&class_names);
+        let joined_until_ms = self.get_joined_until_ms();
         while !part.is_empty() {
             let (section, mut content) = take_section(&mut part).ok_or(JoinError::InvalidCheckpoint)?;
             match section {
@@ -112,12 +113,16 @@ impl Joiner {
                     let runs = self.live_flows.entry(partition).or_default();
                     while !content.is_empty() {
                         runs.push(
-                            FlowRun::take_from(&mut content, &class_indexes).ok_or(JoinError::InvalidCheckpoint)?,
+                            FlowRun::take_from(&mut content, &class_indexes, joined_until_ms)
+                                .ok_or(JoinError::InvalidCheckpoint)?,
                         );
                     }
                 }
                 Section::Frame { partitions } if !self.partitions.is_disjoint(&partitions) => {
                     let mut frame = Frame::take_from(&mut Bytes::copy_from_slice(content), self.hash_seed)?;
+                    if !(joined_until_ms..self.time_ms).contains(&frame.slice_start_ms) {
+                        return Err(JoinError::InvalidCheckpoint);
+                    }
                     if frame.retain_partitions(&self.partitions.intersection(&partitions)) {
                         self.frames.push(frame);
                     }

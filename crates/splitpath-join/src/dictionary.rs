@@ -2,13 +2,15 @@
 //!
 //! The encoding is the value count, each value's length, and the concatenated values.
 
+use crate::prefetch::{prefetch_element, prefetch_item};
 use crate::take_array;
-use hashbrown::hash_table::Entry;
-use hashbrown::{DefaultHashBuilder, HashTable};
+use hashbrown::DefaultHashBuilder;
 use std::hash::BuildHasher;
 
 pub(crate) const MAX_VALUE_COUNT: usize = u16::MAX as usize;
 const UNUSED_INDEX: u16 = u16::MAX;
+const EMPTY_SLOT: u32 = u32::MAX;
+const LOOKUP_BURST_LENGTH: usize = 64;
 
 /// The start offset of each value in a buffer, and the end offset of the last.
 pub(crate) struct ValueBounds(Vec<u32>);
@@ -41,16 +43,21 @@ impl ValueBounds {
 }
 
 /// Numbers distinct values in order of first appearance, so the random hash seed does not affect the encoding.
+///
+/// It has its own linear-probing table because a library table cannot prefetch the slot of a later lookup.
 pub(crate) struct Interner {
     hasher: DefaultHashBuilder,
-    indexes: HashTable<u16>,
+    /// The high half of a value's hash and its index, or `EMPTY_SLOT`. The length is a power of two.
+    slots: Vec<u32>,
+    hashes: Vec<u32>,
     bounds: ValueBounds,
     buffer: Vec<u8>,
 }
 
 impl Default for Interner {
     fn default() -> Self {
-        Self { hasher: Default::default(), indexes: HashTable::new(), bounds: ValueBounds(vec![0]), buffer: Vec::new() }
+        let (hasher, slots, hashes, buffer) = Default::default();
+        Self { hasher, slots, hashes, bounds: ValueBounds(vec![0]), buffer }
     }
 }
 
@@ -59,22 +66,79 @@ impl Interner {
         self.bounds.value_count() + value_count <= MAX_VALUE_COUNT
     }
 
+    pub fn encoded_bytes(&self) -> usize {
+        2 + 2 * self.bounds.value_count() + self.buffer.len()
+    }
+
     /// Returns the index of `value`, and adds it if it is new. The caller has checked that there is room.
-    #[inline]
     pub fn intern_value(&mut self, value: &[u8]) -> u16 {
-        let Self { hasher, indexes, bounds, buffer } = self;
-        let get_value = |index: &u16| bounds.get_value(buffer, usize::from(*index));
-        let rehash = |index: &u16| hasher.hash_one(get_value(index));
-        match indexes.entry(hasher.hash_one(value), |index| get_value(index) == value, rehash) {
-            Entry::Occupied(slot) => *slot.get(),
-            Entry::Vacant(slot) => {
-                let index = bounds.value_count() as u16;
-                buffer.extend_from_slice(value);
-                bounds.0.push(buffer.len() as u32);
-                *slot.insert(index).get()
+        self.reserve_slots(1);
+        self.intern_hashed(value, self.hasher.hash_one(value) as u32)
+    }
+
+    /// Calls `intern_value` for all `values`, in passes that overlap the three dependent cache misses of each lookup.
+    #[inline(never)]
+    pub fn intern_values(&mut self, values: &[&[u8]]) -> Vec<u16> {
+        self.reserve_slots(values.len());
+        let mask = self.slots.len() - 1;
+        let mut indexes = Vec::with_capacity(values.len());
+        for values in values.chunks(LOOKUP_BURST_LENGTH) {
+            let hashes = &mut [0; LOOKUP_BURST_LENGTH][..values.len()];
+            for (hash, value) in hashes.iter_mut().zip(values) {
+                *hash = self.hasher.hash_one(value) as u32;
+                prefetch_element(&self.slots, *hash as usize & mask);
+            }
+            let likely_indexes = hashes.iter().map(|&hash| usize::from(self.slots[hash as usize & mask] as u16));
+            for index in likely_indexes {
+                prefetch_item(&self.buffer, self.bounds.0[index.min(self.bounds.value_count())] as usize);
+            }
+            indexes.extend(values.iter().zip(hashes).map(|(value, hash)| self.intern_hashed(value, *hash)));
+        }
+        indexes
+    }
+
+    #[inline(always)]
+    fn intern_hashed(&mut self, value: &[u8], hash: u32) -> u16 {
+        let slot_index = self.find_slot(hash, |index| self.bounds.get_value(&self.buffer, index) == value);
+        if self.slots[slot_index] == EMPTY_SLOT {
+            self.slots[slot_index] = create_slot(hash, self.hashes.len());
+            self.hashes.push(hash);
+            self.buffer.extend_from_slice(value);
+            self.bounds.0.push(self.buffer.len() as u32);
+        }
+        self.slots[slot_index] as u16
+    }
+
+    /// Returns the slot of the value with `hash` whose index `is_match`, or else the empty slot for it.
+    #[inline(always)]
+    fn find_slot(&self, hash: u32, is_match: impl Fn(usize) -> bool) -> usize {
+        let mut slot_index = hash as usize;
+        loop {
+            slot_index &= self.slots.len() - 1;
+            let slot = self.slots[slot_index];
+            if slot == EMPTY_SLOT || (slot ^ hash) >> u16::BITS == 0 && is_match(usize::from(slot as u16)) {
+                return slot_index;
+            }
+            slot_index += 1;
+        }
+    }
+
+    /// Keeps the table at most half full after `value_count` more values.
+    fn reserve_slots(&mut self, value_count: usize) {
+        let slot_count = (2 * (self.hashes.len() + value_count)).next_power_of_two();
+        if slot_count > self.slots.len() {
+            self.slots = vec![EMPTY_SLOT; slot_count];
+            for (index, &hash) in self.hashes.iter().enumerate() {
+                let slot_index = self.find_slot(hash, |_| false);
+                self.slots[slot_index] = create_slot(hash, index);
             }
         }
     }
+}
+
+#[inline(always)]
+fn create_slot(hash: u32, index: usize) -> u32 {
+    hash >> u16::BITS << u16::BITS | index as u32
 }
 
 /// The values of an interner that one frame uses, renumbered in order of first use.
@@ -89,22 +153,27 @@ impl<'a> DictionarySubset<'a> {
         Self { interner, subset_indexes: vec![UNUSED_INDEX; interner.bounds.value_count()], used_indexes: Vec::new() }
     }
 
-    /// Returns the index in the subset of the interner's value at `index`.
+    /// Returns the index in the subset of the interner's value at `index`, without a branch on whether it is new.
     #[inline(always)]
     pub fn translate_index(&mut self, index: u16) -> u16 {
+        let used_count = self.used_indexes.len();
         let subset_index = &mut self.subset_indexes[usize::from(index)];
-        if *subset_index == UNUSED_INDEX {
-            *subset_index = self.used_indexes.len() as u16;
-            self.used_indexes.push(index);
-        }
+        self.used_indexes.push(index);
+        self.used_indexes.truncate(used_count + usize::from(*subset_index == UNUSED_INDEX));
+        *subset_index = (*subset_index).min(used_count as u16);
         *subset_index
     }
 
+    #[inline(never)]
     pub fn write_to(&self, output: &mut Vec<u8>) {
         let Interner { bounds, buffer, .. } = self.interner;
-        let values = self.used_indexes.iter().map(|&index| bounds.get_value(buffer, index.into()));
-        output.extend((self.used_indexes.len() as u16).to_le_bytes());
-        output.extend(values.clone().flat_map(|value| (value.len() as u16).to_le_bytes()));
-        values.for_each(|value| output.extend_from_slice(value));
+        let values: Vec<&[u8]> =
+            self.used_indexes.iter().map(|&index| bounds.get_value(buffer, index.into())).collect();
+        output.extend((values.len() as u16).to_le_bytes());
+        output.extend(values.iter().flat_map(|value| (value.len() as u16).to_le_bytes()));
+        for (index, value) in values.iter().enumerate() {
+            prefetch_item(values.get(index + LOOKUP_BURST_LENGTH).unwrap_or(value), 0);
+            output.extend_from_slice(value);
+        }
     }
 }

@@ -5,11 +5,14 @@
 
 use crate::key::{FlowKey, IPV6_KEY_BYTES};
 use splitpath_record::time::{INTERVAL_MS, SLICE_MS};
-use splitpath_record::{BlockEntry, BlockRecord};
+use splitpath_record::{BlockEntry, BlockRecord, protocol};
 
 const IS_IPV6: u8 = 1;
 const IS_PAIR: u8 = 2;
-const HAS_WIDE_COUNTERS: u8 = 4;
+const IS_TCP: u8 = 4;
+const HAS_WIDE_COUNTERS: u8 = 8;
+/// The number of low shape bits by which the entries of a partition are sorted, to make branches on them predictable.
+pub(crate) const SORTED_SHAPE_BITS: u32 = 3;
 
 const NARROW_RECORD_BYTES: usize = 14;
 const WIDE_RECORD_BYTES: usize = NARROW_RECORD_BYTES + 16;
@@ -76,6 +79,7 @@ impl<'a> Entry<'a> {
         let shape = Shape(
             (u8::from(is_ipv6) * IS_IPV6)
                 | (u8::from(records.len() == 2) * IS_PAIR)
+                | (u8::from(source.protocol == protocol::TCP) * IS_TCP)
                 | (u8::from(excess_bits != 0) * HAS_WIDE_COUNTERS),
         );
         buffer[0] = shape.0;
@@ -145,15 +149,27 @@ impl<'a> Entry<'a> {
             server_name_index,
         }
     }
-}
 
-/// Replaces the dictionary indexes of each record of the encoded `entry`.
-#[inline(always)]
-pub(crate) fn translate_indexes(entry: &mut [u8], mut translate: impl FnMut(DictionaryIndexes) -> DictionaryIndexes) {
-    let shape = Shape(entry[0]);
-    for record_index in 0..shape.record_count() {
-        let record = &mut entry[shape.get_record_offset(record_index)..];
-        write_indexes(record, translate(read_indexes(record)));
+    /// Returns the server name index of the first and of the last record.
+    #[inline(always)]
+    pub fn get_name_indexes(self) -> [usize; 2] {
+        let get_index = |record_index| read_indexes(&self.0[self.shape().get_record_offset(record_index)..])[1].into();
+        [get_index(0), get_index(self.shape().record_count() - 1)]
+    }
+
+    /// Appends the entry to `output`, with the dictionary indexes of each record translated.
+    #[inline(always)]
+    pub fn write_translated(
+        self,
+        output: &mut Vec<u8>,
+        mut translate: impl FnMut(DictionaryIndexes) -> DictionaryIndexes,
+    ) {
+        let entry_offset = output.len();
+        output.extend_from_slice(self.0);
+        for record_index in 0..self.shape().record_count() {
+            let offset = self.shape().get_record_offset(record_index);
+            write_indexes(&mut output[entry_offset + offset..], translate(read_indexes(&self.0[offset..])));
+        }
     }
 }
 

@@ -90,6 +90,13 @@ impl<'a> Flow<'a> {
         }
     }
 
+    /// Returns the key of the encoded flow at the front of `input`.
+    #[inline(always)]
+    pub fn decode_key(mut input: &[u8]) -> Option<FlowKey<'_>> {
+        let [layout] = take_array(&mut input)?;
+        FlowKey::take_from(&mut input, layout & IS_IPV6 != 0)
+    }
+
     /// Inverts `write_to`. Returns `None` if `input` is invalid.
     #[inline]
     pub fn decode(mut input: &'a [u8], slice_start_ms: u64) -> Option<(FlowKey<'a>, Self)> {

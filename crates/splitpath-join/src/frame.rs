@@ -6,6 +6,7 @@
 use crate::dictionary::ValueBounds;
 use crate::entry::Entry;
 use crate::key::Fingerprint;
+use crate::prefetch::{STREAM_PREFETCH_BYTES, prefetch_element};
 use crate::{JoinError, append_value, check_version, take_array, take_value};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -61,7 +62,7 @@ pub(crate) struct Frame {
     pub partitions: Vec<(u16, Range<usize>)>,
     pub fingerprints: Vec<Fingerprint>,
     pub encoded: Bytes,
-    entry_offsets: Vec<u32>,
+    pub entry_offsets: Vec<u32>,
     attributes: ValueBounds,
     server_names: ValueBounds,
 }
@@ -91,6 +92,7 @@ impl Frame {
         for (partition, count) in entry_counts {
             partitions.push((partition, fingerprints.len()..fingerprints.len() + count as usize));
             for _ in 0..count {
+                prefetch_element(buffer, offset + STREAM_PREFETCH_BYTES);
                 let entry = Entry::from_prefix(&buffer[offset..])?;
                 let (key_partition, fingerprint) = entry.key().compute_hash(hash_seed);
                 is_valid &= key_partition == partition;
@@ -130,9 +132,8 @@ impl Frame {
         !self.partitions.is_empty()
     }
 
-    #[inline(always)]
-    pub fn get_entry(&self, entry_index: usize) -> Entry<'_> {
-        Entry::from_prefix(&self.encoded[self.entry_offsets[entry_index] as usize..]).expect("the frame was validated")
+    pub fn server_name_count(&self) -> usize {
+        self.server_names.value_count()
     }
 
     #[inline(always)]

@@ -11,9 +11,9 @@ const FILTER_BITS_PER_ENTRY: usize = 64;
 const MIN_FILTER_BITS: usize = 4096;
 const MAX_FILTER_BITS: usize = 1 << 24;
 
-/// An entry or a live flow whose fingerprint may equal that of an entry of the slice.
-#[derive(Clone, Copy)]
-pub(crate) struct Candidate {
+/// An entry or a live flow.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Item {
     pub fingerprint: Fingerprint,
     /// The caller's number for the column of fingerprints that holds the item.
     pub column_index: u32,
@@ -21,68 +21,97 @@ pub(crate) struct Candidate {
     pub item_index: u32,
 }
 
+/// 64 bits of each bitmap.
+#[derive(Clone, Copy, Default)]
+struct FilterWord {
+    /// A bit for the fingerprint of each entry of the slice.
+    present_bits: u64,
+    /// The subset of `present_bits` to which more than one item maps.
+    shared_bits: u64,
+}
+
 #[derive(Default)]
 pub(crate) struct Grouper {
-    /// A bit for the fingerprint of each entry of the slice.
-    present_bits: Vec<u64>,
-    /// The subset of `present_bits` to which more than one item maps.
-    shared_bits: Vec<u64>,
-    candidates: Vec<Candidate>,
+    filter: Vec<FilterWord>,
+    items: Vec<Item>,
+    candidates: Vec<Item>,
+    sort_keys: Vec<u64>,
 }
 
 impl Grouper {
-    /// Starts a partition whose slice has the fingerprints in `columns`.
-    pub fn build_filter<'a>(&mut self, columns: impl Iterator<Item = &'a [Fingerprint]> + Clone) {
-        let entry_count: usize = columns.clone().map(<[_]>::len).sum();
+    /// The first `slice_column_count` of `columns` are the entries of the slice. Returns those entries and the other
+    /// items that share a fingerprint with one, and the number of leading items that are known to share with none.
+    /// The remaining items are sorted by fingerprint, and each group starts with an entry of the slice.
+    #[inline(never)]
+    pub fn group_items<'a>(
+        &mut self,
+        columns: impl Iterator<Item = &'a [Fingerprint]> + Clone,
+        slice_column_count: usize,
+    ) -> (&mut [Item], usize) {
+        let slice_columns = columns.clone().take(slice_column_count);
+        let entry_count: usize = slice_columns.clone().map(<[_]>::len).sum();
         let bit_count =
             (entry_count * FILTER_BITS_PER_ENTRY).next_power_of_two().clamp(MIN_FILTER_BITS, MAX_FILTER_BITS);
-        for bitmap in [&mut self.present_bits, &mut self.shared_bits] {
-            bitmap.clear();
-            bitmap.resize(bit_count / 64, 0);
-        }
-        self.candidates.clear();
-        for column in columns {
+        self.filter.clear();
+        self.filter.resize(bit_count / 64, FilterWord::default());
+        let filter = &mut self.filter[..];
+        for column in slice_columns.clone() {
             for &fingerprint in column {
-                let (word_index, mask) = self.locate_bit(fingerprint);
-                self.shared_bits[word_index] |= self.present_bits[word_index] & mask;
-                self.present_bits[word_index] |= mask;
+                let (word, mask) = locate_bit(filter, fingerprint);
+                word.shared_bits |= word.present_bits & mask;
+                word.present_bits |= mask;
             }
         }
-    }
-
-    /// Adds the items of a column of live flows or of later entries that pass the filter to the candidates.
-    pub fn probe_column(&mut self, column_index: usize, column: &[Fingerprint]) {
-        for (item_index, &fingerprint) in (0..).zip(column) {
-            let (word_index, mask) = self.locate_bit(fingerprint);
-            if self.present_bits[word_index] & mask != 0 && fingerprint != REMOVED {
-                self.shared_bits[word_index] |= mask;
-                self.candidates.push(Candidate { fingerprint, column_index: column_index as u32, item_index });
+        // The first `entry_count` candidates are reserved for entries of the slice, so that those sort first.
+        self.candidates.resize(entry_count, Item::default());
+        for (column_index, column) in (0..).zip(columns).skip(slice_column_count) {
+            for (item_index, &fingerprint) in (0..).zip(column) {
+                let (word, mask) = locate_bit(filter, fingerprint);
+                if word.present_bits & mask != 0 && fingerprint != REMOVED {
+                    word.shared_bits |= mask;
+                    self.candidates.push(Item { fingerprint, column_index, item_index });
+                }
             }
         }
-    }
-
-    /// After all probes, calls `visit_unique` with the index of each entry in a column of the slice that matches no
-    /// other item. Adds the other entries to the candidates.
-    #[inline(always)]
-    pub fn split_column(&mut self, column_index: usize, column: &[Fingerprint], mut visit_unique: impl FnMut(usize)) {
-        for (item_index, &fingerprint) in (0..).zip(column) {
-            let (word_index, mask) = self.locate_bit(fingerprint);
-            if self.shared_bits[word_index] & mask == 0 {
-                visit_unique(item_index as usize);
-            } else {
-                self.candidates.push(Candidate { fingerprint, column_index: column_index as u32, item_index });
+        self.items.resize(entry_count, Item::default());
+        let (mut unique_count, mut shared_count) = (0, 0);
+        for (column_index, column) in (0..).zip(slice_columns) {
+            for (item_index, &fingerprint) in (0..).zip(column) {
+                let (word, mask) = locate_bit(filter, fingerprint);
+                // Writing to both lists avoids an unpredictable branch.
+                let item = Item { fingerprint, column_index, item_index };
+                (self.items[unique_count], self.candidates[shared_count]) = (item, item);
+                unique_count += usize::from(word.shared_bits & mask == 0);
+                shared_count += usize::from(word.shared_bits & mask != 0);
             }
         }
+        self.items.truncate(unique_count);
+        self.append_groups(shared_count, entry_count);
+        (&mut self.items, unique_count)
     }
 
-    /// Returns the candidates in groups of equal fingerprint.
-    pub fn group_candidates(&mut self) -> impl Iterator<Item = &mut [Candidate]> {
-        self.candidates.sort_unstable_by_key(|candidate| candidate.fingerprint);
-        self.candidates.chunk_by_mut(|left, right| left.fingerprint == right.fingerprint)
+    /// Sorts the candidates, without the unused ones from `shared_count` to `entry_count`, and appends the groups
+    /// that have an entry of the slice to the items.
+    fn append_groups(&mut self, shared_count: usize, entry_count: usize) {
+        let indexes = (0..shared_count).chain(entry_count..self.candidates.len());
+        self.sort_keys.clear();
+        self.sort_keys.extend(indexes.map(|index| u64::from(self.candidates[index].fingerprint) << 32 | index as u64));
+        self.sort_keys.sort_unstable();
+        let mut slice_fingerprint = REMOVED;
+        for &sort_key in &self.sort_keys {
+            let index = sort_key as u32 as usize;
+            let item = self.candidates[index];
+            slice_fingerprint =
+                std::hint::select_unpredictable(index < shared_count, item.fingerprint, slice_fingerprint);
+            let item_count = self.items.len() + usize::from(item.fingerprint == slice_fingerprint);
+            self.items.push(item);
+            self.items.truncate(item_count);
+        }
     }
+}
 
-    #[inline(always)]
-    fn locate_bit(&self, fingerprint: Fingerprint) -> (usize, u64) {
-        ((fingerprint as usize / 64) & (self.present_bits.len() - 1), 1 << (fingerprint % 64))
-    }
+/// The length of `filter` is a power of two.
+#[inline(always)]
+fn locate_bit(filter: &mut [FilterWord], fingerprint: Fingerprint) -> (&mut FilterWord, u64) {
+    (&mut filter[(fingerprint as usize / 64) & (filter.len() - 1)], 1 << (fingerprint % 64))
 }

@@ -2,10 +2,10 @@
 
 use crate::boundary::IS_PAST_HANDSHAKE;
 use crate::key::FlowKey;
-use crate::key_join::Summary;
 use crate::label::{Label, Labeller};
+use crate::summary::Summary;
 use serde::{Deserialize, Serialize};
-use splitpath_classify::Features;
+use splitpath_classify::{Features, MatchedFeatures, NameMatch};
 use splitpath_record::{Role, TapId};
 
 /// The result of a side's first record that was bypassed, or was inspected and past the handshake.
@@ -25,6 +25,9 @@ struct Half<'a> {
     app_protocol: &'a [u8],
     server_name: &'a [u8],
     content_type: &'a [u8],
+    /// The match of `server_name`, if it is known from the slice being joined.
+    #[serde(skip)]
+    name_match: Option<NameMatch>,
 }
 
 /// What a flow's records have shown so far.
@@ -54,14 +57,12 @@ impl<'a> Head<'a> {
                     false => Inspection::Undecided,
                 });
             }
-            for (earlier, evidence, value) in [
-                (earlier.app_protocol, &mut half.app_protocol, attributes.app_protocol),
-                (earlier.server_name, &mut half.server_name, record.server_name),
-                (earlier.content_type, &mut half.content_type, attributes.content_type),
-            ] {
-                if evidence.is_empty() || earlier.is_empty() && !value.is_empty() && value < *evidence {
-                    *evidence = value;
-                }
+            update_evidence(earlier.app_protocol, &mut half.app_protocol, attributes.app_protocol);
+            update_evidence(earlier.content_type, &mut half.content_type, attributes.content_type);
+            if record.has_server_name()
+                && update_evidence(earlier.server_name, &mut half.server_name, record.get_server_name())
+            {
+                half.name_match = record.get_name_match();
             }
             self.declared_servers |= get_declared_server(attributes.role, record.side());
             self.is_split |= *self.first_tap.get_or_insert(record.origin.tap) != record.origin.tap;
@@ -83,18 +84,61 @@ impl<'a> Head<'a> {
         }
         let server_side = select_server_side(self.declared_servers);
         let (server, client) = (&self.halves[server_side], &self.halves[1 - server_side]);
+        let named_half = if client.server_name.is_empty() { server } else { client };
         let features = Features {
             protocol: key.protocol(),
             server: key.get_endpoint(server_side),
-            server_name: if client.server_name.is_empty() { server.server_name } else { client.server_name },
+            server_name: named_half.server_name,
             client_protocol: client.app_protocol,
             server_protocol: server.app_protocol,
             content_type: server.content_type,
             server_volume: volumes[server_side],
             total_volume: volumes[0] + volumes[1],
         };
-        labeller.classify_flow(&features, self.is_split)
+        labeller.classify_flow(&features, named_half.name_match, self.is_split)
     }
+}
+
+/// Returns what `Head::decide_label` would for a head with exactly one record of the slice from each side.
+#[inline(always)]
+pub(crate) fn decide_pair_label(key: FlowKey, halves: [&Summary; 2], head_end_ms: u64, labeller: &Labeller) -> Label {
+    let [first, second] = halves.map(|half| half.origin);
+    if first.attributes.is_bypassed | second.attributes.is_bypassed {
+        return Label::BYPASSED;
+    }
+    if labeller.is_shed() {
+        return Label::SHED;
+    }
+    let server_side = select_pair_server_side(halves);
+    let (server, client) = (halves[server_side], halves[1 - server_side]);
+    let named_half = std::hint::select_unpredictable(client.has_server_name(), client, server);
+    let server_volume = compute_volume(server, head_end_ms);
+    let features = MatchedFeatures {
+        server: key.get_endpoint(server_side),
+        server_name: named_half.get_name_match().expect("the names of the slice are matched"),
+        client_half: &client.origin.half_match,
+        server_half: &server.origin.half_match,
+        server_volume,
+        total_volume: server_volume + compute_volume(client, head_end_ms),
+    };
+    labeller.classify_matched(&features, first.tap != second.tap)
+}
+
+#[inline(always)]
+pub(crate) fn select_pair_server_side(halves: [&Summary; 2]) -> usize {
+    let [first, second] = halves.map(|half| half.origin.attributes.role);
+    select_server_side(get_declared_server(first, 0) | get_declared_server(second, 1))
+}
+
+/// Replaces `evidence` if it is empty, or if `value` is smaller and both come from simultaneous records, which is so if
+/// the `earlier` evidence is empty. Returns whether it did.
+#[inline(always)]
+fn update_evidence<'a>(earlier: &[u8], evidence: &mut &'a [u8], value: &'a [u8]) -> bool {
+    let is_replaced = evidence.is_empty() || earlier.is_empty() && !value.is_empty() && value < *evidence;
+    if is_replaced {
+        *evidence = value;
+    }
+    is_replaced
 }
 
 /// Returns a bit for the side that `role` points to as the server, in a record from `side`.

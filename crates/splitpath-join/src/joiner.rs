@@ -68,6 +68,11 @@ impl Joiner {
         self.time_ms
     }
 
+    /// Returns the time before which all records have been counted.
+    pub(crate) fn get_joined_until_ms(&self) -> u64 {
+        self.time_ms.saturating_sub(get_lookahead_ms(&self.settings))
+    }
+
     pub fn partitions(&self) -> &PartitionSet {
         &self.partitions
     }
@@ -121,7 +126,7 @@ impl Joiner {
         }
         self.time_ms = time_ms;
         let lookahead_ms = get_lookahead_ms(&self.settings);
-        let joined_until_ms = time_ms.saturating_sub(lookahead_ms);
+        let joined_until_ms = self.get_joined_until_ms();
         while let Some(slice_start_ms) = self.frames.iter().map(|frame| frame.slice_start_ms).min()
             && slice_start_ms < joined_until_ms
         {
@@ -140,6 +145,7 @@ impl Joiner {
         }
         self.live_flows.retain(|_, runs| {
             runs.retain(|run| run.is_live_at(joined_until_ms));
+            runs.iter_mut().for_each(|run| run.compact_flows(joined_until_ms));
             !runs.is_empty()
         });
     }

@@ -3,49 +3,14 @@
 use crate::accumulator::Accumulator;
 use crate::boundary::Boundary;
 use crate::flow::Flow;
-use crate::head::{Head, compute_volume};
+use crate::head::{Head, compute_volume, decide_pair_label};
 use crate::key::{Fingerprint, FlowKey};
-use crate::label::Labeller;
-use crate::live_flows::FlowRun;
+use crate::label::{Label, Labeller};
+use crate::live_flows::{FlowRun, SHORT_LIFETIME_MS};
+use crate::summary::Summary;
+use splitpath_record::JoinSettings;
 use splitpath_record::time::SLICE_MS;
-use splitpath_record::{Attributes, JoinSettings, TapId};
 use splitpath_report::Counters;
-
-/// Flows that expire within this time after their slice share a run, so that longer timeouts do not retain them.
-const SHORT_LIFETIME_MS: u64 = 90_000;
-
-/// An entry of a frame's dictionary of attributes, with the values derived from it.
-pub(crate) struct Origin<'a> {
-    pub tap: TapId,
-    pub attributes: Attributes<'a>,
-    /// The accumulator's row for the tap and direction.
-    pub row_offset: usize,
-    /// The side flags of a record without and with a server name.
-    pub side_flags: [u8; 2],
-}
-
-/// A decoded record without its key.
-#[derive(Clone, Copy)]
-pub(crate) struct Summary<'a> {
-    pub start_ms: u64,
-    pub end_ms: u64,
-    pub byte_count: u64,
-    pub packet_count: u64,
-    pub is_second_side: bool,
-    pub side_flags: u8,
-    pub origin: &'a Origin<'a>,
-    pub server_name: &'a [u8],
-    /// A keyed 64-bit hash of `server_name`, which an idle flow keeps instead of the name. It is 0 for an empty name
-    /// and for TCP, whose port reuse does not depend on names.
-    pub name_digest: u64,
-}
-
-impl Summary<'_> {
-    #[inline(always)]
-    pub fn side(&self) -> usize {
-        self.is_second_side.into()
-    }
-}
 
 /// The outputs of the join of one slice.
 pub(crate) struct KeyJoin<'a> {
@@ -60,6 +25,32 @@ pub(crate) struct KeyJoin<'a> {
 }
 
 impl KeyJoin<'_> {
+    /// A faster `join_records` for a key without live flow or lookahead that has two records.
+    #[inline(always)]
+    pub fn join_pair(&mut self, key: FlowKey, fingerprint: Fingerprint, records: &mut [Summary; 2]) {
+        let halves = [&records[records[0].side()], &records[1 - records[0].side()]];
+        let is_in_head = halves[0].start_ms.abs_diff(halves[1].start_ms) <= self.settings.join_window_ms;
+        if records[0].side() == records[1].side() || !is_in_head {
+            return self.join_records(key, fingerprint, None, records);
+        }
+        let boundary = Boundary::from_halves(key.is_tcp(), halves);
+        let label = decide_pair_label(key, halves, boundary.start_ms + self.settings.join_window_ms, self.labeller);
+        let is_in_order = records[0].compare_order(&records[1]).is_le();
+        self.accumulator.add_record(&records[0], label, is_in_order);
+        self.accumulator.add_record(&records[1], label, !is_in_order);
+        self.store_flow(key, fingerprint, &Flow { boundary, label, pending_join: None }, self.lookahead_end_ms);
+    }
+
+    /// A faster `join_records` for a key without live flow or lookahead that has one record.
+    #[inline(always)]
+    pub fn join_single(&mut self, key: FlowKey, fingerprint: Fingerprint, record: Summary) {
+        if record.end_ms + self.settings.join_window_ms >= self.lookahead_end_ms {
+            return self.join_records(key, fingerprint, None, &mut [record]);
+        }
+        let label = if record.origin.attributes.is_bypassed { Label::BYPASSED } else { Label::ONE_SIDED };
+        self.accumulator.add_record(&record, label, true);
+    }
+
     /// Counts those of one key's `records` that start in the slice. `records` also has all of the key's records before
     /// `lookahead_end_ms`. `flow` is the key's live flow.
     pub fn join_records<'a, 'b: 'a>(
@@ -69,10 +60,7 @@ impl KeyJoin<'_> {
         mut flow: Option<Flow<'a>>,
         records: &mut [Summary<'b>],
     ) {
-        // The link decides ties, so that the flow is counted on the same link in any order of arrival.
-        records.sort_unstable_by_key(|record| {
-            (record.start_ms, record.server_name, record.origin.tap, record.origin.attributes.direction)
-        });
+        records.sort_unstable_by(Summary::compare_order);
         let mut remaining = &*records;
         let slice_end_ms = self.slice_start_ms + SLICE_MS;
         for simultaneous in group_by_start(records).take_while(|group| group[0].start_ms < slice_end_ms) {
@@ -161,11 +149,11 @@ impl KeyJoin<'_> {
         for record in simultaneous {
             let Summary { start_ms, byte_count, packet_count, origin, .. } = *record;
             flow.boundary.add_record(record);
-            self.accumulator.add_record(origin.row_offset, flow.label, byte_count, packet_count, is_first);
+            self.accumulator.add_record(record, flow.label, is_first);
             if let Some(pending_join) = &mut flow.pending_join {
                 let counters =
                     Counters { bytes: byte_count.into(), packets: packet_count.into(), flows: is_first.into() };
-                pending_join.add_counters(start_ms, (origin.tap, origin.attributes.direction), counters);
+                pending_join.add_counters(start_ms, origin.get_link(), counters);
             }
             is_first = false;
         }

@@ -1,7 +1,10 @@
 //! Compact flow labels that stay valid when the rules change.
 
 use crate::SlicePolicy;
-use splitpath_classify::{Classifier, Features, ONE_SIDED_LABEL, OVERLOAD_LABEL};
+use splitpath_classify::{
+    ClassIndex, Classifier, Features, HalfMatch, MatchedFeatures, NameMatch, ONE_SIDED_LABEL, OVERLOAD_LABEL,
+};
+use splitpath_record::Attributes;
 use splitpath_report::FlowOutcome;
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -45,7 +48,7 @@ impl Label {
 /// The classes of all rule sets under which a joiner's flows were labelled.
 pub(crate) struct ClassTable {
     names: Vec<ClassName>,
-    /// Excludes the fixed classes, so that a rule with the same label keeps its own outcome.
+    /// Excludes the fixed classes.
     indexes: BTreeMap<ClassName, u32>,
 }
 
@@ -88,7 +91,7 @@ pub(crate) struct Labeller {
 }
 
 impl Labeller {
-    /// Returns the labeller for `policy`. It reuses the one in `cache` if the rules are the same.
+    /// Returns the labeller for one slice under `policy`. It reuses the one in `cache` if the rules are the same.
     pub fn get_or_create<'a>(
         cache: &'a mut Option<Self>,
         policy: &SlicePolicy,
@@ -103,14 +106,43 @@ impl Labeller {
             is_shed: false,
         });
         labeller.is_shed = policy.is_shed;
+        labeller.classifier.release_name_matches();
         labeller
     }
 
+    #[inline(always)]
+    pub fn is_shed(&self) -> bool {
+        self.is_shed
+    }
+
+    pub fn match_half(&self, attributes: &Attributes) -> HalfMatch {
+        self.classifier.match_half(attributes.protocol, attributes.app_protocol, attributes.content_type)
+    }
+
+    /// While classification is shed, no name is matched.
     #[inline]
-    pub fn classify_flow(&mut self, features: &Features, is_split: bool) -> Label {
-        if self.is_shed {
-            return Label::SHED;
-        }
-        Label(2 * self.class_indexes[usize::from(self.classifier.classify(features))] + u32::from(is_split))
+    pub fn match_name(&mut self, name: &[u8]) -> NameMatch {
+        if self.is_shed { NameMatch::default() } else { self.classifier.match_name(name) }
+    }
+
+    /// `name_match` is that of `features.server_name`, if it is known.
+    #[inline]
+    pub fn classify_flow(&mut self, features: &Features, name_match: Option<NameMatch>, is_split: bool) -> Label {
+        let class = match name_match {
+            _ if self.is_shed => return Label::SHED,
+            Some(name_match) => self.classifier.classify_with_name(features, name_match),
+            None => self.classifier.classify(features),
+        };
+        self.create_label(class, is_split)
+    }
+
+    #[inline(always)]
+    pub fn classify_matched(&self, features: &MatchedFeatures, is_split: bool) -> Label {
+        self.create_label(self.classifier.classify_matched(features), is_split)
+    }
+
+    #[inline(always)]
+    fn create_label(&self, class: ClassIndex, is_split: bool) -> Label {
+        Label(2 * self.class_indexes[usize::from(class)] + u32::from(is_split))
     }
 }

@@ -17,10 +17,13 @@ mod key;
 mod key_join;
 mod label;
 mod live_flows;
+mod prefetch;
 #[cfg(feature = "reference-model")]
 pub mod reference_model;
 mod scatter;
+mod segment;
 mod slice_join;
+mod summary;
 
 pub use joiner::{Joiner, SlicePolicy, get_lookahead_ms};
 pub use scatter::{Scatter, ScatteredChunk};

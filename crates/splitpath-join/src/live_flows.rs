@@ -5,24 +5,25 @@
 use crate::flow::Flow;
 use crate::key::{Fingerprint, FlowKey};
 use crate::{append_value, take_value};
-use splitpath_record::time::MAX_TIME_MS;
 
 /// The fingerprint of a flow that a later slice has continued or ended.
 pub(crate) const REMOVED: Fingerprint = 0;
+/// Flows that expire within this time after their slice share a run, so that longer timeouts do not retain them.
+pub(crate) const SHORT_LIFETIME_MS: u64 = 90_000;
 /// A run is rewritten when more than one in this many of its flows are removed.
 const COMPACTION_DIVISOR: usize = 3;
 
 /// Encoded flows of one partition whose last records start in the same slice.
 #[derive(Clone, Default)]
 pub(crate) struct FlowRun {
-    slice_start_ms: u64,
+    pub slice_start_ms: u64,
     /// The latest expiry time of the flows.
     expiry_ms: u64,
     removed_count: usize,
-    fingerprints: Vec<Fingerprint>,
+    pub fingerprints: Vec<Fingerprint>,
     /// The start of each flow in `encoded`.
-    offsets: Vec<u32>,
-    encoded: Vec<u8>,
+    pub offsets: Vec<u32>,
+    pub encoded: Vec<u8>,
 }
 
 impl FlowRun {
@@ -40,15 +41,6 @@ impl FlowRun {
         self.fingerprints.push(fingerprint);
         self.offsets.push(self.encoded.len() as u32);
         flow.write_to(key, self.slice_start_ms, &mut self.encoded);
-    }
-
-    pub fn fingerprints(&self) -> &[Fingerprint] {
-        &self.fingerprints
-    }
-
-    #[inline]
-    pub fn get_flow(&self, flow_index: usize) -> (FlowKey<'_>, Flow<'_>) {
-        self.decode_flow(flow_index).expect("a run holds valid flows")
     }
 
     pub fn remove_flow(&mut self, flow_index: usize) {
@@ -69,9 +61,11 @@ impl FlowRun {
         self.expiry_ms >= time_ms && self.flow_count() > 0
     }
 
-    /// Frees the removed flows, if they are a large part of the run.
-    pub fn compact_flows(&mut self) {
-        if self.removed_count * COMPACTION_DIVISOR <= self.fingerprints.len() {
+    /// Frees the removed flows, if they are a large part of a run that lives on for long after `time_ms`.
+    pub fn compact_flows(&mut self, time_ms: u64) {
+        if self.removed_count * COMPACTION_DIVISOR <= self.fingerprints.len()
+            || self.expiry_ms < time_ms + SHORT_LIFETIME_MS
+        {
             return;
         }
         let live_flows = || self.iter_live_indexes().filter_map(|flow_index| self.get_encoded_flow(flow_index));
@@ -115,7 +109,7 @@ impl FlowRun {
     }
 
     /// Removes what `write_to` wrote from the front of `input`, validates it and translates its classes.
-    pub fn take_from(input: &mut &[u8], class_indexes: &[u32]) -> Option<Self> {
+    pub fn take_from(input: &mut &[u8], class_indexes: &[u32], joined_until_ms: u64) -> Option<Self> {
         let (slice_start_ms, expiry_ms, flow_count, encoded_length): (u64, u64, u32, u32) = take_value(input)?;
         let mut take_column = || {
             let column = input.split_off(..4 * flow_count as usize)?;
@@ -123,7 +117,7 @@ impl FlowRun {
         };
         let (fingerprints, offsets) = (take_column()?, take_column()?);
         let encoded = input.split_off(..encoded_length as usize)?.to_vec();
-        (slice_start_ms < MAX_TIME_MS && offsets.is_sorted()).then_some(())?;
+        (slice_start_ms < joined_until_ms && offsets.is_sorted()).then_some(())?;
         Self { slice_start_ms, expiry_ms, removed_count: 0, fingerprints, offsets, encoded }
             .translate_classes(class_indexes)
     }

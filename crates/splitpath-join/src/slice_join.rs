@@ -1,51 +1,18 @@
 //! Joins one slice, a partition at a time: collects each key's entries, live flow and lookahead.
 
-use crate::boundary::compute_side_flags;
 use crate::entry::Entry;
+use crate::flow::Flow;
 use crate::frame::Frame;
-use crate::grouping::{Candidate, Grouper};
+use crate::grouping::{Grouper, Item};
 use crate::key::{Fingerprint, FlowKey};
-use crate::key_join::{KeyJoin, Origin, Summary};
+use crate::key_join::KeyJoin;
 use crate::live_flows::FlowRun;
+use crate::prefetch::{prefetch_front, prefetch_item};
+use crate::summary::{NameTable, Origin, Summary};
 use std::collections::BTreeMap;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-/// The entries of one partition in one frame.
-struct Column<'a> {
-    partition: u16,
-    frame: &'a Frame,
-    origins: &'a [Origin<'a>],
-    first_entry_index: usize,
-    fingerprints: &'a [Fingerprint],
-}
-
-impl<'a> Column<'a> {
-    #[inline(always)]
-    fn get_entry(&self, item_index: usize) -> Entry<'a> {
-        self.frame.get_entry(self.first_entry_index + item_index)
-    }
-
-    #[inline(always)]
-    fn decode_entry(&self, entry: Entry, hash_seed: u64, summaries: &mut Vec<Summary<'a>>) {
-        summaries.extend(entry.records().map(|record| {
-            let origin = &self.origins[record.attributes_index as usize];
-            let server_name = self.frame.get_server_name(record.server_name_index as usize);
-            let start_ms = self.frame.slice_start_ms + u64::from(record.start_offset_ms);
-            let needs_digest = !entry.key().is_tcp() && !server_name.is_empty();
-            Summary {
-                start_ms,
-                end_ms: start_ms + u64::from(record.duration_ms),
-                byte_count: record.byte_count,
-                packet_count: record.packet_count,
-                is_second_side: record.side == 1,
-                side_flags: origin.side_flags[usize::from(!server_name.is_empty())],
-                origin,
-                server_name,
-                name_digest: if needs_digest { xxh3_64_with_seed(server_name, hash_seed).max(1) } else { 0 },
-            }
-        }));
-    }
-}
+/// An item's bytes are prefetched twice this many items ahead, and its names this many.
+const PREFETCH_DISTANCE: usize = 12;
 
 /// Joins the slice of `key_join`. `frames` holds that slice and its lookahead.
 pub(crate) fn join_slice(
@@ -54,127 +21,215 @@ pub(crate) fn join_slice(
     frames: &[Frame],
     live_flows: &mut BTreeMap<u16, Vec<FlowRun>>,
 ) {
-    let mut decode_origins = |frame| -> Vec<Origin> {
-        let create_origin = |(tap, attributes)| Origin {
-            tap,
-            side_flags: [false, true].map(|has_server_name| compute_side_flags(&attributes, has_server_name)),
-            row_offset: key_join.accumulator.find_row((tap, attributes.direction)),
-            attributes,
-        };
-        Frame::iter_attributes(frame).map(create_origin).collect()
-    };
-    let origins: Vec<_> = frames.iter().map(&mut decode_origins).collect();
-    let mut columns = Vec::new();
-    for (frame, origins) in frames.iter().zip(&origins) {
-        columns.extend(frame.partitions.iter().map(|(partition, entries)| Column {
-            partition: *partition,
-            frame,
-            origins,
-            first_entry_index: entries.start,
-            fingerprints: &frame.fingerprints[entries.clone()],
-        }));
-    }
-    columns.sort_by_key(|column| (column.partition, column.frame.slice_start_ms));
     let slice_start_ms = key_join.slice_start_ms;
-    let mut join = PartitionJoin { key_join, hash_seed, summaries: Vec::new(), removed_flows: Vec::new() };
-    let mut grouper = Grouper::default();
-    for columns in columns.chunk_by(|left, right| left.partition == right.partition) {
-        let slice_column_count = columns.partition_point(|column| column.frame.slice_start_ms == slice_start_ms);
-        if slice_column_count > 0 {
-            let runs = live_flows.entry(columns[0].partition).or_default();
-            join.join_partition(&mut grouper, Inputs { columns, slice_column_count, runs });
-            join.update_runs(runs);
+    let name_tables: Vec<_> = (frames.iter())
+        .map(|frame| match NameTable::new(frame, hash_seed) {
+            names if frame.slice_start_ms == slice_start_ms => names.resolve_names(key_join.labeller),
+            names => names,
+        })
+        .collect();
+    let origins: Vec<_> =
+        name_tables.iter().map(|names| Origin::decode_all(names, key_join.labeller, key_join.accumulator)).collect();
+    let mut frame_order: Vec<usize> = (0..frames.len()).collect();
+    frame_order.sort_by_key(|&frame_index| frames[frame_index].slice_start_ms);
+    let slice_frames = frames.iter().filter(|frame| frame.slice_start_ms == slice_start_ms);
+    let mut partitions: Vec<u16> =
+        slice_frames.flat_map(|frame| &frame.partitions).map(|(partition, _)| *partition).collect();
+    partitions.sort();
+    partitions.dedup();
+
+    let mut unread_partitions: Vec<_> = frames.iter().map(|frame| frame.partitions.iter().peekable()).collect();
+    let collect_columns = |&partition: &u16| {
+        let runs = live_flows.get(&partition).map_or(&[][..], Vec::as_slice);
+        let mut columns = Vec::with_capacity(frames.len() + runs.len());
+        for &index in &frame_order {
+            let (frame, unread) = (&frames[index], &mut unread_partitions[index]);
+            while unread.next_if(|(other, _)| *other < partition).is_some() {}
+            columns.extend(unread.next_if(|(other, _)| *other == partition).map(|(_, entries)| Column {
+                slice_start_ms: frame.slice_start_ms,
+                fingerprints: &frame.fingerprints[entries.clone()],
+                offsets: &frame.entry_offsets[entries.clone()],
+                encoded: &frame.encoded,
+                source: Source::Frame(&name_tables[index], &origins[index]),
+            }));
         }
+        columns.extend(runs.iter().enumerate().map(Column::from_run));
+        columns.iter().for_each(|column| prefetch_front(column.fingerprints));
+        (partition, columns)
+    };
+    let mut join = PartitionJoin { key_join, summaries: Vec::new(), removed_flows: Vec::new() };
+    let (mut grouper, mut located_items, mut updates) = (Grouper::default(), Vec::new(), Vec::new());
+    let mut inputs = partitions.iter().map(collect_columns).peekable();
+    while let Some((partition, columns)) = inputs.next() {
+        // Collecting the next partition's columns now prefetches them.
+        inputs.peek();
+        let slice_column_count = columns.iter().take_while(|column| column.slice_start_ms == slice_start_ms).count();
+        columns[..slice_column_count].iter().for_each(|column| prefetch_front(column.offsets));
+        let (items, unique_count) =
+            grouper.group_items(columns.iter().map(|column| column.fingerprints), slice_column_count);
+        located_items.clear();
+        located_items.extend(
+            items.iter().map(|&item| (item, columns[item.column_index as usize].offsets[item.item_index as usize])),
+        );
+        updates.push((partition, join.join_partition(&columns, &located_items, unique_count)));
+    }
+    for (partition, update) in updates {
+        update.apply_to(live_flows.entry(partition).or_default());
     }
 }
 
-/// One partition's items. A `Candidate::column_index` counts through `columns`, then through `runs`.
+/// The entries of one partition in one frame, or a run of its live flows.
+struct Column<'a, 'b> {
+    slice_start_ms: u64,
+    fingerprints: &'b [Fingerprint],
+    offsets: &'b [u32],
+    encoded: &'b [u8],
+    source: Source<'a>,
+}
+
 #[derive(Clone, Copy)]
-struct Inputs<'a, 'b> {
-    /// The columns of the slice, then those of the lookahead.
-    columns: &'a [Column<'a>],
-    slice_column_count: usize,
-    runs: &'b [FlowRun],
+enum Source<'a> {
+    Frame(&'a NameTable<'a>, &'a [Origin<'a>]),
+    Run { run_index: usize },
 }
 
-impl Inputs<'_, '_> {
-    #[inline(always)]
-    fn get_key(&self, candidate: &Candidate) -> FlowKey<'_> {
-        let (column_index, item_index) = (candidate.column_index as usize, candidate.item_index as usize);
-        match self.columns.get(column_index) {
-            Some(column) => column.get_entry(item_index).key(),
-            None => self.runs[column_index - self.columns.len()].get_flow(item_index).0,
-        }
+impl<'b> Column<'_, 'b> {
+    fn from_run((run_index, run): (usize, &'b FlowRun)) -> Self {
+        let FlowRun { fingerprints, offsets, encoded, .. } = run;
+        Self { slice_start_ms: run.slice_start_ms, fingerprints, offsets, encoded, source: Source::Run { run_index } }
     }
 
     #[inline(always)]
-    fn has_slice_entry(&self, candidates: &[Candidate]) -> bool {
-        candidates.iter().any(|candidate| (candidate.column_index as usize) < self.slice_column_count)
+    fn get_entry(&self, offset: u32) -> Entry<'b> {
+        Entry::from_prefix(&self.encoded[offset as usize..]).expect("the frame was validated")
+    }
+
+    #[inline(always)]
+    fn get_key(&self, offset: u32) -> FlowKey<'b> {
+        match self.source {
+            Source::Frame(..) => self.get_entry(offset).key(),
+            Source::Run { .. } => Flow::decode_key(&self.encoded[offset as usize..]).expect("a run holds valid flows"),
+        }
+    }
+}
+
+/// An item and its offset in its column's bytes.
+type LocatedItem = (Item, u32);
+
+/// The changes of one partition's live flows.
+struct RunUpdate {
+    /// The run index and flow index of each live flow that the slice has continued or ended.
+    removed_flows: Vec<(usize, usize)>,
+    new_runs: [FlowRun; 2],
+}
+
+impl RunUpdate {
+    fn apply_to(self, runs: &mut Vec<FlowRun>) {
+        for (run_index, flow_index) in self.removed_flows {
+            runs[run_index].remove_flow(flow_index);
+        }
+        runs.extend(self.new_runs.into_iter().filter(|run| run.flow_count() > 0));
     }
 }
 
 struct PartitionJoin<'a, 'b> {
     key_join: KeyJoin<'b>,
-    hash_seed: u64,
     summaries: Vec<Summary<'a>>,
-    /// The run index and flow index of each live flow that the slice has continued or ended.
     removed_flows: Vec<(usize, usize)>,
 }
 
 impl<'a> PartitionJoin<'a, '_> {
-    fn join_partition(&mut self, grouper: &mut Grouper, inputs: Inputs<'a, '_>) {
+    /// `items` and `unique_count` come from `Grouper::group_items`.
+    #[inline(never)]
+    fn join_partition(&mut self, columns: &[Column<'a, '_>], items: &[LocatedItem], unique_count: usize) -> RunUpdate {
         let slice_start_ms = self.key_join.slice_start_ms;
         self.key_join.new_runs.iter_mut().for_each(|run| run.reset_for(slice_start_ms));
-        let (slice_columns, lookahead_columns) = inputs.columns.split_at(inputs.slice_column_count);
-        grouper.build_filter(slice_columns.iter().map(|column| column.fingerprints));
-        let probed = lookahead_columns
-            .iter()
-            .map(|column| column.fingerprints)
-            .chain(inputs.runs.iter().map(FlowRun::fingerprints));
-        for (column_index, fingerprints) in (slice_columns.len()..).zip(probed) {
-            grouper.probe_column(column_index, fingerprints);
-        }
-        for (column_index, column) in slice_columns.iter().enumerate() {
-            grouper.split_column(column_index, column.fingerprints, |item_index| {
-                let entry = column.get_entry(item_index);
-                self.summaries.clear();
-                column.decode_entry(entry, self.hash_seed, &mut self.summaries);
-                self.key_join.join_records(entry.key(), column.fingerprints[item_index], None, &mut self.summaries);
-            });
-        }
-        for group in grouper.group_candidates().filter(|group| inputs.has_slice_entry(group)) {
-            group.sort_unstable_by(|left, right| inputs.get_key(left).cmp(&inputs.get_key(right)));
-            for candidates in group.chunk_by(|left, right| inputs.get_key(left) == inputs.get_key(right)) {
-                if inputs.has_slice_entry(candidates) {
-                    self.join_candidates(candidates, inputs);
+        let mut prefetcher = Prefetcher { columns, items, item_index: 0 };
+        (0..2 * PREFETCH_DISTANCE).for_each(|_| prefetcher.prefetch_next());
+        for &(item, offset) in &items[..unique_count] {
+            prefetcher.prefetch_next();
+            let column = &columns[item.column_index as usize];
+            let Source::Frame(_, origins) = column.source else { unreachable!("a unique item is an entry") };
+            let entry = column.get_entry(offset);
+            let decode_summary =
+                |record_index| Summary::new(entry.decode_record(record_index), origins, slice_start_ms);
+            match entry.shape().record_count() {
+                1 => self.key_join.join_single(entry.key(), item.fingerprint, decode_summary(0)),
+                _ => {
+                    self.key_join.join_pair(entry.key(), item.fingerprint, &mut [decode_summary(0), decode_summary(1)])
                 }
             }
         }
-    }
-
-    /// Joins `candidates`, which are all items of one key.
-    fn join_candidates(&mut self, candidates: &[Candidate], inputs: Inputs<'a, '_>) {
-        self.summaries.clear();
-        let mut flow = None;
-        for candidate in candidates {
-            let (column_index, item_index) = (candidate.column_index as usize, candidate.item_index as usize);
-            if let Some(column) = inputs.columns.get(column_index) {
-                column.decode_entry(column.get_entry(item_index), self.hash_seed, &mut self.summaries);
-            } else {
-                let run_index = column_index - inputs.columns.len();
-                flow = Some(inputs.runs[run_index].get_flow(item_index).1);
-                self.removed_flows.push((run_index, item_index));
+        let get_key = |&(item, offset): &LocatedItem| columns[item.column_index as usize].get_key(offset);
+        for group in items[unique_count..].chunk_by(|left, right| left.0.fingerprint == right.0.fingerprint) {
+            group.iter().for_each(|_| prefetcher.prefetch_next());
+            let key = get_key(&group[0]);
+            if group[1..].iter().all(|item| get_key(item) == key) {
+                self.join_key(key, columns, group);
+                continue;
+            }
+            let mut colliding_items = group.to_vec();
+            colliding_items.sort_by_key(get_key);
+            for items in colliding_items.chunk_by(|left, right| get_key(left) == get_key(right)) {
+                if columns[items[0].0.column_index as usize].slice_start_ms == slice_start_ms {
+                    self.join_key(get_key(&items[0]), columns, items);
+                }
             }
         }
-        let key = inputs.get_key(&candidates[0]);
-        self.key_join.join_records(key, candidates[0].fingerprint, flow, &mut self.summaries);
+        RunUpdate {
+            removed_flows: self.removed_flows.drain(..).as_slice().to_vec(),
+            new_runs: self.key_join.new_runs.clone(),
+        }
     }
 
-    fn update_runs(&mut self, runs: &mut Vec<FlowRun>) {
-        for (run_index, flow_index) in self.removed_flows.drain(..) {
-            runs[run_index].remove_flow(flow_index);
+    /// Joins all `items` of `key`, of which the first is an entry of the slice.
+    #[inline(never)]
+    fn join_key(&mut self, key: FlowKey, columns: &[Column<'a, '_>], items: &[LocatedItem]) {
+        self.summaries.clear();
+        let (mut flow, mut is_within_slice) = (None, true);
+        for &(item, offset) in items {
+            let column = &columns[item.column_index as usize];
+            is_within_slice &= column.slice_start_ms == self.key_join.slice_start_ms;
+            match column.source {
+                Source::Frame(_, origins) => {
+                    for record in column.get_entry(offset).records() {
+                        self.summaries.push(Summary::new(record, origins, column.slice_start_ms));
+                    }
+                }
+                Source::Run { run_index } => {
+                    flow =
+                        Flow::decode(&column.encoded[offset as usize..], column.slice_start_ms).map(|(_, flow)| flow);
+                    self.removed_flows.push((run_index, item.item_index as usize));
+                }
+            }
         }
-        runs.iter_mut().for_each(FlowRun::compact_flows);
-        runs.extend(self.key_join.new_runs.iter().filter(|run| run.flow_count() > 0).cloned());
+        let fingerprint = items[0].0.fingerprint;
+        match self.summaries.as_mut_slice().try_into() {
+            Ok(pair) if is_within_slice => self.key_join.join_pair(key, fingerprint, pair),
+            _ => self.key_join.join_records(key, fingerprint, flow, &mut self.summaries),
+        }
+    }
+}
+
+/// Runs ahead of the join through one partition's items.
+struct Prefetcher<'a> {
+    columns: &'a [Column<'a, 'a>],
+    items: &'a [LocatedItem],
+    item_index: usize,
+}
+
+impl Prefetcher<'_> {
+    #[inline(always)]
+    fn prefetch_next(&mut self) {
+        if let Some(&(item, offset)) = self.items.get(self.item_index) {
+            prefetch_item(self.columns[item.column_index as usize].encoded, offset as usize);
+        }
+        if let Some(&(item, offset)) = self.items.get(self.item_index.wrapping_sub(PREFETCH_DISTANCE))
+            && let column = &self.columns[item.column_index as usize]
+            && let Source::Frame(names, _) = column.source
+        {
+            column.get_entry(offset).get_name_indexes().into_iter().for_each(|index| names.prefetch_name(index));
+        }
+        self.item_index += 1;
     }
 }

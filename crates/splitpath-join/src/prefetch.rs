@@ -1,0 +1,34 @@
+//! Cache prefetch hints. The gain is measured in journal/join-speed.md.
+
+const CACHE_LINE_BYTES: usize = 64;
+/// How far ahead a sequential reader prefetches.
+pub(crate) const STREAM_PREFETCH_BYTES: usize = 2048;
+
+/// Starts loading `values[index]` into the cache. An index out of bounds is harmless.
+#[inline(always)]
+pub(crate) fn prefetch_element<T>(values: &[T], index: usize) {
+    let address = values.as_ptr().wrapping_add(index);
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: every x86-64 processor has this instruction, and it neither faults nor reads a value at any address.
+    unsafe {
+        std::arch::x86_64::_mm_prefetch(address.cast(), std::arch::x86_64::_MM_HINT_T0);
+    }
+    #[cfg(not(target_arch = "x86_64"))]
+    let _ = address;
+}
+
+/// Starts loading the two cache lines that an item of typical size at `offset` can span.
+#[inline(always)]
+pub(crate) fn prefetch_item(buffer: &[u8], offset: usize) {
+    const TYPICAL_ITEM_BYTES: usize = 64;
+    prefetch_element(buffer, offset);
+    prefetch_element(buffer, offset + TYPICAL_ITEM_BYTES);
+}
+
+/// Starts loading the front of `values`. The processor prefetches the rest once it is read in order.
+#[inline(always)]
+pub(crate) fn prefetch_front<T>(values: &[T]) {
+    for offset in (0..size_of_val(values).min(STREAM_PREFETCH_BYTES) + CACHE_LINE_BYTES).step_by(CACHE_LINE_BYTES) {
+        prefetch_element(values, offset / size_of::<T>());
+    }
+}

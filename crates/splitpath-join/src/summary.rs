@@ -1,0 +1,149 @@
+//! Decoded records, and the values that are derived once per dictionary entry of a frame.
+
+use crate::accumulator::{Accumulator, Link};
+use crate::boundary::compute_side_flags;
+use crate::frame::Frame;
+use crate::label::Labeller;
+use crate::prefetch::{STREAM_PREFETCH_BYTES, prefetch_element};
+use splitpath_classify::{HalfMatch, NameMatch};
+use splitpath_record::{Attributes, BlockRecord, TapId};
+use std::cmp::Ordering;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+/// The server names of a frame.
+pub(crate) struct NameTable<'a> {
+    frame: &'a Frame,
+    hash_seed: u64,
+    /// The digest and match of each name. Empty for a frame of the lookahead, of which few records are read.
+    resolved: Vec<([u8; 8], NameMatch)>,
+}
+
+impl<'a> NameTable<'a> {
+    pub fn new(frame: &'a Frame, hash_seed: u64) -> Self {
+        Self { frame, hash_seed, resolved: Vec::new() }
+    }
+
+    #[inline(never)]
+    pub fn resolve_names(mut self, labeller: &mut Labeller) -> Self {
+        let resolve_name = |index| {
+            let name = self.frame.get_server_name(index);
+            prefetch_element(name, STREAM_PREFETCH_BYTES);
+            (self.compute_digest(index).to_ne_bytes(), labeller.match_name(name))
+        };
+        self.resolved = (0..self.frame.server_name_count()).map(resolve_name).collect();
+        self
+    }
+
+    #[inline(always)]
+    pub fn prefetch_name(&self, index: usize) {
+        prefetch_element(&self.resolved, index);
+    }
+
+    fn compute_digest(&self, index: usize) -> u64 {
+        if index == 0 { 0 } else { xxh3_64_with_seed(self.frame.get_server_name(index), self.hash_seed).max(1) }
+    }
+}
+
+/// An entry of a frame's dictionary of attributes, with the values derived from it.
+pub(crate) struct Origin<'a> {
+    pub tap: TapId,
+    pub attributes: Attributes<'a>,
+    pub half_match: HalfMatch,
+    /// The accumulator's row for the link.
+    pub row_offset: usize,
+    /// The side flags of a record without and with a server name.
+    side_flags: [u8; 2],
+    names: &'a NameTable<'a>,
+}
+
+impl<'a> Origin<'a> {
+    /// Returns the origins of the frame of `names`, in index order.
+    pub fn decode_all(names: &'a NameTable, labeller: &Labeller, accumulator: &mut Accumulator) -> Vec<Self> {
+        let create_origin = |(tap, attributes)| Self {
+            tap,
+            attributes,
+            half_match: labeller.match_half(&attributes),
+            row_offset: accumulator.find_row((tap, attributes.direction)),
+            side_flags: [false, true].map(|has_server_name| compute_side_flags(&attributes, has_server_name)),
+            names,
+        };
+        names.frame.iter_attributes().map(create_origin).collect()
+    }
+
+    #[inline(always)]
+    pub fn get_link(&self) -> Link {
+        (self.tap, self.attributes.direction)
+    }
+}
+
+/// A decoded record without its key.
+#[derive(Clone, Copy)]
+pub(crate) struct Summary<'a> {
+    pub start_ms: u64,
+    pub end_ms: u64,
+    pub byte_count: u64,
+    pub packet_count: u64,
+    pub side_flags: u8,
+    pub origin: &'a Origin<'a>,
+    is_second_side: bool,
+    server_name_index: u32,
+}
+
+impl<'a> Summary<'a> {
+    /// `record` is from the frame that has `origins` and `slice_start_ms`.
+    #[inline(always)]
+    pub fn new(record: BlockRecord, origins: &'a [Origin], slice_start_ms: u64) -> Self {
+        let origin = &origins[record.attributes_index as usize];
+        let start_ms = slice_start_ms + u64::from(record.start_offset_ms);
+        Self {
+            start_ms,
+            end_ms: start_ms + u64::from(record.duration_ms),
+            byte_count: record.byte_count,
+            packet_count: record.packet_count,
+            side_flags: origin.side_flags[usize::from(record.server_name_index != 0)],
+            origin,
+            is_second_side: record.side == 1,
+            server_name_index: record.server_name_index,
+        }
+    }
+
+    #[inline(always)]
+    pub fn side(&self) -> usize {
+        self.is_second_side.into()
+    }
+
+    #[inline(always)]
+    pub fn has_server_name(&self) -> bool {
+        self.server_name_index != 0
+    }
+
+    #[inline(always)]
+    pub fn get_server_name(&self) -> &'a [u8] {
+        self.origin.names.frame.get_server_name(self.server_name_index as usize)
+    }
+
+    /// Returns the match of the server name, unless the record is from the lookahead.
+    #[inline(always)]
+    pub fn get_name_match(&self) -> Option<NameMatch> {
+        self.origin.names.resolved.get(self.server_name_index as usize).map(|resolved| resolved.1)
+    }
+
+    /// Returns a keyed 64-bit hash of the server name, or 0 if it is empty. An idle flow keeps this, not the name.
+    #[inline(always)]
+    pub fn get_name_digest(&self) -> u64 {
+        let (names, index) = (self.origin.names, self.server_name_index as usize);
+        names.resolved.get(index).map_or_else(|| names.compute_digest(index), |resolved| u64::from_ne_bytes(resolved.0))
+    }
+
+    /// Orders records by start, server name and link. The link makes the first record of a flow, on whose link the
+    /// flow is counted, independent of the order of arrival.
+    #[inline(always)]
+    pub fn compare_order(&self, other: &Self) -> Ordering {
+        let get_tie_order = |record: &Self| (record.get_server_name(), record.origin.get_link());
+        if self.start_ms == other.start_ms {
+            get_tie_order(self).cmp(&get_tie_order(other))
+        } else {
+            self.start_ms.cmp(&other.start_ms)
+        }
+    }
+}
