@@ -60,9 +60,33 @@ impl TextAttribute {
     }
 }
 
+/// The row of each port, in pages of 256 ports. Equal adjacent pages are stored once, which keeps the table in the cache.
+struct PortRows {
+    page_indexes: [u8; 256],
+    pages: Vec<[RowOffset; 256]>,
+}
+
+impl PortRows {
+    fn new(rows: &[RowOffset]) -> Self {
+        let mut pages = Vec::new();
+        let page_indexes = std::array::from_fn(|high_byte| {
+            let page = rows.as_chunks().0[high_byte];
+            pages.extend((pages.last() != Some(&page)).then_some(page));
+            (pages.len() - 1) as u8
+        });
+        Self { page_indexes, pages }
+    }
+
+    #[inline(always)]
+    fn get_row(&self, port: u16) -> RowOffset {
+        let [high_byte, low_byte] = port.to_be_bytes().map(usize::from);
+        self.pages[usize::from(self.page_indexes[high_byte])][low_byte]
+    }
+}
+
 pub(crate) struct AttributeIndex {
     matrix: Vec<u64>,
-    port_rows: Vec<RowOffset>,
+    port_rows: PortRows,
     protocol_rows: Vec<RowOffset>,
     client_protocol: TextAttribute,
     server_protocol: TextAttribute,
@@ -92,7 +116,7 @@ impl AttributeIndex {
         let column_by_rule = (0..rules.len() as RuleIndex).map(assign_column).collect();
         let mut builder = MatrixBuilder { columns, words: Vec::new() };
         let index = Self {
-            port_rows: builder.add_number_attribute(0, u16::MAX)?,
+            port_rows: PortRows::new(&builder.add_number_attribute(0, u16::MAX)?),
             protocol_rows: builder.add_number_attribute(1, u8::MAX.into())?,
             client_protocol: builder.add_text_attribute(0, false)?,
             server_protocol: builder.add_text_attribute(1, false)?,
@@ -114,7 +138,7 @@ impl AttributeIndex {
 
     #[inline(always)]
     pub fn find_rows(&self, server_port: u16, client: &HalfMatch, server: &HalfMatch) -> AttributeRows {
-        let port_row = self.port_rows[usize::from(server_port)];
+        let port_row = self.port_rows.get_row(server_port);
         AttributeRows([port_row, server.protocol, client.client_protocol, server.server_protocol, server.content_type])
     }
 
@@ -134,7 +158,8 @@ impl MatrixBuilder<'_> {
     fn create_row(&self, is_set: impl Fn(&Column) -> bool) -> Vec<u64> {
         let pack_word =
             |columns: &[Column]| columns.iter().rfold(0, |word, column| word << 1 | u64::from(is_set(column)));
-        self.columns.chunks(64).map(pack_word).collect()
+        // Every row has a first word, also if there are no rules.
+        self.columns.chunks(64).map(pack_word).chain(self.columns.is_empty().then_some(0)).collect()
     }
 
     /// Appends a copy of `base_row` in which `columns` are also set.

@@ -132,33 +132,45 @@ impl Classifier {
         let rule_set = &*self.rule_set;
         let attribute_rows =
             rule_set.attributes.find_rows(features.server.port, features.client_half, features.server_half);
-        let flow = Flow { rule_set, features, attribute_rows };
+        let flow = Flow {
+            rule_set,
+            features,
+            attribute_rows,
+            first_word: rule_set.attributes.intersect_rows(attribute_rows, 0),
+        };
         let name_rules = &self.rule_lists[features.server_name.0 as usize..];
-        let mut best_rule =
-            flow.find_attribute_rule(find_lower_rule(name_rules, NO_RULE, |index| flow.is_eligible(index)));
+        let mut best_rule = flow.find_attribute_rule(find_lower_rule(
+            name_rules,
+            NO_RULE,
+            #[inline(always)]
+            |index| flow.is_eligible(index),
+        ));
         if rule_set.first_prefix_rule < best_rule {
             let rules = rule_set.prefixes.find_rules(features.server.address);
-            best_rule = find_lower_rule(rules, best_rule, |index| {
-                !flow.get_rule(index).needs_prefix_check && flow.is_eligible(index)
-            });
+            best_rule = find_lower_rule(
+                rules,
+                best_rule,
+                #[inline(always)]
+                |index| !flow.get_rule(index).needs_prefix_check && flow.is_eligible(index),
+            );
         }
         rule_set.rules.get(usize::from(best_rule)).map_or(OTHER_CLASS, |rule| rule.class)
     }
 }
 
 /// Returns the first of the ascending `candidates` that is below `best_rule` and matches, or else `best_rule`.
-#[inline]
+#[inline(always)]
 fn find_lower_rule(
     candidates: &[RuleIndex],
     best_rule: RuleIndex,
     mut is_match: impl FnMut(RuleIndex) -> bool,
 ) -> RuleIndex {
-    candidates
-        .iter()
-        .copied()
-        .take_while(|&index| index < best_rule)
-        .find(|&index| is_match(index))
-        .unwrap_or(best_rule)
+    for &index in candidates {
+        if index >= best_rule || is_match(index) {
+            return index.min(best_rule);
+        }
+    }
+    best_rule
 }
 
 /// One flow with its attribute rows.
@@ -166,19 +178,30 @@ struct Flow<'a> {
     rule_set: &'a RuleSet,
     features: &'a MatchedFeatures<'a>,
     attribute_rows: AttributeRows,
+    /// The first word of the intersection of `attribute_rows`, which is the only one for most rule sets.
+    first_word: u64,
 }
 
 impl Flow<'_> {
+    #[inline(always)]
+    fn get_word(&self, word_index: usize) -> u64 {
+        if word_index == 0 {
+            self.first_word
+        } else {
+            self.rule_set.attributes.intersect_rows(self.attribute_rows, word_index)
+        }
+    }
+
     #[inline]
     fn get_rule(&self, index: RuleIndex) -> &CompiledRule {
         &self.rule_set.rules[usize::from(index)]
     }
 
     /// Checks the rules that no index proposes, 64 at a time. Returns `best_rule` if no lower one matches.
-    #[inline]
+    #[inline(always)]
     fn find_attribute_rule(&self, best_rule: RuleIndex) -> RuleIndex {
         for (word_index, rules) in self.rule_set.attribute_rules.chunks(64).enumerate() {
-            let mut word = self.rule_set.attributes.intersect_rows(self.attribute_rows, word_index);
+            let mut word = self.get_word(word_index);
             while let Some(&rule) = rules.get(word.trailing_zeros() as usize) {
                 if rule >= best_rule || self.is_volume_match(rule) {
                     return rule.min(best_rule);
@@ -190,18 +213,18 @@ impl Flow<'_> {
     }
 
     /// Returns whether the conditions hold that are neither about the name nor checked by the rule's index.
-    #[inline]
+    #[inline(always)]
     fn is_eligible(&self, index: RuleIndex) -> bool {
-        let Self { rule_set, features, attribute_rows } = *self;
+        let Self { rule_set, features, .. } = *self;
         let rule = self.get_rule(index);
         let column = usize::from(rule.attribute_column);
-        rule_set.attributes.intersect_rows(attribute_rows, column / 64) >> (column % 64) & 1 == 1
+        self.get_word(column / 64) >> (column % 64) & 1 == 1
             && self.is_volume_match(index)
             && (!rule.needs_prefix_check
                 || rule_set.prefixes.find_rules(features.server.address).binary_search(&index).is_ok())
     }
 
-    #[inline]
+    #[inline(always)]
     fn is_volume_match(&self, index: RuleIndex) -> bool {
         let volume = self.get_rule(index).volume.as_ref();
         volume.is_none_or(|volume| volume.is_satisfied(self.features.server_volume, self.features.total_volume))

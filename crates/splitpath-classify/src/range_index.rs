@@ -5,7 +5,6 @@ use anyhow::{Result, ensure};
 use ipnet::IpNet;
 use splitpath_record::Address;
 use std::collections::BTreeMap;
-use std::net::IpAddr;
 use std::ops::RangeInclusive;
 
 /// Bounds the memory of ranges that overlap heavily.
@@ -71,11 +70,13 @@ impl PrefixIndex {
     }
 
     /// Returns the rules with a prefix that contains `address`, ascending.
-    #[inline]
+    #[inline(always)]
     pub fn find_rules(&self, address: Address) -> &[RuleIndex] {
-        match IpAddr::from(address) {
-            IpAddr::V4(address) => &self.ipv4_rules[find_segment(&self.ipv4_starts, address.to_bits())],
-            IpAddr::V6(address) => &self.ipv6_rules[find_segment(&self.ipv6_starts, address.to_bits())],
+        let bits = u128::from_be_bytes(address.0);
+        if address.is_ipv4() {
+            &self.ipv4_rules[find_segment(&self.ipv4_starts, bits as u32)]
+        } else {
+            &self.ipv6_rules[find_segment(&self.ipv6_starts, bits)]
         }
     }
 }

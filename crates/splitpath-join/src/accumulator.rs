@@ -1,6 +1,7 @@
 //! Dense counters for one interval, which are added to the exact totals once per cell.
 
 use crate::label::{ClassTable, Label};
+use crate::prefetch::prefetch_element;
 use crate::summary::Summary;
 use splitpath_record::time::{INTERVAL_MS, align_down};
 use splitpath_record::{Direction, TapId};
@@ -18,8 +19,8 @@ struct Cell {
     flow_count: u32,
 }
 
-/// Additions are applied in bursts of this length, in which their cache misses overlap.
-const ADDITION_BURST_LENGTH: usize = 256;
+/// Additions are applied in bursts of this length, after their cells have been prefetched.
+const ADDITION_BURST_LENGTH: usize = 64;
 
 #[derive(Clone, Copy)]
 struct Addition {
@@ -81,6 +82,7 @@ impl Accumulator {
     #[inline(always)]
     pub fn add_record(&mut self, record: &Summary, label: Label, is_first: bool) {
         let Summary { byte_count, packet_count, origin, .. } = *record;
+        prefetch_element(&self.cells, origin.row_offset + label.0 as usize);
         self.additions.push(Addition {
             cell_index: origin.row_offset + label.0 as usize,
             byte_count,

@@ -41,13 +41,13 @@ impl Boundary {
 
     /// Returns the boundary of a flow with exactly one record from each side.
     #[inline(always)]
-    pub fn from_halves(is_tcp: bool, halves: [&Summary; 2]) -> Self {
+    pub fn from_halves(is_tcp: bool, first: &Summary, second: &Summary) -> Self {
         Self {
             is_tcp,
-            start_ms: halves[0].start_ms.min(halves[1].start_ms),
-            side_end_ms: halves.map(|half| half.end_ms),
-            side_flags: halves.map(|half| half.side_flags),
-            name_digests: if is_tcp { [0; 2] } else { halves.map(Summary::get_name_digest) },
+            start_ms: first.start_ms.min(second.start_ms),
+            side_end_ms: [first.end_ms, second.end_ms],
+            side_flags: [first.side_flags, second.side_flags],
+            name_digests: if is_tcp { [0; 2] } else { [first.get_name_digest(), second.get_name_digest()] },
         }
     }
 

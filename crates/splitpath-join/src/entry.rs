@@ -2,6 +2,7 @@
 //!
 //! An entry is a shape byte, the key, and 14 bytes per record: the attributes index, the server name index, a word of
 //! bit fields and the packet count. Counters that exceed their fields follow each record as two 64-bit numbers.
+//! Two records are in order of side.
 
 use crate::key::{FlowKey, IPV6_KEY_BYTES};
 use splitpath_record::time::{INTERVAL_MS, SLICE_MS};
@@ -60,7 +61,10 @@ impl Shape {
 
 /// An encoded entry.
 #[derive(Clone, Copy)]
-pub(crate) struct Entry<'a>(&'a [u8]);
+pub(crate) struct Entry<'a> {
+    shape: Shape,
+    encoded: &'a [u8],
+}
 
 impl<'a> Entry<'a> {
     /// Encodes `source` in `buffer`. `get_indexes` translates each record's dictionary indexes.
@@ -85,7 +89,8 @@ impl<'a> Entry<'a> {
         buffer[0] = shape.0;
         // A flow between identical endpoints has one side only.
         let side_mask = u8::from(source.endpoints[0] != source.endpoints[1]);
-        for (record_index, record) in records.iter().enumerate() {
+        for record in records {
+            let record_index = usize::from(record.side) & (records.len() - 1);
             let output = &mut buffer[shape.get_record_offset(record_index)..][..WIDE_RECORD_BYTES];
             let fields = u64::from(record.start_offset_ms)
                 | u64::from(record.duration_ms) << DURATION_SHIFT
@@ -94,46 +99,65 @@ impl<'a> Entry<'a> {
             write_indexes(output, get_indexes(record));
             output[4..12].copy_from_slice(&fields.to_le_bytes());
             output[12..14].copy_from_slice(&(record.packet_count as u16).to_le_bytes());
-            output[14..22].copy_from_slice(&record.byte_count.to_le_bytes());
-            output[22..].copy_from_slice(&record.packet_count.to_le_bytes());
+            if shape.has_wide_counters() {
+                output[14..22].copy_from_slice(&record.byte_count.to_le_bytes());
+                output[22..].copy_from_slice(&record.packet_count.to_le_bytes());
+            }
         }
-        Self(&buffer[..shape.entry_length()])
+        Self { shape, encoded: &buffer[..shape.entry_length()] }
     }
 
     /// Returns the entry at the front of `input`, or `None` if it is truncated.
     #[inline(always)]
     pub fn from_prefix(input: &'a [u8]) -> Option<Self> {
-        input.get(..Shape(*input.first()?).entry_length()).map(Self)
+        Self::from_shape(Shape(*input.first()?), input)
+    }
+
+    /// Like `from_prefix`, but inlines `visit_entry` for each common layout, so that its offsets are constants.
+    #[inline(always)]
+    pub fn visit_prefix<T>(input: &'a [u8], visit_entry: impl FnOnce(Self) -> T) -> Option<T> {
+        const IPV6_PAIR: u8 = IS_PAIR | IS_IPV6;
+        Some(match *input.first()? & !IS_TCP {
+            IS_PAIR => visit_entry(Self::from_shape(Shape(IS_PAIR), input)?),
+            IPV6_PAIR => visit_entry(Self::from_shape(Shape(IPV6_PAIR), input)?),
+            0 => visit_entry(Self::from_shape(Shape(0), input)?),
+            other => visit_entry(Self::from_shape(Shape(other), input)?),
+        })
+    }
+
+    #[inline(always)]
+    fn from_shape(shape: Shape, input: &'a [u8]) -> Option<Self> {
+        input.get(..shape.entry_length()).map(|encoded| Self { shape, encoded })
     }
 
     #[inline(always)]
     pub fn as_bytes(self) -> &'a [u8] {
-        self.0
+        self.encoded
     }
 
     #[inline(always)]
     pub fn shape(self) -> Shape {
-        Shape(self.0[0])
+        self.shape
     }
 
     #[inline(always)]
     pub fn key(self) -> FlowKey<'a> {
-        FlowKey::take_from(&mut &self.0[1..], self.shape().is_ipv6()).expect("an entry contains its key")
+        FlowKey::take_from(&mut &self.encoded[1..], self.shape.is_ipv6()).expect("an entry contains its key")
     }
 
     /// Decodes the entry's records. Their indexes refer to the dictionaries of the entry's frame.
     #[inline(always)]
     pub fn records(self) -> impl Iterator<Item = BlockRecord> {
-        (0..self.shape().record_count()).map(move |record_index| self.decode_record(record_index))
+        (0..self.shape.record_count()).map(move |record_index| self.decode_record(record_index))
     }
 
     #[inline(always)]
     pub fn decode_record(self, record_index: usize) -> BlockRecord {
-        let input = &self.0[self.shape().get_record_offset(record_index)..];
+        let input = &self.encoded[self.shape.get_record_offset(record_index)..];
         let read_word = |offset: usize| u64::from_le_bytes(std::array::from_fn(|index| input[offset..][..8][index]));
         let narrow_packet_count = u16::from_le_bytes([input[12], input[13]]);
         let fields = read_word(4);
-        let (byte_count, packet_count) = if self.shape().has_wide_counters() {
+        let (byte_count, packet_count) = if self.shape.has_wide_counters() {
             (read_word(14), read_word(22))
         } else {
             (fields >> BYTE_COUNT_SHIFT, narrow_packet_count.into())
@@ -153,8 +177,9 @@ impl<'a> Entry<'a> {
     /// Returns the server name index of the first and of the last record.
     #[inline(always)]
     pub fn get_name_indexes(self) -> [usize; 2] {
-        let get_index = |record_index| read_indexes(&self.0[self.shape().get_record_offset(record_index)..])[1].into();
-        [get_index(0), get_index(self.shape().record_count() - 1)]
+        let get_index =
+            |record_index| read_indexes(&self.encoded[self.shape.get_record_offset(record_index)..])[1].into();
+        [get_index(0), get_index(self.shape.record_count() - 1)]
     }
 
     /// Appends the entry to `output`, with the dictionary indexes of each record translated.
@@ -165,10 +190,10 @@ impl<'a> Entry<'a> {
         mut translate: impl FnMut(DictionaryIndexes) -> DictionaryIndexes,
     ) {
         let entry_offset = output.len();
-        output.extend_from_slice(self.0);
-        for record_index in 0..self.shape().record_count() {
-            let offset = self.shape().get_record_offset(record_index);
-            write_indexes(&mut output[entry_offset + offset..], translate(read_indexes(&self.0[offset..])));
+        output.extend_from_slice(self.encoded);
+        for record_index in 0..self.shape.record_count() {
+            let offset = self.shape.get_record_offset(record_index);
+            write_indexes(&mut output[entry_offset + offset..], translate(read_indexes(&self.encoded[offset..])));
         }
     }
 }

@@ -83,6 +83,7 @@ impl Frame {
         let entry_count: usize = entry_counts.iter().map(|&(_, count)| count as usize).sum();
         let mut is_valid = slice_start_ms < MAX_TIME_MS
             && slice_start_ms.is_multiple_of(SLICE_MS)
+            && entry_counts.iter().all(|&(_, count)| count > 0)
             && entry_counts.is_sorted_by(|left, right| left.0 < right.0);
         let mut fingerprints = Vec::with_capacity(entry_count.min(input.len()));
         let mut entry_offsets = Vec::with_capacity(fingerprints.capacity());
@@ -93,18 +94,23 @@ impl Frame {
             partitions.push((partition, fingerprints.len()..fingerprints.len() + count as usize));
             for _ in 0..count {
                 prefetch_element(buffer, offset + STREAM_PREFETCH_BYTES);
-                let entry = Entry::from_prefix(&buffer[offset..])?;
-                let (key_partition, fingerprint) = entry.key().compute_hash(hash_seed);
-                is_valid &= key_partition == partition;
-                for record in entry.records() {
-                    is_valid &= u64::from(record.start_offset_ms) < SLICE_MS;
-                    is_valid &= u64::from(record.duration_ms) <= INTERVAL_MS;
-                    max_attributes_index = max_attributes_index.max(record.attributes_index as usize);
-                    max_server_name_index = max_server_name_index.max(record.server_name_index as usize);
-                }
-                fingerprints.push(fingerprint);
                 entry_offsets.push(offset as u32);
-                offset += entry.as_bytes().len();
+                offset += Entry::visit_prefix(
+                    &buffer[offset..],
+                    #[inline(always)]
+                    |entry| {
+                        let (key_partition, fingerprint) = entry.key().compute_hash(hash_seed);
+                        is_valid &= key_partition == partition;
+                        for record in entry.records() {
+                            is_valid &= u64::from(record.start_offset_ms) < SLICE_MS;
+                            is_valid &= u64::from(record.duration_ms) <= INTERVAL_MS;
+                            max_attributes_index = max_attributes_index.max(record.attributes_index as usize);
+                            max_server_name_index = max_server_name_index.max(record.server_name_index as usize);
+                        }
+                        fingerprints.push(fingerprint);
+                        entry.as_bytes().len()
+                    },
+                )?;
             }
         }
         *input = &buffer[offset..];

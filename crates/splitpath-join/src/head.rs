@@ -6,7 +6,7 @@ use crate::label::{Label, Labeller};
 use crate::summary::Summary;
 use serde::{Deserialize, Serialize};
 use splitpath_classify::{Features, MatchedFeatures, NameMatch};
-use splitpath_record::{Role, TapId};
+use splitpath_record::{Endpoint, Role, TapId};
 
 /// The result of a side's first record that was bypassed, or was inspected and past the handshake.
 /// Among records with equal starts, the greatest value wins.
@@ -109,19 +109,43 @@ pub(crate) fn decide_pair_label(key: FlowKey, halves: [&Summary; 2], head_end_ms
     if labeller.is_shed() {
         return Label::SHED;
     }
-    let server_side = select_pair_server_side(halves);
-    let (server, client) = (halves[server_side], halves[1 - server_side]);
-    let named_half = std::hint::select_unpredictable(client.has_server_name(), client, server);
+    match select_pair_server_side(halves) {
+        0 => classify_pair(key.get_endpoint(0), halves[0], halves[1], head_end_ms, labeller),
+        _ => classify_reversed_pair(key, halves.map(|half| *half), head_end_ms, labeller),
+    }
+}
+
+/// The server rarely has the higher port. With that case apart, the common one keeps both records in registers.
+#[inline(never)]
+fn classify_reversed_pair(
+    key: FlowKey,
+    [client, server]: [Summary; 2],
+    head_end_ms: u64,
+    labeller: &Labeller,
+) -> Label {
+    classify_pair(key.get_endpoint(1), &server, &client, head_end_ms, labeller)
+}
+
+#[inline(always)]
+fn classify_pair(
+    server_endpoint: Endpoint,
+    server: &Summary,
+    client: &Summary,
+    head_end_ms: u64,
+    labeller: &Labeller,
+) -> Label {
+    let name_match =
+        std::hint::select_unpredictable(client.has_server_name(), client.get_name_match(), server.get_name_match());
     let server_volume = compute_volume(server, head_end_ms);
     let features = MatchedFeatures {
-        server: key.get_endpoint(server_side),
-        server_name: named_half.get_name_match().expect("the names of the slice are matched"),
+        server: server_endpoint,
+        server_name: name_match.expect("the names of the slice are matched"),
         client_half: &client.origin.half_match,
         server_half: &server.origin.half_match,
         server_volume,
         total_volume: server_volume + compute_volume(client, head_end_ms),
     };
-    labeller.classify_matched(&features, first.tap != second.tap)
+    labeller.classify_matched(&features, server.origin.tap != client.origin.tap)
 }
 
 #[inline(always)]

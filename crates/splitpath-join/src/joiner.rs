@@ -2,6 +2,7 @@
 
 use crate::JoinError;
 use crate::accumulator::Accumulator;
+use crate::clock_offset::ClockSamples;
 use crate::frame::Frame;
 use crate::key_join::KeyJoin;
 use crate::label::{ClassTable, Labeller};
@@ -45,6 +46,7 @@ pub struct Joiner {
     pub(crate) classes: ClassTable,
     labeller: Option<Labeller>,
     accumulator: Accumulator,
+    clock_samples: ClockSamples,
 }
 
 impl Joiner {
@@ -60,6 +62,7 @@ impl Joiner {
             classes: ClassTable::default(),
             labeller: None,
             accumulator: Accumulator::default(),
+            clock_samples: ClockSamples::default(),
         }
     }
 
@@ -75,6 +78,11 @@ impl Joiner {
 
     pub fn partitions(&self) -> &PartitionSet {
         &self.partitions
+    }
+
+    /// Returns the start times of recent split flows. They are diagnostics: no total depends on them.
+    pub fn clock_samples(&self) -> &ClockSamples {
+        &self.clock_samples
     }
 
     /// Returns the number of stored flows, including expired ones that are not yet freed.
@@ -127,7 +135,8 @@ impl Joiner {
         self.time_ms = time_ms;
         let lookahead_ms = get_lookahead_ms(&self.settings);
         let joined_until_ms = self.get_joined_until_ms();
-        while let Some(slice_start_ms) = self.frames.iter().map(|frame| frame.slice_start_ms).min()
+        self.frames.sort_by_key(|frame| frame.slice_start_ms);
+        while let Some(&Frame { slice_start_ms, .. }) = self.frames.first()
             && slice_start_ms < joined_until_ms
         {
             let labeller = Labeller::get_or_create(&mut self.labeller, policy, &mut self.classes);
@@ -138,6 +147,7 @@ impl Joiner {
                 lookahead_end_ms: slice_start_ms + SLICE_MS + lookahead_ms,
                 labeller,
                 accumulator: &mut self.accumulator,
+                clock_samples: &mut self.clock_samples,
                 new_runs: Default::default(),
             };
             join_slice(key_join, self.hash_seed, &self.frames, &mut self.live_flows);

@@ -2,11 +2,12 @@
 
 use crate::accumulator::Accumulator;
 use crate::boundary::Boundary;
+use crate::clock_offset::ClockSamples;
 use crate::flow::Flow;
 use crate::head::{Head, compute_volume, decide_pair_label};
 use crate::key::{Fingerprint, FlowKey};
 use crate::label::{Label, Labeller};
-use crate::live_flows::{FlowRun, SHORT_LIFETIME_MS};
+use crate::live_flows::{RunBuilder, SHORT_LIFETIME_MS};
 use crate::summary::Summary;
 use splitpath_record::JoinSettings;
 use splitpath_record::time::SLICE_MS;
@@ -20,24 +21,24 @@ pub(crate) struct KeyJoin<'a> {
     pub lookahead_end_ms: u64,
     pub labeller: &'a mut Labeller,
     pub accumulator: &'a mut Accumulator,
-    /// The current partition's flows that outlive the slice: those with a short lifetime, then the others.
-    pub new_runs: [FlowRun; 2],
+    pub clock_samples: &'a mut ClockSamples,
+    /// The flows that outlive the slice: those with a short lifetime, then the others.
+    pub new_runs: [RunBuilder; 2],
 }
 
 impl KeyJoin<'_> {
-    /// A faster `join_records` for a key without live flow or lookahead that has two records.
+    /// A faster `join_records` for a key without live flow or lookahead that has two records, in order of side.
     #[inline(always)]
-    pub fn join_pair(&mut self, key: FlowKey, fingerprint: Fingerprint, records: &mut [Summary; 2]) {
-        let halves = [&records[records[0].side()], &records[1 - records[0].side()]];
-        let is_in_head = halves[0].start_ms.abs_diff(halves[1].start_ms) <= self.settings.join_window_ms;
-        if records[0].side() == records[1].side() || !is_in_head {
-            return self.join_records(key, fingerprint, None, records);
+    pub fn join_pair(&mut self, key: FlowKey, fingerprint: Fingerprint, first: &Summary, second: &Summary) {
+        if first.side() >= second.side() || first.start_ms.abs_diff(second.start_ms) > self.settings.join_window_ms {
+            return self.join_records(key, fingerprint, None, &mut [*first, *second]);
         }
-        let boundary = Boundary::from_halves(key.is_tcp(), halves);
-        let label = decide_pair_label(key, halves, boundary.start_ms + self.settings.join_window_ms, self.labeller);
-        let is_in_order = records[0].compare_order(&records[1]).is_le();
-        self.accumulator.add_record(&records[0], label, is_in_order);
-        self.accumulator.add_record(&records[1], label, !is_in_order);
+        let boundary = Boundary::from_halves(key.is_tcp(), first, second);
+        let label =
+            decide_pair_label(key, [first, second], boundary.start_ms + self.settings.join_window_ms, self.labeller);
+        let is_in_order = first.compare_order(second).is_le();
+        self.accumulator.add_record(first, label, is_in_order);
+        self.accumulator.add_record(second, label, !is_in_order);
         self.store_flow(key, fingerprint, &Flow { boundary, label, pending_join: None }, self.lookahead_end_ms);
     }
 
@@ -53,6 +54,7 @@ impl KeyJoin<'_> {
 
     /// Counts those of one key's `records` that start in the slice. `records` also has all of the key's records before
     /// `lookahead_end_ms`. `flow` is the key's live flow.
+    #[inline(never)]
     pub fn join_records<'a, 'b: 'a>(
         &mut self,
         key: FlowKey,
@@ -96,7 +98,7 @@ impl KeyJoin<'_> {
         let expiry_ms = flow.boundary.get_expiry_ms(&self.settings);
         if expiry_ms >= next_start_ms {
             let is_long_lived = expiry_ms >= self.slice_start_ms + SLICE_MS + SHORT_LIFETIME_MS;
-            self.new_runs[usize::from(is_long_lived)].push_flow(fingerprint, key, flow, expiry_ms);
+            self.new_runs[usize::from(is_long_lived)].push_flow(fingerprint, key, flow, self.slice_start_ms, expiry_ms);
         }
     }
 

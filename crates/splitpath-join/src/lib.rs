@@ -6,8 +6,10 @@
 mod accumulator;
 mod boundary;
 mod checkpoint;
+mod clock_offset;
 mod dictionary;
 mod entry;
+mod entry_sort;
 mod flow;
 mod frame;
 mod grouping;
@@ -22,9 +24,11 @@ mod prefetch;
 pub mod reference_model;
 mod scatter;
 mod segment;
+mod shared_keys;
 mod slice_join;
 mod summary;
 
+pub use clock_offset::{ClockOffset, ClockSamples};
 pub use joiner::{Joiner, SlicePolicy, get_lookahead_ms};
 pub use scatter::{Scatter, ScatteredChunk};
 

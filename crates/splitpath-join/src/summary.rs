@@ -7,6 +7,7 @@ use crate::label::Labeller;
 use crate::prefetch::{STREAM_PREFETCH_BYTES, prefetch_element};
 use splitpath_classify::{HalfMatch, NameMatch};
 use splitpath_record::{Attributes, BlockRecord, TapId};
+use std::cell::OnceCell;
 use std::cmp::Ordering;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -14,29 +15,37 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 pub(crate) struct NameTable<'a> {
     frame: &'a Frame,
     hash_seed: u64,
-    /// The digest and match of each name. Empty for a frame of the lookahead, of which few records are read.
-    resolved: Vec<([u8; 8], NameMatch)>,
+    /// Never set for a frame of the lookahead, of which few records are read.
+    resolved: OnceCell<ResolvedNames>,
+}
+
+/// Columns with an element for each server name.
+struct ResolvedNames {
+    digests: Vec<u64>,
+    matches: Vec<NameMatch>,
 }
 
 impl<'a> NameTable<'a> {
     pub fn new(frame: &'a Frame, hash_seed: u64) -> Self {
-        Self { frame, hash_seed, resolved: Vec::new() }
+        Self { frame, hash_seed, resolved: OnceCell::new() }
     }
 
     #[inline(never)]
-    pub fn resolve_names(mut self, labeller: &mut Labeller) -> Self {
+    pub fn resolve_names(&self, labeller: &mut Labeller) {
         let resolve_name = |index| {
             let name = self.frame.get_server_name(index);
             prefetch_element(name, STREAM_PREFETCH_BYTES);
-            (self.compute_digest(index).to_ne_bytes(), labeller.match_name(name))
+            (self.compute_digest(index), labeller.match_name(name))
         };
-        self.resolved = (0..self.frame.server_name_count()).map(resolve_name).collect();
-        self
+        let (digests, matches) = (0..self.frame.server_name_count()).map(resolve_name).unzip();
+        self.resolved.get_or_init(|| ResolvedNames { digests, matches });
     }
 
     #[inline(always)]
     pub fn prefetch_name(&self, index: usize) {
-        prefetch_element(&self.resolved, index);
+        if let Some(resolved) = self.resolved.get() {
+            prefetch_element(&resolved.matches, index);
+        }
     }
 
     fn compute_digest(&self, index: usize) -> u64 {
@@ -125,25 +134,29 @@ impl<'a> Summary<'a> {
     /// Returns the match of the server name, unless the record is from the lookahead.
     #[inline(always)]
     pub fn get_name_match(&self) -> Option<NameMatch> {
-        self.origin.names.resolved.get(self.server_name_index as usize).map(|resolved| resolved.1)
+        self.origin.names.resolved.get().map(|resolved| resolved.matches[self.server_name_index as usize])
     }
 
     /// Returns a keyed 64-bit hash of the server name, or 0 if it is empty. An idle flow keeps this, not the name.
     #[inline(always)]
     pub fn get_name_digest(&self) -> u64 {
         let (names, index) = (self.origin.names, self.server_name_index as usize);
-        names.resolved.get(index).map_or_else(|| names.compute_digest(index), |resolved| u64::from_ne_bytes(resolved.0))
+        names.resolved.get().map_or_else(|| names.compute_digest(index), |resolved| resolved.digests[index])
     }
 
     /// Orders records by start, server name and link. The link makes the first record of a flow, on whose link the
     /// flow is counted, independent of the order of arrival.
     #[inline(always)]
     pub fn compare_order(&self, other: &Self) -> Ordering {
-        let get_tie_order = |record: &Self| (record.get_server_name(), record.origin.get_link());
         if self.start_ms == other.start_ms {
-            get_tie_order(self).cmp(&get_tie_order(other))
+            self.compare_simultaneous(*other)
         } else {
             self.start_ms.cmp(&other.start_ms)
         }
+    }
+
+    #[inline(never)]
+    fn compare_simultaneous(self, other: Self) -> Ordering {
+        (self.get_server_name(), self.origin.get_link()).cmp(&(other.get_server_name(), other.origin.get_link()))
     }
 }
