@@ -29,6 +29,8 @@ pub struct NodeFile {
     pub address: String,
     /// The socket to bind. Default: `address`.
     pub listen_address: Option<String>,
+    /// The socket of the HTTP API and the dashboard. Default: none.
+    pub http_address: Option<String>,
     pub data_directory: PathBuf,
     pub pid_file: Option<PathBuf>,
     /// The addresses of the founding nodes, or of any running nodes for a node that is added later.

@@ -4,7 +4,8 @@ use crate::config::{NodeFile, read_config, read_rules, write_text};
 use crate::local::directory_lock::lock_directory;
 use crate::signals::wait_for_termination;
 use anyhow::{Context, Result};
-use splitpath_control::BootstrapConfig;
+use splitpath_control::{BootstrapConfig, ControlClient};
+use splitpath_http::{HttpState, build_router, serve_http};
 use splitpath_node::{Node, NodeConfig};
 use splitpath_runtime::Router;
 use splitpath_runtime::os::{OsHost, create_environment};
@@ -25,6 +26,10 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     let config = build_config(path, &file).with_context(|| format!("invalid configuration in {}", path.display()))?;
     let termination = wait_for_termination()?;
     let listener = bind_listener(file.listen_address.as_ref().unwrap_or(&file.address)).await?;
+    let http_listener = match &file.http_address {
+        Some(address) => Some(bind_listener(address).await?),
+        None => None,
+    };
     // Blocking threads can write until the process ends, so only the process's exit may release the lock.
     std::mem::forget(lock_directory(&config.directory)?);
     if let Some(pid_file) = &file.pid_file {
@@ -38,7 +43,11 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         environment.host = Arc::new(OsHost::with_core_count(thread_count.get()));
     }
     tokio::spawn(serve_requests(listener, router.clone()));
-    let node = Node::start(environment, config, &router).await?;
+    let client = ControlClient::new(environment.clone(), vec![file.address.clone()]);
+    let node = Arc::new(Node::start(environment, config, &router).await?);
+    if let Some(listener) = http_listener {
+        tokio::spawn(serve_http(listener, build_router(HttpState { node: node.clone(), client })));
+    }
     tracing::info!(name = file.name, address = file.address, "node started");
     tokio::select! {
         error = node.control.wait_for_failure() => return Err(error),

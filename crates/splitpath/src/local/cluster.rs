@@ -18,6 +18,8 @@ use tokio::process::Child;
 use tokio::time::{Instant, sleep};
 
 const MAX_NODE_COUNT: u16 = 1000;
+const RPC_PORT_OFFSET: u16 = 0;
+const HTTP_PORT_OFFSET: u16 = 1;
 const START_TIMEOUT: Duration = Duration::from_secs(120);
 const STOP_TIMEOUT: Duration = Duration::from_secs(10);
 const READY_CALL_TIMEOUT: Duration = Duration::from_millis(500);
@@ -125,8 +127,10 @@ fn write_configuration(layout: &Layout, plan: &ClusterPlan) -> Result<()> {
         base_port > 0 && base_port.checked_add(node_count * PORTS_PER_NODE - 1).is_some(),
         "--base-port {base_port} leaves no room for {node_count} nodes in the ports 1 to 65535"
     );
-    let format_address = |number: u16| format!("127.0.0.1:{}", base_port + (number - 1) * PORTS_PER_NODE);
-    let addresses: Vec<String> = (1..=node_count).map(format_address).collect();
+    let format_address = |number: u16, port_offset: u16| {
+        format!("127.0.0.1:{}", base_port + (number - 1) * PORTS_PER_NODE + port_offset)
+    };
+    let addresses: Vec<String> = (1..=node_count).map(|number| format_address(number, RPC_PORT_OFFSET)).collect();
 
     if is_new {
         for address in &addresses {
@@ -144,7 +148,8 @@ fn write_configuration(layout: &Layout, plan: &ClusterPlan) -> Result<()> {
     for number in (1..=node_count).filter(|&number| is_new || !layout.get_node_path(number, "toml").exists()) {
         let name = format_node_name(number);
         let node = NodeFile {
-            address: format_address(number),
+            address: format_address(number, RPC_PORT_OFFSET),
+            http_address: Some(format_address(number, HTTP_PORT_OFFSET)),
             data_directory: name.clone().into(),
             pid_file: Some(format!("{name}.pid").into()),
             name,
