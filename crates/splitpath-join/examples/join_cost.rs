@@ -113,11 +113,10 @@ fn measure_run(slices: &Slices, node_count: usize, policy: &SlicePolicy) -> Resu
     let (mut frame_bytes, mut checkpoint_bytes, mut peak_state) = (0, 0, (0, 0));
     for (&slice_start_ms, blocks) in slices {
         let mut inputs = vec![Vec::new(); node_count];
-        for holder in 0..node_count {
+        for tap_blocks in blocks.chunk_by(|left, right| left.0 == right.0) {
             let chunk = times.measure_stage("scatter", || {
                 let mut scatter = Scatter::new(HASH_SEED);
-                let mut held_blocks = blocks.iter().filter(|(tap, _)| usize::from(*tap) % node_count == holder);
-                held_blocks.try_for_each(|(tap, block)| scatter.add_block(*tap, block)).map(|()| scatter.finish())
+                tap_blocks.iter().try_for_each(|(tap, block)| scatter.add_block(*tap, block)).map(|()| scatter.finish())
             })?;
             times.measure_stage("extract", || {
                 inputs
@@ -134,7 +133,7 @@ fn measure_run(slices: &Slices, node_count: usize, policy: &SlicePolicy) -> Resu
             if slice_start_ms.is_multiple_of(INTERVAL_MS) {
                 times.measure_stage("totals", || totals.merge(&owner.take_totals()));
                 checkpoint_bytes += times.measure_stage("checkpoint", || {
-                    owner.write_checkpoint().iter().map(|(_, part)| part.len()).sum::<usize>()
+                    owner.start_checkpoint().map(|(_, part)| part.len()).sum::<usize>()
                 });
             }
         }

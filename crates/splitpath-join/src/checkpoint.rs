@@ -1,7 +1,7 @@
 //! Checkpoints of a joiner's live flows and of its input that is not yet joined.
 //!
-//! A part is a version byte, the joiner's time, its class names and a sequence of sections. A section is a postcard
-//! `Section`, a 32-bit length and that many bytes, copied from memory without re-encoding.
+//! A part is a version byte, the joiner's time, its class names and a sequence of sections. A section is its kind,
+//! its partitions, a 32-bit length and that many bytes, copied from memory without re-encoding.
 
 use crate::frame::Frame;
 use crate::label::ClassName;
@@ -10,89 +10,95 @@ use crate::{JoinError, Joiner, append_value, check_version, take_array, take_val
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use splitpath_record::PartitionSet;
+use std::collections::VecDeque;
 
 const FORMAT_VERSION: u8 = 1;
 /// A part takes no further section once it has this size.
 const TARGET_PART_BYTES: usize = 8 << 20;
 
 #[derive(Serialize, Deserialize)]
-enum Section {
-    /// The runs of one partition.
-    LiveFlows { partition: u16 },
-    /// A summary frame, of which only `partitions` are part of the state.
-    Frame { partitions: PartitionSet },
+enum SectionKind {
+    Run,
+    Frame,
 }
 
-/// The part of a joiner's state that one section holds.
-enum SectionSource<'a> {
-    LiveFlows(u16, &'a [FlowRun]),
-    Frame(&'a Frame),
+enum SectionContent {
+    Run(FlowRun),
+    Frame(Bytes),
 }
 
-impl SectionSource<'_> {
+impl SectionContent {
     /// Returns an upper bound of the encoded size.
-    fn estimate_bytes(&self) -> usize {
-        const MAX_HEADER_BYTES: usize = 40;
+    fn estimate_bytes(&self, partitions: &PartitionSet) -> usize {
+        const MAX_HEADER_BYTES: usize = 48;
+        let content_bytes = match self {
+            Self::Run(run) => run.memory_bytes(),
+            Self::Frame(encoded) => encoded.len(),
+        };
+        MAX_HEADER_BYTES + size_of_val(partitions.ranges()) + content_bytes
+    }
+
+    fn write_section(&self, partitions: &PartitionSet, output: &mut Vec<u8>) {
+        let kind = if matches!(self, Self::Run(_)) { SectionKind::Run } else { SectionKind::Frame };
+        append_value(output, &(kind, partitions));
+        output.extend([0; 4]);
+        let content_offset = output.len();
         match self {
-            Self::LiveFlows(_, runs) => runs.iter().map(|run| run.memory_bytes() + MAX_HEADER_BYTES).sum(),
-            Self::Frame(frame) => frame.encoded.len() + 4 * frame.partitions.len() + MAX_HEADER_BYTES,
+            Self::Run(run) => run.write_to(output),
+            Self::Frame(encoded) => output.extend_from_slice(encoded),
         }
-    }
-
-    /// Appends the section to `output`, and its partitions to `partitions`.
-    fn write_to(&self, output: &mut Vec<u8>, partitions: &mut Vec<u16>) {
-        match *self {
-            Self::LiveFlows(partition, runs) => {
-                partitions.push(partition);
-                write_section(output, &Section::LiveFlows { partition }, |output| {
-                    runs.iter().for_each(|run| run.write_to(output))
-                });
-            }
-            Self::Frame(frame) => {
-                let frame_partitions = frame.partitions.iter().map(|(partition, _)| *partition);
-                partitions.extend(frame_partitions.clone());
-                let section = Section::Frame { partitions: frame_partitions.collect() };
-                write_section(output, &section, |output| output.extend_from_slice(&frame.encoded));
-            }
-        }
+        let length = (output.len() - content_offset) as u32;
+        output[content_offset - 4..content_offset].copy_from_slice(&length.to_le_bytes());
     }
 }
 
-fn write_section(output: &mut Vec<u8>, section: &Section, write_content: impl FnOnce(&mut Vec<u8>)) {
-    append_value(output, section);
-    output.extend([0; 4]);
-    let content_offset = output.len();
-    write_content(output);
-    let length = (output.len() - content_offset) as u32;
-    output[content_offset - 4..content_offset].copy_from_slice(&length.to_le_bytes());
-}
-
-fn take_section<'a>(input: &mut &'a [u8]) -> Option<(Section, &'a [u8])> {
-    let section = take_value(input)?;
+fn take_section<'a>(input: &mut &'a [u8]) -> Option<(SectionKind, PartitionSet, &'a [u8])> {
+    let (kind, partitions) = take_value(input)?;
     let length = u32::from_le_bytes(take_array(input)?);
-    Some((section, input.split_off(..length as usize)?))
+    Some((kind, partitions, input.split_off(..length as usize)?))
+}
+
+/// A snapshot that shares its memory with the joiner, and encodes one part at a time.
+///
+/// Each part comes with the partitions of which it holds some state. A partition can be in any number of parts, or in
+/// none if it has no state.
+pub struct CheckpointParts {
+    header: Vec<u8>,
+    sections: VecDeque<(PartitionSet, SectionContent)>,
+}
+
+impl Iterator for CheckpointParts {
+    type Item = (PartitionSet, Bytes);
+
+    fn next(&mut self) -> Option<Self::Item> {
+        let (mut sections, mut part_bytes) = (Vec::new(), 0);
+        while let Some((partitions, content)) = self.sections.pop_front_if(|_| part_bytes < TARGET_PART_BYTES) {
+            part_bytes += content.estimate_bytes(&partitions);
+            sections.push((partitions, content));
+        }
+        let mut output = Vec::with_capacity(self.header.len() + part_bytes);
+        output.extend_from_slice(&self.header);
+        sections.iter().for_each(|(partitions, content)| content.write_section(partitions, &mut output));
+        let partitions =
+            sections.into_iter().map(|(partitions, _)| partitions).reduce(|left, right| left.union(&right))?;
+        Some((partitions, output.into()))
+    }
 }
 
 impl Joiner {
-    /// Returns the state as parts, each with the partitions of which it holds some state. A partition can be in any
-    /// number of parts, or in none if it has no state. Totals are not part of a checkpoint.
-    pub fn write_checkpoint(&self) -> Vec<(PartitionSet, Bytes)> {
-        let live_flows = self.live_flows.iter().map(|(&partition, runs)| SectionSource::LiveFlows(partition, runs));
-        let mut sources = live_flows.chain(self.frames.iter().map(SectionSource::Frame)).peekable();
-        let mut parts = Vec::new();
-        while sources.peek().is_some() {
-            let (mut part_sources, mut part_bytes) = (Vec::new(), 0);
-            while let Some(source) = sources.next_if(|_| part_bytes < TARGET_PART_BYTES) {
-                part_bytes += source.estimate_bytes();
-                part_sources.push(source);
-            }
-            let (mut output, mut partitions) = (vec![FORMAT_VERSION], Vec::new());
-            append_value(&mut output, &(self.time_ms, self.classes.names()));
-            output.reserve_exact(part_bytes);
-            part_sources.iter().for_each(|source| source.write_to(&mut output, &mut partitions));
-            parts.push((partitions.into_iter().collect(), output.into()));
-        }
-        parts
+    /// Returns a snapshot of the state. Totals are not part of it.
+    pub fn start_checkpoint(&self) -> CheckpointParts {
+        let mut header = vec![FORMAT_VERSION];
+        append_value(&mut header, &(self.time_ms, self.classes.names()));
+        let runs =
+            self.live_flows.values().flatten().map(|run| {
+                (self.partitions.intersection(&run.get_partitions().into()), SectionContent::Run(run.clone()))
+            });
+        let frames = self
+            .frames
+            .iter()
+            .map(|frame| (frame.owned_partitions.clone(), SectionContent::Frame(frame.encoded.clone())));
+        CheckpointParts { header, sections: runs.chain(frames).collect() }
     }
 
     /// Loads the joiner's own partitions from one `part` of a checkpoint that was written at the joiner's time. Each
@@ -107,27 +113,25 @@ impl Joiner {
         let class_indexes = self.classes.import_names(&class_names);
         let joined_until_ms = self.get_joined_until_ms();
         while !part.is_empty() {
-            let (section, mut content) = take_section(&mut part).ok_or(JoinError::InvalidCheckpoint)?;
-            match section {
-                Section::LiveFlows { partition } if self.partitions.contains(partition) => {
-                    let runs = self.live_flows.entry(partition).or_default();
-                    while !content.is_empty() {
-                        runs.push(
-                            FlowRun::take_from(&mut content, &class_indexes, joined_until_ms)
-                                .ok_or(JoinError::InvalidCheckpoint)?,
-                        );
+            let (kind, partitions, content) = take_section(&mut part).ok_or(JoinError::InvalidCheckpoint)?;
+            let partitions = partitions.intersection(&self.partitions);
+            match kind {
+                _ if partitions.is_empty() => {}
+                SectionKind::Run => {
+                    let runs = FlowRun::decode(content, &class_indexes, &partitions, joined_until_ms);
+                    for run in runs.ok_or(JoinError::InvalidCheckpoint)? {
+                        self.live_flows.entry(run.group).or_default().push(run);
                     }
                 }
-                Section::Frame { partitions } if !self.partitions.is_disjoint(&partitions) => {
+                SectionKind::Frame => {
                     let mut frame = Frame::take_from(&mut Bytes::copy_from_slice(content), self.hash_seed)?;
                     if !(joined_until_ms..self.time_ms).contains(&frame.slice_start_ms) {
                         return Err(JoinError::InvalidCheckpoint);
                     }
-                    if frame.retain_partitions(&self.partitions.intersection(&partitions)) {
+                    if frame.retain_partitions(&partitions) {
                         self.frames.push(frame);
                     }
                 }
-                _ => {}
             }
         }
         Ok(())

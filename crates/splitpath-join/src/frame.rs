@@ -5,7 +5,7 @@
 
 use crate::dictionary::ValueBounds;
 use crate::entry::Entry;
-use crate::key::Fingerprint;
+use crate::key::{Fingerprint, PARTITIONS_PER_GROUP};
 use crate::prefetch::{STREAM_PREFETCH_BYTES, prefetch_element};
 use crate::{JoinError, append_value, check_version, take_array, take_value};
 use bytes::Bytes;
@@ -59,7 +59,9 @@ fn decode_attributes(mut input: &[u8]) -> Option<(TapId, Attributes<'_>)> {
 pub(crate) struct Frame {
     pub slice_start_ms: u64,
     /// The partitions that the owner reads from this frame, ascending, with their entry indexes.
-    pub partitions: Vec<(u16, Range<usize>)>,
+    pub partitions: Vec<(u16, Range<u32>)>,
+    /// A superset of `partitions` with few ranges.
+    pub owned_partitions: PartitionSet,
     pub fingerprints: Vec<Fingerprint>,
     pub encoded: Bytes,
     pub entry_offsets: Vec<u32>,
@@ -91,7 +93,7 @@ impl Frame {
         let (mut max_attributes_index, mut max_server_name_index) = (0, 0);
         let mut offset = buffer.len() - input.len();
         for (partition, count) in entry_counts {
-            partitions.push((partition, fingerprints.len()..fingerprints.len() + count as usize));
+            partitions.push((partition, fingerprints.len() as u32..count.checked_add(fingerprints.len() as u32)?));
             for _ in 0..count {
                 prefetch_element(buffer, offset + STREAM_PREFETCH_BYTES);
                 entry_offsets.push(offset as u32);
@@ -124,6 +126,7 @@ impl Frame {
         is_valid.then_some(Self {
             slice_start_ms,
             partitions,
+            owned_partitions: PartitionSet::all(),
             fingerprints,
             encoded,
             entry_offsets,
@@ -135,7 +138,13 @@ impl Frame {
     /// Stops reading the partitions outside `partitions`. Returns whether any entries remain.
     pub fn retain_partitions(&mut self, partitions: &PartitionSet) -> bool {
         self.partitions.retain(|(partition, _)| partitions.contains(*partition));
+        self.owned_partitions = self.owned_partitions.intersection(partitions);
         !self.partitions.is_empty()
+    }
+
+    /// Returns the entry indexes of each maximal sequence of read partitions that lies in one group, with that group.
+    pub fn iter_groups(&self) -> impl Iterator<Item = (u16, Range<usize>)> {
+        merge_adjacent_partitions(&self.partitions)
     }
 
     pub fn server_name_count(&self) -> usize {
@@ -153,4 +162,18 @@ impl Frame {
             decode_attributes(self.attributes.get_value(&self.encoded, index)).expect("the frame was validated")
         })
     }
+}
+
+/// Implements `Frame::iter_groups` for a part of `Frame::partitions`.
+pub(crate) fn merge_adjacent_partitions(partitions: &[(u16, Range<u32>)]) -> impl Iterator<Item = (u16, Range<usize>)> {
+    partitions
+        .chunk_by(|left, right| {
+            left.0 / PARTITIONS_PER_GROUP == right.0 / PARTITIONS_PER_GROUP && left.1.end == right.1.start
+        })
+        .map(|adjacent| {
+            (
+                adjacent[0].0 / PARTITIONS_PER_GROUP,
+                adjacent[0].1.start as usize..adjacent[adjacent.len() - 1].1.end as usize,
+            )
+        })
 }

@@ -1,10 +1,12 @@
-//! Finds the items of one partition that have equal fingerprints.
+//! Finds the items of some partitions that have equal fingerprints.
 //!
 //! Most entries of a slice hold a whole flow and match nothing. Two bitmaps identify those without a hash table, and
 //! only the remaining candidates are sorted.
 
 use crate::key::Fingerprint;
 use crate::live_flows::REMOVED;
+use crate::prefetch::prefetch_front;
+use std::ops::Range;
 
 /// The bitmaps have between 1 and 2 times this many bits per entry of the slice.
 const FILTER_BITS_PER_ENTRY: usize = 64;
@@ -21,15 +23,20 @@ pub(crate) struct Item {
     pub item_index: u32,
 }
 
-/// The fingerprints of one partition's items in one source.
+/// The fingerprints of some partitions' items in one source.
 #[derive(Clone, Copy)]
 pub(crate) struct Column<'a> {
     pub source_index: u32,
-    pub first_item_index: u32,
-    pub fingerprints: &'a [Fingerprint],
+    first_item_index: u32,
+    fingerprints: &'a [Fingerprint],
 }
 
-impl Column<'_> {
+impl<'a> Column<'a> {
+    /// Returns the column of the `items` of a source that has `fingerprints`.
+    pub fn new(source_index: u32, fingerprints: &'a [Fingerprint], items: Range<usize>) -> Self {
+        Self { source_index, first_item_index: items.start as u32, fingerprints: &fingerprints[items] }
+    }
+
     #[inline(always)]
     fn iter_items(self) -> impl Iterator<Item = Item> {
         self.fingerprints.iter().enumerate().map(move |(index, &fingerprint)| Item {
@@ -57,10 +64,10 @@ pub(crate) struct Grouper {
 }
 
 impl Grouper {
-    /// The first `slice_column_count` of `columns` are the entries of the slice. Appends to `groups` every group of
-    /// two or more items with equal fingerprints that has such an entry. That entry comes first in its group.
+    /// The first `slice_column_count` of `columns` are the entries of the slice. Appends to `matches` every set of
+    /// two or more items with equal fingerprints that has such an entry. That entry comes first in its set.
     #[inline(never)]
-    pub fn find_groups(&mut self, columns: &[Column], slice_column_count: usize, groups: &mut Vec<Item>) {
+    pub fn find_matches(&mut self, columns: &[Column], slice_column_count: usize, matches: &mut Vec<Item>) {
         let (slice_columns, probed_columns) = columns.split_at(slice_column_count);
         let entry_count: usize = slice_columns.iter().map(|column| column.fingerprints.len()).sum();
         let bit_count =
@@ -68,7 +75,10 @@ impl Grouper {
         self.filter.clear();
         self.filter.resize(bit_count / 64, FilterWord::default());
         let filter = &mut self.filter[..];
+        let mut upcoming_columns = columns.iter().map(|column| prefetch_front(column.fingerprints));
+        upcoming_columns.nth(1);
         for column in slice_columns {
+            upcoming_columns.next();
             for &fingerprint in column.fingerprints {
                 let (word, mask) = locate_bit(filter, fingerprint);
                 word.shared_bits |= word.present_bits & mask;
@@ -78,6 +88,7 @@ impl Grouper {
         // The first `entry_count` candidates are reserved for entries of the slice, so that those sort first.
         self.candidates.resize(entry_count, Item::default());
         for column in probed_columns {
+            upcoming_columns.next();
             for item in column.iter_items() {
                 let (word, mask) = locate_bit(filter, item.fingerprint);
                 if word.present_bits & mask != 0 && item.fingerprint != REMOVED {
@@ -99,8 +110,8 @@ impl Grouper {
         self.sort_keys.clear();
         self.sort_keys.extend(indexes.map(|index| u64::from(self.candidates[index].fingerprint) << 32 | index as u64));
         self.sort_keys.sort_unstable();
-        for group in self.sort_keys.chunk_by(|left, right| left >> 32 == right >> 32).filter(|group| group.len() > 1) {
-            groups.extend(group.iter().map(|&sort_key| self.candidates[sort_key as u32 as usize]));
+        for equal in self.sort_keys.chunk_by(|left, right| left >> 32 == right >> 32).filter(|equal| equal.len() > 1) {
+            matches.extend(equal.iter().map(|&sort_key| self.candidates[sort_key as u32 as usize]));
         }
     }
 }

@@ -7,6 +7,7 @@ use crate::frame::Frame;
 use crate::key_join::KeyJoin;
 use crate::label::{ClassTable, Labeller};
 use crate::live_flows::FlowRun;
+use crate::run_builder::RunBuilder;
 use crate::slice_join::join_slice;
 use bytes::Bytes;
 use splitpath_classify::RuleSet;
@@ -42,6 +43,7 @@ pub struct Joiner {
     pub(crate) time_ms: u64,
     /// The input that is not yet joined.
     pub(crate) frames: Vec<Frame>,
+    /// The runs of each group of partitions.
     pub(crate) live_flows: BTreeMap<u16, Vec<FlowRun>>,
     pub(crate) classes: ClassTable,
     labeller: Option<Labeller>,
@@ -148,16 +150,12 @@ impl Joiner {
                 labeller,
                 accumulator: &mut self.accumulator,
                 clock_samples: &mut self.clock_samples,
-                new_runs: Default::default(),
+                new_runs: [slice_start_ms; 2].map(RunBuilder::new),
             };
             join_slice(key_join, self.hash_seed, &self.frames, &mut self.live_flows);
             self.frames.retain(|frame| frame.slice_start_ms != slice_start_ms);
         }
-        self.live_flows.retain(|_, runs| {
-            runs.retain(|run| run.is_live_at(joined_until_ms));
-            runs.iter_mut().for_each(|run| run.compact_flows(joined_until_ms));
-            !runs.is_empty()
-        });
+        self.free_dead_flows();
     }
 
     /// Returns the signed deltas produced since the last call.
@@ -181,12 +179,17 @@ impl Joiner {
         self.partitions = self.partitions.union(&other.partitions);
         self.frames.append(&mut other.frames);
         let class_indexes = self.classes.import_names(other.classes.names());
-        if class_indexes.iter().zip(0..).any(|(&index, other_index)| index != other_index) {
-            for run in other.live_flows.values_mut().flatten() {
-                *run = run.translate_classes(&class_indexes).expect("a joiner's flows use its own classes");
+        let has_same_classes = class_indexes.iter().copied().eq(0..class_indexes.len() as u32);
+        for run in other.live_flows.into_values().flatten() {
+            let runs = self.live_flows.entry(run.group).or_default();
+            if has_same_classes {
+                runs.push(run);
+            } else {
+                runs.extend(
+                    run.translate_flows(&class_indexes, &other.partitions).expect("a joiner's flows are valid"),
+                );
             }
         }
-        self.live_flows.append(&mut other.live_flows);
         Ok(())
     }
 
@@ -194,6 +197,16 @@ impl Joiner {
     pub fn retain(&mut self, partitions: &PartitionSet) {
         self.partitions = self.partitions.intersection(partitions);
         self.frames.retain_mut(|frame| frame.retain_partitions(partitions));
-        self.live_flows.retain(|&partition, _| partitions.contains(partition));
+        self.live_flows.values_mut().flatten().for_each(|run| run.retain_partitions(partitions));
+        self.free_dead_flows();
+    }
+
+    fn free_dead_flows(&mut self) {
+        let joined_until_ms = self.get_joined_until_ms();
+        self.live_flows.retain(|_, runs| {
+            runs.retain(|run| run.is_live_at(joined_until_ms));
+            runs.iter_mut().for_each(|run| run.compact_flows(joined_until_ms));
+            !runs.is_empty()
+        });
     }
 }

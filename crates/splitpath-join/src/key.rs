@@ -7,8 +7,18 @@ pub(crate) const IPV4_KEY_BYTES: usize = 13;
 pub(crate) const IPV6_KEY_BYTES: usize = 37;
 const IPV4_MAPPED_PREFIX: [u8; 12] = [0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0xff, 0xff];
 
-/// 32 bits of a key's hash, independent of its partition. Never 0, which marks a removed flow.
+/// Consecutive partitions form a group, whose live flows are stored together.
+pub(crate) const PARTITIONS_PER_GROUP: u16 = 16;
+const PARTITION_SHIFT: u32 = Fingerprint::BITS - PARTITIONS_PER_GROUP.ilog2();
+
+/// 32 bits of a key's hash, of which the highest are the index of its partition within its group. Never 0, which marks
+/// a removed flow.
 pub(crate) type Fingerprint = u32;
+
+#[inline(always)]
+pub(crate) fn get_index_in_group(fingerprint: Fingerprint) -> usize {
+    (fingerprint >> PARTITION_SHIFT) as usize
+}
 
 /// The protocol, both ports, the last 4 bytes of both addresses and, unless both are IPv4, their first 12 bytes.
 ///
@@ -74,6 +84,6 @@ impl<'a> FlowKey<'a> {
     #[inline(always)]
     pub fn compute_hash(self, hash_seed: u64) -> (u16, Fingerprint) {
         let hash = xxh3_64_with_seed(self.0, hash_seed);
-        ((hash >> 32) as u16 % PARTITION_COUNT, (hash as u32).max(1))
+        ((hash >> PARTITION_SHIFT) as u16 % PARTITION_COUNT, (hash as u32).max(1))
     }
 }

@@ -7,7 +7,8 @@ use crate::flow::Flow;
 use crate::head::{Head, compute_volume, decide_pair_label};
 use crate::key::{Fingerprint, FlowKey};
 use crate::label::{Label, Labeller};
-use crate::live_flows::{RunBuilder, SHORT_LIFETIME_MS};
+use crate::live_flows::SHORT_LIFETIME_MS;
+use crate::run_builder::RunBuilder;
 use crate::summary::Summary;
 use splitpath_record::JoinSettings;
 use splitpath_record::time::SLICE_MS;
@@ -98,7 +99,7 @@ impl KeyJoin<'_> {
         let expiry_ms = flow.boundary.get_expiry_ms(&self.settings);
         if expiry_ms >= next_start_ms {
             let is_long_lived = expiry_ms >= self.slice_start_ms + SLICE_MS + SHORT_LIFETIME_MS;
-            self.new_runs[usize::from(is_long_lived)].push_flow(fingerprint, key, flow, self.slice_start_ms, expiry_ms);
+            self.new_runs[usize::from(is_long_lived)].push_flow(fingerprint, key, flow, expiry_ms);
         }
     }
 

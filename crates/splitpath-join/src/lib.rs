@@ -22,12 +22,14 @@ mod live_flows;
 mod prefetch;
 #[cfg(feature = "reference-model")]
 pub mod reference_model;
+mod run_builder;
 mod scatter;
 mod segment;
 mod shared_keys;
 mod slice_join;
 mod summary;
 
+pub use checkpoint::CheckpointParts;
 pub use clock_offset::{ClockOffset, ClockSamples};
 pub use joiner::{Joiner, SlicePolicy, get_lookahead_ms};
 pub use scatter::{Scatter, ScatteredChunk};

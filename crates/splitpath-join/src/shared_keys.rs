@@ -2,18 +2,19 @@
 
 use crate::entry::Entry;
 use crate::flow::Flow;
-use crate::frame::Frame;
+use crate::frame::{Frame, merge_adjacent_partitions};
 use crate::grouping::{Column, Grouper, Item};
 use crate::head::select_pair_server_side;
-use crate::key::FlowKey;
+use crate::key::{FlowKey, PARTITIONS_PER_GROUP};
 use crate::key_join::KeyJoin;
-use crate::live_flows::FlowRun;
-use crate::prefetch::{prefetch_element, prefetch_front, prefetch_item};
+use crate::live_flows::{EncodedFlows, FlowRun};
+use crate::prefetch::{prefetch_element, prefetch_item};
 use crate::summary::{NameTable, Origin, Summary};
 use std::collections::BTreeMap;
 
 /// An item's names are prefetched this many items ahead, its bytes twice as many, and its offset three times as many.
 const PREFETCH_DISTANCE: usize = 12;
+const MAX_BATCH_ENTRY_COUNT: usize = 4096;
 /// The number of split flows per slice and frame from which clock offsets are estimated.
 const CLOCK_SAMPLES_PER_FRAME: usize = 512;
 
@@ -22,7 +23,7 @@ struct Source<'a> {
     slice_start_ms: u64,
     offsets: &'a [u32],
     encoded: &'a [u8],
-    /// For a run, its index among those of its partition.
+    /// For a run, its index among those of its group.
     run_index: Option<u32>,
 }
 
@@ -40,7 +41,7 @@ impl<'a> Source<'a> {
 
 /// A live flow that the slice has continued or ended.
 pub(crate) struct Removal {
-    pub partition: u16,
+    pub group: u16,
     pub run_index: u32,
     pub flow_index: u32,
 }
@@ -49,9 +50,9 @@ pub(crate) struct SharedKeys<'a> {
     /// For each frame of the slice, whether each entry is one of `items`.
     pub is_entry_shared: Vec<Vec<bool>>,
     sources: Vec<Source<'a>>,
-    /// Groups of equal fingerprint, in partition order.
+    /// Sequences of equal fingerprint, in partition order.
     items: Vec<Item>,
-    /// Each partition that has items, with their count.
+    /// The group and the item count of each batch of partitions.
     item_counts: Vec<(u16, usize)>,
 }
 
@@ -64,10 +65,6 @@ impl<'a> SharedKeys<'a> {
         live_flows: &'a BTreeMap<u16, Vec<FlowRun>>,
     ) -> Self {
         let slice_frames = &frames[..slice_frame_count];
-        let mut partitions: Vec<u16> =
-            slice_frames.iter().flat_map(|frame| &frame.partitions).map(|(partition, _)| *partition).collect();
-        partitions.sort();
-        partitions.dedup();
         let mut sources: Vec<_> = (frames.iter())
             .map(|frame| Source {
                 slice_start_ms: frame.slice_start_ms,
@@ -76,42 +73,50 @@ impl<'a> SharedKeys<'a> {
                 run_index: None,
             })
             .collect();
-        let mut unread_partitions: Vec<_> = frames.iter().map(|frame| frame.partitions.iter().peekable()).collect();
-        let collect_columns = |partition: u16| {
-            let runs = live_flows.get(&partition).map_or(&[][..], Vec::as_slice);
-            let mut columns = Vec::with_capacity(frames.len() + runs.len());
-            for ((source_index, frame), unread) in (0..).zip(frames).zip(&mut unread_partitions) {
-                while unread.next_if(|(other, _)| *other < partition).is_some() {}
-                if let Some((_, entries)) = unread.next_if(|(other, _)| *other == partition) {
-                    let fingerprints = &frame.fingerprints[entries.clone()];
-                    columns.push(Column { source_index, first_item_index: entries.start as u32, fingerprints });
-                }
-            }
-            for (run_index, FlowRun { slice_start_ms, fingerprints, offsets, encoded, .. }) in (0..).zip(runs) {
-                columns.push(Column { source_index: sources.len() as u32, first_item_index: 0, fingerprints });
-                sources.push(Source { slice_start_ms: *slice_start_ms, offsets, encoded, run_index: Some(run_index) });
-            }
-            columns.iter().for_each(|column| prefetch_front(column.fingerprints));
-            (partition, columns)
-        };
-        let (mut grouper, mut items, mut item_counts) = (Grouper::default(), Vec::new(), Vec::new());
+        let mut unread_partitions: Vec<_> = frames.iter().map(|frame| &frame.partitions[..]).collect();
+        let (mut grouper, mut columns, mut items, mut item_counts) =
+            (Grouper::default(), Vec::new(), Vec::new(), Vec::new());
         let mut is_entry_shared: Vec<_> =
             slice_frames.iter().map(|frame| vec![false; frame.fingerprints.len()]).collect();
-        let mut inputs = partitions.into_iter().map(collect_columns).peekable();
-        while let Some((partition, columns)) = inputs.next() {
-            // Collecting the next partition's columns now prefetches them.
-            inputs.peek();
+        let batch_width = choose_batch_width(slice_frames);
+        while let Some(partition) =
+            unread_partitions[..slice_frame_count].iter().filter_map(|unread| Some(unread.first()?.0)).min()
+        {
+            let (group, batch_end) = (partition / PARTITIONS_PER_GROUP, (partition + 1).next_multiple_of(batch_width));
+            columns.clear();
+            for ((source_index, frame), unread) in (0..).zip(frames).zip(&mut unread_partitions) {
+                let [start, end] =
+                    [partition, batch_end].map(|bound| unread.iter().take_while(|(other, _)| *other < bound).count());
+                columns.extend(
+                    merge_adjacent_partitions(&unread[start..end])
+                        .map(|(_, entries)| Column::new(source_index, &frame.fingerprints, entries)),
+                );
+                *unread = &unread[end..];
+            }
+            for (run_index, run) in (0..).zip(live_flows.get(&group).into_iter().flatten()) {
+                columns.push(Column::new(
+                    sources.len() as u32,
+                    &run.fingerprints,
+                    run.find_flows(partition..batch_end),
+                ));
+                let EncodedFlows { offsets, encoded } = &*run.flows;
+                sources.push(Source {
+                    slice_start_ms: run.slice_start_ms,
+                    offsets,
+                    encoded,
+                    run_index: Some(run_index),
+                });
+            }
             let earlier_item_count = items.len();
             let slice_column_count =
                 columns.partition_point(|column| (column.source_index as usize) < slice_frame_count);
-            grouper.find_groups(&columns, slice_column_count, &mut items);
+            grouper.find_matches(&columns, slice_column_count, &mut items);
             for item in &items[earlier_item_count..] {
                 if let Some(is_shared) = is_entry_shared.get_mut(item.source_index as usize) {
                     is_shared[item.item_index as usize] = true;
                 }
             }
-            item_counts
-                .extend((items.len() > earlier_item_count).then_some((partition, items.len() - earlier_item_count)));
+            item_counts.push((group, items.len() - earlier_item_count));
         }
         Self { is_entry_shared, sources, items, item_counts }
     }
@@ -119,7 +124,7 @@ impl<'a> SharedKeys<'a> {
     /// Joins every shared key. `name_tables` and `origins` have an element for each frame.
     #[inline(never)]
     pub fn join_all(&self, key_join: &mut KeyJoin, name_tables: &[NameTable], origins: &[Vec<Origin>]) -> Vec<Removal> {
-        let mut join = GroupJoin {
+        let mut join = SharedKeyJoin {
             sources: &self.sources,
             origins,
             summaries: Vec::new(),
@@ -127,31 +132,31 @@ impl<'a> SharedKeys<'a> {
             clock_sample_budget: CLOCK_SAMPLES_PER_FRAME * self.is_entry_shared.len(),
         };
         let mut position = 0;
-        for &(partition, item_count) in &self.item_counts {
-            for group in
+        for &(group, item_count) in &self.item_counts {
+            for matches in
                 self.items[position..][..item_count].chunk_by(|left, right| left.fingerprint == right.fingerprint)
             {
-                let key = self.get_key(&group[0]);
+                let key = self.get_key(&matches[0]);
                 let mut is_one_key = true;
                 self.prefetch_after(position, name_tables);
-                for (item, position) in group[1..].iter().zip(position + 1..) {
+                for (item, position) in matches[1..].iter().zip(position + 1..) {
                     self.prefetch_after(position, name_tables);
                     is_one_key &= self.get_key(item) == key;
                 }
-                position += group.len();
+                position += matches.len();
                 if is_one_key {
-                    join.join_key(key_join, partition, key, group);
+                    join.join_key(key_join, group, key, matches);
                     continue;
                 }
-                let mut colliding_items = group.to_vec();
+                let mut colliding_items = matches.to_vec();
                 colliding_items.sort_by_key(|item| self.get_key(item));
                 for items in colliding_items.chunk_by(|left, right| self.get_key(left) == self.get_key(right)) {
                     if (items[0].source_index as usize) < self.is_entry_shared.len() {
-                        join.join_key(key_join, partition, self.get_key(&items[0]), items);
+                        join.join_key(key_join, group, self.get_key(&items[0]), items);
                     }
                 }
             }
-            key_join.new_runs.iter_mut().for_each(|builder| builder.end_fragment(partition));
+            key_join.new_runs.iter_mut().for_each(|builder| builder.end_fragment(group));
         }
         join.removals
     }
@@ -180,7 +185,14 @@ impl<'a> SharedKeys<'a> {
     }
 }
 
-struct GroupJoin<'a> {
+/// Returns how many partitions are matched at once: a power of two, at most a group, whose filter fits in the cache.
+fn choose_batch_width(slice_frames: &[Frame]) -> u16 {
+    let entry_count: usize = slice_frames.iter().map(|frame| frame.fingerprints.len()).sum();
+    let partition_count = slice_frames.iter().map(|frame| frame.partitions.len()).max().unwrap_or_default();
+    1 << (MAX_BATCH_ENTRY_COUNT * partition_count / entry_count).clamp(1, PARTITIONS_PER_GROUP.into()).ilog2()
+}
+
+struct SharedKeyJoin<'a> {
     sources: &'a [Source<'a>],
     origins: &'a [Vec<Origin<'a>>],
     summaries: Vec<Summary<'a>>,
@@ -188,10 +200,10 @@ struct GroupJoin<'a> {
     clock_sample_budget: usize,
 }
 
-impl GroupJoin<'_> {
+impl SharedKeyJoin<'_> {
     /// Joins all `items` of `key`, of which the first is an entry of the slice.
     #[inline(never)]
-    fn join_key(&mut self, key_join: &mut KeyJoin, partition: u16, key: FlowKey, items: &[Item]) {
+    fn join_key(&mut self, key_join: &mut KeyJoin, group: u16, key: FlowKey, items: &[Item]) {
         self.summaries.clear();
         let (mut flow, mut is_within_slice) = (None, true);
         for item in items {
@@ -199,7 +211,7 @@ impl GroupJoin<'_> {
             is_within_slice &= source.slice_start_ms == key_join.slice_start_ms;
             if let Some(run_index) = source.run_index {
                 flow = Flow::decode(source.get_bytes(item), source.slice_start_ms).map(|(_, flow)| flow);
-                self.removals.push(Removal { partition, run_index, flow_index: item.item_index });
+                self.removals.push(Removal { group, run_index, flow_index: item.item_index });
                 continue;
             }
             for record in source.get_entry(item).records() {

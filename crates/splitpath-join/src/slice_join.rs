@@ -32,18 +32,18 @@ pub(crate) fn join_slice(
         }
     }
     let removals = shared_keys.join_all(&mut key_join, &name_tables, &origins);
-    for removals in removals.chunk_by(|left, right| left.partition == right.partition) {
-        let runs = live_flows.entry(removals[0].partition).or_default();
+    for removals in removals.chunk_by(|left, right| left.group == right.group) {
+        let runs = live_flows.entry(removals[0].group).or_default();
         removals.iter().for_each(|removal| runs[removal.run_index as usize].remove_flow(removal.flow_index as usize));
     }
-    for (partition, run) in key_join.new_runs.into_iter().flat_map(|builder| builder.finish()) {
-        live_flows.entry(partition).or_default().push(run);
+    for run in key_join.new_runs.into_iter().flat_map(|builder| builder.finish()) {
+        live_flows.entry(run.group).or_default().push(run);
     }
 }
 
 #[inline(never)]
 fn join_unshared_entries(key_join: &mut KeyJoin, frame: &Frame, origins: &[Origin], is_shared: &[bool]) {
-    for (partition, entries) in &frame.partitions {
+    for (group, entries) in frame.iter_groups() {
         let mut unread = &frame.encoded[frame.entry_offsets[entries.start] as usize..];
         for (&fingerprint, &is_shared) in frame.fingerprints[entries.clone()].iter().zip(&is_shared[entries.clone()]) {
             prefetch_element(unread, STREAM_PREFETCH_BYTES);
@@ -65,6 +65,6 @@ fn join_unshared_entries(key_join: &mut KeyJoin, frame: &Frame, origins: &[Origi
             )
             .expect("the frame was validated");
         }
-        key_join.new_runs.iter_mut().for_each(|builder| builder.end_fragment(*partition));
+        key_join.new_runs.iter_mut().for_each(|builder| builder.end_fragment(group));
     }
 }

@@ -45,6 +45,7 @@ impl<'a> NameTable<'a> {
     pub fn prefetch_name(&self, index: usize) {
         if let Some(resolved) = self.resolved.get() {
             prefetch_element(&resolved.matches, index);
+            prefetch_element(&resolved.digests, index);
         }
     }
 

@@ -132,7 +132,7 @@ impl Worker {
         let (joiner, totals) = self.services.environment.run_blocking(work_class, process).await?;
         self.processed_until_ms = self.processed_until_ms.max(end_ms);
         if let Some(totals) = totals {
-            let parts = vec![(joiner.partitions().clone(), totals.into())];
+            let parts = std::iter::once((joiner.partitions().clone(), totals.into()));
             outputs::commit_output(self.services.clone(), self.revision, task.get_output(), parts).await;
         }
         self.shards.insert_shard(Shard { joiner, is_at_span_start: is_span_end })
@@ -140,7 +140,7 @@ impl Worker {
 
     async fn start_upload(&mut self, task: Task) -> Result<()> {
         let shard = self.shards.take_earliest(&task);
-        let write = move || (shard.joiner.write_checkpoint(), shard);
+        let write = move || (shard.joiner.start_checkpoint(), shard);
         let work_class = self.services.get_work_class(self.revision);
         let (parts, shard) = self.services.environment.run_blocking(work_class, write).await;
         let upload = spawn_task(outputs::commit_output(self.services.clone(), self.revision, task.get_output(), parts));

@@ -14,11 +14,16 @@ pub(super) async fn commit_output(
     services: Arc<Services>,
     revision: Revision,
     output: Output,
-    contents: Vec<(PartitionSet, Bytes)>,
+    mut contents: impl Iterator<Item = (PartitionSet, Bytes)> + Send + 'static,
 ) {
     let activity = format!("committing {:?} of revision {revision}", output.kind);
     let mut parts = Vec::new();
-    for (partitions, content) in contents {
+    loop {
+        // Parts are encoded one at a time, so that a checkpoint does not double the memory of the live flows.
+        let encode_part = move || (contents.next(), contents);
+        let (part, remaining) = services.environment.run_blocking(services.get_work_class(revision), encode_part).await;
+        let Some((partitions, content)) = part else { break };
+        contents = remaining;
         let blob = services.retry_until_success(activity.clone(), || services.storage.put_blob(content.clone())).await;
         parts.push(Part { partitions, blob });
     }

@@ -59,7 +59,7 @@ fn flow_keeps_its_label_through_a_policy_change_and_a_checkpoint() {
         process_records(&mut first_joiner, &create_halves(START_MS, 5000), first_policy);
         first_joiner.advance_to(START_MS + 300_000, first_policy);
         let mut second_joiner = create_joiner(first_joiner.time_ms());
-        first_joiner.write_checkpoint().iter().for_each(|(_, part)| second_joiner.restore(part).unwrap());
+        first_joiner.start_checkpoint().for_each(|(_, part)| second_joiner.restore(&part).unwrap());
         process_records(&mut second_joiner, &create_halves(START_MS + 400_000, 0), second_policy);
         second_joiner.advance_to(END_MS, second_policy);
         assert_eq!(get_rows(&first_joiner.take_totals()), [(START_MS, expected_label, 1100, 1)]);

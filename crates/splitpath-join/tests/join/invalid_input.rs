@@ -50,7 +50,7 @@ proptest! {
         records.iter_mut().for_each(|(_, record)| record.end_ms = record.end_ms.min(cut_ms));
         let mut writer = create_joiner(START_MS);
         process_records(&mut writer, &records, &POLICY);
-        for (_, part) in writer.write_checkpoint() {
+        for (_, part) in writer.start_checkpoint() {
             assert!(matches!(create_joiner(END_MS).restore(&part), Err(JoinError::TimeMismatch { .. })));
             prop_assert!(create_joiner(writer.time_ms()).restore(&part[..part.len() - 1]).is_err());
             for &edit in &edits {

@@ -46,7 +46,7 @@ fn generate_steps() -> impl Strategy<Value = Vec<Step>> {
 
 fn apply_event(event: Event, owners: &mut Vec<Joiner>, settings: JoinSettings) {
     let time_ms = owners[0].time_ms();
-    let parts: Vec<_> = owners.iter().flat_map(Joiner::write_checkpoint).collect();
+    let parts: Vec<_> = owners.iter().flat_map(Joiner::start_checkpoint).collect();
     let restore_owner = |partitions: PartitionSet| {
         let mut owner = Joiner::new(settings, HASH_SEED, partitions.clone(), time_ms);
         parts
