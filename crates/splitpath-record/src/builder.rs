@@ -89,6 +89,9 @@ impl BatchBuilder {
             .into_values()
             .map(|writer_index| self.writers[writer_index].write_block(&mut payload, &mut self.caches))
             .collect();
+        if self.record_count > 0 {
+            self.caches.finish_batch();
+        }
         self.writers.truncate(RETAINED_WRITER_COUNT);
         self.recent_blocks.fill(NO_BLOCK);
         self.record_count = 0;

@@ -114,3 +114,34 @@ fn opposite_halves_share_one_entry() {
 fn an_unknown_format_version_is_refused() {
     assert_eq!(decode_block(&[200, 0, 0], |_| ()), Err(BlockError::UnsupportedVersion(200)));
 }
+
+#[test]
+fn halves_are_paired_across_segments_and_kept_when_they_leave_the_window() {
+    let build_request = |index: u64| Record {
+        start_ms: index * 7919 % 20_000,
+        end_ms: 20_000 + index,
+        source: Endpoint { address: IpAddr::from((index as u32).to_be_bytes()).into(), port: 40_000 },
+        byte_count: index * index,
+        ..Record::default()
+    };
+    let mut builder = BatchBuilder::new(0);
+    for (distance, expected_entry_counts) in [(600, 6000..6600), (600, 6000..6600), (3000, 10_000..12_001)] {
+        let mut records = Vec::new();
+        for index in 0..6000 + distance {
+            records.extend((index < 6000).then(|| build_request(index)));
+            let request = index.checked_sub(distance).map(build_request);
+            records.extend(request.map(|request| Record {
+                source: request.destination,
+                destination: request.source,
+                ..request
+            }));
+        }
+        let batch = build_batch(&mut builder, &records, 0);
+        let entry_count = BlockReader::parse(&batch.payload).unwrap().entry_count();
+        assert!(expected_entry_counts.contains(&entry_count), "{entry_count} entries at distance {distance}");
+        let mut decoded = decode_batch(&batch, 0);
+        decoded.sort();
+        records.sort();
+        assert!(decoded == records);
+    }
+}

@@ -1,228 +1,148 @@
-//! The block header, and the column encodings whose parameters it holds.
+//! The block header and the columns of a segment.
 
-use super::bits::{BitReader, BitWriter, MAX_NARROW_WIDTH, get_bit_length, keep_low_bits};
+use super::column::{COLUMN_CAPACITY, Column, Encoding};
 use serde::{Deserialize, Serialize};
 
-pub(super) const FORMAT_VERSION: u8 = 1;
+pub(super) const FORMAT_VERSION: u8 = 2;
+/// The largest number of entries in a segment. Its columns then fit in the L1 cache.
+pub(super) const SEGMENT_ENTRY_COUNT: usize = COLUMN_CAPACITY / 2;
 
 /// Entry flag: the entry has two records, one from each side.
-pub(super) const IS_PAIR: u8 = 1;
-/// Entry flag: an address is not IPv4, so the entry uses the second set of address columns.
-pub(super) const IS_IPV6: u8 = 2;
+pub(super) const IS_PAIR: u32 = 1;
+/// Entry flag: an address is not IPv4.
+pub(super) const IS_IPV6: u32 = 2;
 /// Entry flag: the second of the sorted endpoints sent the first record.
-pub(super) const IS_SENDER_SECOND: u8 = 4;
+pub(super) const IS_SENDER_SECOND: u32 = 4;
 /// Entry flag: the second of the sorted endpoints is inside the tapped network, so its address is stored first.
-pub(super) const IS_INSIDE_SECOND: u8 = 8;
-pub(super) const FLAGS_WIDTH: u32 = 4;
+pub(super) const IS_INSIDE_SECOND: u32 = 8;
 
-/// The lower port of an entry is stored as an index into this table. Index 0 is followed by the port itself.
+/// The lower port of an entry is stored as an index into this table, or as index 0 and an explicit port.
 pub(super) const COMMON_PORTS: [u16; 4] = [0, 443, 53, 80];
-pub(super) const PORT_CODE_WIDTH: u32 = 2;
-/// The flags, the code of the lower port, and the higher port.
-pub(super) const ENTRY_PREFIX_WIDTH: u32 = FLAGS_WIDTH + PORT_CODE_WIDTH + u16::BITS;
-
-/// A record's attributes index, server name index, time, duration, byte count and packet count.
-///
-/// The time of an entry's first record is the zigzag difference from the previous entry's, in start or in end. The time
-/// and duration of a second record are zigzag differences from the first record's start and duration.
-pub(super) type RecordNumbers = [u64; 6];
-
-/// The high and low words of the inside address, then of the outside address.
-pub(super) type AddressWords = [u64; 4];
+pub(super) const PORT_CODE_SHIFT: u32 = 4;
+pub(super) const HIGH_PORT_SHIFT: u32 = 6;
+/// Every entry takes at least this many bits, which bounds the entry count of a block by its length.
+pub(super) const ENTRY_PREFIX_WIDTH: u8 = 22;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct BlockHeader {
     pub slice_start_ms: u64,
     pub entry_count: u32,
     pub record_count: u32,
-    /// The time differences between entries are those of `end`, by which exporters order records, not of `start`.
-    pub is_ordered_by_end: bool,
     pub attributes_count: u32,
     /// The size of the dictionary of `app_protocol` and `content_type` values.
     pub term_count: u32,
     /// Excludes the empty name, which is not stored.
     pub server_name_count: u32,
-    /// For IPv4 and for IPv6 entries.
-    pub address_columns: [[AddressColumn; 4]; 2],
-    /// For the first and for the second record of an entry.
-    pub number_columns: [NumberColumns; 2],
 }
 
-/// Stores only the span of bits in which the column's values differ.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
-pub(super) struct AddressColumn {
-    common_bits: u64,
-    shift: u8,
-    width: u8,
+/// Precedes a segment's columns, which its mantissa stream follows.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct SegmentHeader {
+    pub counts: ColumnCounts,
+    /// The time differences between entries are those of `end`, by which exporters order records, not of `start`.
+    pub is_ordered_by_end: bool,
+    /// The time from which the first entry's differs, as an offset in the slice.
+    pub base_time_ms: u32,
+    pub mantissa_length: usize,
 }
 
-impl AddressColumn {
-    /// `any_set` has the bits that are 1 in some value, and `any_clear` those that are 0 in some value.
-    pub fn new(any_set: u64, any_clear: u64) -> Self {
-        let varying_bits = any_set & any_clear;
-        let shift = varying_bits.trailing_zeros() % u64::BITS;
-        Self {
-            common_bits: any_set & !any_clear,
-            shift: shift as u8,
-            width: get_bit_length(varying_bits >> shift) as u8,
-        }
+impl SegmentHeader {
+    /// An entry's time is its first record's start offset plus its duration masked with this.
+    #[inline(always)]
+    pub fn get_duration_mask(&self) -> u32 {
+        if self.is_ordered_by_end { u32::MAX } else { 0 }
     }
+}
 
+/// The number of values in each group of columns, or written or read so far.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct ColumnCounts {
+    pub entries: usize,
+    pub explicit_ports: usize,
+    pub ipv6_entries: usize,
+    pub pairs: usize,
+    pub server_names: usize,
+}
+
+impl ColumnCounts {
     pub fn is_valid(&self) -> bool {
-        self.shift < 64 && self.width <= 64
-    }
-
-    /// `IS_WIDE` must be true unless the column is known to be at most 56 bits wide.
-    #[inline(always)]
-    fn write_word<const IS_WIDE: bool>(&self, writer: &mut BitWriter, word: u64) {
-        let (value, width) = ((word ^ self.common_bits) >> self.shift, self.width.into());
-        if IS_WIDE { writer.write_wide_bits(value, width) } else { writer.write_bits(value, width) }
+        (1..=SEGMENT_ENTRY_COUNT).contains(&self.entries) && self.ipv6_entries.max(self.pairs) <= self.entries
     }
 
     #[inline(always)]
-    fn read_word<const IS_WIDE: bool>(&self, reader: &mut BitReader) -> u64 {
-        let value =
-            if IS_WIDE { reader.read_wide_bits(self.width.into()) } else { reader.read_bits(self.width.into()) };
-        value << self.shift ^ self.common_bits
+    pub fn count_ipv4_entries(&self) -> usize {
+        self.entries - self.ipv6_entries
+    }
+
+    #[inline(always)]
+    pub fn count_records(&self) -> usize {
+        self.entries + self.pairs
     }
 }
 
-impl BlockHeader {
-    /// Returns how long after a record's start the time lies whose differences are stored.
-    #[inline(always)]
-    pub fn get_time_offset(&self, duration_ms: u32) -> u32 {
-        duration_ms * u32::from(self.is_ordered_by_end)
+/// The unpacked columns of one segment.
+pub(super) struct Columns {
+    /// Per entry: the flags, the code of the lower port, and the higher port.
+    pub prefixes: Column,
+    /// Per entry: the difference between its first record's time and the previous entry's.
+    pub time_differences: Column,
+    /// Per entry: the duration of its first record.
+    pub durations: Column,
+    pub explicit_ports: Column,
+    /// The inside and the outside address.
+    pub ipv4_addresses: [Column; 2],
+    /// The four words of the inside address, then of the outside address.
+    pub ipv6_words: [[Column; 4]; 2],
+    /// Per pair: the differences of the second record's start and duration from the first's.
+    pub pair_differences: [Column; 2],
+    /// Per record: twice the attributes index, plus 1 if the record has a server name.
+    pub attributes: Column,
+    /// Per record: the bit lengths of the byte count and the packet count. The bits below their leading 1 are in the
+    /// mantissa stream, since heavy tails would make every chunk wide.
+    pub counter_lengths: [Column; 2],
+    pub server_name_indexes: Column,
+}
+
+impl Columns {
+    pub fn allocate() -> Box<Self> {
+        let zeros = Column::ZEROS;
+        Box::new(Self {
+            prefixes: zeros,
+            time_differences: zeros,
+            durations: zeros,
+            explicit_ports: zeros,
+            ipv4_addresses: [zeros; _],
+            ipv6_words: [[zeros; _]; _],
+            pair_differences: [zeros; _],
+            attributes: zeros,
+            counter_lengths: [zeros; _],
+            server_name_indexes: zeros,
+        })
     }
 
-    /// The high words of IPv4 entries are 0, so their columns are skipped.
-    #[inline(always)]
-    pub fn write_addresses(&self, writer: &mut BitWriter, flags: u8, words: AddressWords) {
-        let [ipv4_columns, ipv6_columns] = &self.address_columns;
-        if flags & IS_IPV6 == 0 {
-            ipv4_columns[1].write_word::<false>(writer, words[1]);
-            ipv4_columns[3].write_word::<false>(writer, words[3]);
-        } else {
-            for (column, word) in ipv6_columns.iter().zip(words) {
-                column.write_word::<true>(writer, word);
-            }
-        }
-    }
-
-    #[inline(always)]
-    pub fn read_addresses(&self, reader: &mut BitReader, flags: u8) -> AddressWords {
-        let [ipv4_columns, ipv6_columns] = &self.address_columns;
-        if flags & IS_IPV6 == 0 {
-            return [0, ipv4_columns[1].read_word::<false>(reader), 0, ipv4_columns[3].read_word::<false>(reader)];
-        }
-        let mut words = AddressWords::default();
-        for (column, word) in ipv6_columns.iter().zip(&mut words) {
-            *word = column.read_word::<true>(reader);
-        }
-        words
+    /// Yields the columns that have values, in stored order, each with its value count and encoding.
+    pub fn iter_stored(&mut self, counts: &ColumnCounts) -> impl Iterator<Item = (&mut Column, usize, Encoding)> {
+        use Encoding::{MinWidth, VaryingBits};
+        use std::slice::from_mut;
+        let groups = [
+            (from_mut(&mut self.prefixes), counts.entries, MinWidth(ENTRY_PREFIX_WIDTH)),
+            (from_mut(&mut self.time_differences), counts.entries, MinWidth(0)),
+            (from_mut(&mut self.durations), counts.entries, MinWidth(0)),
+            (from_mut(&mut self.explicit_ports), counts.explicit_ports, MinWidth(0)),
+            (&mut self.ipv4_addresses, counts.count_ipv4_entries(), VaryingBits),
+            (self.ipv6_words.as_flattened_mut(), counts.ipv6_entries, VaryingBits),
+            (&mut self.pair_differences, counts.pairs, MinWidth(0)),
+            (from_mut(&mut self.attributes), counts.count_records(), MinWidth(0)),
+            (&mut self.counter_lengths, counts.count_records(), MinWidth(0)),
+            (from_mut(&mut self.server_name_indexes), counts.server_names, MinWidth(0)),
+        ];
+        groups.into_iter().filter(|&(_, value_count, _)| value_count > 0).flat_map(
+            |(columns, value_count, encoding)| columns.iter_mut().map(move |column| (column, value_count, encoding)),
+        )
     }
 }
 
-/// Stores the bit length of each number, then each number without its leading 1 bit.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub(super) struct NumberColumns {
-    length_widths: [u8; 6],
-}
-
-impl NumberColumns {
-    /// `any_set` is the bitwise OR of each column.
-    pub fn new(any_set: RecordNumbers) -> Self {
-        Self { length_widths: any_set.map(|bits| get_bit_length(get_bit_length(bits).into()) as u8) }
-    }
-
-    pub fn is_valid(&self) -> bool {
-        self.length_widths.iter().all(|&width| width <= 7)
-    }
-
-    #[inline(always)]
-    pub fn write_numbers(&self, writer: &mut BitWriter, numbers: RecordNumbers) {
-        let (mut lengths, mut lengths_width) = (0, 0);
-        for (number, width) in numbers.into_iter().zip(self.length_widths) {
-            lengths |= u64::from(get_bit_length(number)) << lengths_width;
-            lengths_width += u32::from(width);
-        }
-        writer.write_bits(lengths, lengths_width);
-        for group in numbers.as_chunks::<3>().0 {
-            let (mut mantissas, mut group_width) = (0, 0);
-            for &number in group {
-                let (mantissa, width) = split_mantissa(number);
-                mantissas |= mantissa.wrapping_shl(group_width);
-                group_width += width;
-            }
-            if group_width <= MAX_NARROW_WIDTH {
-                writer.write_bits(mantissas, group_width);
-            } else {
-                std::hint::cold_path();
-                for &number in group {
-                    let (mantissa, width) = split_mantissa(number);
-                    writer.write_wide_bits(mantissa, width);
-                }
-            }
-        }
-    }
-
-    #[inline(always)]
-    pub fn read_numbers(&self, reader: &mut BitReader) -> RecordNumbers {
-        let mut lengths = reader.read_unmasked_bits(self.length_widths.iter().sum::<u8>().into());
-        let mut numbers = RecordNumbers::default();
-        for (group, length_widths) in
-            numbers.as_chunks_mut::<3>().0.iter_mut().zip(self.length_widths.as_chunks::<3>().0)
-        {
-            let shapes = length_widths.map(|length_width| {
-                let length = keep_low_bits(lengths, length_width.into());
-                lengths >>= length_width;
-                &NUMBER_SHAPES[length as usize % NUMBER_SHAPES.len()]
-            });
-            let group_width = shapes[0].mantissa_width + shapes[1].mantissa_width + shapes[2].mantissa_width;
-            if group_width <= MAX_NARROW_WIDTH {
-                let mut mantissas = reader.read_unmasked_bits(group_width);
-                for (number, shape) in group.iter_mut().zip(shapes) {
-                    *number = mantissas & shape.mantissa_mask | shape.leading_bit;
-                    mantissas >>= shape.mantissa_width;
-                }
-            } else {
-                std::hint::cold_path();
-                for (number, shape) in group.iter_mut().zip(shapes) {
-                    *number = reader.read_wide_bits(shape.mantissa_width) | shape.leading_bit;
-                }
-            }
-        }
-        numbers
-    }
-}
-
-/// Returns the bits of `number` below its leading 1, and how many there are.
-#[inline(always)]
-fn split_mantissa(number: u64) -> (u64, u32) {
-    let width = (number | 1).ilog2();
-    (number & !(1 << width), width)
-}
-
-/// How to rebuild a number from its mantissa.
-#[derive(Clone, Copy)]
-struct NumberShape {
-    leading_bit: u64,
-    mantissa_mask: u64,
-    mantissa_width: u32,
-}
-
-/// The shape for each bit length. The invalid lengths above 64 decode as 0.
-static NUMBER_SHAPES: [NumberShape; 128] = {
-    let mut shapes = [NumberShape { leading_bit: 0, mantissa_mask: 0, mantissa_width: 0 }; 128];
-    let mut width = 0;
-    while width < 64 {
-        shapes[width as usize + 1] =
-            NumberShape { leading_bit: 1 << width, mantissa_mask: (1 << width) - 1, mantissa_width: width };
-        width += 1;
-    }
-    shapes
-};
-
-/// Returns `value - base` as an unsigned number that is small when the difference is.
+/// Returns `value - base` as an unsigned (zigzag) number that is small when the difference is.
 #[inline(always)]
 pub(super) fn encode_difference(value: u32, base: u32) -> u32 {
     let difference = value.wrapping_sub(base) as i32;

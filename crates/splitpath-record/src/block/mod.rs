@@ -1,13 +1,17 @@
 //! The block: one batch's records of one slice, self-contained and bit-packed.
 //!
-//! A block is a version byte, a postcard `BlockHeader`, three dictionaries (terms, attributes, server names) and a
-//! stream of entries. An entry is one flow key with one record, or with one record from each side.
+//! A block is a version byte, a postcard `BlockHeader`, three dictionaries (terms, attributes, server names), segments
+//! and 8 zero bytes. A segment holds up to 512 entries in columns. An entry is one flow key with one record, or with
+//! one record from each side.
 
-mod bits;
+mod column;
 mod dictionary;
 mod layout;
+mod mantissa;
 mod pairing;
 mod reader;
+mod segment_reader;
+mod segment_writer;
 mod writer;
 
 pub use reader::{BlockError, BlockReader, decode_block};

@@ -1,28 +1,41 @@
-//! Finds the entry that may hold the other half of a record's flow.
+//! Finds the entry that may hold the other half of a record's flow, and decides how long entries wait for it.
 
 use crate::Record;
 
 pub(super) const HASH_MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
 /// The part of a slot that holds an entry index. The other bits hold part of the key's hash.
 const ENTRY_INDEX_MASK: u32 = (1 << 20) - 1;
-const MIN_SLOT_BITS: u32 = 12;
-const MAX_SLOT_BITS: u32 = 17;
-/// With this many slots per entry between two halves, about 3% of first halves are overwritten before the second.
-const SLOTS_PER_DISTANCE: u64 = 32;
+const MIN_WINDOW_LOG2: usize = 8;
+const MAX_WINDOW_LOG2: usize = 15;
+/// With 16 slots per entry of the window, about 2% of first halves are overwritten before the second arrives.
+const SLOTS_PER_ENTRY_LOG2: usize = 4;
+const MAX_SLOT_COUNT_LOG2: usize = 17;
+const COVERED_PAIR_PERCENT: u64 = 98;
+/// One batch in this many uses the largest window, to measure the distance between halves.
+const MEASUREMENT_PERIOD: u64 = 64;
 
 /// A direct-mapped table of the latest entry for each key hash. A collision only leaves two halves unpaired.
 ///
-/// The part in use follows the distance between halves, so that it stays in the CPU cache on all but busy links.
+/// The window and the table are as small as the measured distances allow, so that they stay in the CPU cache.
 pub(super) struct PairingTable {
-    slots: Vec<u32>,
-    slot_bits: u32,
-    pair_count: u64,
-    total_distance: u64,
+    slots: Box<[u32; 1 << MAX_SLOT_COUNT_LOG2]>,
+    slot_mask: usize,
+    window_entry_count: usize,
+    batch_count: u64,
+    /// The pairs of the current batch, by the bit length of the number of entries between their halves.
+    pair_counts: [u64; usize::BITS as usize + 1],
 }
 
 impl Default for PairingTable {
     fn default() -> Self {
-        Self { slots: vec![0; 1 << MIN_SLOT_BITS], slot_bits: MIN_SLOT_BITS, pair_count: 0, total_distance: 0 }
+        let slots = vec![0; 1 << MAX_SLOT_COUNT_LOG2].try_into().expect("the lengths are equal");
+        Self {
+            slots,
+            slot_mask: usize::MAX,
+            window_entry_count: 1 << MAX_WINDOW_LOG2,
+            batch_count: 0,
+            pair_counts: [0; _],
+        }
     }
 }
 
@@ -35,24 +48,35 @@ impl PairingTable {
             .map(|endpoint| u128::from_be_bytes(endpoint.address.0) as u64 ^ u64::from(endpoint.port) << 32);
         let hash = source.wrapping_add(destination).wrapping_mul(HASH_MULTIPLIER);
         let hash_tag = (hash >> 14) as u32 & !ENTRY_INDEX_MASK;
-        let slot = &mut self.slots[(hash >> (u64::BITS - self.slot_bits)) as usize];
+        let slot = &mut self.slots[(hash >> (64 - MAX_SLOT_COUNT_LOG2)) as usize & self.slot_mask];
         (std::mem::replace(slot, hash_tag | entry_index as u32 & ENTRY_INDEX_MASK) ^ hash_tag) as usize
     }
 
     /// Counts a pair whose first half was added `distance` entries ago.
     #[inline(always)]
     pub fn count_pair(&mut self, distance: usize) {
-        self.pair_count += 1;
-        self.total_distance += distance as u64;
+        self.pair_counts[(usize::BITS - distance.leading_zeros()) as usize] += 1;
     }
 
-    /// Sizes the table for the pairs counted since the last call. Earlier entries may no longer be found.
-    pub fn adjust_size(&mut self) {
-        if let Some(mean_distance) = self.total_distance.checked_div(self.pair_count) {
-            self.slot_bits =
-                (mean_distance * SLOTS_PER_DISTANCE).next_power_of_two().ilog2().clamp(MIN_SLOT_BITS, MAX_SLOT_BITS);
-            self.slots.resize(1 << self.slot_bits, 0);
-            (self.pair_count, self.total_distance) = (0, 0);
-        }
+    /// Returns the number of a block's latest entries that should stay unpacked.
+    pub fn window_entry_count(&self) -> usize {
+        self.window_entry_count
+    }
+
+    /// Chooses the window of the next batch.
+    pub fn finish_batch(&mut self) {
+        let pair_counts = std::mem::replace(&mut self.pair_counts, [0; _]);
+        let count_covered = |window_log2: usize| pair_counts[..=window_log2].iter().sum::<u64>();
+        let covers_pairs = |&window_log2: &usize| {
+            count_covered(window_log2) * 100 >= count_covered(MAX_WINDOW_LOG2) * COVERED_PAIR_PERCENT
+        };
+        self.batch_count += 1;
+        let window_log2 = match self.batch_count % MEASUREMENT_PERIOD {
+            0 => MAX_WINDOW_LOG2,
+            1 => (MIN_WINDOW_LOG2..MAX_WINDOW_LOG2).find(covers_pairs).unwrap_or(MAX_WINDOW_LOG2),
+            _ => return,
+        };
+        self.window_entry_count = 1 << window_log2;
+        self.slot_mask = (1 << (window_log2 + SLOTS_PER_ENTRY_LOG2)) - 1;
     }
 }

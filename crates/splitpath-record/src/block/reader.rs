@@ -1,14 +1,11 @@
 //! Decoding of blocks. Any input gives entries or an error, in time and memory linear in its size.
 
-use super::bits::BitReader;
 use super::dictionary::read_values;
-use super::layout::{
-    BlockHeader, COMMON_PORTS, ENTRY_PREFIX_WIDTH, FLAGS_WIDTH, FORMAT_VERSION, IS_INSIDE_SECOND, IS_PAIR,
-    IS_SENDER_SECOND, PORT_CODE_WIDTH, decode_difference,
-};
+use super::layout::{BlockHeader, Columns, ENTRY_PREFIX_WIDTH, FORMAT_VERSION};
+use super::segment_reader::Segment;
 use super::{Attributes, BlockEntry, BlockRecord};
+use crate::Record;
 use crate::time::{INTERVAL_MS, MAX_TIME_MS, SLICE_MS};
-use crate::{Address, Record};
 
 /// The reason why a block cannot be decoded.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -17,8 +14,8 @@ pub enum BlockError {
     UnsupportedVersion(u8),
     #[error("block header or dictionary is truncated or invalid")]
     InvalidHeader,
-    #[error("block entry {0} is truncated or has a value out of range")]
-    InvalidEntry(u32),
+    #[error("block segment at entry {0} is truncated or has a value out of range")]
+    InvalidSegment(u32),
 }
 
 /// A parsed block header with its dictionaries, which borrow from the encoded block.
@@ -26,7 +23,7 @@ pub struct BlockReader<'a> {
     header: BlockHeader,
     attributes: Vec<Attributes<'a>>,
     server_names: Vec<&'a [u8]>,
-    entries: &'a [u8],
+    segments: &'a [u8],
 }
 
 impl<'a> BlockReader<'a> {
@@ -45,9 +42,7 @@ impl<'a> BlockReader<'a> {
         let is_valid = header.slice_start_ms < MAX_TIME_MS
             && header.slice_start_ms.is_multiple_of(SLICE_MS)
             && entry_count * u64::from(ENTRY_PREFIX_WIDTH) <= input.len() as u64 * 8
-            && (entry_count..=2 * entry_count).contains(&header.record_count.into())
-            && header.address_columns.as_flattened().iter().all(|column| column.is_valid())
-            && header.number_columns.iter().all(|columns| columns.is_valid());
+            && (entry_count..=2 * entry_count).contains(&header.record_count.into());
         if !is_valid {
             return None;
         }
@@ -63,7 +58,7 @@ impl<'a> BlockReader<'a> {
             _ => None,
         };
         let attributes = packed_attributes.into_iter().map(unpack_attributes).collect::<Option<_>>()?;
-        Some(Self { header, attributes, server_names, entries: input })
+        Some(Self { header, attributes, server_names, segments: input })
     }
 
     #[inline]
@@ -96,62 +91,29 @@ impl<'a> BlockReader<'a> {
     /// Calls `visit_entry` with each entry, up to the first invalid one.
     #[inline]
     pub fn for_each_entry(&self, mut visit_entry: impl FnMut(&BlockEntry)) -> Result<(), BlockError> {
-        let mut reader = BitReader::new(self.entries);
-        let (mut entry, mut time_ms) = (BlockEntry::default(), 0);
-        for entry_index in 0..self.header.entry_count {
-            let flags = self.read_key(&mut reader, &mut entry);
-            let mut first = self.read_record(&mut reader, 0, u8::from(flags & IS_SENDER_SECOND != 0));
-            time_ms = decode_difference(first.start_offset_ms, time_ms);
-            first.start_offset_ms = time_ms.wrapping_sub(self.header.get_time_offset(first.duration_ms));
-            let mut is_valid = self.is_in_range(&first);
-            entry.records[0] = first;
-            entry.is_pair = flags & IS_PAIR != 0;
-            if entry.is_pair {
-                let mut second = self.read_record(&mut reader, 1, first.side ^ 1);
-                second.start_offset_ms = decode_difference(second.start_offset_ms, first.start_offset_ms);
-                second.duration_ms = decode_difference(second.duration_ms, first.duration_ms);
-                is_valid &= self.is_in_range(&second);
-                entry.records[1] = second;
+        let (mut input, mut columns) = (self.segments, Columns::allocate());
+        let (mut entry, mut entry_index) = (BlockEntry::default(), 0);
+        while entry_index < self.header.entry_count {
+            let error = BlockError::InvalidSegment(entry_index);
+            let segment = Segment::unpack(&mut input, &mut columns).ok_or(error)?;
+            entry_index += segment.header.counts.entries as u32;
+            if entry_index > self.header.entry_count {
+                return Err(error);
             }
-            if !is_valid || reader.is_overrun() {
-                return Err(BlockError::InvalidEntry(entry_index));
+            let mut reader = segment.create_reader();
+            for _ in 0..segment.header.counts.entries {
+                reader.read_entry(&mut entry);
+                if !self.is_in_range(&entry.records[0]) || entry.is_pair && !self.is_in_range(&entry.records[1]) {
+                    return Err(error);
+                }
+                entry.protocol = self.attributes[entry.records[0].attributes_index as usize].protocol;
+                visit_entry(&entry);
             }
-            entry.protocol = self.attributes[first.attributes_index as usize].protocol;
-            visit_entry(&entry);
+            if !reader.is_at_end(&segment.header) {
+                return Err(error);
+            }
         }
         Ok(())
-    }
-
-    /// Reads the endpoints into `entry` and returns the entry flags.
-    #[inline(always)]
-    fn read_key(&self, reader: &mut BitReader, entry: &mut BlockEntry) -> u8 {
-        let prefix = reader.read_bits(ENTRY_PREFIX_WIDTH);
-        let flags = prefix as u8;
-        let common_port = COMMON_PORTS[(prefix >> FLAGS_WIDTH) as usize % COMMON_PORTS.len()];
-        entry.endpoints[0].port = common_port | reader.read_bits(u16::BITS * u32::from(common_port == 0)) as u16;
-        entry.endpoints[1].port = (prefix >> (FLAGS_WIDTH + PORT_CODE_WIDTH)) as u16;
-        let words = self.header.read_addresses(reader, flags);
-        let inside_index = usize::from(flags & IS_INSIDE_SECOND != 0);
-        for order in 0..2 {
-            let address = u128::from(words[2 * order]) << 64 | u128::from(words[2 * order + 1]);
-            entry.endpoints[inside_index ^ order].address = Address(address.to_be_bytes());
-        }
-        flags
-    }
-
-    #[inline(always)]
-    fn read_record(&self, reader: &mut BitReader, record_index: usize, side: u8) -> BlockRecord {
-        let [attributes_index, server_name_index, start_offset_ms, duration_ms, byte_count, packet_count] =
-            self.header.number_columns[record_index].read_numbers(reader);
-        BlockRecord {
-            side,
-            start_offset_ms: start_offset_ms as u32,
-            duration_ms: duration_ms as u32,
-            byte_count,
-            packet_count,
-            attributes_index: attributes_index as u32,
-            server_name_index: server_name_index as u32,
-        }
     }
 
     #[inline(always)]
