@@ -46,6 +46,8 @@ pub struct TapStatus {
     pub watermark_ms: u64,
     /// The wall time for which the current leader has seen this watermark. `None` if it has seen no batch.
     pub unchanged_for_ms: Option<u64>,
+    /// The defects of all input that the tap has saved.
+    pub source_quality: splitpath_record::SourceQuality,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

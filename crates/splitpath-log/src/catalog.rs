@@ -64,6 +64,7 @@ impl Catalog {
             late: state.late.clone(),
             saved_count: state.saved_prefix.batch_count,
             saved_watermark_ms: state.saved_prefix.watermark_ms,
+            saved_quality: state.saved_prefix.cumulative_quality,
         };
         Inventory { streams: self.streams.iter().map(|(stream, state)| (*stream, describe_stream(state))).collect() }
     }

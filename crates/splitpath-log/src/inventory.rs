@@ -1,7 +1,7 @@
 //! The description of a log's content that other nodes see.
 
 use serde::{Deserialize, Serialize};
-use splitpath_record::{SequenceSet, StreamId};
+use splitpath_record::{SequenceSet, SourceQuality, StreamId};
 use std::collections::BTreeMap;
 
 /// What one node's log holds.
@@ -21,4 +21,6 @@ pub struct StreamInventory {
     pub saved_count: u64,
     /// The watermark of batch `saved_count - 1`.
     pub saved_watermark_ms: u64,
+    /// The cumulative source quality of the same batch.
+    pub saved_quality: SourceQuality,
 }

@@ -36,6 +36,8 @@ pub struct TapStatus {
     pub watermark: Option<String>,
     /// The wall time since the watermark last advanced, or since the last change of leader.
     pub unchanged_seconds: Option<u64>,
+    /// The defects of all input that the tap has saved.
+    pub source_quality: splitpath_record::SourceQuality,
 }
 
 pub async fn fetch_cluster_status(client: &ControlClient) -> Result<ClusterStatus> {
@@ -56,6 +58,7 @@ pub async fn fetch_cluster_status(client: &ControlClient) -> Result<ClusterStatu
     nodes.sort_by_cached_key(|node| (node.name.len(), node.name.clone()));
     let taps = engine.taps.into_iter().map(|tap| TapStatus {
         name: tap.name,
+        source_quality: tap.source_quality,
         watermark: format_known_time(tap.watermark_ms),
         unchanged_seconds: tap.unchanged_for_ms.map(|duration_ms| duration_ms / 1000),
     });

@@ -20,6 +20,8 @@ pub struct BatchHeader {
     pub source_position: Bytes,
     /// The defects found since the previous batch. They are reported in the hour of `watermark_ms`.
     pub quality: SourceQuality,
+    /// The sum over all batches of the tap up to this one, with the estimated bytes of their blocks.
+    pub cumulative_quality: SourceQuality,
     /// The blocks, in payload order.
     pub blocks: Vec<BlockInfo>,
 }
@@ -37,6 +39,8 @@ pub struct BlockInfo {
     pub record_count: u32,
     /// Counted by the tap before it encoded the records.
     pub counters: TapCounters,
+    /// The part of `counters.bytes` that is not exact.
+    pub estimated_bytes: u128,
 }
 
 /// The counters that a tap keeps itself. Reports are checked against them.
@@ -60,13 +64,19 @@ pub struct SavedPrefix {
     pub batch_count: u64,
     pub watermark_ms: u64,
     pub source_position: Bytes,
+    pub cumulative_quality: SourceQuality,
 }
 
 impl SavedPrefix {
     /// Returns the prefix whose last batch has `sequence` and `header`.
     pub fn from_last_batch(sequence: u64, header: &BatchHeader) -> Self {
         let source_position = header.source_position.clone();
-        Self { batch_count: sequence + 1, watermark_ms: header.watermark_ms, source_position }
+        Self {
+            batch_count: sequence + 1,
+            watermark_ms: header.watermark_ms,
+            source_position,
+            cumulative_quality: header.cumulative_quality,
+        }
     }
 
     /// Replaces this prefix if `other` is longer.

@@ -2,7 +2,7 @@
 
 use crate::block::{BlockWriter, WriterCaches};
 use crate::time::SLICE_MS;
-use crate::{Batch, BatchHeader, Record, SourceProgress};
+use crate::{Batch, BatchHeader, Record, SavedPrefix, SourceProgress, SourceQuality};
 use std::collections::BTreeMap;
 
 /// The number of block writers whose allocations are kept between batches.
@@ -16,6 +16,7 @@ type BlockKey = u64;
 /// Builds consecutive batches of one tap.
 pub struct BatchBuilder {
     watermark_ms: u64,
+    cumulative_quality: SourceQuality,
     record_count: usize,
     /// The index into `writers` of each block of the current batch.
     writer_indexes: BTreeMap<BlockKey, usize>,
@@ -31,6 +32,7 @@ impl BatchBuilder {
     pub fn new(watermark_ms: u64) -> Self {
         Self {
             watermark_ms,
+            cumulative_quality: SourceQuality::default(),
             record_count: 0,
             writer_indexes: BTreeMap::new(),
             recent_blocks: Box::new([NO_BLOCK; _]),
@@ -38,6 +40,11 @@ impl BatchBuilder {
             started_block_count: 0,
             caches: WriterCaches::default(),
         }
+    }
+
+    /// Returns a builder whose first batch follows `prefix`.
+    pub fn resume_after(prefix: &SavedPrefix) -> Self {
+        Self { cumulative_quality: prefix.cumulative_quality, ..Self::new(prefix.watermark_ms) }
     }
 
     /// Returns the watermark of the previous batch.
@@ -85,7 +92,7 @@ impl BatchBuilder {
     pub fn finish(&mut self, progress: &SourceProgress) -> Batch {
         const TYPICAL_RECORD_BYTES: usize = 32;
         let mut payload = Vec::with_capacity(self.record_count * TYPICAL_RECORD_BYTES);
-        let blocks = std::mem::take(&mut self.writer_indexes)
+        let blocks: Vec<_> = std::mem::take(&mut self.writer_indexes)
             .into_values()
             .map(|writer_index| self.writers[writer_index].write_block(&mut payload, &mut self.caches))
             .collect();
@@ -96,10 +103,13 @@ impl BatchBuilder {
         self.recent_blocks.fill(NO_BLOCK);
         self.record_count = 0;
         self.watermark_ms = self.watermark_ms.max(progress.watermark_ms);
+        self.cumulative_quality += progress.quality;
+        self.cumulative_quality.estimated_bytes += blocks.iter().map(|block| block.estimated_bytes).sum::<u128>();
         let header = BatchHeader {
             watermark_ms: self.watermark_ms,
             source_position: progress.position.clone(),
             quality: progress.quality,
+            cumulative_quality: self.cumulative_quality,
             blocks,
         };
         Batch { header, payload: payload.into() }

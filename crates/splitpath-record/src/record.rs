@@ -131,6 +131,8 @@ pub struct Record<'a> {
     pub role: Role,
     /// The negation of the `inspected` column.
     pub is_bypassed: bool,
+    /// The counters are not exact, as when they were scaled up from samples. A block stores only the sum of such bytes.
+    pub is_estimate: bool,
     pub app_protocol: &'a [u8],
     pub server_name: &'a [u8],
     pub content_type: &'a [u8],

@@ -45,7 +45,9 @@ pub struct SourceQuality {
     pub sequence_gaps: u64,
     pub undecodable_sets: u64,
     pub socket_drops: u64,
-    /// Counted bytes that were scaled up from sampled records.
+    /// Steps of the tap's clock. Each holds the watermark until the clock returns or the tap restarts.
+    pub clock_steps: u64,
+    /// Counted bytes that are not exact. A source leaves this 0 and sets `Record::is_estimate`.
     pub estimated_bytes: u128,
 }
 
@@ -56,6 +58,7 @@ impl std::ops::AddAssign for SourceQuality {
         self.sequence_gaps += other.sequence_gaps;
         self.undecodable_sets += other.undecodable_sets;
         self.socket_drops += other.socket_drops;
+        self.clock_steps += other.clock_steps;
         self.estimated_bytes += other.estimated_bytes;
     }
 }

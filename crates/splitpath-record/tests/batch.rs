@@ -32,7 +32,7 @@ prop_compose! {
         let [app_protocol, server_name, content_type] = evidence.map(str::as_bytes);
         Record {
             start_ms, end_ms: start_ms + duration_ms, protocol, source, destination, byte_count, packet_count,
-            direction, tcp_flags, role, is_bypassed, app_protocol, server_name, content_type,
+            direction, tcp_flags, role, is_bypassed, is_estimate: false, app_protocol, server_name, content_type,
         }
     }
 }

@@ -44,6 +44,7 @@ fn build_expected_records() -> [Record<'static>; 2] {
         tcp_flags: 2,
         role: Role::Client,
         is_bypassed: true,
+        is_estimate: false,
         app_protocol: b"tls",
         server_name: b"video.example",
         content_type: b"text/html",

@@ -61,7 +61,7 @@ impl Reader {
         saved_position: watch::Receiver<Bytes>,
     ) -> Result<Self> {
         let (watermark_ms, position) = (resume_point.watermark_ms, resume_point.source_position.clone());
-        let input = Arc::new(Input { source, builder: BatchBuilder::new(watermark_ms) }.into());
+        let input = Arc::new(Input { source, builder: BatchBuilder::resume_after(resume_point) }.into());
         let reader = Self { environment, input, end: (watermark_ms, position.clone()), saved_position };
         reader.access_input(move |input| input.source.resume_from(&position, watermark_ms)).await?;
         Ok(reader)

@@ -6,7 +6,7 @@ use futures::future::join_all;
 use splitpath_control::ClusterState;
 use splitpath_control::state::streams::StreamStatus;
 use splitpath_record::time::{HOUR_MS, MAX_TIME_MS, SLICE_MS, align_down};
-use splitpath_record::{NodeId, SequenceSet, StreamId, TapId};
+use splitpath_record::{NodeId, SequenceSet, SourceQuality, StreamId, TapId};
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -34,6 +34,7 @@ pub(super) struct ReportedPrefix {
     watermark_ms: u64,
     /// When this coordinator first saw `watermark_ms`.
     pub advanced_at: Instant,
+    pub quality: SourceQuality,
 }
 
 /// Saved prefixes of all streams, and the watermarks at their ends.
@@ -49,7 +50,13 @@ impl Inventories {
         for (stream, inventory) in &report.inventory.streams {
             let (epoch, batch_count, watermark_ms) =
                 (stream.epoch, inventory.saved_count, inventory.saved_watermark_ms);
-            let reported = ReportedPrefix { epoch, batch_count, watermark_ms, advanced_at: Instant::now() };
+            let reported = ReportedPrefix {
+                epoch,
+                batch_count,
+                watermark_ms,
+                advanced_at: Instant::now(),
+                quality: inventory.saved_quality,
+            };
             let known = self.taps.entry(stream.tap).or_insert(reported);
             if (epoch, batch_count) > (known.epoch, known.batch_count) {
                 let advanced_at = if watermark_ms > known.watermark_ms { Instant::now() } else { known.advanced_at };

@@ -30,6 +30,7 @@ impl Coordinator {
         let taps = state.streams.taps.iter().map(|(tap_id, tap)| TapStatus {
             name: tap.name.clone(),
             watermark_ms: saved.watermarks_ms[tap_id],
+            source_quality: inventories.taps.get(tap_id).map_or(tap.last_seal.cumulative_quality, |tap| tap.quality),
             unchanged_for_ms: inventories.taps.get(tap_id).map(|tap| tap.advanced_at.elapsed().as_millis() as u64),
         });
         let alarms = state.membership.list_up_members().flat_map(|(node, member)| {

@@ -3,6 +3,7 @@
 use super::Holder;
 use crate::protocol::{Page, SliceExtent, Survey, SurveyBatches};
 use anyhow::Result;
+use splitpath_record::SourceQuality;
 use splitpath_record::time::{SLICE_MS, align_down};
 use std::sync::Arc;
 
@@ -27,11 +28,13 @@ impl Holder {
                 break;
             }
             for block in batch {
+                let estimated_bytes = block.info.estimated_bytes;
                 survey.entry(block.info.slice_start_ms).or_default().merge(SliceExtent {
                     sequences: block.sequence..block.sequence + 1,
                     byte_count: block.info.length.into(),
                     counters: block.info.counters,
-                    quality: None,
+                    quality: (estimated_bytes > 0)
+                        .then(|| SourceQuality { estimated_bytes, ..Default::default() }.into()),
                 });
             }
         }

@@ -144,6 +144,7 @@ pub fn decode_block<'a>(block: &'a [u8], mut visit_record: impl FnMut(&Record<'a
                 tcp_flags: attributes.tcp_flags,
                 role: attributes.role,
                 is_bypassed: attributes.is_bypassed,
+                is_estimate: false,
                 app_protocol: attributes.app_protocol,
                 server_name: reader.server_names[record.server_name_index as usize],
                 content_type: attributes.content_type,

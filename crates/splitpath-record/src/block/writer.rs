@@ -78,6 +78,9 @@ impl BlockWriter {
     #[inline]
     pub fn push_record(&mut self, record: &Record, caches: &mut WriterCaches) {
         self.info.record_count += 1;
+        if record.is_estimate {
+            self.info.estimated_bytes += u128::from(record.byte_count);
+        }
         self.info.counters += TapCounters { bytes: record.byte_count.into(), packets: record.packet_count.into() };
 
         let candidate_index = caches.pairing.replace_entry(record, self.entry_count);

@@ -84,7 +84,7 @@ fn list_outcome_values(outcomes: &OutcomeBytes, total_bytes: i128) -> [Value; 5]
 }
 
 /// Lists the non-zero counters of `quality`, if there are any.
-fn describe_source_quality(quality: &SourceQuality) -> Option<String> {
+pub fn describe_source_quality(quality: &SourceQuality) -> Option<String> {
     let counters = [
         (quality.estimated_bytes, "bytes are an ESTIMATE scaled up from samples"),
         (quality.rejected_records.into(), "rejected records"),
@@ -92,6 +92,7 @@ fn describe_source_quality(quality: &SourceQuality) -> Option<String> {
         (quality.sequence_gaps.into(), "sequence gaps"),
         (quality.undecodable_sets.into(), "undecodable sets"),
         (quality.socket_drops.into(), "socket drops"),
+        (quality.clock_steps.into(), "clock steps"),
     ];
     let describe_counter = |(count, name): &(u128, &str)| format!("{} {name}", format_count(count.cast_signed()));
     let parts: Vec<_> = counters.iter().filter(|(count, _)| *count > 0).map(describe_counter).collect();

@@ -6,6 +6,7 @@ mod units;
 
 use serde::{Deserialize, Serialize};
 
+pub use hours::describe_source_quality;
 pub use sheet::{Sheet, Value};
 pub use units::{compute_percent, format_bytes, format_count};
 

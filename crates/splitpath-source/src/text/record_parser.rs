@@ -97,6 +97,7 @@ impl RecordParser {
             direction: parse_keyword(fields, Column::Direction, "in, out or unknown", &DIRECTIONS)?,
             tcp_flags: parse_u16_if(protocol == protocol::TCP, fields, Column::TcpFlags)? as u8,
             role: parse_keyword(fields, Column::Role, "client, server or unknown", &ROLES)?,
+            is_estimate: false,
             is_bypassed: !parse_keyword(fields, Column::Inspected, "true or false", &INSPECTED_VALUES)?,
             app_protocol: normalize_evidence(fields.get_field(Column::AppProtocol), app_protocol_buffer),
             server_name: match normalize_evidence(fields.get_field(Column::ServerName), server_name_buffer) {

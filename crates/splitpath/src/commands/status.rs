@@ -3,7 +3,7 @@
 use crate::client::ClusterArguments;
 use anyhow::Result;
 use splitpath_node::status::{ClusterStatus, fetch_cluster_status};
-use splitpath_report::output::{Sheet, Value};
+use splitpath_report::output::{Sheet, Value, describe_source_quality};
 use std::io::{self, Write};
 
 #[derive(clap::Args)]
@@ -42,6 +42,11 @@ fn write_status(output: &mut impl Write, status: &ClusterStatus) -> io::Result<(
         vec![(&tap.name).into(), format_time(&tap.watermark).into(), unchanged.into()]
     });
     writeln!(output, "{}", Sheet::new("taps", &["tap", "watermark", "unchanged_for"], taps).to_text())?;
+    for tap in &status.taps {
+        if let Some(description) = describe_source_quality(&tap.source_quality) {
+            writeln!(output, "Input of tap {:?} so far: {description}", tap.name)?;
+        }
+    }
     writeln!(output, "Processed until: {}", format_time(&status.processed_until))?;
     writeln!(output, "Published until: {}", format_time(&status.published_until))?;
     writeln!(output, "The next report waits for: {}", status.waiting_for)?;
