@@ -60,10 +60,11 @@ fn take_section<'a>(input: &mut &'a [u8]) -> Option<(SectionKind, PartitionSet, 
 
 /// A snapshot that shares its memory with the joiner, and encodes one part at a time.
 ///
-/// Each part comes with the partitions of which it holds some state. A partition can be in any number of parts, or in
-/// none if it has no state.
+/// Each part comes with the partitions of which it holds some state. Every partition of the joiner is in one or more
+/// parts: the last part also lists those without state.
 pub struct CheckpointParts {
     header: Vec<u8>,
+    unlisted_partitions: PartitionSet,
     sections: VecDeque<(PartitionSet, SectionContent)>,
 }
 
@@ -79,9 +80,11 @@ impl Iterator for CheckpointParts {
         let mut output = Vec::with_capacity(self.header.len() + part_bytes);
         output.extend_from_slice(&self.header);
         sections.iter().for_each(|(partitions, content)| content.write_section(partitions, &mut output));
-        let partitions =
-            sections.into_iter().map(|(partitions, _)| partitions).reduce(|left, right| left.union(&right))?;
-        Some((partitions, output.into()))
+        let mut listed =
+            if self.sections.is_empty() { self.unlisted_partitions.clone() } else { PartitionSet::default() };
+        sections.iter().for_each(|(partitions, _)| listed = listed.union(partitions));
+        self.unlisted_partitions = self.unlisted_partitions.difference(&listed);
+        (!listed.is_empty()).then(|| (listed, output.into()))
     }
 }
 
@@ -98,7 +101,7 @@ impl Joiner {
             .frames
             .iter()
             .map(|frame| (frame.owned_partitions.clone(), SectionContent::Frame(frame.encoded.clone())));
-        CheckpointParts { header, sections: runs.chain(frames).collect() }
+        CheckpointParts { header, unlisted_partitions: self.partitions.clone(), sections: runs.chain(frames).collect() }
     }
 
     /// Loads the joiner's own partitions from one `part` of a checkpoint that was written at the joiner's time. Each

@@ -47,6 +47,7 @@ fn generate_steps() -> impl Strategy<Value = Vec<Step>> {
 fn apply_event(event: Event, owners: &mut Vec<Joiner>, settings: JoinSettings) {
     let time_ms = owners[0].time_ms();
     let parts: Vec<_> = owners.iter().flat_map(Joiner::start_checkpoint).collect();
+    assert!(parts.iter().fold(PartitionSet::default(), |listed, (partitions, _)| listed.union(partitions)).is_all());
     let restore_owner = |partitions: PartitionSet| {
         let mut owner = Joiner::new(settings, HASH_SEED, partitions.clone(), time_ms);
         parts

@@ -32,13 +32,13 @@ impl Coverage {
         self.pending.is_empty()
     }
 
-    /// Adds all of `parts`, or none unless each of their partitions is pending with `owner`.
+    /// Adds all of `parts`, or none unless each of their partitions is pending with `owner`. The parts may overlap.
     pub(super) fn add_parts(&mut self, owner: NodeId, parts: Vec<Part>) -> Result<(), Rejection> {
         let mut pending = self.pending.get(&owner).cloned().unwrap_or_default();
+        if parts.iter().any(|part| part.partitions.is_empty() || !part.partitions.is_subset(&pending)) {
+            return Err(Rejection(format!("the partitions of node {owner} are already committed or reassigned")));
+        }
         for part in &parts {
-            if part.partitions.is_empty() || !part.partitions.is_subset(&pending) {
-                return Err(Rejection(format!("the partitions of node {owner} are already committed or reassigned")));
-            }
             pending = pending.difference(&part.partitions);
         }
         if pending.is_empty() {
