@@ -7,6 +7,7 @@ mod planner;
 mod publisher;
 mod status;
 mod sums;
+mod throttle;
 
 use crate::services::Services;
 use crate::status::GetStatus;

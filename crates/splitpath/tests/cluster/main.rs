@@ -2,5 +2,6 @@
 
 mod crashes;
 mod errors;
+mod late_records;
 mod replay;
 mod support;

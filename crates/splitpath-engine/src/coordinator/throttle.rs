@@ -1,0 +1,55 @@
+//! Spaces the corrections for late records, so that a steady trickle makes few versions.
+
+use std::time::Duration;
+use tokio::time::Instant;
+
+/// The number of events in a series that are followed by the minimum interval.
+const BURST_COUNT: u32 = 5;
+const MAX_INTERVAL: Duration = Duration::from_secs(3600);
+/// A series ends when no event occurs for this multiple of the minimum interval after the deadline.
+const QUIET_FACTOR: u32 = 60;
+
+/// Allows a short burst of events, and then doubles the interval between them.
+pub(super) struct Throttle {
+    min_interval: Duration,
+    event_count: u32,
+    deadline: Instant,
+}
+
+impl Throttle {
+    pub fn new(min_interval: Duration) -> Self {
+        Self { min_interval, event_count: 0, deadline: Instant::now() }
+    }
+
+    /// Returns the earliest time of the next event.
+    pub fn get_deadline(&self) -> Instant {
+        self.deadline
+    }
+
+    pub fn record_event(&mut self) {
+        if self.deadline.elapsed() > self.min_interval * QUIET_FACTOR {
+            self.event_count = 0;
+        }
+        self.event_count += 1;
+        let interval =
+            self.min_interval.saturating_mul(2u32.saturating_pow(self.event_count.saturating_sub(BURST_COUNT)));
+        self.deadline = Instant::now() + interval.min(MAX_INTERVAL).max(self.min_interval);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn trickle_slower_than_the_minimum_interval_is_throttled_too() {
+        let (mut throttle, started_at) = (Throttle::new(Duration::from_secs(10)), Instant::now());
+        let mut event_count = 0;
+        while started_at.elapsed() < 24 * MAX_INTERVAL {
+            throttle.record_event();
+            event_count += 1;
+            tokio::time::sleep_until(throttle.deadline.max(Instant::now() + Duration::from_secs(15))).await;
+        }
+        assert_eq!(event_count, 36);
+    }
+}
