@@ -5,7 +5,6 @@
 
 mod catalog;
 mod connection;
-mod csv_writer;
 mod load_curve;
 mod population;
 mod profiles;
@@ -14,10 +13,11 @@ mod settings;
 mod source;
 mod topology;
 mod trace;
+mod trace_files;
 mod truth;
 
-pub use csv_writer::{TraceFiles, write_trace_files};
 pub use settings::{TraceSettings, parse_duration_ms};
 pub use source::{GeneratorSource, TruthHandle};
 pub use trace::Trace;
+pub use trace_files::{FileFormat, TraceFiles, write_trace_files};
 pub use truth::{GroundTruth, HourTruth, TruthCounters, compare_reports};

@@ -2,7 +2,7 @@
 
 use clap::Parser;
 use splitpath_classify::{Classifier, Features, RuleSet};
-use splitpath_generator::{GeneratorSource, GroundTruth, Trace, TraceSettings, write_trace_files};
+use splitpath_generator::{FileFormat, GeneratorSource, GroundTruth, Trace, TraceSettings, write_trace_files};
 use splitpath_record::time::HOUR_MS;
 use splitpath_record::{BatchBuilder, Direction, Endpoint, Record, Source};
 use std::collections::BTreeMap;
@@ -182,11 +182,11 @@ fn comparison_finds_one_byte_above_the_range_of_u64() {
 #[test]
 fn files_hold_every_record_and_are_never_overwritten() {
     let (trace, directory) = (create_trace(ALL_FEATURES), tempfile::tempdir().unwrap());
-    let files = write_trace_files(&trace, directory.path(), |_| {}).unwrap();
+    let files = write_trace_files(&trace, directory.path(), FileFormat::Csv, |_| {}).unwrap();
     let row_counts =
         files.tap_paths.iter().map(|path| std::fs::read_to_string(path).unwrap().lines().count() as u64 - 1);
     assert_eq!(row_counts.sum::<u64>(), trace.compute_truth().record_count);
-    assert!(write_trace_files(&trace, directory.path(), |_| {}).is_err());
+    assert!(write_trace_files(&trace, directory.path(), FileFormat::Csv, |_| {}).is_err());
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! The interface of input formats, and their detection.
 
 use crate::text::{CsvDecoder, JsonDecoder};
+use crate::trace::{TRACE_MAGIC, TraceDecoder};
 use jiff::tz::TimeZone;
 use splitpath_record::Record;
 
@@ -32,7 +33,7 @@ pub trait Decoder: Send {
     fn decode_unit(&mut self, input: &[u8], is_last: bool, emit_record: &mut dyn FnMut(&Record)) -> DecodeResult;
 
     /// Like `decode_unit`, but only lowers `min_start_ms` to the records' earliest start. It may skip validation and
-    /// cover several units. A decoder is used either for scanning or for decoding.
+    /// cover several units, even beyond `input`. A decoder is used either for scanning or for decoding.
     fn scan_unit(&mut self, input: &[u8], is_last: bool, min_start_ms: &mut u64) -> DecodeResult {
         self.decode_unit(input, is_last, &mut |record| *min_start_ms = record.start_ms.min(*min_start_ms))
     }
@@ -42,6 +43,7 @@ pub trait Decoder: Send {
 /// `time_zone` applies to times that have no UTC offset.
 pub fn create_decoder(head: &[u8], time_zone: Option<TimeZone>) -> Box<dyn Decoder> {
     match head.trim_ascii_start() {
+        _ if head.starts_with(TRACE_MAGIC) => Box::new(TraceDecoder::default()),
         [b'{' | b'[', ..] => Box::new(JsonDecoder::new(time_zone)),
         _ => Box::new(CsvDecoder::new(time_zone)),
     }

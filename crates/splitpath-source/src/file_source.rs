@@ -187,17 +187,18 @@ impl FileSource {
         has_more.map(drop)
     }
 
+    /// Before the end, the watermark never passes the latest start that was read: unread records are not validated,
+    /// and the start of an invalid one may be far in the future.
     fn compute_watermark(&self) -> u64 {
+        if self.position.completed_count == self.files.len() {
+            return self.options.until_ms.unwrap_or(self.position.latest_start_ms);
+        }
         let mut current_offset = self.open_file.as_ref().map(|file| file.records.input.consumed_length());
         let unread_minima = self.files[self.position.completed_count..].iter().map(|file| {
             let offset = current_offset.take().or(file.saved.map(|saved| saved.prefix.length));
             file.start_index.get_min_start_after(offset.unwrap_or(0))
         });
-        match (unread_minima.min().unwrap_or(u64::MAX), self.options.until_ms) {
-            (min_start_ms, Some(until_ms)) => min_start_ms.min(until_ms),
-            (u64::MAX, None) => self.position.latest_start_ms,
-            (min_start_ms, None) => min_start_ms,
-        }
+        unread_minima.chain(self.options.until_ms).fold(self.position.latest_start_ms, u64::min)
     }
 
     fn compute_completed_fraction(&mut self) -> Result<f64> {

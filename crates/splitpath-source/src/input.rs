@@ -6,8 +6,7 @@ use encoding_rs_io::DecodeReaderBytesBuilder;
 use flate2::read::MultiGzDecoder;
 use serde::{Deserialize, Serialize};
 use std::fs::File;
-use std::io::Read;
-use std::io::Seek;
+use std::io::{Read, Seek};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
@@ -15,6 +14,9 @@ use xxhash_rust::xxh3::Xxh3Default;
 
 /// Small enough to stay in the L2 cache between the read and the decoder.
 const INITIAL_BUFFER_BYTES: usize = 128 << 10;
+
+/// The length of the first read after a seek, which is likely to be followed by another seek.
+const SHORT_READ_BYTES: usize = 64;
 
 /// Identifies the first `length` decompressed bytes of a file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,6 +29,8 @@ pub(crate) struct Prefix {
 pub(crate) struct Input {
     file: Arc<File>,
     reader: Box<dyn Read + Send>,
+    is_compressed: bool,
+    max_read_length: usize,
     buffer: Vec<u8>,
     /// The decompressed offset of `buffer[0]`.
     buffer_offset: u64,
@@ -44,14 +48,20 @@ impl Input {
         let file = Arc::new(File::open(path)?);
         let mut magic = [0; 4];
         file.read_at(&mut magic, 0)?;
-        let decompressed: Box<dyn Read + Send> = match magic {
-            [0x1f, 0x8b, ..] => Box::new(MultiGzDecoder::new(file.clone())),
-            [0x28, 0xb5, 0x2f, 0xfd] | [0x50..=0x5f, 0x2a, 0x4d, 0x18] => Box::new(zstd::Decoder::new(file.clone())?),
-            _ => Box::new(file.clone()),
+        let decompressor: Option<Box<dyn Read + Send>> = match magic {
+            [0x1f, 0x8b, ..] => Some(Box::new(MultiGzDecoder::new(file.clone()))),
+            [0x28, 0xb5, 0x2f, 0xfd] | [0x50..=0x5f, 0x2a, 0x4d, 0x18] => {
+                Some(Box::new(zstd::Decoder::new(file.clone())?))
+            }
+            _ => None,
         };
+        let is_compressed = decompressor.is_some();
+        let decompressed = decompressor.unwrap_or_else(|| Box::new(file.clone()));
         Ok(Self {
             file,
             reader: Box::new(DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(decompressed)),
+            is_compressed,
+            max_read_length: usize::MAX,
             buffer: vec![0; INITIAL_BUFFER_BYTES],
             buffer_offset: 0,
             window_start: 0,
@@ -73,9 +83,26 @@ impl Input {
         self.is_at_end
     }
 
+    /// `length` may exceed the window if the input is binary.
     #[inline]
-    pub fn consume_bytes(&mut self, length: usize) {
+    pub fn consume_bytes(&mut self, length: usize) -> Result<()> {
+        if length > self.window_end - self.window_start {
+            return self.skip_beyond_window(length);
+        }
         self.window_start += length;
+        Ok(())
+    }
+
+    #[cold]
+    fn skip_beyond_window(&mut self, length: usize) -> Result<()> {
+        let offset = self.consumed_length() + length as u64;
+        if self.is_compressed || self.hasher.is_some() {
+            return self.skip_to(offset);
+        }
+        self.file.seek_relative((length - self.window().len()) as i64)?;
+        (self.buffer_offset, self.window_start, self.window_end) = (offset, 0, 0);
+        self.max_read_length = SHORT_READ_BYTES;
+        Ok(())
     }
 
     #[inline]
@@ -96,7 +123,9 @@ impl Input {
             ensure!(self.window_end < MAX_UNIT_BYTES, "the record at byte {offset} exceeds {MAX_UNIT_BYTES} bytes");
             self.buffer.resize(2 * self.window_end, 0);
         }
-        let length = self.reader.read(&mut self.buffer[self.window_end..])?;
+        let max_length =
+            std::mem::replace(&mut self.max_read_length, usize::MAX).min(self.buffer.len() - self.window_end);
+        let length = self.reader.read(&mut self.buffer[self.window_end..][..max_length])?;
         self.window_end += length;
         self.is_at_end = length == 0;
         Ok(())

@@ -10,8 +10,10 @@ mod position;
 mod record_file;
 mod start_index;
 mod text;
+mod trace;
 
 pub use decoder::{DecodeResult, Decoder, InvalidRecord, MAX_UNIT_BYTES, create_decoder};
 pub use file_source::{FileOptions, FileSource};
 pub use record_file::read_file_records;
 pub use text::parse_time;
+pub use trace::{TraceWriter, encode_trace_record};

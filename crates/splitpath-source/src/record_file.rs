@@ -54,7 +54,7 @@ impl RecordFile {
         loop {
             let length = decode(self.decoder.as_mut(), &self.input)?;
             if length > 0 || self.input.is_at_end() {
-                self.input.consume_bytes(length);
+                self.input.consume_bytes(length)?;
                 return Ok(length > 0);
             }
             self.input.extend_window()?;

@@ -5,7 +5,7 @@ use proptest::prelude::*;
 use proptest::sample::{Index, select};
 use proptest::test_runner::RngSeed;
 use splitpath_record::{Direction, Endpoint, Record, Role};
-use splitpath_source::create_decoder;
+use splitpath_source::{TraceWriter, create_decoder};
 use std::net::IpAddr;
 
 const CSV: &str = "\
@@ -172,8 +172,35 @@ fn decoding_continues_after_a_truncated_line() {
     }
 }
 
+fn write_trace(records: &[Record]) -> Vec<u8> {
+    let mut writer = TraceWriter::new(Vec::new()).unwrap();
+    records.iter().for_each(|record| writer.write_record(record).unwrap());
+    writer.finish().unwrap()
+}
+
+#[test]
+fn concatenated_traces_give_their_records_unchanged() {
+    let [tcp, icmp] = build_expected_records();
+    let records = [tcp, Record { is_estimate: true, ..icmp }];
+    assert_decodes_to([write_trace(&records), write_trace(&[]), write_trace(&records)].concat(), &records.repeat(2));
+}
+
+#[test]
+fn every_changed_byte_and_truncation_of_a_trace_is_reported() {
+    let trace = write_trace(&build_expected_records());
+    for index in 1..trace.len() {
+        let mut damaged = trace.clone();
+        damaged[index] ^= 1;
+        for input in [&damaged, &trace[..index]] {
+            assert!(decode_input(input).iter().any(Result::is_err), "byte {index}");
+        }
+    }
+    assert_first_error([&trace[..7], &[9]].concat(), "byte 0: the trace format version is 9, expected 1");
+    assert_first_error(write_trace(&[Record::default()]), "byte 24: the record is truncated, or a time or counter");
+}
+
 fn list_samples() -> Vec<Vec<u8>> {
-    vec![CSV.repeat(2).into(), JSON_LINES.repeat(2).into()]
+    vec![CSV.repeat(2).into(), JSON_LINES.repeat(2).into(), write_trace(&build_expected_records())]
 }
 
 proptest! {

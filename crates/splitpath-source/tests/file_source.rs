@@ -4,7 +4,7 @@ use anyhow::Result;
 use bytes::Bytes;
 use splitpath_record::time::HOUR_MS;
 use splitpath_record::{BatchBuilder, Source, decode_block};
-use splitpath_source::{FileOptions, FileSource};
+use splitpath_source::{FileOptions, FileSource, TraceWriter, read_file_records};
 use std::io::Write;
 use std::ops::Range;
 use std::path::PathBuf;
@@ -26,6 +26,12 @@ fn compress_gzip(content: &[u8]) -> Vec<u8> {
     let mut encoder = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::fast());
     encoder.write_all(content).unwrap();
     encoder.finish().unwrap()
+}
+
+fn convert_to_trace(text: &[u8]) -> Vec<u8> {
+    let (fixture, mut writer) = (Fixture::new(1), TraceWriter::new(Vec::new()).unwrap());
+    read_file_records(&fixture.write_file("a.csv", text), None, |record| Ok(writer.write_record(record)?)).unwrap();
+    writer.finish().unwrap()
 }
 
 /// A directory of input files, and what a cluster has saved from one tap.
@@ -126,8 +132,10 @@ fn a_large_unordered_file_has_an_advancing_watermark_in_every_compression() {
     let text = (HEADER.to_owned() + &rows).into_bytes();
     let gzip_members = text.chunks(1_000_003).flat_map(compress_gzip).collect();
     let zstd_frames = text.chunks(1_000_003).flat_map(|part| zstd::encode_all(part, 1).unwrap()).collect();
-    for content in [gzip_members, zstd_frames, text] {
-        let mut fixture = Fixture::new(1001);
+    let trace = convert_to_trace(&text);
+    for content in [gzip_members, zstd_frames, text, compress_gzip(&trace), trace] {
+        // A batch exceeds a trace frame, which is the unit of a trace's watermark.
+        let mut fixture = Fixture::new(2001);
         let paths = [fixture.write_file("link", content)];
         while !fixture.run_batches(&paths, 7).unwrap() {}
         fixture.assert_saved_once_on_time(0..30_000);
@@ -185,9 +193,21 @@ fn a_repaired_file_loses_and_repeats_nothing() {
 }
 
 #[test]
-fn a_truncated_compressed_file_is_an_error_until_it_is_complete() {
+fn an_invalid_record_from_the_future_does_not_advance_the_watermark() {
+    let mut fixture = Fixture::new(1);
+    let mistyped = format_row(HOUR_START_MS, 3).replacen("179", "279", 1);
+    fixture.assert_command_fails(&[fixture.write_file("a.csv", format_file(0..3) + &mistyped)], "line 5, column 2");
+    assert_eq!(fixture.watermarks.last(), Some(&(HOUR_START_MS + 2000)));
+}
+
+#[test]
+fn a_truncated_archive_or_trace_is_an_error_until_it_is_complete() {
     let text = format_file(0..20_000);
-    for content in [compress_gzip(text.as_bytes()), zstd::encode_all(text.as_bytes(), 1).unwrap()] {
+    for content in [
+        compress_gzip(text.as_bytes()),
+        zstd::encode_all(text.as_bytes(), 1).unwrap(),
+        convert_to_trace(text.as_bytes()),
+    ] {
         let mut fixture = Fixture::new(1000);
         fixture.assert_command_fails(&[fixture.write_file("link", &content[..content.len() / 2])], "link: ");
         fixture.run_command(&[fixture.write_file("link", content)]);

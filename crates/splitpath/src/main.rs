@@ -3,6 +3,7 @@
 mod client;
 mod commands;
 mod config;
+mod decode_arguments;
 mod local;
 mod progress;
 mod signals;

@@ -5,7 +5,7 @@ use crate::local::{ClusterPlan, run_with_cluster};
 use crate::progress::Progress;
 use anyhow::{Result, ensure};
 use splitpath_archive::{HourQuery, fetch_reports};
-use splitpath_generator::{Trace, TraceSettings, write_trace_files};
+use splitpath_generator::{FileFormat, Trace, TraceSettings, write_trace_files};
 use splitpath_record::time::HOUR_MS;
 use splitpath_report::output::{Format, render_report};
 use std::sync::Arc;
@@ -30,7 +30,8 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     run_with_cluster(None, &plan, async |cluster| {
         let directory = cluster.layout.directory.join("trace");
         let progress = Progress::new("generating traffic");
-        let write_files = move || write_trace_files(&trace, &directory, |fraction| progress.set_fraction(fraction));
+        let write_files =
+            move || write_trace_files(&trace, &directory, FileFormat::Csv, |fraction| progress.set_fraction(fraction));
         let files = tokio::task::spawn_blocking(write_files).await??;
         let tap_arguments = files.tap_paths.iter().map(|path| vec![until.clone().into(), path.into()]);
         cluster.run_taps(&plan.taps.iter().cloned().zip(tap_arguments).collect::<Vec<_>>()).await?;

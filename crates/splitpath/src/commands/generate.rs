@@ -2,15 +2,18 @@
 
 use crate::progress::Progress;
 use anyhow::Result;
-use splitpath_generator::{Trace, TraceSettings, write_trace_files};
+use splitpath_generator::{FileFormat, Trace, TraceSettings, write_trace_files};
 use std::path::PathBuf;
 use std::sync::Arc;
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// An empty or new directory for one CSV file per tap, rules.toml and expected.json
+    /// An empty or new directory for one record file per tap, rules.toml and expected.json
     #[arg(long = "output-dir", value_name = "DIR")]
     output_directory: PathBuf,
+    /// The format of the record files
+    #[arg(long, default_value = "csv")]
+    format: FileFormat,
     #[command(flatten)]
     settings: TraceSettings,
 }
@@ -20,7 +23,7 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     let directory = arguments.output_directory.clone();
     let write_files = move || {
         let progress = Progress::new("generating");
-        write_trace_files(&trace, &directory, |fraction| progress.set_fraction(fraction))
+        write_trace_files(&trace, &directory, arguments.format, |fraction| progress.set_fraction(fraction))
     };
     let files = tokio::task::spawn_blocking(write_files).await??;
     let total = files.truth.compute_total();

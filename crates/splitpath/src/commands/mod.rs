@@ -1,6 +1,7 @@
 //! The subcommands.
 
 mod cluster;
+mod convert;
 mod demo;
 mod generate;
 mod node;
@@ -27,6 +28,8 @@ pub enum Command {
     Status(status::Arguments),
     /// Write a synthetic trace with its rules and ground truth
     Generate(generate::Arguments),
+    /// Validate record files and write them as binary traces, the fastest input
+    Convert(convert::Arguments),
 }
 
 pub async fn run_command(command: Command) -> anyhow::Result<()> {
@@ -38,6 +41,7 @@ pub async fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Tap(arguments) => tap::run_command(arguments).await,
         Command::Report(arguments) => report::run_command(arguments).await,
         Command::Status(arguments) => status::run_command(arguments).await,
+        Command::Convert(arguments) => convert::run_command(arguments).await,
         Command::Generate(arguments) => generate::run_command(arguments).await,
     }
 }

@@ -2,6 +2,7 @@
 
 use super::report::print_report;
 use crate::config::read_rules;
+use crate::decode_arguments::DecodeArguments;
 use crate::local::{ClusterPlan, run_with_cluster};
 use anyhow::{Context, Result};
 use splitpath_archive::{HourQuery, fetch_reports};
@@ -26,6 +27,8 @@ pub struct Arguments {
     data_dir: Option<PathBuf>,
     #[arg(long, default_value = "table")]
     format: Format,
+    #[command(flatten)]
+    decode: DecodeArguments,
     /// Record files. Each belongs to the tap named by its file name without extensions
     #[arg(required = true, value_name = "FILE")]
     files: Vec<PathBuf>,
@@ -33,11 +36,13 @@ pub struct Arguments {
 
 pub async fn run_command(arguments: Arguments) -> Result<()> {
     let mut taps: BTreeMap<String, Vec<OsString>> = BTreeMap::new();
+    let mut common_arguments = vec![OsString::from(FINAL_WATERMARK)];
+    common_arguments.extend(arguments.decode.format_arguments()?.into_iter().map(OsString::from));
     for path in &arguments.files {
         path.metadata().with_context(|| format!("cannot read {}", path.display()))?;
         let name = path.file_prefix().with_context(|| format!("{} has no file name", path.display()))?;
         let tap_arguments = taps.entry(name.to_string_lossy().into_owned());
-        tap_arguments.or_insert_with(|| vec![FINAL_WATERMARK.into()]).push(std::path::absolute(path)?.into());
+        tap_arguments.or_insert_with(|| common_arguments.clone()).push(std::path::absolute(path)?.into());
     }
     let plan = ClusterPlan {
         node_count: arguments.nodes,

@@ -1,6 +1,7 @@
 //! `splitpath tap`: saves the flow records of one link in the cluster.
 
 use crate::client::ClusterArguments;
+use crate::decode_arguments::DecodeArguments;
 use crate::progress::Progress;
 use crate::signals::run_interruptible;
 use anyhow::Result;
@@ -32,10 +33,12 @@ pub struct Arguments {
     /// The final watermark: no later run has a record that starts before it [default: the latest record start]
     #[arg(long, value_name = "TIME", value_parser = splitpath_source::parse_time)]
     until: Option<u64>,
+    #[command(flatten)]
+    decode: DecodeArguments,
     /// Print the completed fraction on standard output, for a parent process
     #[arg(long, hide = true)]
     report_progress: bool,
-    /// Flow records as CSV or JSON Lines, optionally compressed with gzip or zstd
+    /// Flow records as CSV, JSON Lines or a binary trace, optionally compressed with gzip or zstd
     #[arg(required_unless_present = "until", value_name = "FILE")]
     files: Vec<PathBuf>,
 }
@@ -50,7 +53,7 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     };
     let join_window_ms = fetch_join_settings(&client, &config).await?.join_window_ms;
     let summary = run_interruptible(async {
-        let options = FileOptions { until_ms: arguments.until, ..FileOptions::default() };
+        let options = FileOptions { until_ms: arguments.until, time_zone: arguments.decode.time_zone };
         let source =
             environment.run_blocking(WorkClass::Io, move || FileSource::open(&arguments.files, options)).await?;
         run_tap(environment, client, config, Box::new(source), create_observer(arguments.report_progress)).await

@@ -5,6 +5,7 @@ use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use splitpath_record::{Direction, Record, Role};
+use splitpath_source::{TraceWriter, encode_trace_record};
 use std::fs::{self, File};
 use std::io::{self, BufWriter, Write};
 use std::net::IpAddr;
@@ -15,6 +16,14 @@ const HEADER: &str = "start,end,protocol,src_ip,dst_ip,src_port,dst_port,bytes,p
                       inspected,app_protocol,server_name,content_type\n";
 /// Rows are sorted by `start` in groups of about this many.
 const GROUP_RECORD_COUNT: usize = 16_384;
+
+/// The format of the tap files.
+#[derive(Clone, Copy, clap::ValueEnum)]
+pub enum FileFormat {
+    Csv,
+    /// The binary trace format
+    Trace,
+}
 
 /// The files of a written trace.
 pub struct TraceFiles {
@@ -30,6 +39,7 @@ pub struct TraceFiles {
 pub fn write_trace_files(
     trace: &Arc<Trace>,
     directory: &Path,
+    format: FileFormat,
     report_progress: impl Fn(f64) + Sync,
 ) -> Result<TraceFiles> {
     let describe_failure = |path: &Path| format!("cannot write {}", path.display());
@@ -37,7 +47,12 @@ pub fn write_trace_files(
         .and_then(|()| directory.read_dir())
         .with_context(|| describe_failure(directory))?;
     ensure!(entries.next().is_none(), "the output directory {} is not empty", directory.display());
-    let tap_paths: Vec<PathBuf> = trace.tap_names().iter().map(|name| directory.join(format!("{name}.csv"))).collect();
+    let extension = match format {
+        FileFormat::Csv => "csv",
+        FileFormat::Trace => "trace",
+    };
+    let tap_paths: Vec<PathBuf> =
+        trace.tap_names().iter().map(|name| directory.join(format!("{name}.{extension}"))).collect();
     let completed_fraction = Mutex::new(0.0);
     let add_progress = |tap_fraction: f64| {
         let mut fraction = completed_fraction.lock();
@@ -47,7 +62,9 @@ pub fn write_trace_files(
     let write_tap_file = |(tap_index, path): (usize, &PathBuf)| {
         File::create(path)
             .map(|file| BufWriter::with_capacity(1 << 20, file))
-            .and_then(|mut output| write_tap_csv(trace.clone(), tap_index, &mut output, add_progress))
+            .and_then(|mut output| {
+                write_tap_records(GeneratorSource::new(trace.clone(), tap_index), format, &mut output, add_progress)
+            })
             .with_context(|| describe_failure(path))
     };
     let truth: GroundTruth = tap_paths.par_iter().enumerate().map(write_tap_file).sum::<Result<_>>()?;
@@ -60,29 +77,48 @@ pub fn write_trace_files(
 
 /// Writes a tap's records to `output` and returns its share of the ground truth. Calls `report_progress` with each
 /// increase of the completed fraction.
-fn write_tap_csv(
-    trace: Arc<Trace>,
-    tap_index: usize,
+fn write_tap_records(
+    source: GeneratorSource,
+    format: FileFormat,
     output: &mut impl Write,
+    report_progress: impl FnMut(f64),
+) -> io::Result<GroundTruth> {
+    match format {
+        FileFormat::Csv => {
+            output.write_all(HEADER.as_bytes())?;
+            let truth = write_sorted_rows(source, append_row, |_, row| output.write_all(row), report_progress)?;
+            output.flush().map(|()| truth)
+        }
+        FileFormat::Trace => {
+            let mut writer = TraceWriter::new(output)?;
+            let write_row = |start_ms, row: &[u8]| writer.write_encoded_record(start_ms, row);
+            let truth = write_sorted_rows(source, encode_trace_record, write_row, report_progress)?;
+            writer.finish().map(|_| truth)
+        }
+    }
+}
+
+/// Passes the start and the encoding of each record to `write_row`.
+fn write_sorted_rows(
+    mut source: GeneratorSource,
+    encode_row: fn(&mut Vec<u8>, &Record),
+    mut write_row: impl FnMut(u64, &[u8]) -> io::Result<()>,
     mut report_progress: impl FnMut(f64),
 ) -> io::Result<GroundTruth> {
-    let mut source = GeneratorSource::new(trace, tap_index);
     let (mut text, mut rows) = (Vec::new(), Vec::new());
     let mut reported_fraction = 0.0;
-    output.write_all(HEADER.as_bytes())?;
     loop {
         let progress = source.read_until(u64::MAX, GROUP_RECORD_COUNT, |record| {
             let offset = text.len();
-            append_row(&mut text, record);
+            encode_row(&mut text, record);
             rows.push((record.start_ms, offset, text.len()));
         });
         rows.sort_unstable();
-        rows.drain(..).try_for_each(|(_, start, end)| output.write_all(&text[start..end]))?;
+        rows.drain(..).try_for_each(|(start_ms, start, end)| write_row(start_ms, &text[start..end]))?;
         text.clear();
         let fraction = progress.completed_fraction.unwrap_or(1.0);
         report_progress(fraction - std::mem::replace(&mut reported_fraction, fraction));
         if progress.is_finished {
-            output.flush()?;
             return Ok(source.get_truth_handle().compute_truth());
         }
     }

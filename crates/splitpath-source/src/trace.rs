@@ -1,0 +1,240 @@
+//! The binary trace: validated, normalised records in their original order. docs/input.md specifies the format.
+
+use crate::{DecodeResult, Decoder, InvalidRecord, MAX_UNIT_BYTES};
+use splitpath_record::time::{MAX_TIME_MS, MIN_TIME_MS};
+use splitpath_record::{Attributes, Endpoint, MAX_RECORD_DURATION_MS, Record};
+use std::io::{self, Write};
+use std::net::IpAddr;
+
+pub(crate) const TRACE_MAGIC: &[u8] = b"\x89SPTRAC";
+const TRACE_VERSION: u8 = 1;
+/// The checksum (4 bytes), the payload length (4) and the earliest start (8).
+const FRAME_HEADER_BYTES: usize = 16;
+const CHECKSUM_BYTES: usize = 4;
+const TARGET_PAYLOAD_BYTES: usize = 60 << 10;
+
+/// Layout flag: each address has 16 bytes instead of 4.
+const HAS_IPV6: u8 = 1;
+/// Layout flag: each counter has 8 bytes instead of 4.
+const HAS_WIDE_COUNTERS: u8 = 2;
+const IS_ESTIMATE: u8 = 4;
+
+/// Appends `record` in the trace format. Only the first 255 bytes of each evidence field are kept.
+pub fn encode_trace_record(output: &mut Vec<u8>, record: &Record) {
+    let has_ipv6 = !(record.source.address.is_ipv4() && record.destination.address.is_ipv4());
+    let has_wide_counters = record.byte_count | record.packet_count > u32::MAX.into();
+    let evidence =
+        [record.app_protocol, record.server_name, record.content_type].map(|text| &text[..text.len().min(255)]);
+    output.extend_from_slice(&record.start_ms.to_le_bytes()[..7]);
+    output.push(
+        u8::from(has_ipv6) * HAS_IPV6
+            + u8::from(has_wide_counters) * HAS_WIDE_COUNTERS
+            + u8::from(record.is_estimate) * IS_ESTIMATE,
+    );
+    output.extend_from_slice(&((record.end_ms - record.start_ms) as u32).to_le_bytes());
+    output.extend_from_slice(&Attributes::pack_scalars(record));
+    output.extend_from_slice(&evidence.map(|text| text.len() as u8));
+    for endpoint in [record.source, record.destination] {
+        output.extend_from_slice(&endpoint.address.0[if has_ipv6 { 0 } else { 12 }..]);
+        output.extend_from_slice(&endpoint.port.to_le_bytes());
+    }
+    for counter in [record.byte_count, record.packet_count] {
+        output.extend_from_slice(&counter.to_le_bytes()[..if has_wide_counters { 8 } else { 4 }]);
+    }
+    evidence.into_iter().for_each(|text| output.extend_from_slice(text));
+}
+
+#[inline(always)]
+fn take_array<const LENGTH: usize>(input: &mut &[u8]) -> Option<[u8; LENGTH]> {
+    input.split_off(..LENGTH)?.try_into().ok()
+}
+
+#[inline(always)]
+fn take_endpoint<const ADDRESS_BYTES: usize>(input: &mut &[u8]) -> Option<Endpoint>
+where
+    IpAddr: From<[u8; ADDRESS_BYTES]>,
+{
+    Some(Endpoint { address: IpAddr::from(take_array(input)?).into(), port: u16::from_le_bytes(take_array(input)?) })
+}
+
+/// Emits the record at the front of `payload` and returns its length, unless it is truncated or out of range.
+#[inline(always)]
+fn decode_trace_record(payload: &[u8], emit_record: &mut dyn FnMut(&Record)) -> Option<usize> {
+    let input = &mut &*payload;
+    let start_and_layout = u64::from_le_bytes(take_array(input)?);
+    let (start_ms, layout) = (start_and_layout & u64::MAX >> 8, (start_and_layout >> 56) as u8);
+    let duration_ms = u64::from(u32::from_le_bytes(take_array(input)?));
+    let attributes = Attributes::from_packed(take_array(input)?, &[], &[]);
+    let [app_protocol_length, server_name_length, content_type_length] = take_array(input)?;
+    let (source, destination) = match layout & HAS_IPV6 {
+        0 => (take_endpoint::<4>(input)?, take_endpoint::<4>(input)?),
+        _ => (take_endpoint::<16>(input)?, take_endpoint::<16>(input)?),
+    };
+    let (byte_count, packet_count) = match layout & HAS_WIDE_COUNTERS {
+        0 => (u32::from_le_bytes(take_array(input)?).into(), u32::from_le_bytes(take_array(input)?).into()),
+        _ => (u64::from_le_bytes(take_array(input)?), u64::from_le_bytes(take_array(input)?)),
+    };
+    let end_ms = start_ms + duration_ms;
+    if start_ms < MIN_TIME_MS
+        || end_ms >= MAX_TIME_MS
+        || duration_ms > MAX_RECORD_DURATION_MS
+        || byte_count | packet_count > i64::MAX as u64
+    {
+        return None;
+    }
+    emit_record(&Record {
+        start_ms,
+        end_ms,
+        protocol: attributes.protocol,
+        source,
+        destination,
+        byte_count,
+        packet_count,
+        direction: attributes.direction,
+        tcp_flags: attributes.tcp_flags,
+        role: attributes.role,
+        is_bypassed: attributes.is_bypassed,
+        is_estimate: layout & IS_ESTIMATE != 0,
+        app_protocol: input.split_off(..usize::from(app_protocol_length))?,
+        server_name: input.split_off(..usize::from(server_name_length))?,
+        content_type: input.split_off(..usize::from(content_type_length))?,
+    });
+    Some(payload.len() - input.len())
+}
+
+/// Writes a trace. Readers report it as truncated unless `finish` is called.
+pub struct TraceWriter<W> {
+    output: W,
+    /// Room for the header, then the payload so far.
+    frame: Vec<u8>,
+    min_start_ms: u64,
+}
+
+impl<W: Write> TraceWriter<W> {
+    pub fn new(mut output: W) -> io::Result<Self> {
+        output.write_all(&[TRACE_MAGIC, &[TRACE_VERSION]].concat())?;
+        Ok(Self { output, frame: vec![0; FRAME_HEADER_BYTES], min_start_ms: u64::MAX })
+    }
+
+    pub fn write_record(&mut self, record: &Record) -> io::Result<()> {
+        encode_trace_record(&mut self.frame, record);
+        self.complete_record(record.start_ms)
+    }
+
+    /// Writes one record that `encode_trace_record` encoded.
+    pub fn write_encoded_record(&mut self, start_ms: u64, encoded: &[u8]) -> io::Result<()> {
+        self.frame.extend_from_slice(encoded);
+        self.complete_record(start_ms)
+    }
+
+    fn complete_record(&mut self, start_ms: u64) -> io::Result<()> {
+        self.min_start_ms = self.min_start_ms.min(start_ms);
+        if self.frame.len() < TARGET_PAYLOAD_BYTES { Ok(()) } else { self.write_frame() }
+    }
+
+    fn write_frame(&mut self) -> io::Result<()> {
+        let payload_length = (self.frame.len() - FRAME_HEADER_BYTES) as u32;
+        let (checksum, covered) = self.frame.split_at_mut(CHECKSUM_BYTES);
+        covered[..4].copy_from_slice(&payload_length.to_le_bytes());
+        covered[4..12].copy_from_slice(&std::mem::replace(&mut self.min_start_ms, u64::MAX).to_le_bytes());
+        checksum.copy_from_slice(&crc32fast::hash(covered).to_le_bytes());
+        self.output.write_all(&self.frame)?;
+        self.frame.truncate(FRAME_HEADER_BYTES);
+        Ok(())
+    }
+
+    /// Writes the remaining records and the empty frame that ends the trace, and returns the flushed output.
+    pub fn finish(mut self) -> io::Result<W> {
+        if self.frame.len() > FRAME_HEADER_BYTES {
+            self.write_frame()?;
+        }
+        self.write_frame()?;
+        self.output.flush()?;
+        Ok(self.output)
+    }
+}
+
+/// Decodes one trace, or several concatenated ones. Its units are signatures, frame headers and single records.
+#[derive(Default)]
+pub(crate) struct TraceDecoder {
+    /// The stream offset of the next signature or frame.
+    frame_offset: u64,
+    /// A signature has been read, and its trace has not ended.
+    is_in_trace: bool,
+    /// The verified payload bytes of the current frame that are not yet decoded.
+    remaining_length: usize,
+}
+
+impl TraceDecoder {
+    /// Reads a signature or a frame header. With `min_start_ms`, it also skips the frame's payload, unverified.
+    fn read_header(&mut self, input: &[u8], is_last: bool, min_start_ms: Option<&mut u64>) -> DecodeResult {
+        match self.parse_header(input, min_start_ms) {
+            Some(Ok(length)) => {
+                self.frame_offset += (length + self.remaining_length) as u64;
+                Ok(length)
+            }
+            Some(Err(cause)) => self.reject_input(cause, input.len()),
+            None if is_last && (self.is_in_trace || !input.is_empty()) => {
+                self.reject_input("the trace is truncated".to_owned(), input.len())
+            }
+            None => Ok(0),
+        }
+    }
+
+    /// Returns the length to consume or the cause of an error, or `None` if `input` is too short.
+    fn parse_header(&mut self, input: &[u8], min_start_ms: Option<&mut u64>) -> Option<Result<usize, String>> {
+        if !self.is_in_trace {
+            self.is_in_trace = input.len() > TRACE_MAGIC.len();
+            return Some(match input.get(..=TRACE_MAGIC.len())?.strip_prefix(TRACE_MAGIC) {
+                Some([TRACE_VERSION]) => Ok(TRACE_MAGIC.len() + 1),
+                Some([version]) => Err(format!("the trace format version is {version}, expected {TRACE_VERSION}")),
+                _ => Err("expected the end of the input or another trace".to_owned()),
+            });
+        }
+        let header = &mut &*input;
+        let checksum = u32::from_le_bytes(take_array(header)?);
+        let payload_length = u32::from_le_bytes(take_array(header)?) as usize;
+        let frame_start_ms = u64::from_le_bytes(take_array(header)?);
+        let frame_length = FRAME_HEADER_BYTES + payload_length;
+        if frame_length > MAX_UNIT_BYTES {
+            return Some(Err(format!("the frame length is {frame_length} bytes, above the limit of {MAX_UNIT_BYTES}")));
+        }
+        if let Some(min_start_ms) = min_start_ms {
+            *min_start_ms = frame_start_ms.min(*min_start_ms);
+        } else if crc32fast::hash(input.get(CHECKSUM_BYTES..frame_length)?) == checksum {
+            self.remaining_length = payload_length;
+        } else {
+            return Some(Err("the frame does not match its checksum".to_owned()));
+        }
+        self.is_in_trace = payload_length > 0;
+        Some(Ok(frame_length - self.remaining_length))
+    }
+
+    /// A damaged trace has no point to continue from, so everything up to the next signature is invalid.
+    #[cold]
+    fn reject_input(&mut self, cause: String, length: usize) -> DecodeResult {
+        let location = format!("byte {}", self.frame_offset - self.remaining_length as u64);
+        (self.is_in_trace, self.remaining_length) = (false, 0);
+        Err(Box::new(InvalidRecord { location, cause, length, byte_count: None }))
+    }
+}
+
+impl Decoder for TraceDecoder {
+    fn decode_unit(&mut self, input: &[u8], is_last: bool, emit_record: &mut dyn FnMut(&Record)) -> DecodeResult {
+        if self.remaining_length == 0 {
+            return self.read_header(input, is_last, None);
+        }
+        let Some(length) =
+            input.get(..self.remaining_length).and_then(|payload| decode_trace_record(payload, emit_record))
+        else {
+            return self
+                .reject_input("the record is truncated, or a time or counter is out of range".to_owned(), input.len());
+        };
+        self.remaining_length -= length;
+        Ok(length)
+    }
+
+    fn scan_unit(&mut self, input: &[u8], is_last: bool, min_start_ms: &mut u64) -> DecodeResult {
+        self.read_header(input, is_last, Some(min_start_ms))
+    }
+}
