@@ -1,7 +1,7 @@
 //! Access to the control state for taps and the command line.
 
 use crate::locator::{Locator, REQUEST_TIMEOUT};
-use crate::protocol::{Propose, ReadState};
+use crate::protocol::{ListVoters, Propose, ReadState, VoterList};
 use crate::{ClusterState, Command, ControlError};
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -40,6 +40,14 @@ impl ControlClient {
         Ok(state)
     }
 
+    pub async fn fetch_voters(&self) -> Result<VoterList, ControlError> {
+        self.locator.call_leader(&ListVoters, REQUEST_TIMEOUT).await
+    }
+
+    pub(crate) fn list_addresses(&self) -> Vec<String> {
+        self.locator.list_addresses()
+    }
+
     /// Commits `command`, retrying for 10 s.
     pub async fn propose(&self, command: Command) -> Result<(), ControlError> {
         Ok(self.locator.call_leader(&Propose(command), REQUEST_TIMEOUT).await?.result?)
@@ -57,7 +65,7 @@ impl ControlClient {
         timeout: Duration,
     ) -> Result<(R::Response, Bytes), RpcError> {
         let preferred_address = self.preferred_address.lock().clone();
-        let mut addresses = self.locator.list_addresses();
+        let mut addresses = self.list_addresses();
         addresses.sort_by_key(|address| *address != preferred_address);
         let mut failure = RpcError::Unreachable("no node address is configured".into());
         for address in addresses {

@@ -7,6 +7,7 @@ use crate::raft::network::ClientFactory;
 use crate::raft::state_machine::StateMachine;
 use crate::raft::store::Store;
 use crate::raft::{self, Raft, SeededRuntime};
+use crate::recovery::{self, gate::RecoveryGate};
 use crate::service::Service;
 use crate::{
     BootstrapConfig, ClusterState, Command, Initialization, NodeDescriptor, Rejection, bootstrap, follower, leader,
@@ -70,8 +71,10 @@ impl Control {
         let writer_task = tokio::spawn(store.clone().run_writer()).abort_handle();
         let state_machine = StateMachine::new(store.clone());
         let applied = state_machine.subscribe();
-        let clients = ClientFactory { environment: environment.clone() };
-        let raft = Raft::new(node.id, Arc::new(raft::create_config()), clients, store, state_machine);
+        let gate = Arc::new(RecoveryGate::new(stored_identity.is_none()));
+        let clients = ClientFactory { environment: environment.clone(), gate: gate.clone() };
+        let raft_config = openraft::Config { enable_elect: !gate.is_recovering(), ..raft::create_config() };
+        let raft = Raft::new(node.id, Arc::new(raft_config), clients, store, state_machine);
         let raft = SeededRuntime::scope(environment.host.generate_random(), raft).await.context("cannot start Raft")?;
 
         let service = Arc::new(Service {
@@ -81,6 +84,7 @@ impl Control {
             node,
             identity: identity.into(),
             raft,
+            gate,
             applied,
             heartbeats: Default::default(),
             state: Default::default(),
@@ -92,6 +96,7 @@ impl Control {
         leader::handlers::register_handlers(&service, router);
         follower::register_handlers(&service, router);
         bootstrap::register_handlers(&service, router);
+        recovery::register_handlers(&service, router);
         let tasks = SeededRuntime::scope(service.environment.host.generate_random(), run_tasks(service.clone()));
         Ok(Self { service, tasks: [writer_task, tokio::spawn(tasks).abort_handle()].into() })
     }
@@ -194,6 +199,7 @@ fn check_config(config: &ControlConfig, node: &NodeDescriptor) -> anyhow::Result
 async fn run_tasks(service: Arc<Service>) {
     let result = futures::try_join!(
         bootstrap::create_raft_group(&service),
+        recovery::run_recovery(&service),
         leader::run_leader_tasks(&service),
         follower::follow_leader(&service),
     );

@@ -33,7 +33,8 @@ pub async fn follow_leader(service: &Service) -> Result<()> {
         let start = Instant::now();
         let is_connected = service.leader.borrow().is_some();
         let (cluster_id, version) = (service.identity.lock().cluster_id, service.state.borrow().version);
-        let request = Follow { node: service.node.clone(), cluster_id, version, is_connected };
+        let history_checksum = service.state.borrow().history_checksum;
+        let request = Follow { node: service.node.clone(), cluster_id, version, history_checksum, is_connected };
         let timeout = if is_connected { Duration::ZERO } else { REQUEST_TIMEOUT };
         let leader = match service.locator.call_leader(&request, timeout).await.and_then(|result| Ok(result?)) {
             Ok(FollowResponse { leader, update }) => {
@@ -71,7 +72,7 @@ async fn apply_update(service: &Service, update: Update) -> Result<()> {
             let mut result = Ok(());
             service.state.send_modify(|state| {
                 let state = Arc::make_mut(state);
-                result = commands.iter().try_for_each(|command| state.apply_command(command.decode_command()?));
+                result = commands.iter().try_for_each(|command| command.apply_to(state));
             });
             result.context("cannot apply a command that the leader accepted; the nodes may run different versions")?;
         }

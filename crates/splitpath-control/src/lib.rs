@@ -9,11 +9,14 @@ mod leader;
 mod locator;
 mod protocol;
 mod raft;
+mod recovery;
 mod service;
 pub mod state;
 
 pub use client::ControlClient;
 pub use control::{Control, ControlConfig, ControlError};
+pub use protocol::VoterList;
+pub use recovery::force::QuorumDiagnosis;
 pub use state::archive::{ArchiveCommand, ArchiveState, PublicationId};
 pub use state::membership::{Member, MemberStatus, MembershipCommand, MembershipState, NodeDescriptor};
 pub use state::settings::{BootstrapConfig, ClusterSettings, Initialization};

@@ -4,6 +4,7 @@ use crate::raft::{EncodedCommand, Outcome};
 use crate::{ClusterState, Command, NodeDescriptor, Rejection};
 use serde::{Deserialize, Serialize};
 use splitpath_record::NodeId;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -30,6 +31,7 @@ declare_rpcs! {
     103, Tap, Propose => LeaderResult<Outcome>;
     104, Node, ReadVersion => LeaderResult<u64>;
     105, Read, ReadState => LeaderResult<Option<ClusterState>>;
+    106, Read, ListVoters => LeaderResult<VoterList>;
 }
 
 /// The node is not the leader, or cannot confirm that it is.
@@ -64,6 +66,7 @@ pub struct Follow {
     pub node: NodeDescriptor,
     pub cluster_id: Option<u64>,
     pub version: u64,
+    pub history_checksum: u32,
     /// The previous request was answered, which proves that both directions work. Otherwise the leader answers at
     /// once, with a linearizable read, and does not count a heartbeat.
     pub is_connected: bool,
@@ -87,6 +90,16 @@ pub struct Propose(pub Command);
 /// A linearizable read of the state's version.
 #[derive(Serialize, Deserialize)]
 pub struct ReadVersion;
+
+#[derive(Serialize, Deserialize)]
+pub struct ListVoters;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct VoterList {
+    pub leader: NodeId,
+    /// During a change, both the former and the new voters.
+    pub voters: BTreeSet<NodeId>,
+}
 
 /// A linearizable read of the state, without secrets. The response is `None` if the client's copy is current.
 #[derive(Serialize, Deserialize)]

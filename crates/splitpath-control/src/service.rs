@@ -5,6 +5,7 @@ use crate::leader::detector::HeartbeatTable;
 use crate::locator::Locator;
 use crate::raft::state_machine::AppliedState;
 use crate::raft::{Raft, SeededRuntime};
+use crate::recovery::gate::RecoveryGate;
 use crate::{ClusterState, ControlConfig, NodeDescriptor};
 use anyhow::Context;
 use parking_lot::Mutex;
@@ -24,6 +25,7 @@ pub struct Service {
     pub identity: Mutex<Identity>,
     /// Idle unless this node is, or is about to become, a voter.
     pub raft: Raft,
+    pub gate: Arc<RecoveryGate>,
     /// The state of the local Raft state machine. Only the leader reads it.
     pub applied: watch::Receiver<AppliedState>,
     pub heartbeats: HeartbeatTable,

@@ -3,9 +3,10 @@
 //! Silence is counted in the leader's own ticks, so a leader that was paused does not mark every node as down.
 
 use super::commit_command;
+use super::handlers::create_lease_policy;
 use crate::protocol::{Announcement, POLL_DURATION};
 use crate::service::Service;
-use crate::{Command, MembershipCommand};
+use crate::{Command, Member, MembershipCommand};
 use parking_lot::Mutex;
 use splitpath_record::NodeId;
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,6 +18,11 @@ const TICK_INTERVAL: Duration = Duration::from_millis(500);
 const ANNOUNCEMENT_TICK_COUNT: u64 = 3;
 /// After this many ticks of silence a node is down.
 const FAILURE_TICK_COUNT: u64 = 9;
+/// How long a node stays up without partitions after its second failure (30 s). Each further failure doubles it.
+const SUPPRESSION_TICK_COUNT: u64 = 60;
+const MAX_SUPPRESSION_DOUBLING_COUNT: u8 = 4;
+/// After a node has been up for this long (10 min), its failures are forgotten.
+const STABLE_TICK_COUNT: u64 = 1200;
 
 /// The nodes that have polled since the last tick.
 #[derive(Default)]
@@ -28,32 +34,62 @@ impl HeartbeatTable {
     }
 }
 
+/// The ticks at which the leader last heard from a member, and last saw it as down.
+struct Observation {
+    heartbeat_tick: u64,
+    down_tick: u64,
+}
+
 pub async fn detect_failures(service: &Service, term: u64) {
-    let mut last_heartbeat_ticks = BTreeMap::new();
+    let mut observations = BTreeMap::new();
     for tick in 0u64.. {
         let state = service.get_applied_state();
-        let members = &state.membership.members;
-        last_heartbeat_ticks.extend(mem::take(&mut *service.heartbeats.0.lock()).into_iter().map(|node| (node, tick)));
-        last_heartbeat_ticks.retain(|node, _| members.contains_key(node));
+        let heartbeats = mem::take(&mut *service.heartbeats.0.lock());
+        observations.retain(|node, _| state.membership.members.contains_key(node));
 
-        let mut failed_nodes = Vec::new();
-        for (&node, member) in members {
-            let silent_tick_count = tick - *last_heartbeat_ticks.entry(node).or_insert(tick);
+        let (mut failed_nodes, mut commands) = (Vec::new(), Vec::new());
+        for (&node, member) in &state.membership.members {
+            let observation = observations.entry(node).or_insert(Observation { heartbeat_tick: tick, down_tick: tick });
+            if heartbeats.contains(&node) {
+                observation.heartbeat_tick = tick;
+            }
+            let silent_tick_count = tick - observation.heartbeat_tick;
             if tick == 0 || silent_tick_count > 0 && silent_tick_count.is_multiple_of(ANNOUNCEMENT_TICK_COUNT) {
                 send_announcement(service, term, member.address.clone());
             }
-            if silent_tick_count >= FAILURE_TICK_COUNT && member.is_up() && node != service.node.id {
+            if !member.is_up() {
+                observation.down_tick = tick;
+            } else if silent_tick_count >= FAILURE_TICK_COUNT && node != service.node.id {
                 tracing::warn!("node {:?} is down", member.name);
                 failed_nodes.push(node);
+            } else {
+                commands.extend(release_damping(node, member, tick - observation.down_tick));
             }
         }
-        if !failed_nodes.is_empty()
-            && let Err(error) =
-                commit_command(service, Command::Membership(MembershipCommand::MarkDown(failed_nodes))).await
-        {
-            tracing::warn!("cannot mark nodes as down: {error:#}");
+        if !failed_nodes.is_empty() {
+            commands.insert(0, MembershipCommand::MarkDown(failed_nodes));
+        }
+        for command in commands {
+            if let Err(error) = commit_command(service, Command::Membership(command)).await {
+                tracing::warn!("cannot update the membership: {error:#}");
+            }
         }
         tokio::time::sleep(TICK_INTERVAL).await;
+        // Without a quorum the leader answers no poll, so the nodes' silence means nothing.
+        if service.raft.ensure_linearizable(create_lease_policy()).await.is_err() {
+            observations.values_mut().for_each(|observation| observation.heartbeat_tick = tick);
+        }
+    }
+}
+
+/// Returns the next step of flap damping for a member that has been up for `up_tick_count` ticks.
+fn release_damping(node: NodeId, member: &Member, up_tick_count: u64) -> Option<MembershipCommand> {
+    if member.is_suppressed {
+        let doubling_count = member.recent_failure_count.saturating_sub(2).min(MAX_SUPPRESSION_DOUBLING_COUNT);
+        (up_tick_count >= SUPPRESSION_TICK_COUNT << doubling_count).then_some(MembershipCommand::EndSuppression(node))
+    } else {
+        let is_stable = member.recent_failure_count > 0 && up_tick_count >= STABLE_TICK_COUNT;
+        is_stable.then_some(MembershipCommand::ResetFailureCount(node))
     }
 }
 

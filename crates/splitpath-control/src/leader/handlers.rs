@@ -1,8 +1,10 @@
 //! Serves proposals, reads and the nodes' long polls.
 
 use crate::protocol::{
-    Follow, FollowResponse, LeaderResult, NotLeader, POLL_DURATION, Propose, ReadState, ReadVersion, Update,
+    Follow, FollowResponse, LeaderResult, ListVoters, NotLeader, POLL_DURATION, Propose, ReadState, ReadVersion,
+    Update, VoterList,
 };
+use crate::raft::state_machine::AppliedState;
 use crate::raft::{EncodedCommand, Outcome};
 use crate::service::Service;
 use crate::{ClusterState, Command, MembershipCommand, Rejection};
@@ -25,6 +27,13 @@ pub fn register_handlers(service: &Arc<Service>, router: &Router) {
         authorize_command(&request.peer, &command, &state)?;
         Ok(write_command(&service, &command).await)
     });
+    service.register_handler(router, async |service, _: Request<ListVoters>| {
+        Ok(read_state(&service, ReadPolicy::ReadIndex.into()).await.map(|_| {
+            let metrics = service.raft.server_metrics().borrow_watched().clone();
+            let voters = metrics.membership_config.voter_ids().chain(metrics.committed_membership_config.voter_ids());
+            VoterList { leader: service.node.id, voters: voters.collect() }
+        }))
+    });
     service.register_handler(router, async |service, _: Request<ReadVersion>| {
         Ok(read_state(&service, ReadPolicy::ReadIndex.into()).await.map(|state| state.version))
     });
@@ -33,7 +42,7 @@ pub fn register_handlers(service: &Arc<Service>, router: &Router) {
         Ok(read_state(&service, ReadPolicy::ReadIndex.into()).await.map(|state| {
             ((state.settings.cluster_id, state.version) != (cluster_id, version)).then(|| {
                 let mut state = Arc::unwrap_or_clone(state);
-                state.settings.hash_seed = 0;
+                (state.settings.hash_seed, state.history_checksum) = (0, 0);
                 state
             })
         }))
@@ -52,7 +61,7 @@ fn authorize_command(peer: &Peer, command: &Command, state: &ClusterState) -> Re
 }
 
 /// Accepts a recent acknowledgement from a quorum as proof of leadership. No safety property depends on it.
-fn create_lease_policy() -> LinearizerOption {
+pub(super) fn create_lease_policy() -> LinearizerOption {
     LinearizerOption::new(None, true)
 }
 
@@ -85,9 +94,15 @@ async fn wait_for_version_after(service: &Service, version: u64) {
     _ = timeout(POLL_DURATION, service.applied.clone().wait_for(|applied| applied.state.version > version)).await;
 }
 
-fn check_follower(state: &ClusterState, request: &Follow) -> Result<(), Rejection> {
+fn check_follower(applied: &AppliedState, request: &Follow) -> Result<(), Rejection> {
+    let state = &applied.state;
     if request.cluster_id.is_some_and(|cluster_id| cluster_id != state.settings.cluster_id) {
         return Err(Rejection("its data directory belongs to another cluster".into()));
+    }
+    if applied.has_diverged_from(request.version, request.history_checksum) {
+        return Err(Rejection(
+            "it has applied commands that were lost in a forced quorum, and must be restarted".into(),
+        ));
     }
     state.membership.check_registration(&request.node)
 }
@@ -95,7 +110,7 @@ fn check_follower(state: &ClusterState, request: &Follow) -> Result<(), Rejectio
 async fn serve_poll(service: &Service, request: Follow) -> LeaderResult<Result<FollowResponse, Rejection>> {
     let policy = if request.is_connected { create_lease_policy() } else { ReadPolicy::ReadIndex.into() };
     let state = read_state(service, policy).await?;
-    if let Err(rejection) = check_follower(&state, &request) {
+    if let Err(rejection) = check_follower(&service.applied.borrow(), &request) {
         return Ok(Err(rejection));
     }
     let Follow { node, version, is_connected, .. } = request;
@@ -112,7 +127,7 @@ async fn serve_poll(service: &Service, request: Follow) -> LeaderResult<Result<F
     let applied = service.applied.borrow();
     let update = match applied.list_commands_after(version) {
         Some(commands) if version > 0 => Update::Commands(commands),
-        _ if applied.state.version < version => return Err(NotLeader { leader_address: None }),
+
         _ => Update::State(applied.state.clone()),
     };
     Ok(Ok(FollowResponse { leader: service.node.id, update }))

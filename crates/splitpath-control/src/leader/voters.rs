@@ -32,16 +32,19 @@ pub async fn maintain_voters(service: &Service) {
     }
 }
 
-/// Prefers the current voters, then active members. A failed voter stays if no member can replace it.
+/// Prefers stable nodes, then the operator's choice, then the current voters. A failed voter stays if there is no spare.
 fn choose_voters(
     membership: &MembershipState,
     current: &BTreeSet<NodeId>,
     has_failed: impl Fn(NodeId) -> bool,
 ) -> BTreeSet<NodeId> {
-    let retained = membership.select_nodes(|member| !member.is_draining).filter(|node| current.contains(node));
-    let (failed, healthy): (Vec<_>, Vec<_>) = retained.partition(|&node| has_failed(node));
-    let spare = membership.select_nodes(Member::is_active).filter(|node| !current.contains(node));
-    healthy.into_iter().chain(spare).chain(failed).take(MAX_VOTER_COUNT).collect()
+    let is_eligible =
+        |(node, member): &(&NodeId, &Member)| member.is_active() || !member.is_draining && current.contains(node);
+    let mut candidates: Vec<_> = membership.members.iter().filter(is_eligible).collect();
+    candidates.sort_by_key(|&(&node, member)| {
+        (has_failed(node), member.is_suppressed, member.voter_priority, !current.contains(&node))
+    });
+    candidates.into_iter().take(MAX_VOTER_COUNT).map(|(&node, _)| node).collect()
 }
 
 async fn update_voters(

@@ -7,7 +7,7 @@ pub mod store;
 #[cfg(test)]
 mod tests;
 
-use crate::{Command, Rejection};
+use crate::{ClusterState, Command, Rejection};
 use bytes::Bytes;
 use openraft::type_config::alias;
 use openraft::{Config, SnapshotPolicy};
@@ -43,7 +43,15 @@ impl EncodedCommand {
         Ok(Self(content.into()))
     }
 
-    pub fn decode_command(&self) -> Result<Command, Rejection> {
+    pub fn apply_to(&self, state: &mut ClusterState) -> Result<(), Rejection> {
+        state.apply_command(self.decode_command()?)?;
+        let mut hasher = crc32fast::Hasher::new_with_initial(state.history_checksum);
+        hasher.update(&self.0);
+        state.history_checksum = hasher.finalize();
+        Ok(())
+    }
+
+    fn decode_command(&self) -> Result<Command, Rejection> {
         postcard::from_bytes(&self.0).map_err(|error| Rejection(format!("cannot decode command: {error}")))
     }
 }
@@ -84,7 +92,7 @@ pub fn create_config() -> Config {
         enable_leader_restore: Some(false),
         // A leader that can send but not receive must fall silent, or it would prevent elections forever.
         quorum_loss_probe_interval: Some(3000),
-        // Lets the leader refill a voter that returns with a shorter log.
+        // Lets the leader refill a voter that returns with a shorter log. The recovery module makes that safe.
         allow_log_reversion: Some(true),
         ..Config::default()
     }

@@ -1,6 +1,7 @@
 //! Carries openraft's messages between voters.
 
 use super::{LogId, Snapshot, SnapshotMeta, Types, Vote};
+use crate::recovery::gate::RecoveryGate;
 use crate::service::Service;
 use anyhow::ensure;
 use bytes::Bytes;
@@ -21,7 +22,7 @@ use std::time::Duration;
 const APPEND_TIMEOUT: Duration = Duration::from_secs(3);
 /// A heartbeat that is lost must not delay the next one past the leader's lease.
 const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(1);
-pub const VOTE_TIMEOUT: Duration = Duration::from_secs(2);
+const VOTE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A message for one identity. A node with a new disk at the same address refuses it.
 #[derive(Serialize, Deserialize)]
@@ -69,6 +70,7 @@ pub fn register_handlers(service: &Arc<Service>, router: &Router) {
     });
     service.register_handler(router, async |service, request: Request<Envelope<RequestVote>>| {
         let RequestVote { request, is_pre_vote } = open_envelope(&service, request.header)?;
+        service.gate.check_candidate(request.last_log_id)?;
         Ok(if is_pre_vote { service.raft.pre_vote(request).await? } else { service.raft.vote(request).await? })
     });
     service.register_handler(router, async |service, request: Request<Envelope<InstallSnapshot>>| {
@@ -82,12 +84,14 @@ pub fn register_handlers(service: &Arc<Service>, router: &Router) {
 
 fn open_envelope<T>(service: &Service, envelope: Envelope<T>) -> anyhow::Result<T> {
     ensure!(envelope.target == service.node.id, "node {} is no longer at {}", envelope.target, service.node.address);
+    service.gate.check_replication()?;
     Ok(envelope.message)
 }
 
 #[derive(Clone)]
 pub struct ClientFactory {
     pub environment: Environment,
+    pub gate: Arc<RecoveryGate>,
 }
 
 impl RaftNetworkFactory<Types> for ClientFactory {
@@ -120,6 +124,7 @@ impl Client {
     }
 
     async fn request_vote(&self, request: VoteRequest<Types>, is_pre_vote: bool) -> CallResult<VoteResponse<Types>> {
+        self.factory.gate.check_candidate(request.last_log_id).map_err(|error| Unreachable::new(&error))?;
         Ok(self.send_message(RequestVote { request, is_pre_vote }, Vec::new(), VOTE_TIMEOUT).await?)
     }
 }

@@ -20,25 +20,36 @@ const MAX_RECENT_COMMAND_COUNT: usize = 2048;
 #[derive(Default)]
 pub struct AppliedState {
     pub state: Arc<ClusterState>,
-    recent_commands: VecDeque<EncodedCommand>,
+    /// Each with the history checksum before it.
+    recent_commands: VecDeque<(u32, EncodedCommand)>,
     recent_bytes: usize,
 }
 
 impl AppliedState {
     /// Returns the accepted commands after `version`, if all of them are still held.
     pub fn list_commands_after(&self, version: u64) -> Option<Vec<EncodedCommand>> {
-        let start = self.recent_commands.len().checked_sub(self.state.version.checked_sub(version)? as usize)?;
-        Some(self.recent_commands.range(start..).cloned().collect())
+        Some(self.recent_commands.range(self.find_index(version)?..).map(|(_, command)| command.clone()).collect())
+    }
+
+    /// Whether a copy with `version` and `history_checksum` is known to have commands that this state lacks.
+    pub fn has_diverged_from(&self, version: u64, history_checksum: u32) -> bool {
+        let get_checksum = |index| self.recent_commands.get(index).map_or(self.state.history_checksum, |entry| entry.0);
+        version > self.state.version
+            || self.find_index(version).is_some_and(|index| get_checksum(index) != history_checksum)
+    }
+
+    fn find_index(&self, version: u64) -> Option<usize> {
+        self.recent_commands.len().checked_sub(self.state.version.checked_sub(version)? as usize)
     }
 
     fn apply_command(&mut self, command: EncodedCommand) -> Result<(), Rejection> {
         let mut state = ClusterState::clone(&self.state);
-        state.apply_command(command.decode_command()?)?;
-        self.state = Arc::new(state);
+        command.apply_to(&mut state)?;
         self.recent_bytes += command.0.len();
-        self.recent_commands.push_back(command);
+        self.recent_commands.push_back((self.state.history_checksum, command));
+        self.state = Arc::new(state);
         while self.recent_commands.len() > MAX_RECENT_COMMAND_COUNT || self.recent_bytes > MAX_COMMAND_BYTES {
-            self.recent_bytes -= self.recent_commands.pop_front().map_or(0, |oldest| oldest.0.len());
+            self.recent_bytes -= self.recent_commands.pop_front().map_or(0, |(_, oldest)| oldest.0.len());
         }
         Ok(())
     }

@@ -13,6 +13,8 @@ use serde::{Deserialize, Serialize};
 pub struct ClusterState {
     /// The number of commands accepted so far. Equal versions have equal content on all nodes.
     pub version: u64,
+    /// The CRC-32 of those commands, which detects a copy that has diverged. Clients see 0.
+    pub history_checksum: u32,
     pub settings: settings::ClusterSettings,
     pub membership: membership::MembershipState,
     pub streams: streams::StreamsState,

@@ -1,4 +1,6 @@
 //! Whole control clusters in one process, on virtual time.
 
 mod membership;
+mod operations;
+mod recovery;
 mod support;

@@ -45,6 +45,8 @@ struct Topology {
     routers: BTreeMap<String, Router>,
     /// Pairs of source and destination address whose messages are dropped.
     blocked_links: BTreeSet<(String, String)>,
+    /// A node that runs, and can connect to others, but refuses their connections.
+    refusing_address: Option<String>,
 }
 
 struct MemoryNetwork {
@@ -72,7 +74,9 @@ impl Network for MemoryNetwork {
             let is_killed =
                 matches!(self.peer, Peer::Node(_)) && !self.topology.lock().routers.contains_key(&self.address);
             self.transmit_message(&self.address, address).await;
-            let router = self.topology.lock().routers.get(address).filter(|_| !is_killed).cloned();
+            let is_refused =
+                address != self.address && self.topology.lock().refusing_address.as_deref() == Some(address);
+            let router = self.topology.lock().routers.get(address).filter(|_| !is_killed && !is_refused).cloned();
             let router = router.ok_or_else(|| RpcError::Unreachable(format!("{address} refused the connection")))?;
             let response = tokio::spawn(router.dispatch_request(self.peer.clone(), method, request)).await.unwrap();
             self.transmit_message(address, &self.address).await;
@@ -80,6 +84,8 @@ impl Network for MemoryNetwork {
         })
     }
 }
+
+pub type DiskImage = Vec<(PathBuf, Vec<u8>)>;
 
 pub struct Cluster {
     directory: TempDir,
@@ -161,12 +167,35 @@ impl Cluster {
         std::fs::remove_dir_all(self.get_directory(index)).unwrap();
     }
 
+    /// Returns the files of a node, for `restore_disk`.
+    pub fn copy_disk(&self, index: usize) -> DiskImage {
+        let paths = self.get_directory(index).read_dir().unwrap().map(|entry| entry.unwrap().path());
+        paths.map(|path| (path.clone(), std::fs::read(path).unwrap())).collect()
+    }
+
+    /// Restarts a node with the files of `image`.
+    pub async fn restore_disk(&mut self, index: usize, image: &DiskImage) {
+        self.kill_nodes([index]).await;
+        self.erase_disk(index);
+        std::fs::create_dir(self.get_directory(index)).unwrap();
+        image.iter().for_each(|(path, content)| std::fs::write(path, content).unwrap());
+        self.start_nodes([index]).await;
+    }
+
+    pub fn create_admin_client(&self) -> ControlClient {
+        self.create_client(Peer::Admin("operator".into()))
+    }
+
     /// Drops the messages for which `is_blocked(source, destination)` holds, and no others.
     pub fn block_links(&self, is_blocked: impl Fn(usize, usize) -> bool) {
         let links = (0..self.seeds.len()).flat_map(|source| (0..self.seeds.len()).map(move |target| (source, target)));
         let links = links.filter(|&(source, target)| source != target && is_blocked(source, target));
         self.topology.lock().blocked_links =
             links.map(|(source, target)| (get_name(source), get_name(target))).collect();
+    }
+
+    pub fn refuse_connections(&self, index: usize) {
+        self.topology.lock().refusing_address = Some(get_name(index));
     }
 
     pub fn find_leader(&self) -> Option<usize> {

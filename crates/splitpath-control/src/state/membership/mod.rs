@@ -19,13 +19,23 @@ pub struct NodeDescriptor {
 }
 
 /// The verdict of the leader's failure detector.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum MemberStatus {
+    #[default]
     Up,
     Down,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// The operator's choice of voters. Members are chosen in this order.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum VoterPriority {
+    Preferred,
+    #[default]
+    Normal,
+    Avoided,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Member {
     pub name: String,
     /// After a disk is replaced, a node with another id answers at this address.
@@ -33,6 +43,11 @@ pub struct Member {
     pub status: MemberStatus,
     /// The operator is about to remove this node: it serves what it holds, but takes no partitions or new data.
     pub is_draining: bool,
+    /// How often the node was marked as down since it was last stable.
+    pub recent_failure_count: u8,
+    /// The node has returned from repeated failures, and takes no partitions until it has stayed up for a while.
+    pub is_suppressed: bool,
+    pub voter_priority: VoterPriority,
 }
 
 impl Member {
@@ -56,6 +71,8 @@ pub struct MembershipState {
     home_assignment: BTreeMap<NodeId, PartitionSet>,
     /// How often a partition has changed its owner since the cluster was created.
     pub moved_partition_count: u64,
+    /// The ids that an operator has removed. They cannot join again.
+    removed_nodes: BTreeSet<NodeId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -63,6 +80,18 @@ pub enum MembershipCommand {
     /// Adds a node or marks it as up. It replaces a member at the same address, or one of the same name that is down.
     Register(NodeDescriptor),
     MarkDown(Vec<NodeId>),
+    EndSuppression(NodeId),
+    ResetFailureCount(NodeId),
+    SetDraining {
+        nodes: Vec<NodeId>,
+        is_draining: bool,
+    },
+    /// Removes nodes that are draining or down.
+    Remove(Vec<NodeId>),
+    ReplaceVoter {
+        former: NodeId,
+        successor: NodeId,
+    },
 }
 
 impl MembershipState {
@@ -101,6 +130,9 @@ impl MembershipState {
         if [&node.name, &node.address].iter().any(|text| !(1..=MAX_NAME_BYTES).contains(&text.len())) {
             return Err(Rejection(format!("a node's name and address must have 1 to {MAX_NAME_BYTES} bytes")));
         }
+        if self.removed_nodes.contains(&node.id) {
+            return Err(Rejection("an operator has removed it; to add it again, empty its data directory".into()));
+        }
         match self.members.iter().find(|(_, member)| member.name == node.name) {
             Some((_, member)) if member.is_up() && member.address != node.address => {
                 Err(Rejection(format!("node name {:?} is in use at {}", node.name, member.address)))
@@ -119,23 +151,53 @@ impl MembershipState {
     fn register_node(&mut self, node: NodeDescriptor) -> Result<(), Rejection> {
         self.check_registration(&node)?;
         let NodeDescriptor { id, name, address } = node;
-        let is_draining = self.members.values().any(|member| member.name == name && member.is_draining);
+        let former = self.members.values().find(|member| member.name == name).cloned().unwrap_or_default();
         if let Some(partitions) = self.find_node(&name).and_then(|former_id| self.home_assignment.remove(&former_id)) {
             self.home_assignment.insert(id, partitions);
         }
         self.members.retain(|_, member| member.name != name && member.address != address);
-        self.members.insert(id, Member { name, address, status: MemberStatus::Up, is_draining });
+        self.members.insert(id, Member { name, address, status: MemberStatus::Up, ..former });
+        Ok(())
+    }
+
+    fn get_member_mut(&mut self, node: NodeId) -> Result<&mut Member, Rejection> {
+        self.members.get_mut(&node).ok_or_else(|| Rejection(format!("node {node} is not a member")))
+    }
+
+    fn set_draining(&mut self, nodes: Vec<NodeId>, is_draining: bool) -> Result<(), Rejection> {
+        for node in nodes {
+            self.get_member_mut(node)?.is_draining = is_draining;
+        }
+        let active_count = self.select_nodes(Member::is_active).count();
+        if is_draining && active_count < 2 {
+            return Err(Rejection(format!(
+                "saving needs 2 nodes that are up and not draining, but {active_count} would be left"
+            )));
+        }
+        Ok(())
+    }
+
+    fn remove_node(&mut self, node: NodeId) -> Result<(), Rejection> {
+        if let Some(member) = self.members.remove(&node).filter(Member::is_active) {
+            return Err(Rejection(format!("node {:?} is up, and must be drained first", member.name)));
+        }
+        self.removed_nodes.insert(node);
         Ok(())
     }
 
     fn update_assignment(&mut self) -> Result<(), Rejection> {
-        let owners = [Member::is_active, Member::is_up]
+        let mut owners = [Member::is_active, Member::is_up]
             .into_iter()
             .map(|predicate| self.select_nodes(predicate).collect::<BTreeSet<_>>())
             .find(|owners| !owners.is_empty())
             .ok_or_else(|| Rejection("no node would be left to own the partitions".into()))?;
         let home_owners = self.select_nodes(|member| !member.is_draining).chain(owners.iter().copied()).collect();
         self.home_assignment = assignment::assign_partitions(&self.home_assignment, &home_owners, &BTreeMap::new());
+        // If most nodes have failed repeatedly, the cause is common to them, and the rest could not bear the load.
+        let stable_owners = &owners - &self.select_nodes(|member| member.is_suppressed).collect();
+        if 2 * stable_owners.len() >= owners.len() {
+            owners = stable_owners;
+        }
         let next = assignment::assign_partitions(&self.assignment, &owners, &self.home_assignment);
         self.moved_partition_count += assignment::count_moved_partitions(&self.assignment, &next) as u64;
         self.assignment = next;
@@ -149,8 +211,28 @@ pub(crate) fn apply(state: &mut ClusterState, command: MembershipCommand) -> Res
         MembershipCommand::Register(node) => membership.register_node(node)?,
         MembershipCommand::MarkDown(nodes) => {
             for node in nodes {
-                membership.members.entry(node).and_modify(|member| member.status = MemberStatus::Down);
+                if let Some(member) = membership.members.get_mut(&node).filter(|member| member.is_up()) {
+                    member.status = MemberStatus::Down;
+                    member.is_suppressed = member.recent_failure_count > 0;
+                    member.recent_failure_count = member.recent_failure_count.saturating_add(1);
+                }
             }
+        }
+        MembershipCommand::EndSuppression(node) => membership.get_member_mut(node)?.is_suppressed = false,
+        MembershipCommand::ResetFailureCount(node) => membership.get_member_mut(node)?.recent_failure_count = 0,
+        MembershipCommand::SetDraining { nodes, is_draining } => membership.set_draining(nodes, is_draining)?,
+        MembershipCommand::Remove(nodes) => nodes.into_iter().try_for_each(|node| membership.remove_node(node))?,
+        MembershipCommand::ReplaceVoter { former, successor } => {
+            // Only the latest former voter is avoided, so that it is the one that the successor displaces.
+            for member in membership.members.values_mut() {
+                member.voter_priority = member.voter_priority.min(VoterPriority::Normal);
+            }
+            membership.get_member_mut(former)?.voter_priority = VoterPriority::Avoided;
+            let member = membership.get_member_mut(successor)?;
+            if !member.is_active() || member.is_suppressed {
+                return Err(Rejection(format!("node {:?} is down, draining or flapping", member.name)));
+            }
+            member.voter_priority = VoterPriority::Preferred;
         }
     }
     membership.update_assignment()

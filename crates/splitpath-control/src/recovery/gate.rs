@@ -1,0 +1,63 @@
+//! Keeps a voter that may have an old disk out of Raft's decisions.
+
+use crate::raft::LogId;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+#[derive(Debug, thiserror::Error)]
+#[error("the voter is recovering after a restart")]
+pub struct RecoveringError;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    Recovering,
+    /// The voter supports no candidate, itself included, whose log ends before `floor`.
+    Recovered {
+        floor: Option<LogId>,
+    },
+}
+
+pub struct RecoveryGate {
+    phase: Mutex<Phase>,
+    /// Notified whenever a message is refused.
+    pub(super) refusal: Notify,
+}
+
+impl RecoveryGate {
+    /// A new identity has promised nothing, so it needs no recovery.
+    pub fn new(is_new_identity: bool) -> Self {
+        let phase = if is_new_identity { Phase::Recovered { floor: None } } else { Phase::Recovering };
+        Self { phase: phase.into(), refusal: Notify::new() }
+    }
+
+    pub fn is_recovering(&self) -> bool {
+        *self.phase.lock() == Phase::Recovering
+    }
+
+    /// Fails unless this node may accept a message from a leader.
+    pub fn check_replication(&self) -> Result<(), RecoveringError> {
+        self.refuse_unless(!self.is_recovering())
+    }
+
+    /// Fails unless this node may vote for, or be, a candidate whose log ends at `last_log_id`.
+    pub fn check_candidate(&self, last_log_id: Option<LogId>) -> Result<(), RecoveringError> {
+        self.refuse_unless(matches!(*self.phase.lock(), Phase::Recovered { floor } if last_log_id >= floor))
+    }
+
+    /// Ends the recovery. Every survey gives a sufficient floor, so the lowest one is kept.
+    pub(super) fn lower_floor(&self, floor: Option<LogId>) {
+        let mut phase = self.phase.lock();
+        *phase = match *phase {
+            Phase::Recovering => Phase::Recovered { floor },
+            Phase::Recovered { floor: previous } => Phase::Recovered { floor: floor.min(previous) },
+        };
+    }
+
+    fn refuse_unless(&self, is_allowed: bool) -> Result<(), RecoveringError> {
+        if is_allowed {
+            return Ok(());
+        }
+        self.refusal.notify_one();
+        Err(RecoveringError)
+    }
+}

@@ -1,0 +1,188 @@
+//! Makes a restarted voter safe although its disk may be an old copy. See journal/voter-recovery.md.
+//!
+//! Before it votes or accepts entries, the voter surveys enough other voters to intersect every majority. It adopts
+//! their highest vote, and supports no candidate whose log is behind their most advanced one.
+//!
+//! A leader or candidate that did not answer may still hold an acknowledgement or a vote that this node has
+//! forgotten, and could complete a majority with it later. So unless all voters answer, the survey is repeated as a
+//! *fence*: each voter first adopts a higher term, after which that majority can no longer form.
+
+pub mod force;
+pub mod gate;
+pub mod survey;
+
+use crate::leader::voters::MAX_VOTER_COUNT;
+use crate::raft::{LogId, Vote};
+use crate::service::Service;
+use anyhow::{Result, ensure};
+use openraft::async_runtime::WatchReceiver;
+use openraft::raft::VoteRequest;
+use serde::{Deserialize, Serialize};
+use splitpath_record::NodeId;
+use splitpath_runtime::{Request, Router};
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+use survey::{ReadVoterState, Survey, VoterState};
+use tokio::time::{Instant, sleep};
+
+/// The candidate of a vote that only raises the term. No node has this id.
+const NO_CANDIDATE: NodeId = 0;
+/// How far a fence raises the term. An unreachable candidate is ahead of the voters only by the number of
+/// consecutive campaigns in which it won the pre-vote and then lost all of its vote requests.
+const FENCE_TERM_STEP: u64 = 1000;
+/// How long to wait for all voters before a fence, which costs an election.
+const FENCE_DELAY: Duration = Duration::from_millis(1500);
+const FENCE_TIMEOUT: Duration = Duration::from_secs(3);
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(50);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// Makes the listed voters adopt `term` before they report their state.
+#[derive(Serialize, Deserialize)]
+struct Fence {
+    voters: BTreeSet<NodeId>,
+    term: u64,
+}
+
+crate::protocol::declare_rpcs! {
+    120, Read, ReadVoterState => VoterState;
+    121, Node, Fence => VoterState;
+    122, Admin, force::ForceVoters => ();
+}
+
+pub fn register_handlers(service: &Arc<Service>, router: &Router) {
+    service.register_handler(router, async |service, _: Request<ReadVoterState>| read_voter_state(&service).await);
+    service.register_handler(router, async |service, request: Request<Fence>| {
+        ensure!(request.header.voters.contains(&service.node.id), "this node is not one of the fenced voters");
+        adopt_vote(&service, Vote::new(request.header.term, NO_CANDIDATE)).await?;
+        read_voter_state(&service).await
+    });
+    service.register_handler(router, async |service, request: Request<force::ForceVoters>| {
+        force::append_configuration(&service, request.header).await
+    });
+}
+
+async fn read_voter_state(service: &Service) -> Result<VoterState> {
+    let (node, cluster_id) = (service.node.clone(), service.identity.lock().cluster_id);
+    let (is_recovering, has_leader) = (service.gate.is_recovering(), service.leader.borrow().is_some());
+    let state = service.raft.with_raft_state(move |state| VoterState {
+        node,
+        cluster_id,
+        vote: *state.vote_ref(),
+        last_log_id: state.log_ids.last().copied(),
+        group: state.membership_state.effective().membership().clone(),
+        is_recovering,
+        has_leader,
+    });
+    Ok(state.await?)
+}
+
+/// Durably raises the local vote to at least `vote`, whatever the local log and the current leader's lease.
+async fn adopt_vote(service: &Service, vote: Vote) -> Result<()> {
+    let last_log_id = Some(LogId::new(Vote::new(u64::MAX, NO_CANDIDATE).leader_id, 0));
+    loop {
+        let current = service.raft.with_raft_state(|state| *state.vote_ref()).await?;
+        if current.leader_id >= vote.leader_id {
+            return Ok(());
+        }
+        service.raft.vote(VoteRequest { vote, last_log_id, leadership_transfer_from: Some(current) }).await?;
+    }
+}
+
+/// Opens the gate. A node without a log recovers only once Raft needs it.
+pub async fn run_recovery(service: &Service) -> Result<()> {
+    if !service.gate.is_recovering() {
+        return Ok(());
+    }
+    if !service.raft.is_initialized().await? {
+        service.gate.refusal.notified().await;
+    }
+    let mut recovery = Recovery { service, has_fenced: false };
+    let floor = recovery.establish_floor().await?;
+    if service.raft.voter_ids().eq([service.node.id]) {
+        // A sole voter elects itself without any message that the gate could refuse.
+        service.raft.data_metrics().wait_until(|metrics| metrics.last_log >= floor).await?;
+    }
+    service.raft.runtime_config().elect(true);
+    loop {
+        // The floor can be an uncommitted entry that was lost with its only holder, and would block all elections.
+        service.gate.refusal.notified().await;
+        sleep(MAX_RETRY_DELAY).await;
+        if service.leader.borrow().is_none() && read_voter_state(service).await?.last_log_id < floor {
+            recovery.establish_floor().await?;
+        }
+    }
+}
+
+struct Recovery<'a> {
+    service: &'a Service,
+    has_fenced: bool,
+}
+
+impl Recovery<'_> {
+    async fn establish_floor(&mut self) -> Result<Option<LogId>> {
+        let (service, start) = (self.service, Instant::now());
+        let survey = loop {
+            if let Some(survey) = self.collect_sufficient_survey(start).await? {
+                break survey;
+            }
+            sleep((start.elapsed() / 10).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY)).await;
+        };
+        let highest = survey.find_highest_vote().leader_id;
+        if highest > read_voter_state(service).await?.vote.leader_id {
+            // A forgotten campaign or term of this node's own is skipped, not resumed.
+            let is_own = highest.node_id == service.node.id;
+            let (term, candidate) =
+                if is_own { (highest.term + 1, NO_CANDIDATE) } else { (highest.term, highest.node_id) };
+            adopt_vote(service, Vote::new(term, candidate)).await?;
+        }
+        let floor = survey.find_most_advanced().and_then(|state| state.last_log_id);
+        service.gate.lower_floor(floor);
+        Ok(floor)
+    }
+
+    /// Returns `None` if too few voters answer.
+    async fn collect_sufficient_survey(&mut self, start: Instant) -> Result<Option<Survey>> {
+        let (service, own_id) = (self.service, self.service.node.id);
+        let local = read_voter_state(service).await?;
+        let mut addresses: BTreeSet<_> = local.group.nodes().map(|(_, node)| node.addr.clone()).collect();
+        addresses.insert(local.node.address);
+        addresses.extend(service.locator.list_addresses().into_iter().take(MAX_VOTER_COUNT));
+        if start.elapsed() >= FENCE_DELAY {
+            addresses.extend(service.config.seeds.iter().cloned());
+        }
+        let survey = Survey::collect(&service.environment, addresses, local.cluster_id).await;
+
+        if survey.find_most_advanced().is_none() {
+            let is_unused = |seed: &String| {
+                survey.0.values().any(|state| state.node.address == *seed && state.cluster_id.is_none())
+            };
+            return Ok(service.config.seeds.iter().all(is_unused).then_some(survey));
+        }
+        let missing_addresses = survey.list_missing_addresses();
+        if !survey.intersects_every_majority(own_id) {
+            if start.elapsed() >= FENCE_DELAY {
+                tracing::warn!("this node cannot vote until more of the voters at {missing_addresses:?} answer");
+            }
+            return Ok(None);
+        }
+        // A leader that is removing itself from the voters still counts acknowledgements.
+        let highest = survey.find_highest_vote().leader_id;
+        let has_leader_answered = highest.node_id == NO_CANDIDATE || survey.0.contains_key(&highest.node_id);
+        let voters = survey.list_voters();
+        if missing_addresses.is_empty() && has_leader_answered || self.has_fenced || !voters.contains_key(&own_id) {
+            return Ok(Some(survey));
+        }
+        if start.elapsed() < FENCE_DELAY {
+            return Ok(None);
+        }
+
+        tracing::info!("starting a new term, because the voters at {missing_addresses:?} do not answer");
+        let (voters, addresses): (_, Vec<_>) = voters.into_iter().filter(|(id, _)| survey.0.contains_key(id)).unzip();
+        let fence = Fence { voters, term: highest.term + FENCE_TERM_STEP };
+        let states = service.broadcast_request(&addresses, &fence, FENCE_TIMEOUT).await;
+        let survey = Survey(states.into_iter().map(|state| (state.node.id, state)).collect());
+        self.has_fenced = survey.intersects_every_majority(own_id);
+        Ok(self.has_fenced.then_some(survey))
+    }
+}

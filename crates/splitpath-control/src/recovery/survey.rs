@@ -1,0 +1,84 @@
+//! Asks the voters for their term and last log id. They answer without a leader, and while they recover.
+
+use crate::NodeDescriptor;
+use crate::raft::{LogId, Vote};
+use openraft::{BasicNode, Membership};
+use serde::{Deserialize, Serialize};
+use splitpath_record::NodeId;
+use splitpath_runtime::Environment;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+const SURVEY_TIMEOUT: Duration = Duration::from_millis(1500);
+
+#[derive(Serialize, Deserialize)]
+pub struct ReadVoterState;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct VoterState {
+    pub node: NodeDescriptor,
+    pub cluster_id: Option<u64>,
+    pub vote: Vote,
+    pub last_log_id: Option<LogId>,
+    /// The latest configuration in the node's log.
+    pub group: Membership<NodeId, BasicNode>,
+    pub is_recovering: bool,
+    pub has_leader: bool,
+}
+
+/// The responses of the nodes that answered.
+#[derive(Default)]
+pub struct Survey(pub BTreeMap<NodeId, VoterState>);
+
+impl Survey {
+    /// Asks `addresses`, and then the voters that the most advanced log names. Ignores nodes of other clusters.
+    pub async fn collect(
+        environment: &Environment,
+        mut addresses: BTreeSet<String>,
+        mut cluster_id: Option<u64>,
+    ) -> Self {
+        let (mut survey, mut asked) = (Self::default(), BTreeSet::new());
+        while !addresses.is_empty() {
+            let calls = addresses.iter().map(|address| environment.call(address, &ReadVoterState, SURVEY_TIMEOUT));
+            for state in futures::future::join_all(calls).await.into_iter().flatten() {
+                cluster_id = cluster_id.or(state.cluster_id);
+                if state.cluster_id.is_none() || state.cluster_id == cluster_id {
+                    survey.0.insert(state.node.id, state);
+                }
+            }
+            asked.append(&mut addresses);
+            addresses.extend(survey.list_voters().into_values().filter(|address| !asked.contains(address)));
+        }
+        survey
+    }
+
+    pub fn find_most_advanced(&self) -> Option<&VoterState> {
+        self.0.values().filter(|state| state.last_log_id.is_some()).max_by_key(|state| state.last_log_id)
+    }
+
+    pub fn find_highest_vote(&self) -> Vote {
+        self.0.values().map(|state| state.vote).max_by_key(|vote| vote.leader_id).unwrap_or(Vote::new(0, 0))
+    }
+
+    /// Returns the voters that the most advanced log names, with their addresses.
+    pub fn list_voters(&self) -> BTreeMap<NodeId, String> {
+        let Some(VoterState { group, .. }) = self.find_most_advanced() else { return BTreeMap::new() };
+        let find_address = |id| self.0.get(&id).map(|state| &state.node.address).or(Some(&group.get_node(&id)?.addr));
+        group.voter_ids().filter_map(|id| Some((id, find_address(id)?.clone()))).collect()
+    }
+
+    /// Returns the addresses of the voters that did not answer.
+    pub fn list_missing_addresses(&self) -> Vec<String> {
+        self.list_voters().into_iter().filter(|(id, _)| !self.0.contains_key(id)).map(|(_, address)| address).collect()
+    }
+
+    /// Whether every majority includes a voter other than `excluded` that answered: n - majority + 1 such voters.
+    pub fn intersects_every_majority(&self, excluded: NodeId) -> bool {
+        self.find_most_advanced().is_some_and(|state| {
+            state.group.get_joint_config().iter().all(|voters| {
+                let unknown_count = voters.iter().filter(|&&id| id == excluded || !self.0.contains_key(&id)).count();
+                unknown_count <= voters.len() / 2 || voters.iter().eq([&excluded])
+            })
+        })
+    }
+}

@@ -1,0 +1,60 @@
+//! The operator's membership commands, and flap damping.
+
+use crate::support::Cluster;
+use splitpath_control::{Command, ControlError, MembershipCommand};
+use std::time::Duration;
+use tokio::time::sleep;
+
+async fn propose_change(cluster: &Cluster, command: MembershipCommand) -> Result<(), ControlError> {
+    cluster.create_admin_client().propose(Command::Membership(command)).await?;
+    sleep(Duration::from_secs(3)).await;
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn leader_is_drained_and_removed_but_two_nodes_must_remain() {
+    let cluster = Cluster::start(3).await;
+    let node = cluster.nodes[&0].node_id();
+    assert!(cluster.nodes[&0].is_leader());
+    let error = propose_change(&cluster, MembershipCommand::Remove(vec![node])).await.unwrap_err();
+    assert!(error.to_string().contains("drained first"));
+
+    propose_change(&cluster, MembershipCommand::SetDraining { nodes: vec![node], is_draining: true }).await.unwrap();
+    assert!(!cluster.get_state().membership.assignment.contains_key(&node));
+    assert!(!cluster.create_admin_client().fetch_voters().await.unwrap().voters.contains(&node));
+    propose_change(&cluster, MembershipCommand::Remove(vec![node])).await.unwrap();
+    assert!(cluster.nodes[&0].wait_for_failure().await.to_string().contains("removed"));
+
+    let command = MembershipCommand::SetDraining { nodes: vec![cluster.nodes[&1].node_id()], is_draining: true };
+    assert!(propose_change(&cluster, command).await.unwrap_err().to_string().contains("needs 2 nodes"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn operator_replaces_each_voter() {
+    let cluster = Cluster::start(7).await;
+    let client = cluster.create_admin_client();
+    for index in 0..7 {
+        let [former, successor] = [index, (index + 5) % 7].map(|index| cluster.nodes[&index].node_id());
+        let expected = &client.fetch_voters().await.unwrap().voters ^ &[former, successor].into();
+        propose_change(&cluster, MembershipCommand::ReplaceVoter { former, successor }).await.unwrap();
+        assert_eq!(client.fetch_voters().await.unwrap().voters, expected);
+    }
+    assert_eq!(cluster.get_state().membership.moved_partition_count, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn flapping_node_moves_its_partitions_only_four_times() {
+    let cluster = Cluster::start(8).await;
+    let assignment = cluster.get_state().membership.assignment.clone();
+    for _ in 0..20 {
+        cluster.block_links(|source, _| source == 3);
+        sleep(Duration::from_secs(10)).await;
+        cluster.block_links(|_, _| false);
+        sleep(Duration::from_secs(20)).await;
+    }
+    assert_eq!(cluster.get_state().membership.moved_partition_count, 3 * 512);
+    sleep(Duration::from_secs(600)).await;
+    let membership = &cluster.get_state().membership;
+    assert_eq!((&membership.assignment, membership.moved_partition_count), (&assignment, 4 * 512));
+    assert!(membership.members.values().all(|member| member.recent_failure_count == 0));
+}

@@ -1,0 +1,184 @@
+//! Voters that return with an old disk, and the operator's override.
+
+use crate::support::{Cluster, create_empty_command};
+use splitpath_control::QuorumDiagnosis;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::time::Duration;
+use tokio::time::{sleep, timeout};
+
+#[tokio::test(start_paused = true)]
+async fn old_disk_does_not_elect_a_voter_that_missed_commits() {
+    for reaches_leader_at_start in [false, true] {
+        let mut cluster = Cluster::start(3).await;
+        let image = cluster.copy_disk(1);
+        cluster.block_links(|source, target| source + target == 2);
+        let version = cluster.commit_commands(0, 10).await;
+        // The former leader has no quorum from here on, and in its silent phases replicates nothing.
+        cluster.block_links(|source, target| source == 0 || target == 0);
+        sleep(Duration::from_secs(2)).await;
+        if reaches_leader_at_start {
+            cluster.block_links(|source, target| source + target == 2);
+        }
+        cluster.restore_disk(1, &image).await;
+        sleep(Duration::from_millis(20)).await;
+        cluster.block_links(|source, target| source == 0 || target == 0);
+
+        sleep(Duration::from_secs(20)).await;
+        assert!(cluster.create_admin_client().fetch_state().await.is_err(), "a leader lacks committed commands");
+        cluster.block_links(|_, _| false);
+        cluster.wait_until_healthy().await;
+        assert!(cluster.nodes[&2].fetch_state().await.unwrap().version >= version);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn old_disk_does_not_follow_a_deposed_leader() {
+    let mut cluster = Cluster::start(5).await;
+    let image = cluster.copy_disk(2);
+    cluster.block_links(|source, target| (source < 2) != (target < 2));
+    sleep(Duration::from_secs(10)).await;
+    let version = cluster.commit_commands(3, 10).await;
+    cluster.block_links(|source, target| (source < 3) != (target < 3));
+    cluster.restore_disk(2, &image).await;
+    sleep(Duration::from_secs(20)).await;
+    assert!(cluster.nodes[&0].propose(create_empty_command()).await.is_err());
+    cluster.block_links(|_, _| false);
+    cluster.wait_until_healthy().await;
+    assert!(cluster.nodes[&0].fetch_state().await.unwrap().version >= version);
+}
+
+#[tokio::test(start_paused = true)]
+async fn forgotten_acknowledgement_does_not_complete_a_lost_commit() {
+    let mut cluster = Cluster::start(5).await;
+    let connect_only = async |cluster: &Cluster, nodes: &[usize]| {
+        cluster.block_links(|source, target| !nodes.contains(&source) || !nodes.contains(&target));
+        sleep(Duration::from_millis(100)).await;
+    };
+    let image = cluster.copy_disk(1);
+    // Only node 1 acknowledges the command. It then forgets it, and surveys the three voters that lack it.
+    cluster.refuse_connections(2);
+    connect_only(&cluster, &[0, 1, 2]).await;
+    let leader = cluster.nodes[&0].clone();
+    let proposal = tokio::spawn(async move { leader.propose(create_empty_command()).await });
+    sleep(Duration::from_millis(20)).await;
+    cluster.refuse_connections(0);
+
+    cluster.block_links(|source, target| source == 0 && target != 2);
+    cluster.restore_disk(1, &image).await;
+    sleep(Duration::from_millis(20)).await;
+    // Node 2 gives the leader a majority, together with the forgotten acknowledgement.
+    connect_only(&cluster, &[0, 2]).await;
+    proposal.await.unwrap().unwrap();
+
+    connect_only(&cluster, &[1, 3, 4]).await;
+    sleep(Duration::from_secs(20)).await;
+    assert!(cluster.nodes[&3].fetch_state().await.is_err(), "a leader lacks the committed command");
+    connect_only(&cluster, &[1, 2, 3, 4]).await;
+    assert!(cluster.nodes[&2].fetch_state().await.unwrap().version >= 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn whole_cluster_restarts_with_an_old_disk_and_without_one_voter() {
+    for node_count in [4, 5, 9] {
+        let mut cluster = Cluster::start(node_count).await;
+        let image = cluster.copy_disk(1);
+        let version = cluster.commit_commands(0, 10).await;
+        cluster.kill_nodes((0..node_count).filter(|&index| index != 1)).await;
+        cluster.restore_disk(1, &image).await;
+        cluster.start_nodes(2..node_count).await;
+        cluster.wait_until_healthy().await;
+        assert_eq!(cluster.get_state().version, version + 1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn seeds_that_restart_before_the_cluster_exists_still_create_it() {
+    let mut cluster = Cluster::new(7, 0);
+    cluster.start_nodes(0..6).await;
+    sleep(Duration::from_secs(1)).await;
+    cluster.kill_nodes(0..6).await;
+    cluster.start_nodes(0..7).await;
+    cluster.wait_until_healthy().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn override_releases_voters_that_cannot_prove_their_disks_current() {
+    let mut cluster = Cluster::start(3).await;
+    let client = cluster.create_admin_client();
+    let version = cluster.commit_commands(0, 10).await;
+    assert!(QuorumDiagnosis::fetch(&client).await.force_voters(&client).await.is_err());
+    cluster.kill_nodes(0..3).await;
+    cluster.start_nodes(1..3).await;
+    assert!(client.fetch_state().await.is_err());
+
+    let diagnosis = QuorumDiagnosis::fetch(&client).await;
+    for text in ["2 of 3 voters", "old disk", "[\"node-0\"]", "force-quorum"] {
+        assert!(diagnosis.to_string().contains(text), "{diagnosis}");
+    }
+    diagnosis.force_voters(&client).await.unwrap();
+    cluster.wait_until_healthy().await;
+    assert_eq!(cluster.get_state().version, version + 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn override_after_a_lost_majority_stops_nodes_that_saw_lost_commands() {
+    let mut cluster = Cluster::start(7).await;
+    let client = cluster.create_admin_client();
+    cluster.block_links(|source, target| [4, 5].contains(&source) != [4, 5].contains(&target));
+    cluster.commit_commands(6, 1).await;
+    cluster.kill_nodes(0..4).await;
+    sleep(Duration::from_secs(10)).await;
+    cluster.block_links(|_, _| false);
+
+    QuorumDiagnosis::fetch(&client).await.force_voters(&client).await.unwrap();
+    assert!(cluster.nodes[&6].wait_for_failure().await.to_string().contains("must be restarted"));
+    cluster.kill_nodes([6]).await;
+    cluster.start_nodes([6]).await;
+    cluster.wait_until_healthy().await;
+    sleep(Duration::from_secs(30)).await;
+    assert_eq!(client.fetch_voters().await.unwrap().voters.len(), 3);
+}
+
+/// Random links are cut while one voter after another loses its latest writes.
+#[tokio::test(start_paused = true)]
+async fn random_old_disks_and_partitions_lose_no_commit() {
+    let seed_count = std::env::var("SPLITPATH_SEED_COUNT").map_or(5, |count| count.parse().unwrap());
+    for seed in 0..seed_count {
+        let node_count = 3 + seed as usize % 5;
+        let mut cluster = Cluster::new(node_count, seed);
+        cluster.start_nodes(0..node_count).await;
+        let client = cluster.create_admin_client();
+        let writer = tokio::spawn(async move {
+            let mut expected_version = 0;
+            loop {
+                expected_version += u64::from(client.propose(create_empty_command()).await.is_ok());
+                if let Ok(state) = client.fetch_state().await {
+                    assert!(state.version >= expected_version, "seed {seed} lost a commit");
+                    expected_version = state.version;
+                }
+                sleep(Duration::from_millis(500)).await;
+            }
+        });
+        for round in 0..5 {
+            cluster.wait_until_healthy().await;
+            sleep(Duration::from_secs(5)).await;
+            let draw_number = |key: [usize; 2]| BuildHasherDefault::<DefaultHasher>::new().hash_one((seed, round, key));
+            let restored = draw_number([0, 0]) as usize % node_count;
+            let image = cluster.copy_disk(restored);
+            for phase in 1..4 {
+                cluster
+                    .block_links(|source, target| draw_number([phase, source]) % 2 != draw_number([phase, target]) % 2);
+                if phase == 2 {
+                    cluster.restore_disk(restored, &image).await;
+                }
+                sleep(Duration::from_millis(draw_number([0, phase]) % 15_000)).await;
+            }
+            cluster.block_links(|_, _| false);
+        }
+        cluster.wait_until_healthy().await;
+        let abort_handle = writer.abort_handle();
+        assert!(timeout(Duration::from_secs(20), writer).await.is_err(), "seed {seed} lost a commit");
+        abort_handle.abort();
+        cluster.kill_nodes(0..node_count).await;
+    }
+}
