@@ -1,5 +1,6 @@
 //! Immutable files named by the BLAKE3 digest of their content.
 
+use crate::expiry::remove_file_if_present;
 use crate::reader::read_extent;
 use anyhow::{Context, Result};
 use bytes::Bytes;
@@ -19,15 +20,29 @@ pub struct BlobStore {
     environment: Environment,
     directory: Arc<PathBuf>,
     min_direct_io_bytes: u64,
-    /// The length of each synced blob.
-    lengths: Arc<Mutex<BTreeMap<Digest, u64>>>,
+    files: Arc<Mutex<BTreeMap<Digest, BlobFile>>>,
+    /// Held during a rename or a removal, so that a removal never takes a newer write of the same blob.
+    name_lock: Arc<Mutex<()>>,
+}
+
+/// A synced blob.
+struct BlobFile {
+    length: u64,
+    /// The latest read, if any, succeeded.
+    is_readable: bool,
 }
 
 impl BlobStore {
     /// Opens or creates the store in `directory`, and removes the files of interrupted writes.
     /// Blobs of at least `min_direct_io_bytes` bypass the page cache.
     pub async fn open(environment: Environment, directory: PathBuf, min_direct_io_bytes: u64) -> Result<Self> {
-        let store = Self { environment, directory: directory.into(), min_direct_io_bytes, lengths: Arc::default() };
+        let store = Self {
+            environment,
+            directory: directory.into(),
+            min_direct_io_bytes,
+            files: Arc::default(),
+            name_lock: Arc::default(),
+        };
         let result = store.run_blocking(Self::load_directory).await;
         result.with_context(|| format!("cannot open the blobs in {}", store.directory.display()))?;
         Ok(store)
@@ -39,7 +54,8 @@ impl BlobStore {
         for name in disk.list_directory(&self.directory)? {
             let path = self.directory.join(&name);
             if let Ok(digest) = name.parse() {
-                self.lengths.lock().insert(digest, disk.open_file(&path, OpenMode::Existing)?.get_length()?);
+                let length = disk.open_file(&path, OpenMode::Existing)?.get_length()?;
+                self.files.lock().insert(digest, BlobFile { length, is_readable: true });
             } else if name.ends_with(TEMPORARY_SUFFIX) {
                 disk.remove_file(&path)?;
             }
@@ -62,36 +78,58 @@ impl BlobStore {
             };
             result
                 .and_then(|()| file.sync_data())
-                .and_then(|()| disk.rename_file(&temporary_path, &store.get_path(digest)))
+                .and_then(|()| {
+                    let _names = store.name_lock.lock();
+                    disk.rename_file(&temporary_path, &store.get_path(digest))
+                })
                 .inspect_err(|_| drop(disk.remove_file(&temporary_path)))?;
             disk.sync_directory(&store.directory)?;
-            store.lengths.lock().insert(digest, length);
+            store.files.lock().insert(digest, BlobFile { length, is_readable: true });
             Ok(())
         });
         result.await.with_context(|| format!("cannot write {}", self.get_path(digest).display()))
     }
 
-    /// Returns the verified content, or `None` if this node has no intact copy. A damaged copy is removed.
-    pub async fn read_blob(&self, digest: Digest) -> Result<Option<Bytes>> {
-        if !self.lengths.lock().contains_key(&digest) {
-            return Ok(None);
-        }
+    /// Returns the verified content. After a failure, the blob is not listed as readable until a read or write succeeds.
+    pub async fn read_blob(&self, digest: Digest) -> Result<Bytes> {
+        anyhow::ensure!(self.files.lock().contains_key(&digest), "the node has no copy");
         let result = self.run_blocking(move |store| {
-            let path = store.get_path(digest);
-            let file = store.environment.disk.open_file(&path, OpenMode::Existing);
-            match file.and_then(|file| read_extent(&*file, 0..file.get_length()?, store.min_direct_io_bytes)) {
-                Ok(content) if Digest::from_content(&content) == digest => return Ok(Some(content)),
-                Ok(_) => {
-                    tracing::warn!(path = %path.display(), "removing a blob that does not match its digest");
-                    store.environment.disk.remove_file(&path)?;
-                }
-                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
-                Err(error) => return Err(error),
-            }
-            store.lengths.lock().remove(&digest);
-            Ok(None)
+            let file = store.environment.disk.open_file(&store.get_path(digest), OpenMode::Existing)?;
+            let content = read_extent(&*file, 0..file.get_length()?, store.min_direct_io_bytes)?;
+            let is_intact = Digest::from_content(&content) == digest;
+            is_intact.then_some(content).ok_or_else(|| io::Error::other("the content does not match the digest"))
         });
-        result.await.with_context(|| format!("cannot read {}", self.get_path(digest).display()))
+        let result = result.await;
+        self.files.lock().entry(digest).and_modify(|file| file.is_readable = result.is_ok());
+        result.with_context(|| format!("cannot read {}", self.get_path(digest).display()))
+    }
+
+    /// Returns each blob, and whether it is readable as far as is known.
+    pub fn list_blobs(&self) -> Vec<(Digest, bool)> {
+        self.files.lock().iter().map(|(digest, file)| (*digest, file.is_readable)).collect()
+    }
+
+    pub fn get_disk_bytes(&self) -> u64 {
+        self.files.lock().values().map(|file| file.length).sum()
+    }
+
+    /// Removes each of `digests` for which `is_unused` holds. A write that starts after that check is not affected.
+    pub async fn remove_blobs(
+        &self,
+        digests: Vec<Digest>,
+        is_unused: impl Fn(Digest) -> bool + Send + 'static,
+    ) -> Result<()> {
+        let result = self.run_blocking(move |store| {
+            for digest in digests {
+                let _names = store.name_lock.lock();
+                if is_unused(digest) {
+                    remove_file_if_present(&*store.environment.disk, &store.get_path(digest))?;
+                    store.files.lock().remove(&digest);
+                }
+            }
+            store.environment.disk.sync_directory(&store.directory)
+        });
+        result.await.with_context(|| format!("cannot remove blobs from {}", self.directory.display()))
     }
 
     fn get_path(&self, digest: Digest) -> PathBuf {

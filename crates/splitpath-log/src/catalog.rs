@@ -2,11 +2,11 @@
 
 use crate::frame::{Entry, FrameBounds};
 use crate::index::{SegmentIndex, SegmentSummary, StreamSummary};
-use crate::inventory::{Inventory, StreamInventory};
+use crate::inventory::StreamInventory;
 use crate::segment::SegmentId;
 use splitpath_record::time::SLICE_MS;
 use splitpath_record::{SavedPrefix, SequenceSet, StreamId};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use tokio::sync::watch;
 
 pub(crate) enum Segment {
@@ -14,13 +14,18 @@ pub(crate) enum Segment {
     IndexInMemory(Box<SegmentIndex>),
     IndexOnDisk {
         length: u64,
+        index_bytes: u64,
         streams: Vec<(StreamId, StreamSummary)>,
     },
 }
 
 impl Segment {
-    pub fn from_summary(summary: &SegmentSummary) -> Self {
-        Self::IndexOnDisk { length: summary.length, streams: summary.streams.clone().into_iter().collect() }
+    pub fn from_summary(summary: &SegmentSummary, index_bytes: u64) -> Self {
+        Self::IndexOnDisk {
+            length: summary.length,
+            index_bytes,
+            streams: summary.streams.clone().into_iter().collect(),
+        }
     }
 
     /// Returns the end offset of the last synced frame.
@@ -29,6 +34,37 @@ impl Segment {
             Self::IndexInMemory(index) => index.summary.length,
             Self::IndexOnDisk { length, .. } => *length,
         }
+    }
+
+    /// Returns the size of the segment's files.
+    pub fn get_disk_bytes(&self) -> u64 {
+        self.get_length() + if let Self::IndexOnDisk { index_bytes, .. } = self { *index_bytes } else { 0 }
+    }
+
+    pub fn list_held(&self) -> Vec<(StreamId, SequenceSet)> {
+        let streams = self.list_streams().filter(|(_, summary)| !summary.held.is_empty());
+        streams.map(|(stream, summary)| (*stream, summary.held.clone())).collect()
+    }
+
+    /// Forgets the batches in `removed`, and returns whether the segment had any.
+    fn remove_batches(&mut self, removed: &BTreeMap<StreamId, SequenceSet>) -> bool {
+        let mut is_changed = false;
+        let mut shrink_summary = |stream: &StreamId, summary: &mut StreamSummary| {
+            if let Some(sequences) = removed.get(stream).filter(|sequences| !summary.held.is_disjoint(sequences)) {
+                summary.held = summary.held.difference(sequences);
+                summary.late = summary.late.difference(sequences);
+                is_changed = true;
+            }
+        };
+        match self {
+            Self::IndexInMemory(index) => {
+                index.summary.streams.iter_mut().for_each(|entry| shrink_summary(entry.0, entry.1))
+            }
+            Self::IndexOnDisk { streams, .. } => {
+                streams.iter_mut().for_each(|(stream, summary)| shrink_summary(stream, summary))
+            }
+        }
+        is_changed
     }
 
     pub fn list_streams(&self) -> impl Iterator<Item = (&StreamId, &StreamSummary)> {
@@ -45,6 +81,8 @@ pub(crate) struct StreamState {
     pub held: SequenceSet,
     late: SequenceSet,
     pub saved_prefix: SavedPrefix,
+    /// The batch count of the longest saved prefix on disk, and the newest segment that has it.
+    pub stored_prefix: Option<(u64, SegmentId)>,
     /// The sequence after the last batch that has ceased to be held since the log was opened.
     pub lost_until: u64,
 }
@@ -53,12 +91,16 @@ pub(crate) struct StreamState {
 pub(crate) struct Catalog {
     pub segments: BTreeMap<SegmentId, Segment>,
     pub streams: BTreeMap<StreamId, StreamState>,
+    /// The segments with expired batches that have not been considered for deletion yet.
+    pub shrunk_segments: BTreeSet<SegmentId>,
+    /// The segments whose last scan had read errors.
+    pub unreadable_segments: BTreeSet<SegmentId>,
     /// See [`Log::subscribe`](crate::Log::subscribe).
     pub changes: watch::Sender<()>,
 }
 
 impl Catalog {
-    pub fn get_inventory(&self) -> Inventory {
+    pub fn describe_streams(&self) -> BTreeMap<StreamId, StreamInventory> {
         let describe_stream = |state: &StreamState| StreamInventory {
             held: state.held.clone(),
             late: state.late.clone(),
@@ -66,7 +108,7 @@ impl Catalog {
             saved_watermark_ms: state.saved_prefix.watermark_ms,
             saved_quality: state.saved_prefix.cumulative_quality,
         };
-        Inventory { streams: self.streams.iter().map(|(stream, state)| (*stream, describe_stream(state))).collect() }
+        self.streams.iter().map(|(stream, state)| (*stream, describe_stream(state))).collect()
     }
 
     pub fn is_held(&self, stream: StreamId, sequence: u64) -> bool {
@@ -87,13 +129,37 @@ impl Catalog {
         }
     }
 
+    /// Adopts a `prefix` that segment `id` has on disk.
+    pub fn add_stored_prefix(&mut self, id: SegmentId, stream: StreamId, prefix: &SavedPrefix) {
+        self.extend_saved_prefix(stream, prefix);
+        let state = self.streams.entry(stream).or_default();
+        state.stored_prefix = state.stored_prefix.max(Some((prefix.batch_count, id)));
+    }
+
+    /// Forgets the batches in `removed`, and the streams that it covers completely.
+    pub fn remove_batches(&mut self, removed: &BTreeMap<StreamId, SequenceSet>) {
+        let segments = self.segments.iter_mut();
+        self.shrunk_segments
+            .extend(segments.filter_map(|(id, segment)| segment.remove_batches(removed).then_some(*id)));
+        self.recompute_streams();
+        self.streams.retain(|stream, _| removed.get(stream).is_none_or(|sequences| sequences.len() < u64::MAX));
+    }
+
+    /// Forgets a segment whose batches are all expired or moved.
+    pub fn remove_segment(&mut self, id: SegmentId) {
+        self.segments.remove(&id);
+        self.shrunk_segments.remove(&id);
+        self.unreadable_segments.remove(&id);
+        self.recompute_streams();
+    }
+
     /// Indexes a synced frame of the active segment.
-    pub fn add_frame(&mut self, segment: SegmentId, entry: &Entry, bounds: FrameBounds) {
-        let segment = self.segments.entry(segment).or_insert_with(|| Segment::IndexInMemory(Box::default()));
+    pub fn add_frame(&mut self, id: SegmentId, entry: &Entry, bounds: FrameBounds) {
+        let segment = self.segments.entry(id).or_insert_with(|| Segment::IndexInMemory(Box::default()));
         let Segment::IndexInMemory(index) = segment else { unreachable!("a sealed segment is never appended to") };
         index.add_frame(entry, bounds);
         match entry {
-            Entry::SavedPrefix { stream, prefix } => self.extend_saved_prefix(*stream, prefix),
+            Entry::SavedPrefix { stream, prefix } => self.add_stored_prefix(id, *stream, prefix),
             &Entry::Batch { stream, sequence, ref header } => {
                 let state = self.streams.entry(stream).or_default();
                 if sequence != state.held.get_bounds().end || sequence < state.saved_prefix.batch_count {
@@ -114,7 +180,9 @@ impl Catalog {
             previously_held.insert(*stream, std::mem::take(&mut state.held));
             state.late = SequenceSet::default();
         }
-        for (stream, summary) in self.segments.values().flat_map(Segment::list_streams) {
+        for (stream, summary) in
+            self.segments.values().flat_map(Segment::list_streams).filter(|entry| !entry.1.held.is_empty())
+        {
             let state = self.streams.entry(*stream).or_default();
             summary.held.ranges().iter().for_each(|range| state.held.insert_range(range.clone()));
             summary.late.ranges().iter().for_each(|range| state.late.insert_range(range.clone()));

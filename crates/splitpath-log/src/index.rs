@@ -60,7 +60,7 @@ impl StreamSummary {
 /// The part of an index that is loaded when the log is opened.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct SegmentSummary {
-    /// The end offset of the last intact frame.
+    /// The number of bytes of the segment that the index covers.
     pub length: u64,
     pub streams: BTreeMap<StreamId, StreamSummary>,
     /// The longest saved prefix of each stream that the segment records.
@@ -72,6 +72,8 @@ pub(crate) struct SegmentSummary {
 pub(crate) struct SegmentIndex {
     pub summary: SegmentSummary,
     sections: BTreeMap<SectionKey, Vec<u8>>,
+    /// The batches that have rows. A batch that is written to the segment twice gets them once.
+    indexed: BTreeMap<StreamId, SequenceSet>,
     row_bytes: usize,
 }
 
@@ -109,6 +111,11 @@ impl SegmentIndex {
             }
         }
 
+        let indexed = self.indexed.entry(stream).or_default();
+        if indexed.contains(sequence) {
+            return;
+        }
+        indexed.insert_range(sequence..sequence + 1);
         self.add_row::<FrameRow>((stream, Section::Frames), sequence, (bounds.start, bounds.end - bounds.start));
         if has_defects {
             self.add_row::<QualityRow>((stream, Section::Quality), sequence, (header.watermark_ms, header.quality));
@@ -158,6 +165,7 @@ impl SegmentIndex {
 /// An index on disk.
 pub(crate) struct IndexFile {
     pub summary: SegmentSummary,
+    pub length: u64,
     file: Arc<dyn File>,
     table: Vec<SectionInfo>,
     head_length: usize,
@@ -172,7 +180,7 @@ impl IndexFile {
             decode_checked(&file.read_at(0, head_length)?).context("the index head fails its checksum")?;
         let expected_length = (head_length + sum_lengths(&table)) as u64;
         ensure!(length == expected_length, "the index has {length} bytes, expected {expected_length}");
-        Ok(Self { summary, file, table, head_length })
+        Ok(Self { summary, length, file, table, head_length })
     }
 
     /// Returns the concatenated rows of the sections in `keys`.

@@ -1,14 +1,7 @@
 //! The description of a log's content that other nodes see.
 
 use serde::{Deserialize, Serialize};
-use splitpath_record::{SequenceSet, SourceQuality, StreamId};
-use std::collections::BTreeMap;
-
-/// What one node's log holds.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Inventory {
-    pub streams: BTreeMap<StreamId, StreamInventory>,
-}
+use splitpath_record::{SequenceSet, SourceQuality};
 
 /// What one node's log holds of one stream.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -5,6 +5,7 @@
 
 mod blob_store;
 mod catalog;
+mod expiry;
 mod frame;
 mod index;
 mod inventory;
@@ -15,7 +16,8 @@ mod segment;
 mod writer;
 
 pub use blob_store::BlobStore;
+pub use expiry::Expiry;
 pub use frame::{MAX_PAYLOAD_BYTES, validate_batch};
-pub use inventory::{Inventory, StreamInventory};
+pub use inventory::StreamInventory;
 pub use log::{Append, Log, LogOptions};
 pub use reader::StoredBlock;

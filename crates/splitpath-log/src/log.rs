@@ -1,7 +1,8 @@
 //! The asynchronous interface of the log, and its group commit.
 
 use crate::catalog::Segment;
-use crate::inventory::Inventory;
+use crate::expiry::Expiry;
+use crate::inventory::StreamInventory;
 use crate::reader::{Reader, StoredBlock, UnreadableSegment};
 use crate::recovery::{load_catalog, scan_segment};
 use crate::segment::{SegmentDirectory, SegmentId};
@@ -11,10 +12,12 @@ use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use splitpath_record::{Batch, SavedPrefix, SequenceSet, SourceQuality, StreamId};
 use splitpath_runtime::{Environment, OpenMode, WorkClass};
+use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use tokio::sync::{oneshot, watch};
 
 /// Appends are refused while this much waits behind the current group.
@@ -46,12 +49,13 @@ struct Queue {
     has_committer: bool,
 }
 
-struct Shared {
+pub(crate) struct Shared {
     environment: Environment,
-    reader: Reader,
+    pub reader: Reader,
     /// Locked before the catalog, and by whatever adds, replaces or removes a segment.
-    writer: Mutex<Writer>,
+    pub writer: Mutex<Writer>,
     queue: Mutex<Queue>,
+    damage_count: AtomicU64,
 }
 
 /// The batches on one node's disk. Everything that it reports as held has been synced.
@@ -75,7 +79,9 @@ impl Log {
         let catalog = Arc::new(RwLock::new(catalog));
         let writer = Writer::new(directory.clone(), catalog.clone(), environment.host.clone()).into();
         let reader = Reader { directory, catalog };
-        Ok(Self { shared: Arc::new(Shared { environment, reader, writer, queue: Mutex::default() }) })
+        Ok(Self {
+            shared: Arc::new(Shared { environment, reader, writer, queue: Mutex::default(), damage_count: 0.into() }),
+        })
     }
 
     /// Returns once every batch of `append` is synced. Batches that are already held are not written again.
@@ -150,14 +156,56 @@ impl Log {
             .is_some_and(|state| state.lost_until > state.saved_prefix.batch_count)
     }
 
-    pub fn get_inventory(&self) -> Inventory {
-        self.shared.reader.catalog.read().get_inventory()
+    pub fn describe_streams(&self) -> BTreeMap<StreamId, StreamInventory> {
+        self.shared.reader.catalog.read().describe_streams()
+    }
+
+    /// Returns the total size of the segments and their indexes.
+    pub fn get_disk_bytes(&self) -> u64 {
+        self.shared.reader.catalog.read().segments.values().map(Segment::get_disk_bytes).sum()
+    }
+
+    /// Forgets the batches of `expiry`, and frees each segment that is at least half expired. Calls must not overlap.
+    pub async fn expire_batches(&self, expiry: Expiry) -> Result<()> {
+        let has_work = {
+            let catalog = self.shared.reader.catalog.read();
+            let is_known = |(stream, sequences): (_, &SequenceSet)| {
+                catalog
+                    .streams
+                    .get(stream)
+                    .is_some_and(|state| sequences.len() == u64::MAX || !state.held.is_disjoint(sequences))
+            };
+            !catalog.shrunk_segments.is_empty() || expiry.sequences.iter().any(is_known)
+        };
+        if !has_work {
+            return Ok(());
+        }
+        self.run_blocking(move |shared| shared.retry_after_rebuilds(|| shared.expire_batches(&expiry))).await
+    }
+
+    /// Scans the segments that had read errors again. Returns whether there were any.
+    pub async fn rescan_unreadable_segments(&self) -> Result<bool> {
+        let segments = self.shared.reader.catalog.read().unreadable_segments.clone();
+        for &id in &segments {
+            self.run_blocking(move |shared| shared.rebuild_index(id)).await?;
+        }
+        Ok(!segments.is_empty())
+    }
+
+    /// Returns how often a segment or an index could not be read since the log was opened.
+    pub fn get_damage_count(&self) -> u64 {
+        self.shared.damage_count.load(Ordering::Relaxed)
     }
 
     /// Signals when a saved watermark enters another slice, a late batch becomes saved, or the held batches change
     /// in any other way than by the next unsaved batch of a stream.
     pub fn subscribe(&self) -> watch::Receiver<()> {
         self.shared.reader.catalog.read().changes.subscribe()
+    }
+
+    /// Signals the subscribers of a change outside the log.
+    pub fn notify_subscribers(&self) {
+        self.shared.reader.catalog.read().changes.send_replace(());
     }
 
     /// Returns the blocks of `sequences`, late ones included, whose slice starts in `time_ms`, ordered by sequence and
@@ -199,23 +247,8 @@ impl Log {
         self.run_query(move |reader| reader.read_batches(stream, &sequences, max_bytes)).await
     }
 
-    /// Runs `query`, and again after rebuilding the index of each segment that it cannot read.
     async fn run_query<T: Send + 'static>(&self, query: impl Fn(&Reader) -> Result<T> + Send + 'static) -> Result<T> {
-        self.run_blocking(move |shared| {
-            let mut rebuilt_segments = Vec::new();
-            loop {
-                let result = query(&shared.reader);
-                match result.as_ref().map_err(|error| (error, error.downcast_ref())) {
-                    Err((error, Some(&UnreadableSegment(id)))) if !rebuilt_segments.contains(&id) => {
-                        tracing::warn!("{error:#}");
-                        shared.rebuild_index(id)?;
-                        rebuilt_segments.push(id);
-                    }
-                    _ => return result,
-                }
-            }
-        })
-        .await
+        self.run_blocking(move |shared| shared.retry_after_rebuilds(|| query(&shared.reader))).await
     }
 
     async fn run_blocking<T: Send + 'static>(&self, work: impl FnOnce(&Shared) -> T + Send + 'static) -> T {
@@ -225,6 +258,25 @@ impl Log {
 }
 
 impl Shared {
+    /// Runs `operation`, and again after rebuilding the index of each segment that it cannot read.
+    fn retry_after_rebuilds<T>(&self, operation: impl Fn() -> Result<T>) -> Result<T> {
+        let mut rebuilt_segments = Vec::new();
+        loop {
+            let result = operation();
+            match result.as_ref().map_err(|error| (error, error.downcast_ref())) {
+                Err((error, Some(&UnreadableSegment(id)))) if !rebuilt_segments.contains(&id) => {
+                    if self.reader.catalog.read().segments.contains_key(&id) {
+                        tracing::warn!("{error:#}");
+                        self.damage_count.fetch_add(1, Ordering::Relaxed);
+                        self.rebuild_index(id)?;
+                    }
+                    rebuilt_segments.push(id);
+                }
+                _ => return result,
+            }
+        }
+    }
+
     /// Scans segment `id` again. Its damaged batches are then no longer held, so that repair can replace them.
     fn rebuild_index(&self, id: SegmentId) -> Result<()> {
         let Reader { directory, catalog } = &self.reader;
@@ -237,9 +289,12 @@ impl Shared {
         };
         let _writer = self.writer.lock();
         if catalog.read().segments.contains_key(&id) {
+            let has_read_errors = scan.as_ref().is_some_and(|scan| scan.has_read_errors);
             let segment = scan.map_or(Segment::IndexInMemory(Box::default()), |scan| scan.store_index(directory, id));
             let mut catalog = catalog.write();
             catalog.segments.insert(id, segment);
+            catalog.unreadable_segments.remove(&id);
+            catalog.unreadable_segments.extend(has_read_errors.then_some(id));
             catalog.recompute_streams();
         }
         Ok(())

@@ -133,6 +133,11 @@ impl Reader {
         Ok(contents)
     }
 
+    pub fn count_frame_bytes(&self, stream: StreamId, sequences: &SequenceSet) -> Result<u64> {
+        let rows = self.list_rows::<FrameRow>(stream, sequences, Section::Frames..=Section::Frames)?;
+        Ok(rows.iter().map(|Row { value: (_, length), .. }| length).sum())
+    }
+
     pub fn read_batches(&self, stream: StreamId, sequences: &SequenceSet, max_bytes: u64) -> Result<Vec<(u64, Batch)>> {
         let mut rows = self.list_rows::<FrameRow>(stream, sequences, Section::Frames..=Section::Frames)?;
         let mut byte_count = 0;

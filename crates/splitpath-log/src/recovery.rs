@@ -12,22 +12,24 @@ const SCAN_READ_BYTES: u64 = 256 << 10;
 
 /// Reads the summary of each segment, and scans those without a valid index file.
 pub(crate) fn load_catalog(directory: &SegmentDirectory) -> Result<Catalog> {
+    directory.remove_orphaned_indexes()?;
     let mut catalog = Catalog::default();
     for id in directory.list_segments()? {
         let file = directory.open_segment(id, OpenMode::Existing)?;
         let file_length = file.get_length()?;
         let (saved_prefixes, segment) = match IndexFile::open(&*directory.disk, &directory.get_index_path(id)) {
-            Ok(IndexFile { summary, .. }) if summary.length <= file_length => {
-                (summary.saved_prefixes.clone(), Segment::from_summary(&summary))
+            Ok(IndexFile { summary, length, .. }) if summary.length <= file_length => {
+                (summary.saved_prefixes.clone(), Segment::from_summary(&summary, length))
             }
             _ => {
                 // After a process crash, the page cache can hold frames that never reached the disk.
                 file.sync_data().with_context(|| format!("cannot sync segment {id}"))?;
                 let scan = scan_segment(id, &*file, file_length);
+                catalog.unreadable_segments.extend(scan.has_read_errors.then_some(id));
                 (scan.index.summary.saved_prefixes.clone(), scan.store_index(directory, id))
             }
         };
-        saved_prefixes.iter().for_each(|(stream, prefix)| catalog.extend_saved_prefix(*stream, prefix));
+        saved_prefixes.iter().for_each(|(stream, prefix)| catalog.add_stored_prefix(id, *stream, prefix));
         catalog.segments.insert(id, segment);
     }
     catalog.recompute_streams();
@@ -37,7 +39,7 @@ pub(crate) fn load_catalog(directory: &SegmentDirectory) -> Result<Catalog> {
 /// The intact frames of a segment.
 pub(crate) struct Scan {
     pub index: SegmentIndex,
-    has_read_errors: bool,
+    pub has_read_errors: bool,
 }
 
 /// Indexes the intact frames in the first `length` bytes of `file`. It reads the medium, because the page cache can
@@ -60,6 +62,7 @@ pub(crate) fn scan_segment(id: SegmentId, file: &dyn File, length: u64) -> Scan 
         skipped_bytes += if is_padding { 0 } else { gap.len() };
         scan.index.add_frame(&entry, bounds);
     }
+    scan.index.summary.length = length;
     if skipped_bytes > 0 {
         tracing::warn!(segment = %id, skipped_bytes, "skipped damaged frames");
     }
@@ -67,7 +70,7 @@ pub(crate) fn scan_segment(id: SegmentId, file: &dyn File, length: u64) -> Scan 
 }
 
 impl Scan {
-    /// Writes the index file, unless a read failed: that can be transient, so the next start tries again.
+    /// Writes the index file, unless a read failed: that can be transient, so the segment is scanned again later.
     pub fn store_index(self, directory: &SegmentDirectory, id: SegmentId) -> Segment {
         let stored = if self.has_read_errors { None } else { write_index(directory, id, &self.index) };
         stored.unwrap_or_else(|| Segment::IndexInMemory(Box::new(self.index)))
@@ -77,5 +80,8 @@ impl Scan {
 /// Writes the index file of segment `id`. Returns `None` if that fails and `index` must stay in memory.
 pub(crate) fn write_index(directory: &SegmentDirectory, id: SegmentId, index: &SegmentIndex) -> Option<Segment> {
     let result = index.write_file(&*directory.disk, &directory.get_index_path(id));
-    result.inspect_err(|error| tracing::warn!("{error:#}")).ok().map(|_| Segment::from_summary(&index.summary))
+    result
+        .inspect_err(|error| tracing::warn!("{error:#}"))
+        .ok()
+        .map(|length| Segment::from_summary(&index.summary, length))
 }

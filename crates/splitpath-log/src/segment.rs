@@ -59,6 +59,18 @@ impl SegmentDirectory {
         self.disk.sync_directory(&self.path).with_context(|| format!("cannot sync {}", self.path.display()))
     }
 
+    /// Removes the index files whose segment is gone, which an interrupted deletion can leave.
+    pub fn remove_orphaned_indexes(&self) -> Result<()> {
+        let names = self.disk.list_directory(&self.path)?;
+        for name in &names {
+            let segment_name = name.strip_suffix(INDEX_EXTENSION).map(|stem| format!("{stem}{SEGMENT_EXTENSION}"));
+            if segment_name.is_some_and(|segment_name| names.binary_search(&segment_name).is_err()) {
+                self.disk.remove_file(&self.path.join(name))?;
+            }
+        }
+        Ok(())
+    }
+
     /// Returns the segments in ascending order. Fails if one has another format version.
     pub fn list_segments(&self) -> Result<Vec<SegmentId>> {
         let names = self.disk.list_directory(&self.path)?;

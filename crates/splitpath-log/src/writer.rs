@@ -8,6 +8,7 @@ use crate::segment::{SegmentDirectory, SegmentId};
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use parking_lot::RwLock;
+use splitpath_record::{Batch, StreamId};
 use splitpath_runtime::{DIRECT_IO_ALIGNMENT, File, Host, OpenMode};
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -49,6 +50,24 @@ impl Writer {
             }
         }
         drop(catalog);
+        self.write_entries(&entries)
+    }
+
+    /// Writes and syncs another copy of held batches.
+    pub fn rewrite_batches(&mut self, stream: StreamId, batches: Vec<(u64, Batch)>) -> Result<()> {
+        let create_entry = |(sequence, Batch { header, payload })| (Entry::Batch { stream, sequence, header }, payload);
+        self.write_entries(&Vec::from_iter(batches.into_iter().map(create_entry)))
+    }
+
+    /// Writes and syncs the saved prefix of each of `streams` whose longest stored prefix is in segment `id`.
+    pub fn rewrite_prefixes(&mut self, id: SegmentId, streams: &[StreamId]) -> Result<()> {
+        let create_entry = |&stream| {
+            let catalog = self.catalog.read();
+            let state = catalog.streams.get(&stream)?;
+            (state.stored_prefix?.1 == id)
+                .then(|| (Entry::SavedPrefix { stream, prefix: state.saved_prefix.clone() }, Bytes::new()))
+        };
+        let entries: Vec<_> = streams.iter().filter_map(create_entry).collect();
         self.write_entries(&entries)
     }
 

@@ -1,11 +1,12 @@
 //! Copies batches from another node's log into this one.
 
 use crate::Storage;
+use crate::budget::WritePriority;
 use crate::protocol::AppendBatches;
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use splitpath_log::{Append, validate_batch};
+use splitpath_log::Append;
 use splitpath_record::{BatchHeader, NodeId, SequenceSet, StreamId};
 use splitpath_runtime::{Access, Lane, Request, Router, Rpc};
 
@@ -40,20 +41,24 @@ impl Storage {
         Ok(batches.into_iter().map(|(_, batch)| (batch.header, batch.payload)).unzip())
     }
 
-    /// Fetches from `source` those of `sequences` that this node lacks, and syncs them.
-    pub(crate) async fn copy_batches(&self, source: NodeId, stream: StreamId, sequences: &SequenceSet) -> Result<()> {
-        loop {
-            let missing = sequences.difference(&self.log.find_held(stream, sequences));
-            if missing.is_empty() {
-                return Ok(());
-            }
-            let request = FetchBatches { node: source, stream, sequences: missing };
-            let (headers, body) = self.call_node(source, &request, Vec::new()).await?;
-            let batches = AppendBatches::split_body(headers, body)?;
-            ensure!(!batches.is_empty(), "node {source:016x} returned no batches of stream {stream}");
-            batches.iter().try_for_each(validate_batch)?;
-            let batches = request.sequences.iter().zip(batches).collect();
-            self.log.append_batches(Append { stream, saved_prefix: None, batches }).await?;
+    /// Fetches from `source` the first of `sequences` that this node lacks, and syncs them.
+    /// Returns their payload bytes, or `None` if it lacks none.
+    pub(crate) async fn copy_next_batches(
+        &self,
+        source: NodeId,
+        stream: StreamId,
+        sequences: &SequenceSet,
+        priority: WritePriority,
+    ) -> Result<Option<u64>> {
+        let missing = sequences.difference(&self.log.find_held(stream, sequences));
+        if missing.is_empty() {
+            return Ok(None);
         }
+        let request = FetchBatches { node: source, stream, sequences: missing };
+        let (headers, body) = self.call_node(source, &request, Vec::new()).await?;
+        let batches = AppendBatches::split_body(headers, body)?;
+        ensure!(!batches.is_empty(), "node {source:016x} returned no batches of stream {stream}");
+        let batches = request.sequences.iter().zip(batches).collect();
+        self.store_batches(Append { stream, saved_prefix: None, batches }, priority).await.map(Some)
     }
 }

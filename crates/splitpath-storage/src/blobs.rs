@@ -1,12 +1,14 @@
 //! Stores blobs on two nodes, and finds them again.
 
 use crate::Storage;
+use crate::budget::WritePriority;
 use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
 use splitpath_control::Member;
+use splitpath_control::state::processing::BlobPurpose;
 use splitpath_control::state::streams::COPY_COUNT;
 use splitpath_record::{BlobRef, Digest, NodeId};
 use splitpath_runtime::{Access, Lane, MAX_BODY_BYTES, Request, Router, Rpc, WorkClass};
@@ -23,6 +25,7 @@ const MAX_INLINE_HASH_BYTES: usize = 256 << 10;
 struct WriteBlob {
     node: NodeId,
     digest: Digest,
+    purpose: BlobPurpose,
 }
 
 impl Rpc for WriteBlob {
@@ -53,14 +56,17 @@ pub(crate) fn register_handlers(storage: &Storage, router: &Router) {
 
 impl Storage {
     /// Syncs `content` on two nodes, normally this one and one that its digest selects.
-    pub async fn put_blob(&self, content: Bytes) -> Result<BlobRef> {
+    /// They keep it while `purpose` may be committed, and then while the control state refers to it.
+    pub async fn put_blob(&self, content: Bytes, purpose: BlobPurpose) -> Result<BlobRef> {
         let length = content.len() as u64;
         ensure!(content.len() <= MAX_BODY_BYTES, "a blob of {length} bytes exceeds the limit of {MAX_BODY_BYTES}");
         let digest = self.compute_digest(content.clone()).await;
         let own_id = self.control.node_id();
         let candidates =
             self.rank_members(digest, |node, member| (!member.is_up(), member.is_draining, node != own_id));
-        let holders = run_hedged(candidates, COPY_COUNT, length, |node| self.write_copy(node, digest, content.clone()));
+        let holders = run_hedged(candidates, COPY_COUNT, length, |node| {
+            self.write_copy(WriteBlob { node, digest, purpose }, content.clone())
+        });
         let holders = holders.await.with_context(|| format!("cannot store a blob on {COPY_COUNT} nodes"))?;
         Ok(BlobRef { digest, length, holders })
     }
@@ -84,18 +90,37 @@ impl Storage {
         members.into_iter().map(|(node, _)| *node).collect()
     }
 
-    async fn write_copy(&self, node: NodeId, digest: Digest, content: Bytes) -> Result<NodeId> {
-        if node == self.control.node_id() {
-            self.blob_store.write_blob(digest, content).await?;
+    async fn write_copy(&self, request: WriteBlob, content: Bytes) -> Result<NodeId> {
+        if request.node == self.control.node_id() {
+            self.blob_purposes.lock().entry(request.digest).or_default().insert(request.purpose);
+            self.write_local_blob(request.digest, content, WritePriority::Blob).await?;
         } else {
-            self.call_node(node, &WriteBlob { node, digest }, vec![content]).await?;
+            self.call_node(request.node, &request, vec![content]).await?;
         }
-        Ok(node)
+        Ok(request.node)
     }
 
-    async fn read_copy(&self, node: NodeId, digest: Digest) -> Result<Bytes> {
+    pub(crate) async fn write_local_blob(&self, digest: Digest, content: Bytes, priority: WritePriority) -> Result<()> {
+        self.admit_write(priority, content.len() as u64)?;
+        let result = self.blob_store.write_blob(digest, content).await;
+        self.record_outcome("writing a blob", &result);
+        result
+    }
+
+    pub(crate) async fn read_local_blob(&self, digest: Digest) -> Result<Bytes> {
+        let result = self.blob_store.read_blob(digest).await;
+        if let Err(error) = &result
+            && error.is::<std::io::Error>()
+        {
+            tracing::warn!("{error:#}");
+            self.counters.lock().disk_error_count += 1;
+        }
+        result
+    }
+
+    pub(crate) async fn read_copy(&self, node: NodeId, digest: Digest) -> Result<Bytes> {
         if node == self.control.node_id() {
-            return self.blob_store.read_blob(digest).await?.context("the node has no copy");
+            return self.read_local_blob(digest).await;
         }
         let ((), content) = self.call_node(node, &ReadBlob { digest }, Vec::new()).await?;
         self.verify_digest(digest, &content).await?;
@@ -103,10 +128,10 @@ impl Storage {
     }
 
     async fn serve_blob_write(self, request: Request<WriteBlob>) -> Result<()> {
-        let WriteBlob { node, digest } = request.header;
+        let WriteBlob { node, digest, .. } = request.header;
         self.check_identity(node)?;
         self.verify_digest(digest, &request.body).await?;
-        self.write_copy(node, digest, request.body).await.map(drop)
+        self.write_copy(request.header, request.body).await.map(drop)
     }
 
     async fn serve_blob_read(self, request: Request<ReadBlob>) -> Result<((), Vec<Bytes>)> {

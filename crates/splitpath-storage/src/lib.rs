@@ -2,11 +2,18 @@
 
 mod batch_transfer;
 mod blobs;
+mod budget;
+mod cleanup;
 mod config;
 pub mod protocol;
+mod repair;
+mod scrub;
+mod status;
 mod storage;
 mod stream_service;
 
+pub use budget::DiskUsage;
 pub use config::StorageConfig;
-pub use splitpath_log::{Inventory, StoredBlock, StreamInventory};
-pub use storage::Storage;
+pub use splitpath_log::{StoredBlock, StreamInventory};
+pub use status::{ReplicationStatus, fetch_replication_status};
+pub use storage::{Inventory, Storage, StorageCounters};

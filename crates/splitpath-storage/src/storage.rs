@@ -1,30 +1,85 @@
 //! A node's handle to its log and to the cluster's blobs.
 
-use crate::{StorageConfig, batch_transfer, blobs, stream_service};
+use crate::budget::{DiskUsage, WritePriority};
+use crate::{ReplicationStatus, StorageConfig, batch_transfer, blobs, repair, stream_service};
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use splitpath_control::Control;
-use splitpath_log::{BlobStore, Inventory, Log, LogOptions, StoredBlock};
-use splitpath_record::{NodeId, SequenceSet, SourceQuality, StreamId};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use splitpath_control::state::processing::BlobPurpose;
+use splitpath_control::{ClusterState, Control};
+use splitpath_log::{Append, BlobStore, Log, StoredBlock, StreamInventory, validate_batch};
+use splitpath_record::{Digest, NodeId, SequenceSet, SourceQuality, StreamId};
 use splitpath_runtime::{Environment, Router, Rpc};
-use std::ops::Range;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::{Deref, Range};
 use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 use tokio::sync::watch;
 
 /// The timeout of a request that carries batches or a blob between nodes.
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long a request waits for the local control state to catch up with the sender's.
+const CONTROL_STATE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// What one node stores.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Inventory {
+    pub streams: BTreeMap<StreamId, StreamInventory>,
+    pub usage: DiskUsage,
+}
+
+/// Totals since the node started.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct StorageCounters {
+    /// The payload bytes that taps have appended.
+    pub appended_bytes: u64,
+    pub append_count: u64,
+    /// The time that those appends waited for their write and sync.
+    pub append_duration: Duration,
+    /// Writes that were refused for lack of space.
+    pub refused_write_count: u64,
+    /// Failed writes, syncs and deletions, and reads that failed or found damage.
+    pub disk_error_count: u64,
+    pub repaired_bytes: u64,
+    pub scrubbed_bytes: u64,
+    pub scrub_pass_count: u64,
+}
 
 #[derive(Clone)]
-pub struct Storage {
+pub struct Storage(Arc<SharedStorage>);
+
+/// The state that the clones of a [`Storage`] share.
+pub struct SharedStorage {
     pub(crate) environment: Environment,
+    pub(crate) directory: PathBuf,
+    pub(crate) config: StorageConfig,
     pub(crate) control: Control,
     pub(crate) log: Log,
     pub(crate) blob_store: BlobStore,
+    /// The commits that may yet refer to each local blob.
+    pub(crate) blob_purposes: Mutex<BTreeMap<Digest, BTreeSet<BlobPurpose>>>,
+    /// The size of log and blobs at which the file system would be full.
+    pub(crate) file_system_bytes: AtomicU64,
+    pub(crate) counters: Mutex<StorageCounters>,
+    pub(crate) replication_status: Mutex<Option<ReplicationStatus>>,
+    /// The error of each disk activity whose latest attempt failed.
+    failures: Mutex<BTreeMap<&'static str, String>>,
+}
+
+impl Deref for Storage {
+    type Target = SharedStorage;
+
+    fn deref(&self) -> &SharedStorage {
+        &self.0
+    }
 }
 
 impl Storage {
-    /// Recovers the log and the blobs in `directory`, and registers the handlers. Does not wait for a quorum.
+    /// Recovers the log and the blobs in `directory`, registers the handlers and starts the background tasks.
+    /// Does not wait for a quorum.
     pub async fn start(
         environment: Environment,
         directory: PathBuf,
@@ -33,19 +88,96 @@ impl Storage {
         router: &Router,
     ) -> Result<Self> {
         config.check_limits()?;
-        let StorageConfig { segment_bytes, min_direct_io_bytes, .. } = config;
-        let options = LogOptions { segment_bytes, min_direct_io_bytes };
-        let log = Log::open(environment.clone(), directory.join("log"), options).await?;
-        let blob_store = BlobStore::open(environment.clone(), directory.join("blobs"), min_direct_io_bytes).await?;
-        let storage = Self { environment, control, log, blob_store };
+        let storage = Self(Arc::new(SharedStorage {
+            log: Log::open(environment.clone(), directory.join("log"), config.get_log_options()).await?,
+            blob_store: BlobStore::open(environment.clone(), directory.join("blobs"), config.min_direct_io_bytes)
+                .await?,
+            environment,
+            directory,
+            config,
+            control,
+            blob_purposes: Mutex::default(),
+            file_system_bytes: AtomicU64::default(),
+            counters: Mutex::default(),
+            replication_status: Mutex::default(),
+            failures: Mutex::default(),
+        }));
+        storage.measure_file_system().await?;
         stream_service::register_handlers(&storage, router);
         batch_transfer::register_handlers(&storage, router);
         blobs::register_handlers(&storage, router);
+        repair::register_handlers(&storage, router);
+        tokio::spawn(storage.clone().run_cleanup());
+        tokio::spawn(storage.clone().run_repair());
+        tokio::spawn(storage.clone().run_scrub());
+        tokio::spawn(storage.clone().run_rescans());
         Ok(storage)
     }
 
     pub fn get_inventory(&self) -> Inventory {
-        self.log.get_inventory()
+        Inventory { streams: self.log.describe_streams(), usage: self.get_disk_usage() }
+    }
+
+    pub fn get_counters(&self) -> StorageCounters {
+        let counters = *self.counters.lock();
+        StorageCounters { disk_error_count: counters.disk_error_count + self.log.get_damage_count(), ..counters }
+    }
+
+    /// Returns the result of the latest repair survey if this node is the leader.
+    pub fn get_replication_status(&self) -> Option<ReplicationStatus> {
+        self.replication_status.lock().clone().filter(|_| self.control.is_leader())
+    }
+
+    /// Returns the conditions of this node's disk that need an operator's attention.
+    pub fn list_alarms(&self) -> Vec<String> {
+        let usage = self.get_disk_usage();
+        let full_disk_alarm = usage.is_full().then(|| {
+            let (used_bytes, capacity_bytes) = (usage.get_used_bytes(), usage.capacity_bytes);
+            format!("the disk is full ({used_bytes} of {capacity_bytes} bytes), so taps that are ahead must wait")
+        });
+        self.failures
+            .lock()
+            .iter()
+            .map(|(activity, error)| format!("{activity}: {error}"))
+            .chain(full_disk_alarm)
+            .collect()
+    }
+
+    /// Raises or clears the alarm of the disk `activity`.
+    pub(crate) fn record_outcome(&self, activity: &'static str, result: &Result<()>) {
+        let Err(error) = result else {
+            self.failures.lock().remove(activity);
+            return;
+        };
+        self.counters.lock().disk_error_count += 1;
+        if self.failures.lock().insert(activity, format!("{error:#}")).is_none() {
+            tracing::warn!("{activity}: {error:#}");
+        }
+    }
+
+    /// Validates and syncs the batches of `append`, if there is room at `priority`. Returns their payload bytes.
+    pub(crate) async fn store_batches(&self, append: Append, priority: WritePriority) -> Result<u64> {
+        append.batches.iter().try_for_each(|(_, batch)| validate_batch(batch))?;
+        let byte_count = append.batches.iter().map(|(_, batch)| batch.payload.len() as u64).sum();
+        // An empty batch only carries a watermark, which lets processing go on.
+        self.admit_write(if byte_count == 0 { WritePriority::Required } else { priority }, byte_count)?;
+        let result = self.log.append_batches(append).await;
+        self.record_outcome("appending to the log", &result);
+        result.map(|()| byte_count)
+    }
+
+    /// Returns the local control state once it satisfies `is_expected`.
+    pub(crate) async fn wait_for_state(
+        &self,
+        is_expected: impl Fn(&ClusterState) -> bool,
+    ) -> Result<Arc<ClusterState>> {
+        let mut states = self.control.subscribe();
+        let wait_for_state = async {
+            self.control.wait_until_ready().await;
+            states.wait_for(|state| is_expected(state)).await.ok().map(|state| state.clone())
+        };
+        let state = tokio::time::timeout(CONTROL_STATE_TIMEOUT, wait_for_state).await;
+        state.ok().flatten().context("the control state of this node has not caught up")
     }
 
     /// See [`Log::subscribe`].
@@ -96,4 +228,9 @@ impl Storage {
         let result = self.environment.call_with_body(&member.address, request, body, TRANSFER_TIMEOUT).await;
         result.with_context(|| format!("node {:?}", member.name))
     }
+}
+
+/// Sleeps for the time that `byte_count` bytes take at `bytes_per_second`.
+pub(crate) async fn pace_transfer(byte_count: u64, bytes_per_second: u64) {
+    tokio::time::sleep(Duration::from_secs_f64(byte_count as f64 / bytes_per_second as f64)).await;
 }

@@ -1,20 +1,20 @@
 //! Serves the requests of taps, as [`crate::protocol`] specifies them.
 
 use crate::Storage;
+use crate::budget::WritePriority;
 use crate::protocol::{AppendBatches, AppendResponse, CopyBatches, ReadStreamTail, StreamTail};
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use splitpath_control::state::streams::StreamStatus;
-use splitpath_log::{Append, validate_batch};
-use splitpath_record::{NodeId, SavedPrefix, SequenceSet, StreamId, TapId};
+use splitpath_log::Append;
+use splitpath_record::time::SLICE_MS;
+use splitpath_record::{Batch, NodeId, SavedPrefix, SequenceSet, StreamId, TapId};
 use splitpath_runtime::{Peer, Request, Router};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
 use tokio::sync::SetOnce;
+use tokio::time::Instant;
 
-/// How long a request waits for the local control state to catch up with the tap's.
-const CONTROL_STATE_TIMEOUT: Duration = Duration::from_secs(2);
 /// The size of each read of a stream's tail.
 const TAIL_READ_BYTES: u64 = 8 << 20;
 
@@ -56,16 +56,10 @@ impl StreamService {
         is_expected: impl Fn(StreamStatus) -> bool,
     ) -> Result<()> {
         self.storage.check_identity(node)?;
-        let wait_for_stream = async {
-            self.first_new_epochs.wait().await;
-            let mut states = self.storage.control.subscribe();
-            let state = states.wait_for(|state| state.streams.get_status(stream).is_some_and(&is_expected)).await?;
-            Ok(peer.authorize_tap(&state.streams.taps[&stream.tap].name)?)
-        };
-        tokio::time::timeout(CONTROL_STATE_TIMEOUT, wait_for_stream)
-            .await
-            .ok()
-            .with_context(|| format!("the control state of this node has not caught up with stream {stream}"))?
+        let state =
+            self.storage.wait_for_state(|state| state.streams.get_status(stream).is_some_and(&is_expected)).await?;
+        self.first_new_epochs.wait().await;
+        Ok(peer.authorize_tap(&state.streams.taps[&stream.tap].name)?)
     }
 
     fn is_open(&self, stream: StreamId) -> bool {
@@ -93,7 +87,6 @@ impl StreamService {
             return Ok(AppendResponse::Fenced);
         }
         let batches = AppendBatches::split_body(headers, request.body)?;
-        batches.iter().try_for_each(validate_batch)?;
         let end_sequence = first_sequence.checked_add(batches.len() as u64).context("the sequence number overflows")?;
 
         self.storage.log.extend_saved_prefix(stream, &saved_prefix);
@@ -103,7 +96,7 @@ impl StreamService {
         let (saved_prefix, synced_until) = self.get_progress(stream);
         if !batches.is_empty() && first_sequence <= synced_until {
             let batches = (first_sequence..end_sequence).zip(batches).collect();
-            self.storage.log.append_batches(Append { stream, saved_prefix: Some(saved_prefix), batches }).await?;
+            self.store_batches(stream, saved_prefix, batches).await?;
         }
         // The fence is checked after the log is read, so that any later `ReadStreamTail` sees what is acknowledged.
         let (_, synced_until) = self.get_progress(stream);
@@ -111,6 +104,25 @@ impl StreamService {
             return Ok(AppendResponse::Fenced);
         }
         Ok(AppendResponse::Acknowledged { incarnation: self.incarnation, synced_until })
+    }
+
+    async fn store_batches(
+        &self,
+        stream: StreamId,
+        saved_prefix: SavedPrefix,
+        batches: Vec<(u64, Batch)>,
+    ) -> Result<()> {
+        let ready_until_ms = self.storage.control.get_state().processing.live.ready_until_ms;
+        let is_slowest_tap = saved_prefix.watermark_ms < ready_until_ms + SLICE_MS;
+        let priority = if is_slowest_tap { WritePriority::Required } else { WritePriority::Ordinary };
+        let started_at = Instant::now();
+        let byte_count =
+            self.storage.store_batches(Append { stream, saved_prefix: Some(saved_prefix), batches }, priority).await?;
+        let mut counters = self.storage.counters.lock();
+        counters.appended_bytes += byte_count;
+        counters.append_count += 1;
+        counters.append_duration += started_at.elapsed();
+        Ok(())
     }
 
     async fn read_stream_tail(self: Arc<Self>, request: Request<ReadStreamTail>) -> Result<StreamTail> {
@@ -134,6 +146,8 @@ impl StreamService {
     async fn copy_batches(self: Arc<Self>, request: Request<CopyBatches>) -> Result<()> {
         let CopyBatches { node, stream, sequences, source } = request.header;
         self.admit_request(&request.peer, node, stream, |_| true).await?;
-        self.storage.copy_batches(source, stream, &SequenceSet::from(sequences)).await
+        let sequences = SequenceSet::from(sequences);
+        while self.storage.copy_next_batches(source, stream, &sequences, WritePriority::Required).await?.is_some() {}
+        Ok(())
     }
 }

@@ -8,7 +8,7 @@ use futures::future::try_join;
 use splitpath_archive::PublicationRequest;
 use splitpath_control::ClusterState;
 use splitpath_control::state::processing::{
-    Revision, Span, SpanSum, Track, TrackChange, get_closed_until_ms, get_publishable_until_ms,
+    BlobPurpose, Revision, Span, SpanSum, Track, TrackChange, get_closed_until_ms, get_publishable_until_ms,
 };
 use splitpath_record::Digest;
 use splitpath_report::{BatchRange, HourContent};
@@ -59,7 +59,9 @@ impl Coordinator {
                 .map(|(&stream, position)| BatchRange { stream, sequences: 0..position.batch_count })
                 .collect();
         }
-        let (open_hours, closed_hours) = try_join(open.store_blob(services), closed.store_blob(services)).await?;
+        let purpose = BlobPurpose { revision: track.revision, time_ms: span.time_ms.end };
+        let (open_hours, closed_hours) =
+            try_join(open.store_blob(services, purpose), closed.store_blob(services, purpose)).await?;
         Ok(TrackChange::Sum(SpanSum { end_ms: span.time_ms.end, open_hours, closed_hours }))
     }
 

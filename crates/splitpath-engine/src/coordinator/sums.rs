@@ -3,7 +3,7 @@
 use crate::services::Services;
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
-use splitpath_control::state::processing::InputCounters;
+use splitpath_control::state::processing::{BlobPurpose, InputCounters};
 use splitpath_record::BlobRef;
 use splitpath_record::time::{HOUR_MS, align_down};
 use splitpath_report::{HourContent, Totals, decode_versioned, encode_versioned};
@@ -25,12 +25,12 @@ impl HourSums {
     }
 
     /// Returns `None` if there is no hour.
-    pub async fn store_blob(self, services: &Services) -> Result<Option<BlobRef>> {
+    pub async fn store_blob(self, services: &Services, purpose: BlobPurpose) -> Result<Option<BlobRef>> {
         if self.0.is_empty() {
             return Ok(None);
         }
         let content = services.environment.run_blocking(SUM_WORK_CLASS, move || encode_versioned(&self)).await;
-        Ok(Some(services.storage.put_blob(content.into()).await?))
+        Ok(Some(services.storage.put_blob(content.into(), purpose).await?))
     }
 
     pub fn add_totals(&mut self, totals: &Totals) {

@@ -3,7 +3,7 @@
 use crate::services::Services;
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use splitpath_control::state::processing::{Checkpoint, Output, Part, Revision, TrackChange};
+use splitpath_control::state::processing::{BlobPurpose, Checkpoint, Output, Part, Revision, TrackChange};
 use splitpath_join::Joiner;
 use splitpath_record::PartitionSet;
 use splitpath_record::time::format_time;
@@ -17,6 +17,7 @@ pub(super) async fn commit_output(
     mut contents: impl Iterator<Item = (PartitionSet, Bytes)> + Send + 'static,
 ) {
     let activity = format!("committing {:?} of revision {revision}", output.kind);
+    let purpose = BlobPurpose { revision, time_ms: output.time_ms };
     let mut parts = Vec::new();
     loop {
         // Parts are encoded one at a time, so that a checkpoint does not double the memory of the live flows.
@@ -24,7 +25,9 @@ pub(super) async fn commit_output(
         let (part, remaining) = services.environment.run_blocking(services.get_work_class(revision), encode_part).await;
         let Some((partitions, content)) = part else { break };
         contents = remaining;
-        let blob = services.retry_until_success(activity.clone(), || services.storage.put_blob(content.clone())).await;
+        let blob = services
+            .retry_until_success(activity.clone(), || services.storage.put_blob(content.clone(), purpose))
+            .await;
         parts.push(Part { partitions, blob });
     }
     let commit = TrackChange::Commit { owner: services.control.node_id(), output, parts };

@@ -25,16 +25,18 @@ async fn power_loss_at_any_step_leaves_the_whole_blob_or_no_file() {
         let disk = disk.take_power_loss_snapshot();
         let store = open_store(&disk).await;
         let expected = (is_acknowledged || !disk.list_files().is_empty()).then_some(Bytes::from(CONTENT));
-        assert_eq!(store.read_blob(digest).await.unwrap(), expected, "seed {seed}");
+        assert_eq!(store.read_blob(digest).await.ok(), expected, "seed {seed}");
     }
 }
 
 #[tokio::test]
-async fn corrupt_blob_is_removed_instead_of_returned() {
+async fn corrupt_blob_is_unreadable_until_it_is_written_again() {
     let (disk, digest) = (MemoryDisk::new(0), Digest::from_content(CONTENT));
     let store = open_store(&disk).await;
     store.write_blob(digest, CONTENT.into()).await.unwrap();
     disk.corrupt_byte(&disk.list_files()[0].0, 2999);
-    assert_eq!(store.read_blob(digest).await.unwrap(), None);
-    assert_eq!(disk.list_files(), []);
+    assert!(store.read_blob(digest).await.is_err());
+    assert_eq!(store.list_blobs(), [(digest, false)]);
+    store.write_blob(digest, CONTENT.into()).await.unwrap();
+    assert_eq!(store.read_blob(digest).await.unwrap(), CONTENT);
 }

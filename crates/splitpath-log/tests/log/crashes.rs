@@ -1,7 +1,8 @@
-//! Random appends, I/O errors, crashes and power losses, checked against the acknowledgements.
+//! Random appends, expiry, I/O errors, crashes and power losses, checked against the acknowledgements.
 
 use crate::fixture::*;
 use futures::future::join_all;
+use splitpath_log::Expiry;
 use splitpath_record::SequenceSet;
 use splitpath_record::time::SLICE_MS;
 use splitpath_runtime::memory::{DiskFaults, MemoryDisk};
@@ -42,6 +43,13 @@ async fn run_seed(seed: u64) {
             for ((index, sequences), _) in requests.into_iter().zip(results).filter(|(_, result)| result.is_ok()) {
                 saved_counts[index] = sequences.start.max(saved_counts[index]);
                 acknowledged[index].insert_range(sequences);
+            }
+            if random.u8(..6) == 0 {
+                let index = random.usize(..STREAMS.len());
+                let expired = SequenceSet::from(random.u64(..3)..saved_counts[index]);
+                acknowledged[index] = acknowledged[index].difference(&expired);
+                let expiry = Expiry { sequences: [(STREAMS[index], expired)].into(), unsealed_streams: STREAMS.into() };
+                drop(log.expire_batches(expiry).await);
             }
         }
         disk.set_faults(DiskFaults::default());

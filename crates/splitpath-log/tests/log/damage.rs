@@ -68,11 +68,14 @@ async fn only_a_loss_beyond_the_saved_prefix_damages_the_tail() {
 }
 
 #[tokio::test]
-async fn transient_read_errors_lose_nothing_for_good() {
+async fn transient_read_errors_cause_no_permanent_loss() {
     let (disk, log) = create_filled_log(BATCH_COUNT).await;
     disk.set_faults(DiskFaults { read_error_probability: 1.0, ..DiskFaults::default() });
     assert!(count_lost_batches(&log).await > 0);
     assert_eq!(count_lost_batches(&open_log(&disk.take_snapshot()).await).await, 0);
+    disk.set_faults(DiskFaults::default());
+    assert!(log.rescan_unreadable_segments().await.unwrap());
+    assert_eq!(count_lost_batches(&log).await, 0);
 }
 
 #[tokio::test]

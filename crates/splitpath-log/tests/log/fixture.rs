@@ -90,7 +90,7 @@ pub fn get_held(log: &Log, stream: StreamId) -> SequenceSet {
 
 /// Checks that every query returns the original content of every held batch, and of its blocks in `time_ms`.
 pub async fn check_content(log: &Log, time_ms: Range<u64>) {
-    for (stream, inventory) in log.get_inventory().streams {
+    for (stream, inventory) in log.describe_streams() {
         let held = &inventory.held;
         let batches: Vec<_> = held.iter().map(|sequence| (sequence, create_batch(stream, sequence))).collect();
         assert_eq!(log.read_batches(stream, held.clone(), u64::MAX).await.unwrap(), batches);

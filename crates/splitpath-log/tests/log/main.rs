@@ -3,5 +3,6 @@
 mod blob_store;
 mod crashes;
 mod damage;
+mod expiry;
 mod fixture;
 mod queries;

@@ -6,6 +6,7 @@
 mod correction;
 mod coverage;
 mod plan;
+mod stored_data;
 #[cfg(test)]
 mod tests;
 mod track;
@@ -13,6 +14,7 @@ mod track;
 pub use correction::Correction;
 pub use coverage::{Coverage, Part};
 pub use plan::{Boundary, InputCounters, LogPosition, Plan, Step, StreamPosition, StreamRead};
+pub use stored_data::BlobPurpose;
 pub use track::{Checkpoint, ClosedHours, Output, OutputKind, Revision, Span, SpanSum, Track, get_closed_until_ms};
 
 use super::archive::{self, ArchiveCommand};

@@ -1,0 +1,87 @@
+//! Which batches and blobs processing still needs. Nodes keep two copies of those, and delete the rest.
+
+use super::{Checkpoint, Coverage, ProcessingState, Revision, Track};
+use serde::{Deserialize, Serialize};
+use splitpath_record::{BlobRef, SequenceSet, StreamId};
+
+/// The commit for which a blob is written: an output or a sum of `revision` at or before `time_ms`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct BlobPurpose {
+    pub revision: Revision,
+    pub time_ms: u64,
+}
+
+impl Coverage {
+    fn list_blobs(&self) -> impl Iterator<Item = &BlobRef> {
+        self.parts.iter().map(|part| &part.blob)
+    }
+}
+
+impl Checkpoint {
+    pub(super) fn list_blobs(&self) -> impl Iterator<Item = &BlobRef> {
+        self.live_flows.list_blobs().chain(&self.open_hours)
+    }
+
+    /// Returns the batches of `stream`, saved or not, that a track reads if it continues from this checkpoint.
+    pub fn get_needed_sequences(&self, stream: StreamId) -> SequenceSet {
+        let position = self.position.get(&stream).cloned().unwrap_or_default();
+        position.remaining.union(&(position.batch_count..u64::MAX).into())
+    }
+}
+
+impl Track {
+    /// Returns the totals and sums that are not published yet.
+    pub(super) fn list_result_blobs(&self) -> impl Iterator<Item = &BlobRef> {
+        let totals = self.spans.iter().flat_map(|span| span.totals.list_blobs());
+        totals.chain(&self.open_hours).chain(self.closed_hours.iter().flat_map(|hours| &hours.sums))
+    }
+}
+
+impl ProcessingState {
+    /// Returns every blob that this state refers to. A blob can occur more than once.
+    pub fn list_blobs(&self) -> impl Iterator<Item = &BlobRef> {
+        self.list_blobs_from(|_| 0)
+    }
+
+    /// Returns the blobs that the next report or the recovery of an owner needs.
+    pub fn list_recovery_blobs(&self) -> impl Iterator<Item = &BlobRef> {
+        self.list_blobs_from(|track| track.get_recovery_checkpoint().0)
+    }
+
+    /// Returns all blobs except those of each track's checkpoints before `get_start_ms`.
+    fn list_blobs_from(&self, get_start_ms: fn(&Track) -> u64) -> impl Iterator<Item = &BlobRef> {
+        self.list_tracks().flat_map(move |track| {
+            let checkpoints = track.checkpoints.range(get_start_ms(track)..);
+            track.list_result_blobs().chain(checkpoints.flat_map(|(_, checkpoint)| checkpoint.list_blobs()))
+        })
+    }
+
+    /// Returns false once no later state can gain a reference to a blob that was written for `purpose`.
+    pub fn may_commit_blob(&self, purpose: BlobPurpose) -> bool {
+        let Some(track) = self.find_track(purpose.revision) else {
+            return self.list_tracks().all(|track| track.revision < purpose.revision);
+        };
+        purpose.time_ms > track.summed_until_ms
+            || track.checkpoints.range(..=purpose.time_ms).any(|(_, checkpoint)| !checkpoint.live_flows.is_complete())
+    }
+
+    /// Returns purposes that stay open for as long as any purpose of a writer with this or an earlier state does.
+    pub fn list_open_purposes(&self) -> Vec<BlobPurpose> {
+        self.list_tracks()
+            .map(|track| BlobPurpose { revision: track.revision, time_ms: track.planned_until_ms })
+            .collect()
+    }
+
+    /// Returns the batches of `stream` that the next report or the recovery of an owner needs.
+    pub fn get_unprocessed_sequences(&self, stream: StreamId) -> SequenceSet {
+        self.live.get_recovery_checkpoint().1.get_needed_sequences(stream)
+    }
+
+    /// Returns the batches of `stream` that nothing will read again. The set only grows.
+    pub fn get_expired_sequences(&self, stream: StreamId) -> SequenceSet {
+        let oldest_checkpoints = self.list_tracks().filter_map(|track| track.checkpoints.values().next());
+        oldest_checkpoints.fold((0..u64::MAX).into(), |expired, checkpoint| {
+            expired.difference(&checkpoint.get_needed_sequences(stream))
+        })
+    }
+}

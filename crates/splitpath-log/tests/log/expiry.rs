@@ -1,0 +1,42 @@
+//! Deletion of expired batches.
+
+use crate::fixture::*;
+use splitpath_log::Expiry;
+use splitpath_record::SequenceSet;
+use splitpath_runtime::memory::DiskFaults;
+
+fn create_expiry(sequences: SequenceSet) -> Expiry {
+    Expiry { sequences: STREAMS.map(|stream| (stream, sequences.clone())).into(), unsealed_streams: STREAMS.into() }
+}
+
+#[tokio::test]
+async fn scattered_remaining_batches_do_not_keep_their_segments() {
+    let (disk, log) = create_filled_log(400).await;
+    let original_bytes = log.get_disk_bytes();
+    let remaining: SequenceSet = (0..400).step_by(10).map(|sequence| sequence..sequence + 1).collect();
+    log.expire_batches(create_expiry(SequenceSet::from(0..400).difference(&remaining))).await.unwrap();
+    let file_bytes: u64 = disk.list_files().iter().map(|(_, length)| length).sum();
+    assert!(file_bytes < original_bytes / 4, "{file_bytes} of {original_bytes} bytes remain");
+    assert_eq!(get_held(&log, STREAMS[0]), remaining);
+
+    let log = open_log(&disk.take_power_loss_snapshot()).await;
+    assert!(remaining.is_subset(&get_held(&log, STREAMS[0])));
+    assert_eq!(log.get_saved_prefix(STREAMS[0]).batch_count, 399);
+    check_content(&log, 0..u64::MAX).await;
+}
+
+#[tokio::test]
+async fn expiry_frees_a_completely_full_disk() {
+    let (disk, log) = create_filled_log(100).await;
+    disk.set_faults(DiskFaults { capacity_bytes: Some(log.get_disk_bytes()), ..DiskFaults::default() });
+    assert!(log.append_batches(create_append(STREAMS[0], 100..120)).await.is_err());
+    log.expire_batches(create_expiry((1..90).into())).await.unwrap();
+    log.append_batches(create_append(STREAMS[0], 100..120)).await.unwrap();
+}
+
+#[tokio::test]
+async fn completely_expired_sealed_streams_leave_nothing() {
+    let (disk, log) = create_filled_log(30).await;
+    log.expire_batches(Expiry { unsealed_streams: Vec::new(), ..create_expiry((0..u64::MAX).into()) }).await.unwrap();
+    assert_eq!((disk.list_files(), log.describe_streams().len(), log.get_disk_bytes()), (Vec::new(), 0, 0));
+}

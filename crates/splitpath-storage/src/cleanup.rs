@@ -1,0 +1,94 @@
+//! Deletes the batches and blobs that the control state no longer needs.
+//!
+//! Each decision follows from committed state that never goes back, and none from a clock. A node whose state lags
+//! therefore deletes too little, never too much.
+
+use crate::Storage;
+use anyhow::Result;
+use splitpath_control::ClusterState;
+use splitpath_control::state::streams::StreamStatus;
+use splitpath_log::Expiry;
+use splitpath_record::SequenceSet;
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+/// Limits the rate of passes while the control state changes quickly.
+const MIN_PASS_INTERVAL: Duration = Duration::from_millis(200);
+/// The longest time until a failed pass is retried, or the use of the file system by other programs is noticed.
+const MAX_PASS_INTERVAL: Duration = Duration::from_secs(3);
+
+impl Storage {
+    pub(crate) async fn run_cleanup(self) {
+        self.control.wait_until_ready().await;
+        let mut states = self.control.subscribe();
+        // Any writer of a blob that was on disk at the start had a state that is not newer than this one.
+        let open_purposes = self.control.get_state().processing.list_open_purposes();
+        for (digest, _) in self.blob_store.list_blobs() {
+            self.blob_purposes.lock().entry(digest).or_default().extend(&open_purposes);
+        }
+        let (mut cleaned_version, mut had_excess) = (None, false);
+        loop {
+            let state = states.borrow_and_update().clone();
+            let mut result = self.measure_file_system().await;
+            if cleaned_version != Some(state.version) || had_excess {
+                result =
+                    result.and(self.delete_unused_blobs(&state).await).and(self.delete_expired_batches(&state).await);
+                cleaned_version = result.is_ok().then_some(state.version);
+            }
+            self.record_outcome("deleting expired data", &result);
+            let has_excess = self.get_disk_usage().get_excess_bytes() > 0;
+            if std::mem::replace(&mut had_excess, has_excess) != has_excess {
+                self.log.notify_subscribers();
+            }
+            if has_excess {
+                tokio::time::sleep(MIN_PASS_INTERVAL).await;
+                drop(tokio::time::timeout(MAX_PASS_INTERVAL, states.changed()).await);
+            } else {
+                let excess = states.wait_for(|_| self.get_disk_usage().get_excess_bytes() > 0);
+                drop(tokio::time::timeout(MAX_PASS_INTERVAL, excess).await);
+            }
+        }
+    }
+
+    async fn delete_unused_blobs(&self, state: &ClusterState) -> Result<()> {
+        let mut unused: BTreeSet<_> = self.blob_store.list_blobs().into_iter().map(|(digest, _)| digest).collect();
+        self.blob_purposes.lock().retain(|digest, purposes| {
+            purposes.retain(|&purpose| state.processing.may_commit_blob(purpose));
+            if !purposes.is_empty() {
+                unused.remove(digest);
+            }
+            !purposes.is_empty()
+        });
+        for blob in state.processing.list_blobs() {
+            unused.remove(&blob.digest);
+        }
+        if unused.is_empty() {
+            return Ok(());
+        }
+        let storage = self.clone();
+        let is_unused = move |digest| !storage.blob_purposes.lock().contains_key(&digest);
+        self.blob_store.remove_blobs(unused.into_iter().collect(), is_unused).await
+    }
+
+    async fn delete_expired_batches(&self, state: &ClusterState) -> Result<()> {
+        let mut expiry = Expiry::default();
+        for stream_id in self.log.describe_streams().into_keys() {
+            let expired = state.processing.get_expired_sequences(stream_id);
+            let sequences = match state.streams.streams.get(&stream_id) {
+                Some(stream) if stream.status == StreamStatus::Sealed => {
+                    expired.union(&(stream.saved_prefix.batch_count..u64::MAX).into())
+                }
+                Some(stream) => {
+                    // A seal continues this node's saved prefix with the batches that follow it.
+                    self.log.extend_saved_prefix(stream_id, &stream.saved_prefix);
+                    expiry.unsealed_streams.push(stream_id);
+                    expired.intersection(&(0..self.log.get_saved_prefix(stream_id).batch_count).into())
+                }
+                None if state.streams.get_status(stream_id).is_some() => (0..u64::MAX).into(),
+                None => SequenceSet::default(),
+            };
+            expiry.sequences.insert(stream_id, sequences);
+        }
+        self.log.expire_batches(expiry).await
+    }
+}

@@ -1,0 +1,128 @@
+//! Finds the retained data that has fewer than two copies on active nodes.
+
+use super::survey::Surveys;
+use serde::{Deserialize, Serialize};
+use splitpath_control::state::streams::{COPY_COUNT, StreamStatus};
+use splitpath_control::{ClusterState, Member};
+use splitpath_record::{BlobRef, Digest, NodeId, SequenceSet, StreamId};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// The data that had been saved before a survey began. Nodes respond at different times, so newer data may seem to
+/// have too few copies.
+#[derive(Default)]
+pub(crate) struct SavedData {
+    pub batch_counts: BTreeMap<StreamId, u64>,
+    blobs: BTreeSet<(Digest, Vec<NodeId>)>,
+}
+
+impl SavedData {
+    pub fn new(state: &ClusterState, earlier_surveys: &Surveys) -> Self {
+        let streams = &state.streams.streams;
+        let mut batch_counts = BTreeMap::new();
+        for (&stream_id, stream) in streams {
+            batch_counts.insert(
+                stream_id,
+                stream.saved_prefix.batch_count.max(state.processing.get_planned_batch_count(stream_id)),
+            );
+        }
+        for (stream_id, inventory) in earlier_surveys.values().flat_map(|survey| &survey.inventory.streams) {
+            if streams.get(stream_id).is_some_and(|stream| stream.status != StreamStatus::Sealed) {
+                batch_counts.entry(*stream_id).and_modify(|count| *count = inventory.saved_count.max(*count));
+            }
+        }
+        Self {
+            batch_counts,
+            blobs: state.processing.list_blobs().map(|blob| (blob.digest, blob.holders.clone())).collect(),
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum StoredData {
+    Batches { stream: StreamId, sequences: SequenceSet },
+    Blob(BlobRef),
+}
+
+/// Data with too few copies.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Deficit {
+    pub data: StoredData,
+    /// The surveyed nodes, draining ones included, that hold all of `data`. No other holds any of it.
+    pub holders: Vec<NodeId>,
+    /// The next report, or the recovery of an owner, needs `data`.
+    pub is_urgent: bool,
+}
+
+/// Returns the deficits of `saved`, urgent ones first. `state` must not be older than that of any surveyed node, which
+/// may have deleted what has expired since.
+pub(crate) fn find_deficits(state: &ClusterState, saved: &SavedData, surveys: &Surveys) -> Vec<Deficit> {
+    let mut deficits = find_blob_deficits(state, saved, surveys);
+    let mut copies: BTreeMap<StreamId, Vec<(NodeId, &SequenceSet)>> = BTreeMap::new();
+    for (&node, survey) in surveys {
+        survey
+            .inventory
+            .streams
+            .iter()
+            .for_each(|(stream, inventory)| copies.entry(*stream).or_default().push((node, &inventory.held)));
+    }
+    for (&stream, &batch_count) in saved.batch_counts.iter().filter(|entry| state.streams.streams.contains_key(entry.0))
+    {
+        let retained = SequenceSet::from(0..batch_count).difference(&state.processing.get_expired_sequences(stream));
+        let mut groups = vec![(retained, Vec::new())];
+        for (node, held) in copies.remove(&stream).unwrap_or_default() {
+            let split_group = |(sequences, holders): (SequenceSet, Vec<NodeId>)| {
+                [
+                    (sequences.intersection(held), [&holders[..], &[node]].concat()),
+                    (sequences.difference(held), holders),
+                ]
+            };
+            groups = groups.into_iter().flat_map(split_group).collect();
+            groups.retain(|(sequences, holders)| !sequences.is_empty() && has_too_few_copies(state, holders));
+        }
+        for (sequences, holders) in groups {
+            let urgent = sequences.intersection(&state.processing.get_unprocessed_sequences(stream));
+            let parts = [(sequences.difference(&urgent), false), (urgent, true)];
+            for (sequences, is_urgent) in parts.into_iter().filter(|(sequences, _)| !sequences.is_empty()) {
+                deficits.push(Deficit {
+                    data: StoredData::Batches { stream, sequences },
+                    holders: holders.clone(),
+                    is_urgent,
+                });
+            }
+        }
+    }
+    deficits.sort_by_key(|deficit| (!deficit.is_urgent, deficit.holders.len()));
+    deficits
+}
+
+fn find_blob_deficits(state: &ClusterState, saved: &SavedData, surveys: &Surveys) -> Vec<Deficit> {
+    let mut additional_holders: BTreeMap<Digest, Vec<NodeId>> = BTreeMap::new();
+    for (&node, survey) in surveys {
+        survey.additional_blobs.iter().for_each(|digest| additional_holders.entry(*digest).or_default().push(node));
+    }
+    let urgent: BTreeSet<_> = state.processing.list_recovery_blobs().map(|blob| blob.digest).collect();
+    let mut visited = BTreeSet::new();
+    let mut deficits = Vec::new();
+    for blob in state.processing.list_blobs() {
+        if !saved.blobs.contains(&(blob.digest, blob.holders.clone())) || !visited.insert(blob.digest) {
+            continue;
+        }
+        let has_copy =
+            |node: &&NodeId| surveys.get(node).is_some_and(|survey| !survey.missing_blobs.contains(&blob.digest));
+        let holders =
+            blob.holders.iter().filter(has_copy).chain(additional_holders.get(&blob.digest).into_iter().flatten());
+        let holders = Vec::from_iter(holders.copied().collect::<BTreeSet<_>>());
+        if has_too_few_copies(state, &holders) {
+            deficits.push(Deficit {
+                data: StoredData::Blob(blob.clone()),
+                holders,
+                is_urgent: urgent.contains(&blob.digest),
+            });
+        }
+    }
+    deficits
+}
+
+fn has_too_few_copies(state: &ClusterState, holders: &[NodeId]) -> bool {
+    holders.iter().filter(|node| state.membership.members.get(node).is_some_and(Member::is_active)).count() < COPY_COUNT
+}

@@ -1,0 +1,101 @@
+//! Restores two copies of all retained batches and blobs. The Raft leader surveys the nodes and assigns the copies.
+//!
+//! Repair only adds copies and keeps no durable state, so two leaders can at worst make a third copy.
+
+pub(crate) mod deficits;
+pub(crate) mod survey;
+mod transfer;
+
+use crate::{ReplicationStatus, Storage};
+use anyhow::Result;
+use deficits::{Deficit, SavedData, find_deficits};
+use futures::future::join_all;
+use splitpath_control::{ClusterState, Member};
+use splitpath_record::NodeId;
+use splitpath_runtime::Router;
+use std::collections::BTreeMap;
+use std::time::Duration;
+use survey::{Surveys, survey_nodes};
+use tokio::time::Instant;
+use transfer::plan_transfers;
+
+const SURVEY_INTERVAL: Duration = Duration::from_secs(3);
+/// The pause after a round whose transfers all succeeded.
+const BUSY_SURVEY_INTERVAL: Duration = Duration::from_millis(100);
+
+pub(crate) fn register_handlers(storage: &Storage, router: &Router) {
+    let (survey_storage, repair_storage) = (storage.clone(), storage.clone());
+    router.register_handler(move |request| survey_storage.clone().serve_survey(request));
+    router.register_handler(move |request| repair_storage.clone().serve_repair(request));
+}
+
+/// What the leader remembers between rounds.
+#[derive(Default)]
+struct Repair {
+    surveys: Surveys,
+    under_replicated_since: Option<Instant>,
+    /// When a transfer to each node last failed.
+    failed_at: BTreeMap<NodeId, Instant>,
+}
+
+impl Storage {
+    pub(crate) async fn run_repair(self) {
+        let run_rounds = || async {
+            self.replication_status.lock().take();
+            let mut repair = Repair::default();
+            loop {
+                let result = repair.run_round(&self).await.inspect_err(|error| tracing::info!("repair: {error:#}"));
+                tokio::time::sleep(if matches!(result, Ok(true)) { BUSY_SURVEY_INTERVAL } else { SURVEY_INTERVAL })
+                    .await;
+            }
+        };
+        self.control.run_while_leader(run_rounds).await;
+    }
+}
+
+impl Repair {
+    /// Returns whether it copied anything.
+    async fn run_round(&mut self, storage: &Storage) -> Result<bool> {
+        let state = storage.control.get_state();
+        let saved = SavedData::new(&state, &self.surveys);
+        self.surveys = survey_nodes(&storage.environment, &state).await;
+        let state = storage.control.fetch_state().await?;
+        let deficits = find_deficits(&state, &saved, &self.surveys);
+        let status = ReplicationStatus::new(&state, &self.surveys, &deficits);
+        let is_every_node_surveyed = status.unreachable_nodes.is_empty();
+        *storage.replication_status.lock() = Some(status);
+        if deficits.is_empty() {
+            self.under_replicated_since = None;
+            self.failed_at.clear();
+            return Ok(false);
+        }
+        let duration = self.under_replicated_since.get_or_insert_with(Instant::now).elapsed();
+        let is_due = is_every_node_surveyed || duration >= Duration::from_millis(storage.config.repair_delay_ms);
+        self.run_transfers(storage, &state, deficits.iter().filter(|deficit| is_due || deficit.is_urgent).collect())
+            .await
+    }
+
+    async fn run_transfers(
+        &mut self,
+        storage: &Storage,
+        state: &ClusterState,
+        deficits: Vec<&Deficit>,
+    ) -> Result<bool> {
+        let get_usage = |node: &NodeId| self.surveys.get(node).map(|survey| survey.inventory.usage);
+        let mut destinations: Vec<_> = state.membership.select_nodes(Member::is_active).collect();
+        destinations.retain(|node| get_usage(node).is_some_and(|usage| !usage.is_full()));
+        destinations
+            .sort_by_key(|node| (self.failed_at.get(node), get_usage(node).map(|usage| usage.get_used_bytes())));
+        let transfers = plan_transfers(deficits.into_iter(), &destinations, state.version);
+        let results =
+            join_all(transfers.iter().map(|transfer| storage.call_node(transfer.node, transfer, Vec::new()))).await;
+        let mut outcome = Ok(!transfers.is_empty());
+        for (transfer, result) in transfers.iter().zip(results) {
+            if let Err(error) = result {
+                self.failed_at.insert(transfer.node, Instant::now());
+                outcome = Err(error);
+            }
+        }
+        outcome
+    }
+}

@@ -1,0 +1,117 @@
+//! Assigns missing copies to nodes, which then fetch them at a limited rate.
+
+use super::deficits::{Deficit, StoredData};
+use crate::Storage;
+use crate::budget::WritePriority;
+use crate::storage::pace_transfer;
+use anyhow::Result;
+use serde::{Deserialize, Serialize};
+use splitpath_record::NodeId;
+use splitpath_runtime::{Access, Lane, Request, Rpc};
+use std::time::Duration;
+use tokio::time::Instant;
+
+/// A node starts no further copy after this time, so that the next round can put urgent data first.
+const ROUND_DURATION: Duration = Duration::from_secs(5);
+const MAX_ITEM_COUNT: usize = 256;
+
+/// Makes `node` copy as much of `items` from `source` as one round allows.
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct RepairCopies {
+    pub node: NodeId,
+    source: NodeId,
+    /// With an older control state, the node would delete the copied blobs as unused.
+    state_version: u64,
+    items: Vec<StoredData>,
+}
+
+impl Rpc for RepairCopies {
+    const METHOD: u16 = 231;
+    const LANE: Lane = Lane::Control;
+    const ACCESS: Access = Access::Node;
+    type Response = ();
+}
+
+/// Plans one round, in which a node sends to at most one node and receives from at most one.
+/// `deficits` and `destinations` are in order of preference.
+pub(super) fn plan_transfers<'a>(
+    deficits: impl Iterator<Item = &'a Deficit>,
+    destinations: &[NodeId],
+    state_version: u64,
+) -> Vec<RepairCopies> {
+    let mut transfers: Vec<RepairCopies> = Vec::new();
+    for Deficit { data, holders, .. } in deficits {
+        let is_suitable =
+            |transfer: &&mut RepairCopies| holders.contains(&transfer.source) && !holders.contains(&transfer.node);
+        if let Some(transfer) = transfers.iter_mut().find(is_suitable) {
+            transfer.items.extend((transfer.items.len() < MAX_ITEM_COUNT).then(|| data.clone()));
+        } else if let Some(&source) =
+            holders.iter().find(|&&node| transfers.iter().all(|transfer| transfer.source != node))
+            && let Some(&node) = destinations
+                .iter()
+                .find(|&node| !holders.contains(node) && transfers.iter().all(|transfer| transfer.node != *node))
+        {
+            transfers.push(RepairCopies { node, source, state_version, items: vec![data.clone()] });
+        }
+    }
+    transfers
+}
+
+impl Storage {
+    /// A failed item does not stop the others. Its error is returned at the end.
+    pub(super) async fn serve_repair(self, request: Request<RepairCopies>) -> Result<()> {
+        let RepairCopies { node, source, state_version, items } = request.header;
+        self.check_identity(node)?;
+        self.wait_for_state(|state| state.version >= state_version).await?;
+        let deadline = Instant::now() + ROUND_DURATION;
+        let mut result = Ok(());
+        for item in items.iter().take_while(|_| Instant::now() < deadline) {
+            result = result.and(self.copy_item(source, item, deadline).await);
+        }
+        result
+    }
+
+    async fn copy_item(&self, source: NodeId, item: &StoredData, deadline: Instant) -> Result<()> {
+        match item {
+            StoredData::Batches { stream, sequences } => {
+                while Instant::now() < deadline
+                    && let Some(byte_count) =
+                        self.copy_next_batches(source, *stream, sequences, WritePriority::Ordinary).await?
+                {
+                    self.count_repaired_bytes(byte_count).await;
+                }
+            }
+            StoredData::Blob(blob) => {
+                let content = self.read_copy(source, blob.digest).await?;
+                self.write_local_blob(blob.digest, content, WritePriority::Ordinary).await?;
+                self.count_repaired_bytes(blob.length).await;
+            }
+        }
+        Ok(())
+    }
+
+    async fn count_repaired_bytes(&self, byte_count: u64) {
+        self.counters.lock().repaired_bytes += byte_count;
+        pace_transfer(byte_count, self.config.repair_bytes_per_second).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use splitpath_record::StreamId;
+
+    #[test]
+    fn each_node_sends_once_and_receives_once_and_only_what_it_lacks() {
+        let create_deficit = |(tap, holders): (u16, &[NodeId])| Deficit {
+            data: StoredData::Batches { stream: StreamId { tap, epoch: 0 }, sequences: (0..1).into() },
+            holders: holders.into(),
+            is_urgent: true,
+        };
+        let deficits = [(0, &[][..]), (1, &[1]), (2, &[1]), (3, &[1, 2]), (4, &[3]), (5, &[4])].map(create_deficit);
+        let transfers = plan_transfers(deficits.iter(), &[1, 2, 3], 0);
+        let routes: Vec<_> =
+            transfers.iter().map(|transfer| (transfer.source, transfer.node, transfer.items.len())).collect();
+        assert_eq!(routes, [(1, 2, 2), (2, 3, 1), (3, 1, 1)]);
+    }
+}
