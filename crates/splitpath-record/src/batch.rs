@@ -22,6 +22,8 @@ pub struct BatchHeader {
     pub quality: SourceQuality,
     /// The sum over all batches of the tap up to this one, with the estimated bytes of their blocks.
     pub cumulative_quality: SourceQuality,
+    /// The tap-counter bytes of all batches of the tap up to this one. It gives the size of a lost range.
+    pub cumulative_bytes: u128,
     /// The blocks, in payload order.
     pub blocks: Vec<BlockInfo>,
 }
@@ -65,6 +67,7 @@ pub struct SavedPrefix {
     pub watermark_ms: u64,
     pub source_position: Bytes,
     pub cumulative_quality: SourceQuality,
+    pub cumulative_bytes: u128,
 }
 
 impl SavedPrefix {
@@ -76,6 +79,7 @@ impl SavedPrefix {
             watermark_ms: header.watermark_ms,
             source_position,
             cumulative_quality: header.cumulative_quality,
+            cumulative_bytes: header.cumulative_bytes,
         }
     }
 

@@ -17,6 +17,7 @@ type BlockKey = u64;
 pub struct BatchBuilder {
     watermark_ms: u64,
     cumulative_quality: SourceQuality,
+    cumulative_bytes: u128,
     record_count: usize,
     /// The index into `writers` of each block of the current batch.
     writer_indexes: BTreeMap<BlockKey, usize>,
@@ -33,6 +34,7 @@ impl BatchBuilder {
         Self {
             watermark_ms,
             cumulative_quality: SourceQuality::default(),
+            cumulative_bytes: 0,
             record_count: 0,
             writer_indexes: BTreeMap::new(),
             recent_blocks: Box::new([NO_BLOCK; _]),
@@ -44,7 +46,11 @@ impl BatchBuilder {
 
     /// Returns a builder whose first batch follows `prefix`.
     pub fn resume_after(prefix: &SavedPrefix) -> Self {
-        Self { cumulative_quality: prefix.cumulative_quality, ..Self::new(prefix.watermark_ms) }
+        Self {
+            cumulative_quality: prefix.cumulative_quality,
+            cumulative_bytes: prefix.cumulative_bytes,
+            ..Self::new(prefix.watermark_ms)
+        }
     }
 
     /// Returns the watermark of the previous batch.
@@ -103,6 +109,7 @@ impl BatchBuilder {
         self.recent_blocks.fill(NO_BLOCK);
         self.record_count = 0;
         self.watermark_ms = self.watermark_ms.max(progress.watermark_ms);
+        self.cumulative_bytes += blocks.iter().map(|block| block.counters.bytes).sum::<u128>();
         self.cumulative_quality += progress.quality;
         self.cumulative_quality.estimated_bytes += blocks.iter().map(|block| block.estimated_bytes).sum::<u128>();
         let header = BatchHeader {
@@ -110,6 +117,7 @@ impl BatchBuilder {
             source_position: progress.position.clone(),
             quality: progress.quality,
             cumulative_quality: self.cumulative_quality,
+            cumulative_bytes: self.cumulative_bytes,
             blocks,
         };
         Batch { header, payload: payload.into() }

@@ -56,8 +56,7 @@ pub fn create_batch(stream: StreamId, sequence: u64) -> Batch {
         watermark_ms: sequence * SLICE_MS / 4,
         source_position: sequence.to_string().into(),
         quality: SourceQuality { socket_drops: random.u64(..8) / 7, ..SourceQuality::default() },
-        cumulative_quality: SourceQuality::default(),
-        blocks: Vec::new(),
+        ..BatchHeader::default()
     };
     let mut payload = Vec::new();
     for slice_index in sequence / 4..sequence / 4 + random.u64(..4) {
