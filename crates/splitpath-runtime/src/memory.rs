@@ -114,6 +114,11 @@ impl MemoryDisk {
         self.state.lock().faults = faults;
     }
 
+    /// Returns whether `remaining_operation_count` is used up.
+    pub fn has_stopped(&self) -> bool {
+        self.state.lock().faults.remaining_operation_count == Some(0)
+    }
+
     /// Returns an independent copy without faults, unsynced writes included: what a restarted process finds.
     pub fn take_snapshot(&self) -> Self {
         let mut state = self.state.lock();

@@ -1,0 +1,193 @@
+//! Checks the readers' side of a history against the saved batches and the ground truth.
+
+use crate::batches::SavedBatches;
+use crate::{Event, Expectation, HourCounters, Promise, TimedEvent, Violations};
+use splitpath_generator::compare_reports;
+use splitpath_record::time::{HOUR_MS, format_time};
+use splitpath_report::HourReport;
+use std::collections::BTreeMap;
+
+const OVERLOAD_LABEL: &str = "unclassified-overload";
+
+/// The versions of one hour by number, each with the time of its first read.
+type Versions<'a> = BTreeMap<u32, (u64, &'a HourReport)>;
+
+struct Read<'a> {
+    requested_at_ms: u64,
+    completed_at_ms: u64,
+    reports: &'a [HourReport],
+}
+
+/// What the taps saved for one hour.
+struct SavedHour<'a> {
+    start_ms: u64,
+    taps: BTreeMap<&'a str, HourCounters>,
+}
+
+pub(crate) fn check_reports(
+    events: &[TimedEvent],
+    saved_batches: &SavedBatches,
+    expectation: &Expectation,
+    violations: &mut Violations,
+) {
+    let mut reads = Vec::new();
+    let mut retired_at_ms = BTreeMap::new();
+    for TimedEvent { time_ms, event } in events {
+        match event {
+            Event::ReportsRead { requested_at_ms, reports } => {
+                reads.push(Read { requested_at_ms: *requested_at_ms, completed_at_ms: *time_ms, reports });
+            }
+            Event::RetirementRequested { tap } => _ = retired_at_ms.entry(tap).or_insert(*time_ms),
+            _ => {}
+        }
+    }
+    reads.sort_by_key(|read| read.completed_at_ms);
+    let hours = collect_versions(&reads, violations);
+    check_reads_are_current(&reads, &hours, violations);
+
+    let mut saved_hours = sum_by_hour(saved_batches);
+    let mut latest_reports = Vec::new();
+    for (hour, versions) in &hours {
+        let Some((_, &(_, latest))) = versions.last_key_value() else { continue };
+        latest_reports.push(latest);
+        check_version_chain(versions, expectation, violations);
+        let saved_hour = saved_hours.remove(*hour);
+        check_final_counters(latest, saved_hour.as_ref(), violations);
+        for &(read_at_ms, report) in versions.values() {
+            check_totals(report, violations);
+            check_shedding(report, latest, violations);
+            let Some(saved_hour) = &saved_hour else { continue };
+            let is_awaited = |tap: &&String| retired_at_ms.get(tap).is_none_or(|time_ms| *time_ms > read_at_ms);
+            for tap in expectation.tap_names.iter().filter(is_awaited) {
+                let closing_ms = saved_hour.start_ms + HOUR_MS + expectation.join_window_ms;
+                let mut batches = saved_batches.get(tap.as_str()).into_iter().flatten();
+                if !batches.any(|(sent_at_ms, batch)| *sent_at_ms <= read_at_ms && batch.end.watermark_ms >= closing_ms) {
+                    let description = format!("{} precedes the watermark of tap {tap}", name_version(report));
+                    violations.add_violation(Promise::Publication, description);
+                }
+                check_on_time_bytes(report, tap, saved_hour, violations);
+            }
+        }
+    }
+    for hour in saved_hours.keys() {
+        violations.add_violation(Promise::Counting, format!("{hour} has saved records, but no report"));
+    }
+    let actual_json = serde_json::to_string(&latest_reports).expect("reports are serializable");
+    let differences = compare_reports(&expectation.report_json, &actual_json);
+    for difference in differences.unwrap_or_else(|error| vec![format!("{error:#}")]) {
+        violations.add_violation(Promise::Joining, difference);
+    }
+}
+
+fn name_version(report: &HourReport) -> String {
+    format!("version {} of {}", report.version, report.hour)
+}
+
+/// Groups the reports by hour, and checks that a version never changes.
+fn collect_versions<'a>(reads: &[Read<'a>], violations: &mut Violations) -> BTreeMap<&'a str, Versions<'a>> {
+    let mut hours: BTreeMap<&str, Versions> = BTreeMap::new();
+    for read in reads {
+        for report in read.reports {
+            let versions = hours.entry(&report.hour).or_default();
+            let (_, previous) = versions.entry(report.version).or_insert((read.completed_at_ms, report));
+            if std::mem::replace(previous, report) != report {
+                violations.add_violation(Promise::Publication, format!("{} has changed", name_version(report)));
+            }
+        }
+    }
+    hours
+}
+
+/// Checks that no read lacks a version that an earlier read has returned.
+fn check_reads_are_current(reads: &[Read], hours: &BTreeMap<&str, Versions>, violations: &mut Violations) {
+    for &(first_read_ms, expected) in hours.values().flat_map(Versions::values) {
+        let is_current = |report: &HourReport| report.hour == expected.hour && report.version >= expected.version;
+        let is_stale = |read: &&Read| read.requested_at_ms > first_read_ms && !read.reports.iter().any(is_current);
+        if let Some(read) = reads.iter().find(is_stale) {
+            let (name, time_ms) = (name_version(expected), read.requested_at_ms);
+            let description = format!("{name} was read at {first_read_ms} ms, but is missing at {time_ms} ms");
+            violations.add_violation(Promise::Publication, description);
+        }
+    }
+}
+
+fn check_version_chain(versions: &Versions, expectation: &Expectation, violations: &mut Violations) {
+    for (_, report) in versions.values().filter(|(_, report)| report.version > 1) {
+        let name = name_version(report);
+        if !expectation.allows_corrections {
+            violations.add_violation(Promise::Publication, format!("{name} is unexpected: {}", report.reason));
+        }
+        let previous = versions.get(&(report.version - 1));
+        if previous.is_some_and(|(_, previous)| Some(&previous.digest) != report.previous_digest.as_ref()) {
+            violations.add_violation(Promise::Publication, format!("{name} does not name its predecessor's digest"));
+        }
+    }
+}
+
+fn sum_by_hour<'a>(saved_batches: &SavedBatches<'a>) -> BTreeMap<String, SavedHour<'a>> {
+    let mut hours: BTreeMap<u64, BTreeMap<&str, HourCounters>> = BTreeMap::new();
+    for (tap, batches) in saved_batches {
+        for (start_ms, counters) in batches.iter().flat_map(|(_, batch)| &batch.counters) {
+            let sum = hours.entry(*start_ms).or_default().entry(tap).or_default();
+            sum.total += counters.total;
+            sum.late_bytes += counters.late_bytes;
+        }
+    }
+    hours.into_iter().map(|(start_ms, taps)| (format_time(start_ms), SavedHour { start_ms, taps })).collect()
+}
+
+fn check_totals(report: &HourReport, violations: &mut Violations) {
+    let row_sums = report.rows.iter().fold((0, 0), |sum, row| (sum.0 + row.bytes, sum.1 + row.packets));
+    let tap_sums = report.taps.iter().fold((0, 0), |sum, tap| (sum.0 + tap.bytes, sum.1 + tap.packets));
+    let totals = (report.total_bytes, report.total_packets);
+    if row_sums != totals || tap_sums != totals {
+        let name = name_version(report);
+        let description = format!("{name} has totals {totals:?}, row sums {row_sums:?} and tap sums {tap_sums:?}");
+        violations.add_violation(Promise::Counting, description);
+    }
+}
+
+/// Checks that the latest version has exactly what the taps saved.
+fn check_final_counters(report: &HourReport, saved_hour: Option<&SavedHour>, violations: &mut Violations) {
+    let is_nonzero = |(_, counters): &(&str, [u128; 2])| *counters != [0, 0];
+    let saved = saved_hour.iter().flat_map(|hour| &hour.taps);
+    let expected: Vec<_> = saved.map(|(tap, sum)| (*tap, [sum.total.bytes, sum.total.packets])).filter(is_nonzero).collect();
+    let reported = report.taps.iter().map(|row| (row.tap.as_str(), [row.bytes, row.packets].map(i128::cast_unsigned)));
+    let actual: Vec<_> = reported.filter(is_nonzero).collect();
+    if actual != expected {
+        let description = format!("{} has the counters {actual:?}, but the taps saved {expected:?}", name_version(report));
+        violations.add_violation(Promise::Counting, description);
+    }
+}
+
+/// Checks that every version has all the bytes that were not late.
+fn check_on_time_bytes(report: &HourReport, tap: &str, saved_hour: &SavedHour, violations: &mut Violations) {
+    let saved = saved_hour.taps.get(tap).copied().unwrap_or_default();
+    let expected = saved.total.bytes - saved.late_bytes..=saved.total.bytes;
+    let actual = report.taps.iter().find(|row| row.tap == tap).map_or(0, |row| row.bytes.cast_unsigned());
+    if !expected.contains(&actual) {
+        let description = format!("{} has {actual} bytes of tap {tap}, expected {expected:?}", name_version(report));
+        violations.add_violation(Promise::Counting, description);
+    }
+}
+
+/// Checks that a version differs from the latest one of the same records and rules only by its shed bytes.
+fn check_shedding(report: &HourReport, latest: &HourReport, violations: &mut Violations) {
+    let sum_shed_bytes = |report: &HourReport| report.taps.iter().map(|tap| tap.outcomes.shed_bytes).sum::<i128>();
+    let has_same_input = report.batches == latest.batches && report.rules_digests == latest.rules_digests;
+    let shed_bytes = sum_shed_bytes(report);
+    let get_bytes = |report: &HourReport, label: &str| {
+        report.rows.iter().find(|row| row.label == label).map_or(0, |row| row.bytes)
+    };
+    if shed_bytes > get_bytes(report, OVERLOAD_LABEL) {
+        let description = format!("{} has shed {shed_bytes} bytes, more than its overload row", name_version(report));
+        violations.add_violation(Promise::Overload, description);
+    }
+    if shed_bytes == 0 || !has_same_input || sum_shed_bytes(latest) > 0 {
+        return;
+    }
+    for row in report.rows.iter().filter(|row| row.label != OVERLOAD_LABEL && row.bytes > get_bytes(latest, &row.label)) {
+        let description = format!("shedding has added bytes to row {} of {}", row.label, name_version(report));
+        violations.add_violation(Promise::Overload, description);
+    }
+}

@@ -1,0 +1,256 @@
+//! The simulated machines and their processes, with a supervisor that restarts what has stopped.
+//!
+//! Machine `i` runs node `i` and tap `i`. The last machine runs the report reader.
+
+use crate::host::SimulatedHost;
+use crate::logging::set_log_context;
+use crate::network::{Listener, SimulatedNetwork, deliver_packet, format_address};
+use crate::process::Process;
+use crate::programs::{run_node_process, run_reader_process, run_tap_process};
+use crate::scenario::{Scenario, format_node_name};
+use crate::world::{MachineIndex, SharedWorld, Temporary, World};
+use anyhow::Result;
+use splitpath_control::{BootstrapConfig, ControlClient};
+use splitpath_node::{Node, NodeConfig};
+use splitpath_runtime::memory::MemoryDisk;
+use splitpath_runtime::{Environment, Peer, Router};
+use std::sync::{Arc, OnceLock};
+
+/// The time for which each process runs before packets are delivered again.
+const TICK_MS: u64 = 5;
+const RESTART_DELAY_MS: u64 = 500;
+
+struct RunningNode {
+    process: Process,
+    router: Router,
+    node: Arc<OnceLock<Node>>,
+}
+
+impl Drop for RunningNode {
+    fn drop(&mut self) {
+        let _context = self.process.runtime.enter();
+        self.router.remove_handlers();
+    }
+}
+
+/// How a machine's processes stop.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Outage {
+    /// Also stops the machine's tap, and loses unsynced writes. Otherwise only the node is killed.
+    pub is_power_loss: bool,
+    pub duration_ms: u64,
+}
+
+pub(crate) struct NodeSlot {
+    pub disk: MemoryDisk,
+    /// What happens once `disk` has stopped.
+    pub pending_outage: Outage,
+    pub backup: Option<MemoryDisk>,
+    /// A fault has changed the disk, so the operator replaces it if the node fails.
+    pub is_disk_corrupt: bool,
+    /// The disk of the running process has had I/O errors, so the node may exit.
+    pub may_fail: bool,
+    pub start_at_ms: u64,
+    running: Option<RunningNode>,
+}
+
+struct TapSlot {
+    tap_index: usize,
+    machine: MachineIndex,
+    start_at_ms: u64,
+    /// An extra process under the tap's name. It is not restarted.
+    is_duplicate: bool,
+    process: Option<Process>,
+}
+
+pub(crate) struct Cluster {
+    pub world: SharedWorld,
+    pub scenario: Arc<Scenario>,
+    pub nodes: Vec<NodeSlot>,
+    /// The taps that have not finished.
+    taps: Vec<TapSlot>,
+    clients: Vec<Process>,
+}
+
+impl Cluster {
+    pub fn new(scenario: Arc<Scenario>, mut random: fastrand::Rng) -> Self {
+        let create_node = |_| NodeSlot {
+            disk: MemoryDisk::new(random.u64(..)),
+            pending_outage: Outage::default(),
+            backup: None,
+            is_disk_corrupt: false,
+            may_fail: false,
+            start_at_ms: random.u64(..200),
+            running: None,
+        };
+        let nodes: Vec<_> = (0..scenario.founder_count).map(create_node).collect();
+        let create_tap = |tap_index| TapSlot { tap_index, machine: tap_index, start_at_ms: 0, is_duplicate: false, process: None };
+        let taps = (0..scenario.taps.len()).map(create_tap).collect();
+        let world = Arc::new(World::new(random, nodes.len() + 1, scenario.trace.get_final_watermark_ms()).into());
+        let mut cluster = Self { world, scenario, nodes, taps, clients: Vec::new() };
+        let environment = cluster.create_environment(cluster.nodes.len(), Peer::Reader("reader".into()), MemoryDisk::new(0));
+        let reader = run_reader_process(cluster.world.clone(), environment, cluster.list_addresses());
+        cluster.clients.push(cluster.start_process("reader", reader));
+        cluster
+    }
+
+    pub fn now_ms(&self) -> u64 {
+        self.world.lock().now_ms
+    }
+
+    pub fn list_unfinished_taps(&self) -> Vec<&str> {
+        self.taps.iter().map(|slot| self.scenario.taps[slot.tap_index].name.as_str()).collect()
+    }
+
+    /// Returns the nodes that have started their services.
+    pub fn list_running_nodes(&self) -> impl Iterator<Item = (MachineIndex, &Node)> {
+        self.nodes.iter().enumerate().filter_map(|(machine, slot)| Some((machine, slot.running.as_ref()?.node.get()?)))
+    }
+
+    /// Delivers the packets that are due, and runs every process for one tick.
+    pub fn run_tick(&mut self) {
+        let now_ms = self.now_ms();
+        while let Some(packet) = { self.world.lock().receive_packet() } {
+            let listener = self.nodes.get(packet.destination).and_then(|slot| {
+                let running = slot.running.as_ref()?;
+                Some(Listener { runtime: &running.process.runtime, router: &running.router, disk: &slot.disk })
+            });
+            deliver_packet(&self.world, packet, listener);
+        }
+        (0..self.nodes.len()).for_each(|machine| self.supervise_node(machine, now_ms));
+        let mut taps = std::mem::take(&mut self.taps);
+        taps.retain_mut(|slot| self.supervise_tap(slot, now_ms));
+        self.taps = taps;
+        self.clients.retain_mut(|process| {
+            let result = process.run_tick(now_ms, now_ms + TICK_MS);
+            if let Some(Err(error)) = &result {
+                self.world.lock().failures.push(format!("{} failed: {error:#}", process.name));
+            }
+            result.is_none()
+        });
+        self.world.lock().now_ms += TICK_MS;
+        set_log_context(now_ms + TICK_MS, None);
+    }
+
+    fn supervise_node(&mut self, machine: MachineIndex, now_ms: u64) {
+        if self.nodes[machine].running.is_none() && now_ms >= self.nodes[machine].start_at_ms {
+            self.nodes[machine].running = Some(self.start_node(machine));
+        }
+        let slot = &mut self.nodes[machine];
+        let result = slot.running.as_mut().and_then(|running| running.process.run_tick(now_ms, now_ms + TICK_MS));
+        if slot.disk.has_stopped() {
+            let outage = slot.pending_outage;
+            self.stop_machine(machine, outage);
+        } else if let Some(Err(error)) = result {
+            tracing::info!("exited: {error:#}");
+            if slot.is_disk_corrupt && !slot.may_fail {
+                self.erase_disk(machine);
+            } else if !slot.may_fail {
+                self.world.lock().failures.push(format!("node {machine} exited on a healthy disk: {error:#}"));
+            }
+            self.stop_machine(machine, Outage { is_power_loss: false, duration_ms: RESTART_DELAY_MS });
+        }
+    }
+
+    /// Returns whether the tap still has to run.
+    fn supervise_tap(&self, slot: &mut TapSlot, now_ms: u64) -> bool {
+        if now_ms < slot.start_at_ms {
+            return true;
+        }
+        let process = slot.process.get_or_insert_with(|| self.start_tap(slot.tap_index, slot.machine));
+        match process.run_tick(now_ms, now_ms + TICK_MS) {
+            None => true,
+            Some(Ok(())) => false,
+            Some(Err(error)) => {
+                tracing::info!("exited: {error:#}");
+                (slot.process, slot.start_at_ms) = (None, now_ms + RESTART_DELAY_MS);
+                !slot.is_duplicate
+            }
+        }
+    }
+
+    pub fn stop_machine(&mut self, machine: MachineIndex, outage: Outage) {
+        let until_ms = self.now_ms() + outage.duration_ms;
+        if outage.is_power_loss {
+            self.world.lock().machines[machine].is_powered_off = Temporary { value: true, until_ms };
+            self.kill_taps(machine, until_ms);
+        }
+        let slot = &mut self.nodes[machine];
+        // The copy is taken first, because destructors of the killed process could still write.
+        slot.disk = if outage.is_power_loss { slot.disk.take_power_loss_snapshot() } else { slot.disk.take_snapshot() };
+        slot.running = None;
+        slot.may_fail = false;
+        slot.start_at_ms = slot.start_at_ms.max(until_ms);
+    }
+
+    /// Gives the next process of the node an empty disk.
+    pub fn erase_disk(&mut self, machine: MachineIndex) {
+        self.nodes[machine].disk = MemoryDisk::new(self.world.lock().random.u64(..));
+        self.nodes[machine].is_disk_corrupt = false;
+    }
+
+    pub fn kill_taps(&mut self, machine: MachineIndex, until_ms: u64) {
+        for slot in self.taps.iter_mut().filter(|slot| slot.machine == machine) {
+            (slot.process, slot.start_at_ms) = (None, slot.start_at_ms.max(until_ms));
+        }
+    }
+
+    pub fn pause_node(&mut self, machine: MachineIndex, until_ms: u64) {
+        if let Some(running) = &mut self.nodes[machine].running {
+            running.process.paused_until_ms = until_ms;
+        }
+    }
+
+    pub fn pause_taps(&mut self, machine: MachineIndex, until_ms: u64) {
+        let slots = self.taps.iter_mut().filter(|slot| slot.machine == machine);
+        slots.filter_map(|slot| slot.process.as_mut()).for_each(|process| process.paused_until_ms = until_ms);
+    }
+
+    pub fn add_duplicate_tap(&mut self, tap_index: usize, machine: MachineIndex) {
+        let start_at_ms = self.world.lock().machines[machine].is_powered_off.until_ms;
+        self.taps.push(TapSlot { tap_index, machine, start_at_ms, is_duplicate: true, process: None });
+    }
+
+    fn list_addresses(&self) -> Vec<String> {
+        (0..self.nodes.len()).map(format_address).collect()
+    }
+
+    fn create_environment(&self, machine: MachineIndex, peer: Peer, disk: MemoryDisk) -> Environment {
+        Environment {
+            disk: Arc::new(disk.clone()),
+            network: Arc::new(SimulatedNetwork { world: self.world.clone(), machine, peer, disk }),
+            host: Arc::new(SimulatedHost { world: self.world.clone(), machine, core_count: self.scenario.core_count }),
+        }
+    }
+
+    fn start_process(&self, name: &str, main: impl Future<Output = Result<()>> + Send + 'static) -> Process {
+        let seed = self.world.lock().random.u64(..);
+        Process::start(name, self.now_ms(), seed, main)
+    }
+
+    fn start_node(&self, machine: MachineIndex) -> RunningNode {
+        let Scenario { trace, storage, engine, founder_count, .. } = &*self.scenario;
+        let name = format_node_name(machine);
+        let bootstrap = BootstrapConfig { taps: trace.tap_names().to_vec(), rules_text: trace.format_rules(), ..<_>::default() };
+        let config = NodeConfig {
+            name: name.clone(),
+            address: format_address(machine),
+            directory: "/data".into(),
+            seeds: (0..*founder_count).map(format_address).collect(),
+            bootstrap: Some(bootstrap),
+            storage: storage.clone(),
+            engine: engine.clone(),
+        };
+        let environment = self.create_environment(machine, Peer::Node(name.clone()), self.nodes[machine].disk.clone());
+        let (router, node) = (Router::default(), Arc::new(OnceLock::new()));
+        let main = run_node_process(self.world.clone(), environment, config, router.clone(), node.clone());
+        RunningNode { process: self.start_process(&name, main), router, node }
+    }
+
+    fn start_tap(&self, tap_index: usize, machine: MachineIndex) -> Process {
+        let name = &self.scenario.taps[tap_index].name;
+        let environment = self.create_environment(machine, Peer::Tap(name.clone()), MemoryDisk::new(0));
+        let client = ControlClient::new(environment, self.list_addresses());
+        self.start_process(name, run_tap_process(self.world.clone(), client, self.scenario.clone(), tap_index))
+    }
+}

@@ -1,0 +1,230 @@
+//! Draws faults from the seed and applies them.
+//!
+//! Faults overlap freely, with one limit: only one machine per seed loses synced data, since two copies survive no more.
+
+use crate::cluster::{Cluster, Outage};
+use crate::scenario::choose_value;
+use crate::world::{MachineIndex, Temporary};
+use fastrand::Rng;
+use splitpath_runtime::memory::DiskFaults;
+use std::collections::BTreeMap;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum FaultKind {
+    KillNode,
+    PowerLoss,
+    /// A kill or power loss between two disk operations.
+    CrashDuringWrite,
+    ClusterPowerLoss,
+    PauseNode,
+    KillTap,
+    PauseTap,
+    DuplicateTap,
+    Isolation,
+    Partition,
+    OneWayPartition,
+    SlowNetwork,
+    PacketLoss,
+    SlowDisk,
+    SlowProcessor,
+    ClockStep,
+    FullDisk,
+    FailingDisk,
+    Corruption,
+    EmptyDisk,
+    OldDisk,
+    /// A voter returns with an old disk, and can reach only voters that have missed the entries it has forgotten.
+    OldDiskInMinority,
+    /// The end of `FullDisk` and `FailingDisk`.
+    RepairDisk,
+    /// The end of `OldDisk`.
+    RestoreBackup,
+}
+
+use FaultKind::*;
+
+const INITIAL_KINDS: [FaultKind; 22] = [
+    KillNode, PowerLoss, CrashDuringWrite, ClusterPowerLoss, PauseNode, KillTap, PauseTap, DuplicateTap, Isolation,
+    Partition, OneWayPartition, SlowNetwork, PacketLoss, SlowDisk, SlowProcessor, ClockStep, FullDisk, FailingDisk,
+    Corruption, EmptyDisk, OldDisk, OldDiskInMinority,
+];
+
+#[derive(Clone, Copy, Debug)]
+struct Fault {
+    kind: FaultKind,
+    machine: MachineIndex,
+    duration_ms: u64,
+}
+
+pub(crate) struct FaultInjector {
+    random: Rng,
+    /// A random subset of the kinds, so that some seeds repeat a few kinds often.
+    enabled_kinds: Vec<FaultKind>,
+    max_gap_ms: u64,
+    next_fault_ms: u64,
+    /// The machine whose disk loses synced data.
+    unreliable_machine: MachineIndex,
+    /// The later steps of faults that have started, with their times.
+    scheduled_steps: Vec<(u64, Fault)>,
+    fault_counts: BTreeMap<FaultKind, u64>,
+}
+
+impl FaultInjector {
+    pub fn new(mut random: Rng, founder_count: usize) -> Self {
+        let kind_count = choose_value(&mut random, &[2, 4, 8, INITIAL_KINDS.len()]);
+        Self {
+            enabled_kinds: random.choose_multiple(INITIAL_KINDS, kind_count),
+            max_gap_ms: choose_value(&mut random, &[1500, 4000, 8000]),
+            next_fault_ms: random.u64(..4000),
+            unreliable_machine: random.usize(..founder_count),
+            scheduled_steps: Vec::new(),
+            fault_counts: BTreeMap::new(),
+            random,
+        }
+    }
+
+    /// Returns how often each kind of fault was injected.
+    pub fn list_fault_counts(&self) -> impl Iterator<Item = (String, u64)> {
+        self.fault_counts.iter().map(|(kind, count)| (format!("{kind:?}"), *count))
+    }
+
+    pub fn has_scheduled_steps(&self) -> bool {
+        !self.scheduled_steps.is_empty()
+    }
+
+    /// Applies the faults that are due.
+    pub fn inject_faults(&mut self, cluster: &mut Cluster) {
+        let now_ms = cluster.now_ms();
+        if now_ms >= self.next_fault_ms && now_ms < cluster.scenario.fault_duration_ms {
+            // Some faults follow at once, to hit the recovery from the previous one.
+            let max_gap_ms = choose_value(&mut self.random, &[100, self.max_gap_ms, self.max_gap_ms]);
+            self.next_fault_ms = now_ms + self.random.u64(..max_gap_ms);
+            let fault = self.draw_fault(cluster);
+            *self.fault_counts.entry(fault.kind).or_default() += 1;
+            self.scheduled_steps.push((now_ms, fault));
+        }
+        while let Some(index) = self.scheduled_steps.iter().position(|(time_ms, _)| *time_ms <= now_ms) {
+            let (_, fault) = self.scheduled_steps.remove(index);
+            tracing::info!("{fault:?}");
+            self.apply_fault(cluster, fault);
+        }
+    }
+
+    fn draw_fault(&mut self, cluster: &Cluster) -> Fault {
+        let kind = choose_value(&mut self.random, &self.enabled_kinds);
+        let leader = cluster.list_running_nodes().find(|(_, node)| node.control.is_leader());
+        let machine = match (kind, leader) {
+            (Corruption | EmptyDisk | OldDisk | OldDiskInMinority, _) => self.unreliable_machine,
+            (_, Some((leader, _))) if self.random.u8(..4) == 0 => leader,
+            _ => self.random.usize(..cluster.nodes.len()),
+        };
+        let max_duration_ms = choose_value(&mut self.random, &[300, 3000, 10_000]);
+        Fault { kind, machine, duration_ms: self.random.u64(10..max_duration_ms) }
+    }
+
+    fn apply_fault(&mut self, cluster: &mut Cluster, fault: Fault) {
+        let Fault { kind, machine, duration_ms } = fault;
+        let (now_ms, node_count, world) = (cluster.now_ms(), cluster.nodes.len(), cluster.world.clone());
+        let until_ms = now_ms + duration_ms;
+        let random = &mut self.random;
+        let delay = Temporary { value: choose_value(random, &[30, 300, 2000]), until_ms };
+        let outage = Outage { is_power_loss: random.bool(), duration_ms };
+        match kind {
+            KillNode | PowerLoss => cluster.stop_machine(machine, Outage { is_power_loss: kind == PowerLoss, duration_ms }),
+            CrashDuringWrite => {
+                let remaining_operation_count = Some(random.u64(1..12));
+                cluster.nodes[machine].pending_outage = outage;
+                cluster.nodes[machine].disk.set_faults(DiskFaults { remaining_operation_count, ..<_>::default() });
+            }
+            ClusterPowerLoss => (0..node_count).for_each(|machine| {
+                cluster.stop_machine(machine, Outage { is_power_loss: true, duration_ms: random.u64(..=duration_ms) });
+            }),
+            PauseNode => cluster.pause_node(machine, until_ms),
+            KillTap => cluster.kill_taps(machine % cluster.scenario.taps.len(), until_ms),
+            PauseTap => cluster.pause_taps(machine % cluster.scenario.taps.len(), until_ms),
+            DuplicateTap => cluster.add_duplicate_tap(random.usize(..cluster.scenario.taps.len()), machine),
+            Isolation => block_links(cluster, until_ms, |source, destination| source == machine || destination == machine),
+            Partition | OneWayPartition => {
+                let sides: Vec<bool> = (0..=node_count).map(|index| index == machine || random.bool()).collect();
+                block_links(cluster, until_ms, |source, destination| {
+                    sides[source] != sides[destination] && (kind == Partition || sides[source])
+                });
+            }
+            SlowNetwork => world.lock().machines[machine].max_network_delay_ms = delay,
+            PacketLoss => {
+                world.lock().machines[machine].packet_fault_probability = Temporary { value: random.f64() * 0.3, until_ms };
+            }
+            SlowDisk => world.lock().machines[machine].max_disk_delay_ms = delay,
+            SlowProcessor => world.lock().machines[machine].max_compute_delay_ms = delay,
+            ClockStep => {
+                let max_step_ms = choose_value(random, &[1000, 3_600_000, 400 * 86_400_000]);
+                world.lock().machines[machine].clock_offset_ms = random.i64(-max_step_ms..max_step_ms);
+            }
+            FullDisk | FailingDisk => {
+                let slot = &mut cluster.nodes[machine];
+                let used_bytes: u64 = slot.disk.list_files().iter().map(|(_, length)| length).sum();
+                slot.disk.set_faults(draw_disk_faults(random, kind, used_bytes));
+                slot.may_fail = true;
+                self.scheduled_steps.push((until_ms, Fault { kind: RepairDisk, ..fault }));
+            }
+            RepairDisk => cluster.nodes[machine].disk.set_faults(DiskFaults::default()),
+            Corruption => {
+                let slot = &mut cluster.nodes[machine];
+                let files = slot.disk.list_files().into_iter().filter(|(_, length)| *length > 0);
+                let file_count = random.usize(1..=4);
+                for (path, length) in random.choose_multiple(files, file_count) {
+                    let offset = random.u64(..length);
+                    tracing::info!("corrupting byte {offset} of {length} in {}", path.display());
+                    slot.disk.corrupt_byte(&path, offset);
+                }
+                slot.is_disk_corrupt = true;
+            }
+            EmptyDisk => {
+                cluster.stop_machine(machine, outage);
+                cluster.erase_disk(machine);
+            }
+            OldDisk => {
+                let slot = &mut cluster.nodes[machine];
+                slot.backup = (!slot.is_disk_corrupt).then(|| slot.disk.take_power_loss_snapshot());
+                self.scheduled_steps.push((until_ms, Fault { kind: RestoreBackup, machine, duration_ms: 100 }));
+            }
+            RestoreBackup => {
+                cluster.stop_machine(machine, outage);
+                let slot = &mut cluster.nodes[machine];
+                slot.disk = slot.backup.take().unwrap_or_else(|| slot.disk.clone());
+            }
+            OldDiskInMinority => {
+                const STEP_MS: u64 = 5000;
+                self.scheduled_steps.push((now_ms, Fault { kind: OldDisk, machine, duration_ms: STEP_MS }));
+                for offset in 1..node_count {
+                    let start_ms = if offset <= (node_count - 1) / 2 { now_ms } else { now_ms + STEP_MS };
+                    let machine = (machine + offset) % node_count;
+                    self.scheduled_steps.push((start_ms, Fault { kind: Isolation, machine, duration_ms: STEP_MS }));
+                }
+            }
+        }
+    }
+}
+
+fn draw_disk_faults(random: &mut Rng, kind: FaultKind, used_bytes: u64) -> DiskFaults {
+    let mut faults = DiskFaults::default();
+    let probability = choose_value(random, &[0.05, 0.3, 1.0]);
+    match (kind, random.u8(..4)) {
+        (FullDisk, _) => faults.capacity_bytes = Some(used_bytes + random.u64(..4096)),
+        (_, 0) => faults.read_error_probability = probability,
+        (_, 1) => faults.write_error_probability = probability,
+        _ => faults.sync_error_probability = probability,
+    }
+    faults
+}
+
+fn block_links(cluster: &Cluster, until_ms: u64, is_blocked: impl Fn(MachineIndex, MachineIndex) -> bool) {
+    let mut world = cluster.world.lock();
+    let machine_count = world.machines.len();
+    for source in 0..machine_count {
+        for destination in (0..machine_count).filter(|&destination| destination != source && is_blocked(source, destination)) {
+            let blocked_until_ms = world.blocked_until_ms.entry((source, destination)).or_default();
+            *blocked_until_ms = until_ms.max(*blocked_until_ms);
+        }
+    }
+}

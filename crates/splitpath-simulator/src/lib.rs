@@ -1,0 +1,17 @@
+//! Runs the real tap and node code over a simulated network, disk and clock, with faults drawn from a seed.
+//!
+//! One thread runs one seed. Each simulated process has its own paused tokio runtime, and all advance in lockstep.
+
+mod cluster;
+mod faults;
+mod host;
+mod logging;
+mod network;
+mod process;
+mod programs;
+mod scenario;
+mod simulation;
+mod world;
+
+pub use logging::install_logger;
+pub use simulation::{Outcome, run_seed};

@@ -1,0 +1,82 @@
+//! The command line of the simulator.
+
+use anyhow::{Result, ensure};
+use clap::Parser;
+use indicatif::ProgressBar;
+use parking_lot::Mutex;
+use splitpath_simulator::{install_logger, run_seed};
+use std::collections::BTreeMap;
+use std::num::NonZeroUsize;
+
+const MAX_PRINTED_FAILURES: usize = 3;
+
+/// Runs splitpath's taps and nodes under simulated faults, and checks the promises
+#[derive(Parser)]
+struct Arguments {
+    /// The first seed
+    #[arg(long, default_value_t = 0)]
+    seed: u64,
+    /// The number of consecutive seeds
+    #[arg(long, default_value_t = 1)]
+    count: u64,
+    /// The number of threads [default: all cores]
+    #[arg(long)]
+    jobs: Option<NonZeroUsize>,
+    /// Start no more seeds once this many have failed
+    #[arg(long, default_value_t = 20)]
+    max_failures: u64,
+    /// Run each seed twice, and fail unless both histories are equal
+    #[arg(long)]
+    check_determinism: bool,
+    /// Print the processes' logs, with a filter such as "info,openraft=off"
+    #[arg(long, value_name = "FILTER")]
+    log: Option<String>,
+}
+
+#[derive(Default)]
+struct Summary {
+    passed_count: u64,
+    failed_count: u64,
+    statistics: BTreeMap<String, u64>,
+}
+
+fn main() -> Result<()> {
+    let arguments = Arguments::parse();
+    arguments.log.as_deref().map(install_logger).transpose()?;
+    let job_count = arguments.jobs.map_or_else(std::thread::available_parallelism, Ok)?;
+    let seeds = Mutex::new(arguments.seed..arguments.seed.saturating_add(arguments.count));
+    let summary = Mutex::new(Summary::default());
+    let progress = ProgressBar::new(arguments.count);
+    let take_seed = || seeds.lock().next().filter(|_| summary.lock().failed_count < arguments.max_failures);
+    std::thread::scope(|scope| {
+        for _ in 0..job_count.get() {
+            scope.spawn(|| {
+                while let Some(seed) = take_seed() {
+                    check_seed(seed, arguments.check_determinism, &summary, &progress);
+                }
+            });
+        }
+    });
+    progress.finish_and_clear();
+    let Summary { passed_count, failed_count, statistics } = summary.into_inner();
+    println!("{statistics:?}\n{passed_count} passed, {failed_count} failed");
+    ensure!(failed_count == 0, "to inspect a failed seed, run with --seed SEED --log info");
+    Ok(())
+}
+
+fn check_seed(seed: u64, checks_determinism: bool, summary: &Mutex<Summary>, progress: &ProgressBar) {
+    let mut outcome = run_seed(seed);
+    if checks_determinism && run_seed(seed) != outcome {
+        outcome.failures.insert(0, "two runs have different histories".into());
+    }
+    let mut summary = summary.lock();
+    for failure in outcome.failures.iter().take(MAX_PRINTED_FAILURES) {
+        progress.suspend(|| println!("seed {seed}: {failure}"));
+    }
+    summary.passed_count += u64::from(outcome.failures.is_empty());
+    summary.failed_count += u64::from(!outcome.failures.is_empty());
+    for (name, count) in outcome.statistics {
+        *summary.statistics.entry(name).or_default() += count;
+    }
+    progress.inc(1);
+}

@@ -1,0 +1,67 @@
+//! The programs that simulated processes run.
+
+use crate::scenario::Scenario;
+use crate::world::SharedWorld;
+use anyhow::{Result, bail};
+use splitpath_archive::{HourQuery, VersionSelection, fetch_reports};
+use splitpath_control::ControlClient;
+use splitpath_history::Event;
+use splitpath_node::{Node, NodeConfig};
+use splitpath_runtime::{Environment, Router};
+use splitpath_tap::{TapEvent, run_tap};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+use xxhash_rust::xxh3::xxh3_64;
+
+const READ_INTERVAL: Duration = Duration::from_millis(500);
+
+/// Runs a node, and records each control state that it has. Sets `started_node` for the simulator's inspection.
+pub(crate) async fn run_node_process(
+    world: SharedWorld,
+    environment: Environment,
+    config: NodeConfig,
+    router: Router,
+    started_node: Arc<OnceLock<Node>>,
+) -> Result<()> {
+    let node = Node::start(environment, config, &router).await?;
+    let control = &started_node.get_or_init(|| node).control;
+    let mut states = control.subscribe();
+    tokio::spawn(async move {
+        while states.changed().await.is_ok() {
+            let state = states.borrow_and_update().clone();
+            let encoded = postcard::to_vec(&*state).expect("the control state is serializable");
+            world.lock().record_state_hash(state.version, xxh3_64(&encoded));
+        }
+    });
+    bail!("{:#}", control.wait_for_failure().await)
+}
+
+pub(crate) async fn run_tap_process(
+    world: SharedWorld,
+    client: ControlClient,
+    scenario: Arc<Scenario>,
+    tap_index: usize,
+) -> Result<()> {
+    let config = scenario.taps[tap_index].clone();
+    let name = config.name.clone();
+    let observer = Arc::new(move |event: TapEvent| world.lock().record_event(Event::from_tap_event(&name, event)));
+    run_tap(client.environment().clone(), client, config, scenario.create_source(tap_index), observer).await?;
+    Ok(())
+}
+
+/// Reads all versions of all hours, from a random node each time.
+pub(crate) async fn run_reader_process(world: SharedWorld, environment: Environment, addresses: Vec<String>) -> Result<()> {
+    loop {
+        tokio::time::sleep(READ_INTERVAL).await;
+        let address = addresses[world.lock().random.usize(..addresses.len())].clone();
+        let (world, client) = (world.clone(), ControlClient::new(environment.clone(), vec![address]));
+        tokio::spawn(async move {
+            let requested_at_ms = world.lock().now_ms;
+            let query = HourQuery { versions: VersionSelection::All, ..HourQuery::default() };
+            match fetch_reports(&client, query).await {
+                Ok(reports) => world.lock().record_event(Event::ReportsRead { requested_at_ms, reports }),
+                Err(error) => tracing::debug!("cannot read the reports: {error:#}"),
+            }
+        });
+    }
+}

@@ -1,0 +1,91 @@
+//! The cluster, traffic and settings that a seed selects.
+
+use fastrand::Rng;
+use splitpath_engine::EngineConfig;
+use splitpath_generator::{GeneratorSource, Trace, TraceSettings};
+use splitpath_history::Expectation;
+use splitpath_record::{JoinSettings, Source};
+use splitpath_storage::StorageConfig;
+use splitpath_tap::TapConfig;
+use std::num::NonZeroU64;
+use std::sync::Arc;
+use std::time::Duration;
+
+const MINUTE_MS: u64 = 60_000;
+
+pub(crate) struct Scenario {
+    pub founder_count: usize,
+    pub core_count: usize,
+    /// Faults start before this time, and the healing phase follows.
+    pub fault_duration_ms: u64,
+    pub trace: Arc<Trace>,
+    pub taps: Vec<TapConfig>,
+    pub storage: StorageConfig,
+    pub engine: EngineConfig,
+    pub expectation: Expectation,
+}
+
+pub(crate) fn choose_value<T: Copy>(random: &mut Rng, values: &[T]) -> T {
+    values[random.usize(..values.len())]
+}
+
+pub(crate) fn format_node_name(machine: usize) -> String {
+    format!("node-{machine}")
+}
+
+impl Scenario {
+    pub fn generate(random: &mut Rng) -> Self {
+        let founder_count = choose_value(random, &[3, 3, 3, 4, 4, 5, 6]);
+        let fault_duration_ms = random.u64(10_000..30_000);
+        let trace = Arc::new(Trace::new(generate_trace_settings(random)).expect("the trace settings are in range"));
+        let create_tap = |(tap_index, name): (usize, &String)| {
+            let send_duration_ms = fault_duration_ms * choose_value(random, &[1, 50, 70, 90, 90]) / 100;
+            TapConfig {
+                home_node: random.bool().then(|| format_node_name(tap_index)),
+                records_per_second: NonZeroU64::new(trace.compute_tap_truth(tap_index).record_count * 1000 / send_duration_ms),
+                max_batch_records: choose_value(random, &[20, 200]),
+                batch_interval: Duration::from_millis(choose_value(random, &[100, 250, 500])),
+                startup_timeout: None,
+                ..TapConfig::new(name)
+            }
+        };
+        let taps = trace.tap_names().iter().enumerate().map(create_tap).collect();
+        let expectation = Expectation {
+            tap_names: trace.tap_names().to_vec(),
+            join_window_ms: JoinSettings::default().join_window_ms,
+            report_json: trace.compute_truth().format_report(),
+            allows_corrections: false,
+        };
+        Self {
+            founder_count,
+            core_count: random.usize(1..=2),
+            fault_duration_ms,
+            trace,
+            taps,
+            storage: StorageConfig { segment_bytes: choose_value(random, &[4 << 10, 16 << 10, 128 << 10]) },
+            engine: EngineConfig::default(),
+            expectation,
+        }
+    }
+
+    pub fn create_source(&self, tap_index: usize) -> Box<dyn Source> {
+        Box::new(GeneratorSource::new(self.trace.clone(), tap_index))
+    }
+}
+
+/// Returns a small trace with many split flows that crosses one or two hour boundaries.
+fn generate_trace_settings(random: &mut Rng) -> TraceSettings {
+    let defaults = TraceSettings::default();
+    let duration_minutes = choose_value(random, &[6, 12, 20, 80]);
+    let first_hour_minutes = random.u64(2..duration_minutes.min(20) - 1);
+    TraceSettings {
+        seed: random.u64(..),
+        tap_count: random.usize(2..=3),
+        flows_per_second: random.u64(200..600) as f64 / (duration_minutes * 60) as f64,
+        start_ms: defaults.start_ms + (60 - first_hour_minutes) * MINUTE_MS,
+        duration_ms: duration_minutes * MINUTE_MS,
+        split_share: 0.5,
+        service_count: 8,
+        ..defaults
+    }
+}
