@@ -48,6 +48,10 @@ pub struct TapStatus {
     pub unchanged_for_ms: Option<u64>,
     /// The defects of all input that the tap has saved.
     pub source_quality: splitpath_record::SourceQuality,
+    /// Reports wait for the tap from this time on. `None` once it has reached its retirement.
+    pub awaited_from_ms: Option<u64>,
+    /// The operator's latest change, such as "retired at ...".
+    pub last_change: Option<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

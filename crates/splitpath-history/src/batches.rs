@@ -29,12 +29,15 @@ pub(crate) fn check_batches<'a>(events: &'a [TimedEvent], violations: &mut Viola
         if resume_point != saved_end {
             // A seal may include batches whose acknowledgements their writer never received.
             let previous = previous.filter(|(previous_id, _)| previous_id.tap == stream_id.tap);
-            let unconfirmed = previous.and_then(|(_, stream)| stream.batches.get(stream.saved_count..)).unwrap_or_default();
+            let unconfirmed =
+                previous.and_then(|(_, stream)| stream.batches.get(stream.saved_count..)).unwrap_or_default();
             match unconfirmed.iter().position(|(_, batch)| batch.end == resume_point) {
                 Some(index) => batches.extend(&unconfirmed[..=index]),
                 None => violations.add_violation(
                     Promise::Saving,
-                    format!("stream {stream_id} resumes at {resume_point:?}, but the tap had saved up to {saved_end:?}"),
+                    format!(
+                        "stream {stream_id} resumes at {resume_point:?}, but the tap had saved up to {saved_end:?}"
+                    ),
                 ),
             }
         }

@@ -16,14 +16,34 @@ pub struct TimedEvent {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Event {
-    StreamOpened { tap: String, stream: StreamId, resume_point: ResumePoint },
-    BatchSent { stream: StreamId, sequence: u64, batch: SentBatch },
-    Acknowledged { stream: StreamId, node: NodeId, synced_until: u64 },
-    BatchSaved { stream: StreamId, sequence: u64 },
+    StreamOpened {
+        tap: String,
+        stream: StreamId,
+        resume_point: ResumePoint,
+    },
+    BatchSent {
+        stream: StreamId,
+        sequence: u64,
+        batch: SentBatch,
+    },
+    Acknowledged {
+        stream: StreamId,
+        node: NodeId,
+        synced_until: u64,
+    },
+    BatchSaved {
+        stream: StreamId,
+        sequence: u64,
+    },
     /// An operator is about to retire the tap, so hours may be published without its watermark.
-    RetirementRequested { tap: String },
+    RetirementRequested {
+        tap: String,
+    },
     /// The response to a query, sent at `requested_at_ms`, for the latest version of every hour or for all versions.
-    ReportsRead { requested_at_ms: u64, reports: Vec<HourReport> },
+    ReportsRead {
+        requested_at_ms: u64,
+        reports: Vec<HourReport>,
+    },
 }
 
 /// A point in a tap's source.
@@ -76,7 +96,9 @@ impl Event {
                 let resume_point = ResumePoint::new(resume_point.watermark_ms, &resume_point.source_position);
                 Self::StreamOpened { tap: tap_name.to_owned(), stream, resume_point }
             }
-            TapEvent::BatchSent { stream, sequence, header } => Self::BatchSent { stream, sequence, batch: header.into() },
+            TapEvent::BatchSent { stream, sequence, header } => {
+                Self::BatchSent { stream, sequence, batch: header.into() }
+            }
             TapEvent::Acknowledged { stream, node, synced_until } => Self::Acknowledged { stream, node, synced_until },
             TapEvent::BatchSaved { stream, sequence, .. } => Self::BatchSaved { stream, sequence },
         }

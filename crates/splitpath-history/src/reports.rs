@@ -61,7 +61,8 @@ pub(crate) fn check_reports(
             for tap in expectation.tap_names.iter().filter(is_awaited) {
                 let closing_ms = saved_hour.start_ms + HOUR_MS + expectation.join_window_ms;
                 let mut batches = saved_batches.get(tap.as_str()).into_iter().flatten();
-                if !batches.any(|(sent_at_ms, batch)| *sent_at_ms <= read_at_ms && batch.end.watermark_ms >= closing_ms) {
+                if !batches.any(|(sent_at_ms, batch)| *sent_at_ms <= read_at_ms && batch.end.watermark_ms >= closing_ms)
+                {
                     let description = format!("{} precedes the watermark of tap {tap}", name_version(report));
                     violations.add_violation(Promise::Publication, description);
                 }
@@ -151,11 +152,13 @@ fn check_totals(report: &HourReport, violations: &mut Violations) {
 fn check_final_counters(report: &HourReport, saved_hour: Option<&SavedHour>, violations: &mut Violations) {
     let is_nonzero = |(_, counters): &(&str, [u128; 2])| *counters != [0, 0];
     let saved = saved_hour.iter().flat_map(|hour| &hour.taps);
-    let expected: Vec<_> = saved.map(|(tap, sum)| (*tap, [sum.total.bytes, sum.total.packets])).filter(is_nonzero).collect();
+    let expected: Vec<_> =
+        saved.map(|(tap, sum)| (*tap, [sum.total.bytes, sum.total.packets])).filter(is_nonzero).collect();
     let reported = report.taps.iter().map(|row| (row.tap.as_str(), [row.bytes, row.packets].map(i128::cast_unsigned)));
     let actual: Vec<_> = reported.filter(is_nonzero).collect();
     if actual != expected {
-        let description = format!("{} has the counters {actual:?}, but the taps saved {expected:?}", name_version(report));
+        let description =
+            format!("{} has the counters {actual:?}, but the taps saved {expected:?}", name_version(report));
         violations.add_violation(Promise::Counting, description);
     }
 }
@@ -176,9 +179,8 @@ fn check_shedding(report: &HourReport, latest: &HourReport, violations: &mut Vio
     let sum_shed_bytes = |report: &HourReport| report.taps.iter().map(|tap| tap.outcomes.shed_bytes).sum::<i128>();
     let has_same_input = report.batches == latest.batches && report.rules_digests == latest.rules_digests;
     let shed_bytes = sum_shed_bytes(report);
-    let get_bytes = |report: &HourReport, label: &str| {
-        report.rows.iter().find(|row| row.label == label).map_or(0, |row| row.bytes)
-    };
+    let get_bytes =
+        |report: &HourReport, label: &str| report.rows.iter().find(|row| row.label == label).map_or(0, |row| row.bytes);
     if shed_bytes > get_bytes(report, OVERLOAD_LABEL) {
         let description = format!("{} has shed {shed_bytes} bytes, more than its overload row", name_version(report));
         violations.add_violation(Promise::Overload, description);
@@ -186,7 +188,8 @@ fn check_shedding(report: &HourReport, latest: &HourReport, violations: &mut Vio
     if shed_bytes == 0 || !has_same_input || sum_shed_bytes(latest) > 0 {
         return;
     }
-    for row in report.rows.iter().filter(|row| row.label != OVERLOAD_LABEL && row.bytes > get_bytes(latest, &row.label)) {
+    for row in report.rows.iter().filter(|row| row.label != OVERLOAD_LABEL && row.bytes > get_bytes(latest, &row.label))
+    {
         let description = format!("shedding has added bytes to row {} of {}", row.label, name_version(report));
         violations.add_violation(Promise::Overload, description);
     }

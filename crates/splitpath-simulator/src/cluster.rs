@@ -84,11 +84,13 @@ impl Cluster {
             running: None,
         };
         let nodes: Vec<_> = (0..scenario.founder_count).map(create_node).collect();
-        let create_tap = |tap_index| TapSlot { tap_index, machine: tap_index, start_at_ms: 0, is_duplicate: false, process: None };
+        let create_tap =
+            |tap_index| TapSlot { tap_index, machine: tap_index, start_at_ms: 0, is_duplicate: false, process: None };
         let taps = (0..scenario.taps.len()).map(create_tap).collect();
         let world = Arc::new(World::new(random, nodes.len() + 1, scenario.trace.get_final_watermark_ms()).into());
         let mut cluster = Self { world, scenario, nodes, taps, clients: Vec::new() };
-        let environment = cluster.create_environment(cluster.nodes.len(), Peer::Reader("reader".into()), MemoryDisk::new(0));
+        let environment =
+            cluster.create_environment(cluster.nodes.len(), Peer::Reader("reader".into()), MemoryDisk::new(0));
         let reader = run_reader_process(cluster.world.clone(), environment, cluster.list_addresses());
         cluster.clients.push(cluster.start_process("reader", reader));
         cluster
@@ -231,7 +233,8 @@ impl Cluster {
     fn start_node(&self, machine: MachineIndex) -> RunningNode {
         let Scenario { trace, storage, engine, founder_count, .. } = &*self.scenario;
         let name = format_node_name(machine);
-        let bootstrap = BootstrapConfig { taps: trace.tap_names().to_vec(), rules_text: trace.format_rules(), ..<_>::default() };
+        let bootstrap =
+            BootstrapConfig { taps: trace.tap_names().to_vec(), rules_text: trace.format_rules(), ..<_>::default() };
         let config = NodeConfig {
             name: name.clone(),
             address: format_address(machine),

@@ -44,9 +44,28 @@ enum FaultKind {
 use FaultKind::*;
 
 const INITIAL_KINDS: [FaultKind; 22] = [
-    KillNode, PowerLoss, CrashDuringWrite, ClusterPowerLoss, PauseNode, KillTap, PauseTap, DuplicateTap, Isolation,
-    Partition, OneWayPartition, SlowNetwork, PacketLoss, SlowDisk, SlowProcessor, ClockStep, FullDisk, FailingDisk,
-    Corruption, EmptyDisk, OldDisk, OldDiskInMinority,
+    KillNode,
+    PowerLoss,
+    CrashDuringWrite,
+    ClusterPowerLoss,
+    PauseNode,
+    KillTap,
+    PauseTap,
+    DuplicateTap,
+    Isolation,
+    Partition,
+    OneWayPartition,
+    SlowNetwork,
+    PacketLoss,
+    SlowDisk,
+    SlowProcessor,
+    ClockStep,
+    FullDisk,
+    FailingDisk,
+    Corruption,
+    EmptyDisk,
+    OldDisk,
+    OldDiskInMinority,
 ];
 
 #[derive(Clone, Copy, Debug)]
@@ -130,7 +149,9 @@ impl FaultInjector {
         let delay = Temporary { value: choose_value(random, &[30, 300, 2000]), until_ms };
         let outage = Outage { is_power_loss: random.bool(), duration_ms };
         match kind {
-            KillNode | PowerLoss => cluster.stop_machine(machine, Outage { is_power_loss: kind == PowerLoss, duration_ms }),
+            KillNode | PowerLoss => {
+                cluster.stop_machine(machine, Outage { is_power_loss: kind == PowerLoss, duration_ms })
+            }
             CrashDuringWrite => {
                 let remaining_operation_count = Some(random.u64(1..12));
                 cluster.nodes[machine].pending_outage = outage;
@@ -143,7 +164,9 @@ impl FaultInjector {
             KillTap => cluster.kill_taps(machine % cluster.scenario.taps.len(), until_ms),
             PauseTap => cluster.pause_taps(machine % cluster.scenario.taps.len(), until_ms),
             DuplicateTap => cluster.add_duplicate_tap(random.usize(..cluster.scenario.taps.len()), machine),
-            Isolation => block_links(cluster, until_ms, |source, destination| source == machine || destination == machine),
+            Isolation => {
+                block_links(cluster, until_ms, |source, destination| source == machine || destination == machine)
+            }
             Partition | OneWayPartition => {
                 let sides: Vec<bool> = (0..=node_count).map(|index| index == machine || random.bool()).collect();
                 block_links(cluster, until_ms, |source, destination| {
@@ -152,7 +175,8 @@ impl FaultInjector {
             }
             SlowNetwork => world.lock().machines[machine].max_network_delay_ms = delay,
             PacketLoss => {
-                world.lock().machines[machine].packet_fault_probability = Temporary { value: random.f64() * 0.3, until_ms };
+                world.lock().machines[machine].packet_fault_probability =
+                    Temporary { value: random.f64() * 0.3, until_ms };
             }
             SlowDisk => world.lock().machines[machine].max_disk_delay_ms = delay,
             SlowProcessor => world.lock().machines[machine].max_compute_delay_ms = delay,
@@ -222,7 +246,9 @@ fn block_links(cluster: &Cluster, until_ms: u64, is_blocked: impl Fn(MachineInde
     let mut world = cluster.world.lock();
     let machine_count = world.machines.len();
     for source in 0..machine_count {
-        for destination in (0..machine_count).filter(|&destination| destination != source && is_blocked(source, destination)) {
+        for destination in
+            (0..machine_count).filter(|&destination| destination != source && is_blocked(source, destination))
+        {
             let blocked_until_ms = world.blocked_until_ms.entry((source, destination)).or_default();
             *blocked_until_ms = until_ms.max(*blocked_until_ms);
         }

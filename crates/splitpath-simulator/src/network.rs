@@ -94,7 +94,8 @@ impl World {
     pub fn receive_packet(&mut self) -> Option<Packet> {
         loop {
             let packet = self.packets.first_entry().filter(|entry| entry.key().0 <= self.now_ms)?.remove();
-            let blocked_until_ms = self.blocked_until_ms.get(&(packet.source, packet.destination)).copied().unwrap_or(0);
+            let blocked_until_ms =
+                self.blocked_until_ms.get(&(packet.source, packet.destination)).copied().unwrap_or(0);
             if blocked_until_ms <= self.now_ms {
                 return Some(packet);
             }

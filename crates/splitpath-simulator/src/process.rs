@@ -40,7 +40,8 @@ impl Process {
             return None;
         }
         set_log_context(start_ms, Some(self.name.clone()));
-        let [start, end] = [start_ms, end_ms].map(|time_ms| self.origin.1 + Duration::from_millis(time_ms - self.origin.0));
+        let [start, end] =
+            [start_ms, end_ms].map(|time_ms| self.origin.1 + Duration::from_millis(time_ms - self.origin.0));
         self.runtime.block_on(async {
             let paused_duration = start.saturating_duration_since(Instant::now());
             if !paused_duration.is_zero() {

@@ -50,7 +50,11 @@ pub(crate) async fn run_tap_process(
 }
 
 /// Reads all versions of all hours, from a random node each time.
-pub(crate) async fn run_reader_process(world: SharedWorld, environment: Environment, addresses: Vec<String>) -> Result<()> {
+pub(crate) async fn run_reader_process(
+    world: SharedWorld,
+    environment: Environment,
+    addresses: Vec<String>,
+) -> Result<()> {
     loop {
         tokio::time::sleep(READ_INTERVAL).await;
         let address = addresses[world.lock().random.usize(..addresses.len())].clone();

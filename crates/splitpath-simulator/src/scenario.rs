@@ -42,7 +42,9 @@ impl Scenario {
             let send_duration_ms = fault_duration_ms * choose_value(random, &[1, 50, 70, 90, 90]) / 100;
             TapConfig {
                 home_node: random.bool().then(|| format_node_name(tap_index)),
-                records_per_second: NonZeroU64::new(trace.compute_tap_truth(tap_index).record_count * 1000 / send_duration_ms),
+                records_per_second: NonZeroU64::new(
+                    trace.compute_tap_truth(tap_index).record_count * 1000 / send_duration_ms,
+                ),
                 max_batch_records: choose_value(random, &[20, 200]),
                 batch_interval: Duration::from_millis(choose_value(random, &[100, 250, 500])),
                 startup_timeout: None,

@@ -43,7 +43,10 @@ fn simulate_cluster(seed: u64) -> Outcome {
         if !failures.is_empty() {
             break failures;
         }
-        if now_ms < scenario.fault_duration_ms || injector.has_scheduled_steps() || !now_ms.is_multiple_of(CHECK_INTERVAL_MS) {
+        if now_ms < scenario.fault_duration_ms
+            || injector.has_scheduled_steps()
+            || !now_ms.is_multiple_of(CHECK_INTERVAL_MS)
+        {
             continue;
         }
         let is_overdue = now_ms >= scenario.fault_duration_ms + HEALING_TIMEOUT_MS;
@@ -60,13 +63,15 @@ fn simulate_cluster(seed: u64) -> Outcome {
     let encoded_history = postcard::to_vec(&world.history).expect("the history is serializable");
     world.packet_hasher.update(&encoded_history);
     let totals = [("simulated seconds", world.now_ms / 1000), ("packets", world.packet_count)];
-    let statistics = totals.into_iter().map(|(name, count)| (name.to_owned(), count)).chain(injector.list_fault_counts());
+    let statistics =
+        totals.into_iter().map(|(name, count)| (name.to_owned(), count)).chain(injector.list_fault_counts());
     Outcome { failures, history_hash: world.packet_hasher.digest(), statistics: statistics.collect() }
 }
 
 /// Describes what has not recovered or finished yet. Sets `finished_at_ms` once only a last read is missing.
 fn list_unfinished_work(cluster: &Cluster, finished_at_ms: &mut Option<u64>) -> Vec<String> {
-    let mut descriptions: Vec<_> = cluster.list_unfinished_taps().iter().map(|tap| format!("tap {tap} has not finished")).collect();
+    let mut descriptions: Vec<_> =
+        cluster.list_unfinished_taps().iter().map(|tap| format!("tap {tap} has not finished")).collect();
     let states = cluster.list_running_nodes().map(|(_, node)| node.control.get_state());
     let state = states.max_by_key(|state| state.version).unwrap_or_default();
     for (machine, node) in cluster.list_running_nodes() {

@@ -8,6 +8,7 @@ mod eligible;
 mod observer;
 mod placement;
 mod reader;
+mod registry;
 mod retry;
 mod run;
 mod seal;
@@ -16,5 +17,6 @@ mod window;
 
 pub use config::TapConfig;
 pub use observer::{TapEvent, TapObserver, TapSummary};
+pub use registry::{change_tap, retire_tap_now};
 pub use run::{fetch_join_settings, run_tap};
 pub use sender::FencedError;

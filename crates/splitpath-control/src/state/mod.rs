@@ -5,6 +5,7 @@ pub mod membership;
 pub mod processing;
 pub mod settings;
 pub mod streams;
+pub mod tap_changes;
 
 use serde::{Deserialize, Serialize};
 

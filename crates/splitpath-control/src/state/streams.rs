@@ -1,5 +1,6 @@
 //! The tap registry and the life cycle of streams: open, fenced, sealed.
 
+use super::tap_changes::{TapChange, change_tap};
 use super::{ClusterState, Rejection};
 use serde::{Deserialize, Serialize};
 pub use splitpath_record::SavedPrefix;
@@ -12,13 +13,15 @@ const MAX_ELIGIBLE_COUNT: usize = 8;
 const MAX_TAP_NAME_BYTES: usize = 128;
 const MAX_POSITION_BYTES: usize = 1 << 20;
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tap {
     pub name: String,
     /// The epoch of the tap's next stream.
     pub next_epoch: u32,
     /// The end of the tap's last sealed stream.
     pub last_seal: SavedPrefix,
+    /// Oldest first. Empty for a tap that has been active since the cluster was created.
+    pub changes: Vec<TapChange>,
 }
 
 impl Tap {
@@ -80,6 +83,12 @@ pub enum StreamsCommand {
         stream: StreamId,
         saved_prefix: SavedPrefix,
     },
+    /// Adds, retires or restores a tap that has had `change_index` changes so far.
+    ChangeTap {
+        name: String,
+        change_index: usize,
+        change: TapChange,
+    },
 }
 
 impl StreamsCommand {
@@ -90,6 +99,7 @@ impl StreamsCommand {
             | Self::SetEligible { stream, .. }
             | Self::Fence { stream }
             | Self::Seal { stream, .. } => Some(stream.tap),
+            Self::ChangeTap { .. } => None,
         }
     }
 }
@@ -136,11 +146,11 @@ impl StreamsState {
         }
         let tap_id = TapId::try_from(self.taps.len())
             .map_err(|_| Rejection(format!("the tap registry is full with {} taps", self.taps.len())))?;
-        self.taps.insert(tap_id, Tap { name: name.to_owned(), next_epoch: 0, last_seal: SavedPrefix::default() });
+        self.taps.insert(tap_id, Tap { name: name.to_owned(), ..Tap::default() });
         Ok(tap_id)
     }
 
-    fn get_tap_mut(&mut self, tap: TapId) -> Result<&mut Tap, Rejection> {
+    pub(super) fn get_tap_mut(&mut self, tap: TapId) -> Result<&mut Tap, Rejection> {
         self.taps.get_mut(&tap).ok_or_else(|| Rejection(format!("tap {tap} is not registered")))
     }
 
@@ -228,6 +238,9 @@ pub(crate) fn apply(state: &mut ClusterState, command: StreamsCommand) -> Result
             }
         }
         StreamsCommand::Seal { stream, saved_prefix } => seal_stream(state, stream, saved_prefix)?,
+        StreamsCommand::ChangeTap { name, change_index, change } => {
+            change_tap(&mut state.streams, &name, change_index, change)?
+        }
     }
     Ok(())
 }

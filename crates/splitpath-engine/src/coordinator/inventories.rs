@@ -5,6 +5,7 @@ use crate::protocol::{NodeReport, POLL_DURATION, PollNode};
 use futures::future::join_all;
 use splitpath_control::ClusterState;
 use splitpath_control::state::streams::StreamStatus;
+use splitpath_join::get_lookahead_ms;
 use splitpath_record::time::{HOUR_MS, MAX_TIME_MS, SLICE_MS, align_down};
 use splitpath_record::{NodeId, SequenceSet, SourceQuality, StreamId, TapId};
 use std::cmp::Reverse;
@@ -81,7 +82,7 @@ impl Inventories {
             batch_counts.insert(stream_id, batch_count.max(state.processing.get_planned_batch_count(stream_id)));
             watermarks_ms.entry(stream_id.tap).and_modify(|known_ms| *known_ms = watermark_ms.max(*known_ms));
         }
-        let watermark_ms = watermarks_ms.values().copied().min().unwrap_or(0).min(MAX_TIME_MS + HOUR_MS);
+        let watermark_ms = combine_watermarks(state, &watermarks_ms).min(MAX_TIME_MS + HOUR_MS);
         SavedInput { batch_counts, watermarks_ms, ready_until_ms: align_down(watermark_ms, SLICE_MS) }
     }
 
@@ -100,6 +101,16 @@ impl Inventories {
         let nodes = state.membership.list_up_members().map(|(node, _)| node);
         nodes.min_by_key(|&node| (Reverse(count_held(node)), loads.get(&node))).unwrap_or_default()
     }
+}
+
+/// Returns the earliest time from which a tap is awaited. If all are retired, that time closes their last hour.
+fn combine_watermarks(state: &ClusterState, watermarks_ms: &BTreeMap<TapId, u64>) -> u64 {
+    let awaited_ms =
+        state.streams.taps.iter().filter_map(|(tap_id, tap)| tap.get_awaited_from_ms(watermarks_ms[tap_id]));
+    awaited_ms.min().unwrap_or_else(|| match watermarks_ms.values().copied().max() {
+        None | Some(0) => 0,
+        Some(latest_ms) => align_down(latest_ms, HOUR_MS) + HOUR_MS + get_lookahead_ms(&state.settings.join),
+    })
 }
 
 impl Coordinator {

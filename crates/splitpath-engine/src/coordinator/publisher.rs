@@ -103,6 +103,7 @@ fn describe_hour(state: &ClusterState, hour: HourContent) -> HourContent {
     HourContent {
         tap_names: state.streams.taps.iter().map(|(&tap_id, tap)| (tap_id, tap.name.clone())).collect(),
         rules_digests: vec![Digest::from_content(state.settings.rules_text.as_bytes())],
+        notes: state.streams.taps.values().flat_map(|tap| tap.list_hour_notes(hour.hour_start_ms)).collect(),
         ..hour
     }
 }

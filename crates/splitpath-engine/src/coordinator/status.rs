@@ -31,6 +31,8 @@ impl Coordinator {
             name: tap.name.clone(),
             watermark_ms: saved.watermarks_ms[tap_id],
             source_quality: inventories.taps.get(tap_id).map_or(tap.last_seal.cumulative_quality, |tap| tap.quality),
+            awaited_from_ms: tap.get_awaited_from_ms(saved.watermarks_ms[tap_id]),
+            last_change: tap.changes.last().map(ToString::to_string),
             unchanged_for_ms: inventories.taps.get(tap_id).map(|tap| tap.advanced_at.elapsed().as_millis() as u64),
         });
         let alarms = state.membership.list_up_members().flat_map(|(node, member)| {
@@ -83,7 +85,8 @@ fn describe_wait(state: &ClusterState, ready_until_ms: u64, taps: &[TapStatus]) 
 
 /// Names the taps whose watermark is below `required_ms`, slowest first.
 fn describe_taps_before(taps: &[TapStatus], required_ms: u64) -> String {
-    let mut taps: Vec<_> = taps.iter().filter(|tap| tap.watermark_ms < required_ms).collect();
+    let mut taps: Vec<_> =
+        taps.iter().filter(|tap| tap.awaited_from_ms.is_some_and(|time_ms| time_ms < required_ms)).collect();
     taps.sort_by_key(|tap| tap.watermark_ms);
     let describe_tap = |tap: &&TapStatus| match tap.unchanged_for_ms.filter(|_| tap.watermark_ms > 0) {
         Some(duration_ms) => {

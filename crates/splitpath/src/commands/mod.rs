@@ -9,6 +9,7 @@ mod replay;
 mod report;
 mod status;
 mod tap;
+mod taps;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -22,6 +23,8 @@ pub enum Command {
     Node(node::Arguments),
     /// Send one link's records to a cluster
     Tap(tap::Arguments),
+    /// Add, retire or restore a tap
+    Taps(taps::Arguments),
     /// Print published reports
     Report(report::Arguments),
     /// Show the nodes, the taps and what the next report waits for
@@ -39,6 +42,7 @@ pub async fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Cluster(arguments) => cluster::run_command(arguments).await,
         Command::Node(arguments) => node::run_command(arguments).await,
         Command::Tap(arguments) => tap::run_command(arguments).await,
+        Command::Taps(arguments) => taps::run_command(arguments).await,
         Command::Report(arguments) => report::run_command(arguments).await,
         Command::Status(arguments) => status::run_command(arguments).await,
         Command::Convert(arguments) => convert::run_command(arguments).await,

@@ -1,0 +1,41 @@
+//! The operator's changes to the tap registry.
+
+use crate::retry::retry_operation;
+use crate::seal::seal_previous_stream;
+use anyhow::Result;
+use splitpath_control::state::streams::{StreamsCommand, Tap};
+use splitpath_control::state::tap_changes::{TapChange, TapChangeKind};
+use splitpath_control::{Command, ControlClient};
+use std::time::Duration;
+
+const SEAL_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// Adds, retires or restores the tap `name` at an event time.
+pub async fn change_tap(client: &ControlClient, name: &str, change: TapChange) -> Result<()> {
+    let state = client.fetch_state().await?;
+    let tap = state.streams.find_tap(name).map(|tap_id| &state.streams.taps[&tap_id]);
+    propose_change(client, name, tap, change).await
+}
+
+/// Stops waiting for the tap `name`, and returns the change: a retirement at its watermark, unless it has an earlier one.
+///
+/// It first seals the tap's stream, because only the tap knew that its last batches were saved.
+pub async fn retire_tap_now(client: &ControlClient, name: &str) -> Result<TapChange> {
+    let tap_id = client.fetch_state().await?.streams.require_tap(name)?;
+    let seal_stream = || async { seal_previous_stream(client, client.fetch_state().await?, tap_id).await };
+    let state = retry_operation("seal the tap's stream", Some(SEAL_TIMEOUT), seal_stream).await?;
+    let tap = &state.streams.taps[&tap_id];
+    let time_ms = tap.get_awaited_from_ms(tap.last_seal.watermark_ms).or(tap.get_retirement_ms()).unwrap_or_default();
+    let change = TapChange { kind: TapChangeKind::Retired, time_ms };
+    propose_change(client, name, Some(tap), change).await?;
+    Ok(change)
+}
+
+async fn propose_change(client: &ControlClient, name: &str, tap: Option<&Tap>, change: TapChange) -> Result<()> {
+    let changes = tap.map_or(&[][..], |tap| &tap.changes);
+    if changes.last() != Some(&change) {
+        let command = StreamsCommand::ChangeTap { name: name.to_owned(), change_index: changes.len(), change };
+        client.propose(Command::Streams(command)).await?;
+    }
+    Ok(())
+}

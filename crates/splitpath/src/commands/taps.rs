@@ -1,0 +1,78 @@
+//! `splitpath taps`: changes which taps the reports wait for.
+
+use crate::client::ClusterArguments;
+use anyhow::Result;
+use splitpath_control::ControlClient;
+use splitpath_control::state::tap_changes::{TapChange, TapChangeKind};
+use splitpath_source::parse_time;
+use splitpath_tap::{change_tap, retire_tap_now};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Args)]
+struct TapArguments {
+    #[command(flatten)]
+    cluster: ClusterArguments,
+    /// The name of the tap
+    name: String,
+}
+
+#[derive(clap::Args)]
+struct ActivationArguments {
+    #[command(flatten)]
+    tap: TapArguments,
+    /// Reports wait for the tap from this event time on
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    from: u64,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Register a new tap
+    Add(ActivationArguments),
+    /// Stop waiting for a tap. Records that it still sends are counted, if necessary by a correction
+    Retire {
+        #[command(flatten)]
+        tap: TapArguments,
+        /// Keep waiting until the tap's watermark reaches this time [default: its current watermark]
+        #[arg(long, value_name = "TIME", value_parser = parse_time)]
+        at: Option<u64>,
+    },
+    /// Wait for a retired tap again
+    Restore(ActivationArguments),
+}
+
+pub async fn run_command(arguments: Arguments) -> Result<()> {
+    let (tap, kind, time_ms) = match arguments.action {
+        Action::Add(ActivationArguments { tap, from }) => (tap, TapChangeKind::Added, Some(from)),
+        Action::Retire { tap, at } => (tap, TapChangeKind::Retired, at),
+        Action::Restore(ActivationArguments { tap, from }) => (tap, TapChangeKind::Restored, Some(from)),
+    };
+    let (client, name) = (tap.cluster.connect()?, tap.name);
+    let Some(time_ms) = time_ms else {
+        println!("tap {name} is {}", retire_tap_now(&client, &name).await?);
+        return Ok(());
+    };
+    let change = TapChange { kind, time_ms };
+    change_tap(&client, &name, change).await?;
+    println!("tap {name} is {change}");
+    if kind == TapChangeKind::Retired {
+        complete_retirement(&client, &name, time_ms).await?;
+    }
+    Ok(())
+}
+
+/// Seals the tap's stream if its watermark has reached `retirement_ms`, and otherwise says what remains to be done.
+async fn complete_retirement(client: &ControlClient, name: &str, retirement_ms: u64) -> Result<()> {
+    let status = splitpath_engine::fetch_status(client).await?;
+    if status.taps.iter().any(|tap| tap.name == name && tap.watermark_ms >= retirement_ms) {
+        retire_tap_now(client, name).await?;
+    } else {
+        println!("reports wait for its records before that time; if it is killed, repeat this command without --at");
+    }
+    Ok(())
+}
