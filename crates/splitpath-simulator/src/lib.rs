@@ -5,6 +5,7 @@
 mod cluster;
 mod faults;
 mod host;
+mod late_source;
 mod logging;
 mod network;
 mod process;

@@ -1,5 +1,6 @@
 //! The cluster, traffic and settings that a seed selects.
 
+use crate::late_source::{LateSource, Lateness};
 use fastrand::Rng;
 use splitpath_engine::EngineConfig;
 use splitpath_generator::{GeneratorSource, Trace, TraceSettings};
@@ -20,6 +21,8 @@ pub(crate) struct Scenario {
     pub fault_duration_ms: u64,
     pub trace: Arc<Trace>,
     pub taps: Vec<TapConfig>,
+    /// By tap index.
+    pub lateness: Vec<Option<Lateness>>,
     pub storage: StorageConfig,
     pub engine: EngineConfig,
     pub expectation: Expectation,
@@ -52,11 +55,19 @@ impl Scenario {
             }
         };
         let taps = trace.tap_names().iter().enumerate().map(create_tap).collect();
+        let has_late_records = random.u8(..3) == 0;
+        let draw_lateness = |_| {
+            (has_late_records && random.bool()).then(|| Lateness {
+                divisor: choose_value(random, &[3, 31, 211]),
+                delay_ms: random.u64(..trace.settings().duration_ms / 2),
+            })
+        };
+        let lateness = (0..trace.tap_names().len()).map(draw_lateness).collect();
         let expectation = Expectation {
             tap_names: trace.tap_names().to_vec(),
             join_window_ms: JoinSettings::default().join_window_ms,
             report_json: trace.compute_truth().format_report(),
-            allows_corrections: false,
+            allows_corrections: has_late_records,
         };
         Self {
             founder_count,
@@ -64,14 +75,33 @@ impl Scenario {
             fault_duration_ms,
             trace,
             taps,
+            lateness,
             storage: StorageConfig { segment_bytes: choose_value(random, &[4 << 10, 16 << 10, 128 << 10]) },
-            engine: EngineConfig::default(),
+            engine: generate_engine_config(random),
             expectation,
         }
     }
 
     pub fn create_source(&self, tap_index: usize) -> Box<dyn Source> {
-        Box::new(GeneratorSource::new(self.trace.clone(), tap_index))
+        match self.lateness[tap_index] {
+            Some(lateness) => Box::new(LateSource::new(&self.trace, tap_index, lateness)),
+            None => Box::new(GeneratorSource::new(self.trace.clone(), tap_index)),
+        }
+    }
+}
+
+/// Returns limits that are as small relative to the trace as the defaults are relative to a carrier's traffic.
+fn generate_engine_config(random: &mut Rng) -> EngineConfig {
+    EngineConfig {
+        step_bytes: choose_value(random, &[500, 4000, 1 << 20]),
+        commit_bytes: choose_value(random, &[1000, 8000, 1 << 20]),
+        commit_interval_ms: choose_value(random, &[1000, 60_000]),
+        checkpoint_bytes: choose_value(random, &[2000, 10_000, 1 << 20]),
+        checkpoint_interval_ms: choose_value(random, &[3000, 600_000]),
+        chunk_bytes: choose_value(random, &[1000, 1 << 20]),
+        scatter_cache_bytes: choose_value(random, &[4000, 1 << 20]),
+        correction_interval_ms: choose_value(random, &[200, 2000]),
+        ..EngineConfig::default()
     }
 }
 
