@@ -38,6 +38,8 @@ pub struct TapStatus {
     pub unchanged_seconds: Option<u64>,
     /// The defects of all input that the tap has saved.
     pub source_quality: splitpath_record::SourceQuality,
+    /// The operator's latest change, such as "retired at ...".
+    pub last_change: Option<String>,
 }
 
 pub async fn fetch_cluster_status(client: &ControlClient) -> Result<ClusterStatus> {
@@ -59,6 +61,7 @@ pub async fn fetch_cluster_status(client: &ControlClient) -> Result<ClusterStatu
     let taps = engine.taps.into_iter().map(|tap| TapStatus {
         name: tap.name,
         source_quality: tap.source_quality,
+        last_change: tap.last_change,
         watermark: format_known_time(tap.watermark_ms),
         unchanged_seconds: tap.unchanged_for_ms.map(|duration_ms| duration_ms / 1000),
     });

@@ -8,7 +8,7 @@ use splitpath_simulator::{install_logger, run_seed};
 use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
 
-const MAX_PRINTED_FAILURES: usize = 3;
+const MAX_PRINTED_FAILURES: usize = 2;
 
 /// Runs splitpath's taps and nodes under simulated faults, and checks the promises
 #[derive(Parser)]

@@ -143,6 +143,7 @@ pub(crate) fn deliver_packet(world: &SharedWorld, packet: Packet, listener: Opti
     let (router, disk) = (listener.router.clone(), listener.disk.clone());
     listener.runtime.spawn(async move {
         let result = router.dispatch_request(peer, method, message).await;
+        tracing::trace!("method {method} from machine {source}: error {:?}", result.as_ref().err());
         if let Some(packet) = responder.packet.as_mut().filter(|_| !disk.has_stopped()) {
             packet.payload = Payload::Response(result);
         }

@@ -5,6 +5,7 @@ use crate::world::SharedWorld;
 use anyhow::{Result, bail};
 use splitpath_archive::{HourQuery, VersionSelection, fetch_reports};
 use splitpath_control::ControlClient;
+use splitpath_engine::fetch_status;
 use splitpath_history::Event;
 use splitpath_node::{Node, NodeConfig};
 use splitpath_runtime::{Environment, Router};
@@ -66,6 +67,10 @@ pub(crate) async fn run_reader_process(
                 Ok(reports) => world.lock().record_event(Event::ReportsRead { requested_at_ms, reports }),
                 Err(error) => tracing::debug!("cannot read the reports: {error:#}"),
             }
+            world.lock().last_status = match fetch_status(&client).await {
+                Ok(status) => format!("waiting for {}, alarms {:?}", status.waiting_for, status.alarms),
+                Err(error) => error.to_string(),
+            };
         });
     }
 }

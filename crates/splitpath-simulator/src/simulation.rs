@@ -55,6 +55,9 @@ fn simulate_cluster(seed: u64) -> Outcome {
             let violations = check_history(&cluster.world.lock().history, &scenario.expectation);
             failures.extend(violations.iter().map(ToString::to_string));
         }
+        if is_overdue && !failures.is_empty() {
+            failures.insert(1, format!("status: {}", cluster.world.lock().last_status));
+        }
         if failures.is_empty() || is_overdue {
             break failures;
         }

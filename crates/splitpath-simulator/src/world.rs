@@ -51,6 +51,8 @@ pub(crate) struct World {
     pub history: Vec<TimedEvent>,
     /// The hash of each version of the control state that any node has had.
     pub state_hashes: BTreeMap<u64, u64>,
+    /// What `status` last said that the next report waits for, with its alarms.
+    pub last_status: String,
     /// Failures that are not visible in the history.
     pub failures: Vec<String>,
 }
@@ -68,6 +70,7 @@ impl World {
             packet_hasher: Xxh3::new(),
             history: Vec::new(),
             state_hashes: BTreeMap::new(),
+            last_status: String::new(),
             failures: Vec::new(),
         }
     }

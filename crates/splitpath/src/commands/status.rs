@@ -39,9 +39,9 @@ fn write_status(output: &mut impl Write, status: &ClusterStatus) -> io::Result<(
     writeln!(output, "{}", Sheet::new("nodes", &["node", "address", "state", "partitions"], nodes).to_text())?;
     let taps = status.taps.iter().map(|tap| {
         let unchanged = tap.unchanged_seconds.map(|seconds| format!("{seconds} s")).unwrap_or_default();
-        vec![(&tap.name).into(), format_time(&tap.watermark).into(), unchanged.into()]
+        vec![(&tap.name).into(), format_time(&tap.watermark).into(), unchanged.into(), tap.last_change.clone().unwrap_or_default().into()]
     });
-    writeln!(output, "{}", Sheet::new("taps", &["tap", "watermark", "unchanged_for"], taps).to_text())?;
+    writeln!(output, "{}", Sheet::new("taps", &["tap", "watermark", "unchanged_for", "last_change"], taps).to_text())?;
     for tap in &status.taps {
         if let Some(description) = describe_source_quality(&tap.source_quality) {
             writeln!(output, "Input of tap {:?} so far: {description}", tap.name)?;
