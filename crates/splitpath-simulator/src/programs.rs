@@ -30,6 +30,7 @@ pub(crate) async fn run_node_process(
     tokio::spawn(async move {
         while states.changed().await.is_ok() {
             let state = states.borrow_and_update().clone();
+            tracing::trace!("state {}: {:?} {:?}", state.version, state.streams, state.processing);
             let encoded = postcard::to_vec(&*state).expect("the control state is serializable");
             world.lock().record_state_hash(state.version, xxh3_64(&encoded));
         }

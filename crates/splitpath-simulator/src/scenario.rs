@@ -76,7 +76,7 @@ impl Scenario {
             trace,
             taps,
             lateness,
-            storage: StorageConfig { segment_bytes: choose_value(random, &[4 << 10, 16 << 10, 128 << 10]) },
+            storage: StorageConfig { segment_bytes: choose_value(random, &[4 << 10, 16 << 10, 128 << 10]), ..StorageConfig::default() },
             engine: generate_engine_config(random),
             expectation,
         }
