@@ -4,7 +4,7 @@ use crate::logging::set_log_context;
 use anyhow::Result;
 use std::rc::Rc;
 use std::time::Duration;
-use tokio::runtime::{Builder, RngSeed, Runtime, UnhandledPanic};
+use tokio::runtime::{Builder, Runtime};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
@@ -21,13 +21,9 @@ pub(crate) struct Process {
 impl Process {
     /// The process exits when `main` returns.
     pub fn start(name: &str, now_ms: u64, seed: u64, main: impl Future<Output = Result<()>> + Send + 'static) -> Self {
-        let runtime = Builder::new_current_thread()
-            .enable_time()
-            .start_paused(true)
-            .rng_seed(RngSeed::from_bytes(&seed.to_le_bytes()))
-            .unhandled_panic(UnhandledPanic::ShutdownRuntime)
-            .build()
-            .expect("a runtime without an I/O driver needs no resources");
+        let mut builder = Builder::new_current_thread();
+        seed_scheduler(builder.enable_time().start_paused(true), seed);
+        let runtime = builder.build().expect("a runtime without an I/O driver needs no resources");
         let (exit_sender, exit) = oneshot::channel();
         let origin = (now_ms, runtime.block_on(async { Instant::now() }));
         runtime.spawn(async move { drop(exit_sender.send(main.await)) });
@@ -51,4 +47,17 @@ impl Process {
         });
         self.exit.try_recv().ok()
     }
+}
+
+/// Also makes a panic in any task fail the seed.
+#[cfg(tokio_unstable)]
+fn seed_scheduler(builder: &mut Builder, seed: u64) {
+    use tokio::runtime::{RngSeed, UnhandledPanic};
+    builder.rng_seed(RngSeed::from_bytes(&seed.to_le_bytes())).unhandled_panic(UnhandledPanic::ShutdownRuntime);
+}
+
+/// `RUSTFLAGS` overrides `.cargo/config.toml`. The workspace must still build then.
+#[cfg(not(tokio_unstable))]
+fn seed_scheduler(_: &mut Builder, _: u64) {
+    panic!("the simulator needs `--cfg tokio_unstable` in RUSTFLAGS");
 }

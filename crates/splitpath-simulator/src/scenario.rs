@@ -76,7 +76,10 @@ impl Scenario {
             trace,
             taps,
             lateness,
-            storage: StorageConfig { segment_bytes: choose_value(random, &[4 << 10, 16 << 10, 128 << 10]), ..StorageConfig::default() },
+            storage: StorageConfig {
+                segment_bytes: choose_value(random, &[4 << 10, 16 << 10, 128 << 10]),
+                ..StorageConfig::default()
+            },
             engine: generate_engine_config(random),
             expectation,
         }

@@ -39,7 +39,12 @@ fn write_status(output: &mut impl Write, status: &ClusterStatus) -> io::Result<(
     writeln!(output, "{}", Sheet::new("nodes", &["node", "address", "state", "partitions"], nodes).to_text())?;
     let taps = status.taps.iter().map(|tap| {
         let unchanged = tap.unchanged_seconds.map(|seconds| format!("{seconds} s")).unwrap_or_default();
-        vec![(&tap.name).into(), format_time(&tap.watermark).into(), unchanged.into(), tap.last_change.clone().unwrap_or_default().into()]
+        vec![
+            (&tap.name).into(),
+            format_time(&tap.watermark).into(),
+            unchanged.into(),
+            tap.last_change.clone().unwrap_or_default().into(),
+        ]
     });
     writeln!(output, "{}", Sheet::new("taps", &["tap", "watermark", "unchanged_for", "last_change"], taps).to_text())?;
     for tap in &status.taps {

@@ -5,3 +5,4 @@ mod errors;
 mod late_records;
 mod replay;
 mod support;
+mod taps;

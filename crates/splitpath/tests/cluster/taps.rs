@@ -1,0 +1,65 @@
+//! Taps that are duplicated, added, retired and restored.
+
+use crate::support::{FINAL_WATERMARK, TestCluster, TestTrace, expect_failure, expect_success, wait_until};
+
+const TRACE_OPTIONS: &str = "--taps 2 --rate 10 --duration 10m --split-share 0.5 --start 2027-01-04T00:00:00Z";
+
+fn wait_for_report_text(cluster: &TestCluster, expected_text: &str) {
+    wait_until(|| {
+        let report = cluster.fetch_report();
+        if report.contains(expected_text) { Ok(()) } else { Err(format!("expected {expected_text:?} in {report}")) }
+    });
+}
+
+fn wait_for_watermark(cluster: &TestCluster, tap_index: usize) {
+    let has_watermark = || cluster.fetch_status()["taps"][tap_index]["watermark"].is_string();
+    wait_until(|| has_watermark().then_some(()).ok_or(format!("tap {tap_index} has no watermark")));
+}
+
+#[test]
+fn second_process_under_one_name_stops_the_first() {
+    let trace = TestTrace::generate(TRACE_OPTIONS);
+    let cluster = TestCluster::start(3, &trace.taps, &trace.get_rules_path());
+    let mut first = cluster.start_tap(&trace, &trace.taps[0], "--rate 10");
+    wait_for_watermark(&cluster, 0);
+    trace.taps.iter().for_each(|tap| cluster.start_tap(&trace, tap, "").wait_for_success());
+    assert!(!first.0.wait().unwrap().success());
+    assert_eq!(cluster.wait_for_truth(&trace), [1]);
+}
+
+#[test]
+fn retiring_a_killed_tap_releases_the_hour_and_its_later_records_correct_it() {
+    let trace = TestTrace::generate(TRACE_OPTIONS);
+    let cluster = TestCluster::start(3, &trace.taps, &trace.get_rules_path());
+    let silent_tap = &trace.taps[1];
+    cluster.start_tap(&trace, &trace.taps[0], "").wait_for_success();
+    let process = cluster.start_tap(&trace, silent_tap, "--rate 10");
+    wait_for_watermark(&cluster, 1);
+    drop(process);
+    assert_eq!(cluster.fetch_report().trim(), "[]");
+
+    let restoration = format!("taps restore {silent_tap} --from 2027-01-04T01:00:00Z");
+    expect_failure(&mut cluster.build_command(&restoration), &["is not retired"]);
+    expect_success(&mut cluster.build_command(&format!("taps retire {silent_tap}")));
+    wait_for_report_text(&cluster, &format!("tap {silent_tap} was retired at 2027-01-04T00:0"));
+    expect_success(&mut cluster.build_command(&restoration));
+    cluster.start_tap(&trace, silent_tap, "").wait_for_success();
+    assert!(cluster.wait_for_truth(&trace)[0] > 1);
+}
+
+#[test]
+fn reports_wait_for_an_added_tap() {
+    let trace = TestTrace::generate(TRACE_OPTIONS);
+    let cluster = TestCluster::start(2, &trace.taps[..1], &trace.get_rules_path());
+    let new_tap = &trace.taps[1];
+    expect_failure(&mut cluster.build_tap_command(new_tap, &format!("--until {FINAL_WATERMARK}")), &["unknown tap"]);
+    expect_success(&mut cluster.build_command(&format!("taps add {new_tap} --from 2027-01-04T00:00:00Z")));
+    cluster.start_tap(&trace, &trace.taps[0], "").wait_for_success();
+    wait_until(|| {
+        let cause = cluster.fetch_status()["waiting_for"].to_string();
+        if cause.contains(new_tap) { Ok(()) } else { Err(cause) }
+    });
+    cluster.start_tap(&trace, new_tap, "").wait_for_success();
+    assert_eq!(cluster.wait_for_truth(&trace), [1]);
+    wait_for_report_text(&cluster, &format!("tap {new_tap} was added from 2027-01-04T00:00:00Z"));
+}
