@@ -86,6 +86,7 @@ impl Control {
             raft,
             gate,
             applied,
+            audit_sink: router.get_audit_sink(),
             heartbeats: Default::default(),
             state: Default::default(),
             leader: Default::default(),

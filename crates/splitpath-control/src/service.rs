@@ -10,7 +10,7 @@ use crate::{ClusterState, ControlConfig, NodeDescriptor};
 use anyhow::Context;
 use parking_lot::Mutex;
 use splitpath_record::NodeId;
-use splitpath_runtime::{Environment, Request, Router, Rpc};
+use splitpath_runtime::{AuditSink, Environment, Request, Router, Rpc};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::watch;
@@ -29,6 +29,7 @@ pub struct Service {
     /// The state of the local Raft state machine. Only the leader reads it.
     pub applied: watch::Receiver<AppliedState>,
     pub heartbeats: HeartbeatTable,
+    pub audit_sink: AuditSink,
     pub locator: Locator,
     /// The copy of the state that this node received from the leader.
     pub state: watch::Sender<Arc<ClusterState>>,

@@ -1,5 +1,6 @@
 //! The HTTP API and the dashboard of a node.
 
+mod access;
 mod api;
 mod error;
 mod server;
@@ -10,6 +11,7 @@ use axum::Router;
 use splitpath_control::ControlClient;
 use splitpath_node::Node;
 
+pub use access::AccessPolicy;
 pub use server::serve_http;
 
 /// What the handlers can reach.

@@ -1,9 +1,40 @@
-//! Accepts HTTP connections.
+//! HTTP connections: TLS, and limits on their number, size and time.
 
+use anyhow::Result;
 use axum::Router;
+use hyper::server::conn::http1;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
+use splitpath_transport::{HANDSHAKE_TIMEOUT, TlsAcceptor, accept_connections};
+use std::convert::Infallible;
+use std::time::Duration;
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpListener;
+use tokio::time::timeout;
 
-/// Serves `router` on `listener` until the future is dropped.
-pub async fn serve_http(listener: TcpListener, router: Router) -> std::io::Result<()> {
-    axum::serve(listener, router).await
+const MAX_CONNECTIONS: usize = 512;
+const MAX_HEAD_BYTES: usize = 32 << 10;
+/// Also closes an idle connection.
+const HEAD_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// Serves `router` over HTTPS, or over plain HTTP without `acceptor`.
+pub async fn serve_http(listener: TcpListener, acceptor: Option<TlsAcceptor>, router: Router) -> Infallible {
+    accept_connections(listener, MAX_CONNECTIONS, move |socket| {
+        let (acceptor, router) = (acceptor.clone(), router.clone());
+        async move {
+            match acceptor {
+                Some(acceptor) => {
+                    serve_connection(timeout(HANDSHAKE_TIMEOUT, acceptor.accept(socket)).await??, router).await
+                }
+                None => serve_connection(socket, router).await,
+            }
+        }
+    })
+    .await
+}
+
+async fn serve_connection(stream: impl AsyncRead + AsyncWrite + Unpin, router: Router) -> Result<()> {
+    let mut builder = http1::Builder::new();
+    builder.timer(TokioTimer::new()).header_read_timeout(HEAD_TIMEOUT).max_buf_size(MAX_HEAD_BYTES);
+    Ok(builder.serve_connection(TokioIo::new(stream), TowerToHyperService::new(router)).await?)
 }

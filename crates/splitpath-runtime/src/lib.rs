@@ -11,5 +11,5 @@ mod rpc;
 
 pub use disk::{DIRECT_IO_ALIGNMENT, Disk, File, OpenMode};
 pub use environment::{Environment, Host, WorkClass};
-pub use router::{Request, Router};
+pub use router::{AuditSink, Request, Router};
 pub use rpc::{Access, Lane, MAX_BODY_BYTES, MAX_HEADER_BYTES, Message, Network, Peer, Rpc, RpcError};

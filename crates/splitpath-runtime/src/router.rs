@@ -1,6 +1,6 @@
 //! Dispatches incoming requests to their handlers.
 
-use crate::{Message, Peer, Rpc, RpcError};
+use crate::{Access, Message, Peer, Rpc, RpcError};
 use bytes::Bytes;
 use futures::future::{self, BoxFuture};
 use futures::{FutureExt, TryFutureExt};
@@ -15,6 +15,8 @@ pub struct Request<R> {
     pub body: Bytes,
 }
 
+/// Records who requested an administrative action, and a description of it.
+pub type AuditSink = Arc<dyn Fn(&Peer, &str) + Send + Sync>;
 type ResponseFuture = BoxFuture<'static, Result<Message, RpcError>>;
 type Handler = Arc<dyn Fn(Peer, Message) -> Result<ResponseFuture, RpcError> + Send + Sync>;
 
@@ -24,9 +26,20 @@ type Handler = Arc<dyn Fn(Peer, Message) -> Result<ResponseFuture, RpcError> + S
 #[derive(Clone, Default)]
 pub struct Router {
     handlers: Arc<RwLock<BTreeMap<u16, Handler>>>,
+    audit_sink: Option<AuditSink>,
 }
 
 impl Router {
+    /// Returns a router that passes every request with [`Access::Admin`] to `audit_sink` before it runs.
+    pub fn with_audit_sink(audit_sink: AuditSink) -> Self {
+        Self { audit_sink: Some(audit_sink), ..Self::default() }
+    }
+
+    /// For a handler that serves administrators among other peers.
+    pub fn get_audit_sink(&self) -> AuditSink {
+        self.audit_sink.clone().unwrap_or_else(|| Arc::new(|_, _| ()))
+    }
+
     /// Registers the handler of a request type whose response has no body.
     pub fn register_handler<R: Rpc, F>(&self, handler: impl Fn(Request<R>) -> F + Send + Sync + 'static)
     where
@@ -40,8 +53,12 @@ impl Router {
     where
         F: Future<Output = anyhow::Result<(R::Response, Vec<Bytes>)>> + Send + 'static,
     {
+        let record_action = self.get_audit_sink();
         let handler: Handler = Arc::new(move |peer, message| {
             peer.authorize_access(R::ACCESS)?;
+            if R::ACCESS == Access::Admin {
+                record_action(&peer, std::any::type_name::<R>().rsplit("::").next().unwrap_or_default());
+            }
             let (header, body) = message.decode_value()?;
             let response = handler(Request { peer, header, body }).map(|result| match result {
                 Ok((response, body)) => Message::encode_value(&response, body),

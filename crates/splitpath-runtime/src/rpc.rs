@@ -40,7 +40,7 @@ pub enum Access {
 }
 
 /// The authenticated sender of a request, with the name in its credential.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Peer {
     Node(String),
     Tap(String),
@@ -49,6 +49,21 @@ pub enum Peer {
 }
 
 impl Peer {
+    pub fn from_role_and_name(role: &str, name: &str) -> anyhow::Result<Self> {
+        let peers = [Self::Node, Self::Tap, Self::Admin, Self::Reader].map(|create_peer| create_peer(name.to_owned()));
+        let peer = peers.into_iter().find(|peer| peer.to_role_and_name().0 == role);
+        peer.ok_or_else(|| anyhow::anyhow!("unknown role {role:?}"))
+    }
+
+    pub fn to_role_and_name(&self) -> (&'static str, &str) {
+        match self {
+            Self::Node(name) => ("node", name),
+            Self::Tap(name) => ("tap", name),
+            Self::Admin(name) => ("admin", name),
+            Self::Reader(name) => ("reader", name),
+        }
+    }
+
     /// Fails unless this peer has `access`.
     pub fn authorize_access(&self, access: Access) -> Result<(), RpcError> {
         match (self, access) {
@@ -71,12 +86,8 @@ impl Peer {
 
 impl fmt::Display for Peer {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        match self {
-            Self::Node(name) => write!(formatter, "node {name:?}"),
-            Self::Tap(name) => write!(formatter, "tap {name:?}"),
-            Self::Admin(name) => write!(formatter, "admin {name:?}"),
-            Self::Reader(name) => write!(formatter, "reader {name:?}"),
-        }
+        let (role, name) = self.to_role_and_name();
+        write!(formatter, "{role} {name:?}")
     }
 }
 

@@ -1,18 +1,15 @@
 //! One outgoing connection, on which calls are multiplexed.
 
+use crate::Credential;
 use crate::frame::{Frame, SUCCESS, read_frame, write_frame};
-use crate::socket::configure_socket;
+use anyhow::{Result, bail};
 use parking_lot::Mutex;
 use splitpath_runtime::{Message, RpcError};
 use std::collections::HashMap;
 use std::convert::Infallible;
-use std::io;
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
-use tokio::net::TcpStream;
 use tokio::sync::{mpsc, oneshot};
 
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_QUEUED_CALLS: usize = 8;
 
 struct Call {
@@ -30,13 +27,13 @@ pub struct Connection {
 
 impl Connection {
     /// Starts connecting in the background. Calls can be queued at once.
-    pub fn open(address: String) -> Self {
+    pub fn open(address: String, credential: Credential) -> Self {
         let (calls, mut receiver) = mpsc::channel(MAX_QUEUED_CALLS);
         let failure = Arc::new(OnceLock::new());
         let connection = Self { calls, failure: failure.clone() };
         tokio::spawn(async move {
             let responders = Mutex::default();
-            let Err(error) = exchange_frames(&address, &mut receiver, &responders).await;
+            let Err(error) = exchange_frames(&address, &credential, &mut receiver, &responders).await;
             failure.get_or_init(|| RpcError::Unreachable(format!("connection to {address} failed: {error}")));
         });
         connection
@@ -58,22 +55,24 @@ impl Connection {
 
 async fn exchange_frames(
     address: &str,
+    credential: &Credential,
     calls: &mut mpsc::Receiver<Call>,
     responders: &Mutex<HashMap<u32, oneshot::Sender<Frame>>>,
-) -> io::Result<Infallible> {
-    let socket = tokio::time::timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
-    let (mut reader, mut writer) = tokio::io::split(configure_socket(socket)?);
+) -> Result<Infallible> {
+    let (certificate, stream) = credential.connect_to(address).await?;
+    let (mut reader, mut writer) = tokio::io::split(stream);
     let write_requests = async {
         let mut call_id = 0u32;
         while let Some(call) = calls.recv().await {
             if call.responder.is_closed() {
                 continue;
             }
+            credential.check_revocation(&certificate)?;
             call_id = call_id.wrapping_add(1);
             responders.lock().insert(call_id, call.responder);
             write_frame(&mut writer, &Frame { method: call.method, call_id, message: call.request }).await?;
         }
-        Err(io::ErrorKind::ConnectionAborted.into())
+        bail!("the client was dropped")
     };
     let read_responses = async {
         loop {

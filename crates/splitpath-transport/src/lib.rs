@@ -1,11 +1,19 @@
-//! RPC over TCP: framing, connections and deadlines.
+//! RPC over mutual TLS: framing, connections and deadlines.
 
+mod authority;
+mod certificate;
 mod client;
 mod connection;
 pub mod frame;
 mod server;
 mod socket;
 pub mod testing;
+mod tls;
 
+pub use authority::{Authority, DEFAULT_VALID_DAYS};
+pub use certificate::CertificateInfo;
 pub use client::TcpNetwork;
-pub use server::{bind_listener, serve_requests};
+pub use server::serve_requests;
+pub use socket::{accept_connections, bind_listener};
+pub use tls::{Credential, HANDSHAKE_TIMEOUT, create_https_acceptor};
+pub use tokio_rustls::TlsAcceptor;

@@ -1,10 +1,11 @@
 //! The connection of a command to a running cluster.
 
 use crate::config::{ClientFile, read_config};
+use crate::security::read_credential;
 use anyhow::{Result, ensure};
 use splitpath_control::ControlClient;
 use splitpath_runtime::os::create_environment;
-use splitpath_transport::TcpNetwork;
+use splitpath_transport::{Credential, TcpNetwork};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -19,10 +20,24 @@ impl ClusterArguments {
     pub fn connect(&self) -> Result<ControlClient> {
         connect_client(&self.cluster)
     }
+
+    pub fn read_credential(&self) -> Result<Credential> {
+        Ok(read_client_files(&self.cluster)?.1)
+    }
+
+    pub fn read_home_node(&self) -> Result<Option<String>> {
+        Ok(read_config::<ClientFile>(&self.cluster)?.home_node)
+    }
+}
+
+fn read_client_files(config_path: &Path) -> Result<(ClientFile, Credential)> {
+    let config: ClientFile = read_config(config_path)?;
+    ensure!(!config.nodes.is_empty(), "`nodes` is empty in {}", config_path.display());
+    let credential = read_credential(&config_path.with_file_name(&config.credential))?;
+    Ok((config, credential))
 }
 
 pub fn connect_client(config_path: &Path) -> Result<ControlClient> {
-    let config: ClientFile = read_config(config_path)?;
-    ensure!(!config.nodes.is_empty(), "`nodes` is empty in {}", config_path.display());
-    Ok(ControlClient::new(create_environment(Arc::new(TcpNetwork::default())), config.nodes))
+    let (config, credential) = read_client_files(config_path)?;
+    Ok(ControlClient::new(create_environment(Arc::new(TcpNetwork::new(credential))), config.nodes))
 }

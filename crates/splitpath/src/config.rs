@@ -4,6 +4,7 @@ use anyhow::{Context, Result};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use splitpath_classify::RuleSet;
+use splitpath_control::state::streams::StreamsState;
 use splitpath_engine::EngineConfig;
 use splitpath_record::JoinSettings;
 use splitpath_runtime::Disk;
@@ -12,12 +13,19 @@ use splitpath_storage::StorageConfig;
 use std::fs;
 use std::path::{Path, PathBuf};
 
+pub const CLIENT_FILE_NAME: &str = "client.toml";
+pub const RULES_FILE_NAME: &str = "initial-rules.toml";
+
 /// `client.toml`: how taps and commands reach a cluster.
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ClientFile {
     /// The addresses of some of the nodes. The client learns the others from them.
     pub nodes: Vec<String>,
+    /// A PEM file with the client's certificate, the authority's certificate and the client's key.
+    pub credential: PathBuf,
+    /// For a tap: the name of the node on its own machine.
+    pub home_node: Option<String>,
 }
 
 /// The configuration of one node.
@@ -29,8 +37,12 @@ pub struct NodeFile {
     pub address: String,
     /// The socket to bind. Default: `address`.
     pub listen_address: Option<String>,
-    /// The socket of the HTTP API and the dashboard. Default: none.
+    /// The socket of the HTTP API and the dashboard: HTTPS, unless it is a loopback address. Default: none.
     pub http_address: Option<String>,
+    /// A PEM file with a certificate chain and key for HTTPS, which it also turns on. Default: `credential`.
+    pub https_certificate: Option<PathBuf>,
+    /// A PEM file with the node's certificate, the authority's certificate and the node's key.
+    pub credential: PathBuf,
     pub data_directory: PathBuf,
     pub pid_file: Option<PathBuf>,
     /// The addresses of the founding nodes, or of any running nodes for a node that is added later.
@@ -52,6 +64,15 @@ pub struct BootstrapSection {
     pub rules_file: Option<PathBuf>,
     #[serde(default)]
     pub join: JoinSettings,
+}
+
+impl BootstrapSection {
+    /// Returns the section of a new cluster, or fails if a tap name is invalid.
+    pub fn from_taps(taps: Vec<String>) -> Result<Self> {
+        let mut registry = StreamsState::default();
+        taps.iter().try_for_each(|tap| registry.register_tap(tap).map(drop))?;
+        Ok(Self { taps, rules_file: Some(RULES_FILE_NAME.into()), join: JoinSettings::default() })
+    }
 }
 
 pub fn read_text(path: &Path) -> Result<String> {

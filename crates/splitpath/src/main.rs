@@ -6,6 +6,7 @@ mod config;
 mod decode_arguments;
 mod local;
 mod progress;
+mod security;
 mod signals;
 
 use anyhow::Result;
@@ -26,17 +27,24 @@ struct Arguments {
     command: Command,
     /// Log filter, such as `debug` or `warn,splitpath_engine=debug`
     #[arg(long, global = true, env = "SPLITPATH_LOG", value_name = "FILTER", default_value = DEFAULT_LOG_FILTER)]
+    #[arg(help_heading = "Logging")]
     log: String,
+    /// Write logs as JSON Lines
+    #[arg(long, global = true, env = "SPLITPATH_LOG_JSON", help_heading = "Logging")]
+    log_json: bool,
 }
 
 const DEFAULT_LOG_FILTER: &str = "splitpath=info";
 
 fn run_program(arguments: Arguments) -> Result<()> {
-    tracing_subscriber::fmt()
-        .with_env_filter(EnvFilter::try_new(&arguments.log)?)
-        .with_writer(io::stderr)
-        .with_ansi(io::stderr().is_terminal())
-        .init();
+    let logger = tracing_subscriber::fmt().with_env_filter(EnvFilter::try_new(&arguments.log)?).with_writer(io::stderr);
+    // A log on a full disk must not stop the process.
+    let logger = logger.log_internal_errors(false);
+    if arguments.log_json {
+        logger.json().flatten_event(true).init()
+    } else {
+        logger.with_ansi(io::stderr().is_terminal()).init()
+    }
     // A node has several connections per peer, which exceeds the usual soft limit of 1,024 in a large cluster.
     let maximum = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;

@@ -14,6 +14,8 @@ use splitpath_runtime::{Access, Peer, Request, Router, RpcError};
 use std::sync::Arc;
 use tokio::time::timeout;
 
+const MAX_AUDIT_CHARACTERS: usize = 400;
+
 pub fn register_handlers(service: &Arc<Service>, router: &Router) {
     service.register_handler(router, async |service, request: Request<Follow>| {
         Ok(serve_poll(&service, request.header).await)
@@ -25,6 +27,9 @@ pub fn register_handlers(service: &Arc<Service>, router: &Router) {
             Err(redirection) => return Ok(Err(redirection)),
         };
         authorize_command(&request.peer, &command, &state)?;
+        if matches!(request.peer, Peer::Admin(_)) {
+            (service.audit_sink)(&request.peer, &format!("{:.MAX_AUDIT_CHARACTERS$}", format!("{command:?}")));
+        }
         Ok(write_command(&service, &command).await)
     });
     service.register_handler(router, async |service, _: Request<ListVoters>| {

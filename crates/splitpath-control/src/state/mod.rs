@@ -1,6 +1,7 @@
 //! The replicated state machine. Applying a command is deterministic and has no side effects.
 
 pub mod archive;
+pub mod credentials;
 pub mod membership;
 pub mod processing;
 pub mod settings;
@@ -21,16 +22,18 @@ pub struct ClusterState {
     pub streams: streams::StreamsState,
     pub processing: processing::ProcessingState,
     pub archive: archive::ArchiveState,
+    pub credentials: credentials::CredentialsState,
 }
 
 /// A change of the [`ClusterState`]. Proposals are retried, so a command can be applied again at any later time.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Command {
     Initialize(settings::Initialization),
     Membership(membership::MembershipCommand),
     Streams(streams::StreamsCommand),
     Processing(processing::ProcessingCommand),
     Archive(archive::ArchiveCommand),
+    Credentials(credentials::CredentialsCommand),
 }
 
 /// The reason why the state machine refused a command.
@@ -54,6 +57,7 @@ impl ClusterState {
             Command::Streams(command) => streams::apply(self, command),
             Command::Processing(command) => processing::apply(self, command),
             Command::Archive(command) => archive::apply(self, command),
+            Command::Credentials(command) => credentials::apply(self, command),
         }?;
         self.version += 1;
         Ok(())

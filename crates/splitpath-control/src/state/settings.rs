@@ -26,7 +26,7 @@ pub struct BootstrapConfig {
 }
 
 /// The first command of a cluster.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Initialization {
     pub cluster_id: u64,
     pub hash_seed: u64,

@@ -2,9 +2,11 @@
 
 mod cluster;
 mod convert;
+mod credential;
 mod demo;
 mod generate;
 mod node;
+mod provision;
 mod replay;
 mod report;
 mod status;
@@ -19,6 +21,10 @@ pub enum Command {
     Replay(replay::Arguments),
     /// Start or stop a cluster on this machine
     Cluster(cluster::Arguments),
+    /// Write the configuration and credentials for a list of hosts
+    Provision(provision::Arguments),
+    /// Issue, list and revoke certificates and HTTP tokens
+    Credential(credential::Arguments),
     /// Run one node in the foreground
     Node(node::Arguments),
     /// Send one link's records to a cluster
@@ -40,6 +46,8 @@ pub async fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Demo(arguments) => demo::run_command(arguments).await,
         Command::Replay(arguments) => replay::run_command(arguments).await,
         Command::Cluster(arguments) => cluster::run_command(arguments).await,
+        Command::Provision(arguments) => provision::run_command(arguments).await,
+        Command::Credential(arguments) => credential::run_command(arguments).await,
         Command::Node(arguments) => node::run_command(arguments).await,
         Command::Tap(arguments) => tap::run_command(arguments).await,
         Command::Taps(arguments) => taps::run_command(arguments).await,

@@ -1,17 +1,21 @@
 //! `splitpath node`: one node process.
 
-use crate::config::{NodeFile, read_config, read_rules, write_text};
+use crate::config::{NodeFile, read_config, read_rules, read_text, write_text};
 use crate::local::directory_lock::lock_directory;
+use crate::security::audit::create_audit_sink;
+use crate::security::read_credential;
+use crate::security::revocation::{follow_revocations, load_revocations};
 use crate::signals::wait_for_termination;
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use splitpath_control::{BootstrapConfig, ControlClient};
-use splitpath_http::{HttpState, build_router, serve_http};
+use splitpath_http::{AccessPolicy, HttpState, build_router, serve_http};
 use splitpath_node::{Node, NodeConfig};
-use splitpath_runtime::Router;
 use splitpath_runtime::os::{OsHost, create_environment};
-use splitpath_transport::{TcpNetwork, bind_listener, serve_requests};
+use splitpath_runtime::{Peer, Router};
+use splitpath_transport::{TcpNetwork, TlsAcceptor, bind_listener, create_https_acceptor, serve_requests};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use tokio::net::TcpListener;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -24,10 +28,17 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     let path = &arguments.config;
     let file: NodeFile = read_config(path)?;
     let config = build_config(path, &file).with_context(|| format!("invalid configuration in {}", path.display()))?;
+    let credential = read_credential(&path.with_file_name(&file.credential))?;
+    let holder = &credential.certificate.peer;
+    ensure!(
+        matches!(holder, Peer::Node(_)),
+        "{} is the credential of {holder}, not of a node",
+        file.credential.display()
+    );
     let termination = wait_for_termination()?;
     let listener = bind_listener(file.listen_address.as_ref().unwrap_or(&file.address)).await?;
     let http_listener = match &file.http_address {
-        Some(address) => Some(bind_listener(address).await?),
+        Some(address) => Some(bind_http_listener(address, path, &file).await?),
         None => None,
     };
     // Blocking threads can write until the process ends, so only the process's exit may release the lock.
@@ -36,17 +47,23 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         write_text(&path.with_file_name(pid_file), &format!("{}\n", std::process::id()))?;
     }
 
-    let router = Router::default();
-    let network = TcpNetwork::default().with_local_router(file.address.clone(), router.clone());
+    load_revocations(&config.directory, &credential)?;
+    let directory = config.directory.clone();
+    let router = Router::with_audit_sink(create_audit_sink(&directory));
+    let network = TcpNetwork::new(credential.clone()).with_local_router(file.address.clone(), router.clone());
     let mut environment = create_environment(Arc::new(network));
     if let Some(thread_count) = file.compute_threads {
         environment.host = Arc::new(OsHost::with_core_count(thread_count.get()));
     }
-    tokio::spawn(serve_requests(listener, router.clone()));
+    tokio::spawn(serve_requests(listener, credential.clone(), router.clone()));
     let client = ControlClient::new(environment.clone(), vec![file.address.clone()]);
     let node = Arc::new(Node::start(environment, config, &router).await?);
-    if let Some(listener) = http_listener {
-        tokio::spawn(serve_http(listener, build_router(HttpState { node: node.clone(), client })));
+    tokio::spawn(follow_revocations(directory, credential, node.control.clone()));
+    if let Some((listener, acceptor)) = http_listener {
+        let (control, audit_sink) = (node.control.clone(), router.get_audit_sink());
+        let policy = AccessPolicy { control, audit_sink, allows_local_reads: acceptor.is_none() };
+        let routes = build_router(HttpState { node: node.clone(), client });
+        tokio::spawn(serve_http(listener, acceptor, policy.protect_routes(routes)));
     }
     tracing::info!(name = file.name, address = file.address, "node started");
     tokio::select! {
@@ -55,6 +72,17 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     }
     tracing::info!("node stopped");
     Ok(())
+}
+
+/// Also returns the TLS acceptor, which only a loopback address can do without.
+async fn bind_http_listener(address: &str, path: &Path, file: &NodeFile) -> Result<(TcpListener, Option<TlsAcceptor>)> {
+    let listener = bind_listener(address).await?;
+    if listener.local_addr()?.ip().is_loopback() && file.https_certificate.is_none() {
+        return Ok((listener, None));
+    }
+    let path = path.with_file_name(file.https_certificate.as_ref().unwrap_or(&file.credential));
+    let acceptor = create_https_acceptor(&read_text(&path)?);
+    Ok((listener, Some(acceptor.with_context(|| format!("invalid HTTPS certificate in {}", path.display()))?)))
 }
 
 fn build_config(path: &Path, file: &NodeFile) -> Result<NodeConfig> {

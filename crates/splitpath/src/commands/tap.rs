@@ -47,7 +47,7 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     let client = arguments.cluster.connect()?;
     let environment = client.environment().clone();
     let config = TapConfig {
-        home_node: arguments.home_node,
+        home_node: arguments.home_node.or(arguments.cluster.read_home_node()?),
         records_per_second: arguments.rate,
         ..TapConfig::new(&arguments.name)
     };

@@ -4,11 +4,11 @@ use super::directory_lock::find_lock_holder;
 use super::layout::{Layout, PORTS_PER_NODE, find_base_port, format_node_name};
 use super::process::{Lifetime, build_command};
 use crate::client::connect_client;
-use crate::config::{self, BootstrapSection, ClientFile, NodeFile};
+use crate::config::{self, BootstrapSection, ClientFile, NodeFile, RULES_FILE_NAME};
+use crate::security::authority::{AUTHORITY_DIRECTORY_NAME, AuthorityDirectory};
 use anyhow::{Context, Result, bail, ensure};
 use rustix::process::{Signal, kill_process};
 use splitpath_control::ControlClient;
-use splitpath_control::state::streams::StreamsState;
 use splitpath_node::WaitUntilReady;
 use std::fs::File;
 use std::net::SocketAddr;
@@ -24,7 +24,6 @@ const START_TIMEOUT: Duration = Duration::from_secs(120);
 const STOP_TIMEOUT: Duration = Duration::from_secs(10);
 const READY_CALL_TIMEOUT: Duration = Duration::from_millis(500);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
-const RULES_FILE_NAME: &str = "initial-rules.toml";
 
 pub struct ClusterPlan {
     pub node_count: u16,
@@ -105,8 +104,7 @@ fn write_configuration(layout: &Layout, plan: &ClusterPlan) -> Result<()> {
     let node_count = plan.node_count;
     ensure!(node_count >= 2, "--nodes is {node_count}, but every batch is saved on two nodes: at least 2 are needed");
     ensure!(node_count <= MAX_NODE_COUNT, "--nodes is {node_count}, above the limit of {MAX_NODE_COUNT}");
-    let mut registry = StreamsState::default();
-    plan.taps.iter().try_for_each(|tap| registry.register_tap(tap).map(drop))?;
+    let bootstrap = BootstrapSection::from_taps(plan.taps.clone())?;
 
     let client_path = layout.get_client_path();
     let rules_path = layout.directory.join(RULES_FILE_NAME);
@@ -144,6 +142,7 @@ fn write_configuration(layout: &Layout, plan: &ClusterPlan) -> Result<()> {
             "the cluster in {directory} was created with other rules"
         );
     }
+    let authority = AuthorityDirectory::open_or_create(&layout.directory.join(AUTHORITY_DIRECTORY_NAME))?;
     let core_count = std::thread::available_parallelism()?.get();
     for number in (1..=node_count).filter(|&number| is_new || !layout.get_node_path(number, "toml").exists()) {
         let name = format_node_name(number);
@@ -155,14 +154,10 @@ fn write_configuration(layout: &Layout, plan: &ClusterPlan) -> Result<()> {
             name,
             seeds: addresses.clone(),
             compute_threads: NonZeroUsize::new(core_count.div_ceil(node_count.into())),
-            bootstrap: is_new.then(|| BootstrapSection {
-                taps: plan.taps.clone(),
-                rules_file: Some(RULES_FILE_NAME.into()),
-                join: Default::default(),
-            }),
+            bootstrap: is_new.then(|| bootstrap.clone()),
             ..NodeFile::default()
         };
-        config::write_config(&layout.get_node_path(number, "toml"), &node)?;
+        authority.write_node_files(&layout.get_node_path(number, "toml"), node, "127.0.0.1")?;
     }
-    config::write_config(&client_path, &ClientFile { nodes: addresses })
+    authority.write_admin_files(&client_path, addresses)
 }

@@ -22,7 +22,7 @@ impl Layout {
     }
 
     pub fn get_client_path(&self) -> PathBuf {
-        self.directory.join("client.toml")
+        self.directory.join(crate::config::CLIENT_FILE_NAME)
     }
 
     /// Returns `node-NUMBER.EXTENSION`. An empty `extension` gives the node's data directory.

@@ -4,5 +4,6 @@ mod crashes;
 mod errors;
 mod late_records;
 mod replay;
+mod security;
 mod support;
 mod taps;

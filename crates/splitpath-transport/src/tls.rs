@@ -1,0 +1,114 @@
+//! Mutual TLS 1.3 under the cluster's own certificate authority.
+
+use crate::CertificateInfo;
+use crate::socket::configure_socket;
+use anyhow::{Context, Result};
+use parking_lot::RwLock;
+use rustls::crypto::{CryptoProvider, ring};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::server::WebPkiClientVerifier;
+use rustls::server::danger::ClientCertVerifier;
+use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use splitpath_record::Digest;
+use splitpath_runtime::RpcError;
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::io::BufReader;
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+use tokio_rustls::{TlsAcceptor, TlsConnector, client, server};
+
+/// Every node certificate has this name, and no other certificate does. A node can thus change its address.
+pub(crate) const NODE_SERVER_NAME: &str = "node.splitpath.invalid";
+pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// A process's own certificate and key, the authority that it trusts, and the certificates that it refuses.
+#[derive(Clone)]
+pub struct Credential {
+    pub certificate: CertificateInfo,
+    connector: TlsConnector,
+    acceptor: TlsAcceptor,
+    revoked_ids: Arc<RwLock<BTreeSet<Digest>>>,
+}
+
+impl Credential {
+    /// `pem` holds the process's certificate, then the authority's, and the private key.
+    pub fn from_pem(pem: &str) -> Result<Self> {
+        let (mut chain, key) = parse_chain_and_key(pem)?;
+        let mut roots = RootCertStore::empty();
+        roots.add(chain.pop().context("no certificate found")?)?;
+        let roots = Arc::new(roots);
+        let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), create_provider()).build()?;
+        let acceptor = build_acceptor(chain.clone(), key.clone_key(), verifier)?;
+        let client_config = ClientConfig::builder_with_provider(create_provider())
+            .with_safe_default_protocol_versions()?
+            .with_root_certificates(roots)
+            .with_client_auth_cert(chain, key)?;
+        let connector = Arc::new(client_config).into();
+        Ok(Self { certificate: CertificateInfo::from_pem(pem)?, connector, acceptor, revoked_ids: Arc::default() })
+    }
+
+    /// Refuses the certificates `ids` from now on, also on open connections.
+    pub fn revoke_certificates(&self, ids: &BTreeSet<Digest>) {
+        self.revoked_ids.write().extend(ids);
+    }
+
+    pub(crate) fn check_revocation(&self, certificate: &CertificateInfo) -> Result<(), RpcError> {
+        if self.revoked_ids.read().contains(&certificate.id) {
+            return Err(RpcError::Denied(format!("the credential of {} is revoked", certificate.peer)));
+        }
+        Ok(())
+    }
+
+    pub(crate) async fn connect_to(
+        &self,
+        address: &str,
+    ) -> Result<(CertificateInfo, client::TlsStream<BufReader<TcpStream>>)> {
+        let socket = configure_socket(timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??)?;
+        let stream = timeout(HANDSHAKE_TIMEOUT, self.connector.connect(NODE_SERVER_NAME.try_into()?, socket)).await??;
+        Ok((CertificateInfo::from_connection(stream.get_ref().1)?, stream))
+    }
+
+    pub(crate) async fn accept_socket(
+        &self,
+        socket: BufReader<TcpStream>,
+    ) -> Result<(CertificateInfo, server::TlsStream<BufReader<TcpStream>>)> {
+        let stream = timeout(HANDSHAKE_TIMEOUT, self.acceptor.accept(socket)).await??;
+        Ok((CertificateInfo::from_connection(stream.get_ref().1)?, stream))
+    }
+}
+
+/// Returns an acceptor for the certificate chain and key in `pem` that asks for no client certificate.
+pub fn create_https_acceptor(pem: &str) -> Result<TlsAcceptor> {
+    let (chain, key) = parse_chain_and_key(pem)?;
+    build_acceptor(chain, key, WebPkiClientVerifier::no_client_auth())
+}
+
+fn parse_chain_and_key(pem: &str) -> Result<(Vec<CertificateDer<'static>>, PrivateKeyDer<'static>)> {
+    let chain = CertificateDer::pem_slice_iter(pem.as_bytes()).collect::<Result<_, _>>()?;
+    Ok((chain, PrivateKeyDer::from_pem_slice(pem.as_bytes()).context("no private key found")?))
+}
+
+fn build_acceptor(
+    chain: Vec<CertificateDer<'static>>,
+    key: PrivateKeyDer<'static>,
+    verifier: Arc<dyn ClientCertVerifier>,
+) -> Result<TlsAcceptor> {
+    let mut config = ServerConfig::builder_with_provider(create_provider())
+        .with_safe_default_protocol_versions()?
+        .with_client_cert_verifier(verifier)
+        .with_single_cert(chain, key)?;
+    // Connections are long-lived, and all nodes share one server name, so session tickets would never be used.
+    config.send_tls13_tickets = 0;
+    Ok(Arc::new(config).into())
+}
+
+/// Offers only the mandatory cipher suite of TLS 1.3, which is also the fastest with AES instructions.
+#[expect(deprecated, reason = "ring has no post-quantum key exchange, but needs no build tool beyond a C compiler")]
+fn create_provider() -> Arc<CryptoProvider> {
+    let cipher_suites = vec![ring::cipher_suite::TLS13_AES_128_GCM_SHA256];
+    Arc::new(CryptoProvider { cipher_suites, ..ring::default_provider() })
+}

@@ -1,0 +1,121 @@
+//! `splitpath provision`: the configuration and credentials of a cluster on separate hosts.
+
+use crate::config::{self, BootstrapSection, CLIENT_FILE_NAME, ClientFile, NodeFile, RULES_FILE_NAME};
+use crate::security::authority::{AUTHORITY_DIRECTORY_NAME, AuthorityDirectory};
+use anyhow::{Context, Result, ensure};
+use splitpath_runtime::Peer;
+use std::collections::BTreeSet;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::path::PathBuf;
+
+const DEFAULT_PORT: u16 = 7400;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The host of each node. RPC uses PORT (default 7400), and HTTPS the next port
+    #[arg(long, required = true, value_delimiter = ',', value_name = "HOST[:PORT],...", value_parser = parse_host)]
+    hosts: Vec<Host>,
+    /// The taps. A tap without a host goes to the next host in turn
+    #[arg(long, required = true, value_delimiter = ',', value_name = "NAME[@HOST],...")]
+    taps: Vec<String>,
+    /// Gets one subdirectory per host. Running again with more hosts or taps adds only their files
+    #[arg(long, value_name = "DIR")]
+    output_dir: PathBuf,
+    /// The data directory on each host. A relative path is relative to the host's node.toml
+    #[arg(long, value_name = "DIR", default_value = "/var/lib/splitpath/node")]
+    data_dir: PathBuf,
+    /// The initial classification rules [default: the built-in rules]
+    #[arg(long, value_name = "FILE")]
+    rules: Option<PathBuf>,
+}
+
+#[derive(Clone)]
+struct Host {
+    /// As the operator wrote it. It is also the node's name.
+    name: String,
+    authority: http::uri::Authority,
+    port: u16,
+}
+
+fn parse_host(text: &str) -> Result<Host> {
+    let authority: http::uri::Authority = text.parse()?;
+    let port = if text == authority.host() { Some(DEFAULT_PORT) } else { authority.port_u16() };
+    let port = port.filter(|port| (1..u16::MAX).contains(port)).context("the port must be from 1 to 65534")?;
+    Ok(Host { name: text.to_owned(), authority, port })
+}
+
+impl Host {
+    fn format_address(&self) -> String {
+        format!("{}:{}", self.authority.host(), self.port)
+    }
+
+    fn get_host_name(&self) -> &str {
+        self.authority.host().trim_matches(['[', ']'])
+    }
+
+    /// A host name may resolve to a loopback address on its own machine, so such a node listens on all addresses.
+    fn format_listen_address(&self, port_offset: u16) -> String {
+        let address = match self.get_host_name().parse() {
+            Ok(address) if IpAddr::is_loopback(&address) => address,
+            Ok(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
+            _ => Ipv4Addr::UNSPECIFIED.into(),
+        };
+        SocketAddr::new(address, self.port + port_offset).to_string()
+    }
+}
+
+pub async fn run_command(arguments: Arguments) -> Result<()> {
+    let Arguments { hosts, output_dir, .. } = &arguments;
+    let addresses: Vec<String> = hosts.iter().map(Host::format_address).collect();
+    ensure!(hosts.len() >= 2, "--hosts names 1 host, but every batch is saved on two nodes: at least 2 are needed");
+    ensure!(BTreeSet::from_iter(&addresses).len() == hosts.len(), "--hosts names a host twice");
+    let taps = assign_taps(&arguments.taps, hosts)?;
+    let bootstrap = BootstrapSection::from_taps(taps.iter().map(|(name, _)| name.to_string()).collect())?;
+    let rules_text = config::read_rules(arguments.rules.as_deref())?;
+
+    let client_path = output_dir.join(CLIENT_FILE_NAME);
+    let is_new = !client_path.exists();
+    let authority = AuthorityDirectory::open_or_create(&output_dir.join(AUTHORITY_DIRECTORY_NAME))?;
+    let get_directory = |host: &Host| output_dir.join("hosts").join(&host.name);
+    for host in hosts.iter().filter(|host| is_new || !get_directory(host).exists()) {
+        let directory = get_directory(host);
+        config::create_directory(&directory)?;
+        if is_new {
+            config::write_text(&directory.join(RULES_FILE_NAME), &rules_text)?;
+        }
+        let node = NodeFile {
+            name: host.name.clone(),
+            address: host.format_address(),
+            listen_address: Some(host.format_listen_address(0)),
+            http_address: Some(host.format_listen_address(1)),
+            data_directory: arguments.data_dir.clone(),
+            seeds: addresses.clone(),
+            bootstrap: is_new.then(|| bootstrap.clone()),
+            ..NodeFile::default()
+        };
+        authority.write_node_files(&directory.join("node.toml"), node, host.get_host_name())?;
+        println!("{}", directory.join("node.toml").display());
+    }
+    for (name, host) in taps {
+        let path = get_directory(host).join(format!("tap-{name}.toml"));
+        if !path.exists() {
+            let client = ClientFile { nodes: addresses.clone(), home_node: Some(host.name.clone()), ..<_>::default() };
+            authority.write_client_files(&path, client, &Peer::Tap(name.to_owned()))?;
+            println!("{}", path.display());
+        }
+    }
+    authority.write_admin_files(&client_path, addresses)?;
+    println!("{}", client_path.display());
+    eprintln!("Copy each directory under hosts/ to /etc/splitpath on its host. Keep authority/ off those hosts.");
+    Ok(())
+}
+
+fn assign_taps<'a>(taps: &'a [String], hosts: &'a [Host]) -> Result<Vec<(&'a str, &'a Host)>> {
+    let assign_tap = |(tap, next_host): (&'a String, &'a Host)| {
+        let (name, host_name) = tap.split_once('@').unwrap_or((tap, &next_host.name));
+        ensure!(!name.contains('/'), "tap name {name:?} is part of a file name, and must not contain a slash");
+        let host = hosts.iter().find(|host| host.name == host_name);
+        Ok((name, host.with_context(|| format!("the host of tap {tap:?} is not in --hosts"))?))
+    };
+    taps.iter().zip(hosts.iter().cycle()).map(assign_tap).collect()
+}

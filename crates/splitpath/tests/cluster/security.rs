@@ -1,0 +1,127 @@
+//! Credentials, from provisioning to revocation. The tests use `curl` as an independent TLS and HTTP client.
+
+use crate::support::*;
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use tempfile::TempDir;
+
+fn read_setting(path: &Path, key: &str) -> String {
+    fs::read_to_string(path).unwrap().parse::<toml::Table>().unwrap()[key].as_str().unwrap().to_owned()
+}
+
+fn build_curl_command(options: &str) -> Command {
+    let mut command = Command::new("curl");
+    command.args(["--silent", "--show-error", "--fail", "--noproxy", "*"]).args(options.split_whitespace());
+    command
+}
+
+/// Issues a credential, and returns its id and a client configuration that uses it.
+fn issue_client(cluster: &TestCluster, role: &str, name: &str) -> (String, PathBuf) {
+    let path = cluster.directory.path().join(format!("{name}.toml"));
+    let mut command = cluster.build_command(&format!("credential issue --role {role} --name {name}"));
+    let id = expect_success(command.arg("--output").arg(path.with_extension("pem")));
+    let config = fs::read_to_string(path.with_file_name("client.toml")).unwrap();
+    fs::write(&path, config.replace("client.pem", &format!("{name}.pem"))).unwrap();
+    (id.trim().to_owned(), path)
+}
+
+fn build_client_command(config_path: &Path, arguments: &str) -> Command {
+    let mut command = build_command(arguments);
+    command.arg("--cluster").arg(config_path);
+    command
+}
+
+#[test]
+fn rpc_needs_a_valid_certificate_with_the_right_role() {
+    let trace = TestTrace::generate("--taps 2 --rate 1");
+    let cluster = TestCluster::start(2, &trace.taps, &trace.get_rules_path());
+    let directory = cluster.directory.path();
+    let address = read_setting(&directory.join("node-1.toml"), "address");
+    expect_failure(&mut build_curl_command(&format!("--insecure https://{address}")), &["certificate required"]);
+
+    let (tap_id, tap) = issue_client(&cluster, "tap", "link01");
+    let mut impersonation = build_client_command(&tap, "tap --name link02");
+    expect_failure(impersonation.arg(trace.get_tap_path("link02")), &["access denied", "link01"]);
+
+    let (_, reader) = issue_client(&cluster, "reader", "planner");
+    expect_success(&mut build_client_command(&reader, "report"));
+    for config in [&reader, &tap] {
+        expect_failure(&mut build_client_command(config, "credential token --name x"), &["access denied"]);
+    }
+
+    // Revocation ends a tap that is already connected.
+    let mut command = build_client_command(&tap, "tap --name link01 --rate 1");
+    std::thread::scope(|scope| {
+        scope.spawn(|| expect_failure(command.arg(trace.get_tap_path("link01")), &["revoked"]));
+        wait_until(|| cluster.fetch_status()["taps"][0]["watermark"].as_str().map(drop).ok_or("no batch".to_owned()));
+        expect_success(&mut cluster.build_command(&format!("credential revoke {tap_id}")));
+    });
+    expect_failure(&mut build_client_command(&tap, "status"), &["revoked"]);
+
+    let read_audit_log = |number| fs::read_to_string(directory.join(format!("node-{number}/audit.jsonl")));
+    let audit_log: String = (1..=2).flat_map(read_audit_log).collect();
+    assert!(audit_log.contains(&tap_id) && audit_log.contains(r#""role":"admin""#), "{audit_log}");
+    for name in ["client.pem", "node-1.pem", "authority", "node-1"] {
+        assert_eq!(directory.join(name).metadata().unwrap().permissions().mode() & 0o077, 0, "{name}");
+    }
+}
+
+#[test]
+fn http_tokens_have_roles_and_can_be_revoked() {
+    let trace = TestTrace::generate("--rate 1");
+    let cluster = TestCluster::start(2, &trace.taps, &trace.get_rules_path());
+    let address = read_setting(&cluster.directory.path().join("node-1.toml"), "http_address");
+    let wait_for_code = |options: &str, expected_code: &str| {
+        let options = format!("{options} --output /dev/null --write-out %{{http_code}} http://{address}/api/v1/status");
+        wait_until(|| {
+            let code = String::from_utf8(build_curl_command(&options).output().unwrap().stdout).unwrap();
+            (code == expected_code).then_some(()).ok_or(format!("{options}: {code}"))
+        });
+    };
+    let [reader, admin] = ["reader", "admin"]
+        .map(|role| expect_success(&mut cluster.build_command(&format!("credential token --role {role} --name a"))));
+    wait_for_code("", "200");
+    wait_for_code("--header Host:rebound.example", "401");
+    wait_for_code("--request PUT", "403");
+    wait_for_code(&format!("--user any:{reader}"), "200");
+    wait_for_code(&format!("--request PUT --oauth2-bearer {reader}"), "403");
+    wait_for_code(&format!("--request PUT --oauth2-bearer {admin}"), "405");
+    let id = splitpath_record::Digest::from_content(reader.trim().as_bytes());
+    expect_success(&mut cluster.build_command(&format!("credential revoke {id:.12}")));
+    wait_for_code(&format!("--oauth2-bearer {reader}"), "401");
+}
+
+#[test]
+fn provisioned_hosts_form_a_cluster_that_serves_https() {
+    let trace = TestTrace::generate("--taps 2 --rate 5");
+    // A stopped local cluster provides free ports.
+    let donor = TestCluster::start(2, &trace.taps, &trace.get_rules_path());
+    let hosts =
+        [1, 2].map(|number| read_setting(&donor.directory.path().join(format!("node-{number}.toml")), "address"));
+    let hosts = hosts.map(|address| address.replace("127.0.0.1", "localhost"));
+    drop(donor);
+
+    let directory = TempDir::new().unwrap();
+    let mut command =
+        build_command(&format!("provision --hosts {} --taps link01,link02 --data-dir data", hosts.join(",")));
+    expect_success(command.arg("--rules").arg(trace.get_rules_path()).arg("--output-dir").arg(directory.path()));
+    let get_path = |index: usize, name: &str| directory.path().join("hosts").join(&hosts[index]).join(name);
+    let _nodes = [0, 1].map(|index| Process::spawn(build_command("node --config").arg(get_path(index, "node.toml"))));
+    for (index, tap) in trace.taps.iter().enumerate() {
+        let arguments = format!("tap --name {tap} --until {FINAL_WATERMARK}");
+        let config = get_path(index, &format!("tap-{tap}.toml"));
+        expect_success(build_client_command(&config, &arguments).arg(trace.get_tap_path(tap)));
+    }
+    let admin = directory.path().join("client.toml");
+    wait_until(|| trace.check_report(&expect_success(&mut build_client_command(&admin, "report --format json"))));
+
+    let address = read_setting(&get_path(0, "node.toml"), "http_address").replace("0.0.0.0", "localhost");
+    let request = format!("--cacert {}/authority/ca.pem https://{address}/api/v1/status", directory.path().display());
+    expect_failure(&mut build_curl_command(&request), &["401"]);
+    let token = expect_success(&mut build_client_command(&admin, "credential token --name planner"));
+    expect_failure(&mut build_curl_command(&format!("--oauth2-bearer {token} http://{address}/api/v1/status")), &[]);
+    let options = format!("--retry 5 --retry-all-errors --oauth2-bearer {token} {request}");
+    assert!(expect_success(&mut build_curl_command(&options)).contains("link01"));
+}
