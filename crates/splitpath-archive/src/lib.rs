@@ -8,6 +8,7 @@
 mod archive;
 mod catalog;
 mod client;
+mod copies;
 mod protocol;
 mod publication;
 mod publish;
@@ -18,5 +19,6 @@ mod transfer;
 
 pub use archive::Archive;
 pub use client::fetch_reports;
+pub use copies::is_archive_replicated;
 pub use publish::PublicationRequest;
 pub use query::{HourQuery, ReportPage, VersionSelection};

@@ -7,6 +7,7 @@ use splitpath_control::PublicationId;
 use splitpath_record::NodeId;
 use splitpath_runtime::{Access, Lane, Request, Router, Rpc};
 
+use crate::copies::CheckCopies;
 use crate::{Archive, HourQuery, ReportPage};
 
 /// The largest range that one [`ReadRange`] may ask for.
@@ -45,6 +46,7 @@ macro_rules! define_rpc {
 define_rpc!(ReadManifest => (), 400, Node);
 define_rpc!(ReadRange => (), 401, Node);
 define_rpc!(CopyPublication => NodeId, 402, Node);
+define_rpc!(CheckCopies => (), 403, Admin);
 define_rpc!(HourQuery => ReportPage, 410, Read);
 
 pub fn register_handlers(archive: &Archive, router: &Router) {
@@ -62,6 +64,7 @@ pub fn register_handlers(archive: &Archive, router: &Router) {
         async { Ok(((), vec![Bytes::from(content.await?)])) }
     });
     register_method(archive, router, |archive, request| async move { archive.accept_copy(request).await });
+    register_method(archive, router, |archive, CheckCopies| async move { archive.check_copies().await });
     register_method(archive, router, |archive, query| async move { archive.query_hours(query).await });
 }
 

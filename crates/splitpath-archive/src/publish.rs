@@ -19,7 +19,7 @@ use crate::protocol::CopyPublication;
 use crate::publication::encode_publication;
 
 const MIN_COPY_COUNT: usize = 2;
-const TARGET_COPY_COUNT: usize = 3;
+pub(crate) const TARGET_COPY_COUNT: usize = 3;
 /// More peers are asked than are needed, so that a slow one delays nothing.
 const CONCURRENT_COPY_COUNT: usize = 4;
 const REPLICATION_TIMEOUT: Duration = Duration::from_secs(30);

@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use serde::Serialize;
-use splitpath_control::ControlClient;
+use splitpath_control::{ControlClient, ControlError, QuorumDiagnosis};
 use splitpath_record::PartitionSet;
 use splitpath_record::time::format_time;
 
@@ -25,8 +25,10 @@ pub struct ClusterStatus {
 pub struct NodeStatus {
     pub name: String,
     pub address: String,
-    /// `up`, `draining` or `down`.
+    /// `up`, `flapping`, `draining` or `down`.
     pub state: &'static str,
+    /// The node's part in Raft: `leader`, `voter` or `observer`.
+    pub role: &'static str,
     pub partitions: usize,
 }
 
@@ -43,7 +45,10 @@ pub struct TapStatus {
 }
 
 pub async fn fetch_cluster_status(client: &ControlClient) -> Result<ClusterStatus> {
-    let state = client.fetch_state().await?;
+    let (state, voters) = match tokio::try_join!(biased; client.fetch_state(), client.fetch_voters()) {
+        Err(ControlError::Unavailable(cause)) => anyhow::bail!("{cause}; {}", QuorumDiagnosis::fetch(client).await),
+        result => result?,
+    };
     let engine = splitpath_engine::fetch_status(client).await?;
     let format_known_time = |time_ms: u64| (time_ms > 0).then(|| format_time(time_ms));
     let nodes = state.membership.members.iter().map(|(id, member)| NodeStatus {
@@ -52,7 +57,13 @@ pub async fn fetch_cluster_status(client: &ControlClient) -> Result<ClusterStatu
         state: match (member.is_up(), member.is_draining) {
             (false, _) => "down",
             (true, true) => "draining",
+            (true, false) if member.is_suppressed => "flapping",
             (true, false) => "up",
+        },
+        role: match voters.voters.contains(id) {
+            _ if *id == voters.leader => "leader",
+            true => "voter",
+            false => "observer",
         },
         partitions: state.membership.assignment.get(id).map_or(0, PartitionSet::len),
     });

@@ -7,6 +7,7 @@ mod demo;
 mod generate;
 mod node;
 mod provision;
+mod nodes;
 mod replay;
 mod report;
 mod status;
@@ -35,6 +36,8 @@ pub enum Command {
     Report(report::Arguments),
     /// Show the nodes, the taps and what the next report waits for
     Status(status::Arguments),
+    /// Drain or remove nodes, replace a voter, or force a quorum
+    Nodes(nodes::Arguments),
     /// Write a synthetic trace with its rules and ground truth
     Generate(generate::Arguments),
     /// Validate record files and write them as binary traces, the fastest input
@@ -52,6 +55,7 @@ pub async fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Tap(arguments) => tap::run_command(arguments).await,
         Command::Taps(arguments) => taps::run_command(arguments).await,
         Command::Report(arguments) => report::run_command(arguments).await,
+        Command::Nodes(arguments) => nodes::run_command(arguments).await,
         Command::Status(arguments) => status::run_command(arguments).await,
         Command::Convert(arguments) => convert::run_command(arguments).await,
         Command::Generate(arguments) => generate::run_command(arguments).await,

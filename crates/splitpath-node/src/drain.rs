@@ -1,0 +1,33 @@
+//! Decides when draining nodes hold nothing that the cluster still needs.
+
+use anyhow::Result;
+use splitpath_control::ControlClient;
+use splitpath_record::NodeId;
+use std::collections::BTreeSet;
+
+/// Describes the first reason why `nodes`, which are draining, cannot be removed yet. `None`: they can.
+pub async fn find_drain_blocker(client: &ControlClient, nodes: &BTreeSet<NodeId>) -> Result<Option<String>> {
+    if !client.fetch_voters().await?.voters.is_disjoint(nodes) {
+        return Ok(Some("the voters have not changed yet".into()));
+    }
+    // Copies are counted only after the last tap has stopped writing to the nodes.
+    let state = client.fetch_state().await?;
+    for (&tap_id, tap) in &state.streams.taps {
+        if state.streams.find_unsealed_stream(tap_id).is_some_and(|(_, stream)| !stream.eligible.is_disjoint(nodes)) {
+            return Ok(Some(format!(
+                "tap {:?} still writes to a draining node; restart it if it has crashed",
+                tap.name
+            )));
+        }
+    }
+    if !splitpath_archive::is_archive_replicated(client, &state).await {
+        return Ok(Some("the other nodes are still copying the published reports".into()));
+    }
+    let replication = splitpath_storage::fetch_replication_status(client).await?;
+    Ok((!replication.is_fully_replicated()).then(|| {
+        format!(
+            "{} batches and {} blobs have fewer than two copies on the other nodes",
+            replication.under_replicated_batch_count, replication.under_replicated_blob_count
+        )
+    }))
+}

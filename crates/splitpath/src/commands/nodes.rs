@@ -1,0 +1,162 @@
+//! `splitpath nodes`: changes the membership of a running cluster.
+
+use crate::client::ClusterArguments;
+use anyhow::{Context, Result, ensure};
+use splitpath_control::{Command, ControlClient, MembershipCommand, QuorumDiagnosis};
+use splitpath_node::drain::find_drain_blocker;
+use splitpath_record::NodeId;
+use std::time::Duration;
+use tokio::time::{Instant, sleep};
+
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(clap::Args)]
+#[command(after_help = "To add a node, start it with the address of any running node in `seeds`.")]
+pub struct Arguments {
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Args)]
+struct Selection {
+    #[command(flatten)]
+    cluster: ClusterArguments,
+    /// The names of the nodes
+    #[arg(required = true, value_name = "NODE")]
+    names: Vec<String>,
+}
+
+#[derive(clap::Args)]
+struct WaitOptions {
+    /// Stop waiting after this time. The cluster continues with the change
+    #[arg(long = "timeout", value_name = "DURATION", default_value = "24h", value_parser = splitpath_generator::parse_duration_ms)]
+    timeout_ms: u64,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Move partitions, votes and stored data to other nodes, and wait until that is done
+    Drain {
+        #[command(flatten)]
+        selection: Selection,
+        #[command(flatten)]
+        wait: WaitOptions,
+    },
+    /// Return drained nodes to service
+    Undrain(Selection),
+    /// Drain nodes, then remove them for good. Their processes exit
+    Remove {
+        #[command(flatten)]
+        selection: Selection,
+        #[command(flatten)]
+        wait: WaitOptions,
+        /// Remove nodes that are down or draining without waiting for copies. Data that only they hold is lost
+        #[arg(long)]
+        force: bool,
+    },
+    /// Make SUCCESSOR a voter instead of VOTER, in a cluster of more than five nodes
+    ReplaceVoter {
+        #[command(flatten)]
+        cluster: ClusterArguments,
+        voter: String,
+        successor: String,
+        #[command(flatten)]
+        wait: WaitOptions,
+    },
+    /// Continue with the voters that answer, after the others are lost for good
+    ForceQuorum {
+        #[command(flatten)]
+        cluster: ClusterArguments,
+        /// Confirm that the other voters will never run again, and that changes only they had stored are lost
+        #[arg(long)]
+        accept_data_loss: bool,
+    },
+}
+
+pub async fn run_command(arguments: Arguments) -> Result<()> {
+    match arguments.action {
+        Action::Drain { selection, wait } => {
+            let (client, nodes) = resolve_selection(selection).await?;
+            drain_nodes(&client, &nodes, &wait).await
+        }
+        Action::Undrain(selection) => {
+            let (client, nodes) = resolve_selection(selection).await?;
+            propose_change(&client, MembershipCommand::SetDraining { nodes, is_draining: false }).await
+        }
+        Action::Remove { selection, wait, force } => {
+            let (client, nodes) = resolve_selection(selection).await?;
+            if !force {
+                drain_nodes(&client, &nodes, &wait).await?;
+            }
+            propose_change(&client, MembershipCommand::Remove(nodes)).await
+        }
+        Action::ReplaceVoter { cluster, voter, successor, wait } => {
+            let (client, nodes) =
+                resolve_selection(Selection { cluster, names: vec![voter.clone(), successor.clone()] }).await?;
+            let voters = client.fetch_voters().await?.voters;
+            ensure!(voters.contains(&nodes[0]), "node {voter:?} is not a voter");
+            ensure!(!voters.contains(&nodes[1]), "node {successor:?} is already a voter");
+            replace_voter(&client, nodes[0], nodes[1], &wait).await
+        }
+        Action::ForceQuorum { cluster, accept_data_loss } => {
+            let client = cluster.connect()?;
+            let diagnosis = QuorumDiagnosis::fetch(&client).await;
+            ensure!(
+                accept_data_loss,
+                "{diagnosis}. Nothing was changed. The override loses what only the missing voters had stored, and \
+                 they must never start again with their data directories. To proceed, add --accept-data-loss"
+            );
+            diagnosis.force_voters(&client).await?;
+            eprintln!("the cluster has a leader again, and {} voters", client.fetch_voters().await?.voters.len());
+            Ok(())
+        }
+    }
+}
+
+async fn resolve_selection(selection: Selection) -> Result<(ControlClient, Vec<NodeId>)> {
+    let client = selection.cluster.connect()?;
+    let state = client.fetch_state().await?;
+    let find_node = |name: &String| {
+        state
+            .membership
+            .find_node(name)
+            .with_context(|| format!("unknown node {name:?}; `splitpath status` lists the nodes"))
+    };
+    Ok((client, selection.names.iter().map(find_node).collect::<Result<_>>()?))
+}
+
+async fn propose_change(client: &ControlClient, command: MembershipCommand) -> Result<()> {
+    Ok(client.propose(Command::Membership(command)).await?)
+}
+
+async fn drain_nodes(client: &ControlClient, nodes: &[NodeId], wait: &WaitOptions) -> Result<()> {
+    propose_change(client, MembershipCommand::SetDraining { nodes: nodes.to_vec(), is_draining: true }).await?;
+    let nodes = nodes.iter().copied().collect();
+    wait_until_unblocked(wait, async || find_drain_blocker(client, &nodes).await).await
+}
+
+async fn replace_voter(client: &ControlClient, former: NodeId, successor: NodeId, wait: &WaitOptions) -> Result<()> {
+    propose_change(client, MembershipCommand::ReplaceVoter { former, successor }).await?;
+    wait_until_unblocked(wait, async || {
+        let voters = client.fetch_voters().await?.voters;
+        Ok((voters.contains(&former) || !voters.contains(&successor)).then(|| "the voters have not changed yet".into()))
+    })
+    .await
+}
+
+/// Polls until `find_blocker` returns `None`, and prints each new reason to wait.
+async fn wait_until_unblocked(
+    wait: &WaitOptions,
+    find_blocker: impl AsyncFn() -> Result<Option<String>>,
+) -> Result<()> {
+    let (start, mut previous) = (Instant::now(), String::new());
+    while let Some(blocker) = find_blocker().await.unwrap_or_else(|error| Some(format!("{error:#}"))) {
+        ensure!(start.elapsed() < Duration::from_millis(wait.timeout_ms), "timed out: {blocker}");
+        if blocker != previous {
+            eprintln!("waiting: {blocker}");
+            previous = blocker;
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+    Ok(())
+}
