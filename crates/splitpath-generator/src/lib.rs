@@ -5,6 +5,7 @@
 
 mod catalog;
 mod connection;
+mod late_source;
 mod load_curve;
 mod population;
 mod profiles;
@@ -16,6 +17,7 @@ mod trace;
 mod trace_files;
 mod truth;
 
+pub use late_source::{LateSource, Lateness};
 pub use settings::{TraceSettings, parse_duration_ms};
 pub use source::{GeneratorSource, TruthHandle};
 pub use trace::Trace;

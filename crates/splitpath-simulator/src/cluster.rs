@@ -1,10 +1,11 @@
 //! The simulated machines and their processes, with a supervisor that restarts what has stopped.
 //!
-//! Machine `i` runs node `i` and tap `i`. The last machine runs the report reader.
+//! Machine `i` runs node `i` and tap `i`. The last machine runs the report reader and the operator.
 
 use crate::host::SimulatedHost;
 use crate::logging::set_log_context;
 use crate::network::{Listener, SimulatedNetwork, deliver_packet, format_address};
+use crate::operator::Operator;
 use crate::process::Process;
 use crate::programs::{run_node_process, run_reader_process, run_tap_process};
 use crate::scenario::{Scenario, format_node_name};
@@ -70,30 +71,43 @@ pub(crate) struct Cluster {
     /// The taps that have not finished.
     taps: Vec<TapSlot>,
     clients: Vec<Process>,
+    /// The operations that have not finished.
+    pub operations: Vec<Process>,
 }
 
 impl Cluster {
     pub fn new(scenario: Arc<Scenario>, mut random: fastrand::Rng) -> Self {
-        let create_node = |_| NodeSlot {
+        let create_node = |machine| NodeSlot {
             disk: MemoryDisk::new(random.u64(..)),
             pending_outage: Outage::default(),
             backup: None,
             is_disk_corrupt: false,
             may_fail: false,
-            start_at_ms: random.u64(..200),
+            start_at_ms: random.u64(..if machine < scenario.founder_count { 200 } else { scenario.fault_duration_ms }),
             running: None,
         };
-        let nodes: Vec<_> = (0..scenario.founder_count).map(create_node).collect();
+        let nodes: Vec<_> = (0..scenario.node_count).map(create_node).collect();
         let create_tap =
             |tap_index| TapSlot { tap_index, machine: tap_index, start_at_ms: 0, is_duplicate: false, process: None };
         let taps = (0..scenario.taps.len()).map(create_tap).collect();
         let world = Arc::new(World::new(random, nodes.len() + 1, scenario.trace.get_final_watermark_ms()).into());
-        let mut cluster = Self { world, scenario, nodes, taps, clients: Vec::new() };
+        let mut cluster = Self { world, scenario, nodes, taps, clients: Vec::new(), operations: Vec::new() };
         let environment =
             cluster.create_environment(cluster.nodes.len(), Peer::Reader("reader".into()), MemoryDisk::new(0));
         let reader = run_reader_process(cluster.world.clone(), environment, cluster.list_addresses());
         cluster.clients.push(cluster.start_process("reader", reader));
+        cluster.clients.push(cluster.start_process("monitor", cluster.create_operator().monitor_cluster()));
+        for (start_ms, operation) in cluster.scenario.operations.clone() {
+            let main = cluster.create_operator().run_operation(start_ms, operation);
+            cluster.operations.push(cluster.start_process("operator", main));
+        }
         cluster
+    }
+
+    fn create_operator(&self) -> Operator {
+        let environment = self.create_environment(self.nodes.len(), Peer::Admin("operator".into()), MemoryDisk::new(0));
+        let client = ControlClient::new(environment, self.list_addresses());
+        Operator { world: self.world.clone(), scenario: self.scenario.clone(), client }
     }
 
     pub fn now_ms(&self) -> u64 {
@@ -112,29 +126,35 @@ impl Cluster {
     /// Delivers the packets that are due, and runs every process for one tick.
     pub fn run_tick(&mut self) {
         let now_ms = self.now_ms();
-        while let Some(packet) = { self.world.lock().receive_packet() } {
+        while let Some((number, packet)) = { self.world.lock().receive_packet() } {
             let listener = self.nodes.get(packet.destination).and_then(|slot| {
                 let running = slot.running.as_ref()?;
                 Some(Listener { runtime: &running.process.runtime, router: &running.router, disk: &slot.disk })
             });
-            deliver_packet(&self.world, packet, listener);
+            deliver_packet(&self.world, number, packet, listener);
         }
         (0..self.nodes.len()).for_each(|machine| self.supervise_node(machine, now_ms));
         let mut taps = std::mem::take(&mut self.taps);
         taps.retain_mut(|slot| self.supervise_tap(slot, now_ms));
         self.taps = taps;
-        self.clients.retain_mut(|process| {
+        let run_client = |process: &mut Process| {
             let result = process.run_tick(now_ms, now_ms + TICK_MS);
             if let Some(Err(error)) = &result {
                 self.world.lock().failures.push(format!("{} failed: {error:#}", process.name));
             }
             result.is_none()
-        });
+        };
+        self.clients.retain_mut(run_client);
+        self.operations.retain_mut(run_client);
         self.world.lock().now_ms += TICK_MS;
         set_log_context(now_ms + TICK_MS, None);
     }
 
     fn supervise_node(&mut self, machine: MachineIndex, now_ms: u64) {
+        if self.world.lock().destroyed_node == Some(machine) {
+            self.nodes[machine].running = None;
+            return;
+        }
         if self.nodes[machine].running.is_none() && now_ms >= self.nodes[machine].start_at_ms {
             self.nodes[machine].running = Some(self.start_node(machine));
         }
@@ -189,6 +209,13 @@ impl Cluster {
     pub fn erase_disk(&mut self, machine: MachineIndex) {
         self.nodes[machine].disk = MemoryDisk::new(self.world.lock().random.u64(..));
         self.nodes[machine].is_disk_corrupt = false;
+        self.nodes[machine].backup = None;
+        self.record_data_loss();
+    }
+
+    pub fn record_data_loss(&self) {
+        let mut world = self.world.lock();
+        world.data_lost_at_ms = world.now_ms;
     }
 
     pub fn kill_taps(&mut self, machine: MachineIndex, until_ms: u64) {
@@ -240,7 +267,7 @@ impl Cluster {
             address: format_address(machine),
             directory: "/data".into(),
             seeds: (0..*founder_count).map(format_address).collect(),
-            bootstrap: Some(bootstrap),
+            bootstrap: (machine < *founder_count).then_some(bootstrap),
             storage: storage.clone(),
             engine: engine.clone(),
         };

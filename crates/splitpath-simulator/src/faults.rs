@@ -1,13 +1,12 @@
 //! Draws faults from the seed and applies them.
 //!
-//! Faults overlap freely, with one limit: only one machine per seed loses synced data, since two copies survive no more.
+//! Faults overlap freely, with one limit: one machine at a time loses synced data, since two copies survive no more.
 
 use crate::cluster::{Cluster, Outage};
 use crate::scenario::choose_value;
 use crate::world::{MachineIndex, Temporary};
 use fastrand::Rng;
 use splitpath_runtime::memory::DiskFaults;
-use std::collections::BTreeMap;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum FaultKind {
@@ -32,6 +31,7 @@ enum FaultKind {
     FailingDisk,
     Corruption,
     EmptyDisk,
+    DestroyNode,
     OldDisk,
     /// A voter returns with an old disk, and can reach only voters that have missed the entries it has forgotten.
     OldDiskInMinority,
@@ -43,7 +43,7 @@ enum FaultKind {
 
 use FaultKind::*;
 
-const INITIAL_KINDS: [FaultKind; 22] = [
+const INITIAL_KINDS: [FaultKind; 23] = [
     KillNode,
     PowerLoss,
     CrashDuringWrite,
@@ -64,6 +64,7 @@ const INITIAL_KINDS: [FaultKind; 22] = [
     FailingDisk,
     Corruption,
     EmptyDisk,
+    DestroyNode,
     OldDisk,
     OldDiskInMinority,
 ];
@@ -81,11 +82,10 @@ pub(crate) struct FaultInjector {
     enabled_kinds: Vec<FaultKind>,
     max_gap_ms: u64,
     next_fault_ms: u64,
-    /// The machine whose disk loses synced data.
+    /// The machine whose disk loses synced data. It changes only while the cluster has full redundancy.
     unreliable_machine: MachineIndex,
     /// The later steps of faults that have started, with their times.
     scheduled_steps: Vec<(u64, Fault)>,
-    fault_counts: BTreeMap<FaultKind, u64>,
 }
 
 impl FaultInjector {
@@ -97,14 +97,8 @@ impl FaultInjector {
             next_fault_ms: random.u64(..4000),
             unreliable_machine: random.usize(..founder_count),
             scheduled_steps: Vec::new(),
-            fault_counts: BTreeMap::new(),
             random,
         }
-    }
-
-    /// Returns how often each kind of fault was injected.
-    pub fn list_fault_counts(&self) -> impl Iterator<Item = (String, u64)> {
-        self.fault_counts.iter().map(|(kind, count)| (format!("{kind:?}"), *count))
     }
 
     pub fn has_scheduled_steps(&self) -> bool {
@@ -119,7 +113,7 @@ impl FaultInjector {
             let max_gap_ms = choose_value(&mut self.random, &[100, self.max_gap_ms, self.max_gap_ms]);
             self.next_fault_ms = now_ms + self.random.u64(..max_gap_ms);
             let fault = self.draw_fault(cluster);
-            *self.fault_counts.entry(fault.kind).or_default() += 1;
+            cluster.world.lock().count_event(&format!("{:?}", fault.kind));
             self.scheduled_steps.push((now_ms, fault));
         }
         while let Some(index) = self.scheduled_steps.iter().position(|(time_ms, _)| *time_ms <= now_ms) {
@@ -132,13 +126,26 @@ impl FaultInjector {
     fn draw_fault(&mut self, cluster: &Cluster) -> Fault {
         let kind = choose_value(&mut self.random, &self.enabled_kinds);
         let leader = cluster.list_running_nodes().find(|(_, node)| node.control.is_leader());
-        let machine = match (kind, leader) {
-            (Corruption | EmptyDisk | OldDisk | OldDiskInMinority, _) => self.unreliable_machine,
-            (_, Some((leader, _))) if self.random.u8(..4) == 0 => leader,
+        let mut machine = match leader {
+            Some((leader, _)) if self.random.u8(..4) == 0 => leader,
             _ => self.random.usize(..cluster.nodes.len()),
         };
+        if matches!(kind, Corruption | EmptyDisk | DestroyNode | OldDisk | OldDiskInMinority) {
+            if self.is_data_loss_repaired(cluster) {
+                self.unreliable_machine = machine;
+            }
+            machine = self.unreliable_machine;
+        }
         let max_duration_ms = choose_value(&mut self.random, &[300, 3000, 10_000]);
         Fault { kind, machine, duration_ms: self.random.u64(10..max_duration_ms) }
+    }
+
+    /// Returns whether the last loss of data is repaired. A corrupt disk never is, as damage can remain undetected.
+    fn is_data_loss_repaired(&self, cluster: &Cluster) -> bool {
+        let world = cluster.world.lock();
+        world.redundant_at_ms > world.data_lost_at_ms
+            && !cluster.nodes[self.unreliable_machine].is_disk_corrupt
+            && self.scheduled_steps.iter().all(|(_, step)| step.kind != RestoreBackup)
     }
 
     fn apply_fault(&mut self, cluster: &mut Cluster, fault: Fault) {
@@ -207,12 +214,19 @@ impl FaultInjector {
                 cluster.stop_machine(machine, outage);
                 cluster.erase_disk(machine);
             }
+            DestroyNode => {
+                let mut world = world.lock();
+                if cluster.scenario.has_spare_node() && world.destroyed_node.is_none() && world.redundant_at_ms > 0 {
+                    (world.destroyed_node, world.data_lost_at_ms) = (Some(machine), now_ms);
+                }
+            }
             OldDisk => {
                 let slot = &mut cluster.nodes[machine];
                 slot.backup = (!slot.is_disk_corrupt).then(|| slot.disk.take_power_loss_snapshot());
                 self.scheduled_steps.push((until_ms, Fault { kind: RestoreBackup, machine, duration_ms: 100 }));
             }
             RestoreBackup => {
+                cluster.record_data_loss();
                 cluster.stop_machine(machine, outage);
                 let slot = &mut cluster.nodes[machine];
                 slot.disk = slot.backup.take().unwrap_or_else(|| slot.disk.clone());

@@ -5,9 +5,9 @@
 mod cluster;
 mod faults;
 mod host;
-mod late_source;
 mod logging;
 mod network;
+mod operator;
 mod process;
 mod programs;
 mod scenario;

@@ -8,8 +8,6 @@ use splitpath_simulator::{install_logger, run_seed};
 use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
 
-const MAX_PRINTED_FAILURES: usize = 2;
-
 /// Runs splitpath's taps and nodes under simulated faults, and checks the promises
 #[derive(Parser)]
 struct Arguments {
@@ -52,7 +50,7 @@ fn main() -> Result<()> {
         for _ in 0..job_count.get() {
             scope.spawn(|| {
                 while let Some(seed) = take_seed() {
-                    check_seed(seed, arguments.check_determinism, &summary, &progress);
+                    check_seed(seed, &arguments, &summary, &progress);
                 }
             });
         }
@@ -64,13 +62,14 @@ fn main() -> Result<()> {
     Ok(())
 }
 
-fn check_seed(seed: u64, checks_determinism: bool, summary: &Mutex<Summary>, progress: &ProgressBar) {
+fn check_seed(seed: u64, arguments: &Arguments, summary: &Mutex<Summary>, progress: &ProgressBar) {
     let mut outcome = run_seed(seed);
-    if checks_determinism && run_seed(seed) != outcome {
+    if arguments.check_determinism && run_seed(seed) != outcome {
         outcome.failures.insert(0, "two runs have different histories".into());
     }
     let mut summary = summary.lock();
-    for failure in outcome.failures.iter().take(MAX_PRINTED_FAILURES) {
+    let printed_count = if arguments.count == 1 { usize::MAX } else { 1 };
+    for failure in outcome.failures.iter().take(printed_count) {
         progress.suspend(|| println!("seed {seed}: {failure}"));
     }
     summary.passed_count += u64::from(outcome.failures.is_empty());

@@ -90,14 +90,16 @@ impl World {
         self.packets.insert((delivery_ms, self.packet_count), packet);
     }
 
-    /// Returns the next packet that arrives now. A blocked one is lost, or retransmitted after the partition.
-    pub fn receive_packet(&mut self) -> Option<Packet> {
+    /// Returns the next packet that arrives now, and its number. A blocked one is lost, or retransmitted later.
+    pub fn receive_packet(&mut self) -> Option<(u64, Packet)> {
+        std::mem::take(&mut self.responses).into_values().for_each(|packet| self.send_packet(packet));
         loop {
-            let packet = self.packets.first_entry().filter(|entry| entry.key().0 <= self.now_ms)?.remove();
+            let ((_, number), packet) =
+                self.packets.first_entry().filter(|entry| entry.key().0 <= self.now_ms)?.remove_entry();
             let blocked_until_ms =
                 self.blocked_until_ms.get(&(packet.source, packet.destination)).copied().unwrap_or(0);
             if blocked_until_ms <= self.now_ms {
-                return Some(packet);
+                return Some((number, packet));
             }
             if self.random.bool() {
                 self.schedule_packet(packet, blocked_until_ms, 500);
@@ -109,6 +111,7 @@ impl World {
 /// Sends a response when dropped. Unless a handler has set one, it is the error of a closed connection.
 struct Responder {
     world: SharedWorld,
+    request_number: u64,
     packet: Option<Packet>,
 }
 
@@ -117,7 +120,7 @@ impl Drop for Responder {
         let mut world = self.world.lock();
         let is_powered = |packet: &Packet| !world.machines[packet.source].is_powered_off.get_value(world.now_ms);
         if let Some(packet) = self.packet.take().filter(is_powered) {
-            world.send_packet(packet);
+            world.responses.insert(self.request_number, packet);
         }
     }
 }
@@ -130,7 +133,7 @@ pub(crate) struct Listener<'a> {
 }
 
 /// Completes the call of a response, or starts the handler of a request.
-pub(crate) fn deliver_packet(world: &SharedWorld, packet: Packet, listener: Option<Listener>) {
+pub(crate) fn deliver_packet(world: &SharedWorld, number: u64, packet: Packet, listener: Option<Listener>) {
     let Packet { source, destination, payload, reply } = packet;
     let (peer, method, message) = match payload {
         Payload::Response(result) => return drop(reply.send(result)),
@@ -138,7 +141,7 @@ pub(crate) fn deliver_packet(world: &SharedWorld, packet: Packet, listener: Opti
     };
     let payload = Payload::Response(Err(RpcError::Unreachable("the connection was refused or closed".into())));
     let packet = Some(Packet { source: destination, destination: source, payload, reply });
-    let mut responder = Responder { world: world.clone(), packet };
+    let mut responder = Responder { world: world.clone(), request_number: number, packet };
     let Some(listener) = listener else { return };
     let (router, disk) = (listener.router.clone(), listener.disk.clone());
     listener.runtime.spawn(async move {

@@ -1,9 +1,9 @@
 //! The cluster, traffic and settings that a seed selects.
 
-use crate::late_source::{LateSource, Lateness};
+use crate::operator::Operation;
 use fastrand::Rng;
 use splitpath_engine::EngineConfig;
-use splitpath_generator::{GeneratorSource, Trace, TraceSettings};
+use splitpath_generator::{GeneratorSource, LateSource, Lateness, Trace, TraceSettings};
 use splitpath_history::Expectation;
 use splitpath_record::{JoinSettings, Source};
 use splitpath_storage::StorageConfig;
@@ -13,9 +13,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 const MINUTE_MS: u64 = 60_000;
+/// The cluster never shrinks below this.
+const MIN_NODE_COUNT: usize = 3;
 
 pub(crate) struct Scenario {
     pub founder_count: usize,
+    /// The nodes beyond `founder_count` join at random times.
+    pub node_count: usize,
     pub core_count: usize,
     /// Faults start before this time, and the healing phase follows.
     pub fault_duration_ms: u64,
@@ -23,6 +27,8 @@ pub(crate) struct Scenario {
     pub taps: Vec<TapConfig>,
     /// By tap index.
     pub lateness: Vec<Option<Lateness>>,
+    /// With their start times.
+    pub operations: Vec<(u64, Operation)>,
     pub storage: StorageConfig,
     pub engine: EngineConfig,
     pub expectation: Expectation,
@@ -63,11 +69,21 @@ impl Scenario {
             })
         };
         let lateness = (0..trace.tap_names().len()).map(draw_lateness).collect();
+        let node_count = founder_count + choose_value(random, &[0, 0, 0, 1, 2]);
+        let mut operations = Vec::new();
+        if node_count > MIN_NODE_COUNT && random.u8(..3) == 0 {
+            operations.push(Operation::RemoveNode(random.usize(..node_count)));
+        }
+        let has_retirement = random.u8(..8) == 0;
+        if has_retirement {
+            let tap_index = random.usize(..trace.tap_names().len());
+            operations.push(Operation::RetireTap { tap_index, duration_ms: random.u64(..fault_duration_ms / 2) });
+        }
         let expectation = Expectation {
             tap_names: trace.tap_names().to_vec(),
             join_window_ms: JoinSettings::default().join_window_ms,
             report_json: trace.compute_truth().format_report(),
-            allows_corrections: has_late_records,
+            allows_corrections: has_late_records || has_retirement,
         };
         Self {
             founder_count,
@@ -76,13 +92,18 @@ impl Scenario {
             trace,
             taps,
             lateness,
-            storage: StorageConfig {
-                segment_bytes: choose_value(random, &[4 << 10, 16 << 10, 128 << 10]),
-                ..StorageConfig::default()
-            },
+            node_count,
+            operations: operations.into_iter().map(|operation| (random.u64(..fault_duration_ms), operation)).collect(),
+            storage: generate_storage_config(random),
             engine: generate_engine_config(random),
             expectation,
         }
+    }
+
+    /// Returns whether a fault may destroy a node for good.
+    pub fn has_spare_node(&self) -> bool {
+        let has_removal = self.operations.iter().any(|(_, operation)| matches!(operation, Operation::RemoveNode(_)));
+        self.node_count > MIN_NODE_COUNT && !has_removal
     }
 
     pub fn create_source(&self, tap_index: usize) -> Box<dyn Source> {
@@ -90,6 +111,17 @@ impl Scenario {
             Some(lateness) => Box::new(LateSource::new(&self.trace, tap_index, lateness)),
             None => Box::new(GeneratorSource::new(self.trace.clone(), tap_index)),
         }
+    }
+}
+
+fn generate_storage_config(random: &mut Rng) -> StorageConfig {
+    StorageConfig {
+        segment_bytes: choose_value(random, &[4 << 10, 16 << 10, 128 << 10]),
+        reserve_bytes: choose_value(random, &[0, 2 << 10, 1 << 20]),
+        min_direct_io_bytes: choose_value(random, &[1 << 10, 64 << 10]),
+        repair_delay_ms: choose_value(random, &[0, 5000, 60_000]),
+        scrub_interval_ms: choose_value(random, &[2000, 20_000]),
+        ..StorageConfig::default()
     }
 }
 

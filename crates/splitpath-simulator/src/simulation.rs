@@ -56,7 +56,7 @@ fn simulate_cluster(seed: u64) -> Outcome {
             failures.extend(violations.iter().map(ToString::to_string));
         }
         if is_overdue && !failures.is_empty() {
-            failures.insert(1, format!("status: {}", cluster.world.lock().last_status));
+            failures[0] += &format!("; status: {}", cluster.world.lock().last_status);
         }
         if failures.is_empty() || is_overdue {
             break failures;
@@ -67,7 +67,7 @@ fn simulate_cluster(seed: u64) -> Outcome {
     world.packet_hasher.update(&encoded_history);
     let totals = [("simulated seconds", world.now_ms / 1000), ("packets", world.packet_count)];
     let statistics =
-        totals.into_iter().map(|(name, count)| (name.to_owned(), count)).chain(injector.list_fault_counts());
+        totals.into_iter().map(|(name, count)| (name.to_owned(), count)).chain(std::mem::take(&mut world.statistics));
     Outcome { failures, history_hash: world.packet_hasher.digest(), statistics: statistics.collect() }
 }
 
@@ -82,8 +82,14 @@ fn list_unfinished_work(cluster: &Cluster, finished_at_ms: &mut Option<u64>) -> 
             descriptions.push(format!("node {machine} has not rejoined the cluster"));
         }
     }
+    if !cluster.operations.is_empty() {
+        descriptions.push(format!("one of the operations {:?} has not finished", cluster.scenario.operations));
+    }
     if descriptions.is_empty() {
         let finished_at_ms = *finished_at_ms.get_or_insert(cluster.now_ms());
+        if cluster.world.lock().redundant_at_ms < finished_at_ms {
+            descriptions.push(format!("redundancy is not restored: {}", cluster.world.lock().redundancy_blocker));
+        }
         let is_final_read = |event: &Event| matches!(event, Event::ReportsRead { requested_at_ms, .. } if *requested_at_ms >= finished_at_ms);
         if !cluster.world.lock().history.iter().rev().any(|entry| is_final_read(&entry.event)) {
             descriptions.push("no node serves the reports".into());

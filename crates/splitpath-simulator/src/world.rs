@@ -35,6 +35,7 @@ pub(crate) struct MachineConditions {
     pub is_powered_off: Temporary<bool>,
 }
 
+#[derive(Default)]
 pub(crate) struct World {
     /// The time since the start of the simulation.
     pub now_ms: u64,
@@ -45,6 +46,9 @@ pub(crate) struct World {
     pub blocked_until_ms: BTreeMap<(MachineIndex, MachineIndex), u64>,
     /// By delivery time and order of sending.
     pub packets: BTreeMap<(u64, u64), Packet>,
+    /// The responses of the current tick, by the number of their request. A killed runtime drops its tasks in an
+    /// order that depends on other threads, so they are not sent as they arise.
+    pub responses: BTreeMap<u64, Packet>,
     pub packet_count: u64,
     /// Covers every packet, so that two runs that differ anywhere differ here.
     pub packet_hasher: Xxh3,
@@ -53,26 +57,27 @@ pub(crate) struct World {
     pub state_hashes: BTreeMap<u64, u64>,
     /// What `status` last said that the next report waits for, with its alarms.
     pub last_status: String,
+    /// The machine whose node never runs again. There is at most one.
+    pub destroyed_node: Option<MachineIndex>,
+    /// When a disk last lost synced data.
+    pub data_lost_at_ms: u64,
+    /// The start of the operator's last check that found all copies and voters present.
+    pub redundant_at_ms: u64,
+    /// Why such a check last failed.
+    pub redundancy_blocker: String,
+    /// How often each fault and operation has occurred.
+    pub statistics: BTreeMap<String, u64>,
     /// Failures that are not visible in the history.
     pub failures: Vec<String>,
 }
 
 impl World {
     pub fn new(random: fastrand::Rng, machine_count: usize, wall_start_ms: u64) -> Self {
-        Self {
-            now_ms: 0,
-            wall_start_ms,
-            random,
-            machines: vec![MachineConditions::default(); machine_count],
-            blocked_until_ms: BTreeMap::new(),
-            packets: BTreeMap::new(),
-            packet_count: 0,
-            packet_hasher: Xxh3::new(),
-            history: Vec::new(),
-            state_hashes: BTreeMap::new(),
-            last_status: String::new(),
-            failures: Vec::new(),
-        }
+        Self { wall_start_ms, random, machines: vec![MachineConditions::default(); machine_count], ..Self::default() }
+    }
+
+    pub fn count_event(&mut self, name: &str) {
+        *self.statistics.entry(name.to_owned()).or_default() += 1;
     }
 
     pub fn record_event(&mut self, event: Event) {

@@ -1,20 +1,20 @@
 //! A source that delivers some of its records behind its watermark.
 
+use crate::{GeneratorSource, Trace};
 use anyhow::Result;
-use splitpath_generator::{GeneratorSource, Trace};
 use splitpath_record::{BatchBuilder, Record, Source, SourceProgress};
 use std::sync::Arc;
 
 /// Which records of a tap are late, and by how much event time.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Lateness {
+pub struct Lateness {
     /// One in this many records is late.
     pub divisor: u64,
     pub delay_ms: u64,
 }
 
 /// Reads one tap of a trace twice: once for the on-time records and the watermark, and with a delay for the rest.
-pub(crate) struct LateSource {
+pub struct LateSource {
     on_time: GeneratorSource,
     delayed: GeneratorSource,
     lateness: Lateness,

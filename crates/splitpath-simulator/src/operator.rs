@@ -1,0 +1,151 @@
+//! The simulated operator: carries out planned changes, and follows the documented recovery procedures.
+
+use crate::scenario::{Scenario, format_node_name};
+use crate::world::{MachineIndex, SharedWorld};
+use anyhow::{Context, Result, bail, ensure};
+use splitpath_control::state::tap_changes::{TapChange, TapChangeKind};
+use splitpath_control::{Command, ControlClient, MembershipCommand, QuorumDiagnosis};
+use splitpath_history::{Event, TimedEvent};
+use splitpath_node::drain::find_drain_blocker;
+use splitpath_record::StreamId;
+use splitpath_storage::fetch_replication_status;
+use splitpath_tap::{change_tap, retire_tap_now};
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::time::sleep;
+
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// How long after the start of the last fault a cluster without a leader gets the override. Every fault has ended.
+const OVERRIDE_DELAY_MS: u64 = 30_000;
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Operation {
+    /// Drains and removes a node, and then destroys its machine.
+    RemoveNode(MachineIndex),
+    /// Retires a running tap, and later restores it.
+    RetireTap { tap_index: usize, duration_ms: u64 },
+}
+
+pub(crate) struct Operator {
+    pub world: SharedWorld,
+    pub scenario: Arc<Scenario>,
+    pub client: ControlClient,
+}
+
+async fn retry_until_success<T, F: Future<Output = Result<T>>>(mut attempt: impl FnMut() -> F) -> T {
+    loop {
+        match attempt().await {
+            Ok(value) => return value,
+            Err(error) => tracing::debug!("{error:#}"),
+        }
+        sleep(RETRY_DELAY).await;
+    }
+}
+
+impl Operator {
+    pub async fn run_operation(self, start_ms: u64, operation: Operation) -> Result<()> {
+        sleep(Duration::from_millis(start_ms)).await;
+        tracing::info!("starting {operation:?}");
+        match operation {
+            Operation::RemoveNode(machine) => self.remove_node(machine).await,
+            Operation::RetireTap { tap_index, duration_ms } => {
+                let name = &self.scenario.taps[tap_index].name;
+                self.world.lock().record_event(Event::RetirementRequested { tap: name.clone() });
+                let retirement = retry_until_success(|| retire_tap_now(&self.client, name)).await;
+                sleep(Duration::from_millis(duration_ms)).await;
+                let restoration = TapChange { kind: TapChangeKind::Restored, ..retirement };
+                retry_until_success(|| change_tap(&self.client, name, restoration)).await;
+                self.world.lock().count_event("RetireTap");
+            }
+        }
+        tracing::info!("finished {operation:?}");
+        Ok(())
+    }
+
+    async fn remove_node(&self, machine: MachineIndex) {
+        let name = format_node_name(machine);
+        let find_node =
+            || async { self.client.fetch_state().await?.membership.find_node(&name).context("not a member") };
+        retry_until_success(find_node).await;
+        retry_until_success(|| async {
+            // The node has a new identity if its disk was replaced meanwhile.
+            let node = find_node().await?;
+            self.propose_change(MembershipCommand::SetDraining { nodes: vec![node], is_draining: true }).await?;
+            find_drain_blocker(&self.client, &[node].into()).await?.map_or(Ok(()), |blocker| bail!(blocker))
+        })
+        .await;
+        let mut world = self.world.lock();
+        world.destroyed_node = Some(machine);
+        world.count_event("RemoveNode");
+    }
+
+    async fn propose_change(&self, command: MembershipCommand) -> Result<()> {
+        Ok(self.client.propose(Command::Membership(command)).await?)
+    }
+
+    /// Recovers from lost machines, and tells the world whenever the cluster could survive the loss of another disk.
+    pub async fn monitor_cluster(self) -> Result<()> {
+        loop {
+            sleep(2 * RETRY_DELAY).await;
+            let started_at_ms = self.world.lock().now_ms;
+            let result = self.restore_redundancy().await;
+            let mut world = self.world.lock();
+            match result {
+                Ok(()) => world.redundant_at_ms = started_at_ms,
+                Err(error) => world.redundancy_blocker = format!("{error:#}"),
+            }
+        }
+    }
+
+    /// Fails with the reason why the loss of another disk could lose data or the quorum.
+    async fn restore_redundancy(&self) -> Result<()> {
+        let voters = match self.client.fetch_voters().await {
+            Ok(list) => list.voters,
+            Err(_) => return self.force_quorum().await,
+        };
+        let state = self.client.fetch_state().await?;
+        let destroyed_node = self.world.lock().destroyed_node;
+        if let Some(node) = destroyed_node.and_then(|machine| state.membership.find_node(&format_node_name(machine))) {
+            self.propose_change(MembershipCommand::Remove(vec![node])).await?;
+            bail!("a destroyed node was a member");
+        }
+        ensure!(voters.iter().all(|voter| state.membership.is_up(*voter)), "a voter is not a running member");
+        for stream in state.streams.taps.keys().filter_map(|tap| Some(state.streams.find_unsealed_stream(*tap)?.0)) {
+            let world = self.world.lock();
+            let start_index = world.history.partition_point(|entry| entry.time_ms <= world.data_lost_at_ms);
+            ensure!(has_announced_prefix(&world.history[start_index..], stream), "stream {stream} is idle");
+        }
+        let replication = fetch_replication_status(&self.client).await?;
+        ensure!(replication.is_fully_replicated() && replication.unreachable_nodes.is_empty(), "{replication:?}");
+        ensure!(splitpath_archive::is_archive_replicated(&self.client, &state).await, "reports lack copies");
+        Ok(())
+    }
+
+    /// Uses the override only where it is documented as necessary: a voter is lost, and another one has restarted.
+    async fn force_quorum(&self) -> Result<()> {
+        let diagnosis = QuorumDiagnosis::fetch(&self.client).await;
+        let explanation = diagnosis.to_string();
+        let is_due = self.world.lock().now_ms >= self.scenario.fault_duration_ms + OVERRIDE_DELAY_MS;
+        if is_due && ["restarted", "force-quorum"].iter().all(|word| explanation.contains(word)) {
+            diagnosis.force_voters(&self.client).await?;
+            self.world.lock().count_event("ForceQuorum");
+        }
+        bail!(explanation)
+    }
+}
+
+/// Returns whether nodes know that every batch sent before `events` is saved. Repair covers only such batches.
+///
+/// That takes two round trips: one that saves those batches, and one whose request announces it.
+fn has_announced_prefix(events: &[TimedEvent], expected_stream: StreamId) -> bool {
+    let mut events = events.iter().map(|entry| &entry.event);
+    (0..2).all(|_| {
+        let saved_event = events.find_map(|event| match *event {
+            Event::BatchSent { stream, sequence, .. } if stream == expected_stream => {
+                Some(Event::BatchSaved { stream, sequence })
+            }
+            _ => None,
+        });
+        events.any(|event| Some(event) == saved_event.as_ref())
+    })
+}
