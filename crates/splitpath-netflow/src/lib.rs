@@ -1,0 +1,24 @@
+//! Decodes IPFIX, NetFlow v9 and NetFlow v5 messages into records.
+//!
+//! A [`Collector`] has no socket or clock, and its whole state is serializable. Its output is a function of the messages
+//! and times that it is given, so a tap can decode its spool again after a crash and get the same records.
+
+mod collector;
+mod element;
+mod evidence;
+mod flow;
+mod flow_time;
+mod interim;
+mod message;
+mod metadata;
+mod options;
+mod output;
+mod sequence;
+mod session;
+mod template;
+pub mod testing;
+
+pub use collector::{Collector, Exporter};
+pub use message::{IpfixFrame, is_ipfix, read_ipfix_frame};
+pub use options::{CollectorSettings, ExporterOptions, FieldMapping};
+pub use output::{Defect, DefectKind, Output};

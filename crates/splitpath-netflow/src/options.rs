@@ -1,0 +1,83 @@
+//! What an operator must say about an exporter, because its messages do not.
+
+use crate::element::{Element, Target};
+use anyhow::{Context, Result, anyhow};
+use clap::{Args, ValueEnum};
+use serde::{Deserialize, Serialize};
+use std::fmt;
+use std::num::NonZeroU32;
+use std::str::FromStr;
+
+#[derive(Args, Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ExporterOptions {
+    /// Read an IPFIX or NetFlow v9 element as a column, such as server_name=35632.188 or direction=61
+    #[arg(long = "field", value_name = "COLUMN=[ENTERPRISE.]ID")]
+    pub field_mappings: Vec<FieldMapping>,
+    /// The exporter samples 1 packet in N; 1 means all [default: what the exporter announces]
+    #[arg(long, value_name = "N")]
+    pub sampling_interval: Option<NonZeroU32>,
+    /// The exporter's delta counters (elements 1 and 2) are really totals since the flow began
+    #[arg(long = "running-totals")]
+    pub has_running_totals: bool,
+}
+
+impl ExporterOptions {
+    /// Returns the command-line arguments that give these options.
+    pub fn to_arguments(&self) -> Vec<String> {
+        let fields = self.field_mappings.iter().map(|mapping| format!("--field={mapping}"));
+        let sampling = self.sampling_interval.map(|interval| format!("--sampling-interval={interval}"));
+        fields.chain(sampling).chain(self.has_running_totals.then(|| "--running-totals".to_owned())).collect()
+    }
+
+    pub(crate) fn find_target(&self, element: Element) -> Target {
+        let mapping = self.field_mappings.iter().rfind(|mapping| mapping.element == element);
+        mapping.map_or_else(|| element.get_default_target(), |mapping| mapping.target)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CollectorSettings {
+    pub options: ExporterOptions,
+    /// How long data waits for its template or sampling interval.
+    pub template_timeout_ms: u64,
+}
+
+impl Default for CollectorSettings {
+    fn default() -> Self {
+        Self { options: ExporterOptions::default(), template_timeout_ms: 30 * 60_000 }
+    }
+}
+
+/// Overrides the meaning of one information element.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FieldMapping {
+    target: Target,
+    element: Element,
+}
+
+fn get_column_name(target: &Target) -> Option<String> {
+    Some(target.to_possible_value()?.get_name().to_owned())
+}
+
+impl FromStr for FieldMapping {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let (column, element) = text.split_once('=').context("expected COLUMN=ID or COLUMN=ENTERPRISE.ID")?;
+        let target = Target::from_str(column, true).map_err(|_| {
+            let names: Vec<_> = Target::value_variants().iter().filter_map(get_column_name).collect();
+            anyhow!("unknown column {column:?}; expected one of {}", names.join(", "))
+        })?;
+        let (enterprise, id) = element.split_once('.').unwrap_or(("0", element));
+        let enterprise = enterprise.parse().with_context(|| format!("invalid enterprise number {enterprise:?}"))?;
+        let id = id.parse().with_context(|| format!("expected an element id from 0 to 65535, got {id:?}"))?;
+        Ok(Self { target, element: Element { enterprise, id } })
+    }
+}
+
+impl fmt::Display for FieldMapping {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        let Element { enterprise, id } = self.element;
+        write!(formatter, "{}={enterprise}.{id}", get_column_name(&self.target).unwrap_or_default())
+    }
+}
