@@ -75,7 +75,7 @@ fn build_batches(arguments: &Arguments, trace: &Trace, tap_index: usize) -> Resu
         }
     };
     match arguments.files.get(tap_index) {
-        Some(path) => splitpath_source::read_file_records(path, None, |record| {
+        Some(path) => splitpath_source::read_file_records(path, &Default::default(), |record| {
             push_record(record);
             Ok(())
         })?,

@@ -25,6 +25,16 @@ pub enum Exporter {
     Tcp(SocketAddr),
 }
 
+impl std::fmt::Display for Exporter {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        match self {
+            Self::Local => formatter.write_str("local input"),
+            Self::Udp(address) => write!(formatter, "UDP {address}"),
+            Self::Tcp(address) => write!(formatter, "TCP {address}"),
+        }
+    }
+}
+
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 struct SessionKey {
     exporter: Exporter,
@@ -100,9 +110,10 @@ impl Collector {
     }
 
     /// Declares that another collector may have counted messages before `time_ms` that this one has not seen. Running
-    /// totals of the flows that began by then are marked as estimates.
-    pub fn mark_history_incomplete(&mut self, time_ms: u64) {
+    /// totals of the flows that began by then are marked as estimates, and waiting data is discarded.
+    pub fn mark_history_incomplete(&mut self, time_ms: u64, output: &mut dyn Output) {
         self.interim_table.mark_incomplete(time_ms);
+        self.sessions.values_mut().for_each(|session| session.discard_pending_sets(output));
     }
 
     fn remove_sessions(&mut self, is_removed: impl Fn(&SessionKey) -> bool, output: &mut dyn Output) {

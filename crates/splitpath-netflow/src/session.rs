@@ -1,11 +1,11 @@
 //! The messages of one observation domain over one transport session.
 
-use crate::Defect;
 use crate::flow::FlowConverter;
 use crate::message::{ExportTime, FIRST_DATA_SET_ID, IPFIX_VERSION, Message, is_padding};
 use crate::metadata::{Metadata, Sampling};
 use crate::sequence::{RecordCounts, SequenceTracker};
 use crate::template::{Template, Values};
+use crate::{Defect, Output};
 use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -182,6 +182,13 @@ impl Session {
                 }
                 self.queue_set(set);
             }
+        }
+    }
+
+    pub fn discard_pending_sets(&mut self, output: &mut dyn Output) {
+        self.pending_bytes = 0;
+        for set in self.pending_sets.drain(..) {
+            output.report_defect(&Defect::from_undecodable("the set may already have been counted", &set.content));
         }
     }
 

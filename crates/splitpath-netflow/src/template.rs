@@ -2,6 +2,7 @@
 
 use crate::ExporterOptions;
 use crate::element::{Element, Target, VARIABLE_LENGTH};
+use crate::message::is_padding;
 use anyhow::{Result, ensure};
 use bytes::Buf;
 use serde::{Deserialize, Serialize};

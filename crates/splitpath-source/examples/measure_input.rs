@@ -3,7 +3,7 @@
 use anyhow::{Context, Result};
 use jiff::tz::TimeZone;
 use splitpath_record::{BatchBuilder, BlockReader, Source};
-use splitpath_source::{FileOptions, FileSource, read_file_records};
+use splitpath_source::{DecodeOptions, FileOptions, FileSource, read_file_records};
 use std::hint::black_box;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
@@ -22,12 +22,15 @@ fn main() -> Result<()> {
     let (mut record_count, mut entry_count, mut payload_bytes) = (0, 0, 0);
 
     add_elapsed(&mut parse, || {
-        read_file_records(&path, Some(TimeZone::UTC), |_| {
+        read_file_records(&path, &DecodeOptions { time_zone: Some(TimeZone::UTC), ..DecodeOptions::default() }, |_| {
             record_count += 1;
             Ok(())
         })
     })?;
-    let options = FileOptions { time_zone: Some(TimeZone::UTC), ..FileOptions::default() };
+    let options = FileOptions {
+        decode: DecodeOptions { time_zone: Some(TimeZone::UTC), ..DecodeOptions::default() },
+        ..FileOptions::default()
+    };
     let mut source = add_elapsed(&mut scan, || FileSource::open([&path], options))?;
     let (mut builder, mut is_finished) = (BatchBuilder::new(0), false);
     while !is_finished {

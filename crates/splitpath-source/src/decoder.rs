@@ -1,8 +1,11 @@
 //! The interface of input formats, and their detection.
 
+use crate::Defects;
+use crate::ipfix_file::IpfixDecoder;
 use crate::text::{CsvDecoder, JsonDecoder};
 use crate::trace::{TRACE_MAGIC, TraceDecoder};
 use jiff::tz::TimeZone;
+use splitpath_netflow::{ExporterOptions, is_ipfix};
 use splitpath_record::Record;
 
 /// The largest row, object or frame. A reader refuses input if a decoder needs more bytes than this to continue.
@@ -37,12 +40,26 @@ pub trait Decoder: Send {
     fn scan_unit(&mut self, input: &[u8], is_last: bool, min_start_ms: &mut u64) -> DecodeResult {
         self.decode_unit(input, is_last, &mut |record| *min_start_ms = record.start_ms.min(*min_start_ms))
     }
+
+    /// Returns the defects since the last call that did not make their unit invalid.
+    fn take_defects(&mut self) -> Defects {
+        Defects::default()
+    }
+}
+
+/// What the input itself does not say about how to read it.
+#[derive(Clone, Debug, Default)]
+pub struct DecodeOptions {
+    /// The zone of times that have no UTC offset. Without it they are invalid.
+    pub time_zone: Option<TimeZone>,
+    pub exporter: ExporterOptions,
 }
 
 /// Returns the decoder for a stream that begins with `head`, which holds at least its first non-blank line.
-/// `time_zone` applies to times that have no UTC offset.
-pub fn create_decoder(head: &[u8], time_zone: Option<TimeZone>) -> Box<dyn Decoder> {
+pub fn create_decoder(head: &[u8], options: &DecodeOptions) -> Box<dyn Decoder> {
+    let time_zone = options.time_zone.clone();
     match head.trim_ascii_start() {
+        _ if is_ipfix(head) => Box::new(IpfixDecoder::new(options.exporter.clone())),
         _ if head.starts_with(TRACE_MAGIC) => Box::new(TraceDecoder::default()),
         [b'{' | b'[', ..] => Box::new(JsonDecoder::new(time_zone)),
         _ => Box::new(CsvDecoder::new(time_zone)),

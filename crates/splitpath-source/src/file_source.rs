@@ -1,11 +1,11 @@
 //! The `Source` of a tap that sends a list of files.
 
+use crate::DecodeOptions;
 use crate::input::Input;
 use crate::position::{MAX_LISTED_FILE_COUNT, Position, SavedFile};
 use crate::record_file::RecordFile;
 use crate::start_index::StartIndex;
 use anyhow::{Context, Result, ensure};
-use jiff::tz::TimeZone;
 use splitpath_record::time::format_time;
 use splitpath_record::{BatchBuilder, Record, Source, SourceProgress};
 use std::collections::BTreeSet;
@@ -17,8 +17,7 @@ use xxhash_rust::xxh3::xxh3_64;
 pub struct FileOptions {
     /// The final watermark. By default it is the latest start, which leaves the last hour open for more files.
     pub until_ms: Option<u64>,
-    /// The zone of times that have no UTC offset. Without it they are invalid.
-    pub time_zone: Option<TimeZone>,
+    pub decode: DecodeOptions,
 }
 
 struct ScannedFile {
@@ -36,7 +35,7 @@ impl ScannedFile {
             path: path.to_owned(),
             path_hash: xxh3_64(path.canonicalize()?.as_os_str().as_encoded_bytes()),
             stored_length: path.metadata()?.len(),
-            start_index: RecordFile::new(Input::open(path, false)?, options.time_zone.clone())?.scan_start_times(),
+            start_index: RecordFile::new(Input::open(path, false)?, &options.decode)?.scan_start_times(),
             saved: None,
         })
     }
@@ -104,11 +103,15 @@ struct OpenFile {
 impl OpenFile {
     /// Opens `file` after its saved records. They are decoded again, because decoders have state.
     fn open(file: &ScannedFile, options: &FileOptions) -> Result<Self> {
-        let mut records = RecordFile::new(Input::open(&file.path, true)?, options.time_zone.clone())?;
+        let mut records = RecordFile::new(Input::open(&file.path, true)?, &options.decode)?;
         let (saved_count, min_start_ms) =
             file.saved.map_or((0, u64::MAX), |saved| (saved.record_count, saved.min_start_ms));
         let mut record_count = 0;
-        while record_count < saved_count && records.read_unit(&mut |_| record_count += 1)? {}
+        let saved_length = file.saved.map_or(0, |saved| saved.prefix.length);
+        while (record_count < saved_count || records.input.consumed_length() < saved_length)
+            && records.read_unit(&mut |_| record_count += 1)?
+        {}
+        records.take_defects();
         ensure!(record_count == saved_count, "{saved_count} records are saved, but that part now has {record_count}");
         Ok(Self { records, record_count, min_start_ms })
     }
@@ -172,6 +175,11 @@ impl FileSource {
             });
         }
         progress.record_count += open_file.record_count - previous_count;
+        let defects = open_file.records.take_defects();
+        progress.quality += defects.quality;
+        if let Some(defect) = defects.descriptions.first() {
+            tracing::warn!("{}: {}: {}", file.format_path(), defect.source, defect.cause);
+        }
         let saved = SavedFile {
             path_hash: file.path_hash,
             prefix: open_file.records.input.compute_prefix(),

@@ -4,16 +4,22 @@
 //! watermarks and a position from which it resumes.
 
 mod decoder;
+mod defects;
 mod file_source;
 mod input;
+mod ipfix_file;
+pub mod live;
 mod position;
 mod record_file;
+mod shared_position;
 mod start_index;
 mod text;
 mod trace;
 
-pub use decoder::{DecodeResult, Decoder, InvalidRecord, MAX_UNIT_BYTES, create_decoder};
+pub use decoder::{DecodeOptions, DecodeResult, Decoder, InvalidRecord, MAX_UNIT_BYTES, create_decoder};
+pub use defects::Defects;
 pub use file_source::{FileOptions, FileSource};
 pub use record_file::read_file_records;
+pub use shared_position::{SharedPositionSource, SourceKind};
 pub use text::parse_time;
 pub use trace::{TraceWriter, encode_trace_record};

@@ -5,7 +5,8 @@
 //! remains, and an unlisted file that begins at or before it is refused, since it may have been sent.
 
 use crate::input::Prefix;
-use anyhow::{Context, Result, bail};
+use crate::shared_position::{decode_position, encode_position};
+use anyhow::Result;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -43,17 +44,11 @@ pub(crate) struct Position {
 
 impl Position {
     pub fn decode(encoded: &[u8]) -> Result<Self> {
-        match encoded.strip_prefix(POSITION_TAG) {
-            Some(body) => postcard::from_bytes(body).context("the tap's saved source position is invalid"),
-            None if encoded.is_empty() => Ok(Self::default()),
-            None => bail!("the tap's saved position is from a live source or a newer version, so it cannot send files"),
-        }
+        decode_position(POSITION_TAG, encoded)
     }
 
     pub fn encode(&self) -> Bytes {
-        let mut encoded = POSITION_TAG.to_vec();
-        postcard::to_extend(self, &mut encoded).expect("a Vec accepts any position");
-        encoded.into()
+        encode_position(POSITION_TAG, self)
     }
 
     /// Begins a command whose leading files are not the ones that `completed_digest` covers.

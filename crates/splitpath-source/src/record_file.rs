@@ -2,14 +2,13 @@
 
 use crate::input::Input;
 use crate::start_index::{StartIndex, StartIndexBuilder};
-use crate::{DecodeResult, Decoder, create_decoder};
+use crate::{DecodeOptions, DecodeResult, Decoder, Defects, create_decoder};
 use anyhow::{Context, Result};
-use jiff::tz::TimeZone;
 use splitpath_record::Record;
 use std::path::Path;
 
 /// The number of bytes from which the format is detected.
-const HEAD_BYTES: usize = 512;
+pub(crate) const HEAD_BYTES: usize = 512;
 
 pub(crate) struct RecordFile {
     pub input: Input,
@@ -17,17 +16,21 @@ pub(crate) struct RecordFile {
 }
 
 impl RecordFile {
-    pub fn new(mut input: Input, time_zone: Option<TimeZone>) -> Result<Self> {
+    pub fn new(mut input: Input, options: &DecodeOptions) -> Result<Self> {
         while input.window().len() < HEAD_BYTES && !input.is_at_end() {
             input.extend_window()?;
         }
-        Ok(Self { decoder: create_decoder(input.window(), time_zone), input })
+        Ok(Self { decoder: create_decoder(input.window(), options), input })
     }
 
     /// Decodes and consumes the next unit. Returns false at the end of the file. An invalid unit is not consumed.
     #[inline]
     pub fn read_unit(&mut self, emit_record: &mut dyn FnMut(&Record)) -> Result<bool> {
         self.consume_unit(|decoder, input| decoder.decode_unit(input.window(), input.is_at_end(), emit_record))
+    }
+
+    pub fn take_defects(&mut self) -> Defects {
+        self.decoder.take_defects()
     }
 
     /// Reads the start times of the whole file. If one is unreadable it could become any time when the file is
@@ -65,12 +68,12 @@ impl RecordFile {
 /// Calls `visit_record` with each record of the file at `path`, in file order, and stops at the first error.
 pub fn read_file_records(
     path: &Path,
-    time_zone: Option<TimeZone>,
+    options: &DecodeOptions,
     mut visit_record: impl FnMut(&Record) -> Result<()>,
 ) -> Result<()> {
     let format_path = || path.display().to_string();
     let mut file =
-        Input::open(path, false).and_then(|input| RecordFile::new(input, time_zone)).with_context(format_path)?;
+        Input::open(path, false).and_then(|input| RecordFile::new(input, options)).with_context(format_path)?;
     let mut result = Ok(());
     while result.is_ok() {
         let mut emit_record = |record: &Record| {
@@ -81,6 +84,9 @@ pub fn read_file_records(
         if !file.read_unit(&mut emit_record).with_context(format_path)? {
             break;
         }
+    }
+    if let Some(defect) = file.take_defects().descriptions.first() {
+        anyhow::bail!("{}: {}: {}", format_path(), defect.source, defect.cause);
     }
     result
 }

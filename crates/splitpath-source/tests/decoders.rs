@@ -5,7 +5,7 @@ use proptest::prelude::*;
 use proptest::sample::{Index, select};
 use proptest::test_runner::RngSeed;
 use splitpath_record::{Direction, Endpoint, Record, Role};
-use splitpath_source::{TraceWriter, create_decoder};
+use splitpath_source::{DecodeOptions, TraceWriter, create_decoder};
 use std::net::IpAddr;
 
 const CSV: &str = "\
@@ -62,7 +62,8 @@ fn format_records(records: &[Record]) -> Outcomes {
 
 /// Decodes `input` as it arrives in parts of `part_length` bytes, and continues after errors as a live source does.
 fn decode_in_parts(input: &[u8], part_length: usize) -> Outcomes {
-    let mut decoder = create_decoder(input, Some(TimeZone::UTC));
+    let mut decoder =
+        create_decoder(input, &DecodeOptions { time_zone: Some(TimeZone::UTC), ..DecodeOptions::default() });
     let (mut outcomes, mut start, mut end) = (Vec::new(), 0, 0);
     loop {
         let is_last = end == input.len();

@@ -30,7 +30,10 @@ fn compress_gzip(content: &[u8]) -> Vec<u8> {
 
 fn convert_to_trace(text: &[u8]) -> Vec<u8> {
     let (fixture, mut writer) = (Fixture::new(1), TraceWriter::new(Vec::new()).unwrap());
-    read_file_records(&fixture.write_file("a.csv", text), None, |record| Ok(writer.write_record(record)?)).unwrap();
+    read_file_records(&fixture.write_file("a.csv", text), &Default::default(), |record| {
+        Ok(writer.write_record(record)?)
+    })
+    .unwrap();
     writer.finish().unwrap()
 }
 

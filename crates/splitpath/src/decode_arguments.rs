@@ -2,12 +2,16 @@
 
 use jiff::fmt::temporal::{DateTimeParser, DateTimePrinter};
 use jiff::tz::TimeZone;
+use splitpath_netflow::ExporterOptions;
+use splitpath_source::DecodeOptions;
 
 #[derive(clap::Args, Clone, Default)]
 pub struct DecodeArguments {
     /// The zone of input times that have no UTC offset, such as UTC, Asia/Shanghai or +08:00
     #[arg(long, value_name = "ZONE", allow_hyphen_values = true, value_parser = parse_time_zone)]
-    pub time_zone: Option<TimeZone>,
+    time_zone: Option<TimeZone>,
+    #[command(flatten)]
+    exporter: ExporterOptions,
 }
 
 fn parse_time_zone(text: &str) -> Result<TimeZone, jiff::Error> {
@@ -15,9 +19,13 @@ fn parse_time_zone(text: &str) -> Result<TimeZone, jiff::Error> {
 }
 
 impl DecodeArguments {
+    pub fn to_options(&self) -> DecodeOptions {
+        DecodeOptions { time_zone: self.time_zone.clone(), exporter: self.exporter.clone() }
+    }
+
     /// Returns the command line arguments that give a child process the same options.
     pub fn format_arguments(&self) -> anyhow::Result<Vec<String>> {
-        let mut arguments = Vec::new();
+        let mut arguments = self.exporter.to_arguments();
         if let Some(time_zone) = &self.time_zone {
             arguments.push(format!("--time-zone={}", DateTimePrinter::new().time_zone_to_string(time_zone)?));
         }

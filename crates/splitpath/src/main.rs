@@ -4,6 +4,7 @@ mod client;
 mod commands;
 mod config;
 mod decode_arguments;
+mod live_arguments;
 mod local;
 mod progress;
 mod security;

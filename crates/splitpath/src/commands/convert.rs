@@ -56,7 +56,7 @@ fn convert_file(arguments: &Arguments, input_path: &Path, output_path: &Path) ->
     let mut writer =
         NamedTempFile::new_in(&arguments.output_directory).and_then(TraceWriter::new).with_context(describe_failure)?;
     let mut record_count = 0;
-    read_file_records(input_path, arguments.decode.time_zone.clone(), |record| {
+    read_file_records(input_path, &arguments.decode.to_options(), |record| {
         record_count += 1;
         writer.write_record(record).with_context(describe_failure)
     })?;

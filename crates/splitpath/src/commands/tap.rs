@@ -2,17 +2,21 @@
 
 use crate::client::ClusterArguments;
 use crate::decode_arguments::DecodeArguments;
+use crate::live_arguments::{LiveArguments, LiveInput};
 use crate::progress::Progress;
-use crate::signals::run_interruptible;
+use crate::signals::{run_interruptible, wait_for_termination};
 use anyhow::Result;
+use splitpath_control::ControlClient;
 use splitpath_record::time::{HOUR_MS, align_down, format_time};
 use splitpath_runtime::WorkClass;
-use splitpath_source::{FileOptions, FileSource};
-use splitpath_tap::{TapConfig, TapEvent, TapObserver, fetch_join_settings, run_tap};
+use splitpath_source::{FileOptions, FileSource, SharedPositionSource, SourceKind};
+use splitpath_tap::{TapConfig, TapEvent, TapObserver, TapSummary, fetch_join_settings, run_tap};
 use std::num::NonZeroU64;
 use std::path::PathBuf;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -21,16 +25,13 @@ pub struct Arguments {
     /// The registered name of this tap
     #[arg(long)]
     name: String,
-    /// Holds input that cannot be read again until it is saved. Files need none
-    #[arg(long, value_name = "DIR")]
-    spool_dir: Option<PathBuf>,
     /// The node on this machine, which gets the first copy of each batch
     #[arg(long, value_name = "NODE_NAME")]
     home_node: Option<String>,
     /// Send at this rate instead of as fast as possible
     #[arg(long, value_name = "RECORDS_PER_S")]
     rate: Option<NonZeroU64>,
-    /// The final watermark: no later run has a record that starts before it [default: the latest record start]
+    /// The final watermark: no later run has a record that starts before it. A live tap stops there [default: the latest record start]
     #[arg(long, value_name = "TIME", value_parser = splitpath_source::parse_time)]
     until: Option<u64>,
     #[command(flatten)]
@@ -38,9 +39,11 @@ pub struct Arguments {
     /// Print the completed fraction on standard output, for a parent process
     #[arg(long, hide = true)]
     report_progress: bool,
-    /// Flow records as CSV, JSON Lines or a binary trace, optionally compressed with gzip or zstd
-    #[arg(required_unless_present = "until", value_name = "FILE")]
+    /// Flow records as CSV, JSON Lines, IPFIX or a binary trace, optionally compressed with gzip or zstd
+    #[arg(required_unless_present_any = ["until", "live"], value_name = "FILE")]
     files: Vec<PathBuf>,
+    #[command(flatten)]
+    live: LiveArguments,
 }
 
 pub async fn run_command(arguments: Arguments) -> Result<()> {
@@ -51,28 +54,64 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         records_per_second: arguments.rate,
         ..TapConfig::new(&arguments.name)
     };
+    let options = FileOptions { until_ms: arguments.until, decode: arguments.decode.to_options() };
+    if let Some(input) = arguments.live.open_input(&arguments.name, &options)? {
+        return run_live_tap(client, config, input).await;
+    }
     let join_window_ms = fetch_join_settings(&client, &config).await?.join_window_ms;
     let summary = run_interruptible(async {
-        let options = FileOptions { until_ms: arguments.until, time_zone: arguments.decode.time_zone };
         let source =
             environment.run_blocking(WorkClass::Io, move || FileSource::open(&arguments.files, options)).await?;
+        let source = SharedPositionSource::new(SourceKind::Files, source);
         run_tap(environment, client, config, Box::new(source), create_observer(arguments.report_progress)).await
     })
     .await?;
+    log_summary(&arguments.name, &summary);
+    if arguments.until.is_none() && summary.watermark_ms > 0 {
+        let closing_time = format_time(align_down(summary.watermark_ms, HOUR_MS) + HOUR_MS + join_window_ms);
+        tracing::info!("the last hour stays open for more files; to close it, run again with --until {closing_time}");
+    }
+    Ok(())
+}
+
+/// Runs until the input ends or a termination signal arrives, however long the cluster is unreachable.
+async fn run_live_tap(client: ControlClient, config: TapConfig, LiveInput { source, intake }: LiveInput) -> Result<()> {
+    const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(10);
+    let (environment, name, shutdown) = (client.environment().clone(), config.name.clone(), config.shutdown.clone());
+    let config = TapConfig { startup_timeout: None, ..config };
+    let mut tap = pin!(run_tap(environment, client, config, Box::new(source), Arc::new(|_| {})));
+    let stop_input = async || {
+        let Some(intake) = intake.clone() else {
+            shutdown.cancel();
+            return Ok(());
+        };
+        tokio::task::spawn_blocking(move || intake.stop_intake()).await?
+    };
+    let result = tokio::select! {
+    result = &mut tap => Ok(result),
+    () = wait_for_termination()? => {
+    stop_input().await?;
+    tokio::time::timeout(SHUTDOWN_TIMEOUT, tap).await
+    }
+    };
+    stop_input().await?;
+    match result {
+        Ok(summary) => log_summary(&name, &summary?),
+        Err(_) => tracing::warn!("tap {name:?} stopped with unsaved input on its disk; the next start sends it"),
+    }
+    Ok(())
+}
+
+fn log_summary(tap_name: &str, summary: &TapSummary) {
     tracing::info!(
         "tap {:?} saved {} records ({} late) with {} bytes; watermark {}, worst save latency {:.0?}",
-        arguments.name,
+        tap_name,
         summary.record_count,
         summary.late_record_count,
         summary.counters.bytes,
         format_time(summary.watermark_ms),
         summary.max_latency
     );
-    if arguments.until.is_none() && summary.watermark_ms > 0 {
-        let closing_time = format_time(align_down(summary.watermark_ms, HOUR_MS) + HOUR_MS + join_window_ms);
-        tracing::info!("the last hour stays open for more files; to close it, run again with --until {closing_time}");
-    }
-    Ok(())
 }
 
 fn create_observer(reports_to_parent: bool) -> TapObserver {

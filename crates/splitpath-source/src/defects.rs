@@ -1,0 +1,71 @@
+//! Collects the input that a source skips instead of stopping at it.
+
+use crate::InvalidRecord;
+use bytes::Bytes;
+use serde::Serialize;
+use splitpath_netflow::{Defect, DefectKind, Output};
+use splitpath_record::{Record, SourceQuality};
+
+/// Later defects are only counted.
+const MAX_DESCRIPTION_COUNT: usize = 10_000;
+const MAX_CONTENT_BYTES: usize = 2048;
+
+/// One line of the reject file.
+#[derive(Debug, Serialize)]
+pub(crate) struct DefectDescription {
+    pub source: String,
+    pub cause: String,
+    /// Printable input as it is, and any other in hexadecimal.
+    content: String,
+}
+
+/// The counters of some defects, with descriptions of the first ones.
+#[derive(Debug, Default)]
+pub struct Defects {
+    pub quality: SourceQuality,
+    pub(crate) descriptions: Vec<DefectDescription>,
+}
+
+impl Defects {
+    pub(crate) fn add_defect(&mut self, source: &dyn std::fmt::Display, defect: &Defect) {
+        self.quality += defect.to_quality();
+        if self.descriptions.len() < MAX_DESCRIPTION_COUNT {
+            let content = &defect.content[..defect.content.len().min(MAX_CONTENT_BYTES)];
+            let content = match str::from_utf8(content) {
+                Ok(text) if !text.contains('\0') => text.to_owned(),
+                _ => format!("0x{:x}", Bytes::copy_from_slice(content)),
+            };
+            self.descriptions.push(DefectDescription {
+                source: source.to_string(),
+                cause: defect.cause.to_owned(),
+                content,
+            });
+        }
+    }
+
+    /// `input` begins with the invalid unit.
+    pub(crate) fn add_invalid_record(&mut self, source: &dyn std::fmt::Display, invalid: &InvalidRecord, input: &[u8]) {
+        let kind = DefectKind::RejectedRecord { byte_count: invalid.byte_count.map(u128::from) };
+        self.add_defect(
+            source,
+            &Defect { kind, cause: &invalid.to_string(), content: input.get(..invalid.length).unwrap_or(input) },
+        );
+    }
+}
+
+/// Passes a collector's records to a function, and its defects to [`Defects`].
+pub(crate) struct CollectorOutput<'a> {
+    pub emit_record: &'a mut dyn FnMut(&Record),
+    pub defects: &'a mut Defects,
+    pub source: &'a dyn std::fmt::Display,
+}
+
+impl Output for CollectorOutput<'_> {
+    fn emit_record(&mut self, record: &Record) {
+        (self.emit_record)(record);
+    }
+
+    fn report_defect(&mut self, defect: &Defect) {
+        self.defects.add_defect(self.source, defect);
+    }
+}

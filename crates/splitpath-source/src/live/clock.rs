@@ -1,0 +1,56 @@
+//! The time on which live watermarks are based.
+
+use splitpath_record::SourceQuality;
+use std::time::{Instant, SystemTime};
+
+/// NTP slews the monotonic clock along with the wall clock, so a larger difference is a step.
+const MAX_CLOCK_DIFFERENCE_MS: u64 = 2000;
+
+pub(super) fn read_wall_clock_ms() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+}
+
+/// The wall time at the start of the process, advanced by the monotonic clock.
+#[derive(Clone, Copy)]
+pub(super) struct LiveClock {
+    started_at: Instant,
+    start_ms: u64,
+    has_stepped: bool,
+}
+
+impl LiveClock {
+    pub fn new() -> Self {
+        Self { started_at: Instant::now(), start_ms: read_wall_clock_ms(), has_stepped: false }
+    }
+
+    pub fn get_time_ms(&self) -> u64 {
+        self.start_ms + self.started_at.elapsed().as_millis() as u64
+    }
+
+    /// Returns whether `wall_ms` agrees with this clock. If not, either may be wrong, so the watermark must not advance.
+    /// Counts each new step in `quality`.
+    pub fn check_agreement(&mut self, wall_ms: u64, quality: &mut SourceQuality) -> bool {
+        let difference_ms = wall_ms.abs_diff(self.get_time_ms());
+        let has_stepped = difference_ms > MAX_CLOCK_DIFFERENCE_MS;
+        if !std::mem::replace(&mut self.has_stepped, has_stepped) && has_stepped {
+            quality.clock_steps += 1;
+            tracing::error!(
+                "the clock stepped by {difference_ms} ms; the watermark is held until it steps back or the tap restarts"
+            );
+        }
+        !has_stepped
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_step_is_counted_once_and_holds_until_the_clock_returns() {
+        let (mut clock, mut quality) = (LiveClock::new(), SourceQuality::default());
+        let agreements = [0, 3_600_000, 3_600_000, 0, -60_000]
+            .map(|step_ms| clock.check_agreement(clock.get_time_ms().saturating_add_signed(step_ms), &mut quality));
+        assert_eq!((agreements, quality.clock_steps), ([true, false, false, true, false], 2));
+    }
+}

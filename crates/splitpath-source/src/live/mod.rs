@@ -1,0 +1,57 @@
+//! Sources that do not end: sockets, standard input and a watched directory.
+//!
+//! Receiver threads append their input to the spool, whether or not the cluster is reachable. [`SpoolSource`] decodes
+//! the synced part of the spool, and deletes what is saved. These sources use the real clock, disk and sockets, and do
+//! not run in the simulator.
+
+mod clock;
+mod directory_source;
+mod intake;
+mod reject_file;
+mod spool_directory;
+mod spool_entry;
+mod spool_position;
+mod spool_reader;
+mod spool_source;
+mod stream_receiver;
+mod udp_receiver;
+
+pub use directory_source::DirectorySource;
+pub use intake::{IntakeHandle, LiveInputs};
+pub use spool_source::SpoolSource;
+
+use crate::DecodeOptions;
+use std::path::PathBuf;
+use std::time::Duration;
+
+/// How long a read waits for input, and how long a receiver takes to notice a stop.
+const POLL_TIMEOUT: Duration = Duration::from_millis(100);
+
+/// The settings that all live sources share.
+#[derive(Clone, Debug)]
+pub struct LiveOptions {
+    /// A spool directory refuses a tap of another name.
+    pub tap_name: String,
+    pub spool_directory: PathBuf,
+    /// When the spool has this size, the receivers wait.
+    pub max_spool_bytes: u64,
+    /// The watermark stays this far behind the time up to which all input is read.
+    pub max_delay_ms: u64,
+    pub template_timeout_ms: u64,
+    /// The source ends when its watermark reaches this. A lone stream instead sets this watermark at its end.
+    pub until_ms: Option<u64>,
+    pub decode: DecodeOptions,
+}
+
+impl LiveOptions {
+    fn compute_watermark_ms(&self, drained_ms: u64) -> u64 {
+        drained_ms.saturating_sub(self.max_delay_ms).min(self.until_ms.unwrap_or(u64::MAX))
+    }
+
+    fn to_collector_settings(&self) -> splitpath_netflow::CollectorSettings {
+        splitpath_netflow::CollectorSettings {
+            options: self.decode.exporter.clone(),
+            template_timeout_ms: self.template_timeout_ms,
+        }
+    }
+}

@@ -1,0 +1,77 @@
+//! Reads the frames of one segment.
+
+use super::spool_directory::{SegmentId, SpoolDirectory};
+use super::spool_entry::{Entry, FRAME_MARKER, get_frame_length, parse_frame};
+use super::spool_position::SpoolOffset;
+use std::fs::File;
+use std::io::{self, Read};
+
+const READ_BYTES: usize = 256 << 10;
+
+pub(super) struct Frame<'a> {
+    pub end: SpoolOffset,
+    /// `None` for damaged bytes.
+    pub entry: Option<Entry>,
+    pub payload: &'a [u8],
+}
+
+pub(super) struct SegmentReader {
+    /// The end of the last frame read.
+    pub end: SpoolOffset,
+    /// The number of bytes that may be read, which always ends at a frame boundary unless the segment is damaged.
+    pub synced_length: u64,
+    file: File,
+    buffer: Vec<u8>,
+    consumed_length: usize,
+}
+
+impl SegmentReader {
+    pub fn open(directory: &SpoolDirectory, segment: SegmentId) -> io::Result<Self> {
+        let file = File::open(directory.get_segment_path(segment))?;
+        Ok(Self {
+            end: SpoolOffset { segment, offset: 0 },
+            synced_length: 0,
+            file,
+            buffer: Vec::new(),
+            consumed_length: 0,
+        })
+    }
+
+    /// Returns `None` at `synced_length`. Damage extends to the next marker, so the frames after it are still read.
+    pub fn read_frame(&mut self) -> io::Result<Option<Frame<'_>>> {
+        while self.buffer.len() - self.consumed_length < get_frame_length(&self.buffer[self.consumed_length..])
+            && self.extend_buffer()?
+        {}
+        let unread = &self.buffer[self.consumed_length..];
+        if unread.is_empty() {
+            return Ok(None);
+        }
+        let (entry, length, payload_length) = match parse_frame(unread, self.end.segment.run_id) {
+            Some((entry, payload)) => (Some(entry), get_frame_length(unread), payload.len()),
+            None => self.measure_damage().map(|length| (None, length, length))?,
+        };
+        self.consumed_length += length;
+        self.end.offset += length as u64;
+        Ok(Some(Frame {
+            end: self.end,
+            entry,
+            payload: &self.buffer[self.consumed_length - payload_length..self.consumed_length],
+        }))
+    }
+
+    fn measure_damage(&mut self) -> io::Result<usize> {
+        while self.extend_buffer()? {}
+        let rest = &self.buffer[self.consumed_length + 1..];
+        Ok(1 + memchr::memmem::find(rest, FRAME_MARKER).unwrap_or(rest.len()))
+    }
+
+    /// Returns false if the buffer already reaches `synced_length`.
+    fn extend_buffer(&mut self) -> io::Result<bool> {
+        self.buffer.drain(..std::mem::take(&mut self.consumed_length));
+        let length = (self.synced_length - self.end.offset - self.buffer.len() as u64).min(READ_BYTES as u64);
+        if (&self.file).take(length).read_to_end(&mut self.buffer)? < length as usize {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+        Ok(length > 0)
+    }
+}

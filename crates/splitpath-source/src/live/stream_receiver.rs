@@ -1,0 +1,171 @@
+//! Spools byte streams: IPFIX over TCP, and any format on standard input.
+
+use super::intake::{Intake, Readiness, Receiver};
+use super::spool_entry::Entry;
+use crate::record_file::HEAD_BYTES;
+use crate::{Decoder, Defects, InvalidRecord, MAX_UNIT_BYTES, TraceWriter, create_decoder};
+use anyhow::{Context, Result, ensure};
+use rustix::net::sockopt::{set_socket_keepalive, set_tcp_keepidle};
+use splitpath_netflow::{Defect, Exporter, is_ipfix, read_ipfix_frame};
+use splitpath_record::SourceQuality;
+use std::fs::File;
+use std::io::Read;
+use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::os::fd::AsFd;
+use std::sync::Arc;
+use std::time::Duration;
+
+const MAX_CONNECTION_COUNT: usize = 64;
+/// Frees the connection of an exporter that disappeared without closing it.
+const KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(60);
+const READ_BYTES: usize = 128 << 10;
+const UTF8_BYTE_ORDER_MARK: &[u8] = b"\xef\xbb\xbf";
+
+pub(super) fn accept_connections(receiver: &Receiver, listener: TcpListener) -> Result<()> {
+    listener.set_nonblocking(true)?;
+    // Each connection holds a reference.
+    let connection_counter = Arc::new(());
+    while receiver.wait_for_input(&listener)? != Readiness::Stopped {
+        // A failure concerns one connection, which its exporter opens again.
+        let Ok((connection, peer)) = listener.accept() else { continue };
+        if receiver.intake.is_allowed(peer) && Arc::strong_count(&connection_counter) <= MAX_CONNECTION_COUNT {
+            receiver.intake.spawn_receiver((connection, peer, connection_counter.clone()), receive_connection);
+        } else {
+            receiver.intake.append_defects(SourceQuality { socket_drops: 1, ..SourceQuality::default() });
+        }
+    }
+    Ok(())
+}
+
+fn receive_connection(
+    receiver: &Receiver,
+    (connection, peer, _counter): (TcpStream, SocketAddr, Arc<()>),
+) -> Result<()> {
+    set_socket_keepalive(&connection, true)?;
+    set_tcp_keepidle(&connection, KEEPALIVE_IDLE_TIME)?;
+    if let Err(error) = Stream::new(receiver, connection, Exporter::Tcp(peer)).spool_messages() {
+        tracing::warn!("closed an exporter's connection: {error:#}");
+    }
+    Ok(())
+}
+
+pub(super) fn receive_local_stream(receiver: &Receiver, input: File) -> Result<()> {
+    let mut stream = Stream::new(receiver, input, Exporter::Local);
+    let has_head = |head: &[u8]| is_ipfix(head) || head.len() >= HEAD_BYTES || head.trim_ascii_start().contains(&b'\n');
+    while !has_head(&stream.unread) && stream.read_more()? {}
+    ensure!(
+        !matches!(stream.unread[..], [0x1f, 0x8b, ..] | [0x28, 0xb5, 0x2f, 0xfd, ..] | [0xfe | 0xff, 0xfe | 0xff, ..]),
+        "standard input is compressed or UTF-16; pipe it through zcat, zstdcat or iconv"
+    );
+    if is_ipfix(&stream.unread) { stream.spool_messages() } else { stream.spool_records() }.context("standard input")
+}
+
+struct Stream<'a, R> {
+    receiver: &'a Receiver,
+    input: R,
+    exporter: Exporter,
+    read_buffer: Vec<u8>,
+    unread: Vec<u8>,
+    /// The sender has closed the stream. After a stop, in contrast, the last row may be cut short.
+    is_at_end: bool,
+}
+
+impl<'a, R: Read + AsFd> Stream<'a, R> {
+    fn new(receiver: &'a Receiver, input: R, exporter: Exporter) -> Self {
+        Self { receiver, input, exporter, read_buffer: vec![0; READ_BYTES], unread: Vec::new(), is_at_end: false }
+    }
+
+    /// Extends `unread`. Returns false at the end of the input or after a stop.
+    fn read_more(&mut self) -> Result<bool> {
+        while !self.is_at_end {
+            match self.receiver.wait_for_input(&self.input)? {
+                Readiness::Idle => {}
+                Readiness::Stopped => break,
+                Readiness::Readable => {
+                    let length = self.input.read(&mut self.read_buffer)?;
+                    self.unread.extend_from_slice(&self.read_buffer[..length]);
+                    self.is_at_end = length == 0;
+                    return Ok(length > 0);
+                }
+            }
+        }
+        Ok(false)
+    }
+
+    fn spool_messages(mut self) -> Result<()> {
+        let (intake, exporter) = (&self.receiver.intake, self.exporter);
+        let mut spool_until_end = || loop {
+            let (received_ms, mut rest) = (intake.clock.get_time_ms(), &self.unread[..]);
+            while let Ok(Some(frame)) = read_ipfix_frame(rest) {
+                intake.append_entry(&Entry::Message { exporter, received_ms }, frame.message);
+                rest = &rest[frame.message.len()..];
+            }
+            self.unread.drain(..self.unread.len() - rest.len());
+            read_ipfix_frame(&self.unread)?;
+            if !self.read_more()? {
+                return anyhow::Ok(());
+            }
+        };
+        let result = spool_until_end();
+        self.reject_unread(result.as_ref().err());
+        intake.append_entry(&Entry::Closed(exporter), &[]);
+        result
+    }
+
+    /// Text is decoded before it is spooled, because a text decoder's state cannot be stored.
+    fn spool_records(mut self) -> Result<()> {
+        if self.unread.starts_with(UTF8_BYTE_ORDER_MARK) {
+            self.unread.drain(..UTF8_BYTE_ORDER_MARK.len());
+        }
+        let mut decoder = create_decoder(&self.unread, &self.receiver.intake.options.decode);
+        let mut has_more = true;
+        while has_more {
+            self.unread.drain(..spool_units(&self.receiver.intake, decoder.as_mut(), &self.unread, false)?);
+            has_more = self.read_more()?;
+        }
+        if self.is_at_end {
+            self.unread.drain(..spool_units(&self.receiver.intake, decoder.as_mut(), &self.unread, true)?);
+        }
+        self.reject_unread(None);
+        Ok(())
+    }
+
+    fn reject_unread(&self, error: Option<&anyhow::Error>) {
+        if !self.unread.is_empty() {
+            let cause =
+                error.map_or_else(|| "the stream ended inside a message or row".to_owned(), anyhow::Error::to_string);
+            let (intake, mut defects) = (&self.receiver.intake, Defects::default());
+            defects.add_defect(&self.exporter, &Defect::from_undecodable(&cause, &self.unread));
+            intake.append_defects(intake.reject_file.record_defects(defects));
+        }
+    }
+}
+
+/// Spools the complete units of `input`, and returns their length.
+fn spool_units(intake: &Intake, decoder: &mut dyn Decoder, input: &[u8], is_last: bool) -> Result<usize> {
+    let (mut writer, mut defects, mut rest) = (TraceWriter::new(Vec::new())?, Defects::default(), input);
+    loop {
+        let result = decoder
+            .decode_unit(rest, is_last, &mut |record| writer.write_record(record).expect("a Vec accepts all writes"));
+        let result = match result {
+            Ok(0) if rest.len() > MAX_UNIT_BYTES => Err(Box::new(InvalidRecord {
+                location: "the current row".to_owned(),
+                cause: format!("it exceeds {MAX_UNIT_BYTES} bytes"),
+                length: memchr::memchr(b'\n', rest).map_or(rest.len(), |index| index + 1),
+                byte_count: None,
+            })),
+            result => result,
+        };
+        let length = result.unwrap_or_else(|invalid| {
+            defects.add_invalid_record(&Exporter::Local, &invalid, rest);
+            invalid.length
+        });
+        if length == 0 || rest.is_empty() {
+            break;
+        }
+        rest = rest.get(length..).unwrap_or_default();
+    }
+    intake.append_entry(&Entry::Records, &writer.finish()?);
+    intake.append_defects(intake.reject_file.record_defects(defects));
+    Ok(input.len() - rest.len())
+}

@@ -1,0 +1,64 @@
+//! Lets successive runs of one tap use different kinds of source.
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use splitpath_record::{BatchBuilder, Source, SourceProgress};
+use std::collections::BTreeMap;
+
+const POSITION_TAG: &[u8] = b"S\x01";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum SourceKind {
+    Files,
+    Spool,
+    Directory,
+}
+
+/// Decodes a position that begins with `tag`. A new tap's empty position gives the default.
+pub(crate) fn decode_position<T: serde::de::DeserializeOwned + Default>(tag: &[u8], position: &[u8]) -> Result<T> {
+    if position.is_empty() {
+        return Ok(T::default());
+    }
+    let content =
+        position.strip_prefix(tag).context("the tap's saved position is from another kind or version of source")?;
+    postcard::from_bytes(content).context("the tap's saved position is invalid")
+}
+
+pub(crate) fn encode_position(tag: &[u8], position: &impl Serialize) -> Bytes {
+    let mut encoded = tag.to_vec();
+    postcard::to_extend(position, &mut encoded).expect("a position is serializable");
+    encoded.into()
+}
+
+/// Saves a source's position beside those of the other kinds. A live tap that is stopped to send a file of late
+/// records then continues without repeating its spool.
+pub struct SharedPositionSource {
+    kind: SourceKind,
+    source: Box<dyn Source>,
+    positions: BTreeMap<SourceKind, Bytes>,
+}
+
+impl SharedPositionSource {
+    pub fn new(kind: SourceKind, source: impl Source + 'static) -> Self {
+        Self { kind, source: Box::new(source), positions: BTreeMap::new() }
+    }
+}
+
+impl Source for SharedPositionSource {
+    fn resume_from(&mut self, position: &[u8], watermark_ms: u64) -> Result<()> {
+        self.positions = decode_position(POSITION_TAG, position)?;
+        self.source.resume_from(self.positions.entry(self.kind).or_default(), watermark_ms)
+    }
+
+    fn read_records(&mut self, builder: &mut BatchBuilder, max_record_count: usize) -> Result<SourceProgress> {
+        let progress = self.source.read_records(builder, max_record_count)?;
+        self.positions.insert(self.kind, progress.position);
+        Ok(SourceProgress { position: encode_position(POSITION_TAG, &self.positions), ..progress })
+    }
+
+    fn release_saved(&mut self, position: &[u8]) -> Result<()> {
+        let positions: BTreeMap<SourceKind, Bytes> = decode_position(POSITION_TAG, position)?;
+        positions.get(&self.kind).map_or(Ok(()), |position| self.source.release_saved(position))
+    }
+}
