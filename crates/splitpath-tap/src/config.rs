@@ -1,7 +1,9 @@
 //! The settings of one tap process.
 
 use std::num::NonZeroU64;
+use std::ops::Range;
 use std::time::Duration;
+use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 #[derive(Clone, Debug)]
@@ -11,6 +13,8 @@ pub struct TapConfig {
     pub home_node: Option<String>,
     /// Paces the source. `None` sends as fast as the nodes save.
     pub records_per_second: Option<NonZeroU64>,
+    /// Sends by event time. `records_per_second` then only sizes the batches.
+    pub event_time_schedule: Option<EventTimeSchedule>,
     /// Larger batches compress better and need fewer syncs.
     pub max_batch_records: usize,
     /// The longest time for which a paced or live source fills one batch.
@@ -28,10 +32,24 @@ impl TapConfig {
             name: name.into(),
             home_node: None,
             records_per_second: None,
+            event_time_schedule: None,
             max_batch_records: 65_536,
             batch_interval: Duration::from_millis(250),
             startup_timeout: Some(Duration::from_secs(30)),
             shutdown: CancellationToken::new(),
         }
+    }
+}
+
+/// Plays the event time `time_ms` in real time from `start`, so that the taps of one trace stay in step.
+#[derive(Clone, Debug)]
+pub struct EventTimeSchedule {
+    pub start: Instant,
+    pub time_ms: Range<u64>,
+}
+
+impl EventTimeSchedule {
+    pub(crate) fn get_send_time(&self, watermark_ms: u64) -> Instant {
+        self.start + Duration::from_millis(watermark_ms.min(self.time_ms.end).saturating_sub(self.time_ms.start))
     }
 }

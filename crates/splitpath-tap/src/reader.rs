@@ -79,7 +79,10 @@ impl Reader {
             let (progress, batch) = self.read_batch(max_record_count, config.batch_interval).await?;
             total_record_count += progress.record_count;
             let mut scheduled_at = Instant::now();
-            if let Some(rate) = rate {
+            if let Some(schedule) = &config.event_time_schedule {
+                scheduled_at = schedule.get_send_time(batch.header.watermark_ms);
+                sleep_until(scheduled_at).await;
+            } else if let Some(rate) = rate {
                 let offset = Duration::from_secs_f64(total_record_count as f64 / rate);
                 scheduled_at = *schedule_start.get_or_insert(scheduled_at) + offset;
                 sleep_until(scheduled_at).await;

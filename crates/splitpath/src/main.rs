@@ -9,6 +9,7 @@ mod local;
 mod progress;
 mod security;
 mod signals;
+mod usage;
 
 use anyhow::Result;
 use clap::Parser;

@@ -1,13 +1,14 @@
 //! The subcommands.
 
+mod bench;
 mod cluster;
 mod convert;
 mod credential;
 mod demo;
 mod generate;
 mod node;
-mod provision;
 mod nodes;
+mod provision;
 mod replay;
 mod report;
 mod status;
@@ -38,6 +39,8 @@ pub enum Command {
     Status(status::Arguments),
     /// Drain or remove nodes, replace a voter, or force a quorum
     Nodes(nodes::Arguments),
+    /// Measure throughput, CPU, latency and memory under synthetic load, and check the reports
+    Bench(Box<bench::Arguments>),
     /// Write a synthetic trace with its rules and ground truth
     Generate(generate::Arguments),
     /// Validate record files and write them as binary traces, the fastest input
@@ -58,6 +61,7 @@ pub async fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Nodes(arguments) => nodes::run_command(arguments).await,
         Command::Status(arguments) => status::run_command(arguments).await,
         Command::Convert(arguments) => convert::run_command(arguments).await,
+        Command::Bench(arguments) => bench::run_command(*arguments).await,
         Command::Generate(arguments) => generate::run_command(arguments).await,
     }
 }

@@ -6,12 +6,13 @@ use crate::security::audit::create_audit_sink;
 use crate::security::read_credential;
 use crate::security::revocation::{follow_revocations, load_revocations};
 use crate::signals::wait_for_termination;
+use crate::usage::{GetResourceUsage, measure_usage};
 use anyhow::{Context, Result, ensure};
 use splitpath_control::{BootstrapConfig, ControlClient};
 use splitpath_http::{AccessPolicy, HttpState, build_router, serve_http};
 use splitpath_node::{Node, NodeConfig};
 use splitpath_runtime::os::{OsHost, create_environment};
-use splitpath_runtime::{Peer, Router};
+use splitpath_runtime::{Peer, Request, Router};
 use splitpath_transport::{TcpNetwork, TlsAcceptor, bind_listener, create_https_acceptor, serve_requests};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -50,6 +51,7 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     load_revocations(&config.directory, &credential)?;
     let directory = config.directory.clone();
     let router = Router::with_audit_sink(create_audit_sink(&directory));
+    router.register_handler(async |_: Request<GetResourceUsage>| measure_usage());
     let network = TcpNetwork::new(credential.clone()).with_local_router(file.address.clone(), router.clone());
     let mut environment = create_environment(Arc::new(network));
     if let Some(thread_count) = file.compute_threads {

@@ -18,16 +18,33 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+/// The options of every command that runs a tap.
 #[derive(clap::Args)]
-pub struct Arguments {
+pub struct SenderArguments {
     #[command(flatten)]
-    cluster: ClusterArguments,
+    pub cluster: ClusterArguments,
     /// The registered name of this tap
     #[arg(long)]
     name: String,
-    /// The node on this machine, which gets the first copy of each batch
+    /// The node on this machine, which gets the first copy of each batch [default: `home_node` in CLIENT_TOML]
     #[arg(long, value_name = "NODE_NAME")]
     home_node: Option<String>,
+    /// Print the completed fraction on standard output, for a parent process
+    #[arg(long, hide = true)]
+    pub report_progress: bool,
+}
+
+impl SenderArguments {
+    pub fn build_config(&self) -> Result<TapConfig> {
+        let home_node = self.home_node.clone().or(self.cluster.read_home_node()?);
+        Ok(TapConfig { home_node, ..TapConfig::new(&self.name) })
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    sender: SenderArguments,
     /// Send at this rate instead of as fast as possible
     #[arg(long, value_name = "RECORDS_PER_S")]
     rate: Option<NonZeroU64>,
@@ -36,9 +53,6 @@ pub struct Arguments {
     until: Option<u64>,
     #[command(flatten)]
     decode: DecodeArguments,
-    /// Print the completed fraction on standard output, for a parent process
-    #[arg(long, hide = true)]
-    report_progress: bool,
     /// Flow records as CSV, JSON Lines, IPFIX or a binary trace, optionally compressed with gzip or zstd
     #[arg(required_unless_present_any = ["until", "live"], value_name = "FILE")]
     files: Vec<PathBuf>,
@@ -47,15 +61,11 @@ pub struct Arguments {
 }
 
 pub async fn run_command(arguments: Arguments) -> Result<()> {
-    let client = arguments.cluster.connect()?;
+    let client = arguments.sender.cluster.connect()?;
     let environment = client.environment().clone();
-    let config = TapConfig {
-        home_node: arguments.home_node.or(arguments.cluster.read_home_node()?),
-        records_per_second: arguments.rate,
-        ..TapConfig::new(&arguments.name)
-    };
+    let config = TapConfig { records_per_second: arguments.rate, ..arguments.sender.build_config()? };
     let options = FileOptions { until_ms: arguments.until, decode: arguments.decode.to_options() };
-    if let Some(input) = arguments.live.open_input(&arguments.name, &options)? {
+    if let Some(input) = arguments.live.open_input(&arguments.sender.name, &options)? {
         return run_live_tap(client, config, input).await;
     }
     let join_window_ms = fetch_join_settings(&client, &config).await?.join_window_ms;
@@ -63,10 +73,10 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         let source =
             environment.run_blocking(WorkClass::Io, move || FileSource::open(&arguments.files, options)).await?;
         let source = SharedPositionSource::new(SourceKind::Files, source);
-        run_tap(environment, client, config, Box::new(source), create_observer(arguments.report_progress)).await
+        run_tap(environment, client, config, Box::new(source), create_observer(arguments.sender.report_progress)).await
     })
     .await?;
-    log_summary(&arguments.name, &summary);
+    log_summary(&arguments.sender.name, &summary);
     if arguments.until.is_none() && summary.watermark_ms > 0 {
         let closing_time = format_time(align_down(summary.watermark_ms, HOUR_MS) + HOUR_MS + join_window_ms);
         tracing::info!("the last hour stays open for more files; to close it, run again with --until {closing_time}");
@@ -114,7 +124,7 @@ fn log_summary(tap_name: &str, summary: &TapSummary) {
     );
 }
 
-fn create_observer(reports_to_parent: bool) -> TapObserver {
+pub fn create_observer(reports_to_parent: bool) -> TapObserver {
     const REPORTED_STEP_COUNT: f64 = 200.0;
     let progress = (!reports_to_parent).then(|| Progress::new("saving"));
     let reported_step = AtomicU64::new(0);

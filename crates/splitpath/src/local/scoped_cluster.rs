@@ -68,13 +68,17 @@ async fn wait_for_node_error<T>(layout: &Layout, nodes: &mut Vec<(u16, Child)>) 
 impl LocalCluster<'_> {
     /// Runs one tap process per (name, arguments) pair, and waits until all have saved their input.
     pub async fn run_taps(&mut self, taps: &[(String, Vec<OsString>)]) -> Result<()> {
+        self.run_tap_commands(&["tap"], taps).await
+    }
+
+    /// Like `run_taps`, with any `subcommand` that takes a tap's sender options.
+    pub async fn run_tap_commands(&mut self, subcommand: &[&str], taps: &[(String, Vec<OsString>)]) -> Result<()> {
         self.taps.clear();
         for ((name, arguments), home_node) in taps.iter().zip((1..=self.plan.node_count).cycle()) {
             let mut command = build_command(Lifetime::Attached)?;
-            command.args(["tap", "--report-progress", &format!("--name={name}")]);
+            command.args(subcommand).args(["--report-progress", &format!("--name={name}")]);
             command.args(["--home-node", &format_node_name(home_node)]);
             command.arg("--cluster").arg(self.layout.get_client_path());
-            command.arg("--spool-dir").arg(self.layout.directory.join(format!("spool-{name}")));
             self.taps
                 .push(command.args(arguments).stdout(Stdio::piped()).spawn().context("cannot start a tap process")?);
         }

@@ -1,0 +1,132 @@
+//! The result of a benchmark, from the measurements of all taps and nodes.
+
+use super::load::TapResult;
+use crate::commands::status::Format;
+use crate::config::read_text;
+use crate::usage::GetResourceUsage;
+use anyhow::{Context, Result, ensure};
+use futures::future::try_join_all;
+use serde::Serialize;
+use splitpath_archive::{HourQuery, fetch_reports};
+use splitpath_control::ControlClient;
+use splitpath_generator::GroundTruth;
+use splitpath_report::output::{self, format_count, render_report};
+use std::fmt;
+use std::path::PathBuf;
+use std::time::Duration;
+
+const USAGE_TIMEOUT: Duration = Duration::from_secs(20);
+
+#[derive(Serialize)]
+struct Summary {
+    taps: usize,
+    nodes: usize,
+    flows: u64,
+    records: u64,
+    /// From the first batch to the last report.
+    wall_seconds: f64,
+    flows_per_second: f64,
+    /// Of all taps and nodes, the generator included.
+    flows_per_cpu_second: f64,
+    flows_per_cpu_second_without_generator: f64,
+    tap_cpu_seconds: f64,
+    generator_cpu_seconds: f64,
+    node_cpu_seconds: f64,
+    save_latency_p50_ms: f64,
+    save_latency_p99_ms: f64,
+    save_latency_p999_ms: f64,
+    save_latency_max_ms: f64,
+    /// From the last tap's final watermark to the last report.
+    report_delay_ms: u64,
+    stored_bytes_per_flow: f64,
+    max_node_memory_mib: u64,
+    max_tap_memory_mib: u64,
+    /// The counters of version 1 of each hour that differ from the ground truth.
+    differences: Vec<String>,
+}
+
+/// Prints the summary, and fails if a report is not exact.
+pub async fn print_summary(client: &ControlClient, result_paths: &[PathBuf], format: Format) -> Result<()> {
+    let read_result = |path: &PathBuf| {
+        serde_json::from_str(&read_text(path)?).with_context(|| format!("invalid result in {}", path.display()))
+    };
+    let summary = compute_summary(client, result_paths.iter().map(read_result).collect::<Result<_>>()?).await?;
+    match format {
+        Format::Table => println!("{summary}"),
+        Format::Json => println!("{}", serde_json::to_string_pretty(&summary)?),
+    }
+    ensure!(summary.differences.is_empty(), "the report is not exact: {}", summary.differences[0]);
+    Ok(())
+}
+
+async fn compute_summary(client: &ControlClient, taps: Vec<TapResult>) -> Result<Summary> {
+    let state = client.fetch_state().await?;
+    let addresses = state.membership.list_up_members().map(|(_, member)| &member.address);
+    let nodes =
+        try_join_all(addresses.map(|address| client.environment().call(address, &GetResourceUsage, USAGE_TIMEOUT)));
+    let nodes = nodes.await?;
+    let reports = fetch_reports(client, HourQuery { versions: Some(1).into(), ..HourQuery::default() }).await?;
+    let truth: GroundTruth = taps.iter().map(|tap| tap.truth.clone()).sum();
+    let flows = truth.compute_total().flows;
+
+    let mut latencies_us: Vec<u64> = taps.iter().flat_map(|tap| &tap.latencies_us).copied().collect();
+    latencies_us.sort_unstable();
+    ensure!(!latencies_us.is_empty(), "no batch was sent: the cluster had already saved this workload");
+    let get_latency_ms =
+        |per_mille: usize| latencies_us[(latencies_us.len() * per_mille).div_ceil(1000) - 1] as f64 / 1e3;
+    let find_minimum = |get_value: fn(&TapResult) -> u64| taps.iter().map(get_value).min().unwrap_or(0);
+    let wall_ms = find_minimum(|tap| tap.published_at_ms).saturating_sub(find_minimum(|tap| tap.started_at_ms));
+    let tap_cpu_seconds: f64 = taps.iter().map(|tap| tap.usage.cpu_seconds).sum();
+    let generator_cpu_seconds: f64 = taps.iter().map(|tap| tap.generator_cpu_seconds).sum();
+    let node_cpu_seconds: f64 = nodes.iter().map(|node| node.cpu_seconds).sum();
+    let cpu_seconds = tap_cpu_seconds + node_cpu_seconds;
+    Ok(Summary {
+        taps: taps.len(),
+        nodes: nodes.len(),
+        flows,
+        records: truth.record_count,
+        wall_seconds: wall_ms as f64 / 1e3,
+        flows_per_second: flows as f64 * 1e3 / wall_ms as f64,
+        flows_per_cpu_second: flows as f64 / cpu_seconds,
+        flows_per_cpu_second_without_generator: flows as f64 / (cpu_seconds - generator_cpu_seconds),
+        tap_cpu_seconds,
+        generator_cpu_seconds,
+        node_cpu_seconds,
+        save_latency_p50_ms: get_latency_ms(500),
+        save_latency_p99_ms: get_latency_ms(990),
+        save_latency_p999_ms: get_latency_ms(999),
+        save_latency_max_ms: get_latency_ms(1000),
+        // The tap that finished last waited least. Each difference uses one machine's clock.
+        report_delay_ms: find_minimum(|tap| tap.published_at_ms.saturating_sub(tap.saved_at_ms)),
+        stored_bytes_per_flow: taps.iter().map(|tap| tap.stored_bytes).sum::<u64>() as f64 / flows as f64,
+        max_node_memory_mib: nodes.iter().map(|node| node.peak_resident_bytes >> 20).max().unwrap_or(0),
+        max_tap_memory_mib: taps.iter().map(|tap| tap.usage.peak_resident_bytes >> 20).max().unwrap_or(0),
+        differences: truth.find_differences(str::from_utf8(&render_report(&reports[..], output::Format::Json)?)?)?,
+    })
+}
+
+impl fmt::Display for Summary {
+    fn fmt(&self, output: &mut fmt::Formatter) -> fmt::Result {
+        let Self { taps, nodes, wall_seconds, tap_cpu_seconds, generator_cpu_seconds, node_cpu_seconds, .. } = self;
+        let [flows, records] = [self.flows, self.records].map(|count| format_count(count.into()));
+        let [per_second, per_cpu_second, without_generator] =
+            [self.flows_per_second, self.flows_per_cpu_second, self.flows_per_cpu_second_without_generator]
+                .map(|rate| format_count(rate as i128));
+        let [p50, p99, p999, worst] =
+            [self.save_latency_p50_ms, self.save_latency_p99_ms, self.save_latency_p999_ms, self.save_latency_max_ms];
+        let (node_memory, tap_memory) = (self.max_node_memory_mib, self.max_tap_memory_mib);
+        writeln!(output, "Load          {flows} flows in {records} records, {taps} taps, {nodes} nodes")?;
+        writeln!(output, "Throughput    {per_second} flows/s for {wall_seconds:.1} s")?;
+        writeln!(
+            output,
+            "Efficiency    {per_cpu_second} flows per CPU-second, {without_generator} without the generator"
+        )?;
+        write!(output, "CPU           nodes {node_cpu_seconds:.1} s, taps {tap_cpu_seconds:.1} s, ")?;
+        writeln!(output, "of which the generator about {generator_cpu_seconds:.1} s")?;
+        writeln!(output, "Save latency  p50 {p50:.1} ms, p99 {p99:.1} ms, p99.9 {p999:.1} ms, worst {worst:.1} ms")?;
+        writeln!(output, "Report delay  {} ms after the last watermark", self.report_delay_ms)?;
+        writeln!(output, "Log           {:.1} bytes per flow and copy", self.stored_bytes_per_flow)?;
+        writeln!(output, "Peak memory   {node_memory} MiB in a node, {tap_memory} MiB in a tap")?;
+        write!(output, "Exactness     {} counters differ from the ground truth", self.differences.len())
+    }
+}

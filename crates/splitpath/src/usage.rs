@@ -1,0 +1,32 @@
+//! The CPU time and memory that a process has used.
+
+use anyhow::Result;
+use rustix::time::{ClockId, clock_gettime};
+use serde::{Deserialize, Serialize};
+use splitpath_runtime::{Access, Lane, Rpc};
+use std::time::Duration;
+
+/// Asks a node for its usage since its process started.
+#[derive(Serialize, Deserialize)]
+pub struct GetResourceUsage;
+
+impl Rpc for GetResourceUsage {
+    const METHOD: u16 = 590;
+    const LANE: Lane = Lane::Control;
+    const ACCESS: Access = Access::Read;
+    type Response = ResourceUsage;
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct ResourceUsage {
+    /// User and system time of all threads.
+    pub cpu_seconds: f64,
+    pub peak_resident_bytes: u64,
+}
+
+pub fn measure_usage() -> Result<ResourceUsage> {
+    Ok(ResourceUsage {
+        cpu_seconds: Duration::try_from(clock_gettime(ClockId::ProcessCPUTime))?.as_secs_f64(),
+        peak_resident_bytes: procfs::process::Process::myself()?.status()?.vmhwm.unwrap_or(0) << 10,
+    })
+}
