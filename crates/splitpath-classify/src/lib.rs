@@ -5,6 +5,7 @@
 
 mod attribute_index;
 mod classifier;
+mod default_rules;
 mod parser;
 mod range_index;
 mod regex_index;
@@ -13,6 +14,7 @@ mod suffix_index;
 
 pub use attribute_index::HalfMatch;
 pub use classifier::{Classifier, Features, MatchedFeatures, NameMatch};
+pub use default_rules::DEFAULT_RULES;
 pub use rule_set::{
     Class, ClassIndex, ONE_SIDED_CLASS, ONE_SIDED_LABEL, OTHER_CLASS, OTHER_LABEL, OVERLOAD_CLASS, OVERLOAD_LABEL,
     RuleError, RuleSet,

@@ -3,7 +3,7 @@
 use anyhow::{Context, Result};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use splitpath_classify::RuleSet;
+use splitpath_classify::{DEFAULT_RULES, RuleSet};
 use splitpath_control::state::streams::StreamsState;
 use splitpath_engine::EngineConfig;
 use splitpath_record::JoinSettings;
@@ -96,9 +96,9 @@ pub fn write_config(path: &Path, config: &impl Serialize) -> Result<()> {
     write_text(path, &toml::to_string(config)?)
 }
 
-/// Returns the text of a rules file, after checking it. Without `path`, no rule matches.
+/// Returns the text of a rules file, after checking it. Without `path`, returns the built-in rules.
 pub fn read_rules(path: Option<&Path>) -> Result<String> {
-    let Some(path) = path else { return Ok(String::new()) };
+    let Some(path) = path else { return Ok(DEFAULT_RULES.to_owned()) };
     let text = read_text(path)?;
     RuleSet::parse(&text).with_context(|| format!("invalid rules in {}", path.display()))?;
     Ok(text)

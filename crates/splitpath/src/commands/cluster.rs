@@ -29,7 +29,7 @@ enum Action {
         /// The first of 4 ports per node [default: any free ports]
         #[arg(long, value_name = "PORT")]
         base_port: Option<u16>,
-        /// The classification rules
+        /// The classification rules [default: the built-in rules]
         #[arg(long, value_name = "FILE")]
         rules: Option<PathBuf>,
     },

@@ -19,7 +19,7 @@ pub struct Arguments {
     /// The number of node processes
     #[arg(long, default_value_t = 3)]
     nodes: u16,
-    /// The classification rules
+    /// The classification rules [default: the built-in rules]
     #[arg(long, value_name = "FILE")]
     rules: Option<PathBuf>,
     /// Keeps the cluster's data here [default: a temporary directory]
