@@ -1,12 +1,10 @@
 //! Turns records into batches: cuts them at intervals, marks late ones, and groups them by slice.
 
-use crate::block::{BlockWriter, WriterCaches};
+use crate::block::WriterSet;
 use crate::time::SLICE_MS;
 use crate::{Batch, BatchHeader, Record, SavedPrefix, SourceProgress, SourceQuality};
 use std::collections::BTreeMap;
 
-/// The number of block writers whose allocations are kept between batches.
-const RETAINED_WRITER_COUNT: usize = 16;
 const RECENT_BLOCK_COUNT: usize = 256;
 const NO_BLOCK: (BlockKey, usize) = (BlockKey::MAX, 0);
 
@@ -23,9 +21,7 @@ pub struct BatchBuilder {
     writer_indexes: BTreeMap<BlockKey, usize>,
     /// A direct-mapped cache of `writer_indexes`.
     recent_blocks: Box<[(BlockKey, usize); RECENT_BLOCK_COUNT]>,
-    writers: Vec<BlockWriter>,
-    started_block_count: u64,
-    caches: WriterCaches,
+    writers: WriterSet,
 }
 
 impl BatchBuilder {
@@ -38,9 +34,7 @@ impl BatchBuilder {
             record_count: 0,
             writer_indexes: BTreeMap::new(),
             recent_blocks: Box::new([NO_BLOCK; _]),
-            writers: Vec::new(),
-            started_block_count: 0,
-            caches: WriterCaches::default(),
+            writers: WriterSet::new(),
         }
     }
 
@@ -74,38 +68,22 @@ impl BatchBuilder {
         let key = piece.start_ms / SLICE_MS * 2 + u64::from(piece.start_ms < self.watermark_ms);
         let (recent_key, recent_index) = self.recent_blocks[key as usize % RECENT_BLOCK_COUNT];
         let writer_index = if recent_key == key { recent_index } else { self.find_writer(key) };
-        self.writers[writer_index].push_record(piece, &mut self.caches);
+        self.writers.push_record(writer_index, piece);
         self.record_count += 1;
     }
 
     /// Returns the index of the writer for `key`, and starts its block if the batch has none.
     #[cold]
     fn find_writer(&mut self, key: BlockKey) -> usize {
-        let unused_index = self.writer_indexes.len();
-        let writer_index = *self.writer_indexes.entry(key).or_insert(unused_index);
-        if writer_index == unused_index {
-            if writer_index == self.writers.len() {
-                self.writers.push(BlockWriter::default());
-            }
-            self.started_block_count += 1;
-            self.writers[writer_index].start_block(self.started_block_count, key / 2 * SLICE_MS, key % 2 == 1);
-        }
+        let start_block = || self.writers.start_block(key / 2 * SLICE_MS, key % 2 == 1);
+        let writer_index = *self.writer_indexes.entry(key).or_insert_with(start_block);
         self.recent_blocks[key as usize % RECENT_BLOCK_COUNT] = (key, writer_index);
         writer_index
     }
 
     /// Returns the current batch, with its blocks in slice order, and begins the next. The watermark never decreases.
     pub fn finish(&mut self, progress: &SourceProgress) -> Batch {
-        const TYPICAL_RECORD_BYTES: usize = 32;
-        let mut payload = Vec::with_capacity(self.record_count * TYPICAL_RECORD_BYTES);
-        let blocks: Vec<_> = std::mem::take(&mut self.writer_indexes)
-            .into_values()
-            .map(|writer_index| self.writers[writer_index].write_block(&mut payload, &mut self.caches))
-            .collect();
-        if self.record_count > 0 {
-            self.caches.finish_batch();
-        }
-        self.writers.truncate(RETAINED_WRITER_COUNT);
+        let (blocks, payload) = self.writers.write_blocks(std::mem::take(&mut self.writer_indexes).into_values());
         self.recent_blocks.fill(NO_BLOCK);
         self.record_count = 0;
         self.watermark_ms = self.watermark_ms.max(progress.watermark_ms);

@@ -145,3 +145,25 @@ fn halves_are_paired_across_segments_and_kept_when_they_leave_the_window() {
         assert!(decoded == records);
     }
 }
+
+#[test]
+fn names_of_every_length_that_differ_in_one_byte_stay_distinct() {
+    let build_name = |length: usize, index: usize| (0..length).map(|offset| b'a' + u8::from(offset == index)).collect();
+    let names: Vec<Vec<u8>> =
+        (1..=255).flat_map(|length| (0..=length).map(move |index| build_name(length, index))).collect();
+    let records: Vec<_> = names
+        .iter()
+        .chain(names.iter().rev())
+        .zip(0..)
+        .map(|(server_name, byte_count)| Record { server_name, byte_count, ..Record::default() })
+        .collect();
+    let batch = build_batch(&mut BatchBuilder::new(0), &records, 0);
+    assert!(BlockReader::parse(&batch.payload).unwrap().server_names().len() < names.len() * 3 / 2);
+    let mut record_count = 0;
+    decode_block(&batch.payload, |record| {
+        assert_eq!(*record, records[record.byte_count as usize]);
+        record_count += 1;
+    })
+    .unwrap();
+    assert_eq!(record_count, records.len());
+}

@@ -2,9 +2,8 @@
 
 use crate::{DecodeResult, Decoder, InvalidRecord, MAX_UNIT_BYTES};
 use splitpath_record::time::{MAX_TIME_MS, MIN_TIME_MS};
-use splitpath_record::{Attributes, Endpoint, MAX_RECORD_DURATION_MS, Record};
+use splitpath_record::{Address, Attributes, Endpoint, MAX_RECORD_DURATION_MS, Record};
 use std::io::{self, Write};
-use std::net::IpAddr;
 
 pub(crate) const TRACE_MAGIC: &[u8] = b"\x89SPTRAC";
 const TRACE_VERSION: u8 = 1;
@@ -49,12 +48,16 @@ fn take_array<const LENGTH: usize>(input: &mut &[u8]) -> Option<[u8; LENGTH]> {
     input.split_off(..LENGTH)?.try_into().ok()
 }
 
+/// Returns the address bytes as a little-endian number, which stays in registers, and the port.
 #[inline(always)]
-fn take_endpoint<const ADDRESS_BYTES: usize>(input: &mut &[u8]) -> Option<Endpoint>
-where
-    IpAddr: From<[u8; ADDRESS_BYTES]>,
-{
-    Some(Endpoint { address: IpAddr::from(take_array(input)?).into(), port: u16::from_le_bytes(take_array(input)?) })
+fn take_endpoint(input: &mut &[u8], is_ipv6: bool) -> Option<(u128, u16)> {
+    const IPV4_MAPPED_PREFIX: u128 = 0xffff << 80;
+    let address = if is_ipv6 {
+        u128::from_le_bytes(take_array(input)?)
+    } else {
+        u128::from(u32::from_le_bytes(take_array(input)?)) << 96 | IPV4_MAPPED_PREFIX
+    };
+    Some((address, u16::from_le_bytes(take_array(input)?)))
 }
 
 /// Emits the record at the front of `payload` and returns its length, unless it is truncated or out of range.
@@ -67,8 +70,8 @@ fn decode_trace_record(payload: &[u8], emit_record: &mut dyn FnMut(&Record)) -> 
     let attributes = Attributes::from_packed(take_array(input)?, &[], &[]);
     let [app_protocol_length, server_name_length, content_type_length] = take_array(input)?;
     let (source, destination) = match layout & HAS_IPV6 {
-        0 => (take_endpoint::<4>(input)?, take_endpoint::<4>(input)?),
-        _ => (take_endpoint::<16>(input)?, take_endpoint::<16>(input)?),
+        0 => (take_endpoint(input, false)?, take_endpoint(input, false)?),
+        _ => (take_endpoint(input, true)?, take_endpoint(input, true)?),
     };
     let (byte_count, packet_count) = match layout & HAS_WIDE_COUNTERS {
         0 => (u32::from_le_bytes(take_array(input)?).into(), u32::from_le_bytes(take_array(input)?).into()),
@@ -86,8 +89,8 @@ fn decode_trace_record(payload: &[u8], emit_record: &mut dyn FnMut(&Record)) -> 
         start_ms,
         end_ms,
         protocol: attributes.protocol,
-        source,
-        destination,
+        source: Endpoint { address: Address(source.0.to_le_bytes()), port: source.1 },
+        destination: Endpoint { address: Address(destination.0.to_le_bytes()), port: destination.1 },
         byte_count,
         packet_count,
         direction: attributes.direction,

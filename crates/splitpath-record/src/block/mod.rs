@@ -8,14 +8,16 @@ mod column;
 mod dictionary;
 mod layout;
 mod mantissa;
+mod names;
 mod pairing;
 mod reader;
 mod segment_reader;
 mod segment_writer;
 mod writer;
+mod writer_set;
 
 pub use reader::{BlockError, BlockReader, decode_block};
-pub(crate) use writer::{BlockWriter, WriterCaches};
+pub(crate) use writer_set::WriterSet;
 
 use crate::{Direction, Endpoint, Record, Role};
 

@@ -14,6 +14,14 @@ const COVERED_PAIR_PERCENT: u64 = 98;
 /// One batch in this many uses the largest window, to measure the distance between halves.
 const MEASUREMENT_PERIOD: u64 = 64;
 
+/// Returns a hash that is equal for the two directions of a connection.
+#[inline(always)]
+pub(super) fn hash_key(record: &Record) -> u64 {
+    let [source, destination] = [&record.source, &record.destination]
+        .map(|endpoint| u128::from_be_bytes(endpoint.address.0) as u64 ^ u64::from(endpoint.port) << 32);
+    source.wrapping_add(destination).wrapping_mul(HASH_MULTIPLIER)
+}
+
 /// A direct-mapped table of the latest entry for each key hash. A collision only leaves two halves unpaired.
 ///
 /// The window and the table are as small as the measured distances allow, so that they stay in the CPU cache.
@@ -40,16 +48,32 @@ impl Default for PairingTable {
 }
 
 impl PairingTable {
-    /// Stores `entry_index` for the key of `record`, and returns the index stored before. The caller must check that
-    /// the result is in range and that its entry has the same key.
+    /// Returns the slot index and the hash tag for `key_hash`.
     #[inline(always)]
-    pub fn replace_entry(&mut self, record: &Record, entry_index: usize) -> usize {
-        let [source, destination] = [&record.source, &record.destination]
-            .map(|endpoint| u128::from_be_bytes(endpoint.address.0) as u64 ^ u64::from(endpoint.port) << 32);
-        let hash = source.wrapping_add(destination).wrapping_mul(HASH_MULTIPLIER);
-        let hash_tag = (hash >> 14) as u32 & !ENTRY_INDEX_MASK;
-        let slot = &mut self.slots[(hash >> (64 - MAX_SLOT_COUNT_LOG2)) as usize & self.slot_mask];
-        (std::mem::replace(slot, hash_tag | entry_index as u32 & ENTRY_INDEX_MASK) ^ hash_tag) as usize
+    fn locate_key(&self, key_hash: u64) -> (usize, u32) {
+        (
+            (key_hash >> (64 - MAX_SLOT_COUNT_LOG2)) as usize & self.slot_mask,
+            (key_hash >> 14) as u32 & !ENTRY_INDEX_MASK,
+        )
+    }
+
+    /// Returns the latest entry index stored for `key_hash`. The caller must check that it is in range and that its
+    /// entry has the same key.
+    #[inline(always)]
+    pub fn get_candidate(&self, key_hash: u64) -> usize {
+        let (slot_index, hash_tag) = self.locate_key(key_hash);
+        (self.slots[slot_index] ^ hash_tag) as usize
+    }
+
+    #[inline(always)]
+    pub fn insert_entry(&mut self, key_hash: u64, entry_index: usize) {
+        let (slot_index, hash_tag) = self.locate_key(key_hash);
+        self.slots[slot_index] = hash_tag | entry_index as u32 & ENTRY_INDEX_MASK;
+    }
+
+    /// Returns whether the entries of the window exceed about half of a 1 MiB L2 cache.
+    pub fn is_window_large(&self) -> bool {
+        self.window_entry_count >= 4096
     }
 
     /// Counts a pair whose first half was added `distance` entries ago.

@@ -82,7 +82,7 @@ impl<'a> BlockReader<'a> {
         &self.attributes
     }
 
-    /// Returns the block's distinct server names. Index 0 is the empty name.
+    /// Returns the block's server names, which rarely repeat. Index 0 is the empty name.
     #[inline]
     pub fn server_names(&self) -> &[&'a [u8]] {
         &self.server_names

@@ -18,41 +18,57 @@ pub(super) struct PendingRecord {
     pub packet_count: u64,
 }
 
-/// An entry that may still get its second record.
-pub(super) struct PendingEntry {
-    /// The first record's source and destination.
+/// The flow key of a record, as its source and destination, and its direction.
+#[derive(Clone, Copy, Default)]
+#[repr(align(8))]
+pub(super) struct PendingKey {
     addresses: [Address; 2],
     ports: [u16; 2],
-    protocol: u8,
+    pub protocol: u8,
     direction: Direction,
-    is_pair: bool,
-    records: [PendingRecord; 2],
 }
 
-impl PendingEntry {
+impl PendingKey {
     #[inline(always)]
-    pub fn new(record: &Record, pending: PendingRecord) -> Self {
+    pub fn new(record: &Record) -> Self {
         Self {
             addresses: [record.source.address, record.destination.address],
             ports: [record.source.port, record.destination.port],
             protocol: record.protocol,
             direction: record.direction,
-            is_pair: false,
-            records: [pending, PendingRecord::default()],
         }
     }
 
-    /// Adds `pending` and returns true if `record` is the missing half of this entry.
     #[inline(always)]
-    pub fn try_pair(&mut self, record: &Record, pending: PendingRecord) -> bool {
-        let is_match = !self.is_pair
-            && self.addresses[0] == record.destination.address
-            && self.addresses[1] == record.source.address
-            && self.ports == [record.destination.port, record.source.port]
-            && self.protocol == record.protocol
-            && (self.ports[0] != self.ports[1] || self.addresses[0] != self.addresses[1]);
+    fn is_reverse_of(&self, other: &Self) -> bool {
+        self.addresses[0] == other.addresses[1]
+            && self.addresses[1] == other.addresses[0]
+            && self.ports == [other.ports[1], other.ports[0]]
+            && self.protocol == other.protocol
+            && (self.ports[0] != self.ports[1] || self.addresses[0] != self.addresses[1])
+    }
+}
+
+/// An entry that may still get its second record.
+pub(super) struct PendingEntry {
+    /// That of the first record.
+    pub key: PendingKey,
+    pub is_pair: bool,
+    records: [PendingRecord; 2],
+}
+
+impl PendingEntry {
+    #[inline(always)]
+    pub fn new(key: &PendingKey, record: &PendingRecord) -> Self {
+        Self { key: *key, is_pair: false, records: [*record, PendingRecord::default()] }
+    }
+
+    /// Adds `record` and returns true if it is the missing half of this entry.
+    #[inline(always)]
+    pub fn try_pair(&mut self, key: &PendingKey, record: &PendingRecord) -> bool {
+        let is_match = !self.is_pair && self.key.is_reverse_of(key);
         if is_match {
-            (self.records[1], self.is_pair) = (pending, true);
+            (self.records[1], self.is_pair) = (*record, true);
         }
         is_match
     }
@@ -121,7 +137,7 @@ fn is_ordered_by_end(entries: &[PendingEntry]) -> bool {
 
 #[inline(always)]
 fn write_key(entry: &PendingEntry, columns: &mut Columns, counts: &mut ColumnCounts) {
-    let ([source, destination], [source_port, destination_port]) = (&entry.addresses, entry.ports);
+    let ([source, destination], [source_port, destination_port]) = (&entry.key.addresses, entry.key.ports);
     let is_sender_second = if source_port == destination_port {
         source.as_octets() > destination.as_octets()
     } else {
@@ -129,7 +145,7 @@ fn write_key(entry: &PendingEntry, columns: &mut Columns, counts: &mut ColumnCou
     };
     // Without a direction, the endpoint with the higher port is taken as the inside one.
     let is_inside_second =
-        (entry.direction == Direction::Unknown) | ((entry.direction == Direction::Out) == is_sender_second);
+        (entry.key.direction == Direction::Unknown) | ((entry.key.direction == Direction::Out) == is_sender_second);
     let is_ipv4 = source.is_ipv4() & destination.is_ipv4();
     let low_port = source_port.min(destination_port);
     let port_code: u32 = (0..).zip(COMMON_PORTS).map(|(code, port)| code * u32::from(port == low_port)).sum();
@@ -144,7 +160,7 @@ fn write_key(entry: &PendingEntry, columns: &mut Columns, counts: &mut ColumnCou
 
     let inside_index = usize::from(is_sender_second != is_inside_second);
     let get_word = |order: usize, word_index: usize| {
-        u32::from_be_bytes(entry.addresses[inside_index ^ order].0.as_chunks().0[word_index])
+        u32::from_be_bytes(entry.key.addresses[inside_index ^ order].0.as_chunks().0[word_index])
     };
     if is_ipv4 {
         for (order, column) in columns.ipv4_addresses.iter_mut().enumerate() {

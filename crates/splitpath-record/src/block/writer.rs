@@ -4,8 +4,9 @@ use super::Attributes;
 use super::dictionary::Dictionary;
 use super::layout::{BlockHeader, FORMAT_VERSION, SEGMENT_ENTRY_COUNT};
 use super::mantissa::PADDING_BYTES;
+use super::names::{NameDictionary, NameTable};
 use super::pairing::{HASH_MULTIPLIER, PairingTable};
-use super::segment_writer::{PendingEntry, PendingRecord, SegmentWriter};
+use super::segment_writer::{PendingEntry, PendingKey, PendingRecord, SegmentWriter};
 use crate::{BlockInfo, Record, TapCounters};
 use std::hint::select_unpredictable;
 
@@ -13,8 +14,9 @@ const MAX_SPARE_SEGMENT_COUNT: usize = 128;
 const ATTRIBUTES_SLOT_BITS: u32 = 10;
 
 /// Direct-mapped caches and scratch space shared by the blocks of a batch. A collision costs only size or time.
-pub(crate) struct WriterCaches {
-    pairing: PairingTable,
+pub(super) struct WriterCaches {
+    pub pairing: PairingTable,
+    pub names: NameTable,
     attributes: Box<[CachedAttributes; 1 << ATTRIBUTES_SLOT_BITS]>,
     segment_writer: SegmentWriter,
     /// Empty segment buffers. The last one was used most recently, so it is likely in the CPU cache.
@@ -33,6 +35,7 @@ impl Default for WriterCaches {
     fn default() -> Self {
         Self {
             pairing: PairingTable::default(),
+            names: NameTable::default(),
             attributes: Box::new([CachedAttributes::default(); _]),
             segment_writer: SegmentWriter::default(),
             spare_segments: Vec::new(),
@@ -40,17 +43,10 @@ impl Default for WriterCaches {
     }
 }
 
-impl WriterCaches {
-    /// Called after the blocks of a batch with records are written.
-    pub fn finish_batch(&mut self) {
-        self.pairing.finish_batch();
-    }
-}
-
 /// Accumulates one block. Its allocations are reused after `start_block`.
 #[derive(Default)]
-pub(crate) struct BlockWriter {
-    block_id: u64,
+pub(super) struct BlockWriter {
+    pub block_id: u64,
     info: BlockInfo,
     entry_count: usize,
     packed_entry_count: usize,
@@ -59,7 +55,7 @@ pub(crate) struct BlockWriter {
     pending_segments: Vec<Vec<PendingEntry>>,
     terms: Dictionary,
     attributes: Dictionary,
-    server_names: Dictionary,
+    pub server_names: NameDictionary,
 }
 
 impl BlockWriter {
@@ -74,35 +70,45 @@ impl BlockWriter {
         self.server_names.clear();
     }
 
-    /// Adds a record that starts in this block's slice and crosses no interval boundary.
-    #[inline]
-    pub fn push_record(&mut self, record: &Record, caches: &mut WriterCaches) {
+    /// Counts a record of this block, and returns its stored form, still without the server name.
+    #[inline(always)]
+    pub fn count_record(&mut self, record: &Record, caches: &mut WriterCaches) -> PendingRecord {
         self.info.record_count += 1;
         if record.is_estimate {
             self.info.estimated_bytes += u128::from(record.byte_count);
         }
         self.info.counters += TapCounters { bytes: record.byte_count.into(), packets: record.packet_count.into() };
 
-        let candidate_index = caches.pairing.replace_entry(record, self.entry_count);
-        let pending = PendingRecord {
+        PendingRecord {
             attributes_index: self.find_attributes(record, caches),
-            server_name_index: match record.server_name {
-                [] => 0,
-                name => self.server_names.intern_value(name) + 1,
-            },
+            server_name_index: 0,
             start_offset_ms: (record.start_ms - self.info.slice_start_ms) as u32,
             duration_ms: (record.end_ms - record.start_ms) as u32,
             byte_count: record.byte_count,
             packet_count: record.packet_count,
-        };
-        if self.get_pending_entry(candidate_index).is_some_and(|entry| entry.try_pair(record, pending)) {
+        }
+    }
+
+    /// Adds `record` to the entry of its other half, or to a new entry.
+    #[inline(always)]
+    pub fn add_record(&mut self, key: &PendingKey, key_hash: u64, record: &PendingRecord, caches: &mut WriterCaches) {
+        let candidate_index = caches.pairing.get_candidate(key_hash);
+        if self.get_pending_entry(candidate_index).is_some_and(|entry| entry.try_pair(key, record)) {
             return caches.pairing.count_pair(self.entry_count - candidate_index);
         }
         if self.entry_count.is_multiple_of(SEGMENT_ENTRY_COUNT) {
             self.start_segment(caches);
         }
-        self.pending_segments.last_mut().expect("a segment was started").push(PendingEntry::new(record, pending));
+        self.pending_segments.last_mut().expect("a segment was started").push(PendingEntry::new(key, record));
+        caches.pairing.insert_entry(key_hash, self.entry_count);
         self.entry_count += 1;
+    }
+
+    /// Loads the pending entry at `entry_index`, or without a branch the last one. The result is arbitrary.
+    #[inline(always)]
+    pub fn preload_entry(&mut self, entry_index: usize) -> u8 {
+        let entry_index = entry_index.max(self.packed_entry_count).min(self.entry_count.wrapping_sub(1));
+        self.get_pending_entry(entry_index).map_or(0, |entry| entry.key.protocol ^ u8::from(entry.is_pair))
     }
 
     #[inline(always)]
@@ -161,18 +167,30 @@ impl BlockWriter {
             .intern_value([[protocol, tcp_flags, enumerations, 0], app_protocol, content_type].as_flattened())
     }
 
-    /// Appends the encoded block to `output`.
-    pub fn write_block(&mut self, output: &mut Vec<u8>, caches: &mut WriterCaches) -> BlockInfo {
+    /// Packs the remaining entries, and returns an upper bound of the block's length.
+    pub fn close_block(&mut self, caches: &mut WriterCaches) -> usize {
+        const MAX_HEADER_BYTES: usize = 36;
         self.pack_segments(0, caches);
+        MAX_HEADER_BYTES + self.list_sections().iter().map(|section| section.len()).sum::<usize>()
+    }
+
+    fn list_sections(&self) -> [&[u8]; 5] {
+        [
+            self.terms.as_bytes(),
+            self.attributes.as_bytes(),
+            self.server_names.as_bytes(),
+            &self.packed_segments,
+            &[0; PADDING_BYTES],
+        ]
+    }
+
+    /// Appends the closed block to `output`.
+    pub fn write_block(&self, output: &mut Vec<u8>) -> BlockInfo {
         let block_offset = output.len();
         let header = self.build_header();
         output.push(FORMAT_VERSION);
         postcard::to_extend(&header, output).expect("a Vec accepts any header");
-        for dictionary in [&self.terms, &self.attributes, &self.server_names] {
-            output.extend_from_slice(dictionary.as_bytes());
-        }
-        output.extend_from_slice(&self.packed_segments);
-        output.extend_from_slice(&[0; PADDING_BYTES]);
+        self.list_sections().into_iter().for_each(|section| output.extend_from_slice(section));
         let block = &output[block_offset..];
         BlockInfo { length: block.len() as u32, checksum: crc32fast::hash(block), ..self.info }
     }
@@ -184,7 +202,7 @@ impl BlockWriter {
             record_count: self.info.record_count,
             attributes_count: self.attributes.value_count(),
             term_count: self.terms.value_count(),
-            server_name_count: self.server_names.value_count(),
+            server_name_count: self.server_names.name_count(),
         }
     }
 }
