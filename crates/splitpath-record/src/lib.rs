@@ -4,6 +4,7 @@ mod batch;
 mod block;
 mod builder;
 mod identifiers;
+mod links;
 mod partition;
 mod record;
 mod sequence_set;
@@ -15,6 +16,7 @@ pub use batch::{Batch, BatchHeader, BlockInfo, SavedPrefix, TapCounters};
 pub use block::{Attributes, BlockEntry, BlockError, BlockReader, BlockRecord, decode_block};
 pub use builder::BatchBuilder;
 pub use identifiers::{BlobRef, Digest, NodeId, StreamId, TapId};
+pub use links::LinkSettings;
 pub use partition::{PARTITION_COUNT, PartitionSet};
 pub use record::{
     Address, Direction, Endpoint, MAX_RECORD_DURATION_MS, MAX_SERVER_NAME_BYTES, Record, Role, protocol, tcp_flags,

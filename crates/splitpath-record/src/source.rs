@@ -37,7 +37,7 @@ pub struct SourceProgress {
 }
 
 /// Counters of input that a tap could not count exactly.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct SourceQuality {
     pub rejected_records: u64,
     /// The `bytes` values of the rejected records, where readable.

@@ -20,6 +20,10 @@ impl Interval {
         u64::from(self.0) * INTERVAL_MS
     }
 
+    pub(crate) fn get_index_in_hour(self) -> usize {
+        (self.start_ms() % HOUR_MS / INTERVAL_MS) as usize
+    }
+
     pub fn hour_start_ms(self) -> u64 {
         align_down(self.start_ms(), HOUR_MS)
     }

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 /// Bytes, packets and flows, or a signed change of them.
 ///
 /// A record holds less than 2^63 bytes, so 128 bits cannot overflow before 2^64 records are summed.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct Counters {
     pub bytes: i128,
     pub packets: i128,

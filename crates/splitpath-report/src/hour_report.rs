@@ -4,14 +4,14 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use splitpath_record::SourceQuality;
-use splitpath_record::time::format_time;
+use utoipa::ToSchema;
 
 use crate::cell::CellTable;
 use crate::version::TapNames;
-use crate::{BatchRange, Counters, FlowOutcome, HourContent, VersionHeader};
+use crate::{BatchRange, Counters, FlowOutcome, HourContent, VersionHeader, VersionInfo};
 
 /// One version of one hour.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct HourReport {
     /// Start of the hour, RFC 3339 in UTC.
     pub hour: String,
@@ -38,7 +38,7 @@ pub struct HourReport {
 }
 
 /// The traffic of one label.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct LabelRow {
     pub label: String,
     pub bytes: i128,
@@ -47,7 +47,7 @@ pub struct LabelRow {
 }
 
 /// One tap's own counters, beside what the rows hold for that tap.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct TapRow {
     pub tap: String,
     /// Counted by the tap.
@@ -63,7 +63,7 @@ pub struct TapRow {
 }
 
 /// Bytes by what the join did with their flows.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct OutcomeBytes {
     /// Both halves were seen.
     pub matched_bytes: i128,
@@ -88,8 +88,18 @@ impl OutcomeBytes {
     }
 }
 
+impl std::ops::AddAssign for OutcomeBytes {
+    fn add_assign(&mut self, other: Self) {
+        self.matched_bytes += other.matched_bytes;
+        self.split_bytes += other.split_bytes;
+        self.one_sided_bytes += other.one_sided_bytes;
+        self.bypassed_bytes += other.bypassed_bytes;
+        self.shed_bytes += other.shed_bytes;
+    }
+}
+
 /// The batches of one stream that a version covers.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct CoveredBatches {
     pub tap: String,
     /// Each start of a tap opens a stream with a higher number.
@@ -152,21 +162,23 @@ impl HourReport {
             start_sequence: range.sequences.start,
             end_sequence: range.sequences.end,
         };
+        let VersionInfo { hour, version, reason, published_at, digest, previous_digest, rules_digests, notes, .. } =
+            VersionInfo::new(header, 0);
         Self {
-            hour: format_time(header.hour_start_ms),
-            version: header.version,
+            hour,
+            version,
             total_bytes: total.bytes,
             total_packets: total.packets,
             total_flows: total.flows,
             rows: summary.rows.into_iter().map(create_row).collect(),
             taps: summary.taps,
-            is_estimate: header.source_quality.estimated_bytes > 0,
-            notes: header.notes.clone(),
-            reason: header.reason.clone(),
-            published_at: header.published_at_ms.map(format_time),
-            digest: header.compute_digest().to_string(),
-            previous_digest: header.previous_digest.map(|digest| digest.to_string()),
-            rules_digests: header.rules_digests.iter().map(ToString::to_string).collect(),
+            is_estimate: header.is_estimate(),
+            notes,
+            reason,
+            published_at,
+            digest,
+            previous_digest,
+            rules_digests,
             batches: summary.batches.into_iter().map(describe_batches).collect(),
         }
     }

@@ -1,14 +1,17 @@
 //! Exact totals, report versions and their output formats. This crate has no I/O and reads no clock.
 //!
 //! Owners produce [`Totals`]. The totals of a closed hour and the taps' own counters form an [`HourContent`], which is
-//! checked and then encoded as an immutable [`ReportVersion`]. Readers get an [`HourReport`].
+//! checked and then encoded as an immutable [`ReportVersion`]. Readers get an [`HourReport`], or a report over a
+//! [`range`] of hours.
 
 mod cell;
 mod codec;
 mod content;
 mod counters;
+mod history;
 mod hour_report;
 pub mod output;
+pub mod range;
 mod rollup;
 pub mod testing;
 mod totals;
@@ -18,6 +21,7 @@ pub use cell::{CellKey, ClassId, ClassName, FlowOutcome, Interval, OutcomeKey};
 pub use codec::{DecodeError, decode_versioned, encode_versioned};
 pub use content::{BatchRange, CheckError, HourContent};
 pub use counters::Counters;
+pub use history::{Change, HourDiff, VersionInfo};
 pub use hour_report::{CoveredBatches, HourReport, LabelRow, OutcomeBytes, TapRow};
 pub use rollup::{ClassDetail, Dimensions};
 pub use totals::Totals;

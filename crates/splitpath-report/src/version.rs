@@ -62,6 +62,11 @@ impl VersionHeader {
         Digest::from_content(&encode_versioned(self))
     }
 
+    /// Whether some bytes were scaled up from a sampled source.
+    pub fn is_estimate(&self) -> bool {
+        self.source_quality.estimated_bytes > 0
+    }
+
     pub fn get_body_length(&self) -> u64 {
         self.sections.iter().map(|section| section.length).sum()
     }

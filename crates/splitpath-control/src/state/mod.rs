@@ -2,6 +2,7 @@
 
 pub mod archive;
 pub mod credentials;
+pub mod links;
 pub mod membership;
 pub mod processing;
 pub mod settings;
@@ -23,6 +24,7 @@ pub struct ClusterState {
     pub processing: processing::ProcessingState,
     pub archive: archive::ArchiveState,
     pub credentials: credentials::CredentialsState,
+    pub links: links::LinksState,
 }
 
 /// A change of the [`ClusterState`]. Proposals are retried, so a command can be applied again at any later time.
@@ -34,6 +36,7 @@ pub enum Command {
     Processing(processing::ProcessingCommand),
     Archive(archive::ArchiveCommand),
     Credentials(credentials::CredentialsCommand),
+    SetLinks(splitpath_record::LinkSettings),
 }
 
 /// The reason why the state machine refused a command.
@@ -58,6 +61,7 @@ impl ClusterState {
             Command::Processing(command) => processing::apply(self, command),
             Command::Archive(command) => archive::apply(self, command),
             Command::Credentials(command) => credentials::apply(self, command),
+            Command::SetLinks(settings) => links::apply(self, settings),
         }?;
         self.version += 1;
         Ok(())

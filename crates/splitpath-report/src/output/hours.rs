@@ -4,22 +4,30 @@ use std::cmp::Reverse;
 
 use splitpath_record::SourceQuality;
 
-use super::sheet::escape_control_characters;
-use super::{Report, Sheet, Value, compute_percent, format_bytes, format_count};
+use super::{Report, Sheet, Value, compute_percent, format_count, format_line, format_total};
 use crate::{HourReport, LabelRow, OutcomeBytes, TapRow};
 
 const HEADLINE_LABEL_COUNT: usize = 4;
 const LABEL_COLUMNS: [&str; 5] = ["label", "share_percent", "bytes", "packets", "flows"];
-const OUTCOME_COLUMNS: [&str; 5] =
+pub(super) const OUTCOME_COLUMNS: [&str; 5] =
     ["matched_percent", "split_percent", "one_sided_percent", "bypassed_percent", "shed_percent"];
 
 impl Report for [HourReport] {
     fn to_sheets(&self) -> Vec<Sheet> {
-        let rows = self.iter().flat_map(|report| {
+        let (mut label_rows, mut tap_rows) = (Vec::new(), Vec::new());
+        for report in self {
             let prefix = [Value::from(&report.hour), Value::Count(report.version.into())];
-            report.rows.iter().map(move |row| [&prefix[..], &list_label_values(row, report.total_bytes)].concat())
-        });
-        vec![Sheet::new("Labels", &[&["hour", "version"], &LABEL_COLUMNS[..]].concat(), rows)]
+            let suffix = [Value::from(report.is_estimate.to_string())];
+            let complete_row = |values: Vec<Value>| [&prefix[..], &values, &suffix].concat();
+            label_rows
+                .extend(report.rows.iter().map(|row| list_label_values(row, report.total_bytes)).map(complete_row));
+            tap_rows.extend(report.taps.iter().map(list_tap_values).map(complete_row));
+        }
+        let complete_columns = |columns: &[&'static str]| [&["hour", "version"], columns, &["is_estimate"]].concat();
+        vec![
+            Sheet::new("Labels", &complete_columns(&LABEL_COLUMNS), label_rows),
+            Sheet::new("Taps", &complete_columns(&list_tap_columns()), tap_rows),
+        ]
     }
 
     fn to_text(&self) -> String {
@@ -38,15 +46,11 @@ fn format_hour(report: &HourReport) -> String {
         text += &format_line(&format_headline(&rows, report.total_bytes));
         let label_rows = rows.iter().map(|row| list_label_values(row, report.total_bytes));
         text += &Sheet::new("Labels", &LABEL_COLUMNS, label_rows).to_text();
-        let tap_columns = [&["tap", "bytes", "packets"], &OUTCOME_COLUMNS[..]].concat();
-        text += &Sheet::new("Taps", &tap_columns, report.taps.iter().map(list_tap_values)).to_text();
+        text += &Sheet::new("Taps", &list_tap_columns(), report.taps.iter().map(list_tap_values)).to_text();
     }
     text += &format!(
-        "Total: {} bytes ({}), {} packets, {} flows. The taps counted {} bytes.\n",
-        format_count(report.total_bytes),
-        format_bytes(report.total_bytes),
-        format_count(report.total_packets),
-        format_count(report.total_flows),
+        "{} The taps counted {} bytes.\n",
+        format_total(report.total_bytes, report.total_packets, report.total_flows),
         format_count(report.taps.iter().map(|tap| tap.bytes).sum()),
     );
     for tap in &report.taps {
@@ -72,12 +76,16 @@ fn list_label_values(row: &LabelRow, total_bytes: i128) -> Vec<Value> {
     vec![Value::from(&row.label), share, Value::Bytes(row.bytes), Value::Count(row.packets), Value::Count(row.flows)]
 }
 
+fn list_tap_columns() -> Vec<&'static str> {
+    [&["tap", "bytes", "packets"], &OUTCOME_COLUMNS[..]].concat()
+}
+
 fn list_tap_values(tap: &TapRow) -> Vec<Value> {
     let counters = [Value::from(&tap.tap), Value::Bytes(tap.bytes), Value::Count(tap.packets)];
     [&counters[..], &list_outcome_values(&tap.outcomes, tap.bytes)].concat()
 }
 
-fn list_outcome_values(outcomes: &OutcomeBytes, total_bytes: i128) -> [Value; 5] {
+pub(super) fn list_outcome_values(outcomes: &OutcomeBytes, total_bytes: i128) -> [Value; 5] {
     let OutcomeBytes { matched_bytes, split_bytes, one_sided_bytes, bypassed_bytes, shed_bytes } = *outcomes;
     [matched_bytes, split_bytes, one_sided_bytes, bypassed_bytes, shed_bytes]
         .map(|bytes| Value::Percent(compute_percent(bytes, total_bytes)))
@@ -92,7 +100,6 @@ pub fn describe_source_quality(quality: &SourceQuality) -> Option<String> {
         (quality.sequence_gaps.into(), "sequence gaps"),
         (quality.undecodable_sets.into(), "undecodable sets"),
         (quality.socket_drops.into(), "socket drops"),
-        (quality.clock_steps.into(), "clock steps"),
     ];
     let describe_counter = |(count, name): &(u128, &str)| format!("{} {name}", format_count(count.cast_signed()));
     let parts: Vec<_> = counters.iter().filter(|(count, _)| *count > 0).map(describe_counter).collect();
@@ -101,8 +108,4 @@ pub fn describe_source_quality(quality: &SourceQuality) -> Option<String> {
 
 fn format_notes(notes: &[String]) -> String {
     notes.iter().map(|note| format_line(&format!("Note: {note}"))).collect()
-}
-
-fn format_line(text: &str) -> String {
-    escape_control_characters(text) + "\n"
 }

@@ -1,14 +1,21 @@
-//! Renders reports as text, JSON or CSV. The command line and the HTTP API both use [`render_report`].
+//! Renders reports as text, JSON, CSV or xlsx. The command line and the HTTP API both use [`render_report`].
 
+mod coverage;
+mod history;
 mod hours;
 mod sheet;
+mod statement;
+mod traffic;
 mod units;
+mod xlsx;
 
 use serde::{Deserialize, Serialize};
 
+use crate::range::Coverage;
+
 pub use hours::describe_source_quality;
 pub use sheet::{Sheet, Value};
-pub use units::{compute_percent, format_bytes, format_count};
+pub use units::{compute_percent, format_bytes, format_count, format_rate};
 
 /// An output format.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum, Serialize, Deserialize)]
@@ -21,6 +28,8 @@ pub enum Format {
     Json,
     /// The main table, with exact integers.
     Csv,
+    /// An Excel workbook with every table.
+    Xlsx,
 }
 
 /// A result that can be rendered in every [`Format`].
@@ -30,6 +39,11 @@ pub trait Report: Serialize {
 
     /// Text for a terminal.
     fn to_text(&self) -> String;
+
+    /// The versions behind a report over a range.
+    fn get_coverage(&self) -> Option<&Coverage> {
+        None
+    }
 }
 
 /// Renders `report` in `format`.
@@ -37,6 +51,25 @@ pub fn render_report(report: &(impl Report + ?Sized), format: Format) -> std::io
     Ok(match format {
         Format::Table => report.to_text().into_bytes(),
         Format::Json => (serde_json::to_string_pretty(report)? + "\n").into_bytes(),
-        Format::Csv => report.to_sheets()[0].to_csv()?,
+        Format::Csv => {
+            let mut sheet = report.to_sheets().swap_remove(0);
+            sheet.append_constants(report.get_coverage().into_iter().flat_map(Coverage::list_provenance));
+            sheet.to_csv()?
+        }
+        Format::Xlsx => xlsx::write_workbook(&report.to_sheets()).map_err(std::io::Error::other)?,
     })
+}
+
+/// The serialized name of a unit variant.
+pub(crate) fn format_variant(variant: &impl Serialize) -> String {
+    serde_plain::to_string(variant).expect("a unit variant serializes as its name")
+}
+
+fn format_line(text: &str) -> String {
+    sheet::escape_control_characters(text) + "\n"
+}
+
+fn format_total(bytes: i128, packets: i128, flows: i128) -> String {
+    let [exact_bytes, packets, flows] = [bytes, packets, flows].map(format_count);
+    format!("Total: {exact_bytes} bytes ({}), {packets} packets, {flows} flows.", format_bytes(bytes))
 }

@@ -2,14 +2,17 @@
 
 use comfy_table::{Cell, CellAlignment, Table, presets};
 
-use super::units::{format_bytes, format_count};
+use super::units::{format_bytes, format_count, format_rate};
 
 /// One cell of a [`Sheet`].
 #[derive(Clone, Debug, PartialEq)]
 pub enum Value {
+    Empty,
     Text(String),
     Count(i128),
     Bytes(i128),
+    /// Bits per second.
+    Rate(i128),
     Percent(f64),
 }
 
@@ -20,9 +23,18 @@ impl<T: Into<String>> From<T> for Value {
 }
 
 impl Value {
+    pub(super) fn get_integer(&self) -> Option<i128> {
+        match self {
+            Self::Count(integer) | Self::Bytes(integer) | Self::Rate(integer) => Some(*integer),
+            Self::Empty | Self::Text(_) | Self::Percent(_) => None,
+        }
+    }
+
     fn to_terminal_cell(&self) -> Cell {
         let number = match self {
             Self::Text(text) => return Cell::new(escape_control_characters(text)),
+            Self::Empty => String::new(),
+            Self::Rate(rate) => format_rate(*rate),
             Self::Count(count) => format_count(*count),
             Self::Bytes(bytes) => format_bytes(*bytes),
             Self::Percent(percent) => format!("{percent:.1}%"),
@@ -35,7 +47,8 @@ impl Value {
             // A spreadsheet evaluates a field that starts with one of these, unless an apostrophe precedes it.
             Self::Text(text) if text.trim_start().starts_with(['=', '+', '-', '@']) => format!("'{text}"),
             Self::Text(text) => text.clone(),
-            Self::Count(integer) | Self::Bytes(integer) => integer.to_string(),
+            Self::Empty => String::new(),
+            Self::Count(integer) | Self::Bytes(integer) | Self::Rate(integer) => integer.to_string(),
             Self::Percent(percent) => format!("{percent:.3}"),
         }
     }
@@ -46,20 +59,36 @@ impl Value {
 pub struct Sheet {
     pub name: &'static str,
     /// In snake case.
-    pub columns: Vec<&'static str>,
+    pub columns: Vec<String>,
     pub rows: Vec<Vec<Value>>,
 }
 
 impl Sheet {
-    pub fn new(name: &'static str, columns: &[&'static str], rows: impl IntoIterator<Item = Vec<Value>>) -> Self {
-        Self { name, columns: columns.to_vec(), rows: rows.into_iter().collect() }
+    pub fn new(name: &'static str, columns: &[&str], rows: impl IntoIterator<Item = Vec<Value>>) -> Self {
+        Self { name, columns: columns.iter().map(ToString::to_string).collect(), rows: rows.into_iter().collect() }
+    }
+
+    /// Appends the columns of `other`, which has the same number of rows.
+    pub(super) fn append_columns(&mut self, other: Self) {
+        self.columns.extend(other.columns);
+        self.rows.iter_mut().zip(other.rows).for_each(|(row, values)| row.extend(values));
+    }
+
+    /// Appends columns that have the same value in every row.
+    pub(super) fn append_constants(&mut self, constants: impl IntoIterator<Item = (&'static str, Value)>) {
+        for (name, value) in constants {
+            self.columns.push(name.to_owned());
+            self.rows.iter_mut().for_each(|row| row.push(value.clone()));
+        }
     }
 
     /// Renders a table for a terminal, with a final newline. Units move from the column names to the cells.
     pub fn to_text(&self) -> String {
         let mut table = Table::new();
         table.load_style(presets::UTF8_FULL_CONDENSED);
-        table.set_header(self.columns.iter().map(|column| column.trim_end_matches("_percent").replace('_', " ")));
+        let names =
+            self.columns.iter().map(|name| name.trim_end_matches("_percent").trim_end_matches("_bits_per_second"));
+        table.set_header(names.map(|name| name.replace('_', " ")));
         table.add_rows(self.rows.iter().map(|row| row.iter().map(Value::to_terminal_cell)));
         format!("{table}\n")
     }

@@ -14,6 +14,11 @@ pub fn format_bytes(bytes: i128) -> String {
     format_with_prefix(bytes, "B")
 }
 
+/// Formats a rate with a decimal prefix, such as `3.20 Tbit/s`.
+pub fn format_rate(bits_per_second: i128) -> String {
+    format_with_prefix(bits_per_second, "bit/s")
+}
+
 fn format_with_prefix(value: i128, unit: &str) -> String {
     const PREFIXES: [&str; 8] = ["k", "M", "G", "T", "P", "E", "Z", "Y"];
     match (value.unsigned_abs().max(1).ilog10() as usize / 3).min(PREFIXES.len()) {

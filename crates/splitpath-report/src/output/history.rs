@@ -1,0 +1,85 @@
+//! Renderings of version lists and diffs.
+
+use super::{Report, Sheet, Value};
+use crate::{Change, HourDiff, VersionInfo};
+
+const SHORT_DIGEST_LENGTH: usize = 12;
+/// A terminal shows this many changes of each kind.
+const TEXT_CHANGE_COUNT: usize = 20;
+const CHANGE_COLUMNS: [&str; 7] =
+    ["kind", "name", "old_bytes", "new_bytes", "bytes_change", "packets_change", "flows_change"];
+
+impl Report for [VersionInfo] {
+    fn to_sheets(&self) -> Vec<Sheet> {
+        vec![build_version_sheet(self, usize::MAX)]
+    }
+
+    fn to_text(&self) -> String {
+        build_version_sheet(self, SHORT_DIGEST_LENGTH).to_text()
+    }
+}
+
+fn build_version_sheet(versions: &[VersionInfo], digest_length: usize) -> Sheet {
+    let format_digests = |digests: &[String]| {
+        let prefixes: Vec<String> = digests.iter().map(|digest| digest.chars().take(digest_length).collect()).collect();
+        Value::from(prefixes.join(" "))
+    };
+    let rows = versions.iter().map(|info| {
+        vec![
+            Value::from(&info.hour),
+            Value::Count(info.version.into()),
+            Value::Count(info.publication.into()),
+            Value::from(&info.reason),
+            info.published_at.as_ref().map_or(Value::Empty, Value::from),
+            format_digests(&info.rules_digests),
+            format_digests(std::slice::from_ref(&info.digest)),
+            format_digests(info.previous_digest.as_slice()),
+        ]
+    });
+    let columns = ["hour", "version", "publication", "reason", "published_at", "rules", "digest", "previous_digest"];
+    Sheet::new("Versions", &columns, rows)
+}
+
+impl Report for [HourDiff] {
+    fn to_sheets(&self) -> Vec<Sheet> {
+        let rows = self.iter().flat_map(|diff| {
+            let versions = [diff.old_version, diff.new_version].map(|version| Value::Count(version.into()));
+            let prefix = [&[Value::from(&diff.hour)], &versions[..]].concat();
+            list_change_rows(diff, usize::MAX).map(move |row| [prefix.clone(), row].concat())
+        });
+        vec![Sheet::new("Changes", &[&["hour", "old_version", "new_version"], &CHANGE_COLUMNS[..]].concat(), rows)]
+    }
+
+    fn to_text(&self) -> String {
+        self.iter().map(format_diff).collect::<Vec<_>>().join("\n")
+    }
+}
+
+fn format_diff(diff: &HourDiff) -> String {
+    format!(
+        "Hour {}, version {} to {}: {} labels, {} applications and {} links changed (at most {TEXT_CHANGE_COUNT} of each \
+         are shown)\n{}",
+        diff.hour,
+        diff.old_version,
+        diff.new_version,
+        diff.labels.len(),
+        diff.applications.len(),
+        diff.links.len(),
+        Sheet::new("Changes", &CHANGE_COLUMNS, list_change_rows(diff, TEXT_CHANGE_COUNT)).to_text()
+    )
+}
+
+fn list_change_rows(diff: &HourDiff, max_count_per_kind: usize) -> impl Iterator<Item = Vec<Value>> {
+    let kinds: [(&str, &[Change]); 4] = [
+        ("total", std::slice::from_ref(&diff.total)),
+        ("label", &diff.labels),
+        ("application", &diff.applications),
+        ("link", &diff.links),
+    ];
+    kinds.into_iter().flat_map(move |(kind, changes)| {
+        changes.iter().take(max_count_per_kind).map(move |Change { name, old, new, change }| {
+            let counters = [old.bytes, new.bytes, change.bytes, change.packets, change.flows].map(Value::Count);
+            [&[Value::from(kind), Value::from(name)], &counters[..]].concat()
+        })
+    })
+}

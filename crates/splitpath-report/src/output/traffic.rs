@@ -1,0 +1,72 @@
+//! Renderings of traffic reports.
+
+use std::sync::Arc;
+
+use super::{Report, Sheet, Value, compute_percent, format_line, format_total, format_variant};
+use crate::range::{Coverage, Dimension, TrafficReport, TrafficRow};
+
+impl Report for TrafficReport {
+    fn to_sheets(&self) -> Vec<Sheet> {
+        let totals = [
+            ("total_bytes", Value::Bytes(self.total_bytes)),
+            ("total_packets", Value::Count(self.total_packets)),
+            ("total_flows", Value::Count(self.total_flows)),
+        ];
+        let filters = self.filters.iter().map(|(name, value)| (name.as_str(), Value::from(value)));
+        let coverage_sheets = self.range.build_sheets(totals.into_iter().chain(filters).collect());
+        std::iter::once(self.build_main_sheet()).chain(coverage_sheets).collect()
+    }
+
+    fn to_text(&self) -> String {
+        let filters: String = self.filters.iter().map(|(name, value)| format!(", {name} {value}")).collect();
+        [
+            format_line(&format!("Traffic from {}{filters}", self.range.format_period())),
+            self.build_main_sheet().to_text(),
+            format_line(&format_total(self.total_bytes, self.total_packets, self.total_flows)),
+            self.range.format_footer(),
+        ]
+        .concat()
+    }
+
+    fn get_coverage(&self) -> Option<&Coverage> {
+        Some(&self.range)
+    }
+}
+
+impl TrafficReport {
+    fn build_main_sheet(&self) -> Sheet {
+        build_traffic_sheet(&self.rows, self.step.is_some(), &self.group_by, self.total_bytes)
+    }
+}
+
+pub(super) fn build_traffic_sheet(
+    rows: &[TrafficRow],
+    has_time: bool,
+    group_by: &[Dimension],
+    total_bytes: i128,
+) -> Sheet {
+    let convert_text = |text: &Option<Arc<str>>| text.as_deref().map_or(Value::Empty, Value::from);
+    let list_values = |row: &TrafficRow| {
+        let keys = group_by.iter().map(|dimension| match dimension {
+            Dimension::Label => convert_text(&row.label),
+            Dimension::Application => convert_text(&row.application),
+            Dimension::Link => convert_text(&row.link),
+            Dimension::Direction => Value::from(format_variant(&row.direction)),
+        });
+        let counters = [
+            Value::Percent(compute_percent(row.bytes, total_bytes)),
+            Value::Bytes(row.bytes),
+            Value::Count(row.packets),
+            Value::Count(row.flows),
+            Value::Rate(row.bits_per_second),
+        ];
+        has_time.then(|| convert_text(&row.time)).into_iter().chain(keys).chain(counters).collect()
+    };
+    let key_columns = has_time.then(|| "time".to_owned()).into_iter().chain(group_by.iter().map(Dimension::to_string));
+    let counter_columns = ["share_percent", "bytes", "packets", "flows", "mean_bits_per_second"].map(String::from);
+    Sheet {
+        name: "Traffic",
+        columns: key_columns.chain(counter_columns).collect(),
+        rows: rows.iter().map(list_values).collect(),
+    }
+}

@@ -1,0 +1,76 @@
+//! Excel workbooks whose integers are exact.
+
+use rust_xlsxwriter::{Format, FormatAlign, Workbook, Worksheet, XlsxError};
+
+use super::{Sheet, Value};
+
+/// Spreadsheets keep 15 significant digits.
+const MAX_EXACT_INTEGER: i128 = 999_999_999_999_999;
+const MAX_COLUMN_PIXELS: u32 = 480;
+
+/// How the integers of a column are written.
+#[derive(Clone, Copy, PartialEq)]
+enum IntegerStyle {
+    Number,
+    Text,
+}
+
+/// Writes one worksheet per sheet.
+///
+/// A column whose integers could sum to more than 15 digits holds them as text, and a numeric copy named
+/// `COLUMN_rounded` follows the last column.
+pub(super) fn write_workbook(sheets: &[Sheet]) -> Result<Vec<u8>, XlsxError> {
+    let mut workbook = Workbook::new();
+    // A fixed creation time makes equal reports equal files, with equal ETags.
+    let creation_time = rust_xlsxwriter::ExcelDateTime::from_ymd(2000, 1, 1)?;
+    workbook.set_properties(&rust_xlsxwriter::DocProperties::new().set_creation_datetime(&creation_time));
+    for sheet in sheets {
+        write_worksheet(workbook.add_worksheet().set_name(sheet.name)?, sheet)?;
+    }
+    workbook.save_to_buffer()
+}
+
+fn write_worksheet(worksheet: &mut Worksheet, sheet: &Sheet) -> Result<(), XlsxError> {
+    let (mut columns, mut rounded_columns) = (Vec::new(), Vec::new());
+    for (index, name) in sheet.columns.iter().enumerate() {
+        let magnitude: i128 = sheet.rows.iter().filter_map(|row| row[index].get_integer()).map(i128::abs).sum();
+        if magnitude > MAX_EXACT_INTEGER {
+            columns.push((name.clone(), index, IntegerStyle::Text));
+            rounded_columns.push((format!("{name}_rounded"), index, IntegerStyle::Number));
+        } else {
+            columns.push((name.clone(), index, IntegerStyle::Number));
+        }
+    }
+    for (column, (name, index, style)) in (0..).zip(columns.into_iter().chain(rounded_columns)) {
+        worksheet.write_string_with_format(0, column, name, &Format::new().set_bold())?;
+        write_column(worksheet, column, sheet.rows.iter().map(|row| &row[index]), style)?;
+    }
+    worksheet.set_freeze_panes(1, 0)?.set_autofit_max_width(MAX_COLUMN_PIXELS).set_autofit_max_row(200).autofit();
+    Ok(())
+}
+
+fn write_column<'a>(
+    worksheet: &mut Worksheet,
+    column: u16,
+    values: impl Iterator<Item = &'a Value>,
+    style: IntegerStyle,
+) -> Result<(), XlsxError> {
+    // The text format keeps a cell text when a user edits it.
+    let text_format = Format::new().set_num_format("@");
+    let digits_format = text_format.clone().set_align(FormatAlign::Right);
+    let (integer_format, percent_format) = (Format::new().set_num_format("0"), Format::new().set_num_format("0.00"));
+    for (row, value) in (1..).zip(values) {
+        match (value, value.get_integer()) {
+            (Value::Text(text), _) => worksheet.write_string_with_format(row, column, text, &text_format)?,
+            (Value::Percent(percent), _) => {
+                worksheet.write_number_with_format(row, column, *percent, &percent_format)?
+            }
+            (_, Some(integer)) if style == IntegerStyle::Text => {
+                worksheet.write_string_with_format(row, column, integer.to_string(), &digits_format)?
+            }
+            (_, Some(integer)) => worksheet.write_number_with_format(row, column, integer as f64, &integer_format)?,
+            (_, None) => continue,
+        };
+    }
+    Ok(())
+}

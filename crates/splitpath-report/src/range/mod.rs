@@ -1,0 +1,49 @@
+//! Reports over a range of time, computed from one version of each hour.
+
+mod calendar;
+mod coverage;
+mod series;
+mod statement;
+mod traffic;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::SectionReader;
+
+pub use calendar::{RangeParameters, Step, TimeRange, parse_utc_time};
+pub use coverage::{Coverage, RangeContext, VersionReference};
+pub use series::{BusyHour, DirectionUsage};
+pub use statement::{DirectionRule, LinkUsage, Statement, StatementOptions, StatementQuery, UsageKind};
+pub use traffic::{Dimension, TrafficOptions, TrafficQuery, TrafficReport, TrafficRow};
+
+/// The query is invalid or too large. Repeating it cannot succeed.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, serde::Deserialize)]
+#[error("{0}")]
+pub struct QueryError(pub String);
+
+/// A query that is answered by passing one version of each hour in its range to an [`Aggregator`].
+pub trait RangeQuery: Send + 'static {
+    type Output: Serialize + DeserializeOwned + Send + 'static;
+    type Aggregator: Aggregator<Output = Self::Output>;
+
+    fn get_range(&self) -> &RangeParameters;
+
+    fn create_aggregator(self, context: RangeContext) -> Result<Self::Aggregator, QueryError>;
+}
+
+/// The running state of a [`RangeQuery`].
+pub trait Aggregator: Send + 'static {
+    type Output;
+
+    /// Adds one hour. If a read fails, the aggregator is unchanged.
+    fn add_version<R: SectionReader>(&mut self, version: &R) -> Result<(), R::Error>;
+
+    fn finish(self) -> Result<Self::Output, QueryError>;
+}
+
+/// The mean rate of `bytes` over `duration_ms`, in bits per second, rounded to the nearest integer.
+fn compute_rate(bytes: i128, duration_ms: u64) -> i128 {
+    let duration_ms = i128::from(duration_ms);
+    (bytes * 8000 + duration_ms / 2).checked_div(duration_ms).unwrap_or(0)
+}

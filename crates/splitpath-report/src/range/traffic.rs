@@ -1,0 +1,285 @@
+//! Traffic over a range, filtered and grouped by label, application, link, direction and time.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use indexmap::IndexSet;
+use rustc_hash::{FxBuildHasher, FxHashMap};
+use serde::{Deserialize, Serialize};
+use serde_with::formats::CommaSeparator;
+use serde_with::{As, StringWithSeparator};
+use splitpath_record::time::{HOUR_MS, INTERVAL_MS};
+use splitpath_record::{Direction, TapId};
+use utoipa::{IntoParams, ToSchema};
+
+use super::coverage::LinkFilter;
+use super::{Aggregator, Coverage, QueryError, RangeContext, RangeParameters, RangeQuery, Step, compute_rate};
+use crate::version::{CellSection, decode_section};
+use crate::{ClassDetail, ClassName, Counters, Dimensions, Interval, SectionKind, SectionReader};
+
+/// Enough for a month of 5-minute rates of 24 links in both directions.
+const MAX_ROW_COUNT: usize = 500_000;
+
+/// A column that traffic can be grouped by.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum Dimension {
+    Label,
+    Application,
+    Link,
+    Direction,
+}
+
+serde_plain::derive_display_from_serialize!(Dimension);
+serde_plain::derive_fromstr_from_deserialize!(Dimension);
+
+/// The grouping and the filters of a traffic report.
+#[derive(Clone, Debug, Default, clap::Args, Serialize, Deserialize, IntoParams)]
+#[command(next_help_heading = "Grouping and filters", about = None, long_about = None)]
+#[into_params(parameter_in = Query)]
+pub struct TrafficOptions {
+    /// The columns to group by, separated by commas. Default: label, or none if a step is given
+    #[arg(long, value_name = "COLUMNS", value_delimiter = ',')]
+    #[serde(default, with = "As::<StringWithSeparator<CommaSeparator, Dimension>>")]
+    #[param(inline, style = Form, explode = false)]
+    pub group_by: Vec<Dimension>,
+    /// Also group by periods of this length, which gives a series. A period without traffic has no row
+    #[arg(long)]
+    #[param(inline)]
+    pub step: Option<Step>,
+    /// Count only this label
+    #[arg(long)]
+    pub label: Option<String>,
+    /// Count only this application
+    #[arg(long)]
+    pub application: Option<String>,
+    /// Count only this link or group of links
+    #[arg(long)]
+    pub link: Option<String>,
+    /// Count only this direction: in, out or unknown
+    #[arg(long, value_parser = |text: &str| serde_plain::from_str::<Direction>(text))]
+    #[param(inline)]
+    pub direction: Option<Direction>,
+}
+
+/// Asks for a [`TrafficReport`].
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct TrafficQuery {
+    pub range: RangeParameters,
+    pub options: TrafficOptions,
+}
+
+/// Traffic over a range. The rows sum exactly to the totals.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct TrafficReport {
+    pub group_by: Vec<Dimension>,
+    pub step: Option<Step>,
+    /// The value of each filter that was given.
+    pub filters: BTreeMap<String, String>,
+    pub total_bytes: i128,
+    pub total_packets: i128,
+    pub total_flows: i128,
+    /// Ordered by time, then by descending bytes.
+    pub rows: Vec<TrafficRow>,
+    pub range: Coverage,
+}
+
+/// One group. A column that the report is not grouped by is null.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+pub struct TrafficRow {
+    /// Start of the period, in the report's time zone.
+    pub time: Option<Arc<str>>,
+    pub label: Option<Arc<str>>,
+    pub application: Option<Arc<str>>,
+    pub link: Option<Arc<str>>,
+    pub direction: Option<Direction>,
+    pub bytes: i128,
+    pub packets: i128,
+    pub flows: i128,
+    /// Mean over the published part of the period or range.
+    pub bits_per_second: i128,
+}
+
+impl RangeQuery for TrafficQuery {
+    type Output = TrafficReport;
+    type Aggregator = TrafficAggregator;
+
+    fn get_range(&self) -> &RangeParameters {
+        &self.range
+    }
+
+    fn create_aggregator(self, context: RangeContext) -> Result<TrafficAggregator, QueryError> {
+        TrafficAggregator::new(self.options, context)
+    }
+}
+
+/// A field that the report is not grouped by has its default value.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+struct GroupKey {
+    period_index: u32,
+    class_index: u32,
+    tap: TapId,
+    direction: Direction,
+}
+
+/// Label and application, each only if the report is grouped by it.
+type GroupClass = (Option<Arc<str>>, Option<Arc<str>>);
+
+pub struct TrafficAggregator {
+    options: TrafficOptions,
+    context: RangeContext,
+    link_filter: LinkFilter,
+    period_starts_ms: Vec<u64>,
+    classes: IndexSet<GroupClass, FxBuildHasher>,
+    link_names: BTreeMap<TapId, Arc<str>>,
+    groups: FxHashMap<GroupKey, Counters>,
+}
+
+impl TrafficOptions {
+    fn is_grouped_by(&self, dimension: Dimension) -> bool {
+        self.group_by.contains(&dimension)
+    }
+
+    fn get_filter(&self, dimension: Dimension) -> Option<String> {
+        match dimension {
+            Dimension::Label => self.label.clone(),
+            Dimension::Application => self.application.clone(),
+            Dimension::Link => self.link.clone(),
+            Dimension::Direction => self.direction.map(|direction| crate::output::format_variant(&direction)),
+        }
+    }
+
+    fn find_dimensions(&self, has_interval: bool) -> Dimensions {
+        let is_needed = |dimension| self.is_grouped_by(dimension) || self.get_filter(dimension).is_some();
+        let class = match (is_needed(Dimension::Application), is_needed(Dimension::Label)) {
+            (true, _) => ClassDetail::Application,
+            (false, true) => ClassDetail::Label,
+            (false, false) => ClassDetail::None,
+        };
+        Dimensions::new(has_interval, is_needed(Dimension::Link) || is_needed(Dimension::Direction), class)
+    }
+}
+
+impl TrafficAggregator {
+    pub(super) fn new(mut options: TrafficOptions, context: RangeContext) -> Result<Self, QueryError> {
+        if options.group_by.is_empty() && options.step.is_none() {
+            options.group_by.push(Dimension::Label);
+        }
+        options.group_by = list_dimensions().filter(|&dimension| options.is_grouped_by(dimension)).collect();
+        Ok(Self {
+            link_filter: context.select_links(options.link.as_deref())?,
+            period_starts_ms: context.range.list_period_starts(options.step),
+            options,
+            context,
+            classes: IndexSet::default(),
+            link_names: BTreeMap::new(),
+            groups: FxHashMap::default(),
+        })
+    }
+
+    fn find_period_index(&self, time_ms: u64) -> Option<u32> {
+        let find_index = || self.period_starts_ms.partition_point(|&start_ms| start_ms <= time_ms) as u32 - 1;
+        self.context.range.time_ms.contains(&time_ms).then(find_index)
+    }
+
+    /// Returns the index of the group of `name`, or `None` if a filter excludes it.
+    fn intern_class(&mut self, name: &ClassName) -> Option<u32> {
+        let options = &self.options;
+        let project_field = |dimension, filter: &Option<String>, value: &str| match filter {
+            Some(filter) if filter != value => None,
+            _ => Some(options.is_grouped_by(dimension).then(|| Arc::from(value))),
+        };
+        let label = project_field(Dimension::Label, &options.label, &name.label)?;
+        let application = project_field(Dimension::Application, &options.application, &name.application)?;
+        Some(self.classes.insert_full((label, application)).0 as u32)
+    }
+
+    fn build_rows(&self) -> Vec<TrafficRow> {
+        let (options, context) = (&self.options, &self.context);
+        let mut groups: Vec<_> = self.groups.iter().collect();
+        groups.sort_unstable_by_key(|(key, _)| key.period_index);
+        let mut rows = Vec::with_capacity(groups.len());
+        for period in groups.chunk_by(|left, right| left.0.period_index == right.0.period_index) {
+            let period_index = period[0].0.period_index as usize;
+            let start_ms = self.period_starts_ms[period_index];
+            let end_ms =
+                self.period_starts_ms.get(period_index + 1).unwrap_or(&u64::MAX).min(&context.published_ms.end);
+            let time = options.step.map(|_| Arc::from(context.range.format_local_time(start_ms)));
+            let first_row_index = rows.len();
+            rows.extend(period.iter().map(|&(key, &Counters { bytes, packets, flows })| {
+                let (label, application) = self.classes[key.class_index as usize].clone();
+                let link = options.is_grouped_by(Dimension::Link).then(|| self.link_names[&key.tap].clone());
+                let direction = options.is_grouped_by(Dimension::Direction).then_some(key.direction);
+                let (time, bits_per_second) = (time.clone(), compute_rate(bytes, end_ms - start_ms));
+                TrafficRow { time, label, application, link, direction, bytes, packets, flows, bits_per_second }
+            }));
+            rows[first_row_index..]
+                .sort_by(|left, right| (Reverse(left.bytes), left).cmp(&(Reverse(right.bytes), right)));
+        }
+        rows
+    }
+}
+
+impl Aggregator for TrafficAggregator {
+    type Output = TrafficReport;
+
+    fn add_version<R: SectionReader>(&mut self, version: &R) -> Result<(), R::Error> {
+        if self.groups.len() > MAX_ROW_COUNT {
+            return Ok(());
+        }
+        let hour_start_ms = version.get_header().hour_start_ms;
+        let intervals_ms = (hour_start_ms..hour_start_ms + HOUR_MS).step_by(INTERVAL_MS as usize);
+        let period_indices: Vec<_> = intervals_ms.map(|time_ms| self.find_period_index(time_ms)).collect();
+        let dimensions = self.options.find_dimensions(period_indices.iter().any(|index| *index != period_indices[0]));
+        let (tap_names, table): CellSection = decode_section(version, SectionKind::Cells(dimensions))?;
+
+        for (&tap, name) in tap_names.iter().filter(|(_, name)| self.link_filter.contains(name)) {
+            self.link_names.entry(tap).or_insert_with(|| name.as_str().into());
+        }
+        let class_indices: Vec<_> = table.classes.iter().map(|name| self.intern_class(name)).collect();
+        let options = &self.options;
+        let find_group = |interval: Interval, tap, direction| {
+            let is_selected = (!dimensions.has_link || self.link_names.contains_key(&tap))
+                && options.direction.is_none_or(|filter| filter == direction);
+            is_selected.then_some(GroupKey {
+                period_index: period_indices[interval.get_index_in_hour()]?,
+                class_index: 0,
+                tap: if options.is_grouped_by(Dimension::Link) { tap } else { TapId::default() },
+                direction: if options.is_grouped_by(Dimension::Direction) { direction } else { Direction::default() },
+            })
+        };
+        for (key, counters) in &table.cells {
+            if let (Some(group), Some(class_index)) =
+                (find_group(key.interval, key.tap, key.direction), class_indices[key.class.index()])
+            {
+                *self.groups.entry(GroupKey { class_index, ..group }).or_default() += *counters;
+            }
+        }
+        Ok(())
+    }
+
+    fn finish(self) -> Result<TrafficReport, QueryError> {
+        if self.groups.len() > MAX_ROW_COUNT {
+            return Err(QueryError(format!(
+                "the result exceeds the limit of {MAX_ROW_COUNT} rows: use a shorter range, a longer step or a filter"
+            )));
+        }
+        let total: Counters = self.groups.values().copied().sum();
+        let describe_filter = |dimension: Dimension| Some((dimension.to_string(), self.options.get_filter(dimension)?));
+        Ok(TrafficReport {
+            filters: list_dimensions().filter_map(describe_filter).collect(),
+            total_bytes: total.bytes,
+            total_packets: total.packets,
+            total_flows: total.flows,
+            rows: self.build_rows(),
+            step: self.options.step,
+            group_by: self.options.group_by,
+            range: self.context.coverage,
+        })
+    }
+}
+
+fn list_dimensions() -> impl Iterator<Item = Dimension> {
+    <Dimension as clap::ValueEnum>::value_variants().iter().copied()
+}
