@@ -7,10 +7,12 @@ use anyhow::Result;
 use parking_lot::RwLock;
 use splitpath_control::{Control, PublicationId};
 use splitpath_runtime::{Environment, Router, WorkClass};
+use tokio::sync::Semaphore;
 
 use crate::catalog::{ArchivedVersion, Catalog};
 use crate::protocol::register_handlers;
 use crate::publication::Manifest;
+use crate::query::MAX_CONCURRENT_QUERY_COUNT;
 use crate::store::Store;
 
 /// Stores, replicates and serves report versions. Clones share one service.
@@ -20,6 +22,7 @@ pub struct Archive {
     pub(crate) control: Control,
     pub(crate) store: Arc<Store>,
     pub(crate) catalog: Arc<RwLock<Catalog>>,
+    pub(crate) query_permits: Arc<Semaphore>,
     /// Held while the catalog is being extended.
     catch_up_lock: Arc<tokio::sync::Mutex<()>>,
 }
@@ -34,7 +37,9 @@ impl Archive {
     ) -> Result<Self> {
         let disk = environment.disk.clone();
         let store = Arc::new(environment.run_blocking(WorkClass::Io, || Store::open(disk, directory)).await?);
-        let archive = Self { environment, control, store, catalog: Arc::default(), catch_up_lock: Arc::default() };
+        let query_permits = Arc::new(Semaphore::new(MAX_CONCURRENT_QUERY_COUNT));
+        let archive =
+            Self { environment, control, store, query_permits, catalog: Arc::default(), catch_up_lock: Arc::default() };
         register_handlers(&archive, router);
         tokio::spawn(archive.clone().run_repair());
         Ok(archive)

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use splitpath_control::PublicationId;
+use splitpath_record::time::HOUR_MS;
 use splitpath_report::{ReportVersion, Section, SectionReader, VersionHeader};
 
 use crate::publication::{Manifest, verify_section};
@@ -26,6 +27,11 @@ pub enum ArchivedVersion {
 impl ArchivedVersion {
     pub fn new_empty(hour_start_ms: u64) -> Arc<Self> {
         Arc::new(Self::Empty(ReportVersion::new_empty(hour_start_ms)))
+    }
+
+    /// The position of the version's publication in the chain, from 1. It is 0 for a version that is not stored.
+    pub fn get_publication_number(&self) -> u64 {
+        self.get_publication().map_or(0, |id| id.sequence + 1)
     }
 
     pub fn get_publication(&self) -> Option<PublicationId> {
@@ -79,8 +85,13 @@ impl Catalog {
     }
 
     /// The versions, oldest first, of each hour that starts in `range_ms` and has a stored version.
-    pub fn iter_hours(&self, range_ms: Range<u64>) -> impl DoubleEndedIterator<Item = &[Arc<ArchivedVersion>]> {
+    pub fn iter_hours(&self, range_ms: Range<u64>) -> impl Iterator<Item = &[Arc<ArchivedVersion>]> {
         self.hours.range(range_ms.start..range_ms.end.max(range_ms.start)).map(|(_, versions)| versions.as_slice())
+    }
+
+    /// From the start of the first hour with a stored version to the end of the last one.
+    pub fn get_stored_range(&self) -> Option<Range<u64>> {
+        Some(*self.hours.first_key_value()?.0..self.hours.last_key_value()?.0 + HOUR_MS)
     }
 
     pub fn get_latest_version(&self, hour_start_ms: u64) -> Option<&Arc<ArchivedVersion>> {

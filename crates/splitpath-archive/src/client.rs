@@ -4,30 +4,33 @@ use std::time::Duration;
 
 use anyhow::Result;
 use splitpath_control::ControlClient;
-use splitpath_report::HourReport;
-use splitpath_runtime::{Rpc, RpcError};
+use splitpath_report::{HourReport, decode_versioned};
 
-use crate::HourQuery;
+use crate::protocol::{CatchUp, RunQuery};
+use crate::{ArchiveQuery, HourQuery};
 
-/// Per node. It is short, so that a paused node is skipped quickly.
-const FIRST_TIMEOUT: Duration = Duration::from_secs(3);
-/// Per node, for a query that no node answered within [`FIRST_TIMEOUT`].
-const SECOND_TIMEOUT: Duration = Duration::from_secs(120);
+/// Per node. It is short, so that a paused or cut-off node is skipped quickly.
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Runs `query` on any node.
+pub async fn fetch_result<Q: ArchiveQuery>(client: &ControlClient, query: Q) -> Result<Q::Output> {
+    // The client prefers the node that answered last, so the query's long timeout applies to a responsive node.
+    if client.call_any(&CatchUp, CATCH_UP_TIMEOUT).await.is_err() {
+        client.fetch_state().await?;
+        client.call_any(&CatchUp, 10 * CATCH_UP_TIMEOUT).await?;
+    }
+    let (validity, body) = client.call_any_with_body(&RunQuery(query), Q::TIMEOUT).await?;
+    validity?;
+    Ok(decode_versioned(&body)?)
+}
 
 /// Fetches all pages of `query` from any node.
 pub async fn fetch_reports(client: &ControlClient, mut query: HourQuery) -> Result<Vec<HourReport>> {
     let mut reports = Vec::new();
     loop {
-        let page = send_query(client, &query).await?;
+        let page = fetch_result(client, query).await?;
         reports.extend(page.reports);
         let Some(next_from_ms) = page.next_from_ms else { return Ok(reports) };
         query.from_ms = next_from_ms;
-    }
-}
-
-async fn send_query<R: Rpc>(client: &ControlClient, query: &R) -> Result<R::Response, RpcError> {
-    match client.call_any(query, FIRST_TIMEOUT).await {
-        Err(RpcError::Unreachable(_)) => client.call_any(query, SECOND_TIMEOUT).await,
-        result => result,
     }
 }

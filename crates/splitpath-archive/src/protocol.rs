@@ -5,10 +5,12 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use splitpath_control::PublicationId;
 use splitpath_record::NodeId;
+use splitpath_report::encode_versioned;
+use splitpath_report::range::{QueryError, StatementQuery, TrafficQuery};
 use splitpath_runtime::{Access, Lane, Request, Router, Rpc};
 
 use crate::copies::CheckCopies;
-use crate::{Archive, HourQuery, ReportPage};
+use crate::{Archive, ArchiveQuery, DiffQuery, HourQuery, Verification, VerifyArchive, VersionListQuery};
 
 /// The largest range that one [`ReadRange`] may ask for.
 pub const MAX_RANGE_LENGTH: usize = 4 << 20;
@@ -32,6 +34,21 @@ pub struct CopyPublication {
     pub source: NodeId,
 }
 
+/// Succeeds once the node can serve everything that was published before the call.
+#[derive(Serialize, Deserialize)]
+pub struct CatchUp;
+
+/// Returns the encoded output of a valid query in the response body.
+#[derive(Serialize, Deserialize)]
+pub struct RunQuery<Q>(pub Q);
+
+impl<Q: ArchiveQuery> Rpc for RunQuery<Q> {
+    const METHOD: u16 = Q::METHOD;
+    const LANE: Lane = Lane::Bulk;
+    const ACCESS: Access = Access::Read;
+    type Response = Result<(), QueryError>;
+}
+
 macro_rules! define_rpc {
     ($request:ty => $response:ty, $method:literal, $access:ident) => {
         impl Rpc for $request {
@@ -47,7 +64,8 @@ define_rpc!(ReadManifest => (), 400, Node);
 define_rpc!(ReadRange => (), 401, Node);
 define_rpc!(CopyPublication => NodeId, 402, Node);
 define_rpc!(CheckCopies => (), 403, Admin);
-define_rpc!(HourQuery => ReportPage, 410, Read);
+define_rpc!(CatchUp => (), 405, Read);
+define_rpc!(VerifyArchive => Verification, 404, Admin);
 
 pub fn register_handlers(archive: &Archive, router: &Router) {
     let service = archive.clone();
@@ -65,7 +83,26 @@ pub fn register_handlers(archive: &Archive, router: &Router) {
     });
     register_method(archive, router, |archive, request| async move { archive.accept_copy(request).await });
     register_method(archive, router, |archive, CheckCopies| async move { archive.check_copies().await });
-    register_method(archive, router, |archive, query| async move { archive.query_hours(query).await });
+    register_method(archive, router, |archive, CatchUp| async move { archive.synchronize_catalog().await.map(drop) });
+    register_method(archive, router, |archive, VerifyArchive| async move { archive.verify_chain().await });
+    register_query::<HourQuery>(archive, router);
+    register_query::<VersionListQuery>(archive, router);
+    register_query::<DiffQuery>(archive, router);
+    register_query::<TrafficQuery>(archive, router);
+    register_query::<StatementQuery>(archive, router);
+}
+
+fn register_query<Q: ArchiveQuery>(archive: &Archive, router: &Router) {
+    let archive = archive.clone();
+    router.register_body_handler(move |request: Request<RunQuery<Q>>| {
+        let archive = archive.clone();
+        async move {
+            match archive.run_query(request.header.0).await {
+                Ok(output) => Ok((Ok(()), vec![Bytes::from(encode_versioned(&output))])),
+                Err(error) => Ok((Err(error.downcast::<QueryError>()?), Vec::new())),
+            }
+        }
+    });
 }
 
 fn register_method<R: Rpc, F>(archive: &Archive, router: &Router, method: fn(Archive, R) -> F)

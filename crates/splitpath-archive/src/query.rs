@@ -1,134 +1,64 @@
-//! Reads of hourly reports.
+//! The queries that the command line and the HTTP API share.
 
-use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
-use serde::{Deserialize, Serialize};
-use splitpath_control::ArchiveState;
-use splitpath_record::time::{HOUR_MS, MAX_TIME_MS, align_down};
-use splitpath_report::{HourContent, HourReport, SectionKind, SectionReader};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use splitpath_report::range::{Statement, StatementQuery, TrafficQuery, TrafficReport};
+use splitpath_report::{HourDiff, VersionInfo};
 
-use crate::Archive;
-use crate::catalog::ArchivedVersion;
+use crate::{Archive, DiffQuery, HourQuery, ReportPage, VersionListQuery};
 
-/// A page ends with the hour that takes its stored summaries past this size.
-const PAGE_BYTES: u64 = 4 << 20;
-/// Upper estimate of the encoded size of the fields that a report takes from its header.
-const HEADER_BYTES: u64 = 1024;
+/// Bounds the threads and the memory that readers take from a node.
+pub(crate) const MAX_CONCURRENT_QUERY_COUNT: usize = 3;
+const QUEUE_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// Which versions of an hour to return.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub enum VersionSelection {
-    #[default]
-    Latest,
-    Number(u32),
-    All,
+/// A read of the archive.
+pub trait ArchiveQuery: Serialize + DeserializeOwned + Send + Sync + 'static {
+    /// The method number of the query's RPC.
+    const METHOD: u16;
+    /// How long a client waits for one node.
+    const TIMEOUT: Duration;
+    type Output: Serialize + DeserializeOwned + Send + 'static;
+
+    /// Use [`Archive::run_query`], which limits concurrency.
+    fn compute_output(self, archive: &Archive) -> impl Future<Output = Result<Self::Output>> + Send;
 }
 
-impl From<Option<u32>> for VersionSelection {
-    fn from(number: Option<u32>) -> Self {
-        number.map_or(Self::Latest, Self::Number)
-    }
+macro_rules! define_query {
+    ($query:ty => $output:ty, $function:ident, method = $method:literal, timeout_seconds = $timeout:literal) => {
+        impl ArchiveQuery for $query {
+            const METHOD: u16 = $method;
+            const TIMEOUT: Duration = Duration::from_secs($timeout);
+            type Output = $output;
+
+            fn compute_output(self, archive: &Archive) -> impl Future<Output = Result<$output>> + Send {
+                archive.$function(self)
+            }
+        }
+    };
 }
 
-impl VersionSelection {
-    /// Selects from `versions`, whose element `i` is version `i + 1`.
-    pub(crate) fn select_from<T>(self, versions: &[T]) -> &[T] {
-        let number = match self {
-            Self::All => return versions,
-            Self::Latest => versions.len(),
-            Self::Number(number) => number as usize,
-        };
-        versions.get(number.wrapping_sub(1)..number).unwrap_or_default()
-    }
-}
-
-/// Selects the published hours that start in `from_ms..to_ms`. The default is the latest version of every hour.
-///
-/// An hour that closed without records is returned only by a query for exactly that hour.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct HourQuery {
-    pub from_ms: u64,
-    pub to_ms: u64,
-    pub versions: VersionSelection,
-}
-
-impl Default for HourQuery {
-    fn default() -> Self {
-        Self { from_ms: 0, to_ms: u64::MAX, versions: VersionSelection::Latest }
-    }
-}
-
-impl HourQuery {
-    /// Selects `versions` of the hour that contains `time_ms`.
-    pub fn for_hour(time_ms: u64, versions: VersionSelection) -> Self {
-        let from_ms = align_down(time_ms.min(MAX_TIME_MS), HOUR_MS);
-        Self { from_ms, to_ms: from_ms + HOUR_MS, versions }
-    }
-}
-
-/// A prefix of the result of an [`HourQuery`], ordered by hour and version.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct ReportPage {
-    pub reports: Vec<HourReport>,
-    /// The `from_ms` of the query for the rest, if there is more.
-    pub next_from_ms: Option<u64>,
-}
+define_query!(HourQuery => ReportPage, query_hours, method = 410, timeout_seconds = 15);
+define_query!(VersionListQuery => Vec<VersionInfo>, list_versions, method = 411, timeout_seconds = 15);
+define_query!(DiffQuery => HourDiff, diff_versions, method = 412, timeout_seconds = 30);
+define_query!(TrafficQuery => TrafficReport, aggregate_range, method = 413, timeout_seconds = 300);
+define_query!(StatementQuery => Statement, aggregate_range, method = 414, timeout_seconds = 120);
 
 impl Archive {
-    /// Returns the first page of `query`. It includes everything that was published before the call.
-    pub async fn query_hours(&self, query: HourQuery) -> Result<ReportPage> {
-        let state = self.synchronize_catalog().await?;
-        let (versions, next_from_ms) = self.select_page(&state, query);
-        let append_report = |reports: &mut Vec<_>, version: &ArchivedVersion| {
-            reports.push(version.read_report()?);
-            Ok(())
-        };
-        Ok(ReportPage { reports: self.fold_versions(versions, Vec::new(), append_report).await?, next_from_ms })
-    }
-
-    /// Returns the content of the latest version of an hour, or `None` if the hour is not published.
-    pub async fn read_latest_content(&self, hour_start_ms: u64) -> Result<Option<HourContent>> {
-        let state = self.synchronize_catalog().await?;
-        let store_content = |content: &mut Option<_>, version: &ArchivedVersion| {
-            *content = Some(version.read_content()?);
-            Ok(())
-        };
-        self.fold_versions(Vec::from_iter(self.find_latest_version(&state, hour_start_ms)), None, store_content).await
-    }
-
-    /// Reads the archive state linearizably, and extends the catalog to it.
-    pub(crate) async fn synchronize_catalog(&self) -> Result<ArchiveState> {
-        let state = self.control.fetch_state().await.context("cannot confirm which versions are published")?;
-        self.extend_catalog(state.archive.head).await?;
-        Ok(state.archive.clone())
-    }
-
-    /// The latest version of an hour, or `None` if the hour is not published. The catalog must have reached `state`.
-    pub(crate) fn find_latest_version(&self, state: &ArchiveState, hour_start_ms: u64) -> Option<Arc<ArchivedVersion>> {
-        let stored = self.catalog.read().get_latest_version(hour_start_ms).cloned();
-        stored.or_else(|| (hour_start_ms < state.published_until_ms).then(|| ArchivedVersion::new_empty(hour_start_ms)))
-    }
-
-    fn select_page(&self, state: &ArchiveState, query: HourQuery) -> (Vec<Arc<ArchivedVersion>>, Option<u64>) {
-        let catalog = self.catalog.read();
-        let is_published_hour =
-            query == HourQuery::for_hour(query.from_ms, query.versions) && query.from_ms < state.published_until_ms;
-        if is_published_hour && catalog.get_latest_version(query.from_ms).is_none() {
-            return (query.versions.select_from(&[ArchivedVersion::new_empty(query.from_ms)]).to_vec(), None);
-        }
-        let mut page = Vec::new();
-        let mut page_bytes = 0;
-        for versions in catalog.iter_hours(query.from_ms..query.to_ms) {
-            if page_bytes >= PAGE_BYTES {
-                return (page, Some(versions[0].get_header().hour_start_ms));
-            }
-            for version in query.versions.select_from(versions) {
-                let summary = version.get_header().find_section(SectionKind::Summary);
-                page_bytes += HEADER_BYTES + summary.map_or(0, |section| section.length);
-                page.push(version.clone());
-            }
-        }
-        (page, None)
+    /// Answers `query` from everything that was published before the call. An invalid query fails with a
+    /// [`QueryError`](splitpath_report::range::QueryError).
+    pub async fn run_query<Q: ArchiveQuery>(&self, query: Q) -> Result<Q::Output> {
+        let permit = tokio::time::timeout(QUEUE_TIMEOUT, self.query_permits.clone().acquire_owned()).await;
+        let permit =
+            permit.with_context(|| format!("the node is busy with {MAX_CONCURRENT_QUERY_COUNT} queries"))??;
+        // The task keeps the permit while its blocking work runs, even if the caller gives up.
+        let archive = self.clone();
+        tokio::spawn(async move {
+            let _permit = permit;
+            query.compute_output(&archive).await
+        })
+        .await?
     }
 }

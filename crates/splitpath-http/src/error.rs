@@ -1,10 +1,16 @@
 //! The one place where errors become HTTP responses.
 
+use std::collections::BTreeMap;
+
 use axum::Json;
+use axum::extract::rejection::{JsonRejection, PathRejection, QueryRejection};
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use serde::Serialize;
-use utoipa::ToSchema;
+use splitpath_control::ControlError;
+use splitpath_report::range::QueryError;
+use utoipa::openapi::{self, Content, Ref, RefOr, ResponseBuilder};
+use utoipa::{IntoResponses, ToSchema};
 
 /// The body of every error response.
 #[derive(Debug, Serialize, ToSchema)]
@@ -23,7 +29,52 @@ impl ApiError {
 
 impl From<anyhow::Error> for ApiError {
     fn from(error: anyhow::Error) -> Self {
-        Self::new(StatusCode::SERVICE_UNAVAILABLE, format!("{error:#}"))
+        let status = if error.is::<QueryError>() { StatusCode::BAD_REQUEST } else { StatusCode::SERVICE_UNAVAILABLE };
+        Self::new(status, format!("{error:#}"))
+    }
+}
+
+impl From<QueryError> for ApiError {
+    fn from(error: QueryError) -> Self {
+        anyhow::Error::from(error).into()
+    }
+}
+
+impl From<ControlError> for ApiError {
+    fn from(error: ControlError) -> Self {
+        match error {
+            ControlError::Rejected(rejection) => Self::new(StatusCode::CONFLICT, rejection),
+            unavailable => anyhow::Error::from(unavailable).into(),
+        }
+    }
+}
+
+macro_rules! convert_rejections {
+    ($($rejection:ty),*) => {$(
+        impl From<$rejection> for ApiError {
+            fn from(rejection: $rejection) -> Self {
+                Self::new(rejection.status(), rejection.body_text())
+            }
+        }
+    )*};
+}
+
+convert_rejections!(JsonRejection, PathRejection, QueryRejection);
+
+impl IntoResponses for ApiError {
+    fn responses() -> BTreeMap<String, RefOr<openapi::Response>> {
+        let describe_response = |(status, description): (&str, &str)| {
+            let content = Content::new(Some(Ref::from_schema_name(Self::name())));
+            (
+                status.to_owned(),
+                ResponseBuilder::new().description(description).content("application/json", content).into(),
+            )
+        };
+        let responses = [
+            ("4XX", "The request is invalid, is not permitted, or names something that does not exist."),
+            ("503", "The node cannot answer now. Retry, or ask another node."),
+        ];
+        responses.map(describe_response).into()
     }
 }
 

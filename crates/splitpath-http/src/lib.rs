@@ -3,6 +3,7 @@
 mod access;
 mod api;
 mod error;
+mod etag;
 mod server;
 
 use std::sync::Arc;
@@ -24,5 +25,5 @@ pub struct HttpState {
 
 /// Returns all routes of a node. Requests with the methods GET and HEAD only read.
 pub fn build_router(state: HttpState) -> Router {
-    api::build_routes().with_state(state)
+    api::build_routes().layer(axum::middleware::from_fn(etag::apply_etag)).with_state(state)
 }

@@ -1,9 +1,10 @@
 //! Consistent hours for the tests of this and other crates.
 
 use splitpath_record::time::{HOUR_MS, INTERVAL_MS};
-use splitpath_record::{Direction, TapCounters, TapId};
+use splitpath_record::{Direction, LinkSettings, TapCounters, TapId};
 
-use crate::{Counters, HourContent};
+use crate::range::{Aggregator, QueryError, RangeContext, RangeQuery};
+use crate::{Counters, HourContent, ReportVersion};
 
 /// 2027-01-01T00:00:00Z.
 pub const START_MS: u64 = 1_798_761_600_000;
@@ -46,4 +47,26 @@ pub fn create_dense_hour(hour_start_ms: u64, tap_count: TapId, application_count
         }
     }
     content
+}
+
+/// Answers `query` from `versions`, which ascend by hour. Every hour up to the last of them is published.
+pub fn run_query<Q: RangeQuery>(
+    query: Q,
+    versions: &[ReportVersion],
+    links: LinkSettings,
+) -> Result<Q::Output, QueryError> {
+    let stored_ms = versions[0].header.hour_start_ms..versions[versions.len() - 1].header.hour_start_ms + HOUR_MS;
+    let range = query.get_range().resolve_range(stored_ms.clone())?;
+    let hours_ms = range.get_hour_starts_ms();
+    let mut selected = versions.iter().filter(|version| hours_ms.contains(&version.header.hour_start_ms));
+    let headers = selected.clone().map(|version| (1, &version.header));
+    let context = RangeContext::new(range, stored_ms.end, headers, links.into(), list_tap_names().collect());
+    let mut aggregator = query.create_aggregator(context)?;
+    selected.try_for_each(|version| aggregator.add_version(version)).expect("a version in memory is readable");
+    aggregator.finish()
+}
+
+/// `link0` to `link23`.
+pub fn list_tap_names() -> impl Iterator<Item = String> {
+    (0..24).map(|tap| format!("link{tap}"))
 }

@@ -25,7 +25,8 @@ pub struct TestNode {
 pub async fn start_cluster(node_count: usize) -> Vec<TestNode> {
     let endpoints = futures::future::join_all((0..node_count).map(|_| start_endpoint())).await;
     let seeds: Vec<_> = endpoints.iter().map(|(.., address)| address.clone()).collect();
-    let bootstrap = BootstrapConfig { taps: (0..24).map(|tap| format!("link{tap}")).collect(), ..Default::default() };
+    let bootstrap =
+        BootstrapConfig { taps: splitpath_report::testing::list_tap_names().collect(), ..Default::default() };
     let start_node = |endpoint| TestNode::start(endpoint, seeds.clone(), Some(bootstrap.clone()));
     futures::future::join_all(endpoints.into_iter().map(start_node)).await
 }

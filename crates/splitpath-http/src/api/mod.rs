@@ -1,17 +1,47 @@
-//! The routes under `/api`.
+//! The routes under `/api`, and their OpenAPI description.
 
-use axum::extract::State;
+mod cluster;
+mod hours;
+mod parameters;
+mod ranges;
+mod response;
+
+use std::sync::Arc;
+
 use axum::routing::get;
-use axum::{Json, Router};
-use splitpath_node::status::{ClusterStatus, fetch_cluster_status};
+use axum::{Json, Router, middleware};
+use utoipa::OpenApi;
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
 
 use crate::HttpState;
 use crate::error::ApiError;
 
-pub fn build_routes() -> Router<HttpState> {
-    Router::new().route("/api/v1/status", get(get_status))
-}
+#[derive(OpenApi)]
+#[openapi(
+    info(
+        title = "splitpath",
+        description = "Exact traffic reports. Counters are JSON integers that can exceed 2^53 and 2^64: \
+                       parse them without converting to floating point."
+    ),
+    components(schemas(ApiError))
+)]
+struct ApiDescription;
 
-async fn get_status(State(state): State<HttpState>) -> Result<Json<ClusterStatus>, ApiError> {
-    Ok(Json(fetch_cluster_status(&state.client).await?))
+pub fn build_routes() -> Router<HttpState> {
+    let (router, description) = OpenApiRouter::with_openapi(ApiDescription::openapi())
+        .routes(routes!(hours::list_hours))
+        .routes(routes!(hours::get_hour))
+        .routes(routes!(hours::list_hour_versions))
+        .routes(routes!(hours::diff_versions))
+        .routes(routes!(hours::list_versions))
+        .routes(routes!(ranges::get_traffic))
+        .routes(routes!(ranges::get_statement))
+        .routes(routes!(cluster::get_links, cluster::put_links))
+        .routes(routes!(cluster::get_status))
+        .split_for_parts();
+    let description = Arc::new(description);
+    router
+        .route_layer(middleware::from_fn_with_state(description.clone(), parameters::refuse_unknown_parameters))
+        .route("/api/v1/openapi.json", get(async || Json(description)))
 }

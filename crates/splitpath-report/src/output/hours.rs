@@ -100,6 +100,7 @@ pub fn describe_source_quality(quality: &SourceQuality) -> Option<String> {
         (quality.sequence_gaps.into(), "sequence gaps"),
         (quality.undecodable_sets.into(), "undecodable sets"),
         (quality.socket_drops.into(), "socket drops"),
+        (quality.clock_steps.into(), "clock steps"),
     ];
     let describe_counter = |(count, name): &(u128, &str)| format!("{} {name}", format_count(count.cast_signed()));
     let parts: Vec<_> = counters.iter().filter(|(count, _)| *count > 0).map(describe_counter).collect();

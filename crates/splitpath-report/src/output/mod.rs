@@ -3,6 +3,7 @@
 mod coverage;
 mod history;
 mod hours;
+mod links;
 mod sheet;
 mod statement;
 mod traffic;
@@ -12,13 +13,14 @@ mod xlsx;
 use serde::{Deserialize, Serialize};
 
 use crate::range::Coverage;
+use crate::{HourDiff, HourReport};
 
 pub use hours::describe_source_quality;
 pub use sheet::{Sheet, Value};
 pub use units::{compute_percent, format_bytes, format_count, format_rate};
 
 /// An output format.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum, Serialize, Deserialize, utoipa::ToSchema)]
 #[serde(rename_all = "lowercase")]
 pub enum Format {
     /// Text for a terminal, with rounded units.
@@ -45,6 +47,24 @@ pub trait Report: Serialize {
         None
     }
 }
+
+/// Renders one element like a list of one, except in JSON.
+macro_rules! implement_report_for_element {
+    ($element:ty) => {
+        impl Report for $element {
+            fn to_sheets(&self) -> Vec<Sheet> {
+                std::slice::from_ref(self).to_sheets()
+            }
+
+            fn to_text(&self) -> String {
+                std::slice::from_ref(self).to_text()
+            }
+        }
+    };
+}
+
+implement_report_for_element!(HourReport);
+implement_report_for_element!(HourDiff);
 
 /// Renders `report` in `format`.
 pub fn render_report(report: &(impl Report + ?Sized), format: Format) -> std::io::Result<Vec<u8>> {

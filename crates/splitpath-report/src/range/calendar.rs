@@ -6,7 +6,7 @@ use jiff::civil::{Date, DateTime, ISOWeekDate};
 use jiff::tz::TimeZone;
 use jiff::{Span, Timestamp, ToSpan};
 use serde::{Deserialize, Serialize};
-use splitpath_record::time::{HOUR_MS, INTERVAL_MS, MAX_TIME_MS, MIN_TIME_MS};
+use splitpath_record::time::{HOUR_MS, INTERVAL_MS, MAX_TIME_MS, MIN_TIME_MS, align_down};
 
 use super::QueryError;
 
@@ -129,6 +129,11 @@ pub struct TimeRange {
 }
 
 impl TimeRange {
+    /// Contains the start of each UTC hour that overlaps this range.
+    pub fn get_hour_starts_ms(&self) -> Range<u64> {
+        align_down(self.time_ms.start, HOUR_MS)..self.time_ms.end
+    }
+
     pub(crate) fn get_zone_name(&self) -> &str {
         self.zone.iana_name().unwrap_or("UTC")
     }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use splitpath_record::time::{HOUR_MS, align_down, format_time};
+use splitpath_record::time::{HOUR_MS, format_time};
 use splitpath_record::{LinkSettings, SourceQuality};
 use utoipa::ToSchema;
 
@@ -67,7 +67,7 @@ impl RangeContext {
         tap_names: BTreeSet<String>,
     ) -> Self {
         let Range { start, end } = range.time_ms;
-        let hours_ms = (align_down(start, HOUR_MS)..end).step_by(HOUR_MS as usize);
+        let hours_ms = range.get_hour_starts_ms().step_by(HOUR_MS as usize);
         let (published, unpublished): (Vec<_>, Vec<_>) = hours_ms.partition(|&hour_ms| hour_ms < published_until_ms);
         let mut coverage = Coverage {
             from: range.format_local_time(start),

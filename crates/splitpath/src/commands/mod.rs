@@ -6,14 +6,17 @@ mod convert;
 mod credential;
 mod demo;
 mod generate;
+mod links;
 mod node;
 mod nodes;
 mod provision;
+mod range;
 mod replay;
 mod report;
 mod status;
 mod tap;
 mod taps;
+mod versions;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -35,6 +38,14 @@ pub enum Command {
     Taps(taps::Arguments),
     /// Print published reports
     Report(report::Arguments),
+    /// Print the traffic of a range by label, application, link, direction and time
+    Traffic(range::TrafficArguments),
+    /// Print the 95th percentile, utilisation and busy hour of each link and group
+    Statement(range::StatementArguments),
+    /// List, compare and verify the versions of published hours
+    Versions(versions::Arguments),
+    /// Set link capacities and groups of links
+    Links(links::Arguments),
     /// Show the nodes, the taps and what the next report waits for
     Status(status::Arguments),
     /// Drain or remove nodes, replace a voter, or force a quorum
@@ -59,6 +70,10 @@ pub async fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Taps(arguments) => taps::run_command(arguments).await,
         Command::Report(arguments) => report::run_command(arguments).await,
         Command::Nodes(arguments) => nodes::run_command(arguments).await,
+        Command::Traffic(arguments) => range::print_traffic(arguments).await,
+        Command::Statement(arguments) => range::print_statement(arguments).await,
+        Command::Versions(arguments) => versions::run_command(arguments).await,
+        Command::Links(arguments) => links::run_command(arguments).await,
         Command::Status(arguments) => status::run_command(arguments).await,
         Command::Convert(arguments) => convert::run_command(arguments).await,
         Command::Bench(arguments) => bench::run_command(*arguments).await,

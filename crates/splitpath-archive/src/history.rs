@@ -1,0 +1,91 @@
+//! Version lists, diffs, and verification of the digest chain.
+
+use anyhow::{Result, ensure};
+use serde::{Deserialize, Serialize};
+use splitpath_record::time::format_time;
+use splitpath_report::range::QueryError;
+use splitpath_report::{HourDiff, SectionReader, VersionInfo};
+use splitpath_runtime::WorkClass;
+
+use crate::{Archive, HourQuery, VersionSelection};
+
+/// Asks for the [`VersionInfo`] of each selected version.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct VersionListQuery(pub HourQuery);
+
+/// Asks for the differences between two versions of the hour that contains `time_ms`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct DiffQuery {
+    pub time_ms: u64,
+    /// Default: the version before `new_version`.
+    pub old_version: Option<u32>,
+    /// Default: the latest version.
+    pub new_version: Option<u32>,
+}
+
+/// Asks a node to verify its copy of the archive against the committed head.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct VerifyArchive;
+
+/// The result of a successful [`VerifyArchive`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Verification {
+    pub publication_count: u64,
+    pub version_count: u64,
+    /// Files that were missing or corrupt, and have been downloaded from a peer.
+    pub restored_file_count: u64,
+    pub head_digest: Option<String>,
+}
+
+impl Archive {
+    pub(crate) async fn list_versions(&self, VersionListQuery(query): VersionListQuery) -> Result<Vec<VersionInfo>> {
+        let versions = self.select_versions(query).await?;
+        Ok(versions
+            .iter()
+            .map(|version| VersionInfo::new(version.get_header(), version.get_publication_number()))
+            .collect())
+    }
+
+    pub(crate) async fn diff_versions(&self, query: DiffQuery) -> Result<HourDiff> {
+        let hour = HourQuery::for_hour(query.time_ms, VersionSelection::All);
+        let versions = self.select_versions(hour).await?;
+        let new_version = query.new_version.unwrap_or(versions.len() as u32);
+        let old_version = query.old_version.unwrap_or(new_version.saturating_sub(1).max(1));
+        let find_version = |number| {
+            VersionSelection::Number(number).select_from(&versions).first().cloned().ok_or_else(|| {
+                let (hour, count) = (format_time(hour.from_ms), versions.len());
+                QueryError(format!("hour {hour} has no version {number}: its version count is {count}"))
+            })
+        };
+        let pair = vec![find_version(old_version)?, find_version(new_version)?];
+        let contents = self.read_contents(pair).await?;
+        let compare_contents = move || HourDiff::new((old_version, &contents[0]), (new_version, &contents[1]));
+        Ok(self.environment.run_blocking(WorkClass::Io, compare_contents).await)
+    }
+
+    /// Checks every byte of every publication against the digest that its successor or Raft holds, and that each
+    /// version names the digest of the one before it.
+    pub(crate) async fn verify_chain(&self) -> Result<Verification> {
+        self.synchronize_catalog().await?;
+        let chain = self.catalog.read().chain.clone();
+        let mut verification = Verification::default();
+        for id in chain {
+            verification.restored_file_count += u64::from(self.restore_if_damaged(id, WorkClass::Background).await?);
+            verification.publication_count += 1;
+            verification.head_digest = Some(id.digest.to_string());
+        }
+        for versions in self.catalog.read().iter_hours(0..u64::MAX) {
+            let mut previous_digest = None;
+            for (number, header) in (1..).zip(versions.iter().map(|version| version.get_header())) {
+                ensure!(
+                    (header.version, header.previous_digest) == (number, previous_digest),
+                    "version {number} of hour {} does not follow its predecessor",
+                    format_time(header.hour_start_ms)
+                );
+                previous_digest = Some(header.compute_digest());
+                verification.version_count += 1;
+            }
+        }
+        Ok(verification)
+    }
+}

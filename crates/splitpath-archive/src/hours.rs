@@ -1,0 +1,145 @@
+//! Reads of hourly reports.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+use splitpath_control::{ArchiveState, ClusterState};
+use splitpath_record::time::{HOUR_MS, MAX_TIME_MS, align_down};
+use splitpath_report::{HourContent, HourReport, SectionKind, SectionReader};
+
+use crate::Archive;
+use crate::catalog::ArchivedVersion;
+
+/// A page ends with the hour that takes its stored summaries past this size.
+const PAGE_BYTES: u64 = 4 << 20;
+/// Upper estimate of the encoded size of the fields that a report takes from its header.
+const HEADER_BYTES: u64 = 1024;
+
+/// Which versions of an hour to return.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum VersionSelection {
+    #[default]
+    Latest,
+    Number(u32),
+    All,
+}
+
+impl From<Option<u32>> for VersionSelection {
+    fn from(number: Option<u32>) -> Self {
+        number.map_or(Self::Latest, Self::Number)
+    }
+}
+
+impl VersionSelection {
+    /// Selects from `versions`, whose element `i` is version `i + 1`.
+    pub(crate) fn select_from<T>(self, versions: &[T]) -> &[T] {
+        let number = match self {
+            Self::All => return versions,
+            Self::Latest => versions.len(),
+            Self::Number(number) => number as usize,
+        };
+        versions.get(number.wrapping_sub(1)..number).unwrap_or_default()
+    }
+}
+
+/// Selects the published hours that start in `from_ms..to_ms`. The default is the latest version of every hour.
+///
+/// An hour that closed without records is returned only by a query for exactly that hour.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HourQuery {
+    pub from_ms: u64,
+    pub to_ms: u64,
+    pub versions: VersionSelection,
+}
+
+impl Default for HourQuery {
+    fn default() -> Self {
+        Self::for_range(None, None, VersionSelection::Latest)
+    }
+}
+
+impl HourQuery {
+    /// Selects `versions` of the hours between two optional bounds.
+    pub fn for_range(from_ms: Option<u64>, to_ms: Option<u64>, versions: VersionSelection) -> Self {
+        Self { from_ms: from_ms.unwrap_or(0), to_ms: to_ms.unwrap_or(u64::MAX), versions }
+    }
+
+    /// Selects `versions` of the hour that contains `time_ms`.
+    pub fn for_hour(time_ms: u64, versions: VersionSelection) -> Self {
+        let from_ms = align_down(time_ms.min(MAX_TIME_MS), HOUR_MS);
+        Self { from_ms, to_ms: from_ms + HOUR_MS, versions }
+    }
+}
+
+/// A prefix of the result of an [`HourQuery`], ordered by hour and version.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ReportPage {
+    pub reports: Vec<HourReport>,
+    /// The `from_ms` of the query for the rest, if there is more.
+    pub next_from_ms: Option<u64>,
+}
+
+impl Archive {
+    /// Returns the first page of `query`. It includes everything that was published before the call.
+    pub async fn query_hours(&self, query: HourQuery) -> Result<ReportPage> {
+        let mut versions = self.select_versions(query).await?;
+        let rest = versions.split_off(count_page_versions(&versions));
+        let append_report =
+            |reports: &mut Vec<_>, version: &ArchivedVersion| version.read_report().map(|report| reports.push(report));
+        let reports = self.fold_versions(versions, Vec::new(), append_report).await?;
+        Ok(ReportPage { reports, next_from_ms: rest.first().map(|version| version.get_header().hour_start_ms) })
+    }
+
+    /// Returns the content of the latest version of an hour, or `None` if the hour is not published.
+    pub async fn read_latest_content(&self, hour_start_ms: u64) -> Result<Option<HourContent>> {
+        let versions = self.select_versions(HourQuery::for_hour(hour_start_ms, VersionSelection::Latest)).await?;
+        Ok(self.read_contents(versions).await?.pop())
+    }
+
+    pub(crate) async fn read_contents(&self, versions: Vec<Arc<ArchivedVersion>>) -> Result<Vec<HourContent>> {
+        let append_content = |contents: &mut Vec<_>, version: &ArchivedVersion| {
+            version.read_content().map(|content| contents.push(content))
+        };
+        self.fold_versions(versions, Vec::new(), append_content).await
+    }
+
+    /// Reads the cluster state linearizably, and extends the catalog to it.
+    pub(crate) async fn synchronize_catalog(&self) -> Result<Arc<ClusterState>> {
+        let state = self.control.fetch_state().await.context("cannot confirm which versions are published")?;
+        self.extend_catalog(state.archive.head).await?;
+        Ok(state)
+    }
+
+    /// The latest version of an hour, or `None` if the hour is not published. The catalog must have reached `state`.
+    pub(crate) fn find_latest_version(&self, state: &ArchiveState, hour_start_ms: u64) -> Option<Arc<ArchivedVersion>> {
+        let stored = self.catalog.read().get_latest_version(hour_start_ms).cloned();
+        stored.or_else(|| (hour_start_ms < state.published_until_ms).then(|| ArchivedVersion::new_empty(hour_start_ms)))
+    }
+
+    /// Synchronizes the catalog, and returns the versions that `query` selects, ordered by hour and version.
+    pub(crate) async fn select_versions(&self, query: HourQuery) -> Result<Vec<Arc<ArchivedVersion>>> {
+        let published_until_ms = self.synchronize_catalog().await?.archive.published_until_ms;
+        let catalog = self.catalog.read();
+        let is_published_hour =
+            query == HourQuery::for_hour(query.from_ms, query.versions) && query.from_ms < published_until_ms;
+        if is_published_hour && catalog.get_latest_version(query.from_ms).is_none() {
+            return Ok(query.versions.select_from(&[ArchivedVersion::new_empty(query.from_ms)]).to_vec());
+        }
+        let hours = catalog.iter_hours(query.from_ms..query.to_ms);
+        Ok(hours.flat_map(|versions| query.versions.select_from(versions)).cloned().collect())
+    }
+}
+
+/// The length of the prefix of `versions` that forms one page. It never ends inside an hour.
+fn count_page_versions(versions: &[Arc<ArchivedVersion>]) -> usize {
+    let (mut page_bytes, mut previous_hour_ms) = (0, 0);
+    for (index, header) in versions.iter().map(|version| version.get_header()).enumerate() {
+        if page_bytes >= PAGE_BYTES && header.hour_start_ms != previous_hour_ms {
+            return index;
+        }
+        page_bytes += HEADER_BYTES + header.find_section(SectionKind::Summary).map_or(0, |section| section.length);
+        previous_hour_ms = header.hour_start_ms;
+    }
+    versions.len()
+}

@@ -1,0 +1,125 @@
+//! Hourly reports and their versions.
+
+use axum::extract::State;
+use axum::http::StatusCode;
+use axum::response::Response;
+use serde::Deserialize;
+use splitpath_archive::{DiffQuery, HourQuery, VersionListQuery, VersionSelection};
+use splitpath_record::time::format_time;
+use splitpath_report::range::{QueryError, parse_utc_time};
+use splitpath_report::{HourDiff, HourReport, VersionInfo};
+use utoipa::IntoParams;
+
+use super::parameters::{Path, Query};
+use super::response::OutputParameters;
+use crate::HttpState;
+use crate::error::ApiError;
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Path)]
+pub struct HourPath {
+    /// Any time in the hour: RFC 3339, Unix time, or a time in UTC
+    hour: String,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct HourBounds {
+    /// Only the hours that start at or after this time
+    from: Option<String>,
+    /// Only the hours that start before this time
+    to: Option<String>,
+}
+
+impl HourBounds {
+    fn build_query(&self, versions: VersionSelection) -> Result<HourQuery, QueryError> {
+        let [from_ms, to_ms] = [&self.from, &self.to].map(|bound| bound.as_deref().map(parse_utc_time).transpose());
+        Ok(HourQuery::for_range(from_ms?, to_ms?, versions))
+    }
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct VersionParameter {
+    /// Default: the latest version
+    version: Option<u32>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct DiffParameters {
+    /// Default: the version before `new_version`
+    old_version: Option<u32>,
+    /// Default: the latest version
+    new_version: Option<u32>,
+}
+
+/// The reports of the published hours that have records, oldest first
+#[utoipa::path(get, path = "/api/v1/hours", params(HourBounds, VersionParameter, OutputParameters),
+    responses((status = OK, body = [HourReport]), ApiError))]
+pub async fn list_hours(
+    State(state): State<HttpState>,
+    Query(bounds): Query<HourBounds>,
+    Query(VersionParameter { version }): Query<VersionParameter>,
+    Query(output): Query<OutputParameters>,
+) -> Result<Response, ApiError> {
+    let page = state.node.archive.run_query(bounds.build_query(version.into())?).await?;
+    if let Some(next_from) = page.next_from_ms.map(format_time) {
+        return Err(QueryError(format!("too many hours: request to={next_from}, then from={next_from}")).into());
+    }
+    output.build_response::<[_]>("hours", page.reports).await
+}
+
+/// The report of one hour
+#[utoipa::path(get, path = "/api/v1/hours/{hour}", params(HourPath, VersionParameter, OutputParameters),
+    responses((status = OK, body = HourReport), ApiError))]
+pub async fn get_hour(
+    State(state): State<HttpState>,
+    Path(HourPath { hour }): Path<HourPath>,
+    Query(VersionParameter { version }): Query<VersionParameter>,
+    Query(output): Query<OutputParameters>,
+) -> Result<Response, ApiError> {
+    let query = HourQuery::for_hour(parse_utc_time(&hour)?, version.into());
+    let report = state.node.archive.run_query(query).await?.reports.pop().ok_or_else(|| {
+        let cause = format!("version {} of hour {} is not published", version.unwrap_or(1), format_time(query.from_ms));
+        ApiError::new(StatusCode::NOT_FOUND, cause)
+    })?;
+    output.build_response("hour", report).await
+}
+
+/// The versions of one hour, oldest first
+#[utoipa::path(get, path = "/api/v1/hours/{hour}/versions", params(HourPath, OutputParameters),
+    responses((status = OK, body = [VersionInfo]), ApiError))]
+pub async fn list_hour_versions(
+    State(state): State<HttpState>,
+    Path(HourPath { hour }): Path<HourPath>,
+    Query(output): Query<OutputParameters>,
+) -> Result<Response, ApiError> {
+    let query = VersionListQuery(HourQuery::for_hour(parse_utc_time(&hour)?, VersionSelection::All));
+    output.build_response::<[_]>("versions", state.node.archive.run_query(query).await?).await
+}
+
+/// The versions of all hours that have records, oldest first
+#[utoipa::path(get, path = "/api/v1/versions", params(HourBounds, OutputParameters),
+    responses((status = OK, body = [VersionInfo]), ApiError))]
+pub async fn list_versions(
+    State(state): State<HttpState>,
+    Query(bounds): Query<HourBounds>,
+    Query(output): Query<OutputParameters>,
+) -> Result<Response, ApiError> {
+    let query = VersionListQuery(bounds.build_query(VersionSelection::All)?);
+    output.build_response::<[_]>("versions", state.node.archive.run_query(query).await?).await
+}
+
+/// What changed between two versions of an hour
+#[utoipa::path(get, path = "/api/v1/hours/{hour}/diff", params(HourPath, DiffParameters, OutputParameters),
+    responses((status = OK, body = HourDiff), ApiError))]
+pub async fn diff_versions(
+    State(state): State<HttpState>,
+    Path(HourPath { hour }): Path<HourPath>,
+    Query(DiffParameters { old_version, new_version }): Query<DiffParameters>,
+    Query(output): Query<OutputParameters>,
+) -> Result<Response, ApiError> {
+    let query = DiffQuery { time_ms: parse_utc_time(&hour)?, old_version, new_version };
+    output.build_response("diff", state.node.archive.run_query(query).await?).await
+}
