@@ -2,8 +2,14 @@
 
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
+use std::time::Duration;
 
-/// Sizes are stored log bytes per owner, unless stated otherwise. None of these settings changes a report.
+const DAY_MS: u64 = 86_400_000;
+/// Planned spans cannot be shed, so a span must take a fraction of the maximum lag even with costly rules.
+const SPAN_BYTES_PER_LAG_MS: u64 = 512;
+const MIN_SPANS_PER_LAG: u64 = 8;
+
+/// Sizes are stored log bytes per owner, unless stated otherwise. The leader's values apply, except for chunks and the cache.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct EngineConfig {
@@ -23,6 +29,10 @@ pub struct EngineConfig {
     pub scatter_cache_bytes: u64,
     /// The shortest time between the starts of two corrections for late records. It doubles while they keep arriving.
     pub correction_interval_ms: u64,
+    /// Classification is shed for slices that have waited longer than this for CPU.
+    pub max_classification_lag_ms: u64,
+    /// The age after which the log and checkpoints are deleted. The disk budget can shorten it.
+    pub retention_ms: u64,
 }
 
 impl Default for EngineConfig {
@@ -36,14 +46,28 @@ impl Default for EngineConfig {
             chunk_bytes: 8 << 20,
             scatter_cache_bytes: 128 << 20,
             correction_interval_ms: 10_000,
+            max_classification_lag_ms: 600_000,
+            retention_ms: 3 * DAY_MS,
         }
     }
 }
 
 impl EngineConfig {
+    pub(crate) fn get_commit_bytes(&self) -> u64 {
+        self.commit_bytes.min(self.max_classification_lag_ms * SPAN_BYTES_PER_LAG_MS)
+    }
+
+    pub(crate) fn get_step_bytes(&self) -> u64 {
+        self.step_bytes.min(self.max_classification_lag_ms * SPAN_BYTES_PER_LAG_MS)
+    }
+
+    pub(crate) fn get_commit_interval(&self) -> Duration {
+        Duration::from_millis(self.commit_interval_ms.min(self.max_classification_lag_ms / MIN_SPANS_PER_LAG))
+    }
+
     pub(crate) fn check_limits(&self) -> Result<()> {
         const MAX_BYTES: u64 = 1 << 40;
-        const DAY_MS: u64 = 86_400_000;
+
         for (name, value, maximum) in [
             ("step_bytes", self.step_bytes, 1 << 30),
             ("commit_bytes", self.commit_bytes, MAX_BYTES),
@@ -53,6 +77,8 @@ impl EngineConfig {
             ("chunk_bytes", self.chunk_bytes, 8 << 20),
             ("scatter_cache_bytes", self.scatter_cache_bytes, MAX_BYTES),
             ("correction_interval_ms", self.correction_interval_ms, DAY_MS),
+            ("max_classification_lag_ms", self.max_classification_lag_ms, 365 * DAY_MS),
+            ("retention_ms", self.retention_ms, 3650 * DAY_MS),
         ] {
             ensure!((1..=maximum).contains(&value), "engine.{name} must be in 1..={maximum}, got {value}");
         }

@@ -42,8 +42,19 @@ impl Engine {
         router: &Router,
     ) -> anyhow::Result<Self> {
         config.check_limits()?;
-        let (alarms, holder_history) = Default::default();
-        let services = Arc::new(Services { environment, config, control, storage, archive, alarms, holder_history });
+        let (alarms, holder_history, busy_time) = Default::default();
+        let report_version = tokio::sync::watch::Sender::new(environment.host.generate_random() / 2);
+        let services = Arc::new(Services {
+            environment,
+            config,
+            control,
+            storage,
+            archive,
+            alarms,
+            holder_history,
+            busy_time,
+            report_version,
+        });
         let mut tasks = JoinSet::new();
         tasks.spawn(holder::start_holder(services.clone(), router));
         tasks.spawn(coordinator::start_coordinator(services.clone(), router));

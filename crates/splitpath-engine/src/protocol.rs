@@ -1,8 +1,10 @@
 //! The requests that the coordinator and the owners send to holders.
 
 use serde::{Deserialize, Serialize};
-use splitpath_control::state::processing::Revision;
-use splitpath_record::{NodeId, PartitionSet, SequenceSet, SourceQuality, StreamId, TapCounters};
+use splitpath_control::state::processing::{BlockSelection, InputCounters, Revision};
+use splitpath_record::time::{INTERVAL_MS, align_down};
+use splitpath_record::{NodeId, PartitionSet, SequenceSet, SourceQuality, StreamId, TapCounters, TapId};
+use splitpath_report::Totals;
 use splitpath_runtime::{Access, Lane, Rpc};
 use splitpath_storage::Inventory;
 use std::collections::BTreeMap;
@@ -23,6 +25,7 @@ pub(crate) struct PollNode {
 pub(crate) struct NodeReport {
     pub version: u64,
     pub inventory: Inventory,
+    pub busy_time: Duration,
     pub alarms: Vec<String>,
 }
 
@@ -62,6 +65,14 @@ pub(crate) struct SliceExtent {
 }
 
 impl SliceExtent {
+    pub fn add_counters_to(&self, counters: &mut InputCounters, slice_start_ms: u64, tap: TapId) {
+        let key = (align_down(slice_start_ms, INTERVAL_MS), tap);
+        *counters.traffic.entry(key).or_default() += self.counters;
+        if let Some(quality) = &self.quality {
+            *counters.quality.entry(key).or_default() += **quality;
+        }
+    }
+
     pub fn merge(&mut self, other: Self) {
         if self.sequences.is_empty() {
             self.sequences = other.sequences;
@@ -82,14 +93,6 @@ impl Rpc for SurveyBatches {
     const LANE: Lane = Lane::Bulk;
     const ACCESS: Access = Access::Node;
     type Response = Page<Survey>;
-}
-
-/// The blocks of some batches that lie in `time_ms`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct BlockSelection {
-    pub stream: StreamId,
-    pub sequences: SequenceSet,
-    pub time_ms: Range<u64>,
 }
 
 /// Returns the records of `selection` whose flow keys hash to `partitions`.
@@ -114,4 +117,15 @@ impl Rpc for FetchRecords {
     const LANE: Lane = Lane::Bulk;
     const ACCESS: Access = Access::Node;
     type Response = Page<Vec<SliceInput>>;
+}
+
+/// Returns the totals of the selected blocks, with no record joined.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct CountUnjoined(pub BlockSelection);
+
+impl Rpc for CountUnjoined {
+    const METHOD: u16 = 304;
+    const LANE: Lane = Lane::Bulk;
+    const ACCESS: Access = Access::Node;
+    type Response = Page<Totals>;
 }

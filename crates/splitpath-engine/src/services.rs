@@ -28,19 +28,32 @@ pub(crate) struct Services {
     /// The latest error of each activity that keeps failing.
     pub alarms: Mutex<BTreeMap<String, String>>,
     pub holder_history: Mutex<HolderHistory>,
+    /// The wall time that this process has spent on joining and classifying live work.
+    pub busy_time: Mutex<Duration>,
+    /// Changes whenever the coordinator should get a new report from this node.
+    pub report_version: tokio::sync::watch::Sender<u64>,
 }
 
 impl Services {
     /// Proposes `change` and returns whether it was accepted. Either way, the local state then reflects the outcome.
     pub async fn change_track(&self, revision: Revision, change: TrackChange) -> Result<bool> {
-        match self.control.propose(Command::Processing(ProcessingCommand::Track { revision, change })).await {
+        self.propose_command(ProcessingCommand::Track { revision, change }).await
+    }
+
+    /// Proposes `command` and returns whether it was accepted.
+    pub async fn propose_command(&self, command: ProcessingCommand) -> Result<bool> {
+        match self.control.propose(Command::Processing(command)).await {
             Ok(()) => Ok(true),
             Err(ControlError::Rejected(rejection)) => {
-                tracing::debug!(revision, %rejection, "the change of a track was rejected");
+                tracing::debug!(%rejection, "a processing command was rejected");
                 Ok(false)
             }
             Err(error) => Err(error.into()),
         }
+    }
+
+    pub fn notify_coordinator(&self) {
+        self.report_version.send_modify(|version| *version += 1);
     }
 
     /// Returns the scheduling class of the computations of `revision`: live work comes before a correction.

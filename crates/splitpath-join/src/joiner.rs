@@ -26,16 +26,11 @@ pub struct SlicePolicy {
     pub is_shed: bool,
 }
 
-/// Returns the time by which a joiner's totals trail its input: the join window, rounded up to whole slices.
-pub fn get_lookahead_ms(settings: &JoinSettings) -> u64 {
-    settings.join_window_ms.next_multiple_of(SLICE_MS)
-}
-
 /// Joins, labels and counts the records of a set of partitions.
 ///
 /// A slice is joined once the input of the following join window is known, so every flow is labelled when its first
 /// record is counted. At time T, the totals produced so far are those of exactly the records that start before
-/// T - [`get_lookahead_ms`]. They depend neither on the chunking of the input nor on checkpoints.
+/// T - [`JoinSettings::get_lookahead_ms`]. They depend neither on the chunking of the input nor on checkpoints.
 pub struct Joiner {
     settings: JoinSettings,
     pub(crate) hash_seed: u64,
@@ -75,7 +70,7 @@ impl Joiner {
 
     /// Returns the time before which all records have been counted.
     pub(crate) fn get_joined_until_ms(&self) -> u64 {
-        self.time_ms.saturating_sub(get_lookahead_ms(&self.settings))
+        self.time_ms.saturating_sub(self.settings.get_lookahead_ms())
     }
 
     pub fn partitions(&self) -> &PartitionSet {
@@ -135,7 +130,7 @@ impl Joiner {
             return;
         }
         self.time_ms = time_ms;
-        let lookahead_ms = get_lookahead_ms(&self.settings);
+        let lookahead_ms = self.settings.get_lookahead_ms();
         let joined_until_ms = self.get_joined_until_ms();
         self.frames.sort_by_key(|frame| frame.slice_start_ms);
         while let Some(&Frame { slice_start_ms, .. }) = self.frames.first()

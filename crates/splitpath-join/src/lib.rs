@@ -31,7 +31,7 @@ mod summary;
 
 pub use checkpoint::CheckpointParts;
 pub use clock_offset::{ClockOffset, ClockSamples};
-pub use joiner::{Joiner, SlicePolicy, get_lookahead_ms};
+pub use joiner::{Joiner, SlicePolicy};
 pub use scatter::{Scatter, ScatteredChunk};
 
 /// An input that cannot be scattered, joined or restored.

@@ -1,6 +1,6 @@
 //! The cluster settings that define flows.
 
-use crate::time::{HOUR_MS, INTERVAL_MS};
+use crate::time::{HOUR_MS, INTERVAL_MS, SLICE_MS};
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 
@@ -23,6 +23,11 @@ impl Default for JoinSettings {
 }
 
 impl JoinSettings {
+    /// Returns the time by which a joiner's totals trail its input: the join window, rounded up to whole slices.
+    pub fn get_lookahead_ms(&self) -> u64 {
+        self.join_window_ms.next_multiple_of(SLICE_MS)
+    }
+
     pub fn check_limits(&self) -> Result<()> {
         for (name, value, range) in [
             ("join_window_ms", self.join_window_ms, 1_000..=INTERVAL_MS),

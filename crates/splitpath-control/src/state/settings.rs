@@ -4,7 +4,6 @@ use super::membership::NodeDescriptor;
 use super::{ClusterState, Rejection};
 use serde::{Deserialize, Serialize};
 use splitpath_record::JoinSettings;
-use std::sync::Arc;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct ClusterSettings {
@@ -13,8 +12,6 @@ pub struct ClusterSettings {
     /// The key of the flow-key hash. A secret of the nodes: clients see 0.
     pub hash_seed: u64,
     pub join: JoinSettings,
-    /// The initial classification rules, as TOML.
-    pub rules_text: Arc<str>,
 }
 
 /// The operator's description of a new cluster.
@@ -39,7 +36,8 @@ pub(crate) fn apply(state: &mut ClusterState, initialization: Initialization) ->
         return Err(Rejection("the cluster is already initialized".into()));
     }
     let Initialization { cluster_id, hash_seed, config, nodes } = initialization;
-    state.settings = ClusterSettings { cluster_id, hash_seed, join: config.join, rules_text: config.rules_text.into() };
+    state.processing.rules = super::processing::RulesState::new(&config.rules_text);
+    state.settings = ClusterSettings { cluster_id, hash_seed, join: config.join };
     state.membership = super::membership::MembershipState::from_nodes(nodes)?;
     for tap in &config.taps {
         state.streams.register_tap(tap)?;

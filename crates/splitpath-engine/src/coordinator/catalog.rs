@@ -2,10 +2,9 @@
 
 use crate::protocol::{SliceExtent, Survey};
 use splitpath_control::state::processing::{InputCounters, LogPosition};
-use splitpath_record::time::{INTERVAL_MS, align_down};
+
 use splitpath_record::{SequenceSet, StreamId};
-use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// Bounds the (interval, tap) pairs of a step or span, and with them its totals and its share of the Raft state.
 pub(super) const MAX_COUNTER_COUNT: usize = 4096;
@@ -16,7 +15,7 @@ pub(super) struct Catalog {
     planned_until_ms: u64,
     position: LogPosition,
     extents: BTreeMap<(u64, StreamId), SliceExtent>,
-    late_slices_ms: Option<RangeInclusive<u64>>,
+    late_slices_ms: BTreeSet<u64>,
 }
 
 /// The input of one step.
@@ -32,7 +31,7 @@ pub(super) struct StepContent {
 impl Catalog {
     /// The caller must then add the surveys of the remaining batches of `position`.
     pub fn new(planned_until_ms: u64, position: LogPosition) -> Self {
-        Self { planned_until_ms, position, extents: BTreeMap::new(), late_slices_ms: None }
+        Self { planned_until_ms, position, extents: BTreeMap::new(), late_slices_ms: BTreeSet::new() }
     }
 
     pub fn get_position(&self) -> &LogPosition {
@@ -55,20 +54,25 @@ impl Catalog {
         let position = self.position.entry(stream).or_default();
         position.remaining.insert_range(position.batch_count..batch_count);
         position.batch_count = batch_count;
-        for (&slice_ms, _) in survey.range(..self.planned_until_ms) {
-            let (first_ms, last_ms) = self.late_slices_ms.take().unwrap_or(slice_ms..=slice_ms).into_inner();
-            self.late_slices_ms = Some(first_ms.min(slice_ms)..=last_ms.max(slice_ms));
-        }
+        self.late_slices_ms.extend(survey.range(..self.planned_until_ms).map(|(slice_ms, _)| slice_ms));
         self.add_remaining_batches(stream, survey);
     }
 
-    /// Returns the bounds of the planned slices for which batches added since the last call have input.
-    pub fn take_late_slices(&mut self) -> Option<RangeInclusive<u64>> {
-        self.late_slices_ms.take()
+    /// Returns the planned slices for which the batches added since the last call have input.
+    pub fn take_late_slices(&mut self) -> BTreeSet<u64> {
+        std::mem::take(&mut self.late_slices_ms)
+    }
+
+    pub fn find_first_slice(&self) -> Option<u64> {
+        self.extents.first_key_value().map(|(&(slice_start_ms, _), _)| slice_start_ms)
     }
 
     pub fn has_input_before(&self, time_ms: u64) -> bool {
-        self.extents.first_key_value().is_some_and(|(&(slice_start_ms, _), _)| slice_start_ms < time_ms)
+        self.find_first_slice().is_some_and(|slice_start_ms| slice_start_ms < time_ms)
+    }
+
+    pub fn retain_streams(&mut self, is_retained: impl Fn(&StreamId) -> bool) {
+        self.position.retain(|stream, _| is_retained(stream));
     }
 
     /// Removes whole slices before `limit_ms`, until they have `target_bytes` or [`MAX_COUNTER_COUNT`] counters.
@@ -83,19 +87,16 @@ impl Catalog {
                 step.end_ms = slice_ms;
                 break;
             }
-            let mut extent = entry.remove();
-            let counter_key = (align_down(slice_ms, INTERVAL_MS), stream.tap);
-            if let Some(quality) = extent.quality.take() {
-                *step.counters.quality.entry(counter_key).or_default() += *quality;
-            }
-
-            *step.counters.traffic.entry(counter_key).or_default() += extent.counters;
+            let extent = entry.remove();
+            extent.add_counters_to(&mut step.counters, slice_ms, stream.tap);
             step.byte_count += extent.byte_count;
             streams.entry(stream).or_default().merge(extent);
         }
         for (stream, extent) in streams {
+            let position = self.position.entry(stream).or_default();
+            position.consumed_bytes += extent.counters.bytes;
             // Batches between the remaining ranges may have been deleted.
-            let sequences = self.position[&stream].remaining.intersection(&extent.sequences.into());
+            let sequences = position.remaining.intersection(&extent.sequences.into());
             step.streams.push((stream, sequences, extent.byte_count));
         }
         self.planned_until_ms = step.end_ms;
@@ -126,7 +127,6 @@ mod tests {
     use super::*;
     use proptest::collection::{btree_set, vec};
     use splitpath_record::time::SLICE_MS;
-    use std::collections::BTreeSet;
 
     const STREAM: StreamId = StreamId { tap: 0, epoch: 0 };
 
@@ -172,7 +172,7 @@ mod tests {
                 start_ms = step.end_ms;
             }
             assert!(unread.iter().all(BTreeSet::is_empty));
-            assert_eq!(catalog.take_late_slices(), None);
+            assert!(catalog.take_late_slices().is_empty());
         }
     }
 
@@ -180,7 +180,7 @@ mod tests {
     fn only_new_blocks_of_planned_slices_are_late() {
         let mut catalog = Catalog::new(5 * SLICE_MS, LogPosition::new());
         catalog.add_new_batches(STREAM, 1, survey_batches(&[BTreeSet::from([2, 4, 5])], &(0..1).into()));
-        assert_eq!(catalog.take_late_slices(), Some(2 * SLICE_MS..=4 * SLICE_MS));
+        assert_eq!(catalog.take_late_slices(), [2 * SLICE_MS, 4 * SLICE_MS].into());
         assert_eq!(catalog.take_step(6 * SLICE_MS, 100).byte_count, 1);
     }
 }

@@ -1,11 +1,11 @@
 //! What the nodes hold, and the saved prefixes and watermarks that follow from it.
 
 use super::Coordinator;
+use super::overload::BusyTimes;
 use crate::protocol::{NodeReport, POLL_DURATION, PollNode};
 use futures::future::join_all;
 use splitpath_control::ClusterState;
 use splitpath_control::state::streams::StreamStatus;
-use splitpath_join::get_lookahead_ms;
 use splitpath_record::time::{HOUR_MS, MAX_TIME_MS, SLICE_MS, align_down};
 use splitpath_record::{NodeId, SequenceSet, SourceQuality, StreamId, TapId};
 use std::cmp::Reverse;
@@ -86,6 +86,19 @@ impl Inventories {
         SavedInput { batch_counts, watermarks_ms, ready_until_ms: align_down(watermark_ms, SLICE_MS) }
     }
 
+    pub fn get_busy_times(&self) -> BusyTimes {
+        self.reports.iter().map(|(&node, report)| (node, report.busy_time)).collect()
+    }
+
+    /// Returns how much the fullest node needs to delete.
+    pub fn get_excess_bytes(&self) -> u64 {
+        self.reports.values().map(|report| report.inventory.usage.get_excess_bytes()).max().unwrap_or(0)
+    }
+
+    pub fn get_smallest_capacity_bytes(&self) -> u64 {
+        self.reports.values().map(|report| report.inventory.usage.capacity_bytes).min().unwrap_or(u64::MAX)
+    }
+
     /// Returns the node that is up and holds most of `sequences`. Among equals, it has the smallest entry in `loads`.
     pub fn choose_holder(
         &self,
@@ -109,7 +122,7 @@ fn combine_watermarks(state: &ClusterState, watermarks_ms: &BTreeMap<TapId, u64>
         state.streams.taps.iter().filter_map(|(tap_id, tap)| tap.get_awaited_from_ms(watermarks_ms[tap_id]));
     awaited_ms.min().unwrap_or_else(|| match watermarks_ms.values().copied().max() {
         None | Some(0) => 0,
-        Some(latest_ms) => align_down(latest_ms, HOUR_MS) + HOUR_MS + get_lookahead_ms(&state.settings.join),
+        Some(latest_ms) => align_down(latest_ms, HOUR_MS) + HOUR_MS + state.settings.join.get_lookahead_ms(),
     })
 }
 

@@ -1,30 +1,36 @@
 //! The coordinator role, which runs on the Raft leader. It keeps nothing that a new leader cannot rebuild.
 
 mod catalog;
-mod corrections;
 mod inventories;
+mod maintenance;
+mod overload;
 mod planner;
 mod publisher;
 mod status;
+mod steps;
 mod sums;
 mod throttle;
+mod unjoined;
 
 use crate::services::Services;
 use crate::status::GetStatus;
-use futures::future::{join, join3};
+use futures::future::{join, join4};
 use inventories::Inventories;
 use splitpath_runtime::{Request, Router};
 use std::sync::Arc;
-use tokio::sync::watch;
+use tokio::sync::{Mutex, watch};
 
 struct Coordinator {
     services: Arc<Services>,
     inventories: watch::Sender<Inventories>,
+    /// Held from preparing a publication to committing it, so that frequent ones do not keep invalidating a long one.
+    publication_lock: Mutex<()>,
 }
 
 /// Registers the coordinator's handlers, and returns the task that runs it whenever this node is the leader.
 pub(crate) fn start_coordinator(services: Arc<Services>, router: &Router) -> impl Future<Output = ()> + use<> {
-    let coordinator = Arc::new(Coordinator { services, inventories: watch::Sender::default() });
+    let coordinator =
+        Arc::new(Coordinator { services, inventories: watch::Sender::default(), publication_lock: Mutex::new(()) });
     let handle = coordinator.clone();
     router.register_handler(move |request: Request<GetStatus>| handle.clone().serve_status(request.header));
     async move {
@@ -43,6 +49,6 @@ impl Coordinator {
                 join(coordinator.plan_track(revision), coordinator.publish_track(revision)).await;
             }
         });
-        join3(self.poll_nodes(), tracks, self.start_corrections()).await;
+        join4(self.poll_nodes(), tracks, self.maintain_live_track(), self.add_unjoined_records()).await;
     }
 }

@@ -1,16 +1,16 @@
 //! Sums the commits of complete spans, and publishes the hours that they close.
 
 use super::Coordinator;
-use super::sums::{HourSums, SUM_WORK_CLASS, sum_totals};
+use super::sums::{HourSums, SUM_WORK_CLASS, push_unique, sum_totals};
+use super::unjoined::delays_publication;
 use crate::services::Retry;
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use futures::future::try_join;
 use splitpath_archive::PublicationRequest;
-use splitpath_control::ClusterState;
 use splitpath_control::state::processing::{
     BlobPurpose, Revision, Span, SpanSum, Track, TrackChange, get_closed_until_ms, get_publishable_until_ms,
 };
-use splitpath_record::Digest;
+use splitpath_control::{ArchiveCommand, ClusterState};
 use splitpath_report::{BatchRange, HourContent};
 use std::ops::Range;
 
@@ -19,8 +19,8 @@ impl Coordinator {
         let mut states = self.services.control.subscribe();
         let mut retry = Retry::new(&self.services, format!("publishing revision {revision}"));
         loop {
-            let state = states.borrow_and_update().clone();
-            let is_successful = retry.check_result(self.advance_publication(&state, revision).await).await.is_some();
+            states.mark_unchanged();
+            let is_successful = retry.check_result(self.advance_publication(revision).await).await.is_some();
             if is_successful && states.changed().await.is_err() {
                 return;
             }
@@ -28,16 +28,21 @@ impl Coordinator {
     }
 
     /// Proposes the next publication or sum of `revision`, if one is possible.
-    async fn advance_publication(&self, state: &ClusterState, revision: Revision) -> Result<()> {
+    async fn advance_publication(&self, revision: Revision) -> Result<()> {
+        let state = self.services.control.get_state();
         let track = state.processing.find_track(revision).context("the revision has been replaced")?;
-        let change = if let Some((hours_ms, reason)) = find_publication(state, track) {
-            self.prepare_publication(state, track, hours_ms, reason).await?
+        if find_publication(&state, track).is_some() {
+            // The second count from now is the first that includes all blocks that are pending now.
+            let sufficient_version = state.processing.unjoined.version + 2;
+            let mut states = self.services.control.subscribe();
+            states
+                .wait_for(|state| !delays_publication(state) || state.processing.unjoined.version >= sufficient_version)
+                .await?;
+            self.publish_hours(revision).await?;
         } else if let Some(span) = track.spans.front().filter(|span| span.totals.is_complete()) {
-            self.sum_span(state, track, span).await?
-        } else {
-            return Ok(());
-        };
-        anyhow::ensure!(self.services.change_track(revision, change).await?, "the sum or publication was rejected");
+            let sum = self.sum_span(&state, track, span).await?;
+            ensure!(self.services.change_track(revision, sum).await?, "the sum was rejected");
+        }
         Ok(())
     }
 
@@ -52,6 +57,10 @@ impl Coordinator {
             sums
         };
         let mut closed = services.environment.run_blocking(SUM_WORK_CLASS, add_totals).await;
+        let get_labelled_ms = |time_ms: u64| time_ms.saturating_sub(state.settings.join.get_lookahead_ms());
+        for step in track.steps.iter().filter(|step| span.time_ms.contains(&step.time_ms.start)) {
+            closed.add_rules(get_labelled_ms(step.time_ms.start)..get_labelled_ms(step.time_ms.end), &step.rules);
+        }
         let open = HourSums(closed.0.split_off(&get_closed_until_ms(span.time_ms.end, &state.settings.join)));
         for hour in closed.0.values_mut() {
             let positions = span.position.iter();
@@ -65,45 +74,73 @@ impl Coordinator {
         Ok(TrackChange::Sum(SpanSum { end_ms: span.time_ms.end, open_hours, closed_hours }))
     }
 
-    async fn prepare_publication(
+    async fn publish_hours(&self, revision: Revision) -> Result<()> {
+        let _publication_guard = self.publication_lock.lock().await;
+        let state = self.services.control.get_state();
+        let track = state.processing.find_track(revision).context("the revision has been replaced")?;
+        let Some((hours_ms, reason)) = find_publication(&state, track) else { return Ok(()) };
+        let hours = self.load_closed_hours(&state, track, hours_ms.clone()).await?;
+        let request = PublicationRequest { hours, reason, published_until_ms: hours_ms.end };
+        let publication = self.prepare_publication(&state, request).await?;
+        let change = TrackChange::Publish { publication, unjoined_version: state.processing.unjoined.version };
+        ensure!(self.services.change_track(revision, change).await?, "the publication was rejected");
+        Ok(())
+    }
+
+    /// Returns the content of the hours in `hours_ms` that `track` has closed and that have records.
+    pub(super) async fn load_closed_hours(
         &self,
         state: &ClusterState,
         track: &Track,
         hours_ms: Range<u64>,
-        reason: &str,
-    ) -> Result<TrackChange> {
-        let mut hours = Vec::new();
+    ) -> Result<Vec<HourContent>> {
+        let mut hours = HourSums::default();
         for closed in &track.closed_hours {
             let sums = HourSums::load_blob(&self.services, closed.sums.as_ref()).await?;
-            let selected = sums.0.into_values().filter(|hour| hours_ms.contains(&hour.hour_start_ms));
-            hours.extend(selected.map(|hour| describe_hour(state, hour)));
+            hours.0.extend(sums.0.into_iter().filter(|(hour_start_ms, _)| hours_ms.contains(hour_start_ms)));
         }
-        let request = PublicationRequest { hours, reason: reason.to_owned(), published_until_ms: hours_ms.end };
+        hours.merge_hours(
+            &HourSums::load_blob(&self.services, state.processing.unjoined.sums.as_ref()).await?,
+            hours_ms,
+        );
+        Ok(hours.0.into_values().map(|hour| describe_hour(state, hour)).collect())
+    }
+
+    /// Fails if the archive is no longer that of `state`, from which `request` was made.
+    pub(super) async fn prepare_publication(
+        &self,
+        state: &ClusterState,
+        request: PublicationRequest,
+    ) -> Result<ArchiveCommand> {
         let command = self.services.archive.prepare_publication(request).await?;
-        anyhow::ensure!(command.expected == state.archive, "another publication was committed meanwhile");
-        Ok(TrackChange::Publish(command))
+        ensure!(command.expected == state.archive, "another publication was committed meanwhile");
+        Ok(command)
     }
 }
 
 /// Returns the hours that `track` can publish now, and the reason that their versions state.
-fn find_publication(state: &ClusterState, track: &Track) -> Option<(Range<u64>, &'static str)> {
+fn find_publication(state: &ClusterState, track: &Track) -> Option<(Range<u64>, String)> {
     let published_until_ms = state.archive.published_until_ms;
-    match &state.processing.correction {
+    let Some(republication) = &track.republication else {
+        let hours_ms = published_until_ms..get_publishable_until_ms(state);
+        return (!hours_ms.is_empty()).then(|| (hours_ms, "hour closed".to_owned()));
+    };
+    let is_ready = match &state.processing.correction {
         Some(correction) if correction.track.revision == track.revision => {
-            correction.is_caught_up(state).then_some((0..published_until_ms, "late records"))
+            correction.dry_run.is_none() && correction.is_caught_up(state)
         }
-        _ => {
-            let hours_ms = published_until_ms..get_publishable_until_ms(state);
-            (!hours_ms.is_empty()).then_some((hours_ms, "hour closed"))
-        }
-    }
+        _ => track.has_summed_published_hours(state),
+    };
+    let reasons: Vec<_> = republication.causes.iter().map(|cause| cause.get_reason()).collect();
+    is_ready.then(|| (republication.from_ms.min(published_until_ms)..published_until_ms, reasons.join(", ")))
 }
 
-fn describe_hour(state: &ClusterState, hour: HourContent) -> HourContent {
+pub(super) fn describe_hour(state: &ClusterState, mut hour: HourContent) -> HourContent {
+    for note in state.streams.taps.values().flat_map(|tap| tap.list_hour_notes(hour.hour_start_ms)) {
+        push_unique(&mut hour.notes, &note);
+    }
     HourContent {
         tap_names: state.streams.taps.iter().map(|(&tap_id, tap)| (tap_id, tap.name.clone())).collect(),
-        rules_digests: vec![Digest::from_content(state.settings.rules_text.as_bytes())],
-        notes: state.streams.taps.values().flat_map(|tap| tap.list_hour_notes(hour.hour_start_ms)).collect(),
         ..hour
     }
 }

@@ -1,12 +1,12 @@
 //! Computes the status on the leader.
 
 use super::Coordinator;
-use super::planner::has_sealed_batches_beyond;
+use super::planner::has_batches_beyond;
 use crate::status::{CorrectionStatus, EngineStatus, GetStatus, STATUS_TIMEOUT, TapStatus};
 use anyhow::{Context, Result};
 use splitpath_control::ClusterState;
 use splitpath_control::state::processing::get_closed_until_ms;
-use splitpath_join::get_lookahead_ms;
+
 use splitpath_record::time::{HOUR_MS, format_time};
 use std::sync::Arc;
 
@@ -51,9 +51,11 @@ impl Coordinator {
             pending_bytes: live.spans.iter().map(|span| span.byte_count).sum(),
             published_until_ms: state.archive.published_until_ms,
             is_caught_up: state.archive.published_until_ms >= get_closed_until_ms(ready_until_ms, &state.settings.join)
-                && live.stale_from_ms.is_none()
+                && live.stale_times_ms.is_empty()
+                && live.republication.is_none()
+                && state.processing.unjoined.pending.is_empty()
                 && correction.is_none()
-                && !has_sealed_batches_beyond(&state, |stream| live.get_batch_count(stream)),
+                && !has_batches_beyond(&state, |stream| live.get_batch_count(stream)),
             waiting_for: describe_wait(&state, ready_until_ms, &taps),
             alarms: alarms.collect(),
             correction,
@@ -70,7 +72,7 @@ fn describe_wait(state: &ClusterState, ready_until_ms: u64, taps: &[TapStatus]) 
     } else if ready_until_ms == 0 {
         format!("the first watermark of {}", describe_taps_before(taps, 1))
     } else if closed_until_ms <= state.archive.published_until_ms {
-        let required_ms = closed_until_ms + HOUR_MS + get_lookahead_ms(settings);
+        let required_ms = closed_until_ms + HOUR_MS + settings.get_lookahead_ms();
         format!("watermark {} from {}", format_time(required_ms), describe_taps_before(taps, required_ms))
     } else if live.is_blocked(settings) {
         "a correction that joins late records".to_owned()

@@ -4,11 +4,12 @@ use crate::services::Services;
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use splitpath_control::state::processing::{BlobPurpose, InputCounters};
-use splitpath_record::BlobRef;
 use splitpath_record::time::{HOUR_MS, align_down};
+use splitpath_record::{BlobRef, Digest};
 use splitpath_report::{HourContent, Totals, decode_versioned, encode_versioned};
 use splitpath_runtime::WorkClass;
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 /// Sums are short and a report waits for them, so they do not queue behind the join.
 pub(super) const SUM_WORK_CLASS: WorkClass = WorkClass::Io;
@@ -48,8 +49,42 @@ impl HourSums {
         }
     }
 
+    /// Adds those hours of `other` that start in `hours_ms`.
+    pub fn merge_hours(&mut self, other: &Self, hours_ms: Range<u64>) {
+        for (&hour_start_ms, added) in other.0.range(hours_ms) {
+            let hour = self.get_hour_mut(hour_start_ms);
+            hour.totals.merge(&added.totals);
+            for (key, counters) in &added.tap_counters {
+                *hour.tap_counters.entry(*key).or_default() += *counters;
+            }
+            for (tap, quality) in &added.source_quality {
+                *hour.source_quality.entry(*tap).or_default() += *quality;
+            }
+            for range in &added.batches {
+                match hour.batches.iter_mut().find(|known| known.stream == range.stream) {
+                    Some(known) => known.sequences.end = known.sequences.end.max(range.sequences.end),
+                    None => hour.batches.push(range.clone()),
+                }
+            }
+            added.notes.iter().for_each(|note| push_unique(&mut hour.notes, note));
+        }
+    }
+
+    /// Records that `rules` labelled the flows that start in `time_ms`.
+    pub fn add_rules(&mut self, time_ms: Range<u64>, rules: &Digest) {
+        for (_, hour) in self.0.range_mut(align_down(time_ms.start, HOUR_MS)..time_ms.end) {
+            push_unique(&mut hour.rules_digests, rules);
+        }
+    }
+
     fn get_hour_mut(&mut self, time_ms: u64) -> &mut HourContent {
         self.0.entry(align_down(time_ms, HOUR_MS)).or_insert_with_key(|&hour_start_ms| HourContent::new(hour_start_ms))
+    }
+}
+
+pub(super) fn push_unique<T: Clone + PartialEq>(values: &mut Vec<T>, value: &T) {
+    if !values.contains(value) {
+        values.push(value.clone());
     }
 }
 

@@ -5,10 +5,10 @@
 //! of each other, so a slice of any size is hashed once. A chunk that is hashed again, for a recovering or stalled
 //! owner, never waits and is evicted in least-recently-used order.
 
-use crate::protocol::{BlockSelection, FetchRecords};
+use crate::protocol::FetchRecords;
 use anyhow::Result;
 use parking_lot::Mutex;
-use splitpath_control::state::processing::Revision;
+use splitpath_control::state::processing::{BlockSelection, Revision};
 use splitpath_record::{PartitionSet, StreamId};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;

@@ -3,34 +3,33 @@
 mod cache;
 mod scatter;
 mod survey;
+mod unjoined;
 
-use crate::protocol::{FetchRecords, NodeReport, POLL_DURATION, PollNode, SurveyBatches};
+use crate::protocol::{CountUnjoined, FetchRecords, NodeReport, POLL_DURATION, PollNode, SurveyBatches};
 use crate::services::Services;
 use anyhow::{Result, ensure};
 use cache::ChunkCache;
 use splitpath_record::{SequenceSet, StreamId};
 use splitpath_runtime::{Request, Router};
 use std::sync::Arc;
-use tokio::sync::watch;
 
 struct Holder {
     services: Arc<Services>,
-    /// Changes whenever the coordinator should see the inventory again.
-    inventory_version: watch::Sender<u64>,
     cache: ChunkCache<scatter::Chunk>,
 }
 
 /// Registers the holder's handlers, and returns its background task.
 pub(crate) fn start_holder(services: Arc<Services>, router: &Router) -> impl Future<Output = ()> + use<> {
-    let inventory_version = watch::Sender::new(services.environment.host.generate_random() / 2);
     let cache = ChunkCache::new(services.config.scatter_cache_bytes as usize);
-    let holder = Arc::new(Holder { services, inventory_version, cache });
+    let holder = Arc::new(Holder { services, cache });
     let handle = holder.clone();
     router.register_handler(move |request: Request<PollNode>| handle.clone().report_node(request.header));
     let handle = holder.clone();
     router.register_handler(move |request: Request<SurveyBatches>| handle.clone().survey_batches(request.header));
     let handle = holder.clone();
     router.register_body_handler(move |request: Request<FetchRecords>| handle.clone().serve_records(request.header));
+    let handle = holder.clone();
+    router.register_handler(move |request: Request<CountUnjoined>| handle.clone().count_unjoined(request.header));
     async move {
         futures::future::join(holder.count_inventory_changes(), holder.cache.evict_idle_entries()).await;
     }
@@ -40,22 +39,22 @@ impl Holder {
     async fn count_inventory_changes(&self) {
         let mut changes = self.services.storage.subscribe();
         while changes.changed().await.is_ok() {
-            self.inventory_version.send_modify(|version| *version += 1);
+            self.services.notify_coordinator();
         }
     }
 
     async fn report_node(self: Arc<Self>, request: PollNode) -> Result<NodeReport> {
         let node = self.services.control.node_id();
         ensure!(request.node == node, "this is node {node}, not node {}", request.node);
-        let mut versions = self.inventory_version.subscribe();
+        let mut versions = self.services.report_version.subscribe();
         let change = versions.wait_for(|&version| Some(version) != request.known_version);
         // A timeout also yields a report, because appends change the inventory without changing its version.
         drop(tokio::time::timeout(POLL_DURATION, change).await);
-        let version = *self.inventory_version.borrow();
+        let version = *self.services.report_version.borrow();
         let inventory = self.services.storage.get_inventory();
         let alarms =
             self.services.alarms.lock().iter().map(|(activity, error)| format!("{activity}: {error}")).collect();
-        Ok(NodeReport { version, inventory, alarms })
+        Ok(NodeReport { version, inventory, busy_time: *self.services.busy_time.lock(), alarms })
     }
 
     /// Returns the longest prefix of `sequences` that the local log holds. Fails if it is empty.

@@ -1,9 +1,10 @@
 //! Hashes blocks once, and answers each owner with the records of its partitions.
 
 use super::Holder;
-use crate::protocol::{BlockSelection, FetchRecords, Page, SliceInput};
+use crate::protocol::{FetchRecords, Page, SliceInput};
 use anyhow::Result;
 use bytes::Bytes;
+use splitpath_control::state::processing::BlockSelection;
 use splitpath_join::{Scatter, ScatteredChunk};
 use splitpath_record::{PartitionSet, TapId};
 use splitpath_runtime::WorkClass;
@@ -46,10 +47,9 @@ impl Holder {
             .await)
     }
 
-    /// Returns the first chunk of `selection` and its size in memory.
-    async fn load_chunk(&self, selection: &BlockSelection, work_class: WorkClass) -> Result<(Chunk, usize)> {
-        let (storage, state) = (&self.services.storage, self.services.control.get_state());
-        anyhow::ensure!(state.is_initialized(), "the node does not know the hash seed yet");
+    /// Returns the blocks of the first chunk of `selection`, each with the start of its slice.
+    pub(super) async fn read_chunk(&self, selection: &BlockSelection) -> Result<Page<Vec<(u64, Bytes)>>> {
+        let storage = &self.services.storage;
         let held = self.find_held_prefix(selection.stream, &selection.sequences)?;
         let mut blocks = storage.list_blocks(selection.stream, &held, selection.time_ms.clone()).await?;
         blocks.sort_by_key(|block| block.sequence);
@@ -57,6 +57,14 @@ impl Holder {
         blocks.retain(|block| block.sequence < end_sequence);
         let contents = storage.read_blocks(&blocks).await?;
         let blocks = blocks.iter().map(|block| block.info.slice_start_ms).zip(contents).collect();
+        Ok(Page { end_sequence, content: blocks })
+    }
+
+    /// Returns the first chunk of `selection` and its size in memory.
+    async fn load_chunk(&self, selection: &BlockSelection, work_class: WorkClass) -> Result<(Chunk, usize)> {
+        let state = self.services.control.get_state();
+        anyhow::ensure!(state.is_initialized(), "the node does not know the hash seed yet");
+        let Page { end_sequence, content: blocks } = self.read_chunk(selection).await?;
         let (hash_seed, tap) = (state.settings.hash_seed, selection.stream.tap);
         let slices = self.services.environment.run_blocking(work_class, move || scatter_blocks(hash_seed, tap, blocks));
         let slices = slices.await?;

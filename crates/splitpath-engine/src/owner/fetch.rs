@@ -1,11 +1,11 @@
 //! Fetches the input of a step from the holders, and prefetches that of the next step.
 
-use crate::protocol::{BlockSelection, FetchRecords};
+use crate::protocol::FetchRecords;
 use crate::services::{Services, spawn_task};
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures::future::join_all;
-use splitpath_control::state::processing::{Revision, Step, Track};
+use splitpath_control::state::processing::{BlockSelection, Revision, Step, Track};
 use splitpath_record::PartitionSet;
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -13,9 +13,12 @@ use splitpath_classify::RuleSet;
 use splitpath_control::ClusterState;
 use splitpath_control::state::processing::{Boundary, Output, OutputKind, Revision, Step};
 use splitpath_join::SlicePolicy;
+use splitpath_record::Digest;
+use splitpath_runtime::WorkClass;
 use std::sync::Arc;
 use task::Task;
 use tokio::sync::watch;
+use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 type StateReceiver = watch::Receiver<Arc<ClusterState>>;
@@ -31,7 +34,8 @@ struct Worker {
     revision: Revision,
     shards: Shards,
     fetcher: Fetcher,
-    rules: Option<Arc<RuleSet>>,
+    /// The rules of the last step.
+    rules: Option<(Digest, Arc<RuleSet>)>,
     /// The furthest time that any shard has reached.
     processed_until_ms: u64,
     /// The live flows that are being stored in the background.
@@ -116,7 +120,7 @@ impl Worker {
         step: Arc<Step>,
         input: StepInput,
     ) -> Result<()> {
-        let policy = SlicePolicy { rules: self.compile_rules(state).await?, is_shed: false };
+        let policy = SlicePolicy { rules: self.compile_rules(state, step.rules).await?, is_shed: step.is_shed };
         let mut joiner = self.shards.take_earliest(task).joiner;
         let (end_ms, is_span_end) = (step.time_ms.end, step.boundary != Boundary::None);
         let is_committed = task.get_output() == Output { time_ms: end_ms, kind: OutputKind::Totals };
@@ -129,9 +133,14 @@ impl Worker {
             Ok((joiner, totals.filter(|_| is_committed).map(|totals| totals.encode())))
         };
         let work_class = self.services.get_work_class(self.revision);
+        let started_at = Instant::now();
         let (joiner, totals) = self.services.environment.run_blocking(work_class, process).await?;
+        if work_class == WorkClass::Compute {
+            *self.services.busy_time.lock() += started_at.elapsed();
+        }
         self.processed_until_ms = self.processed_until_ms.max(end_ms);
         if let Some(totals) = totals {
+            self.services.notify_coordinator();
             let parts = std::iter::once((joiner.partitions().clone(), totals.into()));
             outputs::commit_output(self.services.clone(), self.revision, task.get_output(), parts).await;
         }
@@ -148,13 +157,14 @@ impl Worker {
         self.shards.insert_shard(shard)
     }
 
-    async fn compile_rules(&mut self, state: &ClusterState) -> Result<Arc<RuleSet>> {
-        if let Some(rules) = &self.rules {
+    async fn compile_rules(&mut self, state: &ClusterState, digest: Digest) -> Result<Arc<RuleSet>> {
+        if let Some((_, rules)) = self.rules.as_ref().filter(|(compiled, _)| *compiled == digest) {
             return Ok(rules.clone());
         }
-        let text = state.settings.rules_text.clone();
+        let text =
+            state.processing.rules.texts.get(&digest).with_context(|| format!("rules {digest} are unknown"))?.clone();
         let work_class = self.services.get_work_class(self.revision);
         let rules = self.services.environment.run_blocking(work_class, move || RuleSet::parse(&text)).await?;
-        Ok(self.rules.insert(Arc::new(rules)).clone())
+        Ok(self.rules.insert((digest, Arc::new(rules))).1.clone())
     }
 }

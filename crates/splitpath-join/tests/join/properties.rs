@@ -6,8 +6,8 @@ use bytes::Bytes;
 use proptest::prelude::*;
 use proptest::strategy::ValueTree;
 use proptest::test_runner::{RngSeed, TestRunner};
+use splitpath_join::Joiner;
 use splitpath_join::reference_model::compute_totals;
-use splitpath_join::{Joiner, get_lookahead_ms};
 use splitpath_record::time::HOUR_MS;
 use splitpath_record::{JoinSettings, PARTITION_COUNT, PartitionSet};
 use splitpath_report::Totals;
@@ -118,7 +118,7 @@ proptest! {
         prop_assert_eq!(&history, &run_owners(&records, settings, usize::MAX, &[PLAIN_STEP]));
         let expected_hours = compute_totals(&records, &settings, &POLICY.rules).split_by_hour();
         for (time_ms, totals) in history {
-            let closed_hours = ..=time_ms - get_lookahead_ms(&settings) - HOUR_MS;
+            let closed_hours = ..=time_ms - settings.get_lookahead_ms() - HOUR_MS;
             let is_equal = totals.split_by_hour().range(closed_hours).eq(expected_hours.range(closed_hours));
             prop_assert!(is_equal, "the hours closed at {} ms differ from the model", time_ms);
         }

@@ -6,14 +6,18 @@
 mod correction;
 mod coverage;
 mod plan;
+mod retention;
+mod rules;
 mod stored_data;
 #[cfg(test)]
 mod tests;
 mod track;
 
-pub use correction::Correction;
+pub use correction::{Cause, Correction, DryRun, Republication, Withholding};
 pub use coverage::{Coverage, Part};
-pub use plan::{Boundary, InputCounters, LogPosition, Plan, Step, StreamPosition, StreamRead};
+pub use plan::{BlockSelection, Boundary, InputCounters, LogPosition, Plan, Step, StreamPosition, StreamRead};
+pub use retention::{Unjoined, UnjoinedCount, get_recomputable_from_ms};
+pub use rules::{RuleChange, RuleChangeMode, RuleSchedule, RulesState, get_reclassifiable_from_ms, get_rules_at};
 pub use stored_data::BlobPurpose;
 pub use track::{Checkpoint, ClosedHours, Output, OutputKind, Revision, Span, SpanSum, Track, get_closed_until_ms};
 
@@ -23,11 +27,15 @@ use super::{ClusterState, Rejection};
 use serde::{Deserialize, Serialize};
 use splitpath_record::{NodeId, StreamId};
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ProcessingState {
     pub live: Track,
     pub correction: Option<Correction>,
+    pub rules: RulesState,
+    pub unjoined: Unjoined,
+    last_revision: Revision,
     /// For each stream, the longest saved prefix that any plan has taken into account.
     planned_batch_counts: BTreeMap<StreamId, u64>,
 }
@@ -35,7 +43,12 @@ pub struct ProcessingState {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ProcessingCommand {
     /// Changes the track of `revision`. Rejected if that track has been replaced.
-    Track { revision: Revision, change: TrackChange },
+    Track {
+        revision: Revision,
+        change: TrackChange,
+    },
+    ChangeRules(RuleChange),
+    CountUnjoined(UnjoinedCount),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -49,9 +62,24 @@ pub enum TrackChange {
     },
     Sum(SpanSum),
     /// Publishes closed hours. A correction also replaces the live track, in the same entry.
-    Publish(ArchiveCommand),
-    /// Starts the correction of the live track.
-    StartCorrection,
+    Publish {
+        publication: ArchiveCommand,
+        unjoined_version: u64,
+    },
+    /// Starts a correction of the live track.
+    StartCorrection {
+        from_ms: u64,
+    },
+    /// Discards a correction, which must be a dry run.
+    DiscardDryRun,
+    /// Makes the live track repeat its steps from `from_ms` on, with the late records that it withholds an hour for.
+    Rewind {
+        from_ms: u64,
+    },
+    /// Makes the checkpoint at `floor_ms` the oldest one.
+    AdvanceFloor {
+        floor_ms: u64,
+    },
 }
 
 impl ProcessingState {
@@ -67,6 +95,20 @@ impl ProcessingState {
     /// Returns how many batches of `stream` may have reached a result. They are all saved.
     pub fn get_planned_batch_count(&self, stream: StreamId) -> u64 {
         self.planned_batch_counts.get(&stream).copied().unwrap_or(0)
+    }
+
+    pub fn find_dry_run(&self, id: u64) -> Option<&Correction> {
+        self.correction.as_ref().filter(|correction| correction.dry_run.as_ref().is_some_and(|run| run.id == id))
+    }
+
+    fn get_track_mut(&mut self, revision: Revision) -> Result<&mut Track, Rejection> {
+        let track = self.list_tracks_mut().find(|track| track.revision == revision);
+        track.ok_or_else(|| Rejection(format!("revision {revision} has been replaced")))
+    }
+
+    fn allocate_revision(&mut self) -> Revision {
+        self.last_revision += 1;
+        self.last_revision
     }
 
     fn list_tracks_mut(&mut self) -> impl Iterator<Item = &mut Track> {
@@ -94,27 +136,81 @@ fn record_position(state: &mut ClusterState, position: &LogPosition) -> Result<(
     Ok(())
 }
 
-fn change_track(state: &mut ClusterState, revision: Revision, change: TrackChange) -> Result<(), Rejection> {
-    let track = state.processing.list_tracks_mut().find(|track| track.revision == revision);
-    let track = track.ok_or_else(|| Rejection(format!("revision {revision} has been replaced")))?;
-    match change {
-        TrackChange::Plan(plan) => {
-            let position = plan.position.clone();
-            track.extend_plan(plan, &state.membership.assignment, &state.settings.join)?;
-            record_position(state, &position)?;
+fn extend_plan(state: &mut ClusterState, revision: Revision, mut plan: Plan) -> Result<(), Rejection> {
+    // A stream can expire as a whole while a plan is in flight.
+    Arc::make_mut(&mut plan.position).retain(|stream, _| state.streams.streams.contains_key(stream));
+    let (floor_ms, _) = state.processing.live.get_floor();
+    if plan.has_expired_slices || plan.late_slices_ms.as_ref().is_some_and(|slices_ms| *slices_ms.start() < floor_ms) {
+        state.processing.queue_expired_blocks(&plan.position);
+    }
+    record_position(state, &plan.position)?;
+    let (processing, settings) = (&mut state.processing, &state.settings.join);
+    if let Some((step, _)) = &plan.step {
+        rules::check_step(processing.get_rule_schedule(revision), step, settings)?;
+    }
+    let first_open_hour_ms = get_closed_until_ms(processing.live.ready_until_ms, settings);
+    let track = processing.get_track_mut(revision)?;
+    if plan.plan_index != track.plan_count {
+        return Err(Rejection(format!("plan_index is {}, expected {}", plan.plan_index, track.plan_count)));
+    }
+    track.plan_count += 1;
+    track.position = plan.position;
+    let late_slices_ms = plan.late_slices_ms.map(|slices_ms| floor_ms.max(*slices_ms.start())..=*slices_ms.end());
+    let late_slices_ms = late_slices_ms.filter(|slices_ms| !slices_ms.is_empty());
+    if let Some(slices_ms) = &late_slices_ms {
+        track.mark_stale(Cause::LateRecords, slices_ms.clone());
+    }
+    let withholding = late_slices_ms.filter(|slices_ms| *slices_ms.end() >= first_open_hour_ms).map(|slices_ms| {
+        Withholding { hour_ms: first_open_hour_ms, from_ms: first_open_hour_ms.max(*slices_ms.start()) }
+    });
+    let is_live = revision == processing.live.revision;
+    // A correction inherits what the live track learns, because it may replace that track before its own next survey.
+    for track in processing.list_tracks_mut().filter(|track| is_live || track.revision == revision) {
+        track.ready_until_ms = track.ready_until_ms.max(plan.ready_until_ms);
+        if let Some(withholding) = withholding {
+            track.withhold_hours(withholding);
         }
+    }
+    let Some((step, counters)) = plan.step else { return Ok(()) };
+    processing.get_track_mut(revision)?.append_step(step, &counters, plan.wall_time_ms, &state.membership.assignment)
+}
+
+fn change_track(state: &mut ClusterState, revision: Revision, change: TrackChange) -> Result<(), Rejection> {
+    let track = state.processing.get_track_mut(revision)?;
+    match change {
+        TrackChange::Plan(plan) => extend_plan(state, revision, plan)?,
         TrackChange::Commit { owner, output, parts } => {
             track.get_coverage_mut(output)?.add_parts(owner, parts)?;
             track.drop_checkpointed_steps();
         }
         TrackChange::Sum(sum) => track.record_sum(sum, &state.settings.join)?,
-        TrackChange::Publish(publication) => publish_hours(state, revision, publication)?,
-        TrackChange::StartCorrection => correction::start_correction(state, revision)?,
+        TrackChange::Publish { publication, unjoined_version } => {
+            if unjoined_version != state.processing.unjoined.version {
+                return Err(Rejection("records past retention were counted meanwhile".into()));
+            }
+            publish_hours(state, revision, publication)?;
+        }
+        TrackChange::StartCorrection { from_ms } => correction::start_correction(state, from_ms, None)?,
+        TrackChange::DiscardDryRun => {
+            state
+                .processing
+                .correction
+                .take_if(|correction| correction.track.revision == revision && correction.dry_run.is_some());
+            state.processing.drop_unused_rules();
+        }
+        TrackChange::Rewind { from_ms } => correction::rewind_live_track(state, from_ms, Cause::LateRecords),
+        TrackChange::AdvanceFloor { floor_ms } => retention::advance_floor(state, floor_ms)?,
     }
     Ok(())
 }
 
+/// Fails unless `publication` was prepared from the current archive.
+fn check_archive(state: &ClusterState, publication: &ArchiveCommand) -> Result<(), Rejection> {
+    (publication.expected == state.archive).then_some(()).ok_or_else(|| Rejection("the archive has changed".into()))
+}
+
 fn publish_hours(state: &mut ClusterState, revision: Revision, publication: ArchiveCommand) -> Result<(), Rejection> {
+    check_archive(state, &publication)?;
     if revision != state.processing.live.revision {
         correction::finish_correction(state)?;
     }
@@ -123,6 +219,10 @@ fn publish_hours(state: &mut ClusterState, revision: Revision, publication: Arch
     if until_ms > limit_ms {
         return Err(Rejection(format!("published_until_ms is {until_ms}, but hours are complete until {limit_ms}")));
     }
+    if !state.processing.live.has_summed_published_hours(state) {
+        return Err(Rejection("the track has not recomputed all published hours".into()));
+    }
+    state.processing.live.republication = None;
     state.processing.live.closed_hours.retain(|hours| hours.until_ms > until_ms);
     archive::apply(state, publication)
 }
@@ -131,11 +231,15 @@ fn publish_hours(state: &mut ClusterState, revision: Revision, publication: Arch
 pub fn get_publishable_until_ms(state: &ClusterState) -> u64 {
     let live = &state.processing.live;
     let closed_until_ms = get_closed_until_ms(live.summed_until_ms, &state.settings.join);
-    closed_until_ms.min(live.withheld_from_ms.unwrap_or(u64::MAX)).max(state.archive.published_until_ms)
+    closed_until_ms
+        .min(live.withholding.map_or(u64::MAX, |withholding| withholding.hour_ms))
+        .max(state.archive.published_until_ms)
 }
 
 pub(crate) fn apply(state: &mut ClusterState, command: ProcessingCommand) -> Result<(), Rejection> {
     match command {
         ProcessingCommand::Track { revision, change } => change_track(state, revision, change),
+        ProcessingCommand::ChangeRules(change) => rules::change_rules(state, change),
+        ProcessingCommand::CountUnjoined(count) => retention::count_unjoined(state, count),
     }
 }

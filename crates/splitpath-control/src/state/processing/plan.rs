@@ -1,7 +1,7 @@
 //! What the coordinator decides: which saved batches form the input of which event time.
 
 use serde::{Deserialize, Serialize};
-use splitpath_record::{NodeId, SequenceSet, SourceQuality, StreamId, TapCounters, TapId};
+use splitpath_record::{Digest, NodeId, SequenceSet, SourceQuality, StreamId, TapCounters, TapId};
 use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
@@ -15,6 +15,16 @@ pub struct StreamPosition {
     pub batch_count: u64,
     /// Includes every one of those batches that has records of a later event time.
     pub remaining: SequenceSet,
+    /// The sum of the tap's byte counters of all blocks that the steps have read.
+    pub consumed_bytes: u128,
+}
+
+/// The blocks of some batches that lie in `time_ms`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BlockSelection {
+    pub stream: StreamId,
+    pub sequences: SequenceSet,
+    pub time_ms: Range<u64>,
 }
 
 /// Consecutive slices that owners fetch at once. A step never changes, so processing it is repeatable.
@@ -25,6 +35,10 @@ pub struct Step {
     pub reads: Vec<StreamRead>,
     /// The stored size of the input.
     pub byte_count: u64,
+    /// The rules for the flows whose heads close in this step.
+    pub rules: Digest,
+    /// Those flows get `unclassified-overload` instead of the result of the rules.
+    pub is_shed: bool,
     pub boundary: Boundary,
 }
 
@@ -74,11 +88,14 @@ impl InputCounters {
 pub struct Plan {
     /// The number of plans that the track must have had before this one.
     pub plan_index: u64,
+    pub wall_time_ms: u64,
     /// The smallest saved watermark of all taps at `position`, rounded down to a slice.
     pub ready_until_ms: u64,
     pub position: Arc<LogPosition>,
     /// The first and last already planned slice for which the newly considered batches have records.
     pub late_slices_ms: Option<RangeInclusive<u64>>,
-    /// `None` if the plan only records late input.
+    /// Those batches also have records below the retention floor, which `late_slices_ms` leaves out.
+    pub has_expired_slices: bool,
+    /// `None` if the plan only records the position, the watermark or late input.
     pub step: Option<(Step, InputCounters)>,
 }

@@ -1,6 +1,6 @@
 //! Which batches and blobs processing still needs. Nodes keep two copies of those, and delete the rest.
 
-use super::{Checkpoint, Coverage, ProcessingState, Revision, Track};
+use super::{Checkpoint, Coverage, ProcessingState, Revision, Track, Unjoined};
 use serde::{Deserialize, Serialize};
 use splitpath_record::{BlobRef, SequenceSet, StreamId};
 
@@ -9,6 +9,13 @@ use splitpath_record::{BlobRef, SequenceSet, StreamId};
 pub struct BlobPurpose {
     pub revision: Revision,
     pub time_ms: u64,
+}
+
+impl Unjoined {
+    /// Returns the purpose of the next value of `sums`, which belongs to no track.
+    pub fn get_blob_purpose(&self) -> BlobPurpose {
+        BlobPurpose { revision: Revision::MAX, time_ms: self.version }
+    }
 }
 
 impl Coverage {
@@ -50,16 +57,19 @@ impl ProcessingState {
 
     /// Returns all blobs except those of each track's checkpoints before `get_start_ms`.
     fn list_blobs_from(&self, get_start_ms: fn(&Track) -> u64) -> impl Iterator<Item = &BlobRef> {
-        self.list_tracks().flat_map(move |track| {
-            let checkpoints = track.checkpoints.range(get_start_ms(track)..);
-            track.list_result_blobs().chain(checkpoints.flat_map(|(_, checkpoint)| checkpoint.list_blobs()))
-        })
+        self.list_tracks()
+            .flat_map(move |track| {
+                let checkpoints = track.checkpoints.range(get_start_ms(track)..);
+                track.list_result_blobs().chain(checkpoints.flat_map(|(_, checkpoint)| checkpoint.list_blobs()))
+            })
+            .chain(&self.unjoined.sums)
     }
 
     /// Returns false once no later state can gain a reference to a blob that was written for `purpose`.
     pub fn may_commit_blob(&self, purpose: BlobPurpose) -> bool {
         let Some(track) = self.find_track(purpose.revision) else {
-            return self.list_tracks().all(|track| track.revision < purpose.revision);
+            let is_outdated_count = purpose.revision == Revision::MAX && purpose.time_ms < self.unjoined.version;
+            return purpose.revision > self.last_revision && !is_outdated_count;
         };
         purpose.time_ms > track.summed_until_ms
             || track.checkpoints.range(..=purpose.time_ms).any(|(_, checkpoint)| !checkpoint.live_flows.is_complete())
@@ -69,6 +79,7 @@ impl ProcessingState {
     pub fn list_open_purposes(&self) -> Vec<BlobPurpose> {
         self.list_tracks()
             .map(|track| BlobPurpose { revision: track.revision, time_ms: track.planned_until_ms })
+            .chain(self.unjoined.pending.first().map(|_| self.unjoined.get_blob_purpose()))
             .collect()
     }
 
@@ -79,9 +90,9 @@ impl ProcessingState {
 
     /// Returns the batches of `stream` that nothing will read again. The set only grows.
     pub fn get_expired_sequences(&self, stream: StreamId) -> SequenceSet {
-        let oldest_checkpoints = self.list_tracks().filter_map(|track| track.checkpoints.values().next());
-        oldest_checkpoints.fold((0..u64::MAX).into(), |expired, checkpoint| {
-            expired.difference(&checkpoint.get_needed_sequences(stream))
-        })
+        let pending = self.unjoined.pending.iter().filter(|pending| pending.stream == stream);
+        let retained = self.live.get_floor().1.get_needed_sequences(stream);
+        SequenceSet::from(0..u64::MAX)
+            .difference(&pending.fold(retained, |needed, pending| needed.union(&pending.sequences)))
     }
 }

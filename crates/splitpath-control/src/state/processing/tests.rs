@@ -36,7 +36,12 @@ impl Cluster {
 
     fn plan_step(&mut self, revision: Revision, end_ms: u64, boundary: Boundary) {
         let track = self.get_track(revision);
-        let step = Step { time_ms: track.planned_until_ms..end_ms, boundary, ..Step::default() };
+        let step = Step {
+            time_ms: track.planned_until_ms..end_ms,
+            boundary,
+            rules: Digest::from_content(b""),
+            ..Step::default()
+        };
         let step = Some((step, InputCounters::default()));
         let plan = Plan { plan_index: track.plan_count, ready_until_ms: end_ms, step, ..Plan::default() };
         assert!(self.change_track(revision, TrackChange::Plan(plan.clone())));
@@ -70,7 +75,10 @@ impl Cluster {
     fn publish_until(&mut self, revision: Revision, hour_index: u64) -> bool {
         let expected = self.0.archive.clone();
         let next = ArchiveState { published_until_ms: hour_index * HOUR_MS, ..expected.clone() };
-        self.change_track(revision, TrackChange::Publish(ArchiveCommand { expected, next }))
+        self.change_track(
+            revision,
+            TrackChange::Publish { publication: ArchiveCommand { expected, next }, unjoined_version: 0 },
+        )
     }
 }
 
@@ -111,13 +119,16 @@ fn late_record_of_an_open_hour_delays_it_by_one_correction() {
     cluster.add_late_slice(0, 19 * SLICE_MS);
     cluster.process_until(0, get_close_ms(1));
     assert!(!cluster.publish_until(0, 1));
-    assert!(cluster.change_track(0, TrackChange::StartCorrection));
+    assert!(cluster.change_track(0, TrackChange::StartCorrection { from_ms: 19 * SLICE_MS }));
     assert_eq!(cluster.get_track(1).planned_until_ms, 10 * SLICE_MS);
     assert!(!cluster.publish_until(1, 0));
     cluster.process_until(1, get_close_ms(1));
     cluster.add_late_slice(1, 19 * SLICE_MS);
     assert!(cluster.publish_until(1, 1));
-    assert_eq!((cluster.0.processing.live.revision, cluster.0.processing.live.stale_from_ms), (1, Some(19 * SLICE_MS)));
+    assert_eq!(
+        (cluster.0.processing.live.revision, cluster.0.processing.live.get_stale_from_ms(Cause::LateRecords)),
+        (1, Some(19 * SLICE_MS))
+    );
 }
 
 #[test]
@@ -135,6 +146,6 @@ fn correction_keeps_the_unpublished_hours_before_its_checkpoint() {
     cluster.process_until(0, get_close_ms(1));
     cluster.process_until(0, get_close_ms(2));
     cluster.add_late_slice(0, get_close_ms(1));
-    assert!(cluster.change_track(0, TrackChange::StartCorrection));
+    assert!(cluster.change_track(0, TrackChange::StartCorrection { from_ms: get_close_ms(1) }));
     assert!(cluster.get_track(1).closed_hours.iter().map(|hours| hours.until_ms).eq([HOUR_MS]));
 }

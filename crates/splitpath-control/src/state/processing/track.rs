@@ -1,13 +1,14 @@
 //! One revision's progress through event time: its plan, commits and checkpoints.
 
+use super::correction::{Cause, Republication, Withholding};
 use super::coverage::Coverage;
-use super::plan::{Boundary, InputCounters, LogPosition, Plan, Step};
+use super::plan::{Boundary, InputCounters, LogPosition, Step};
 use crate::Rejection;
 use serde::{Deserialize, Serialize};
 use splitpath_record::time::{HOUR_MS, align_down};
 use splitpath_record::{BlobRef, JoinSettings, NodeId, PartitionSet, StreamId};
 use std::collections::{BTreeMap, VecDeque};
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 /// Identifies a track. It is never reused.
@@ -35,6 +36,12 @@ pub struct Span {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Checkpoint {
     pub position: Arc<LogPosition>,
+    /// When the checkpoint was planned.
+    pub wall_time_ms: u64,
+    /// The stored size of the input of all earlier steps.
+    pub planned_bytes: u64,
+    /// Earlier steps have read every earlier block of the batches in `position`, late ones included.
+    pub has_all_records: bool,
     pub live_flows: Coverage,
     /// The sums of the hours that were open. Set when the span that ends here is summed.
     pub open_hours: Option<BlobRef>,
@@ -56,6 +63,8 @@ pub struct Track {
     pub ready_until_ms: u64,
     pub planned_until_ms: u64,
     pub summed_until_ms: u64,
+    /// The stored size of the input of all steps so far.
+    pub planned_bytes: u64,
     pub position: Arc<LogPosition>,
     /// The steps from the newest usable checkpoint to `planned_until_ms`.
     pub steps: VecDeque<Arc<Step>>,
@@ -66,10 +75,10 @@ pub struct Track {
     /// The sums of the hours that are open at `summed_until_ms`.
     pub open_hours: Option<BlobRef>,
     pub closed_hours: VecDeque<ClosedHours>,
-    /// The first planned slice with saved records that its step does not read.
-    pub stale_from_ms: Option<u64>,
-    /// The first hour that this track must not publish, as it lacks records saved before that hour closed.
-    pub withheld_from_ms: Option<u64>,
+    /// For each cause, the bounds of the planned times whose steps must be repeated.
+    pub stale_times_ms: BTreeMap<Cause, RangeInclusive<u64>>,
+    pub withholding: Option<Withholding>,
+    pub republication: Option<Republication>,
 }
 
 impl Default for Track {
@@ -93,8 +102,10 @@ impl Track {
             spans: VecDeque::new(),
             open_hours: checkpoint.open_hours.clone(),
             closed_hours: VecDeque::new(),
-            stale_from_ms: None,
-            withheld_from_ms: None,
+            planned_bytes: checkpoint.planned_bytes,
+            stale_times_ms: BTreeMap::new(),
+            withholding: None,
+            republication: None,
             checkpoints,
         }
     }
@@ -115,45 +126,20 @@ impl Track {
         self.position.get(&stream).map_or(0, |position| position.batch_count)
     }
 
-    /// Whether a summed hour is withheld, so that only a correction can publish further hours.
+    /// Whether a summed hour is withheld, so that the track must be rewound before it can publish further hours.
     pub fn is_blocked(&self, settings: &JoinSettings) -> bool {
-        self.withheld_from_ms.is_some_and(|hour_ms| hour_ms < get_closed_until_ms(self.summed_until_ms, settings))
+        self.withholding.is_some_and(|withheld| withheld.hour_ms < get_closed_until_ms(self.summed_until_ms, settings))
     }
 
     pub fn find_step(&self, start_ms: u64) -> Option<&Arc<Step>> {
         self.steps.binary_search_by_key(&start_ms, |step| step.time_ms.start).ok().map(|index| &self.steps[index])
     }
 
-    pub(super) fn extend_plan(
-        &mut self,
-        plan: Plan,
-        assignment: &BTreeMap<NodeId, PartitionSet>,
-        settings: &JoinSettings,
-    ) -> Result<(), Rejection> {
-        if plan.plan_index != self.plan_count {
-            return Err(Rejection(format!("plan_index is {}, expected {}", plan.plan_index, self.plan_count)));
-        }
-        if let Some(late_slices_ms) = plan.late_slices_ms {
-            self.mark_stale(*late_slices_ms.start());
-            let first_open_hour_ms = get_closed_until_ms(self.ready_until_ms, settings);
-            if *late_slices_ms.end() >= first_open_hour_ms {
-                self.withheld_from_ms.get_or_insert(first_open_hour_ms);
-            }
-        }
-        self.plan_count += 1;
-        self.ready_until_ms = self.ready_until_ms.max(plan.ready_until_ms);
-        self.position = plan.position;
-        plan.step.map_or(Ok(()), |(step, counters)| self.append_step(step, &counters, assignment))
-    }
-
-    pub(super) fn mark_stale(&mut self, from_ms: u64) {
-        self.stale_from_ms = Some(self.stale_from_ms.map_or(from_ms, |earlier_ms| earlier_ms.min(from_ms)));
-    }
-
-    fn append_step(
+    pub(super) fn append_step(
         &mut self,
         step: Step,
         counters: &InputCounters,
+        wall_time_ms: u64,
         assignment: &BTreeMap<NodeId, PartitionSet>,
     ) -> Result<(), Rejection> {
         let Range { start, end } = step.time_ms;
@@ -171,9 +157,20 @@ impl Track {
         span.byte_count += step.byte_count;
         span.counters.merge(counters);
         span.position = self.position.clone();
+        self.planned_bytes += step.byte_count;
         if step.boundary == Boundary::Checkpoint {
-            let (position, live_flows) = (self.position.clone(), span.totals.clone());
-            self.checkpoints.insert(end, Arc::new(Checkpoint { position, live_flows, open_hours: None }));
+            let checkpoint = Checkpoint {
+                position: self.position.clone(),
+                wall_time_ms,
+                planned_bytes: self.planned_bytes,
+                has_all_records: !self.stale_times_ms.contains_key(&Cause::LateRecords),
+                live_flows: span.totals.clone(),
+                open_hours: None,
+            };
+            self.checkpoints.insert(end, Arc::new(checkpoint));
+        }
+        if step.is_shed {
+            self.mark_stale(Cause::ShedLabels, start..=end - 1);
         }
         self.planned_until_ms = end;
         self.steps.push_back(Arc::new(step));
@@ -225,6 +222,7 @@ impl Track {
         let (recovery_ms, _) = self.get_recovery_checkpoint();
         self.steps.retain(|step| step.time_ms.start >= recovery_ms);
         self.checkpoints.retain(|&time_ms, checkpoint| time_ms > recovery_ms || checkpoint.live_flows.is_complete());
+        self.thin_checkpoints();
     }
 }
 

@@ -1,0 +1,161 @@
+//! Chooses a track's next step: where it ends, its holders and rules, and what owners store after it.
+
+use super::Coordinator;
+use super::catalog::{Catalog, MAX_COUNTER_COUNT, StepContent};
+use super::overload::LagMeter;
+use splitpath_control::ClusterState;
+use splitpath_control::state::processing::{
+    Boundary, InputCounters, Step, StreamRead, Track, get_closed_until_ms, get_rules_at,
+};
+use splitpath_record::{SequenceSet, StreamId};
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::time::Duration;
+use tokio::time::Instant;
+
+/// Owners work on one span while the commits of the previous one are summed.
+const MAX_ENDED_SPAN_COUNT: usize = 2;
+/// Steps stay in the Raft state until a checkpoint follows them.
+const MAX_STEPS_PER_CHECKPOINT: usize = 256;
+/// The log is deleted from checkpoint to checkpoint, so a disk budget must hold several of those distances.
+const CHECKPOINTS_PER_DISK_BUDGET: u64 = 16;
+
+pub(super) struct StepBuilder<'a> {
+    coordinator: &'a Coordinator,
+    /// The catalog has all on-time input before this time.
+    ready_until_ms: u64,
+    lag_meter: LagMeter,
+    commit_planned_at: Instant,
+    checkpoint_planned_at: Instant,
+}
+
+impl<'a> StepBuilder<'a> {
+    pub fn new(coordinator: &'a Coordinator) -> Self {
+        let lag_meter = LagMeter::new(Duration::from_millis(coordinator.services.config.max_classification_lag_ms));
+        let now = Instant::now();
+        Self { coordinator, ready_until_ms: 0, lag_meter, commit_planned_at: now, checkpoint_planned_at: now }
+    }
+
+    pub fn get_ready_until_ms(&self) -> u64 {
+        self.ready_until_ms
+    }
+
+    pub fn extend_ready_time(&mut self, ready_until_ms: u64) {
+        if ready_until_ms > self.ready_until_ms {
+            self.ready_until_ms = ready_until_ms;
+            self.lag_meter.record_readiness(ready_until_ms, self.coordinator.inventories.borrow().get_busy_times());
+        }
+    }
+
+    /// Takes the input of the next step from `catalog`. Returns `None` if no step is due.
+    pub fn create_step(
+        &mut self,
+        state: &ClusterState,
+        track: &Track,
+        catalog: &mut Catalog,
+    ) -> Option<(Step, InputCounters)> {
+        let (start_ms, lookahead_ms) = (track.planned_until_ms, state.settings.join.get_lookahead_ms());
+        let commit_time_ms = self.find_required_commit(state, track);
+        let has_unstored_input = list_unstored_steps(track).any(|step| step.byte_count > 0);
+        let is_due = commit_time_ms.is_some()
+            || catalog.has_input_before(self.ready_until_ms)
+            || (start_ms < self.ready_until_ms && has_unstored_input && self.is_checkpoint_due());
+        if !is_due || !has_capacity(state, track) {
+            return None;
+        }
+        let schedule = state.processing.get_rule_schedule(track.revision);
+        let labelled_from_ms = start_ms.saturating_sub(lookahead_ms);
+        let rules_end_ms = schedule.range(labelled_from_ms + 1..).next().map(|(time_ms, _)| time_ms + lookahead_ms);
+        let limit_ms = commit_time_ms.unwrap_or(self.ready_until_ms).min(rules_end_ms.unwrap_or(u64::MAX));
+        // A repeated hour that is already published must not lose labels.
+        let is_shed = track.revision == state.processing.live.revision
+            && labelled_from_ms >= state.archive.published_until_ms
+            && catalog.find_first_slice().filter(|&slice_ms| slice_ms < limit_ms).is_some_and(|slice_ms| {
+                self.lag_meter.is_overdue(slice_ms, &self.coordinator.inventories.borrow().get_busy_times())
+            });
+        let owner_count = state.membership.assignment.len() as u64;
+        let content = catalog.take_step(limit_ms, self.coordinator.services.config.get_step_bytes() * owner_count);
+        let step = Step {
+            time_ms: start_ms..content.end_ms,
+            byte_count: content.byte_count,
+            rules: get_rules_at(schedule, labelled_from_ms),
+            is_shed,
+            boundary: self.choose_boundary(track, &content, owner_count, commit_time_ms == Some(content.end_ms)),
+            reads: self.assign_holders(state, content.streams),
+        };
+        Some((step, content.counters))
+    }
+
+    /// Returns the next time at which a publication waits for totals: the last hour's close, or a correction's target.
+    fn find_required_commit(&self, state: &ClusterState, track: &Track) -> Option<u64> {
+        let settings = &state.settings.join;
+        let close_ms = get_closed_until_ms(self.ready_until_ms, settings) + settings.get_lookahead_ms();
+        let correction =
+            state.processing.correction.iter().filter(|correction| correction.track.revision == track.revision);
+        let times_ms = correction.map(|correction| correction.target_ms).chain([close_ms]);
+        times_ms.filter(|time_ms| (track.planned_until_ms + 1..=self.ready_until_ms).contains(time_ms)).min()
+    }
+
+    fn is_checkpoint_due(&self) -> bool {
+        self.checkpoint_planned_at.elapsed()
+            >= Duration::from_millis(self.coordinator.services.config.checkpoint_interval_ms)
+    }
+
+    /// Returns the input per owner that justifies a checkpoint.
+    fn get_checkpoint_bytes(&self, must_commit: bool) -> u64 {
+        let inventories = self.coordinator.inventories.borrow();
+        let budget_bytes = inventories.get_smallest_capacity_bytes() / CHECKPOINTS_PER_DISK_BUDGET;
+        let budget_bytes = if inventories.get_excess_bytes() > 0 { budget_bytes / 4 } else { budget_bytes };
+        // A checkpoint at an hour's close saves a commit, and spares corrections the previous hour.
+        let configured_bytes = self.coordinator.services.config.checkpoint_bytes / if must_commit { 2 } else { 1 };
+        configured_bytes.min(budget_bytes).max(1)
+    }
+
+    fn choose_boundary(&mut self, track: &Track, step: &StepContent, owner_count: u64, must_commit: bool) -> Boundary {
+        let config = &self.coordinator.services.config;
+        let unstored_bytes = step.byte_count + list_unstored_steps(track).map(|step| step.byte_count).sum::<u64>();
+        if unstored_bytes >= self.get_checkpoint_bytes(must_commit) * owner_count
+            || list_unstored_steps(track).count() + 1 >= MAX_STEPS_PER_CHECKPOINT
+            || self.is_checkpoint_due()
+        {
+            (self.commit_planned_at, self.checkpoint_planned_at) = (Instant::now(), Instant::now());
+            return Boundary::Checkpoint;
+        }
+        let span = track.spans.back().filter(|span| !span.is_ended);
+        if must_commit
+            || step.byte_count + span.map_or(0, |span| span.byte_count) >= config.get_commit_bytes() * owner_count
+            || step.counters.count_entries() + span.map_or(0, |span| span.counters.count_entries()) >= MAX_COUNTER_COUNT
+            || self.commit_planned_at.elapsed() >= config.get_commit_interval()
+        {
+            self.commit_planned_at = Instant::now();
+            return Boundary::Commit;
+        }
+        Boundary::None
+    }
+
+    /// Spreads the streams over their holders, largest first.
+    fn assign_holders(&self, state: &ClusterState, mut streams: Vec<(StreamId, SequenceSet, u64)>) -> Vec<StreamRead> {
+        streams.sort_by_key(|(_, _, byte_count)| Reverse(*byte_count));
+        let (inventories, mut loads) = (self.coordinator.inventories.borrow(), BTreeMap::new());
+        let reads = streams.into_iter().map(|(stream, sequences, byte_count)| {
+            let holder = inventories.choose_holder(state, stream, &sequences, &loads);
+            *loads.entry(holder).or_default() += byte_count;
+            StreamRead { stream, sequences, holder }
+        });
+        reads.collect()
+    }
+}
+
+/// Returns the steps after the last planned checkpoint, newest first.
+fn list_unstored_steps(track: &Track) -> impl Iterator<Item = &Step> {
+    track.steps.iter().rev().map(|step| &**step).take_while(|step| step.boundary != Boundary::Checkpoint)
+}
+
+/// Whether the owners are close enough to the end of the plan to extend it, and the result could be published.
+fn has_capacity(state: &ClusterState, track: &Track) -> bool {
+    let unfinished_checkpoint_count = track.checkpoints.range(track.get_recovery_checkpoint().0 + 1..).count();
+    let awaits_rewind = track.revision == state.processing.live.revision && track.is_blocked(&state.settings.join);
+    track.spans.iter().filter(|span| span.is_ended).count() < MAX_ENDED_SPAN_COUNT
+        && unfinished_checkpoint_count < MAX_ENDED_SPAN_COUNT
+        && !awaits_rewind
+}
