@@ -63,23 +63,24 @@ pub async fn send_load(trace: Trace, arguments: Arguments) -> Result<()> {
     let truth = source.get_truth_handle();
     let (show_progress, (latency_sender, latencies)) =
         (create_observer(arguments.sender.report_progress), mpsc::channel());
+    let host = environment.host.clone();
     let observer = Arc::new(move |event: TapEvent| {
         show_progress(event);
         if let TapEvent::BatchSaved { latency, .. } = event {
-            _ = latency_sender.send(latency.as_micros() as u64);
+            _ = latency_sender.send((latency.as_micros() as u64, host.get_wall_time_ms()));
         }
     });
     let summary = run_tap(environment.clone(), client.clone(), config, Box::new(source), observer).await?;
-    let saved_at_ms = environment.host.get_wall_time_ms();
+    let (latencies_us, save_times_ms): (_, Vec<_>) = latencies.try_iter().unzip();
     wait_for_publication(&client, &trace).await;
     let (published_at_ms, usage, truth) =
         (environment.host.get_wall_time_ms(), measure_usage()?, truth.compute_truth());
     let result = TapResult {
         started_at_ms: arguments.real_time_from.unwrap_or(now_ms),
-        saved_at_ms,
+        saved_at_ms: save_times_ms.last().copied().unwrap_or(now_ms),
         published_at_ms,
         stored_bytes: summary.payload_bytes,
-        latencies_us: latencies.try_iter().collect(),
+        latencies_us,
         usage,
         generator_cpu_seconds: measure_seconds_per_record(&trace, tap_index)? * summary.record_count as f64,
         truth,
