@@ -173,6 +173,40 @@ fn decoding_continues_after_a_truncated_line() {
     }
 }
 
+const NFDUMP_CSV: &str = "\
+ts,te,td,sa,da,sp,dp,pr,flg,ipkt,ibyt,opkt,obyt,dir
+2027-01-08 10:55:00,2027-01-08 10:55:00,0.500,192.0.2.1,2001:db8::1,40000,443,TCP,...AP.S.,3,300,2,200,1
+2027-01-08 10:55:00,2027-01-08 10:55:00,0.000,198.51.100.1,192.0.2.1,0,0,ICMP6,........,0,0,0,84,0
+Summary
+flows,bytes,packets,avg_bps,avg_pps,avg_bpp
+2,584,5,0,0,0
+";
+
+const NFDUMP_JSON: &str = r#"[
+{ "first" : "2027-01-08T10:55:00.000", "last" : "2027-01-08T10:55:00.500", "proto" : 6, "tcp_flags" : "...AP.S.",
+  "src4_addr" : "192.0.2.1", "dst6_addr" : "2001:db8::1", "src_port" : 40000, "dst_port" : 443, "direction" : 1,
+  "in_packets" : 3, "in_bytes" : 300, "out_packets" : 2, "out_bytes" : 200, "sampled" : 1 },
+{ "first" : "2027-01-08T10:55:00.000", "last" : "2027-01-08T10:55:00.000", "proto" : 58,
+  "src4_addr" : "192.0.2.1", "dst4_addr" : "198.51.100.1", "in_bytes" : 84, "sampled" : 1 }
+]
+"#;
+
+#[test]
+fn nfdump_rows_give_one_record_for_each_direction_with_traffic() {
+    let [tcp, icmp] = build_expected_records();
+    let Record { end_ms, protocol, source, destination, .. } = tcp;
+    let forward =
+        Record { end_ms, protocol, source, destination, byte_count: 300, packet_count: 3, tcp_flags: 26, ..icmp };
+    let reverse = Record { source: destination, destination: source, byte_count: 200, packet_count: 2, ..forward };
+    let expected = [forward, reverse, Record { protocol: 58, ..icmp }];
+    assert_decodes_to(NFDUMP_CSV.repeat(2), &expected.repeat(2));
+    assert_decodes_to(NFDUMP_JSON, &expected.map(|record| Record { is_estimate: true, ..record }));
+    assert_first_error(NFDUMP_CSV.replace("0.500", "-1"), "line 2, column 3 (td): expected a duration in seconds");
+    for opening in ["", "[", NFDUMP_CSV.lines().next().unwrap()] {
+        assert_decodes_to(format!("{opening}\nNo matching flows\n"), &[]);
+    }
+}
+
 fn write_trace(records: &[Record]) -> Vec<u8> {
     let mut writer = TraceWriter::new(Vec::new()).unwrap();
     records.iter().for_each(|record| writer.write_record(record).unwrap());
@@ -201,7 +235,13 @@ fn every_changed_byte_and_truncation_of_a_trace_is_reported() {
 }
 
 fn list_samples() -> Vec<Vec<u8>> {
-    vec![CSV.repeat(2).into(), JSON_LINES.repeat(2).into(), write_trace(&build_expected_records())]
+    vec![
+        CSV.repeat(2).into(),
+        JSON_LINES.repeat(2).into(),
+        NFDUMP_CSV.into(),
+        NFDUMP_JSON.into(),
+        write_trace(&build_expected_records()),
+    ]
 }
 
 proptest! {

@@ -20,13 +20,18 @@ pub(super) enum Column {
     AppProtocol,
     ServerName,
     ContentType,
+    // Only nfdump has the columns below.
+    Duration,
+    ReverseBytes,
+    ReversePackets,
+    Sampled,
 }
 
-pub(super) const COLUMN_COUNT: usize = Column::ContentType as usize + 1;
+pub(super) const COLUMN_COUNT: usize = Column::Sampled as usize + 1;
 const REQUIRED_COLUMN_COUNT: usize = Column::Bytes as usize + 1;
 
-/// In the order of `Column`.
-const COLUMN_NAMES: [(&str, Column); 16] = [
+/// The required columns come first.
+const STANDARD_NAMES: &[(&str, Column)] = &[
     ("start", Column::Start),
     ("end", Column::End),
     ("protocol", Column::Protocol),
@@ -45,21 +50,57 @@ const COLUMN_NAMES: [(&str, Column); 16] = [
     ("content_type", Column::ContentType),
 ];
 
-impl Column {
+/// Each column's name in CSV, then its names in JSON.
+const NFDUMP_NAMES: &[(&str, Column)] = &[
+    ("ts first t_first", Column::Start),
+    ("te last t_last", Column::End),
+    ("td", Column::Duration),
+    ("pr proto", Column::Protocol),
+    ("sa src4_addr src6_addr", Column::SourceAddress),
+    ("da dst4_addr dst6_addr", Column::DestinationAddress),
+    ("sp src_port", Column::SourcePort),
+    ("dp dst_port", Column::DestinationPort),
+    ("ibyt in_bytes", Column::Bytes),
+    ("ipkt in_packets", Column::Packets),
+    ("obyt out_bytes", Column::ReverseBytes),
+    ("opkt out_packets", Column::ReversePackets),
+    ("flg tcp_flags", Column::TcpFlags),
+    ("sampled", Column::Sampled),
+];
+
+/// The set of column names, and their meanings, that a file uses.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) enum Dialect {
+    #[default]
+    Standard,
+    Nfdump,
+}
+
+impl Dialect {
+    pub const ALL: [Self; 2] = [Self::Standard, Self::Nfdump];
+
+    fn list_names(self) -> impl Iterator<Item = (&'static str, Column)> {
+        let table = if self == Self::Standard { STANDARD_NAMES } else { NFDUMP_NAMES };
+        table.iter().flat_map(|&(names, column)| names.split(' ').map(move |name| (name, column)))
+    }
+
     /// Finds a column by name. Letter case is ignored, and a space or hyphen equals an underscore.
-    pub fn from_name(name: &[u8]) -> Option<Self> {
+    pub fn find_column(self, name: &[u8]) -> Option<Column> {
         let name = name.trim_ascii();
         let normalize = |byte: &u8| if matches!(byte, b' ' | b'-') { b'_' } else { byte.to_ascii_lowercase() };
         let is_match = |known: &str| known.len() == name.len() && name.iter().map(normalize).eq(known.bytes());
-        COLUMN_NAMES.iter().find(|(known, _)| is_match(known)).map(|&(_, column)| column)
+        self.list_names().find(|(known, _)| is_match(known)).map(|(_, column)| column)
     }
 
-    pub fn get_name(self) -> &'static str {
-        COLUMN_NAMES[self as usize].0
+    /// Returns the names of `column`, for an error message.
+    pub fn format_name(self, column: Column) -> String {
+        self.list_names().filter(|&(_, named)| named == column).map(|(name, _)| name).collect::<Vec<_>>().join("/")
     }
+}
 
+impl Column {
     pub fn list_required() -> impl Iterator<Item = Self> {
-        COLUMN_NAMES[..REQUIRED_COLUMN_COUNT].iter().map(|&(_, column)| column)
+        STANDARD_NAMES[..REQUIRED_COLUMN_COUNT].iter().map(|&(_, column)| column)
     }
 
     pub fn is_evidence(self) -> bool {

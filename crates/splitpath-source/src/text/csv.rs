@@ -1,9 +1,11 @@
 //! CSV with a header. The header decides the delimiter; title, blank and comment rows are skipped.
 
 use super::address::parse_address;
-use super::column::{COLUMN_COUNT, Column, Fields};
+use super::column::{Column, Dialect, Fields};
+use super::csv_header::{Header, join_names};
 use super::csv_row::{Row, RowError, RowSplitter};
 use super::field::Field;
+use super::nfdump::{NO_RECORDS_LINE, SUMMARY_LINE, SUMMARY_ROW_COUNT};
 use super::record_parser::{FieldError, RecordParser};
 use crate::{DecodeResult, Decoder, InvalidRecord};
 use jiff::tz::TimeZone;
@@ -11,46 +13,6 @@ use memchr::{memchr, memchr2};
 use splitpath_record::Record;
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
-/// A row with this many column names is the header.
-const MIN_HEADER_NAME_COUNT: usize = 3;
-const ABSENT_FIELD_INDEX: u16 = u16::MAX;
-
-struct Header {
-    field_indexes: [u16; COLUMN_COUNT],
-    /// Excludes blank names at the end of the row.
-    field_count: usize,
-}
-
-impl Header {
-    /// Returns `None` if `row` is not a header, and the cause if it is an invalid one.
-    fn parse(row: Row) -> Option<Result<Self, String>> {
-        let columns: Vec<_> = row
-            .iter_fields()
-            .zip(0..)
-            .filter_map(|(name, index)| Some((Column::from_name(name.as_bytes())?, index)))
-            .collect();
-        if columns.len() < MIN_HEADER_NAME_COUNT {
-            return None;
-        }
-        let mut field_indexes = [ABSENT_FIELD_INDEX; COLUMN_COUNT];
-        for (column, index) in columns {
-            if std::mem::replace(&mut field_indexes[column as usize], index) != ABSENT_FIELD_INDEX {
-                return Some(Err(format!("the header has the column {} twice", column.get_name())));
-            }
-        }
-        let missing =
-            join_names(Column::list_required().filter(|&column| field_indexes[column as usize] == ABSENT_FIELD_INDEX));
-        if !missing.is_empty() {
-            return Some(Err(format!("the header lacks required columns: {missing}")));
-        }
-        let last_index = (0..row.field_count()).rfind(|&index| !row.get_field(index).trim_whitespace().is_empty())?;
-        Some(Ok(Self { field_indexes, field_count: last_index + 1 }))
-    }
-}
-
-fn join_names(columns: impl Iterator<Item = Column>) -> String {
-    columns.map(Column::get_name).collect::<Vec<_>>().join(", ")
-}
 
 struct RowFields<'a> {
     row: Row<'a>,
@@ -60,7 +22,7 @@ struct RowFields<'a> {
 impl<'a> Fields<'a> for RowFields<'a> {
     #[inline(always)]
     fn get_field(&self, column: Column) -> Field<'a> {
-        self.row.get_field(self.header.field_indexes[column as usize].into())
+        self.row.get_field(self.header.get_field_index(column))
     }
 }
 
@@ -77,12 +39,21 @@ pub(crate) struct CsvDecoder {
     line_number: usize,
     /// The first line that was skipped as a title while no header is known.
     title_line_number: Option<usize>,
+    /// The last line of the latest nfdump footer, or 0.
+    footer_line_number: usize,
 }
 
 impl CsvDecoder {
     pub fn new(time_zone: Option<TimeZone>) -> Self {
         let parser = RecordParser::new(time_zone);
-        Self { splitter: RowSplitter::default(), parser, header: None, line_number: 1, title_line_number: None }
+        Self {
+            splitter: RowSplitter::default(),
+            parser,
+            header: None,
+            line_number: 1,
+            title_line_number: None,
+            footer_line_number: 0,
+        }
     }
 
     /// Passes the next row to `parse_row` if it has the header's fields.
@@ -119,7 +90,15 @@ impl CsvDecoder {
         let (line_number, length) = (self.line_number, row.length);
         self.line_number += row.line_count;
         if !has_address(row) {
-            if row.is_blank_from(0) || input.starts_with(b"#") {
+            let first_field = row.get_field(0).trim_whitespace();
+            if first_field.eq_ignore_ascii_case(SUMMARY_LINE) {
+                self.footer_line_number = line_number + SUMMARY_ROW_COUNT;
+            }
+            if row.is_blank_from(0)
+                || first_field.starts_with(b"#")
+                || first_field == NO_RECORDS_LINE
+                || line_number <= self.footer_line_number
+            {
                 return Ok(length);
             }
             if let Some(header) = Header::parse(row) {
@@ -130,8 +109,11 @@ impl CsvDecoder {
         let header = self.header.as_ref().expect("read_row has found the header");
         Err(match field_error {
             Some(error) => {
-                let column_number = usize::from(header.field_indexes[error.column as usize]) + 1;
-                let location = format!("line {line_number}, column {column_number} ({})", error.column.get_name());
+                let column_number = header.get_field_index(error.column) + 1;
+                let location = format!(
+                    "line {line_number}, column {column_number} ({})",
+                    header.dialect.format_name(error.column)
+                );
                 error.describe_record(&RowFields { row, header }, location, length)
             }
             None => {
@@ -155,7 +137,10 @@ impl CsvDecoder {
     #[cold]
     fn find_header(&mut self, input: &[u8], is_last: bool) -> DecodeResult {
         let report_missing_header = |line_number, length| {
-            let cause = format!("expected a CSV header with the columns {}", join_names(Column::list_required()));
+            let cause = format!(
+                "expected a CSV header with the columns {}",
+                join_names(Dialect::Standard, Column::list_required())
+            );
             Err(build_line_error(line_number, cause, length))
         };
         let end = memchr2(b'\n', b'\r', input).unwrap_or(input.len());
@@ -185,7 +170,7 @@ impl CsvDecoder {
             if row.field_count() >= Column::list_required().count() && has_address(row) {
                 return report_missing_header(line_number, length);
             }
-            if !row.is_blank_from(0) {
+            if !row.is_blank_from(0) && &input[..end] != NO_RECORDS_LINE {
                 self.title_line_number.get_or_insert(line_number);
             }
         }
@@ -199,13 +184,13 @@ fn build_line_error(line_number: usize, cause: String, length: usize) -> Box<Inv
 
 impl Decoder for CsvDecoder {
     fn decode_unit(&mut self, input: &[u8], is_last: bool, emit_record: &mut dyn FnMut(&Record)) -> DecodeResult {
-        self.read_row(input, is_last, |parser, fields| parser.parse_record(fields, emit_record))
+        self.read_row(input, is_last, |parser, fields| parser.parse_records(fields.header.dialect, fields, emit_record))
     }
 
     fn scan_unit(&mut self, input: &[u8], is_last: bool, min_start_ms: &mut u64) -> DecodeResult {
         if let Some(header) = &self.header
             && let Some((field, length)) =
-                self.splitter.find_unquoted_field(input, header.field_indexes[Column::Start as usize].into())
+                self.splitter.find_unquoted_field(input, header.get_field_index(Column::Start))
             && let Ok(start_ms) = self.parser.times.parse_field(field)
         {
             *min_start_ms = start_ms.min(*min_start_ms);

@@ -1,7 +1,8 @@
 //! JSON Lines, or one JSON array of objects.
 
-use super::column::Column;
+use super::column::{Column, Dialect, Fields};
 use super::json_object::{Object, ObjectError, ObjectSplitter};
+use super::nfdump::NO_RECORDS_LINE;
 use super::record_parser::{FieldError, RecordParser};
 use crate::{DecodeResult, Decoder, InvalidRecord};
 use jiff::tz::TimeZone;
@@ -14,6 +15,7 @@ pub(crate) struct JsonDecoder {
     /// The number of the current line, from 1.
     line_number: usize,
     is_in_array: bool,
+    is_dialect_known: bool,
 }
 
 impl JsonDecoder {
@@ -23,6 +25,7 @@ impl JsonDecoder {
             parser: RecordParser::new(time_zone),
             line_number: 1,
             is_in_array: false,
+            is_dialect_known: false,
         }
     }
 
@@ -37,6 +40,9 @@ impl JsonDecoder {
         if input.first() != Some(&b'{') {
             return self.read_separator(input, is_last);
         }
+        if !self.is_dialect_known {
+            self.detect_dialect(input);
+        }
         let object = match self.splitter.split_object::<NEEDS_ONLY_START>(input) {
             Ok(object) => object,
             Err(ObjectError::Incomplete) if !is_last => return Ok(0),
@@ -50,8 +56,26 @@ impl JsonDecoder {
         let (line_number, length) = (self.line_number, object.length + terminator_length);
         self.line_number += object.newline_count + terminator_length;
         parse_object(&mut self.parser, &object).map(|()| length).map_err(|error| {
-            error.describe_record(&object, format!("line {line_number}, column {}", error.column.get_name()), length)
+            error.describe_record(
+                &object,
+                format!("line {line_number}, column {}", object.dialect().format_name(error.column)),
+                length,
+            )
         })
+    }
+
+    /// Adopts the first dialect in which the object at the front of `input` has a source address.
+    #[cold]
+    fn detect_dialect(&mut self, input: &[u8]) {
+        for mut splitter in Dialect::ALL.map(ObjectSplitter::new) {
+            if splitter
+                .split_object::<false>(input)
+                .is_ok_and(|object| object.get_field(Column::SourceAddress).length > 0)
+            {
+                (self.splitter, self.is_dialect_known) = (splitter, true);
+                return;
+            }
+        }
     }
 
     fn read_separator(&mut self, input: &[u8], is_last: bool) -> DecodeResult {
@@ -61,7 +85,11 @@ impl JsonDecoder {
             Some(b'\n') => self.line_number += 1,
             Some(b' ' | b'\t' | b'\r' | b',') => {}
             Some(b'[') if !self.is_in_array => self.is_in_array = true,
-            Some(b']') if self.is_in_array => self.is_in_array = false,
+            Some(b']') => self.is_in_array = false,
+            Some(_) if input.starts_with(NO_RECORDS_LINE) => {
+                self.is_in_array = false;
+                return Ok(NO_RECORDS_LINE.len());
+            }
             Some(_) if !is_last && memchr(b'\n', input).is_none() => return Ok(0),
             Some(_) => return self.reject_line(input, 0, "'{'"),
         }
@@ -85,7 +113,9 @@ impl JsonDecoder {
 
 impl Decoder for JsonDecoder {
     fn decode_unit(&mut self, input: &[u8], is_last: bool, emit_record: &mut dyn FnMut(&Record)) -> DecodeResult {
-        self.read_object::<false>(input, is_last, |parser, object| parser.parse_record(object, emit_record))
+        self.read_object::<false>(input, is_last, |parser, object| {
+            parser.parse_records(object.dialect(), object, emit_record)
+        })
     }
 
     fn scan_unit(&mut self, input: &[u8], is_last: bool, min_start_ms: &mut u64) -> DecodeResult {

@@ -3,7 +3,7 @@
 //! Consecutive objects mostly have the same keys in the same order, so the text before each value is compared with
 //! that of the previous object instead of being parsed. Escaped strings and nested values go through `serde_json`.
 
-use super::column::{COLUMN_COUNT, Column, Fields};
+use super::column::{COLUMN_COUNT, Column, Dialect, Fields};
 use super::field::{Field, match_byte, match_range};
 use bytes::Bytes;
 use memchr::{memchr_iter, memchr2, memchr3};
@@ -44,6 +44,7 @@ enum Value {
 
 #[derive(Default)]
 pub(super) struct ObjectSplitter {
+    dialect: Dialect,
     /// The prefixes seen at each member index.
     prefixes: Vec<Vec<MemberPrefix>>,
     values: [Value; COLUMN_COUNT],
@@ -70,7 +71,17 @@ impl<'a> Fields<'a> for Object<'a> {
     }
 }
 
+impl Object<'_> {
+    pub fn dialect(&self) -> Dialect {
+        self.splitter.dialect
+    }
+}
+
 impl ObjectSplitter {
+    pub fn new(dialect: Dialect) -> Self {
+        Self { dialect, ..Self::default() }
+    }
+
     /// Splits the object at the front of `input`. With `NEEDS_ONLY_START`, the members after `start` are skipped if the
     /// object ends its line.
     pub fn split_object<'a, const NEEDS_ONLY_START: bool>(
@@ -122,8 +133,10 @@ impl ObjectSplitter {
         }
         let (variants, text) = (&mut self.prefixes[member_index], input[start..end].to_vec());
         variants.truncate(MAX_PREFIX_VARIANT_COUNT - 1);
-        variants
-            .insert(0, MemberPrefix { newline_count: count_newlines(&text), text, column: Column::from_name(&key) });
+        variants.insert(
+            0,
+            MemberPrefix { newline_count: count_newlines(&text), text, column: self.dialect.find_column(&key) },
+        );
         Ok(&variants[0])
     }
 

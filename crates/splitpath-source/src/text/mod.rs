@@ -5,11 +5,13 @@
 mod address;
 mod column;
 mod csv;
+mod csv_header;
 mod csv_row;
 mod field;
 mod integer;
 mod json;
 mod json_object;
+mod nfdump;
 mod record_parser;
 mod time;
 

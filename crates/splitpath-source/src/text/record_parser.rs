@@ -1,9 +1,10 @@
 //! Validates and normalises the fields of one text record.
 
 use super::address::parse_address;
-use super::column::{Column, Fields};
+use super::column::{Column, Dialect, Fields};
 use super::field::{Field, build_low_mask, match_range, pack_keyword};
 use super::integer::parse_integer;
+use super::nfdump::parse_nfdump_record;
 use super::time::TimeParser;
 use crate::InvalidRecord;
 use jiff::tz::TimeZone;
@@ -71,9 +72,22 @@ impl RecordParser {
         Self { times: TimeParser::new(time_zone), evidence_buffers: Default::default() }
     }
 
-    /// Passes the record that `fields` describe to `emit_record`.
+    /// Passes the records that `fields` describe to `emit_record`.
     #[inline(always)]
-    pub fn parse_record<'a>(
+    pub fn parse_records<'a>(
+        &mut self,
+        dialect: Dialect,
+        fields: &impl Fields<'a>,
+        emit_record: &mut dyn FnMut(&Record),
+    ) -> Result<(), FieldError> {
+        match dialect {
+            Dialect::Standard => self.parse_standard_record(fields, emit_record),
+            Dialect::Nfdump => parse_nfdump_record(self, fields, emit_record),
+        }
+    }
+
+    #[inline(always)]
+    pub fn parse_standard_record<'a>(
         &mut self,
         fields: &impl Fields<'a>,
         emit_record: &mut dyn FnMut(&Record),
@@ -156,7 +170,7 @@ fn parse_u16_if<'a>(is_used: bool, fields: &impl Fields<'a>, column: Column) -> 
 const EXPECTED_COUNTER: &str = "an integer from 0 to 2^63 - 1, in digits only";
 
 #[inline(always)]
-fn parse_counter<'a>(fields: &impl Fields<'a>, column: Column) -> Result<u64, FieldError> {
+pub(super) fn parse_counter<'a>(fields: &impl Fields<'a>, column: Column) -> Result<u64, FieldError> {
     parse_integer(fields.get_field(column), MAX_COUNTER).ok_or(FieldError { column, expected: EXPECTED_COUNTER })
 }
 
