@@ -26,7 +26,7 @@ impl Scatter {
         if actual_ms != expected_ms {
             return Err(JoinError::TimeMismatch { subject: "block", actual_ms, expected_ms });
         }
-        let (attributes, server_names) = (block.attributes(), block.server_names());
+        let (attributes, server_names) = (block.attributes(), &block.list_server_names());
         if self.reserve_values(attributes.len(), server_names.len()) {
             let OpenSegment { dictionaries, entries } = &mut self.open_segment;
             let attributes: Vec<u16> =

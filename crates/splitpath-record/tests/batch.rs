@@ -47,20 +47,21 @@ fn build_batch(builder: &mut BatchBuilder, records: &[Record], watermark_ms: u64
     builder.finish(&SourceProgress { watermark_ms, ..SourceProgress::default() })
 }
 
-/// Decodes `batch`, and checks each `BlockInfo` against the records of its block.
-fn decode_batch(batch: &Batch, previous_watermark_ms: u64) -> Vec<Record<'_>> {
+/// Returns the debug text of the records of `batch`, and checks each `BlockInfo` against the records of its block.
+fn decode_batch(batch: &Batch, previous_watermark_ms: u64) -> Vec<String> {
     let (mut payload, mut records) = (&batch.payload[..], Vec::new());
     for info in &batch.header.blocks {
         let block = payload.split_off(..info.length as usize).unwrap();
         assert_eq!(crc32fast::hash(block), info.checksum);
         BlockReader::parse(block).unwrap().for_each_entry(|entry| assert!(entry.endpoints.is_sorted())).unwrap();
         let (mut counters, first_index) = (TapCounters::default(), records.len());
-        decode_block(block, |record| records.push(*record)).unwrap();
-        for record in &records[first_index..] {
+        decode_block(block, |record| {
+            records.push(format!("{record:?}"));
             assert_eq!(align_down(record.start_ms, SLICE_MS), info.slice_start_ms);
             assert_eq!(record.start_ms < previous_watermark_ms, info.is_late);
             counters += TapCounters { bytes: record.byte_count.into(), packets: record.packet_count.into() };
-        }
+        })
+        .unwrap();
         assert_eq!((counters, records.len() - first_index), (info.counters, info.record_count as usize));
     }
     assert!(payload.is_empty());
@@ -77,7 +78,7 @@ proptest! {
         for records in batches {
             let batch = build_batch(&mut builder, &records, records[0].start_ms);
             let (mut decoded, mut expected) = (decode_batch(&batch, watermark_ms), Vec::new());
-            records.iter().for_each(|record| record.cut_at_intervals(|piece| expected.push(*piece)));
+            records.iter().for_each(|record| record.cut_at_intervals(|piece| expected.push(format!("{piece:?}"))));
             decoded.sort();
             expected.sort();
             prop_assert_eq!(decoded, expected);
@@ -141,8 +142,9 @@ fn halves_are_paired_across_segments_and_kept_when_they_leave_the_window() {
         assert!(expected_entry_counts.contains(&entry_count), "{entry_count} entries at distance {distance}");
         let mut decoded = decode_batch(&batch, 0);
         decoded.sort();
-        records.sort();
-        assert!(decoded == records);
+        let mut expected: Vec<_> = records.iter().map(|record| format!("{record:?}")).collect();
+        expected.sort();
+        assert!(decoded == expected);
     }
 }
 
@@ -158,7 +160,7 @@ fn names_of_every_length_that_differ_in_one_byte_stay_distinct() {
         .map(|(server_name, byte_count)| Record { server_name, byte_count, ..Record::default() })
         .collect();
     let batch = build_batch(&mut BatchBuilder::new(0), &records, 0);
-    assert!(BlockReader::parse(&batch.payload).unwrap().server_names().len() < names.len() * 3 / 2);
+    assert!(BlockReader::parse(&batch.payload).unwrap().list_server_names().len() < names.len() * 3 / 2);
     let mut record_count = 0;
     decode_block(&batch.payload, |record| {
         assert_eq!(*record, records[record.byte_count as usize]);
@@ -166,4 +168,14 @@ fn names_of_every_length_that_differ_in_one_byte_stay_distinct() {
     })
     .unwrap();
     assert_eq!(record_count, records.len());
+}
+
+#[test]
+fn the_names_of_a_block_above_the_storage_target_are_compressed() {
+    let names: Vec<_> = (0..1000).map(|index| format!("host{index}.content-delivery.service.example")).collect();
+    let records: Vec<_> =
+        names.iter().map(|name| Record { server_name: name.as_bytes(), ..Record::default() }).collect();
+    let batch = build_batch(&mut BatchBuilder::new(0), &records, 0);
+    assert!(batch.payload.len() < names.concat().len() / 2);
+    assert!(decode_batch(&batch, 0).into_iter().eq(records.iter().map(|record| format!("{record:?}"))));
 }

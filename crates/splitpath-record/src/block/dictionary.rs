@@ -59,12 +59,9 @@ impl Dictionary {
     }
 }
 
-/// Moves `value_count` encoded values from the front of `input` to `values`. Returns `None` if `input` is too short.
-pub(super) fn read_values<'a>(input: &mut &'a [u8], value_count: u32, values: &mut Vec<&'a [u8]>) -> Option<()> {
-    values.reserve(input.len().min(value_count as usize));
-    for _ in 0..value_count {
-        let length = *input.split_off_first()?;
-        values.push(input.split_off(..usize::from(length))?);
-    }
-    Some(())
+/// Consumes `value_count` encoded values from the front of `input`. Returns `None` if `input` is too short.
+pub(super) fn read_values<'a>(input: &mut &'a [u8], value_count: u32) -> Option<Vec<&'a [u8]>> {
+    (0..value_count)
+        .map(|_| input.split_off_first().and_then(|&length| input.split_off(..usize::from(length))))
+        .collect()
 }

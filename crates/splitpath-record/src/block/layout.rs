@@ -3,7 +3,7 @@
 use super::column::{COLUMN_CAPACITY, Column, Encoding};
 use serde::{Deserialize, Serialize};
 
-pub(super) const FORMAT_VERSION: u8 = 2;
+pub(super) const FORMAT_VERSION: u8 = 3;
 /// The largest number of entries in a segment. Its columns then fit in the L1 cache.
 pub(super) const SEGMENT_ENTRY_COUNT: usize = COLUMN_CAPACITY / 2;
 
@@ -33,6 +33,10 @@ pub(super) struct BlockHeader {
     pub term_count: u32,
     /// Excludes the empty name, which is not stored.
     pub server_name_count: u32,
+    /// The length of the server name dictionary.
+    pub names_length: u32,
+    /// Less than `names_length` if that dictionary is compressed.
+    pub stored_names_length: u32,
 }
 
 /// Precedes a segment's columns, which its mantissa stream follows.

@@ -5,6 +5,7 @@
 //! one record from each side.
 
 mod column;
+mod compression;
 mod dictionary;
 mod layout;
 mod mantissa;
@@ -74,7 +75,7 @@ pub struct BlockRecord {
     pub packet_count: u64,
     /// A valid index into `BlockReader::attributes`.
     pub attributes_index: u32,
-    /// A valid index into `BlockReader::server_names`.
+    /// A valid index into `BlockReader::list_server_names`.
     pub server_name_index: u32,
 }
 

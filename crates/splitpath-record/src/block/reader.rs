@@ -1,11 +1,14 @@
 //! Decoding of blocks. Any input gives entries or an error, in time and memory linear in its size.
 
+use super::compression::decompress_names;
 use super::dictionary::read_values;
 use super::layout::{BlockHeader, Columns, ENTRY_PREFIX_WIDTH, FORMAT_VERSION};
 use super::segment_reader::Segment;
 use super::{Attributes, BlockEntry, BlockRecord};
 use crate::Record;
 use crate::time::{INTERVAL_MS, MAX_TIME_MS, SLICE_MS};
+use std::borrow::Cow;
+use std::ops::Range;
 
 /// The reason why a block cannot be decoded.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -22,7 +25,9 @@ pub enum BlockError {
 pub struct BlockReader<'a> {
     header: BlockHeader,
     attributes: Vec<Attributes<'a>>,
-    server_names: Vec<&'a [u8]>,
+    name_dictionary: Cow<'a, [u8]>,
+    /// The range of each server name in `name_dictionary`.
+    name_ranges: Vec<Range<u32>>,
     segments: &'a [u8],
 }
 
@@ -46,10 +51,12 @@ impl<'a> BlockReader<'a> {
         if !is_valid {
             return None;
         }
-        let (mut terms, mut packed_attributes, mut server_names) = (Vec::new(), Vec::new(), vec![&[][..]]);
-        read_values(&mut input, header.term_count, &mut terms)?;
-        read_values(&mut input, header.attributes_count, &mut packed_attributes)?;
-        read_values(&mut input, header.server_name_count, &mut server_names)?;
+
+        let terms = read_values(&mut input, header.term_count)?;
+        let packed_attributes = read_values(&mut input, header.attributes_count)?;
+        let name_dictionary =
+            decompress_names(input.split_off(..header.stored_names_length as usize)?, header.names_length as usize)?;
+        let name_ranges = find_name_ranges(&name_dictionary, header.server_name_count)?;
         let get_term = |index: [u8; 4]| terms.get(u32::from_le_bytes(index) as usize).copied();
         let unpack_attributes = |packed: &[u8]| match *packed.as_chunks::<4>().0 {
             [[scalars @ .., _], app_protocol, content_type] => {
@@ -58,7 +65,7 @@ impl<'a> BlockReader<'a> {
             _ => None,
         };
         let attributes = packed_attributes.into_iter().map(unpack_attributes).collect::<Option<_>>()?;
-        Some(Self { header, attributes, server_names, segments: input })
+        Some(Self { header, attributes, name_dictionary, name_ranges, segments: input })
     }
 
     #[inline]
@@ -84,8 +91,8 @@ impl<'a> BlockReader<'a> {
 
     /// Returns the block's server names, which rarely repeat. Index 0 is the empty name.
     #[inline]
-    pub fn server_names(&self) -> &[&'a [u8]] {
-        &self.server_names
+    pub fn list_server_names(&self) -> Vec<&[u8]> {
+        self.name_ranges.iter().map(|range| &self.name_dictionary[range.start as usize..range.end as usize]).collect()
     }
 
     /// Calls `visit_entry` with each entry, up to the first invalid one.
@@ -121,13 +128,26 @@ impl<'a> BlockReader<'a> {
         u64::from(record.start_offset_ms) < SLICE_MS
             && u64::from(record.duration_ms) <= INTERVAL_MS
             && (record.attributes_index as usize) < self.attributes.len()
-            && (record.server_name_index as usize) < self.server_names.len()
+            && (record.server_name_index as usize) < self.name_ranges.len()
     }
 }
 
+/// Returns the range of the empty name, then of each name in `dictionary`, which must hold exactly `name_count`.
+fn find_name_ranges(dictionary: &[u8], name_count: u32) -> Option<Vec<Range<u32>>> {
+    let (mut ranges, mut end) = (Vec::with_capacity(1 + dictionary.len().min(name_count as usize)), 0);
+    ranges.push(0..0);
+    for _ in 0..name_count {
+        let start = end + 1;
+        end = start + usize::from(*dictionary.get(end)?);
+        ranges.push(start as u32..end as u32);
+    }
+    (end == dictionary.len()).then_some(ranges)
+}
+
 /// Calls `visit_record` with each record of `block`, in no particular order.
-pub fn decode_block<'a>(block: &'a [u8], mut visit_record: impl FnMut(&Record<'a>)) -> Result<(), BlockError> {
+pub fn decode_block(block: &[u8], mut visit_record: impl FnMut(&Record)) -> Result<(), BlockError> {
     let reader = BlockReader::parse(block)?;
+    let server_names = reader.list_server_names();
     reader.for_each_entry(|entry| {
         for record in entry.records() {
             let attributes = &reader.attributes[record.attributes_index as usize];
@@ -146,7 +166,7 @@ pub fn decode_block<'a>(block: &'a [u8], mut visit_record: impl FnMut(&Record<'a
                 is_bypassed: attributes.is_bypassed,
                 is_estimate: false,
                 app_protocol: attributes.app_protocol,
-                server_name: reader.server_names[record.server_name_index as usize],
+                server_name: server_names[record.server_name_index as usize],
                 content_type: attributes.content_type,
             });
         }

@@ -1,6 +1,7 @@
 //! Encoding of blocks: collects the records of one slice, pairs opposite halves, and packs them.
 
 use super::Attributes;
+use super::compression::compress_names;
 use super::dictionary::Dictionary;
 use super::layout::{BlockHeader, FORMAT_VERSION, SEGMENT_ENTRY_COUNT};
 use super::mantissa::PADDING_BYTES;
@@ -56,6 +57,8 @@ pub(super) struct BlockWriter {
     terms: Dictionary,
     attributes: Dictionary,
     pub server_names: NameDictionary,
+    /// Set by `close_block`.
+    compressed_names: Option<Vec<u8>>,
 }
 
 impl BlockWriter {
@@ -68,6 +71,7 @@ impl BlockWriter {
         self.terms.clear();
         self.attributes.clear();
         self.server_names.clear();
+        self.compressed_names = None;
     }
 
     /// Counts a record of this block, and returns its stored form, still without the server name.
@@ -169,16 +173,23 @@ impl BlockWriter {
 
     /// Packs the remaining entries, and returns an upper bound of the block's length.
     pub fn close_block(&mut self, caches: &mut WriterCaches) -> usize {
-        const MAX_HEADER_BYTES: usize = 36;
+        const MAX_HEADER_BYTES: usize = 46;
         self.pack_segments(0, caches);
-        MAX_HEADER_BYTES + self.list_sections().iter().map(|section| section.len()).sum::<usize>()
+        let sum_lengths = |writer: &Self| writer.list_sections().iter().map(|section| section.len()).sum::<usize>();
+        self.compressed_names =
+            compress_names(self.server_names.as_bytes(), sum_lengths(self), self.info.record_count as usize);
+        MAX_HEADER_BYTES + sum_lengths(self)
+    }
+
+    fn get_stored_names(&self) -> &[u8] {
+        self.compressed_names.as_deref().unwrap_or(self.server_names.as_bytes())
     }
 
     fn list_sections(&self) -> [&[u8]; 5] {
         [
             self.terms.as_bytes(),
             self.attributes.as_bytes(),
-            self.server_names.as_bytes(),
+            self.get_stored_names(),
             &self.packed_segments,
             &[0; PADDING_BYTES],
         ]
@@ -203,6 +214,8 @@ impl BlockWriter {
             attributes_count: self.attributes.value_count(),
             term_count: self.terms.value_count(),
             server_name_count: self.server_names.name_count(),
+            names_length: self.server_names.as_bytes().len() as u32,
+            stored_names_length: self.get_stored_names().len() as u32,
         }
     }
 }
