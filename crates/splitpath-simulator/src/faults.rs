@@ -216,7 +216,7 @@ impl FaultInjector {
             }
             DestroyNode => {
                 let mut world = world.lock();
-                if cluster.scenario.has_spare_node() && world.destroyed_node.is_none() && world.redundant_at_ms > 0 {
+                if cluster.scenario.has_spare_node() && world.destroyed_node.is_none() && world.have_all_nodes_joined {
                     (world.destroyed_node, world.data_lost_at_ms) = (Some(machine), now_ms);
                 }
             }

@@ -8,6 +8,8 @@ use splitpath_simulator::{install_logger, run_seed};
 use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
 
+const MAX_PRINTED_FAILURES: usize = 5;
+
 /// Runs splitpath's taps and nodes under simulated faults, and checks the promises
 #[derive(Parser)]
 struct Arguments {
@@ -68,7 +70,7 @@ fn check_seed(seed: u64, arguments: &Arguments, summary: &Mutex<Summary>, progre
         outcome.failures.insert(0, "two runs have different histories".into());
     }
     let mut summary = summary.lock();
-    let printed_count = if arguments.count == 1 { usize::MAX } else { 1 };
+    let printed_count = if arguments.count == 1 { MAX_PRINTED_FAILURES } else { 1 };
     for failure in outcome.failures.iter().take(printed_count) {
         progress.suspend(|| println!("seed {seed}: {failure}"));
     }

@@ -64,12 +64,12 @@ impl Operator {
 
     async fn remove_node(&self, machine: MachineIndex) {
         let name = format_node_name(machine);
-        let find_node =
-            || async { self.client.fetch_state().await?.membership.find_node(&name).context("not a member") };
-        retry_until_success(find_node).await;
+        while !self.world.lock().have_all_nodes_joined {
+            sleep(RETRY_DELAY).await;
+        }
         retry_until_success(|| async {
             // The node has a new identity if its disk was replaced meanwhile.
-            let node = find_node().await?;
+            let node = self.client.fetch_state().await?.membership.find_node(&name).context("the node is no member")?;
             self.propose_change(MembershipCommand::SetDraining { nodes: vec![node], is_draining: true }).await?;
             find_drain_blocker(&self.client, &[node].into()).await?.map_or(Ok(()), |blocker| bail!(blocker))
         })
@@ -91,7 +91,7 @@ impl Operator {
             let result = self.restore_redundancy().await;
             let mut world = self.world.lock();
             match result {
-                Ok(()) => world.redundant_at_ms = started_at_ms,
+                Ok(()) => (world.redundant_at_ms, world.redundancy_blocker) = (started_at_ms, String::new()),
                 Err(error) => world.redundancy_blocker = format!("{error:#}"),
             }
         }
@@ -104,6 +104,7 @@ impl Operator {
             Err(_) => return self.force_quorum().await,
         };
         let state = self.client.fetch_state().await?;
+        self.world.lock().have_all_nodes_joined |= state.membership.members.len() == self.scenario.node_count;
         let destroyed_node = self.world.lock().destroyed_node;
         if let Some(node) = destroyed_node.and_then(|machine| state.membership.find_node(&format_node_name(machine))) {
             self.propose_change(MembershipCommand::Remove(vec![node])).await?;

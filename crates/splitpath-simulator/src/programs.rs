@@ -68,10 +68,10 @@ pub(crate) async fn run_reader_process(
                 Ok(reports) => world.lock().record_event(Event::ReportsRead { requested_at_ms, reports }),
                 Err(error) => tracing::debug!("cannot read the reports: {error:#}"),
             }
-            world.lock().last_status = match fetch_status(&client).await {
-                Ok(status) => format!("waiting for {}, alarms {:?}", status.waiting_for, status.alarms),
-                Err(error) => error.to_string(),
-            };
+            if let Ok(status) = fetch_status(&client).await {
+                world.lock().last_status =
+                    format!("at {requested_at_ms} ms, waiting for {}, alarms {:?}", status.waiting_for, status.alarms);
+            }
         });
     }
 }

@@ -56,7 +56,8 @@ fn simulate_cluster(seed: u64) -> Outcome {
             failures.extend(violations.iter().map(ToString::to_string));
         }
         if is_overdue && !failures.is_empty() {
-            failures[0] += &format!("; status: {}", cluster.world.lock().last_status);
+            let world = cluster.world.lock();
+            failures[0] += &format!("; status {}; {}", world.last_status, world.redundancy_blocker);
         }
         if failures.is_empty() || is_overdue {
             break failures;
@@ -88,7 +89,7 @@ fn list_unfinished_work(cluster: &Cluster, finished_at_ms: &mut Option<u64>) -> 
     if descriptions.is_empty() {
         let finished_at_ms = *finished_at_ms.get_or_insert(cluster.now_ms());
         if cluster.world.lock().redundant_at_ms < finished_at_ms {
-            descriptions.push(format!("redundancy is not restored: {}", cluster.world.lock().redundancy_blocker));
+            descriptions.push("redundancy is not restored".into());
         }
         let is_final_read = |event: &Event| matches!(event, Event::ReportsRead { requested_at_ms, .. } if *requested_at_ms >= finished_at_ms);
         if !cluster.world.lock().history.iter().rev().any(|entry| is_final_read(&entry.event)) {

@@ -59,11 +59,12 @@ pub(crate) struct World {
     pub last_status: String,
     /// The machine whose node never runs again. There is at most one.
     pub destroyed_node: Option<MachineIndex>,
+    pub have_all_nodes_joined: bool,
     /// When a disk last lost synced data.
     pub data_lost_at_ms: u64,
     /// The start of the operator's last check that found all copies and voters present.
     pub redundant_at_ms: u64,
-    /// Why such a check last failed.
+    /// Why the last such check failed, if it did.
     pub redundancy_blocker: String,
     /// How often each fault and operation has occurred.
     pub statistics: BTreeMap<String, u64>,
