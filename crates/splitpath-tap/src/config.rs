@@ -6,6 +6,8 @@ use std::time::Duration;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
+pub const DEFAULT_BATCH_INTERVAL_MS: u64 = 250;
+
 #[derive(Clone, Debug)]
 pub struct TapConfig {
     pub name: String,
@@ -34,7 +36,7 @@ impl TapConfig {
             records_per_second: None,
             event_time_schedule: None,
             max_batch_records: 65_536,
-            batch_interval: Duration::from_millis(250),
+            batch_interval: Duration::from_millis(DEFAULT_BATCH_INTERVAL_MS),
             startup_timeout: Some(Duration::from_secs(30)),
             shutdown: CancellationToken::new(),
         }

@@ -15,7 +15,7 @@ mod seal;
 mod sender;
 mod window;
 
-pub use config::{EventTimeSchedule, TapConfig};
+pub use config::{DEFAULT_BATCH_INTERVAL_MS, EventTimeSchedule, TapConfig};
 pub use observer::{TapEvent, TapObserver, TapSummary};
 pub use registry::{change_tap, retire_tap_now};
 pub use run::{fetch_join_settings, run_tap};

@@ -10,7 +10,9 @@ use splitpath_control::ControlClient;
 use splitpath_record::time::{HOUR_MS, align_down, format_time};
 use splitpath_runtime::WorkClass;
 use splitpath_source::{FileOptions, FileSource, SharedPositionSource, SourceKind};
-use splitpath_tap::{TapConfig, TapEvent, TapObserver, TapSummary, fetch_join_settings, run_tap};
+use splitpath_tap::{
+    DEFAULT_BATCH_INTERVAL_MS, TapConfig, TapEvent, TapObserver, TapSummary, fetch_join_settings, run_tap,
+};
 use std::num::NonZeroU64;
 use std::path::PathBuf;
 use std::pin::pin;
@@ -29,6 +31,10 @@ pub struct SenderArguments {
     /// The node on this machine, which gets the first copy of each batch [default: `home_node` in CLIENT_TOML]
     #[arg(long, value_name = "NODE_NAME")]
     home_node: Option<String>,
+    /// How long live or paced input fills one batch. Shorter intervals save records sooner and cost more CPU
+    #[arg(long, value_name = "MS", default_value_t = DEFAULT_BATCH_INTERVAL_MS)]
+    #[arg(value_parser = clap::value_parser!(u64).range(1..=10_000))]
+    batch_interval_ms: u64,
     /// Print the completed fraction on standard output, for a parent process
     #[arg(long, hide = true)]
     pub report_progress: bool,
@@ -37,7 +43,8 @@ pub struct SenderArguments {
 impl SenderArguments {
     pub fn build_config(&self) -> Result<TapConfig> {
         let home_node = self.home_node.clone().or(self.cluster.read_home_node()?);
-        Ok(TapConfig { home_node, ..TapConfig::new(&self.name) })
+        let batch_interval = Duration::from_millis(self.batch_interval_ms);
+        Ok(TapConfig { home_node, batch_interval, ..TapConfig::new(&self.name) })
     }
 }
 
