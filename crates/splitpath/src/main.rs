@@ -5,6 +5,7 @@ mod commands;
 mod config;
 mod decode_arguments;
 mod live_arguments;
+mod fault_test;
 mod local;
 mod progress;
 mod security;

@@ -5,6 +5,7 @@ mod cluster;
 mod convert;
 mod credential;
 mod demo;
+mod fault_test;
 mod generate;
 mod links;
 mod node;
@@ -54,6 +55,8 @@ pub enum Command {
     Bench(Box<bench::Arguments>),
     /// Write a synthetic trace with its rules and ground truth
     Generate(generate::Arguments),
+    /// Record taps and report readers while nodes fail, and check the record against the guarantees
+    FaultTest(fault_test::Arguments),
     /// Validate record files and write them as binary traces, the fastest input
     Convert(convert::Arguments),
 }
@@ -77,6 +80,7 @@ pub async fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Status(arguments) => status::run_command(arguments).await,
         Command::Convert(arguments) => convert::run_command(arguments).await,
         Command::Bench(arguments) => bench::run_command(*arguments).await,
+        Command::FaultTest(arguments) => fault_test::run_command(arguments).await,
         Command::Generate(arguments) => generate::run_command(arguments).await,
     }
 }

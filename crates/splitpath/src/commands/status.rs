@@ -34,9 +34,15 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
 fn write_status(output: &mut impl Write, status: &ClusterStatus) -> io::Result<()> {
     let format_time = |time: &Option<String>| time.clone().unwrap_or_else(|| "none".to_owned());
     let nodes = status.nodes.iter().map(|node| {
-        vec![(&node.name).into(), (&node.address).into(), node.state.into(), Value::Count(node.partitions as i128)]
+        vec![
+            (&node.name).into(),
+            (&node.address).into(),
+            node.state.into(),
+            node.role.into(),
+            Value::Count(node.partitions as i128),
+        ]
     });
-    writeln!(output, "{}", Sheet::new("nodes", &["node", "address", "state", "partitions"], nodes).to_text())?;
+    writeln!(output, "{}", Sheet::new("nodes", &["node", "address", "state", "role", "partitions"], nodes).to_text())?;
     let taps = status.taps.iter().map(|tap| {
         let unchanged = tap.unchanged_seconds.map(|seconds| format!("{seconds} s")).unwrap_or_default();
         vec![

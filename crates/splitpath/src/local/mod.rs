@@ -6,7 +6,7 @@ mod layout;
 mod process;
 mod scoped_cluster;
 
-pub use cluster::{ClusterPlan, start_nodes, stop_nodes};
-pub use layout::Layout;
-pub use process::Lifetime;
+pub use cluster::{ClusterPlan, check_children, start_nodes, stop_nodes};
+pub use layout::{Layout, find_base_port, format_node_name};
+pub use process::{Lifetime, build_command};
 pub use scoped_cluster::run_with_cluster;

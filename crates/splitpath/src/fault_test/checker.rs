@@ -1,0 +1,44 @@
+//! Checks recorded histories against the promises.
+
+use super::Workload;
+use super::history_file::{Entry, Line, read_lines};
+use super::measurements::summarize_phases;
+use anyhow::{Result, ensure};
+use splitpath_history::{Expectation, TimedEvent, check_history};
+use splitpath_record::JoinSettings;
+use std::path::PathBuf;
+
+const MAX_PRINTED_VIOLATION_COUNT: usize = 50;
+
+/// Prints the measurements, and fails if a promise is violated.
+pub fn check_histories(workload: &Workload, paths: &[PathBuf]) -> Result<()> {
+    let mut lines = Vec::new();
+    for path in paths {
+        lines.extend(read_lines(path)?);
+    }
+    let trace = workload.create_trace()?;
+    let truth = trace.compute_truth();
+    let expectation = Expectation {
+        tap_names: trace.tap_names().to_vec(),
+        join_window_ms: JoinSettings::default().join_window_ms,
+        report_json: truth.format_report(),
+        allows_corrections: workload.causes_corrections(),
+    };
+    println!("{}", summarize_phases(&lines, truth.hours.keys().copied(), expectation.join_window_ms).to_text());
+
+    let convert_line = |Line { time_ms, entry }| match entry {
+        Entry::Event(event) => Some(TimedEvent { time_ms, event }),
+        _ => None,
+    };
+    let events: Vec<_> = lines.into_iter().filter_map(convert_line).collect();
+    let violations = check_history(&events, &expectation);
+    violations.iter().take(MAX_PRINTED_VIOLATION_COUNT).for_each(|violation| println!("{violation}"));
+    ensure!(violations.is_empty(), "the history has {} violations", violations.len());
+    println!(
+        "No violation in {} events. The reports of {} hours with {} flows equal the ground truth.",
+        events.len(),
+        truth.hours.len(),
+        truth.compute_total().flows
+    );
+    Ok(())
+}

@@ -1,0 +1,19 @@
+//! The fault harness for real processes.
+//!
+//! Taps and a report reader each record a history file, and the files are checked against the five promises
+//! afterwards. These steps are separate commands, so that they can run on separate machines while something else
+//! injects faults. `runner` does all of it on one machine.
+
+mod checker;
+mod faults;
+mod history_file;
+mod measurements;
+mod processes;
+mod recorders;
+mod runner;
+mod workload;
+
+pub use checker::check_histories;
+pub use recorders::{record_reports, record_tap};
+pub use runner::{RunOptions, run_local_test};
+pub use workload::Workload;

@@ -1,0 +1,94 @@
+//! A whole test on one machine.
+
+use super::faults::{Fault, inject_fault};
+use super::history_file::{Entry, HistoryWriter};
+use super::processes::Processes;
+use super::{Workload, check_histories, record_reports};
+use crate::local::{ClusterPlan, Layout, find_base_port};
+use crate::signals::run_interruptible;
+use anyhow::{Result, anyhow, ensure};
+use clap::ValueEnum;
+use std::path::PathBuf;
+use std::time::Duration;
+use tokio::time::sleep;
+
+/// The name of the report reader's history.
+const READER_NAME: &str = "reader";
+/// The time between two faults.
+const FAULT_GAP: Duration = Duration::from_secs(1);
+/// How long the cluster may take to publish everything after the taps have ended.
+const COMPLETION_TIMEOUT: Duration = Duration::from_secs(600);
+
+#[derive(clap::Args)]
+pub struct RunOptions {
+    /// The number of nodes
+    #[arg(long = "nodes", value_name = "N", default_value_t = 5, value_parser = clap::value_parser!(u16).range(3..=500))]
+    node_count: u16,
+    /// The faults to inject: each once in random order, then repeatedly until the taps end [default: all]
+    #[arg(long, value_enum, value_delimiter = ',')]
+    faults: Vec<Fault>,
+    /// Keep the histories, logs and data in this new directory
+    #[arg(long, value_name = "DIR")]
+    data_dir: Option<PathBuf>,
+    #[command(flatten)]
+    workload: Workload,
+}
+
+pub async fn run_local_test(options: RunOptions) -> Result<()> {
+    let temporary_directory = tempfile::Builder::new().prefix("splitpath-").tempdir()?;
+    let layout = Layout::new(options.data_dir.as_deref().unwrap_or(temporary_directory.path()))?;
+    ensure!(!layout.get_client_path().exists(), "{} already holds a cluster", layout.directory.display());
+    let workload = &options.workload;
+    let (trace, workload_path) = (workload.create_trace()?, workload.write_files(&layout.directory)?);
+    let plan = ClusterPlan {
+        node_count: options.node_count,
+        taps: trace.tap_names().to_vec(),
+        rules_text: Some(trace.format_rules()),
+        base_port: Some(find_base_port(2 * options.node_count)?),
+    };
+    let mut processes = Processes::start(layout, plan, workload_path).await?;
+    let (client, reader_path) = (processes.client.clone(), processes.get_history_path(READER_NAME));
+    let history = HistoryWriter::open(&reader_path)?;
+    let (completion_sender, completion) = tokio::sync::oneshot::channel::<()>();
+    let read_reports = async {
+        let _sender = completion_sender;
+        record_reports(&client, workload, &reader_path).await
+    };
+    let run_faults = async {
+        inject_faults(&mut processes, &options, &history).await?;
+        match tokio::time::timeout(COMPLETION_TIMEOUT, completion).await {
+            Ok(_) => Ok(()),
+            Err(_) => Err(anyhow!(
+                "the reports still wait for {}",
+                splitpath_engine::fetch_status(&client).await?.waiting_for
+            )),
+        }
+    };
+    let result = run_interruptible(async { tokio::try_join!(read_reports, run_faults) }).await;
+    processes.kill_all().await?;
+    result?;
+    let tap_paths = processes.plan.taps.iter().map(|name| processes.get_history_path(name));
+    check_histories(workload, &tap_paths.chain([reader_path]).collect::<Vec<_>>())
+}
+
+/// Runs the taps to their end, under faults.
+async fn inject_faults(processes: &mut Processes, options: &RunOptions, history: &HistoryWriter) -> Result<()> {
+    let mut random = fastrand::Rng::with_seed(options.workload.trace.seed);
+    let mut faults = if options.faults.is_empty() { Fault::value_variants() } else { &options.faults }.to_vec();
+    history.write_entry(Entry::Phase("start".into()));
+    processes.taps = (0..processes.plan.taps.len()).map(|index| processes.spawn_tap(index)).collect::<Result<_>>()?;
+    sleep(FAULT_GAP).await;
+    let mut fault_count = 0;
+    while processes.is_any_tap_running()? || fault_count < faults.len() {
+        if fault_count.is_multiple_of(faults.len()) {
+            random.shuffle(&mut faults);
+        }
+        let fault = faults[fault_count % faults.len()];
+        history.write_entry(Entry::Phase(fault.to_possible_value().expect("no fault is hidden").get_name().into()));
+        inject_fault(processes, &options.workload, fault, &mut random).await?;
+        processes.wait_until_healthy().await?;
+        sleep(FAULT_GAP).await;
+        fault_count += 1;
+    }
+    Ok(())
+}
