@@ -5,6 +5,7 @@
 
 use crate::leader::voters::MAX_VOTER_COUNT;
 use crate::protocol::{Identification, Identify};
+use crate::recovery::read_voter_state;
 use crate::service::Service;
 use crate::{Command, Initialization, leader};
 use anyhow::Context;
@@ -26,9 +27,11 @@ pub fn register_handlers(service: &Arc<Service>, router: &Router) {
 async fn identify_node(service: &Service) -> anyhow::Result<Identification> {
     let mut seeds = service.config.seeds.clone();
     seeds.sort();
+    // A vote alone does not count: it may be for a founder that lost its disk before it replicated anything.
+    let state = read_voter_state(service).await?;
     Ok(Identification {
-        node: service.node.clone(),
-        has_joined: service.raft.is_initialized().await? || service.identity.lock().cluster_id.is_some(),
+        node: state.node,
+        has_joined: state.last_log_id.is_some() || state.cluster_id.is_some(),
         seeds_checksum: crc32fast::hash(seeds.join(" ").as_bytes()),
     })
 }

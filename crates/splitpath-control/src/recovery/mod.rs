@@ -62,7 +62,7 @@ pub fn register_handlers(service: &Arc<Service>, router: &Router) {
     });
 }
 
-async fn read_voter_state(service: &Service) -> Result<VoterState> {
+pub async fn read_voter_state(service: &Service) -> Result<VoterState> {
     let (node, cluster_id) = (service.node.clone(), service.identity.lock().cluster_id);
     let (is_recovering, has_leader) = (service.gate.is_recovering(), service.leader.borrow().is_some());
     let state = service.raft.with_raft_state(move |state| VoterState {

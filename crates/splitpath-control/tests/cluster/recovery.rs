@@ -102,6 +102,20 @@ async fn seeds_that_restart_before_the_cluster_exists_still_create_it() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn founder_that_loses_its_disk_at_any_moment_leaves_one_cluster() {
+    for delay_ms in 0..30 {
+        let mut cluster = Cluster::new(3, delay_ms);
+        cluster.start_nodes([2, 1, 0]).await;
+        sleep(Duration::from_millis(delay_ms)).await;
+        cluster.kill_nodes([0]).await;
+        cluster.erase_disk(0);
+        sleep(Duration::from_millis(10)).await;
+        cluster.start_nodes([0]).await;
+        cluster.wait_until_healthy().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn override_releases_voters_that_cannot_prove_their_disks_current() {
     let mut cluster = Cluster::start(3).await;
     let client = cluster.create_admin_client();

@@ -2,7 +2,9 @@
 
 mod crashes;
 mod errors;
+mod fault_harness;
 mod late_records;
+mod membership;
 mod replay;
 mod security;
 mod support;
