@@ -18,6 +18,8 @@ const TICK_INTERVAL: Duration = Duration::from_millis(500);
 const ANNOUNCEMENT_TICK_COUNT: u64 = 3;
 /// After this many ticks of silence a node is down.
 const FAILURE_TICK_COUNT: u64 = 9;
+/// The silence of a healthy node by the time a leader notices that it is cut off: one poll and the lease.
+const QUORUM_LOSS_TICK_COUNT: u64 = 5;
 /// How long a node stays up without partitions after its second failure (30 s). Each further failure doubles it.
 const SUPPRESSION_TICK_COUNT: u64 = 60;
 const MAX_SUPPRESSION_DOUBLING_COUNT: u8 = 4;
@@ -75,9 +77,14 @@ pub async fn detect_failures(service: &Service, term: u64) {
             }
         }
         tokio::time::sleep(TICK_INTERVAL).await;
-        // Without a quorum the leader answers no poll, so the nodes' silence means nothing.
+        // Without a quorum the leader answers no poll, so only silence that began well before that counts.
         if service.raft.ensure_linearizable(create_lease_policy()).await.is_err() {
-            observations.values_mut().for_each(|observation| observation.heartbeat_tick = tick);
+            tracing::warn!("the leader has no recent acknowledgement from a majority of the voters");
+            for observation in
+                observations.values_mut().filter(|seen| tick - seen.heartbeat_tick <= QUORUM_LOSS_TICK_COUNT)
+            {
+                observation.heartbeat_tick = tick;
+            }
         }
     }
 }
