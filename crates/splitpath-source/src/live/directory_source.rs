@@ -220,6 +220,7 @@ impl DirectorySource {
             progress.is_finished =
                 self.scanned_ms > 0 && self.options.until_ms.is_some_and(|until_ms| self.watermark_ms >= until_ms);
             self.scan_directory().with_context(|| format!("cannot list {}", self.directory.display()))?;
+            progress.is_finished &= self.unread_files.is_empty() && self.scanned_ms > 0;
         }
         let Some(version) = self.unread_files.pop_front_if(|_| self.unmoved_files.len() < MAX_UNMOVED_FILE_COUNT)
         else {

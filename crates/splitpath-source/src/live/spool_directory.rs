@@ -33,7 +33,7 @@ pub(super) fn ignore_not_found(result: io::Result<()>) -> io::Result<()> {
 pub(super) struct SpoolDirectory {
     pub path: PathBuf,
     /// Holds the lock.
-    handle: File,
+    pub handle: File,
 }
 
 impl SpoolDirectory {

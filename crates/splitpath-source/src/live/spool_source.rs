@@ -47,6 +47,8 @@ impl Drop for SpoolSource {
     fn drop(&mut self) {
         // The intake has logged any failure.
         let _ = self.get_intake_handle().stop_intake();
+        // The finished threads may hold the directory a moment longer.
+        let _ = self.intake.directory.handle.unlock();
     }
 }
 

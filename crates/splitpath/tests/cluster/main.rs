@@ -5,6 +5,7 @@ mod errors;
 mod fault_harness;
 mod late_records;
 mod membership;
+mod live_taps;
 mod replay;
 mod security;
 mod support;

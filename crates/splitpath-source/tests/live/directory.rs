@@ -1,0 +1,72 @@
+//! The watched directory.
+
+use crate::fixture::{CSV_HEADER, Fixture, START_MS, format_rows};
+use splitpath_record::{Source, SourceQuality};
+use splitpath_source::live::DirectorySource;
+use std::fs::{self, File};
+use std::io::Write;
+use std::time::{Duration, SystemTime};
+
+fn append_to_file(fixture: &Fixture, name: &str, content: impl AsRef<[u8]>) {
+    let mut file = File::options().create(true).append(true).open(fixture.directory.path().join(name)).unwrap();
+    file.write_all(content.as_ref()).unwrap();
+    file.set_modified(SystemTime::now() - Duration::from_secs(60)).unwrap();
+}
+
+fn open_directory(fixture: &mut Fixture) -> DirectorySource {
+    fixture.options.until_ms = Some(START_MS + 1);
+    fixture.resume_source(DirectorySource::open(fixture.directory.path(), fixture.options.clone()).unwrap())
+}
+
+#[test]
+fn files_are_sent_once_across_restarts_and_then_moved() {
+    let (mut fixture, mut random) = (Fixture::new(), fastrand::Rng::with_seed(1));
+    for index in 0..70 {
+        let invalid_row = format_rows([5]).replace("udp", "?");
+        append_to_file(
+            &fixture,
+            &format!("{index}.csv"),
+            format!("{CSV_HEADER}{}{invalid_row}", format_rows(index * 10..index * 10 + 10)),
+        );
+    }
+    let messages = [
+        fixture.exporter.encode_record_templates(),
+        fixture.encode_records(700..705),
+        fixture.encode_records(705..710),
+    ];
+    append_to_file(&fixture, "a.ipfix", messages.concat());
+    append_to_file(&fixture, "b.csv.tmp", format!("{CSV_HEADER}{}", format_rows([9999])));
+    let mut source = open_directory(&mut fixture);
+    while !fixture.save_batch(&mut source, 4) {
+        assert!(fixture.watermark_ms == 0, "the watermark must wait for all files");
+        if random.u8(..10) > 0 {
+            source.release_saved(&fixture.position).unwrap();
+        } else {
+            drop(source);
+            source = open_directory(&mut fixture);
+        }
+    }
+    source.release_saved(&fixture.position).unwrap();
+    assert_eq!(fixture.saved_byte_counts, Vec::from_iter(0..710));
+    assert_eq!(
+        fixture.quality,
+        SourceQuality { rejected_records: 70, rejected_bytes: 350, ..SourceQuality::default() }
+    );
+    assert_eq!(fixture.directory.path().join("sent").read_dir().unwrap().count(), 71);
+}
+
+#[test]
+fn extended_copied_and_unreadable_files_repeat_nothing() {
+    let mut fixture = Fixture::new();
+    append_to_file(&fixture, "a.csv", format!("{CSV_HEADER}{}", format_rows(0..5)));
+    let mut source = open_directory(&mut fixture);
+    while fixture.saved_byte_counts.len() < 5 {
+        fixture.save_batch(&mut source, 100);
+    }
+    append_to_file(&fixture, "copy.csv", fs::read(fixture.directory.path().join("a.csv")).unwrap());
+    append_to_file(&fixture, "a.csv", format_rows(5..9));
+    append_to_file(&fixture, "broken.csv.gz", b"\x1f\x8b broken");
+    fixture.save_all(source);
+    assert_eq!((&fixture.saved_byte_counts, fixture.quality.undecodable_sets), (&Vec::from_iter(0..9), 1));
+    assert!(fixture.read_reject_file().contains("broken.csv.gz"));
+}

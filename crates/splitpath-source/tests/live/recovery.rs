@@ -1,0 +1,134 @@
+//! Restarts with a spool that is intact, old, empty or damaged.
+
+use crate::fixture::{CSV_HEADER, Fixture, format_rows};
+use splitpath_record::{Source, SourceQuality};
+use splitpath_source::live::SpoolSource;
+use splitpath_source::{FileOptions, FileSource, SharedPositionSource, SourceKind};
+use std::fs;
+use std::path::PathBuf;
+
+fn copy_spool(fixture: &Fixture) -> Vec<(PathBuf, Vec<u8>)> {
+    fixture.list_spool_files("").into_iter().map(|path| (path.clone(), fs::read(path).unwrap())).collect()
+}
+
+fn restore_spool(fixture: &Fixture, files: &[(PathBuf, Vec<u8>)]) {
+    fixture.list_spool_files("").iter().for_each(|path| fs::remove_file(path).unwrap());
+    files.iter().for_each(|(path, content)| fs::write(path, content).unwrap());
+}
+
+#[test]
+fn restarts_at_any_batch_repeat_nothing_and_lose_nothing_unless_the_disk_is_replaced() {
+    for seed in 0..8 {
+        let (mut random, mut fixture, replaces_disk) = (fastrand::Rng::with_seed(seed), Fixture::new(), seed % 2 == 1);
+        let (mut old_disks, mut sent_count) = (vec![Vec::new()], 0);
+        for run_index in 0..if replaces_disk { 7 } else { 14 } {
+            let mut source = fixture.open_spool(fixture.bind_udp());
+            for _ in 0..random.usize(1..6) {
+                fixture.send_records(sent_count..sent_count + 10);
+                sent_count += 10;
+            }
+            // An intact spool gets the templates once, after the first data and a restart.
+            if run_index == 1 || replaces_disk && random.bool() {
+                fixture.send_templates();
+            }
+            source.get_intake_handle().stop_intake().unwrap();
+            for _ in 0..random.usize(..7) {
+                fixture.save_batch(&mut source, 5);
+                if random.bool() {
+                    source.release_saved(&fixture.position).unwrap();
+                }
+            }
+            source.read_records(&mut splitpath_record::BatchBuilder::new(0), 25).unwrap();
+            drop(source);
+            old_disks.push(copy_spool(&fixture));
+            if replaces_disk && random.bool() {
+                restore_spool(&fixture, random.choice(&old_disks).unwrap());
+            }
+        }
+        let source = fixture.open_spool(fixture.bind_udp());
+        if replaces_disk {
+            fixture.send_templates();
+        }
+        fixture.send_records([sent_count]);
+        fixture.stop_and_save(source);
+        assert!(
+            fixture.saved_byte_counts.is_sorted_by(|left, right| left < right),
+            "seed {seed}: a record is repeated"
+        );
+        assert_eq!(
+            (fixture.saved_byte_counts.last(), fixture.list_spool_files(".spool").len()),
+            (Some(&sent_count), 1)
+        );
+        if !replaces_disk {
+            assert_eq!(
+                (fixture.saved_byte_counts.len() as u64, fixture.quality),
+                (sent_count + 1, SourceQuality::default())
+            );
+        }
+    }
+}
+
+#[test]
+fn damaged_frame_and_torn_tail_are_counted_and_the_rest_is_read() {
+    let mut fixture = Fixture::new();
+    let source = fixture.open_spool(fixture.bind_udp());
+    fixture.send_templates();
+    (0..9).for_each(|index| fixture.send_records(index * 20..index * 20 + 20));
+    drop(source);
+    let path = &fixture.list_spool_files(".spool")[0];
+    let mut content = fs::read(path).unwrap();
+    let length = content.len();
+    content[length / 2] ^= 1;
+    fs::write(path, &content[..length - 500]).unwrap();
+    fixture.stop_and_save(fixture.open_spool(fixture.bind_udp()));
+    assert_eq!(fixture.saved_byte_counts, Vec::from_iter((0..80).chain(100..160)));
+    assert_eq!(fixture.quality, SourceQuality { undecodable_sets: 2, sequence_gaps: 1, ..SourceQuality::default() });
+}
+
+#[test]
+fn damaged_snapshot_costs_only_the_wait_for_templates() {
+    let mut fixture = Fixture::new();
+    for byte_count in 0..4 {
+        let source = fixture.open_spool(fixture.bind_udp());
+        fixture.send_records([byte_count]);
+        fixture.send_templates();
+        fixture.send_records([byte_count + 4]);
+        fixture.stop_and_save(source);
+        fs::write(&fixture.list_spool_files(".state")[0], "damaged").unwrap();
+    }
+    assert_eq!(fixture.saved_byte_counts, Vec::from_iter(0..8));
+}
+
+#[test]
+fn spool_that_the_cluster_no_longer_lists_is_refused() {
+    let mut fixture = Fixture::new();
+    fixture.stop_and_save(fixture.open_spool(fixture.bind_udp()));
+    let old_disk = copy_spool(&fixture);
+    (0..10).for_each(|_| fixture.stop_and_save(fixture.open_spool(fixture.bind_udp())));
+    restore_spool(&fixture, &old_disk);
+    let mut source = SpoolSource::open(fixture.options.clone(), fixture.bind_udp()).unwrap();
+    assert!(format!("{:#}", source.resume_from(&fixture.position, 0).unwrap_err()).contains("may already be saved"));
+}
+
+#[test]
+fn stream_and_ipfix_file_alternate_under_one_name() {
+    let mut fixture = Fixture::new();
+    let path = fixture.directory.path().join("late.ipfix");
+    let mut messages = [
+        fixture.encode_records([2]),
+        fixture.exporter.encode_record_templates(),
+        fixture.encode_records([98, 99]),
+        fixture.encode_records([3]),
+    ];
+    messages[2].clear();
+    fs::write(&path, messages.concat()).unwrap();
+    for byte_count in 0..2 {
+        let position = std::mem::take(&mut fixture.position);
+        let stream = fixture.open_stream(format!("{CSV_HEADER}{}", format_rows([byte_count])));
+        fixture.position = position;
+        fixture.save_all(fixture.resume_source(SharedPositionSource::new(SourceKind::Spool, stream)));
+        let files = FileSource::open([&path], FileOptions::default()).unwrap();
+        fixture.save_all(fixture.resume_source(SharedPositionSource::new(SourceKind::Files, files)));
+    }
+    assert_eq!((fixture.saved_byte_counts, fixture.quality.sequence_gaps), (vec![0, 1, 2, 3], 1));
+}

@@ -1,0 +1,187 @@
+//! Live taps: a real exporter, an outage with restarts, and defects in `status` and the report.
+
+use crate::support::{Process, TestCluster, TestTrace, expect_failure, expect_success, wait_until};
+use rustix::process::Signal;
+use serde_json::Value;
+use splitpath_netflow::testing::{INSPECTED_MAPPING, TestExporter};
+use splitpath_source::read_file_records;
+use std::fs;
+use std::io::{BufRead, BufReader, Write};
+use std::net::{Shutdown, TcpStream};
+use std::process::{Command, Stdio};
+use std::time::{Duration, SystemTime};
+
+/// Some of these tests use the current time.
+const FINAL_WATERMARK: &str = "2099-01-01T00:00:00Z";
+
+/// Starts a tap that listens on a free loopback port, and returns that address too.
+fn start_listening_tap(cluster: &TestCluster, tap: &str, transport: &str, options: &str) -> (Process, String) {
+    let mut command = cluster.build_tap_command(tap, &format!("--listen-{transport} 127.0.0.1:0 {options}"));
+    let mut process = Process::spawn(command.env_remove("SPLITPATH_LOG").stderr(Stdio::piped()));
+    let mut lines = BufReader::new(process.0.stderr.take().unwrap())
+        .lines()
+        .map(Result::unwrap)
+        .inspect(|line| eprintln!("{line}"));
+    let line = lines.find(|line| line.contains("listening on")).unwrap();
+    std::thread::spawn(|| lines.count());
+    (process, line.rsplit(' ').next().unwrap().to_owned())
+}
+
+fn stop_and_close_hours(cluster: &TestCluster, tap: &str, mut process: Process) {
+    process.send_signal(Signal::TERM);
+    process.wait_for_success();
+    expect_success(&mut cluster.build_tap_command(tap, &format!("--stdin --until {FINAL_WATERMARK}")));
+}
+
+/// Returns the templates and one message for each record of a tap's file.
+fn encode_messages(trace: &TestTrace, tap: &str) -> (Vec<u8>, Vec<Vec<u8>>) {
+    let (mut exporter, mut messages) = (TestExporter::new(10, 0), Vec::new());
+    let templates = exporter.encode_record_templates();
+    let append_message = |record: &splitpath_record::Record| {
+        messages.push(exporter.encode_records(&[*record]));
+        Ok(())
+    };
+    read_file_records(&trace.get_tap_path(tap), &Default::default(), append_message).unwrap();
+    (templates, messages)
+}
+
+/// Returns a pcap file of TCP connections to port 443, and the IP bytes of the client and server directions.
+fn generate_capture(connection_count: u16, start_seconds: u32) -> (Vec<u8>, [u64; 2]) {
+    let mut capture = [0xa1b2_c3d4, 0x0004_0002, 0, 0, 65_535, 1].map(u32::to_le_bytes).concat();
+    let mut byte_counts = [0; 2];
+    // The sender, TCP flags and payload length of each packet.
+    let packets = [(0, 0x02, 0), (1, 0x12, 0), (0, 0x18, 200), (1, 0x18, 1000), (0, 0x11, 0), (1, 0x11, 0)];
+    for ((half, flags, payload_length), seconds) in packets.into_iter().zip(start_seconds..) {
+        for index in 0..connection_count {
+            let length: u16 = 40 + if payload_length > 0 { payload_length + index } else { 0 };
+            let (addresses, ports) =
+                ([[100, 64, 0, index as u8], [198, 18, 0, 1]], [40_000 + index, 443].map(u16::to_be_bytes));
+            let frame_length = 14 + u32::from(length);
+            capture
+                .extend([seconds, u32::from(index) * 1000, frame_length, frame_length].map(u32::to_le_bytes).concat());
+            let frame_end = capture.len() + frame_length as usize;
+            capture
+                .extend([&[0; 12][..], &[8, 0, 0x45, 0], &length.to_be_bytes(), &[0, 0, 0, 0, 64, 6, 0, 0]].concat());
+            capture.extend(
+                [&addresses[half][..], &addresses[1 - half], &ports[half], &ports[1 - half], &[0; 8], &[0x50, flags]]
+                    .concat(),
+            );
+            capture.resize(frame_end, 0);
+            byte_counts[half] += u64::from(length);
+        }
+    }
+    (capture, byte_counts)
+}
+
+#[test]
+fn softflowd_directions_on_two_taps_are_joined() {
+    let directory = tempfile::tempdir().unwrap();
+    let (capture_path, rules_path) = (directory.path().join("capture.pcap"), directory.path().join("rules.toml"));
+    let (capture, byte_counts) = generate_capture(200, SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() as u32 - 10);
+    fs::write(&capture_path, capture).unwrap();
+    fs::write(&rules_path, "[[rule]]\nlabel = 'web'\nserver_port = 443\nmin_download_percent = 60").unwrap();
+    let taps = ["outbound", "inbound"].map(String::from);
+    for exports in [[("udp", "9"), ("tcp", "10")], [("udp", "5"), ("udp", "10")]] {
+        let cluster = TestCluster::start(3, &taps, &rules_path);
+        for (half, (transport, version)) in exports.into_iter().enumerate() {
+            let (process, address) = start_listening_tap(&cluster, &taps[half], transport, "");
+            let mut softflowd = Command::new("softflowd");
+            softflowd
+                .args(["-d", "-a", "-c", "none", "-v", version, "-P", transport, "-n", &address, "-r"])
+                .arg(&capture_path);
+            let statistics = expect_success(softflowd.arg(["dst port 443", "src port 443"][half]));
+            let exported_bytes = statistics.split_once("tcp (6):").and_then(|(_, row)| row.split_whitespace().next());
+            assert_eq!(exported_bytes, Some(byte_counts[half].to_string().as_str()), "{statistics}");
+            stop_and_close_hours(&cluster, &taps[half], process);
+        }
+        wait_until(|| {
+            let hours: Vec<Value> = serde_json::from_str(&cluster.fetch_report()).unwrap();
+            let rows: Vec<_> = hours.iter().flat_map(|hour| hour["rows"].as_array().unwrap()).collect();
+            assert!(rows.iter().all(|row| row["label"] == "web"), "{rows:?}");
+            let totals =
+                ["bytes", "flows"].map(|field| rows.iter().map(|row| row[field].as_u64().unwrap()).sum::<u64>());
+            (totals == [byte_counts[0] + byte_counts[1], 200]).then_some(()).ok_or(format!("{totals:?}"))
+        });
+        assert!(!expect_success(&mut cluster.build_command("status")).contains("Input of tap"));
+    }
+}
+
+/// `SPLITPATH_OUTAGE_SECONDS` sets the length of the outage.
+#[test]
+fn tap_killed_during_an_outage_loses_nothing_that_it_spooled() {
+    let outage = Duration::from_secs(std::env::var("SPLITPATH_OUTAGE_SECONDS").map_or(3, |text| text.parse().unwrap()));
+    let trace = TestTrace::generate(&format!("--taps 1 --rate 200 --duration 60s --start {}", jiff::Timestamp::now()));
+    let cluster = TestCluster::start(3, &trace.taps, &trace.get_rules_path());
+    let (tap, spool_directory) = ("link01", cluster.directory.path().join("spool-link01"));
+    let (templates, messages) = encode_messages(&trace, tap);
+    for (run_index, part) in messages.chunks(messages.len().div_ceil(3)).enumerate() {
+        let (_killed_on_drop, address) =
+            start_listening_tap(&cluster, tap, "tcp", &format!("--field {INSPECTED_MAPPING}"));
+        let (mut connection, (early_part, late_part)) = (TcpStream::connect(address).unwrap(), part.split_at(100));
+        connection.write_all(&[templates.clone(), early_part.concat()].concat()).unwrap();
+        if run_index == 0 {
+            wait_until(|| {
+                cluster.fetch_status()["taps"][0]["watermark"].as_str().map(drop).ok_or("no watermark".to_owned())
+            });
+            (1..=3).for_each(|number| cluster.signal_node(number, Signal::STOP));
+        }
+        connection.write_all(&late_part.concat()).and_then(|()| connection.shutdown(Shutdown::Write)).unwrap();
+        let last_message = &late_part[late_part.len() - 1][..];
+        wait_until(|| {
+            let mut contents =
+                fs::read_dir(&spool_directory).unwrap().filter_map(|entry| fs::read(entry.ok()?.path()).ok());
+            let is_spooled =
+                contents.any(|content| content.windows(last_message.len()).any(|window| window == last_message));
+            is_spooled.then_some(()).ok_or("the last message is not spooled".to_owned())
+        });
+        std::thread::sleep(outage / 3);
+    }
+    (1..=3).for_each(|number| cluster.signal_node(number, Signal::CONT));
+    expect_success(&mut cluster.build_tap_command(tap, &format!("--stdin --until {FINAL_WATERMARK}")));
+    assert!(cluster.wait_for_truth(&trace).iter().all(|&version| version == 1));
+}
+
+#[test]
+fn standard_input_and_a_watched_directory_give_the_ground_truth() {
+    let trace = TestTrace::generate("--taps 2 --rate 20 --split-share 0.5 --start 2020-01-01T00:55:00Z");
+    let cluster = TestCluster::start(2, &trace.taps, &trace.get_rules_path());
+    let watched_directory = tempfile::tempdir().unwrap();
+    fs::copy(trace.get_tap_path("link02"), watched_directory.path().join("flows.csv")).unwrap();
+    let build_command = |tap, option| cluster.build_tap_command(tap, &format!("--until 2020-01-02T00:00:00Z {option}"));
+    expect_success(build_command("link01", "--stdin").stdin(fs::File::open(trace.get_tap_path("link01")).unwrap()));
+    expect_success(build_command("link02", "--watch").arg(watched_directory.path()));
+    assert_eq!(cluster.wait_for_truth(&trace), [1, 1]);
+    assert!(watched_directory.path().join("sent/flows.csv").exists());
+    expect_failure(&mut cluster.build_command("tap --name link01 --stdin"), &["--spool-dir"]);
+    expect_failure(&mut build_command("link01", "--listen-udp 0.0.0.0:0"), &["--allow-exporter"]);
+}
+
+#[test]
+fn sampling_marks_every_hour_and_defects_reach_status_and_report() {
+    let trace = TestTrace::generate("--taps 1 --rate 0.1 --duration 3h");
+    let cluster = TestCluster::start(2, &trace.taps, &trace.get_rules_path());
+    let (path, (templates, mut messages)) =
+        (trace.directory.path().join("link01.ipfix"), encode_messages(&trace, "link01"));
+    messages.drain(5..10);
+    fs::write(&path, [templates, messages.concat()].concat()).unwrap();
+    expect_success(
+        cluster.build_tap_command("link01", &format!("--sampling-interval 10 --until {FINAL_WATERMARK}")).arg(path),
+    );
+    let hours: [Value; 3] =
+        wait_until(|| serde_json::from_str(&cluster.fetch_report()).map_err(|error| error.to_string()));
+    let sum_counter =
+        |name: &str| hours.iter().map(|hour| hour["taps"][0]["source_quality"][name].as_u64().unwrap()).sum::<u64>();
+    for hour in &hours {
+        assert_eq!(hour["is_estimate"], true);
+        assert_eq!(hour["taps"][0]["source_quality"]["estimated_bytes"], hour["total_bytes"]);
+    }
+    assert_eq!(sum_counter("sequence_gaps"), 1);
+    wait_until(|| {
+        let quality = &cluster.fetch_status()["taps"][0]["source_quality"];
+        ["sequence_gaps", "estimated_bytes"]
+            .iter()
+            .all(|name| quality[name] == sum_counter(name))
+            .then_some(())
+            .ok_or(quality.to_string())
+    });
+}
