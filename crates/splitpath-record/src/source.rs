@@ -36,8 +36,8 @@ pub struct SourceProgress {
     pub is_finished: bool,
 }
 
-/// Counters of input that a tap could not count exactly.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
+/// Counters of input that a tap could not count exactly. Of two cumulative values, the greater is the later one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct SourceQuality {
     pub rejected_records: u64,
     /// The `bytes` values of the rejected records, where readable.

@@ -12,7 +12,7 @@ use std::path::PathBuf;
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Live input")]
-#[command(group(ArgGroup::new("live").multiple(true).requires("spool_dir").conflicts_with_all(["files", "rate"])))]
+#[command(group(ArgGroup::new("live").multiple(true).conflicts_with_all(["files", "rate"])))]
 pub struct LiveArguments {
     /// Receive IPFIX, NetFlow v9 and NetFlow v5 on this UDP address, such as 127.0.0.1:4739
     #[arg(long, value_name = "ADDRESS", group = "live")]
@@ -55,18 +55,19 @@ pub struct LiveInput {
 }
 
 impl LiveArguments {
-    /// Returns `None` if no live input is selected.
-    pub fn open_input(&self, tap_name: &str, file_options: &FileOptions) -> Result<Option<LiveInput>> {
-        let mut addresses = self.listen_udp.iter().chain(&self.listen_tcp).peekable();
-        let is_live = addresses.peek().is_some() || self.stdin || self.watch.is_some();
-        let Some(spool_directory) = self.spool_dir.clone().filter(|_| is_live) else { return Ok(None) };
+    pub fn has_input(&self) -> bool {
+        !self.listen_udp.is_empty() || !self.listen_tcp.is_empty() || self.stdin || self.watch.is_some()
+    }
+
+    pub fn open_input(&self, tap_name: &str, file_options: &FileOptions) -> Result<LiveInput> {
+        let mut addresses = self.listen_udp.iter().chain(&self.listen_tcp);
         ensure!(
             !self.allowed_exporters.is_empty() || addresses.all(|address| address.ip().is_loopback()),
             "flow export has no authentication, so listening beyond loopback needs --allow-exporter"
         );
         let options = LiveOptions {
             tap_name: tap_name.to_owned(),
-            spool_directory,
+            spool_directory: self.spool_dir.clone().context("a live tap needs --spool-dir")?,
             max_spool_bytes: u64::from(self.spool_limit_mib) << 20,
             max_delay_ms: self.max_delay_ms,
             template_timeout_ms: self.template_timeout_ms,
@@ -75,11 +76,11 @@ impl LiveArguments {
         };
         if let Some(directory) = &self.watch {
             let source = SharedPositionSource::new(SourceKind::Directory, DirectorySource::open(directory, options)?);
-            return Ok(Some(LiveInput { source, intake: None }));
+            return Ok(LiveInput { source, intake: None });
         }
         let source = SpoolSource::open(options, self.bind_inputs()?)?;
         let intake = Some(source.get_intake_handle());
-        Ok(Some(LiveInput { source: SharedPositionSource::new(SourceKind::Spool, source), intake }))
+        Ok(LiveInput { source: SharedPositionSource::new(SourceKind::Spool, source), intake })
     }
 
     fn bind_inputs(&self) -> Result<LiveInputs> {

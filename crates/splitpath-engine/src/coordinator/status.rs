@@ -30,7 +30,10 @@ impl Coordinator {
         let taps = state.streams.taps.iter().map(|(tap_id, tap)| TapStatus {
             name: tap.name.clone(),
             watermark_ms: saved.watermarks_ms[tap_id],
-            source_quality: inventories.taps.get(tap_id).map_or(tap.last_seal.cumulative_quality, |tap| tap.quality),
+            source_quality: tap
+                .last_seal
+                .cumulative_quality
+                .max(inventories.taps.get(tap_id).map(|tap| tap.quality).unwrap_or_default()),
             awaited_from_ms: tap.get_awaited_from_ms(saved.watermarks_ms[tap_id]),
             last_change: tap.changes.last().map(ToString::to_string),
             unchanged_for_ms: inventories.taps.get(tap_id).map(|tap| tap.advanced_at.elapsed().as_millis() as u64),

@@ -55,7 +55,8 @@ pub struct Arguments {
     /// Send at this rate instead of as fast as possible
     #[arg(long, value_name = "RECORDS_PER_S")]
     rate: Option<NonZeroU64>,
-    /// The final watermark: no later run has a record that starts before it. A live tap stops there [default: the latest record start]
+    /// The final watermark: no later run has a record that starts before it. A live tap stops there
+    /// [default: the latest record start]
     #[arg(long, value_name = "TIME", value_parser = splitpath_source::parse_time)]
     until: Option<u64>,
     #[command(flatten)]
@@ -72,8 +73,8 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     let environment = client.environment().clone();
     let config = TapConfig { records_per_second: arguments.rate, ..arguments.sender.build_config()? };
     let options = FileOptions { until_ms: arguments.until, decode: arguments.decode.to_options() };
-    if let Some(input) = arguments.live.open_input(&arguments.sender.name, &options)? {
-        return run_live_tap(client, config, input).await;
+    if arguments.live.has_input() {
+        return run_live_tap(client, config, &arguments.live, &options).await;
     }
     let join_window_ms = fetch_join_settings(&client, &config).await?.join_window_ms;
     let summary = run_interruptible(async {
@@ -92,8 +93,16 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
 }
 
 /// Runs until the input ends or a termination signal arrives, however long the cluster is unreachable.
-async fn run_live_tap(client: ControlClient, config: TapConfig, LiveInput { source, intake }: LiveInput) -> Result<()> {
+async fn run_live_tap(
+    client: ControlClient,
+    config: TapConfig,
+    arguments: &LiveArguments,
+    options: &FileOptions,
+) -> Result<()> {
     const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(10);
+    // The handlers come first, so that a signal never discards what a socket has accepted.
+    let termination = wait_for_termination()?;
+    let LiveInput { source, intake } = arguments.open_input(&config.name, options)?;
     let (environment, name, shutdown) = (client.environment().clone(), config.name.clone(), config.shutdown.clone());
     let config = TapConfig { startup_timeout: None, ..config };
     let mut tap = pin!(run_tap(environment, client, config, Box::new(source), Arc::new(|_| {})));
@@ -105,11 +114,11 @@ async fn run_live_tap(client: ControlClient, config: TapConfig, LiveInput { sour
         tokio::task::spawn_blocking(move || intake.stop_intake()).await?
     };
     let result = tokio::select! {
-    result = &mut tap => Ok(result),
-    () = wait_for_termination()? => {
-    stop_input().await?;
-    tokio::time::timeout(SHUTDOWN_TIMEOUT, tap).await
-    }
+        result = &mut tap => Ok(result),
+        () = termination => {
+            stop_input().await?;
+            tokio::time::timeout(SHUTDOWN_TIMEOUT, tap).await
+        }
     };
     stop_input().await?;
     match result {

@@ -149,7 +149,7 @@ fn standard_input_and_a_watched_directory_give_the_ground_truth() {
     fs::copy(trace.get_tap_path("link02"), watched_directory.path().join("flows.csv")).unwrap();
     let build_command = |tap, option| cluster.build_tap_command(tap, &format!("--until 2020-01-02T00:00:00Z {option}"));
     expect_success(build_command("link01", "--stdin").stdin(fs::File::open(trace.get_tap_path("link01")).unwrap()));
-    expect_success(build_command("link02", "--watch").arg(watched_directory.path()));
+    expect_success(build_command("link02", "").arg("--watch").arg(watched_directory.path()));
     assert_eq!(cluster.wait_for_truth(&trace), [1, 1]);
     assert!(watched_directory.path().join("sent/flows.csv").exists());
     expect_failure(&mut cluster.build_command("tap --name link01 --stdin"), &["--spool-dir"]);
