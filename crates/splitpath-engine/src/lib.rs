@@ -11,10 +11,12 @@ mod holder;
 mod holder_client;
 mod owner;
 mod protocol;
+mod rules;
 mod services;
 mod status;
 
 pub use config::EngineConfig;
+pub use rules::{ChangeRules, DryRunResult, GetDryRun, GetRules};
 pub use status::{CorrectionStatus, EngineStatus, GetStatus, TapStatus, fetch_status};
 
 use services::Services;
@@ -55,6 +57,7 @@ impl Engine {
             busy_time,
             report_version,
         });
+        rules::register_handlers(&services, router);
         let mut tasks = JoinSet::new();
         tasks.spawn(holder::start_holder(services.clone(), router));
         tasks.spawn(coordinator::start_coordinator(services.clone(), router));

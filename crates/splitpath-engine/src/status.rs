@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use splitpath_control::ControlClient;
+use splitpath_record::Digest;
 use splitpath_runtime::{Access, Lane, Rpc, RpcError};
 use std::time::Duration;
 
@@ -31,6 +32,12 @@ pub struct EngineStatus {
     /// The stored size of the input that is planned and not yet committed.
     pub pending_bytes: u64,
     pub published_until_ms: u64,
+    /// Late records from this time on can be joined, and hours can be reclassified.
+    pub retained_from_ms: u64,
+    /// Classification was shed from this time on, and the labels are not yet restored.
+    pub shed_from_ms: Option<u64>,
+    /// The start of each period of rules, and the digest of their text.
+    pub rules: Vec<(u64, Digest)>,
     pub correction: Option<CorrectionStatus>,
     /// Every closed hour is published with all batches of sealed streams, and no correction is pending.
     pub is_caught_up: bool,
@@ -56,6 +63,9 @@ pub struct TapStatus {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CorrectionStatus {
+    pub reason: String,
+    /// From 0 to 1.
+    pub completed_fraction: f64,
     pub processed_until_ms: u64,
     pub target_ms: u64,
 }

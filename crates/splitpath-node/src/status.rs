@@ -3,6 +3,7 @@
 use anyhow::Result;
 use serde::Serialize;
 use splitpath_control::{ControlClient, ControlError, QuorumDiagnosis};
+use splitpath_engine::CorrectionStatus;
 use splitpath_record::PartitionSet;
 use splitpath_record::time::format_time;
 
@@ -13,6 +14,11 @@ pub struct ClusterStatus {
     pub taps: Vec<TapStatus>,
     pub processed_until: Option<String>,
     pub published_until: Option<String>,
+    /// The start of the retained log. `None` while nothing has been deleted.
+    pub retained_from: Option<String>,
+    pub correction: Option<CorrectionStatus>,
+    /// The rules of the retained log and of the future, oldest first.
+    pub rules: Vec<RulePeriod>,
     /// Every closed hour is published with all records of finished taps, and no correction is pending.
     pub is_caught_up: bool,
     /// What the next report waits for.
@@ -30,6 +36,12 @@ pub struct NodeStatus {
     /// The node's part in Raft: `leader`, `voter` or `observer`.
     pub role: &'static str,
     pub partitions: usize,
+}
+
+#[derive(Debug, Serialize)]
+pub struct RulePeriod {
+    pub from: Option<String>,
+    pub digest: String,
 }
 
 #[derive(Debug, Serialize)]
@@ -81,6 +93,13 @@ pub async fn fetch_cluster_status(client: &ControlClient) -> Result<ClusterStatu
         taps: taps.collect(),
         processed_until: format_known_time(engine.processed_until_ms),
         published_until: format_known_time(engine.published_until_ms),
+        retained_from: format_known_time(engine.retained_from_ms),
+        correction: engine.correction,
+        rules: engine
+            .rules
+            .iter()
+            .map(|&(from_ms, digest)| RulePeriod { from: format_known_time(from_ms), digest: digest.to_string() })
+            .collect(),
         is_caught_up: engine.is_caught_up,
         waiting_for: engine.waiting_for,
         alarms: engine.alarms,

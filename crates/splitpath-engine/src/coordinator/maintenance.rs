@@ -4,7 +4,7 @@ use super::Coordinator;
 use super::throttle::Throttle;
 use crate::services::Retry;
 use splitpath_control::ClusterState;
-use splitpath_control::state::processing::{Cause, TrackChange, get_closed_until_ms};
+use splitpath_control::state::processing::{Cause, ProcessingCommand, TrackChange, get_closed_until_ms};
 use splitpath_control::state::streams::COPY_COUNT;
 use std::time::Duration;
 use tokio::time::Instant;
@@ -15,6 +15,9 @@ const IDLE_DURATION: Duration = Duration::from_secs(1);
 /// The time in which nodes delete what a new floor releases, and report their new disk usage.
 const DELETION_DURATION: Duration = Duration::from_secs(10);
 
+/// A finished dry run is discarded after this long, in case its client has been killed.
+const DRY_RUN_TIMEOUT: Duration = Duration::from_secs(120);
+
 struct Maintainer<'a> {
     coordinator: &'a Coordinator,
     late_throttle: Throttle,
@@ -24,6 +27,8 @@ struct Maintainer<'a> {
     last_advance: Option<(Instant, u64)>,
     /// The floor has already waited for one correction of late records. It does not wait for a second one.
     has_floor_waited: bool,
+    /// The last time at which there was no finished dry run.
+    dry_run_unfinished_at: Instant,
 }
 
 impl Coordinator {
@@ -35,6 +40,7 @@ impl Coordinator {
             busy_at: Instant::now(),
             last_advance: None,
             has_floor_waited: false,
+            dry_run_unfinished_at: Instant::now(),
         };
         let mut states = self.services.control.subscribe();
         let mut retry = Retry::new(&self.services, "scheduling corrections and retention".to_owned());
@@ -43,8 +49,13 @@ impl Coordinator {
             if state.processing.live.spans.front().is_some_and(|span| span.is_ended) {
                 maintainer.busy_at = Instant::now();
             }
-            if let Some(change) = maintainer.choose_change(&state) {
-                retry.check_result(self.services.change_track(state.processing.live.revision, change).await).await;
+            let revision = state.processing.live.revision;
+            let command = match maintainer.find_abandoned_dry_run(&state) {
+                Some(id) => Some(ProcessingCommand::DiscardDryRun { id }),
+                None => maintainer.choose_change(&state).map(|change| ProcessingCommand::Track { revision, change }),
+            };
+            if let Some(command) = command {
+                retry.check_result(self.services.propose_command(command).await).await;
             }
             if let Ok(Err(_)) = tokio::time::timeout(TICK_INTERVAL, states.changed()).await {
                 return;
@@ -54,6 +65,17 @@ impl Coordinator {
 }
 
 impl Maintainer<'_> {
+    /// Returns a dry run that has timed out, or that keeps a reclassification from starting.
+    fn find_abandoned_dry_run(&mut self, state: &ClusterState) -> Option<u64> {
+        let dry_run = state.processing.correction.as_ref().filter(|correction| correction.dry_run.is_some());
+        if !dry_run.is_some_and(|dry_run| dry_run.is_caught_up(state)) {
+            self.dry_run_unfinished_at = Instant::now();
+        }
+        let is_blocking = state.processing.live.get_stale_from_ms(Cause::ChangedRules).is_some();
+        Some(dry_run?.dry_run.as_ref()?.id)
+            .filter(|_| is_blocking || self.dry_run_unfinished_at.elapsed() > DRY_RUN_TIMEOUT)
+    }
+
     fn choose_change(&mut self, state: &ClusterState) -> Option<TrackChange> {
         let live = &state.processing.live;
         // Only the next report's hour justifies a rewind, so that a trickle causes at most one for each hour.

@@ -5,7 +5,8 @@ mod inventories;
 mod maintenance;
 mod overload;
 mod planner;
-mod publisher;
+pub(crate) mod publisher;
+mod reduction;
 mod status;
 mod steps;
 mod sums;
@@ -31,6 +32,7 @@ struct Coordinator {
 pub(crate) fn start_coordinator(services: Arc<Services>, router: &Router) -> impl Future<Output = ()> + use<> {
     let coordinator =
         Arc::new(Coordinator { services, inventories: watch::Sender::default(), publication_lock: Mutex::new(()) });
+    reduction::register_handler(coordinator.services.clone(), router);
     let handle = coordinator.clone();
     router.register_handler(move |request: Request<GetStatus>| handle.clone().serve_status(request.header));
     async move {

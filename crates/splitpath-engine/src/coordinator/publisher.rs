@@ -1,9 +1,10 @@
 //! Sums the commits of complete spans, and publishes the hours that they close.
 
 use super::Coordinator;
-use super::sums::{HourSums, SUM_WORK_CLASS, push_unique, sum_totals};
+use super::reduction::sum_totals;
+use super::sums::{HourSums, SUM_WORK_CLASS, push_unique};
 use super::unjoined::delays_publication;
-use crate::services::Retry;
+use crate::services::{Retry, Services};
 use anyhow::{Context, Result, ensure};
 use futures::future::try_join;
 use splitpath_archive::PublicationRequest;
@@ -79,31 +80,12 @@ impl Coordinator {
         let state = self.services.control.get_state();
         let track = state.processing.find_track(revision).context("the revision has been replaced")?;
         let Some((hours_ms, reason)) = find_publication(&state, track) else { return Ok(()) };
-        let hours = self.load_closed_hours(&state, track, hours_ms.clone()).await?;
+        let hours = load_closed_hours(&self.services, &state, track, hours_ms.clone()).await?;
         let request = PublicationRequest { hours, reason, published_until_ms: hours_ms.end };
         let publication = self.prepare_publication(&state, request).await?;
         let change = TrackChange::Publish { publication, unjoined_version: state.processing.unjoined.version };
         ensure!(self.services.change_track(revision, change).await?, "the publication was rejected");
         Ok(())
-    }
-
-    /// Returns the content of the hours in `hours_ms` that `track` has closed and that have records.
-    pub(super) async fn load_closed_hours(
-        &self,
-        state: &ClusterState,
-        track: &Track,
-        hours_ms: Range<u64>,
-    ) -> Result<Vec<HourContent>> {
-        let mut hours = HourSums::default();
-        for closed in &track.closed_hours {
-            let sums = HourSums::load_blob(&self.services, closed.sums.as_ref()).await?;
-            hours.0.extend(sums.0.into_iter().filter(|(hour_start_ms, _)| hours_ms.contains(hour_start_ms)));
-        }
-        hours.merge_hours(
-            &HourSums::load_blob(&self.services, state.processing.unjoined.sums.as_ref()).await?,
-            hours_ms,
-        );
-        Ok(hours.0.into_values().map(|hour| describe_hour(state, hour)).collect())
     }
 
     /// Fails if the archive is no longer that of `state`, from which `request` was made.
@@ -131,8 +113,8 @@ fn find_publication(state: &ClusterState, track: &Track) -> Option<(Range<u64>, 
         }
         _ => track.has_summed_published_hours(state),
     };
-    let reasons: Vec<_> = republication.causes.iter().map(|cause| cause.get_reason()).collect();
-    is_ready.then(|| (republication.from_ms.min(published_until_ms)..published_until_ms, reasons.join(", ")))
+
+    is_ready.then(|| (republication.get_hours_ms(state), republication.format_reason()))
 }
 
 pub(super) fn describe_hour(state: &ClusterState, mut hour: HourContent) -> HourContent {
@@ -143,4 +125,20 @@ pub(super) fn describe_hour(state: &ClusterState, mut hour: HourContent) -> Hour
         tap_names: state.streams.taps.iter().map(|(&tap_id, tap)| (tap_id, tap.name.clone())).collect(),
         ..hour
     }
+}
+
+/// Returns the content of the hours in `hours_ms` that `track` has closed and that have records.
+pub(crate) async fn load_closed_hours(
+    services: &Services,
+    state: &ClusterState,
+    track: &Track,
+    hours_ms: Range<u64>,
+) -> Result<Vec<HourContent>> {
+    let mut hours = HourSums::default();
+    for closed in &track.closed_hours {
+        let sums = HourSums::load_blob(services, closed.sums.as_ref()).await?;
+        hours.0.extend(sums.0.into_iter().filter(|(hour_start_ms, _)| hours_ms.contains(hour_start_ms)));
+    }
+    hours.merge_hours(&HourSums::load_blob(services, state.processing.unjoined.sums.as_ref()).await?, hours_ms);
+    Ok(hours.0.into_values().map(|hour| describe_hour(state, hour)).collect())
 }

@@ -5,7 +5,7 @@ use super::planner::has_batches_beyond;
 use crate::status::{CorrectionStatus, EngineStatus, GetStatus, STATUS_TIMEOUT, TapStatus};
 use anyhow::{Context, Result};
 use splitpath_control::ClusterState;
-use splitpath_control::state::processing::get_closed_until_ms;
+use splitpath_control::state::processing::{Cause, Republication, get_closed_until_ms};
 
 use splitpath_record::time::{HOUR_MS, format_time};
 use std::sync::Arc;
@@ -43,6 +43,9 @@ impl Coordinator {
             alarms.map(|alarm| format!("{}: {alarm}", member.name))
         });
         let correction = state.processing.correction.as_ref().map(|correction| CorrectionStatus {
+            reason: (correction.track.republication.as_ref().filter(|_| correction.dry_run.is_none()))
+                .map_or_else(|| "dry run".to_owned(), Republication::format_reason),
+            completed_fraction: correction.get_completed_fraction(live),
             processed_until_ms: correction.track.summed_until_ms,
             target_ms: correction.target_ms,
         });
@@ -60,11 +63,29 @@ impl Coordinator {
                 && correction.is_none()
                 && !has_batches_beyond(&state, |stream| live.get_batch_count(stream)),
             waiting_for: describe_wait(&state, ready_until_ms, &taps),
-            alarms: alarms.collect(),
+            alarms: alarms.chain(list_warnings(&state)).collect(),
+            retained_from_ms: live.get_floor().0,
+            shed_from_ms: live.get_stale_from_ms(Cause::ShedLabels),
+            rules: state.processing.rules.schedule.clone().into_iter().collect(),
             correction,
             taps,
         }
     }
+}
+
+fn list_warnings(state: &ClusterState) -> impl Iterator<Item = String> {
+    let live = &state.processing.live;
+    let (floor_ms, _) = live.get_floor();
+    let retention = (floor_ms > get_closed_until_ms(live.ready_until_ms, &state.settings.join) + state.settings.join.get_lookahead_ms()).then(|| {
+format!("the disk budget or retention period holds less than the open hour: late records before {} cannot be joined", format_time(floor_ms))
+});
+    let overload = live.get_stale_from_ms(Cause::ShedLabels).map(|from_ms| {
+        format!(
+            "classification was shed from {} on; a correction restores the labels when CPU is free",
+            format_time(from_ms)
+        )
+    });
+    retention.into_iter().chain(overload)
 }
 
 fn describe_wait(state: &ClusterState, ready_until_ms: u64, taps: &[TapStatus]) -> String {
@@ -78,7 +99,7 @@ fn describe_wait(state: &ClusterState, ready_until_ms: u64, taps: &[TapStatus]) 
         let required_ms = closed_until_ms + HOUR_MS + settings.get_lookahead_ms();
         format!("watermark {} from {}", format_time(required_ms), describe_taps_before(taps, required_ms))
     } else if live.is_blocked(settings) {
-        "a correction that joins late records".to_owned()
+        "late records to be joined".to_owned()
     } else if let Some(span) = live.spans.front().filter(|span| !span.totals.is_complete()) {
         let members = span.totals.pending.keys().filter_map(|node| state.membership.members.get(node));
         let names: Vec<_> = members.map(|member| member.name.as_str()).collect();

@@ -87,17 +87,3 @@ pub(super) fn push_unique<T: Clone + PartialEq>(values: &mut Vec<T>, value: &T) 
         values.push(value.clone());
     }
 }
-
-/// Returns the sum of the totals in `blobs`.
-pub(super) async fn sum_totals(services: &Services, blobs: Vec<BlobRef>) -> Result<Totals> {
-    use futures::{StreamExt, TryStreamExt};
-    const CONCURRENT_READ_COUNT: usize = 16;
-    let contents = futures::stream::iter(blobs).map(|blob| async move { services.storage.get_blob(&blob).await });
-    let add_content = |mut sum: Totals, content: bytes::Bytes| {
-        services.environment.run_blocking(SUM_WORK_CLASS, move || {
-            sum.merge(&Totals::decode(&content)?);
-            Ok(sum)
-        })
-    };
-    contents.buffered(CONCURRENT_READ_COUNT).try_fold(Totals::default(), add_content).await
-}

@@ -4,6 +4,8 @@
 //! reserved chunks fill the cache, requests for further new chunks wait. This keeps the owners within one cache size
 //! of each other, so a slice of any size is hashed once. A chunk that is hashed again, for a recovering or stalled
 //! owner, never waits and is evicted in least-recently-used order.
+//!
+//! Partitions that let a reservation time out are *absent*: nothing is reserved for them until they catch up.
 
 use crate::protocol::FetchRecords;
 use anyhow::Result;
@@ -23,12 +25,13 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(20);
 /// The size charged for an entry that is tiny or still loading. It bounds the number of entries.
 const MIN_ENTRY_BYTES: usize = 128 << 10;
 const MAX_CURSOR_COUNT: usize = 4096;
+const MAX_REVISION_COUNT: usize = 16;
 
 pub(super) struct ChunkCache<T> {
     /// The size of the reserved chunks of one revision, and twice that of all repeated chunks.
     capacity_bytes: usize,
     state: Mutex<CacheState<T>>,
-    entry_removal: Notify,
+    reservation_end: Notify,
 }
 
 struct CacheState<T> {
@@ -36,6 +39,7 @@ struct CacheState<T> {
     entries: VecDeque<Entry<T>>,
     /// The furthest (step start, first sequence) requested so far.
     cursors: BTreeMap<(Revision, StreamId), (u64, u64)>,
+    absent_partitions: BTreeMap<Revision, PartitionSet>,
 }
 
 /// A chunk and its size in bytes.
@@ -46,14 +50,20 @@ struct Entry<T> {
     cell: Cell<T>,
     /// The revision whose owners the chunk is reserved for.
     reservation: Option<Revision>,
+    /// The chunk was hashed for the first time, so a request for it comes from an owner that has caught up.
+    is_new: bool,
     served: PartitionSet,
     accessed_at: Instant,
 }
 
 impl<T> ChunkCache<T> {
     pub fn new(capacity_bytes: usize) -> Self {
-        let state = Mutex::new(CacheState { entries: VecDeque::new(), cursors: BTreeMap::new() });
-        Self { capacity_bytes, state, entry_removal: Notify::new() }
+        let state = Mutex::new(CacheState {
+            entries: VecDeque::new(),
+            cursors: BTreeMap::new(),
+            absent_partitions: BTreeMap::new(),
+        });
+        Self { capacity_bytes, state, reservation_end: Notify::new() }
     }
 
     /// Returns the chunk of `request`. `load`, which yields a chunk and its size, is polled only on a miss.
@@ -63,22 +73,28 @@ impl<T> ChunkCache<T> {
         load: impl Future<Output = Result<(T, usize)>>,
     ) -> Result<Arc<T>> {
         let cell = loop {
-            let entry_removal = self.entry_removal.notified();
+            let reservation_end = self.reservation_end.notified();
             if let Some(cell) = self.state.lock().find_or_admit(request, self.capacity_bytes) {
                 break cell;
             }
             // After a timeout, the next attempt evicts the expired reservations.
-            let _ = tokio::time::timeout(RESERVATION_TIMEOUT / 4, entry_removal).await;
+            let _ = tokio::time::timeout(RESERVATION_TIMEOUT / 4, reservation_end).await;
         };
         let result = cell.get_or_try_init(|| async { load.await.map(|(chunk, size)| (Arc::new(chunk), size)) }).await;
         let mut state = self.state.lock();
         let index = state.entries.iter().position(|entry| Arc::ptr_eq(&entry.cell, &cell));
         if let Some(entry) = index.and_then(|index| state.entries.remove(index)) {
             let served = entry.served.union(&request.partitions);
-            if result.is_err() || served.is_all() {
-                self.entry_removal.notify_waiters();
-            } else {
-                state.entries.push_back(Entry { served, accessed_at: Instant::now(), ..entry });
+            let absent = state.get_absent_partitions(request.revision);
+            if entry.is_new {
+                *absent = absent.difference(&request.partitions);
+            }
+            let reservation = entry.reservation.filter(|_| result.is_ok() && !served.union(absent).is_all());
+            if reservation != entry.reservation {
+                self.reservation_end.notify_waiters();
+            }
+            if result.is_ok() && !served.is_all() {
+                state.entries.push_back(Entry { reservation, served, accessed_at: Instant::now(), ..entry });
             }
         }
         state.evict_until_below(None, self.capacity_bytes / 2, Duration::ZERO);
@@ -95,6 +111,13 @@ impl<T> ChunkCache<T> {
 }
 
 impl<T> CacheState<T> {
+    fn get_absent_partitions(&mut self, revision: Revision) -> &mut PartitionSet {
+        if self.absent_partitions.len() > MAX_REVISION_COUNT {
+            self.absent_partitions.pop_first();
+        }
+        self.absent_partitions.entry(revision).or_default()
+    }
+
     /// Returns `None` if the chunk is new and must wait for space.
     fn find_or_admit(&mut self, request: &FetchRecords, capacity_bytes: usize) -> Option<Cell<T>> {
         let selection = &request.selection;
@@ -119,6 +142,7 @@ impl<T> CacheState<T> {
             selection,
             cell: cell.clone(),
             reservation,
+            is_new,
             served,
             accessed_at: Instant::now(),
         });
@@ -134,14 +158,20 @@ impl<T> CacheState<T> {
     ) -> bool {
         let entries = self.entries.iter().filter(|entry| entry.reservation == reservation);
         let mut used_bytes: usize = entries.map(Entry::get_charged_bytes).sum();
+        let mut served_by_all = PartitionSet::all();
         self.entries.retain(|entry| {
             let is_evicted =
                 used_bytes >= limit_bytes && entry.reservation == reservation && entry.is_idle_for(min_idle_time);
             if is_evicted {
+                served_by_all = served_by_all.intersection(&entry.served);
                 used_bytes = used_bytes.saturating_sub(entry.get_charged_bytes());
             }
             !is_evicted
         });
+        if let Some(revision) = reservation {
+            let absent = self.get_absent_partitions(revision);
+            *absent = absent.union(&PartitionSet::all().difference(&served_by_all));
+        }
         used_bytes < limit_bytes
     }
 }
@@ -197,14 +227,14 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn stalled_owner_delays_others_for_a_bounded_time_and_never_waits_itself() {
+    async fn stalled_owner_delays_others_once_and_never_waits_itself() {
         let (cache, started_at) = (ChunkCache::new(3 * CHUNK_BYTES), Instant::now());
-        for sequence in 0..6 {
+        for sequence in 0..20 {
             request_chunk(&cache, sequence, FIRST_HALF).await;
         }
         assert_eq!(started_at.elapsed(), RESERVATION_TIMEOUT);
-        for sequence in 0..6 {
-            assert_eq!(request_chunk(&cache, sequence, SECOND_HALF).await, sequence < 3);
+        for sequence in 0..20 {
+            request_chunk(&cache, sequence, SECOND_HALF).await;
         }
         assert_eq!(started_at.elapsed(), RESERVATION_TIMEOUT);
     }

@@ -14,6 +14,7 @@ mod provision;
 mod range;
 mod replay;
 mod report;
+mod rules;
 mod status;
 mod tap;
 mod taps;
@@ -37,6 +38,8 @@ pub enum Command {
     Tap(tap::Arguments),
     /// Add, retire or restore a tap
     Taps(taps::Arguments),
+    /// Check, export, activate or reapply classification rules
+    Rules(rules::Arguments),
     /// Print published reports
     Report(report::Arguments),
     /// Print the traffic of a range by label, application, link, direction and time
@@ -70,6 +73,7 @@ pub async fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Credential(arguments) => credential::run_command(arguments).await,
         Command::Node(arguments) => node::run_command(arguments).await,
         Command::Tap(arguments) => tap::run_command(arguments).await,
+        Command::Rules(arguments) => rules::run_command(arguments).await,
         Command::Taps(arguments) => taps::run_command(arguments).await,
         Command::Report(arguments) => report::run_command(arguments).await,
         Command::Nodes(arguments) => nodes::run_command(arguments).await,

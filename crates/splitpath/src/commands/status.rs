@@ -60,6 +60,18 @@ fn write_status(output: &mut impl Write, status: &ClusterStatus) -> io::Result<(
     }
     writeln!(output, "Processed until: {}", format_time(&status.processed_until))?;
     writeln!(output, "Published until: {}", format_time(&status.published_until))?;
+    writeln!(output, "Log retained from: {}", status.retained_from.as_deref().unwrap_or("the first record"))?;
+    for period in &status.rules {
+        writeln!(
+            output,
+            "Rules: {:.12}{}",
+            period.digest,
+            period.from.as_ref().map(|from| format!(" from {from}")).unwrap_or_default()
+        )?;
+    }
+    if let Some(correction) = &status.correction {
+        writeln!(output, "Correction ({}): {:.0}% done", correction.reason, correction.completed_fraction * 100.0)?;
+    }
     writeln!(output, "The next report waits for: {}", status.waiting_for)?;
     status.alarms.iter().try_for_each(|alarm| writeln!(output, "Alarm: {alarm}"))
 }

@@ -46,7 +46,7 @@ pub fn wait_for_hours(cluster: &TestCluster, hour_count: usize) -> Vec<Value> {
 }
 
 #[test]
-fn late_halves_correct_their_hour_and_its_neighbours_and_leave_version_1_unchanged() {
+fn late_halves_correct_their_hour_and_the_next_and_leave_version_1_unchanged() {
     let trace = TestTrace::generate("--taps 2 --rate 5 --duration 4h --split-share 0.9");
     let cluster = TestCluster::start(3, &trace.taps, &trace.get_rules_path());
     cluster.reconfigure_nodes(3, "engine", "step_bytes = 20000\ncheckpoint_bytes = 100000\nchunk_bytes = 10000");
@@ -62,7 +62,7 @@ fn late_halves_correct_their_hour_and_its_neighbours_and_leave_version_1_unchang
 
     rows.send_rows(&cluster, FINAL_WATERMARK, |_| true);
     let saved_at = Instant::now();
-    assert_eq!(cluster.wait_for_truth(&trace), [2, 2, 2, 1]);
+    assert_eq!(cluster.wait_for_truth(&trace), [1, 2, 2, 1]);
     eprintln!("version 2 followed after {:?}", saved_at.elapsed());
     assert_eq!(fetch_first_versions(), first_versions);
 }
@@ -106,4 +106,51 @@ fn trickle_of_late_records_neither_starves_publication_nor_floods_versions() {
     eprintln!("{round_count} rounds of late records in {elapsed:?} gave the versions {versions:?}");
     let correction_limit = u64::from((elapsed.as_millis() / CORRECTION_INTERVAL_MS).ilog2()) + 6 + HOUR_COUNT;
     assert!(versions.iter().all(|&version| version <= 1 + correction_limit));
+}
+
+#[test]
+fn late_half_relabels_the_previous_hour_in_which_its_flow_starts() {
+    let trace = TestTrace::generate("--taps 2 --rate 1 --duration 1m");
+    let header = "start,end,protocol,src_ip,dst_ip,src_port,dst_port,bytes";
+    let halves = [(HOUR_MS - 1000, "10.0.0.1,10.0.0.2,50000,81"), (HOUR_MS + 1000, "10.0.0.2,10.0.0.1,81,50000")];
+    for (tap, (offset_ms, key)) in trace.taps.iter().rev().zip(halves) {
+        fs::write(trace.get_tap_path(tap), format!("{header}\n{0},{0},tcp,{key},100\n", START_MS + offset_ms)).unwrap();
+    }
+    let cluster = TestCluster::start(3, &trace.taps, &trace.get_rules_path());
+    let mut rows = UnsentRows::send_other_taps(&cluster, &trace);
+    rows.send_rows(&cluster, FINAL_WATERMARK, |_| false);
+    assert_eq!(wait_for_hours(&cluster, 1)[0]["rows"][0]["label"], "unclassified-one-sided");
+    rows.send_rows(&cluster, FINAL_WATERMARK, |_| true);
+    for hour in wait_for_hours(&cluster, 2) {
+        assert!(hour["version"] == 2 && hour["rows"][0]["label"] == "other", "{hour}");
+    }
+}
+
+#[test]
+fn records_past_retention_are_added_once_and_the_version_says_that_they_were_not_joined() {
+    let trace = TestTrace::generate("--taps 2 --rate 5 --duration 150m --split-share 0.9");
+    let cluster = TestCluster::start(3, &trace.taps, &trace.get_rules_path());
+    cluster.reconfigure_nodes(3, "engine", "step_bytes = 50000\ncheckpoint_bytes = 1\nretention_ms = 1");
+    let mut rows = UnsentRows::send_other_taps(&cluster, &trace);
+    // The floor moves into the third hour, which is still open.
+    let until_ms = START_MS + 29 * INTERVAL_MS;
+    rows.send_rows(&cluster, &format_time(until_ms), |start_ms| start_ms < until_ms && start_ms % 3 != 0);
+    wait_until(|| {
+        (cluster.fetch_status()["processed_until"] == *format_time(until_ms))
+            .then_some(())
+            .ok_or("unprocessed".to_owned())
+    });
+    rows.send_rows(&cluster, &format_time(until_ms + INTERVAL_MS), |start_ms| start_ms >= until_ms);
+    wait_until(|| {
+        (cluster.fetch_status()["retained_from"] == *format_time(until_ms)).then_some(()).ok_or("retained".to_owned())
+    });
+
+    rows.send_rows(&cluster, FINAL_WATERMARK, |_| true);
+    let hours = wait_for_hours(&cluster, 3);
+    let expected: Vec<Value> =
+        serde_json::from_slice(&fs::read(trace.directory.path().join("expected.json")).unwrap()).unwrap();
+    for ((hour, expected), version) in hours.iter().zip(expected).zip([2, 2, 1]) {
+        assert_eq!((&hour["version"], &hour["total_bytes"]), (&version.into(), &expected["total_bytes"]));
+        assert!(hour["notes"].to_string().contains("could not be joined"), "{hour}");
+    }
 }

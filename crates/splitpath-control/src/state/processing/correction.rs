@@ -6,7 +6,7 @@ use crate::{ClusterState, Rejection};
 use serde::{Deserialize, Serialize};
 use splitpath_record::JoinSettings;
 use std::collections::BTreeSet;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 
 /// Why planned event time is repeated.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -19,7 +19,7 @@ pub enum Cause {
 
 impl Cause {
     /// Returns the reason that a report version states.
-    pub fn get_reason(self) -> &'static str {
+    fn get_reason(self) -> &'static str {
         match self {
             Self::LateRecords => "late records",
             Self::ChangedRules => "reclassification",
@@ -45,6 +45,16 @@ pub struct Republication {
     pub causes: BTreeSet<Cause>,
 }
 
+impl Republication {
+    pub fn get_hours_ms(&self, state: &ClusterState) -> Range<u64> {
+        self.from_ms.min(state.archive.published_until_ms)..state.archive.published_until_ms
+    }
+
+    pub fn format_reason(&self) -> String {
+        Vec::from_iter(self.causes.iter().map(|cause| cause.get_reason())).join(", ")
+    }
+}
+
 /// A second track that repeats past event time, and then replaces the live track.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Correction {
@@ -65,6 +75,14 @@ pub struct DryRun {
 }
 
 impl Correction {
+    /// Returns the share, from 0 to 1, of the input up to the end of `live` that the correction has summed.
+    pub fn get_completed_fraction(&self, live: &Track) -> f64 {
+        let start = self.track.checkpoints.range(..=self.start_ms).next_back();
+        let start_bytes = start.map_or(0, |(_, checkpoint)| checkpoint.planned_bytes);
+        let summed_bytes = self.track.planned_bytes - self.track.spans.iter().map(|span| span.byte_count).sum::<u64>();
+        (summed_bytes - start_bytes) as f64 / (live.planned_bytes.max(summed_bytes) - start_bytes).max(1) as f64
+    }
+
     /// Whether the correction has reached its target and has recomputed every published hour.
     pub fn is_caught_up(&self, state: &ClusterState) -> bool {
         self.track.summed_until_ms >= self.target_ms && self.track.has_summed_published_hours(state)

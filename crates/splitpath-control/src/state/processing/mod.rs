@@ -48,6 +48,9 @@ pub enum ProcessingCommand {
         change: TrackChange,
     },
     ChangeRules(RuleChange),
+    DiscardDryRun {
+        id: u64,
+    },
     CountUnjoined(UnjoinedCount),
 }
 
@@ -70,8 +73,7 @@ pub enum TrackChange {
     StartCorrection {
         from_ms: u64,
     },
-    /// Discards a correction, which must be a dry run.
-    DiscardDryRun,
+
     /// Makes the live track repeat its steps from `from_ms` on, with the late records that it withholds an hour for.
     Rewind {
         from_ms: u64,
@@ -191,13 +193,6 @@ fn change_track(state: &mut ClusterState, revision: Revision, change: TrackChang
             publish_hours(state, revision, publication)?;
         }
         TrackChange::StartCorrection { from_ms } => correction::start_correction(state, from_ms, None)?,
-        TrackChange::DiscardDryRun => {
-            state
-                .processing
-                .correction
-                .take_if(|correction| correction.track.revision == revision && correction.dry_run.is_some());
-            state.processing.drop_unused_rules();
-        }
         TrackChange::Rewind { from_ms } => correction::rewind_live_track(state, from_ms, Cause::LateRecords),
         TrackChange::AdvanceFloor { floor_ms } => retention::advance_floor(state, floor_ms)?,
     }
@@ -240,6 +235,13 @@ pub(crate) fn apply(state: &mut ClusterState, command: ProcessingCommand) -> Res
     match command {
         ProcessingCommand::Track { revision, change } => change_track(state, revision, change),
         ProcessingCommand::ChangeRules(change) => rules::change_rules(state, change),
+        ProcessingCommand::DiscardDryRun { id } => {
+            if state.processing.find_dry_run(id).is_some() {
+                state.processing.correction = None;
+                state.processing.drop_unused_rules();
+            }
+            Ok(())
+        }
         ProcessingCommand::CountUnjoined(count) => retention::count_unjoined(state, count),
     }
 }

@@ -1,0 +1,127 @@
+//! The requests with which an operator changes the rules. Any node serves them.
+
+use crate::coordinator::publisher::load_closed_hours;
+use crate::services::Services;
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+use splitpath_archive::{HourQuery, VersionListQuery, VersionSelection};
+use splitpath_classify::RuleSet;
+use splitpath_control::state::processing::{
+    ProcessingCommand, RuleChange, RuleChangeMode, Track, get_reclassifiable_from_ms, get_rules_at,
+};
+use splitpath_control::{ClusterState, Command, ControlError};
+use splitpath_record::time::INTERVAL_MS;
+use splitpath_report::{HourContent, HourDiff};
+use splitpath_runtime::{Access, Lane, Request, Router, Rpc, WorkClass};
+use std::sync::Arc;
+
+/// Puts rules in force for the flows that start in `from_ms..until_ms`.
+#[derive(Serialize, Deserialize)]
+pub struct ChangeRules {
+    pub text: Arc<str>,
+    pub mode: RuleChangeMode,
+    /// The default is the next interval for an activation, and otherwise the first retained one.
+    pub from_ms: Option<u64>,
+    pub until_ms: Option<u64>,
+}
+
+impl Rpc for ChangeRules {
+    const METHOD: u16 = 306;
+    const LANE: Lane = Lane::Bulk;
+    const ACCESS: Access = Access::Admin;
+    /// The effective `from_ms`, or the cause of a refusal.
+    type Response = Result<u64, String>;
+}
+
+/// Returns the progress or result of the dry run `id`.
+#[derive(Serialize, Deserialize)]
+pub struct GetDryRun {
+    pub id: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum DryRunResult {
+    /// The fraction of the input that has been processed.
+    Running(f64),
+    /// The published hours that would change.
+    Finished(Vec<HourDiff>),
+    /// Another dry run, a reclassification or a recovery has replaced it.
+    Discarded,
+}
+
+impl Rpc for GetDryRun {
+    const METHOD: u16 = 307;
+    const LANE: Lane = Lane::Bulk;
+    const ACCESS: Access = Access::Read;
+    type Response = DryRunResult;
+}
+
+/// Returns the text of the rules of the schedule's last period.
+#[derive(Serialize, Deserialize)]
+pub struct GetRules;
+
+impl Rpc for GetRules {
+    const METHOD: u16 = 308;
+    const LANE: Lane = Lane::Bulk;
+    const ACCESS: Access = Access::Read;
+    type Response = Arc<str>;
+}
+
+pub(crate) fn register_handlers(services: &Arc<Services>, router: &Router) {
+    let handle = services.clone();
+    router.register_handler(move |_: Request<GetRules>| get_rules(handle.clone()));
+    let handle = services.clone();
+    router.register_handler(move |request: Request<ChangeRules>| change_rules(handle.clone(), request.header));
+    let handle = services.clone();
+    router.register_handler(move |request: Request<GetDryRun>| get_dry_run(handle.clone(), request.header.id));
+}
+
+async fn get_rules(services: Arc<Services>) -> Result<Arc<str>> {
+    let rules = &services.control.fetch_state().await?.processing.rules;
+    Ok(rules.texts[&get_rules_at(&rules.schedule, u64::MAX)].clone())
+}
+
+async fn change_rules(services: Arc<Services>, request: ChangeRules) -> Result<Result<u64, String>> {
+    let ChangeRules { text, mode, from_ms, until_ms } = request;
+    let check_text = move || RuleSet::parse(&text).map(|_| text);
+    let text = match services.environment.run_blocking(WorkClass::Io, check_text).await {
+        Ok(text) => text,
+        Err(error) => return Ok(Err(format!("invalid rules: {error}"))),
+    };
+    let state = services.control.fetch_state().await?;
+    let from_ms = from_ms.unwrap_or_else(|| match mode {
+        RuleChangeMode::Activate => state.processing.live.ready_until_ms.next_multiple_of(INTERVAL_MS),
+        RuleChangeMode::Reclassify | RuleChangeMode::DryRun { .. } => get_reclassifiable_from_ms(&state),
+    });
+    let change = RuleChange { change_index: state.processing.rules.change_count, mode, text, from_ms, until_ms };
+    match services.control.propose(Command::Processing(ProcessingCommand::ChangeRules(change))).await {
+        Ok(()) => Ok(Ok(from_ms)),
+        Err(ControlError::Rejected(rejection)) => Ok(Err(rejection.0)),
+        Err(error) => Err(error.into()),
+    }
+}
+
+async fn get_dry_run(services: Arc<Services>, id: u64) -> Result<DryRunResult> {
+    let state = services.control.fetch_state().await?;
+    let Some(dry_run) = state.processing.find_dry_run(id) else { return Ok(DryRunResult::Discarded) };
+    if !dry_run.is_caught_up(&state) {
+        return Ok(DryRunResult::Running(dry_run.get_completed_fraction(&state.processing.live)));
+    }
+    Ok(DryRunResult::Finished(compare_hours(&services, &state, &dry_run.track).await?))
+}
+
+/// Compares the published hours that `track` has recomputed with their latest versions.
+async fn compare_hours(services: &Services, state: &ClusterState, track: &Track) -> Result<Vec<HourDiff>> {
+    let hours_ms = track.republication.as_ref().context("the dry run repeats no hours")?.get_hours_ms(state);
+    let mut diffs = Vec::new();
+    for new in load_closed_hours(services, state, track, hours_ms).await? {
+        let query = VersionListQuery(HourQuery::for_hour(new.hour_start_ms, VersionSelection::Latest));
+        let version = services.archive.run_query(query).await?.last().map_or(1, |info| info.version);
+        let old = services.archive.read_latest_content(new.hour_start_ms).await?;
+        let old = old.unwrap_or_else(|| HourContent::new(new.hour_start_ms));
+        let compare = move || HourDiff::new((version, &old), (version + 1, &new));
+        diffs.push(services.environment.run_blocking(WorkClass::Io, compare).await);
+    }
+    diffs.retain(|diff| !diff.labels.is_empty() || !diff.applications.is_empty());
+    Ok(diffs)
+}
