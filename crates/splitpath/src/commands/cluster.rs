@@ -44,8 +44,11 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     match arguments.action {
         Action::Up { nodes, taps, data_dir, base_port, rules } => {
             let rules_text = rules.map(|path| read_rules(Some(&path))).transpose()?;
-            start_cluster(&Layout::new(&data_dir)?, &ClusterPlan { node_count: nodes, taps, rules_text, base_port })
-                .await
+            start_cluster(
+                &Layout::new(&data_dir)?,
+                &ClusterPlan { node_count: nodes, taps, rules_text, base_port, ..ClusterPlan::default() },
+            )
+            .await
         }
         Action::Down { data_dir } => {
             let layout = Layout::new(&data_dir)?;

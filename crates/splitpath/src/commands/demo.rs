@@ -24,7 +24,7 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         node_count: arguments.nodes,
         taps: trace.tap_names().to_vec(),
         rules_text: Some(trace.format_rules()),
-        base_port: None,
+        ..ClusterPlan::default()
     };
     let until = format!("--until={}", trace.get_final_watermark_ms());
     run_with_cluster(None, &plan, async |cluster| {

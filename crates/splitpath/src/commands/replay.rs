@@ -48,7 +48,7 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         node_count: arguments.nodes,
         taps: taps.keys().cloned().collect(),
         rules_text: arguments.rules.map(|path| read_rules(Some(&path))).transpose()?,
-        base_port: None,
+        ..ClusterPlan::default()
     };
     let reports = run_with_cluster(arguments.data_dir.as_deref(), &plan, async |cluster| {
         cluster.run_taps(&Vec::from_iter(taps)).await?;

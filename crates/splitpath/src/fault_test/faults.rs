@@ -1,7 +1,7 @@
 //! The faults and membership changes that a local test injects. Each is undone before the next one starts.
 
 use super::Workload;
-use super::processes::Processes;
+use super::processes::{Processes, run_operator_command};
 use crate::local::format_node_name;
 use anyhow::{Result, ensure};
 use rustix::process::Signal;
@@ -147,7 +147,7 @@ async fn resize_cluster(processes: &mut Processes, duration: Duration) -> Result
     let names: Vec<_> = added_nodes.iter().copied().map(format_node_name).collect();
     let arguments: Vec<_> =
         ["nodes", "remove", "--timeout=5m"].into_iter().chain(names.iter().map(String::as_str)).collect();
-    processes.run_command(&arguments).await?;
+    run_operator_command(&processes.layout, &arguments).await?;
     processes.stop_nodes(&added_nodes, Signal::KILL).await?;
     processes.plan.node_count = node_count;
     Ok(added_nodes.iter().try_for_each(|&node| fs::remove_dir_all(processes.layout.get_node_path(node, "")))?)

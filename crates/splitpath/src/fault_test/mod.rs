@@ -10,6 +10,7 @@ mod history_file;
 mod measurements;
 mod processes;
 mod recorders;
+mod rule_changes;
 mod runner;
 mod workload;
 

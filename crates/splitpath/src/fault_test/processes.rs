@@ -78,14 +78,6 @@ impl Processes {
         command.arg("--history").arg(self.get_history_path(name)).spawn().context("cannot start a tap process")
     }
 
-    /// Runs an operator's command against the cluster.
-    pub async fn run_command(&self, arguments: &[&str]) -> Result<()> {
-        let mut command = build_command(Lifetime::Attached)?;
-        let status = command.args(arguments).arg("--cluster").arg(self.layout.get_client_path()).status().await?;
-        ensure!(status.success(), "the command {arguments:?} failed ({status})");
-        Ok(())
-    }
-
     /// Fails if a process has ended with an error.
     pub fn is_any_tap_running(&mut self) -> Result<bool> {
         check_children(&self.layout, &mut self.nodes)?;
@@ -126,4 +118,18 @@ impl Processes {
         let children = self.taps.iter_mut().chain(self.nodes.iter_mut().map(|(_, child)| child));
         Ok(futures::future::try_join_all(children.map(Child::kill)).await.map(drop)?)
     }
+}
+
+/// Runs an operator's command against the cluster, in its directory.
+pub async fn run_operator_command(layout: &Layout, arguments: &[&str]) -> Result<()> {
+    let mut command = build_command(Lifetime::Attached)?;
+    let status = command
+        .current_dir(&layout.directory)
+        .args(arguments)
+        .arg("--cluster")
+        .arg(layout.get_client_path())
+        .status()
+        .await?;
+    ensure!(status.success(), "the command {arguments:?} failed ({status})");
+    Ok(())
 }

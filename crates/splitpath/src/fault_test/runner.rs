@@ -3,14 +3,16 @@
 use super::faults::{Fault, inject_fault};
 use super::history_file::{Entry, HistoryWriter};
 use super::processes::Processes;
+use super::rule_changes::{change_rules_repeatedly, restore_rules};
 use super::{Workload, check_histories, record_reports};
+use crate::config::read_config;
 use crate::local::{ClusterPlan, Layout, find_base_port};
 use crate::signals::run_interruptible;
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Result, bail, ensure};
 use clap::ValueEnum;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 /// The name of the report reader's history.
 const READER_NAME: &str = "reader";
@@ -27,6 +29,12 @@ pub struct RunOptions {
     /// The faults to inject: each once in random order, then repeatedly until the taps end [default: all]
     #[arg(long, value_enum, value_delimiter = ',')]
     faults: Vec<Fault>,
+    /// Meanwhile, keep activating wrong rules and reclassifying with the right ones
+    #[arg(long = "change-rules", requires = "allows_corrections")]
+    changes_rules: bool,
+    /// A TOML file with the `storage` and `engine` tables of every node, such as a short retention or a disk budget
+    #[arg(long, value_name = "FILE")]
+    node_settings: Option<PathBuf>,
     /// Keep the histories, logs and data in this new directory
     #[arg(long, value_name = "DIR")]
     data_dir: Option<PathBuf>,
@@ -45,30 +53,33 @@ pub async fn run_local_test(options: RunOptions) -> Result<()> {
         taps: trace.tap_names().to_vec(),
         rules_text: Some(trace.format_rules()),
         base_port: Some(find_base_port(2 * options.node_count)?),
+        settings: options.node_settings.as_deref().map(read_config).transpose()?.unwrap_or_default(),
     };
     let mut processes = Processes::start(layout, plan, workload_path).await?;
-    let (client, reader_path) = (processes.client.clone(), processes.get_history_path(READER_NAME));
-    let history = HistoryWriter::open(&reader_path)?;
-    let (completion_sender, completion) = tokio::sync::oneshot::channel::<()>();
-    let read_reports = async {
-        let _sender = completion_sender;
-        record_reports(&client, workload, &reader_path).await
-    };
-    let run_faults = async {
-        inject_faults(&mut processes, &options, &history).await?;
-        match tokio::time::timeout(COMPLETION_TIMEOUT, completion).await {
-            Ok(_) => Ok(()),
-            Err(_) => Err(anyhow!(
-                "the reports still wait for {}",
-                splitpath_engine::fetch_status(&client).await?.waiting_for
-            )),
-        }
-    };
-    let result = run_interruptible(async { tokio::try_join!(read_reports, run_faults) }).await;
+    let reader_path = processes.get_history_path(READER_NAME);
+    let result = run_interruptible(run_workload(&mut processes, &options, &reader_path)).await;
     processes.kill_all().await?;
     result?;
     let tap_paths = processes.plan.taps.iter().map(|name| processes.get_history_path(name));
     check_histories(workload, &tap_paths.chain([reader_path]).collect::<Vec<_>>())
+}
+
+async fn run_workload(processes: &mut Processes, options: &RunOptions, reader_path: &Path) -> Result<()> {
+    let (client, layout) = (processes.client.clone(), Layout::new(&processes.layout.directory)?);
+    let history = HistoryWriter::open(reader_path)?;
+    let read_reports = || record_reports(&client, &options.workload, reader_path);
+    tokio::select! {
+        result = inject_faults(processes, options, &history) => result?,
+        Err(error) = read_reports() => return Err(error),
+        Err(error) = change_rules_repeatedly(&layout), if options.changes_rules => return Err(error),
+    }
+    if options.changes_rules {
+        restore_rules(&layout).await?;
+    }
+    match timeout(COMPLETION_TIMEOUT, read_reports()).await {
+        Ok(result) => result,
+        Err(_) => bail!("the reports still wait for {}", splitpath_engine::fetch_status(&client).await?.waiting_for),
+    }
 }
 
 /// Runs the taps to their end, under faults.

@@ -9,6 +9,9 @@ use std::num::NonZeroU64;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+/// The rules that the ground truth assumes.
+pub const RULES_FILE_NAME: &str = "rules.toml";
+
 #[derive(Clone, clap::Args, Serialize, Deserialize)]
 pub struct Workload {
     /// The wall time over which the taps send the trace
@@ -20,6 +23,9 @@ pub struct Workload {
     /// The event time by which those records are late
     #[arg(long = "late-by", value_name = "DURATION", default_value = "20m", value_parser = parse_duration_ms)]
     late_delay_ms: u64,
+    /// Accept versions above 1 without late records, because the run sheds classification or changes rules
+    #[arg(long = "allow-corrections")]
+    allows_corrections: bool,
     #[command(flatten)]
     pub trace: TraceSettings,
 }
@@ -34,7 +40,7 @@ impl Workload {
     pub fn write_files(&self, directory: &Path) -> Result<PathBuf> {
         let rules_text = self.create_trace()?.format_rules();
         config::create_directory(directory)?;
-        config::write_text(&directory.join("rules.toml"), &rules_text)?;
+        config::write_text(&directory.join(RULES_FILE_NAME), &rules_text)?;
         let path = directory.join("workload.json");
         config::write_text(&path, &serde_json::to_string_pretty(self)?)?;
         Ok(path)
@@ -55,7 +61,7 @@ impl Workload {
     }
 
     pub fn causes_corrections(&self) -> bool {
-        self.late_divisor.is_some()
+        self.allows_corrections || self.late_divisor.is_some()
     }
 
     pub fn create_source(&self, trace: &Arc<Trace>, tap_index: usize) -> Box<dyn Source> {

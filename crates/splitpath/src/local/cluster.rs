@@ -25,6 +25,15 @@ const STOP_TIMEOUT: Duration = Duration::from_secs(10);
 const READY_CALL_TIMEOUT: Duration = Duration::from_millis(500);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
+/// The tunable tables of a node's configuration.
+#[derive(Default, serde::Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct NodeSettings {
+    storage: splitpath_storage::StorageConfig,
+    engine: splitpath_engine::EngineConfig,
+}
+
+#[derive(Default)]
 pub struct ClusterPlan {
     pub node_count: u16,
     pub taps: Vec<String>,
@@ -32,6 +41,8 @@ pub struct ClusterPlan {
     pub rules_text: Option<String>,
     /// `None`: the ports of the existing cluster, or any free ones.
     pub base_port: Option<u16>,
+    /// Applies to the nodes that have no configuration file yet.
+    pub settings: NodeSettings,
 }
 
 /// Starts the nodes that are not running, adds them to `children`, and waits until all nodes are ready.
@@ -155,6 +166,8 @@ fn write_configuration(layout: &Layout, plan: &ClusterPlan) -> Result<()> {
             seeds: addresses.clone(),
             compute_threads: NonZeroUsize::new(core_count.div_ceil(node_count.into())),
             bootstrap: is_new.then(|| bootstrap.clone()),
+            storage: plan.settings.storage.clone(),
+            engine: plan.settings.engine.clone(),
             ..NodeFile::default()
         };
         authority.write_node_files(&layout.get_node_path(number, "toml"), node, "127.0.0.1")?;

@@ -90,7 +90,7 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
 async fn run_local_benchmark(arguments: Arguments) -> Result<()> {
     let trace = Trace::new(arguments.trace.clone())?;
     let (taps, rules_text) = (trace.tap_names().to_vec(), Some(trace.format_rules()));
-    let plan = ClusterPlan { node_count: arguments.nodes, taps, rules_text, base_port: None };
+    let plan = ClusterPlan { node_count: arguments.nodes, taps, rules_text, ..ClusterPlan::default() };
     run_with_cluster(arguments.data_dir.as_deref(), &plan, async |cluster| {
         let workload_path = cluster.layout.directory.join("workload.toml");
         write_config(&workload_path, &Workload { trace: arguments.trace })?;

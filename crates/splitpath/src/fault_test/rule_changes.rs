@@ -1,0 +1,43 @@
+//! An operator who keeps activating wrong rules and reclassifying with the right ones, while faults occur.
+
+use crate::config::write_text;
+use crate::local::Layout;
+use super::processes::run_operator_command;
+use super::workload::RULES_FILE_NAME;
+use anyhow::Result;
+use std::time::Duration;
+use tokio::time::{Instant, sleep};
+
+const WRONG_RULES_FILE_NAME: &str = "wrong-rules.toml";
+const WRONG_RULES: &str = "[[rule]]\nlabel = \"wrong\"\nprotocol = [\"tcp\"]\n";
+const WRONG_RULES_DURATION: Duration = Duration::from_secs(5);
+const RIGHT_RULES_DURATION: Duration = Duration::from_secs(15);
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+const RETRY_TIMEOUT: Duration = Duration::from_secs(300);
+
+/// Returns only on an error.
+pub async fn change_rules_repeatedly(layout: &Layout) -> Result<()> {
+    write_text(&layout.directory.join(WRONG_RULES_FILE_NAME), WRONG_RULES)?;
+    loop {
+        change_rules(layout, "activate", WRONG_RULES_FILE_NAME).await?;
+        sleep(WRONG_RULES_DURATION).await;
+        restore_rules(layout).await?;
+        sleep(RIGHT_RULES_DURATION).await;
+    }
+}
+
+/// Reclassifies all retained flows with the rules of the ground truth.
+pub async fn restore_rules(layout: &Layout) -> Result<()> {
+    change_rules(layout, "reclassify", RULES_FILE_NAME).await
+}
+
+async fn change_rules(layout: &Layout, action: &str, file_name: &str) -> Result<()> {
+    let deadline = Instant::now() + RETRY_TIMEOUT;
+    loop {
+        let result = run_operator_command(layout, &["rules", action, file_name]).await;
+        if result.is_ok() || Instant::now() >= deadline {
+            return result;
+        }
+        sleep(RETRY_INTERVAL).await;
+    }
+}
