@@ -260,8 +260,11 @@ impl Cluster {
     fn start_node(&self, machine: MachineIndex) -> RunningNode {
         let Scenario { trace, storage, engine, founder_count, .. } = &*self.scenario;
         let name = format_node_name(machine);
-        let bootstrap =
-            BootstrapConfig { taps: trace.tap_names().to_vec(), rules_text: trace.format_rules(), ..<_>::default() };
+        let bootstrap = BootstrapConfig {
+            taps: trace.tap_names().to_vec(),
+            rules_text: self.scenario.format_initial_rules(),
+            ..<_>::default()
+        };
         let config = NodeConfig {
             name: name.clone(),
             address: format_address(machine),

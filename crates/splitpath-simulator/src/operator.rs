@@ -1,13 +1,15 @@
 //! The simulated operator: carries out planned changes, and follows the documented recovery procedures.
 
-use crate::scenario::{Scenario, format_node_name};
+use crate::scenario::{Scenario, choose_value, format_node_name};
 use crate::world::{MachineIndex, SharedWorld};
 use anyhow::{Context, Result, bail, ensure};
+use splitpath_control::state::processing::{ProcessingCommand, RuleChange, RuleChangeMode, get_reclassifiable_from_ms};
 use splitpath_control::state::tap_changes::{TapChange, TapChangeKind};
 use splitpath_control::{Command, ControlClient, MembershipCommand, QuorumDiagnosis};
 use splitpath_history::{Event, TimedEvent};
 use splitpath_node::drain::find_drain_blocker;
 use splitpath_record::StreamId;
+use splitpath_record::time::{INTERVAL_MS, align_down};
 use splitpath_storage::fetch_replication_status;
 use splitpath_tap::{change_tap, retire_tap_now};
 use std::sync::Arc;
@@ -24,6 +26,8 @@ pub(crate) enum Operation {
     RemoveNode(MachineIndex),
     /// Retires a running tap, and later restores it.
     RetireTap { tap_index: usize, duration_ms: u64 },
+    /// Makes random rule changes and dry runs, and then puts the true rules in force for the whole retained log.
+    ChangeRules { change_count: u64 },
 }
 
 pub(crate) struct Operator {
@@ -57,9 +61,37 @@ impl Operator {
                 retry_until_success(|| change_tap(&self.client, name, restoration)).await;
                 self.world.lock().count_event("RetireTap");
             }
+            Operation::ChangeRules { change_count } => self.change_rules(change_count).await,
         }
         tracing::info!("finished {operation:?}");
         Ok(())
+    }
+
+    async fn change_rules(&self, change_count: u64) {
+        let mut random = self.world.lock().random.fork();
+        let settings = self.scenario.trace.settings();
+        for variant in 1..=change_count {
+            let modes = [RuleChangeMode::Activate, RuleChangeMode::Reclassify, RuleChangeMode::DryRun { id: variant }];
+            let from_ms = align_down(settings.start_ms + random.u64(..settings.duration_ms), INTERVAL_MS);
+            let text = self.scenario.format_rules_variant(variant);
+            let result = self.propose_rules(choose_value(&mut random, &modes), text, Some(from_ms)).await;
+            tracing::info!("rules variant {variant} from {from_ms}: {result:?}");
+            sleep(Duration::from_millis(random.u64(..3000))).await;
+        }
+        retry_until_success(|| {
+            self.propose_rules(RuleChangeMode::Reclassify, self.scenario.trace.format_rules(), None)
+        })
+        .await;
+        self.world.lock().count_event("ChangeRules");
+    }
+
+    /// Without `from_ms`, the change covers the whole retained log.
+    async fn propose_rules(&self, mode: RuleChangeMode, text: String, from_ms: Option<u64>) -> Result<()> {
+        let state = self.client.fetch_state().await?;
+        let from_ms = from_ms.unwrap_or_else(|| get_reclassifiable_from_ms(&state));
+        let change_index = state.processing.rules.change_count;
+        let change = RuleChange { change_index, mode, text: text.into(), from_ms, until_ms: None };
+        Ok(self.client.propose(Command::Processing(ProcessingCommand::ChangeRules(change))).await?)
     }
 
     async fn remove_node(&self, machine: MachineIndex) {

@@ -17,6 +17,7 @@ const MINUTE_MS: u64 = 60_000;
 const MIN_NODE_COUNT: usize = 3;
 
 pub(crate) struct Scenario {
+    pub features: Features,
     pub founder_count: usize,
     /// The nodes beyond `founder_count` join at random times.
     pub node_count: usize,
@@ -42,61 +43,100 @@ pub(crate) fn format_node_name(machine: usize) -> String {
     format!("node-{machine}")
 }
 
+/// The optional parts of a scenario. They combine freely.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Features {
+    has_late_records: bool,
+    has_retirement: bool,
+    has_rule_changes: bool,
+    has_shedding: bool,
+    /// The log expires during the run, by age or by disk budget.
+    pub has_short_retention: bool,
+}
+
+impl Features {
+    fn generate(random: &mut Rng) -> Self {
+        // A third of the seeds has no feature, so version 1 of each hour must be the ground truth.
+        let probability = choose_value(random, &[0.0, 0.25, 0.6]);
+        let [has_late_records, has_retirement, has_rule_changes, has_shedding, has_short_retention] =
+            std::array::from_fn(|_| random.f64() < probability);
+        Self { has_late_records, has_retirement, has_rule_changes, has_shedding, has_short_retention }
+    }
+
+    fn allows_corrections(self) -> bool {
+        self.has_late_records || self.has_retirement || self.has_rule_changes || self.has_shedding
+    }
+}
+
 impl Scenario {
     pub fn generate(random: &mut Rng) -> Self {
+        let features = Features::generate(random);
         let founder_count = choose_value(random, &[3, 3, 3, 4, 4, 5, 6]);
-        let fault_duration_ms = random.u64(10_000..30_000);
         let trace = Arc::new(Trace::new(generate_trace_settings(random)).expect("the trace settings are in range"));
-        let create_tap = |(tap_index, name): (usize, &String)| {
-            let send_duration_ms = fault_duration_ms * choose_value(random, &[1, 50, 70, 90, 90]) / 100;
-            TapConfig {
-                home_node: random.bool().then(|| format_node_name(tap_index)),
-                records_per_second: NonZeroU64::new(
-                    trace.compute_tap_truth(tap_index).record_count * 1000 / send_duration_ms,
-                ),
-                max_batch_records: choose_value(random, &[20, 200]),
-                batch_interval: Duration::from_millis(choose_value(random, &[100, 250, 500])),
-                startup_timeout: None,
-                ..TapConfig::new(name)
-            }
-        };
-        let taps = trace.tap_names().iter().enumerate().map(create_tap).collect();
-        let has_late_records = random.u8(..3) == 0;
-        let draw_lateness = |_| {
-            (has_late_records && random.bool()).then(|| Lateness {
-                divisor: choose_value(random, &[3, 31, 211]),
-                delay_ms: random.u64(..trace.settings().duration_ms / 2),
-            })
-        };
-        let lateness = (0..trace.tap_names().len()).map(draw_lateness).collect();
-        let node_count = founder_count + choose_value(random, &[0, 0, 0, 1, 2]);
-        let mut operations = Vec::new();
-        if node_count > MIN_NODE_COUNT && random.u8(..3) == 0 {
-            operations.push(Operation::RemoveNode(random.usize(..node_count)));
-        }
-        let has_retirement = random.u8(..8) == 0;
-        if has_retirement {
-            let tap_index = random.usize(..trace.tap_names().len());
-            operations.push(Operation::RetireTap { tap_index, duration_ms: random.u64(..fault_duration_ms / 2) });
-        }
         let expectation = Expectation {
             tap_names: trace.tap_names().to_vec(),
             join_window_ms: JoinSettings::default().join_window_ms,
             report_json: trace.compute_truth().format_report(),
-            allows_corrections: has_late_records || has_retirement,
+            allows_corrections: features.allows_corrections(),
         };
-        Self {
+        let mut scenario = Self {
+            features,
             founder_count,
+            node_count: founder_count + choose_value(random, &[0, 0, 0, 1, 2]),
             core_count: random.usize(1..=2),
-            fault_duration_ms,
+            fault_duration_ms: random.u64(10_000..30_000),
             trace,
-            taps,
-            lateness,
-            node_count,
-            operations: operations.into_iter().map(|operation| (random.u64(..fault_duration_ms), operation)).collect(),
-            storage: generate_storage_config(random),
-            engine: generate_engine_config(random),
+            taps: Vec::new(),
+            lateness: Vec::new(),
+            operations: Vec::new(),
+            storage: generate_storage_config(random, features),
+            engine: generate_engine_config(random, features),
             expectation,
+        };
+        (0..scenario.trace.tap_names().len()).for_each(|tap_index| scenario.add_tap(random, tap_index));
+        scenario.add_operations(random);
+        scenario
+    }
+
+    fn add_tap(&mut self, random: &mut Rng, tap_index: usize) {
+        let send_duration_ms = self.fault_duration_ms * choose_value(random, &[1, 50, 70, 90, 90]) / 100;
+        let record_count = self.trace.compute_tap_truth(tap_index).record_count;
+        self.taps.push(TapConfig {
+            home_node: random.bool().then(|| format_node_name(tap_index)),
+            records_per_second: NonZeroU64::new(record_count * 1000 / send_duration_ms),
+            max_batch_records: choose_value(random, &[20, 200]),
+            batch_interval: Duration::from_millis(choose_value(random, &[100, 250, 500])),
+            startup_timeout: None,
+            ..TapConfig::new(&self.trace.tap_names()[tap_index])
+        });
+        self.lateness.push((self.features.has_late_records && random.bool()).then(|| Lateness {
+            divisor: choose_value(random, &[3, 31, 211]),
+            delay_ms: random.u64(..self.trace.settings().duration_ms / 2),
+        }));
+    }
+
+    fn add_operations(&mut self, random: &mut Rng) {
+        let (tap_index, duration_ms) = (random.usize(..self.taps.len()), random.u64(..self.fault_duration_ms / 2));
+        for (is_enabled, operation) in [
+            (self.has_spare_node() && random.u8(..3) == 0, Operation::RemoveNode(random.usize(..self.node_count))),
+            (self.features.has_retirement, Operation::RetireTap { tap_index, duration_ms }),
+            (self.features.has_rule_changes, Operation::ChangeRules { change_count: random.u64(..4) }),
+        ] {
+            self.operations.extend(is_enabled.then(|| (random.u64(..self.fault_duration_ms), operation)));
+        }
+    }
+
+    pub fn format_initial_rules(&self) -> String {
+        if self.features.has_rule_changes { self.format_rules_variant(0) } else { self.trace.format_rules() }
+    }
+
+    /// Returns rules with wrong labels. If the log can expire before they are replaced, only their digest is wrong.
+    pub fn format_rules_variant(&self, variant: u64) -> String {
+        let text = format!("# Variant {variant}\n{}", self.trace.format_rules());
+        if self.features.has_short_retention {
+            text
+        } else {
+            text.replace("label = \"", &format!("label = \"v{variant}-"))
         }
     }
 
@@ -114,20 +154,32 @@ impl Scenario {
     }
 }
 
-fn generate_storage_config(random: &mut Rng) -> StorageConfig {
+fn generate_storage_config(random: &mut Rng, features: Features) -> StorageConfig {
     StorageConfig {
         segment_bytes: choose_value(random, &[4 << 10, 16 << 10, 128 << 10]),
         reserve_bytes: choose_value(random, &[0, 2 << 10, 1 << 20]),
         min_direct_io_bytes: choose_value(random, &[1 << 10, 64 << 10]),
         repair_delay_ms: choose_value(random, &[0, 5000, 60_000]),
         scrub_interval_ms: choose_value(random, &[2000, 20_000]),
+        disk_budget_bytes: (features.has_short_retention && random.bool()).then(|| random.u64(64 << 10..192 << 10)),
         ..StorageConfig::default()
     }
 }
 
 /// Returns limits that are as small relative to the trace as the defaults are relative to a carrier's traffic.
-fn generate_engine_config(random: &mut Rng) -> EngineConfig {
+fn generate_engine_config(random: &mut Rng, features: Features) -> EngineConfig {
+    let defaults = EngineConfig::default();
     EngineConfig {
+        max_classification_lag_ms: if features.has_shedding {
+            random.u64(2..30)
+        } else {
+            defaults.max_classification_lag_ms
+        },
+        retention_ms: if features.has_short_retention {
+            choose_value(random, &[1, 3000, 600_000])
+        } else {
+            defaults.retention_ms
+        },
         step_bytes: choose_value(random, &[500, 4000, 1 << 20]),
         commit_bytes: choose_value(random, &[1000, 8000, 1 << 20]),
         commit_interval_ms: choose_value(random, &[1000, 60_000]),
@@ -136,7 +188,6 @@ fn generate_engine_config(random: &mut Rng) -> EngineConfig {
         chunk_bytes: choose_value(random, &[1000, 1 << 20]),
         scatter_cache_bytes: choose_value(random, &[4000, 1 << 20]),
         correction_interval_ms: choose_value(random, &[200, 2000]),
-        ..EngineConfig::default()
     }
 }
 

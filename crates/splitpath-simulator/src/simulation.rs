@@ -3,7 +3,8 @@
 use crate::cluster::Cluster;
 use crate::faults::FaultInjector;
 use crate::scenario::Scenario;
-use splitpath_history::{Event, check_history};
+use splitpath_history::{Event, Promise, TimedEvent, check_history};
+use splitpath_report::HourReport;
 use std::collections::BTreeMap;
 use std::panic::catch_unwind;
 use std::sync::Arc;
@@ -31,7 +32,13 @@ pub fn run_seed(seed: u64) -> Outcome {
 fn simulate_cluster(seed: u64) -> Outcome {
     let mut random = fastrand::Rng::with_seed(seed);
     let scenario = Arc::new(Scenario::generate(&mut random));
-    tracing::info!("{} nodes, {:?}, {:?}", scenario.founder_count, scenario.storage, scenario.engine);
+    tracing::info!(
+        "{} nodes, {:?}, {:?}, {:?}",
+        scenario.node_count,
+        scenario.features,
+        scenario.storage,
+        scenario.engine
+    );
     let mut injector = FaultInjector::new(random.fork(), scenario.founder_count);
     let mut cluster = Cluster::new(scenario.clone(), random);
     let mut finished_at_ms = None;
@@ -52,8 +59,7 @@ fn simulate_cluster(seed: u64) -> Outcome {
         let is_overdue = now_ms >= scenario.fault_duration_ms + HEALING_TIMEOUT_MS;
         let mut failures = list_unfinished_work(&cluster, &mut finished_at_ms);
         if failures.is_empty() || is_overdue {
-            let violations = check_history(&cluster.world.lock().history, &scenario.expectation);
-            failures.extend(violations.iter().map(ToString::to_string));
+            failures.extend(list_violations(&cluster.world.lock().history, &scenario));
         }
         if is_overdue && !failures.is_empty() {
             let world = cluster.world.lock();
@@ -64,6 +70,16 @@ fn simulate_cluster(seed: u64) -> Outcome {
         }
     };
     let mut world = cluster.world.lock();
+    let reports = get_last_reports(&world.history).to_vec();
+    for report in reports {
+        let is_correction = report.version > 1;
+        let properties = [
+            ("corrected versions", is_correction),
+            ("shed versions", is_shed(&report)),
+            ("unjoined versions", is_unjoined(&report)),
+        ];
+        properties.into_iter().filter(|(_, is_true)| *is_true).for_each(|(name, _)| world.count_event(name));
+    }
     let encoded_history = postcard::to_vec(&world.history).expect("the history is serializable");
     world.packet_hasher.update(&encoded_history);
     let totals = [("simulated seconds", world.now_ms / 1000), ("packets", world.packet_count)];
@@ -91,10 +107,42 @@ fn list_unfinished_work(cluster: &Cluster, finished_at_ms: &mut Option<u64>) -> 
         if cluster.world.lock().redundant_at_ms < finished_at_ms {
             descriptions.push("redundancy is not restored".into());
         }
-        let is_final_read = |event: &Event| matches!(event, Event::ReportsRead { requested_at_ms, .. } if *requested_at_ms >= finished_at_ms);
-        if !cluster.world.lock().history.iter().rev().any(|entry| is_final_read(&entry.event)) {
+        if find_last_read(&cluster.world.lock().history).is_none_or(|(time_ms, _)| time_ms < finished_at_ms) {
             descriptions.push("no node serves the reports".into());
         }
     }
     descriptions
+}
+
+/// Returns the response to the latest read that has one.
+fn get_last_reports(history: &[TimedEvent]) -> &[HourReport] {
+    find_last_read(history).map_or(&[], |(_, reports)| reports)
+}
+
+fn find_last_read(history: &[TimedEvent]) -> Option<(u64, &[HourReport])> {
+    let reads = history.iter().filter_map(|entry| match &entry.event {
+        Event::ReportsRead { requested_at_ms, reports } => Some((*requested_at_ms, &reports[..])),
+        _ => None,
+    });
+    reads.max_by_key(|(requested_at_ms, _)| *requested_at_ms)
+}
+
+fn is_shed(report: &HourReport) -> bool {
+    report.taps.iter().any(|tap| tap.outcomes.shed_bytes > 0)
+}
+
+fn is_unjoined(report: &HourReport) -> bool {
+    report.notes.iter().any(|note| note.contains("not be joined"))
+}
+
+/// Rows may differ from the ground truth only if the log has expired and a latest version admits the consequence.
+fn list_violations(history: &[TimedEvent], scenario: &Scenario) -> Vec<String> {
+    let hours = get_last_reports(history).chunk_by(|left, right| left.hour == right.hour);
+    let is_inexact = hours.filter_map(<[_]>::last).any(|report| is_shed(report) || is_unjoined(report));
+    let mut violations = check_history(history, &scenario.expectation);
+    if scenario.features.has_short_retention && is_inexact {
+        violations
+            .retain(|violation| violation.promise != Promise::Joining || !violation.description.contains(" row "));
+    }
+    violations.iter().map(ToString::to_string).collect()
 }
