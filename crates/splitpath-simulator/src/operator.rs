@@ -78,20 +78,23 @@ impl Operator {
             tracing::info!("rules variant {variant} from {from_ms}: {result:?}");
             sleep(Duration::from_millis(random.u64(..3000))).await;
         }
-        retry_until_success(|| {
+        let from_ms = retry_until_success(|| {
             self.propose_rules(RuleChangeMode::Reclassify, self.scenario.trace.format_rules(), None)
         })
         .await;
-        self.world.lock().count_event("ChangeRules");
+        let mut world = self.world.lock();
+        world.has_expired_with_wrong_rules = from_ms > settings.start_ms && !self.scenario.features.has_short_retention;
+        world.count_event("ChangeRules");
     }
 
-    /// Without `from_ms`, the change covers the whole retained log.
-    async fn propose_rules(&self, mode: RuleChangeMode, text: String, from_ms: Option<u64>) -> Result<()> {
+    /// Without `from_ms`, the change covers the whole retained log. Returns its start.
+    async fn propose_rules(&self, mode: RuleChangeMode, text: String, from_ms: Option<u64>) -> Result<u64> {
         let state = self.client.fetch_state().await?;
         let from_ms = from_ms.unwrap_or_else(|| get_reclassifiable_from_ms(&state));
         let change_index = state.processing.rules.change_count;
         let change = RuleChange { change_index, mode, text: text.into(), from_ms, until_ms: None };
-        Ok(self.client.propose(Command::Processing(ProcessingCommand::ChangeRules(change))).await?)
+        self.client.propose(Command::Processing(ProcessingCommand::ChangeRules(change))).await?;
+        Ok(from_ms)
     }
 
     async fn remove_node(&self, machine: MachineIndex) {

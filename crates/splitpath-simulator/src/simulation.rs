@@ -3,6 +3,7 @@
 use crate::cluster::Cluster;
 use crate::faults::FaultInjector;
 use crate::scenario::Scenario;
+use crate::world::World;
 use splitpath_history::{Event, Promise, TimedEvent, check_history};
 use splitpath_report::HourReport;
 use std::collections::BTreeMap;
@@ -59,7 +60,7 @@ fn simulate_cluster(seed: u64) -> Outcome {
         let is_overdue = now_ms >= scenario.fault_duration_ms + HEALING_TIMEOUT_MS;
         let mut failures = list_unfinished_work(&cluster, &mut finished_at_ms);
         if failures.is_empty() || is_overdue {
-            failures.extend(list_violations(&cluster.world.lock().history, &scenario));
+            failures.extend(list_violations(&cluster.world.lock(), &scenario));
         }
         if is_overdue && !failures.is_empty() {
             let world = cluster.world.lock();
@@ -135,12 +136,14 @@ fn is_unjoined(report: &HourReport) -> bool {
     report.notes.iter().any(|note| note.contains("not be joined"))
 }
 
-/// Rows may differ from the ground truth only if the log has expired and a latest version admits the consequence.
-fn list_violations(history: &[TimedEvent], scenario: &Scenario) -> Vec<String> {
+/// Rows may differ from the ground truth only if the log has expired before a correction could read it.
+fn list_violations(world: &World, scenario: &Scenario) -> Vec<String> {
+    let history = &world.history;
+    let may_expire = scenario.features.has_short_retention || world.statistics.contains_key("FullDisk");
     let hours = get_last_reports(history).chunk_by(|left, right| left.hour == right.hour);
     let is_inexact = hours.filter_map(<[_]>::last).any(|report| is_shed(report) || is_unjoined(report));
     let mut violations = check_history(history, &scenario.expectation);
-    if scenario.features.has_short_retention && is_inexact {
+    if may_expire && (is_inexact || world.has_expired_with_wrong_rules) {
         violations
             .retain(|violation| violation.promise != Promise::Joining || !violation.description.contains(" row "));
     }
