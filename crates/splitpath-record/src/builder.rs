@@ -5,6 +5,10 @@ use crate::time::SLICE_MS;
 use crate::{Batch, BatchHeader, Record, SavedPrefix, SourceProgress, SourceQuality};
 use std::collections::BTreeMap;
 
+/// With the fixed-size fields of 65,536 records, a batch then stays below the 32 MiB that a node accepts.
+const MAX_VARIABLE_BYTES: usize = 12 << 20;
+/// An upper bound of a block's headers and padding.
+const BLOCK_OVERHEAD_BYTES: usize = 512;
 const RECENT_BLOCK_COUNT: usize = 256;
 const NO_BLOCK: (BlockKey, usize) = (BlockKey::MAX, 0);
 
@@ -17,6 +21,8 @@ pub struct BatchBuilder {
     cumulative_quality: SourceQuality,
     cumulative_bytes: u128,
     record_count: usize,
+    /// An upper bound of the text and the block overhead of the current batch.
+    variable_bytes: usize,
     /// The index into `writers` of each block of the current batch.
     writer_indexes: BTreeMap<BlockKey, usize>,
     /// A direct-mapped cache of `writer_indexes`.
@@ -32,6 +38,7 @@ impl BatchBuilder {
             cumulative_quality: SourceQuality::default(),
             cumulative_bytes: 0,
             record_count: 0,
+            variable_bytes: 0,
             writer_indexes: BTreeMap::new(),
             recent_blocks: Box::new([NO_BLOCK; _]),
             writers: WriterSet::new(),
@@ -58,6 +65,13 @@ impl BatchBuilder {
         self.record_count
     }
 
+    /// Returns whether the current batch has `max_record_count` records after interval cuts, or nears the largest size
+    /// that a node accepts. A source then stops reading, and the batch must be finished.
+    #[inline]
+    pub fn is_full(&self, max_record_count: usize) -> bool {
+        self.record_count >= max_record_count || self.variable_bytes >= MAX_VARIABLE_BYTES
+    }
+
     /// Adds a valid, normalised record. Only the first 255 bytes of each evidence field are kept.
     pub fn push(&mut self, record: &Record) {
         record.cut_at_intervals(|piece| self.push_piece(piece));
@@ -70,12 +84,16 @@ impl BatchBuilder {
         let writer_index = if recent_key == key { recent_index } else { self.find_writer(key) };
         self.writers.push_record(writer_index, piece);
         self.record_count += 1;
+        self.variable_bytes += piece.app_protocol.len() + piece.server_name.len() + piece.content_type.len();
     }
 
     /// Returns the index of the writer for `key`, and starts its block if the batch has none.
     #[cold]
     fn find_writer(&mut self, key: BlockKey) -> usize {
-        let start_block = || self.writers.start_block(key / 2 * SLICE_MS, key % 2 == 1);
+        let start_block = || {
+            self.variable_bytes += BLOCK_OVERHEAD_BYTES;
+            self.writers.start_block(key / 2 * SLICE_MS, key % 2 == 1)
+        };
         let writer_index = *self.writer_indexes.entry(key).or_insert_with(start_block);
         self.recent_blocks[key as usize % RECENT_BLOCK_COUNT] = (key, writer_index);
         writer_index
@@ -85,7 +103,7 @@ impl BatchBuilder {
     pub fn finish(&mut self, progress: &SourceProgress) -> Batch {
         let (blocks, payload) = self.writers.write_blocks(std::mem::take(&mut self.writer_indexes).into_values());
         self.recent_blocks.fill(NO_BLOCK);
-        self.record_count = 0;
+        (self.record_count, self.variable_bytes) = (0, 0);
         self.watermark_ms = self.watermark_ms.max(progress.watermark_ms);
         self.cumulative_bytes += blocks.iter().map(|block| block.counters.bytes).sum::<u128>();
         self.cumulative_quality += progress.quality;

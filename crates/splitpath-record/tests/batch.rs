@@ -179,3 +179,15 @@ fn the_names_of_a_block_above_the_storage_target_are_compressed() {
     assert!(batch.payload.len() < names.concat().len() / 2);
     assert!(decode_batch(&batch, 0).into_iter().eq(records.iter().map(|record| format!("{record:?}"))));
 }
+
+#[test]
+fn a_batch_of_long_evidence_is_full_before_it_exceeds_16_mib() {
+    let (mut builder, mut random_bytes) = (BatchBuilder::new(0), blake3::Hasher::new().finalize_xof());
+    while !builder.is_full(65_536) {
+        let mut evidence = [[0; 255]; 3];
+        random_bytes.fill(evidence.as_flattened_mut());
+        let [app_protocol, server_name, content_type] = &evidence;
+        builder.push(&Record { app_protocol, server_name, content_type, ..Record::default() });
+    }
+    assert!(builder.finish(&SourceProgress::default()).payload.len() < 16 << 20);
+}

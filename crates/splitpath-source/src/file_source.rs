@@ -166,7 +166,7 @@ impl FileSource {
         };
         let (previous_count, latest_start_ms) = (open_file.record_count, &mut self.position.latest_start_ms);
         let mut has_more = Ok(true);
-        while matches!(has_more, Ok(true)) && builder.record_count() < piece_limit {
+        while matches!(has_more, Ok(true)) && !builder.is_full(piece_limit) {
             has_more = open_file.records.read_unit(&mut |record: &Record| {
                 open_file.record_count += 1;
                 open_file.min_start_ms = open_file.min_start_ms.min(record.start_ms);
@@ -187,6 +187,9 @@ impl FileSource {
             min_start_ms: open_file.min_start_ms,
         };
         if matches!(has_more, Ok(false)) {
+            if saved.record_count == 0 {
+                tracing::warn!("{} has no records", file.path.display());
+            }
             self.position.complete_file(saved);
             self.open_file = None;
         } else {
@@ -235,7 +238,7 @@ impl Source for FileSource {
         let mut progress = SourceProgress::default();
         while self.pending_error.is_none()
             && self.position.completed_count < self.files.len()
-            && builder.record_count() < piece_limit
+            && !builder.is_full(piece_limit)
         {
             let result = self.read_file(builder, piece_limit, &mut progress);
             self.pending_error = result.with_context(|| self.files[self.position.completed_count].format_path()).err();

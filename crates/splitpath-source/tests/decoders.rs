@@ -142,6 +142,7 @@ fn errors_name_the_line_the_column_and_the_cause() {
         (CSV, "Text/HTML", "\"Text", "line 2, column 16: the opening quote has no closing quote"),
         (CSV, "Text/HTML\n", "\"a\nb\"\nx", "line 4, column 1 (start): expected an RFC 3339 time"),
         (JSON_LINES, "\"bytes\":84,", "", "line 2, column bytes: expected an integer"),
+        (JSON_LINES, "src_port", "sport", "line 1, column src_port: expected this key"),
         (JSON_LINES, "\"start\":", "start:", "line 1, column 2: invalid JSON: expected a quoted key"),
         (JSON_LINES, "text\"]}\n", "", "line 2, column 204: invalid JSON: expected the rest of the object"),
     ] {

@@ -37,7 +37,7 @@ impl Input {
         progress.quality += previous.quality;
         let is_complete = progress.is_finished
             || progress.record_count >= limits.max_record_count
-            || self.builder.record_count() as u64 >= limits.max_record_count
+            || self.builder.is_full(limits.max_record_count as usize)
             || (progress.record_count > 0 && limits.is_interval_over)
             || limits.is_idle_interval_over;
         let batch = is_complete.then(|| self.builder.finish(&progress));

@@ -8,8 +8,8 @@ use std::borrow::Cow;
 
 /// About 40 bytes per flow.
 const TARGET_RECORD_BYTES: usize = 19;
-/// Shorter dictionaries have too little repetition.
-const MIN_DICTIONARY_BYTES: usize = 256;
+/// Shorter dictionaries save too little to repay the compressor's fixed cost.
+const MIN_DICTIONARY_BYTES: usize = 2048;
 /// Bounds the memory that a block can make a reader allocate.
 const MAX_COMPRESSION_RATIO: usize = 16;
 

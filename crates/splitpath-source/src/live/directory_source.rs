@@ -189,7 +189,7 @@ impl DirectorySource {
             file.records.take_defects();
         }
         for _ in 0..MAX_READ_UNIT_COUNT {
-            if !has_more || builder.record_count() >= piece_limit {
+            if !has_more || builder.is_full(piece_limit) {
                 break;
             }
             let mut emit_record = |record: &Record| {

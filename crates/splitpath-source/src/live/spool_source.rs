@@ -141,7 +141,7 @@ impl Cursor {
     fn read_records(&mut self, builder: &mut BatchBuilder, max_record_count: usize) -> Result<SourceProgress> {
         let piece_limit = builder.record_count().saturating_add(max_record_count);
         let (mut record_count, mut frame_count, mut defects) = (0, 0, Defects::default());
-        while builder.record_count() < piece_limit && frame_count < MAX_READ_FRAME_COUNT {
+        while !builder.is_full(piece_limit) && frame_count < MAX_READ_FRAME_COUNT {
             let Some(frame) = self.reader.read_frame()? else {
                 if self.find_more_input(frame_count == 0)? { continue } else { break }
             };

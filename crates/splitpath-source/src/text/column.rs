@@ -112,4 +112,9 @@ impl Column {
 pub(super) trait Fields<'a> {
     /// Returns an empty field if the column is absent.
     fn get_field(&self, column: Column) -> Field<'a>;
+
+    /// Returns whether a required column is absent. A CSV header is checked once instead.
+    fn is_missing(&self, _column: Column) -> bool {
+        false
+    }
 }

@@ -60,6 +60,11 @@ pub(super) struct Object<'a> {
 
 impl<'a> Fields<'a> for Object<'a> {
     #[inline(always)]
+    fn is_missing(&self, column: Column) -> bool {
+        matches!(self.splitter.values[column as usize], Value::Absent)
+    }
+
+    #[inline(always)]
     fn get_field(&self, column: Column) -> Field<'a> {
         match self.splitter.values[column as usize] {
             Value::Absent => Field::EMPTY,

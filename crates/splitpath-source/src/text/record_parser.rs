@@ -156,6 +156,9 @@ fn parse_endpoint<'a>(
 ) -> Result<Endpoint, FieldError> {
     let address =
         parse_address(fields.get_field(column)).ok_or(FieldError { column, expected: "an IPv4 or IPv6 address" })?;
+    if fields.is_missing(port_column) && has_ports {
+        return Err(FieldError { column: port_column, expected: "this key, because the protocol has ports" });
+    }
     Ok(Endpoint { address, port: parse_u16_if(has_ports, fields, port_column)? })
 }
 
