@@ -21,8 +21,8 @@ mod store;
 mod transfer;
 
 pub use archive::Archive;
-pub use copies::is_archive_replicated;
 pub use client::{fetch_reports, fetch_result};
+pub use copies::is_archive_replicated;
 pub use history::{DiffQuery, Verification, VerifyArchive, VersionListQuery};
 pub use hours::{HourQuery, ReportPage, VersionSelection};
 pub use publish::PublicationRequest;

@@ -4,8 +4,6 @@ use serde::{Deserialize, Serialize};
 use splitpath_record::time::{HOUR_MS, INTERVAL_MS, align_down};
 use splitpath_record::{Direction, TapId};
 
-use crate::Counters;
-
 /// A 5-minute interval, as its index since the Unix epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Interval(u32);
@@ -80,26 +78,4 @@ pub struct OutcomeKey {
     pub interval: Interval,
     pub tap: TapId,
     pub outcome: FlowOutcome,
-}
-
-/// Traffic cells in canonical form: classes and cells sorted, with no unused class and no zero cell.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(try_from = "(Vec<ClassName>, Vec<(CellKey, Counters)>)")]
-pub(crate) struct CellTable {
-    pub classes: Vec<ClassName>,
-    pub cells: Vec<(CellKey, Counters)>,
-}
-
-impl TryFrom<(Vec<ClassName>, Vec<(CellKey, Counters)>)> for CellTable {
-    type Error = String;
-
-    fn try_from((classes, cells): (Vec<ClassName>, Vec<(CellKey, Counters)>)) -> Result<Self, String> {
-        if let Some((key, _)) = cells.iter().find(|(key, _)| key.class.index() >= classes.len()) {
-            return Err(format!("class index {} exceeds the class count {}", key.class.index(), classes.len()));
-        }
-        if !classes.is_sorted_by(|left, right| left < right) {
-            return Err("class names are not strictly ascending".to_owned());
-        }
-        Ok(Self { classes, cells })
-    }
 }

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use splitpath_record::SourceQuality;
 use utoipa::ToSchema;
 
-use crate::cell::CellTable;
+use crate::table::CellTable;
 use crate::version::TapNames;
 use crate::{BatchRange, Counters, FlowOutcome, HourContent, VersionHeader, VersionInfo};
 

@@ -13,6 +13,7 @@ mod hour_report;
 pub mod output;
 pub mod range;
 mod rollup;
+mod table;
 pub mod testing;
 mod totals;
 mod version;

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use splitpath_record::Direction;
 
 use crate::Totals;
-use crate::cell::CellTable;
+use crate::table::CellTable;
 
 /// A table with at most this many cells is cheap enough to scan, and gets no rollup.
 const MIN_ROLLUP_SOURCE_CELLS: usize = 256;

@@ -7,9 +7,10 @@ use rustc_hash::{FxBuildHasher, FxHashMap};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use splitpath_record::{Direction, TapId};
 
-use crate::cell::{CellKey, CellTable, ClassId, ClassName, FlowOutcome, Interval, OutcomeKey};
+use crate::cell::{CellKey, ClassId, ClassName, FlowOutcome, Interval, OutcomeKey};
 use crate::codec::{DecodeError, decode_versioned, encode_versioned};
 use crate::counters::Counters;
+use crate::table::{CellTable, PackedTable};
 
 /// Counter deltas by (interval, tap, direction, class) and by (interval, tap, outcome).
 ///
@@ -136,13 +137,13 @@ impl Eq for Totals {}
 
 impl Serialize for Totals {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        (self.to_cell_table(), self.to_outcome_table()).serialize(serializer)
+        (self.to_cell_table().into_packed(), self.to_outcome_table()).serialize(serializer)
     }
 }
 
 impl<'de> Deserialize<'de> for Totals {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let (table, outcomes) = Deserialize::deserialize(deserializer)?;
-        Ok(Self::from_tables(table, outcomes))
+        let (table, outcomes): (PackedTable, _) = Deserialize::deserialize(deserializer)?;
+        Ok(Self::from_tables(table.unpack_runs(|_| true).map_err(serde::de::Error::custom)?, outcomes))
     }
 }

@@ -6,17 +6,17 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use splitpath_record::{Digest, SourceQuality, TapCounters, TapId};
 
-use crate::cell::CellTable;
 use crate::content::drop_defaults;
 use crate::hour_report::HourSummary;
 use crate::rollup::build_rollups;
+use crate::table::PackedTable;
 use crate::{
     CheckError, Counters, DecodeError, Dimensions, HourContent, HourReport, Interval, OutcomeKey, Totals,
     decode_versioned, encode_versioned,
 };
 
 pub(crate) type TapNames = BTreeMap<TapId, String>;
-pub(crate) type CellSection = (TapNames, CellTable);
+pub(crate) type CellSection = (TapNames, PackedTable);
 pub(crate) type OutcomeSection = (TapNames, Vec<(OutcomeKey, Counters)>);
 type TapCounterSection = (BTreeMap<(Interval, TapId), TapCounters>, BTreeMap<TapId, SourceQuality>);
 
@@ -126,7 +126,7 @@ pub trait SectionReader {
         let header = self.get_header();
         Ok(HourContent {
             hour_start_ms: header.hour_start_ms,
-            totals: Totals::from_tables(table, outcomes),
+            totals: Totals::from_tables(table.unpack_runs(|_| true)?, outcomes),
             tap_names,
             tap_counters,
             source_quality,
@@ -181,7 +181,7 @@ impl ReportVersion {
         version.append_section(SectionKind::TapCounters, &tap_counters);
         version.append_section(SectionKind::Outcomes, &(&tap_names, content.totals.to_outcome_table()));
         for (dimensions, table) in build_rollups(full_table).into_iter().rev() {
-            version.append_section(SectionKind::Cells(dimensions), &(&tap_names, table));
+            version.append_section(SectionKind::Cells(dimensions), &(&tap_names, table.into_packed()));
         }
         Ok(version)
     }

@@ -17,7 +17,7 @@ pub struct TestNode {
     pub router: Router,
     /// Connects to this node.
     pub client: ControlClient,
-    address: String,
+    pub address: String,
     directory: TempDir,
 }
 

@@ -2,8 +2,9 @@
 
 use std::fs;
 use std::path::Path;
+use std::time::Duration;
 
-use splitpath_archive::HourQuery;
+use splitpath_archive::{HourQuery, VerifyArchive};
 use splitpath_record::time::HOUR_MS;
 use splitpath_report::testing::{START_MS, create_hour};
 
@@ -52,4 +53,19 @@ async fn node_with_an_empty_disk_copies_the_whole_chain() {
     let new_node = nodes[0].add_peer().await;
     wait_until(|| new_node.list_files().len() == 3).await;
     assert_eq!(new_node.query_reports(HourQuery::default()).await, nodes[0].query_reports(HourQuery::default()).await);
+}
+
+#[tokio::test]
+async fn verification_restores_a_damaged_file_or_fails() {
+    let nodes = start_cluster(2).await;
+    nodes[0].publish_hours(vec![create_hour(START_MS, 1)]).await;
+    nodes[0].publish_hours(vec![create_hour(START_MS, 2)]).await;
+    let verify_node = || nodes[0].client.environment().call(&nodes[0].address, &VerifyArchive, Duration::from_mins(1));
+    let paths: Vec<_> = nodes.iter().map(|node| node.list_files().remove(0)).collect();
+    corrupt_labels(&paths[0]);
+    let verification = verify_node().await.unwrap();
+    assert_eq!((verification.publication_count, verification.version_count), (2, 2));
+    assert_eq!(fs::read(&paths[0]).unwrap(), fs::read(&paths[1]).unwrap());
+    paths.iter().rev().for_each(|path| corrupt_labels(path));
+    assert!(verify_node().await.unwrap_err().to_string().contains("no reachable node has an intact copy"));
 }

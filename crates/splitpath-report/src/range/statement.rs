@@ -249,6 +249,8 @@ impl Aggregator for StatementAggregator {
         }
         let cell_kind = SectionKind::Cells(Dimensions::new(true, true, ClassDetail::None));
         let (tap_names, table): CellSection = decode_section(version, cell_kind)?;
+        let published_ms = &self.context.published_ms;
+        let table = table.unpack_runs(|(interval, ..)| published_ms.contains(&interval.start_ms()))?;
         let (_, outcomes): OutcomeSection = decode_section(version, SectionKind::Outcomes)?;
         self.applications.add_version(version)?;
 
@@ -259,8 +261,7 @@ impl Aggregator for StatementAggregator {
         }
         let mut links: BTreeMap<_, _> =
             self.links.iter_mut().filter_map(|(name, link)| Some((*tap_ids.get(name)?, link))).collect();
-        let published_ms = &self.context.published_ms;
-        for (key, counters) in table.cells.iter().filter(|(key, _)| published_ms.contains(&key.interval.start_ms())) {
+        for (key, counters) in table.cells {
             if let Some(link) = links.get_mut(&key.tap) {
                 let index = ((key.interval.start_ms() - published_ms.start) / INTERVAL_MS) as usize;
                 link.series[key.direction as usize].add_bytes(index, self.sample_count, counters.bytes);

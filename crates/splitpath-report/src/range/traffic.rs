@@ -16,7 +16,7 @@ use utoipa::{IntoParams, ToSchema};
 use super::coverage::LinkFilter;
 use super::{Aggregator, Coverage, QueryError, RangeContext, RangeParameters, RangeQuery, Step, compute_rate};
 use crate::version::{CellSection, decode_section};
-use crate::{ClassDetail, ClassName, Counters, Dimensions, Interval, SectionKind, SectionReader};
+use crate::{CellKey, ClassDetail, ClassName, Counters, Dimensions, SectionKind, SectionReader};
 
 /// Enough for a month of 5-minute rates of 24 links in both directions.
 const MAX_ROW_COUNT: usize = 500_000;
@@ -233,27 +233,28 @@ impl Aggregator for TrafficAggregator {
         let period_indices: Vec<_> = intervals_ms.map(|time_ms| self.find_period_index(time_ms)).collect();
         let dimensions = self.options.find_dimensions(period_indices.iter().any(|index| *index != period_indices[0]));
         let (tap_names, table): CellSection = decode_section(version, SectionKind::Cells(dimensions))?;
+        let table = table.unpack_runs(|(_, tap, direction)| {
+            (!dimensions.has_link || tap_names.get(&tap).is_some_and(|name| self.link_filter.contains(name)))
+                && self.options.direction.is_none_or(|filter| filter == direction)
+        })?;
 
-        for (&tap, name) in tap_names.iter().filter(|(_, name)| self.link_filter.contains(name)) {
-            self.link_names.entry(tap).or_insert_with(|| name.as_str().into());
+        for (tap, name) in tap_names {
+            self.link_names.entry(tap).or_insert_with(|| name.into());
         }
         let class_indices: Vec<_> = table.classes.iter().map(|name| self.intern_class(name)).collect();
-        let options = &self.options;
-        let find_group = |interval: Interval, tap, direction| {
-            let is_selected = (!dimensions.has_link || self.link_names.contains_key(&tap))
-                && options.direction.is_none_or(|filter| filter == direction);
-            is_selected.then_some(GroupKey {
-                period_index: period_indices[interval.get_index_in_hour()]?,
-                class_index: 0,
-                tap: if options.is_grouped_by(Dimension::Link) { tap } else { TapId::default() },
-                direction: if options.is_grouped_by(Dimension::Direction) { direction } else { Direction::default() },
+        let [has_link, has_direction] =
+            [Dimension::Link, Dimension::Direction].map(|dimension| self.options.is_grouped_by(dimension));
+        let find_group = |key: CellKey| {
+            Some(GroupKey {
+                period_index: period_indices[key.interval.get_index_in_hour()]?,
+                class_index: class_indices[key.class.index()]?,
+                tap: if has_link { key.tap } else { TapId::default() },
+                direction: if has_direction { key.direction } else { Direction::default() },
             })
         };
-        for (key, counters) in &table.cells {
-            if let (Some(group), Some(class_index)) =
-                (find_group(key.interval, key.tap, key.direction), class_indices[key.class.index()])
-            {
-                *self.groups.entry(GroupKey { class_index, ..group }).or_default() += *counters;
+        for (key, counters) in table.cells {
+            if let Some(group) = find_group(key) {
+                *self.groups.entry(group).or_default() += counters;
             }
         }
         Ok(())
