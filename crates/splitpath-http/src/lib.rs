@@ -2,13 +2,14 @@
 
 mod access;
 mod api;
+mod dashboard;
 mod error;
 mod etag;
 mod server;
 
 use std::sync::Arc;
 
-use axum::Router;
+use axum::{Router, middleware};
 use splitpath_control::ControlClient;
 use splitpath_node::Node;
 
@@ -25,5 +26,9 @@ pub struct HttpState {
 
 /// Returns all routes of a node. Requests with the methods GET and HEAD only read.
 pub fn build_router(state: HttpState) -> Router {
-    api::build_routes().layer(axum::middleware::from_fn(etag::apply_etag)).with_state(state)
+    api::build_routes()
+        .merge(dashboard::build_routes())
+        .layer(middleware::from_fn(etag::apply_etag))
+        .layer(middleware::map_response(dashboard::add_security_headers))
+        .with_state(state)
 }

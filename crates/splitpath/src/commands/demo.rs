@@ -1,48 +1,159 @@
-//! `splitpath demo`: synthetic traffic through a real local cluster.
+//! `splitpath demo`: a day of synthetic traffic, with an overload and a correction, through a real local cluster.
 
+use super::links::change_link_settings;
 use super::report::print_report;
-use crate::local::{ClusterPlan, run_with_cluster};
+use crate::config::{NodeFile, read_config};
+use crate::local::{ClusterPlan, LocalCluster, run_with_cluster};
 use crate::progress::Progress;
-use anyhow::{Result, ensure};
-use splitpath_archive::{HourQuery, fetch_reports};
-use splitpath_generator::{FileFormat, Trace, TraceSettings, write_trace_files};
-use splitpath_record::time::HOUR_MS;
-use splitpath_report::output::{Format, render_report};
+use crate::signals::wait_for_termination;
+use anyhow::{Context, Result, ensure};
+use splitpath_archive::{DiffQuery, HourQuery, fetch_reports, fetch_result};
+use splitpath_generator::{FileFormat, GroundTruth, Trace, TraceSettings, write_trace_files};
+use splitpath_record::time::{HOUR_MS, INTERVAL_MS};
+use splitpath_report::output::{Format, compute_percent, format_bytes, render_report};
+use std::fs::{self, File};
+use std::io::{BufRead, BufReader, BufWriter, Write};
+use std::ops::Range;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
+
+/// The group and the capacity in bit/s of each link.
+const LINKS: [(&str, u64); 4] = [
+    ("transit-east", 20_000_000),
+    ("transit-east", 20_000_000),
+    ("transit-west", 10_000_000),
+    ("transit-west", 25_000_000),
+];
+/// The hour of the day whose report is printed.
+const PEAK_HOUR: usize = 21;
+/// The hours in which the first link's tap bypasses inspection of half of the new connections.
+const OVERLOAD_HOURS: Range<u64> = 17..19;
+const LATE_TAP_INDEX: usize = 1;
+/// The late tap sends the records of this part of the day after all hours are published.
+const LATE_PERIOD_MS: Range<u64> = 14 * HOUR_MS + 2 * INTERVAL_MS..14 * HOUR_MS + 6 * INTERVAL_MS;
 
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The number of node processes
     #[arg(long, default_value_t = 3)]
     nodes: u16,
+    /// Exit after printing the report, instead of serving the dashboard until Ctrl-C
+    #[arg(long)]
+    no_dashboard: bool,
 }
 
 pub async fn run_command(arguments: Arguments) -> Result<()> {
-    let settings = TraceSettings { duration_ms: HOUR_MS, flows_per_second: 200.0, ..TraceSettings::default() };
-    let trace = Arc::new(Trace::new(settings)?);
+    let trace = Arc::new(Trace::new(TraceSettings {
+        tap_count: LINKS.len(),
+        duration_ms: 24 * HOUR_MS,
+        flows_per_second: 30.0,
+        has_daily_curve: true,
+        site_bypass_share: 0.5,
+        site_bypass_period_ms: Some(OVERLOAD_HOURS.start * HOUR_MS..OVERLOAD_HOURS.end * HOUR_MS),
+        ..TraceSettings::default()
+    })?);
     let plan = ClusterPlan {
         node_count: arguments.nodes,
         taps: trace.tap_names().to_vec(),
         rules_text: Some(trace.format_rules()),
         ..ClusterPlan::default()
     };
-    let until = format!("--until={}", trace.get_final_watermark_ms());
     run_with_cluster(None, &plan, async |cluster| {
-        let directory = cluster.layout.directory.join("trace");
-        let progress = Progress::new("generating traffic");
-        let write_files =
-            move || write_trace_files(&trace, &directory, FileFormat::Csv, |fraction| progress.set_fraction(fraction));
-        let files = tokio::task::spawn_blocking(write_files).await??;
-        let tap_arguments = files.tap_paths.iter().map(|path| vec![until.clone().into(), path.into()]);
-        cluster.run_taps(&plan.taps.iter().cloned().zip(tap_arguments).collect::<Vec<_>>()).await?;
-        cluster.wait_for_reports().await?;
+        configure_links(cluster, &trace).await?;
+        let truth = send_traffic(cluster, &trace).await?;
+        print_summary(cluster, &trace, &truth).await?;
+        if arguments.no_dashboard { Ok(()) } else { serve_dashboard(cluster).await }
+    })
+    .await
+}
 
-        let reports = fetch_reports(&cluster.client, HourQuery::default()).await?;
-        print_report(&reports[..], Format::Table)?;
-        let differences = files.truth.find_differences(str::from_utf8(&render_report(&reports[..], Format::Json)?)?)?;
-        ensure!(differences.is_empty(), "the report differs from the ground truth: {}", differences.join("; "));
-        println!("Every counter equals the generator's ground truth.\n{}", files.truth.describe_one_half_error());
+async fn configure_links(cluster: &LocalCluster<'_>, trace: &Trace) -> Result<u32> {
+    change_link_settings(&cluster.client, |settings| {
+        for (link, (group, capacity)) in trace.tap_names().iter().zip(LINKS) {
+            settings.capacities.insert(link.clone(), capacity);
+            settings.groups.entry(group.to_owned()).or_default().insert(link.clone());
+        }
         Ok(())
     })
     .await
+}
+
+/// Sends the on-time records and then the late ones, and waits for the reports after each.
+async fn send_traffic(cluster: &mut LocalCluster<'_>, trace: &Arc<Trace>) -> Result<GroundTruth> {
+    let (directory, written_trace) = (cluster.layout.directory.join("trace"), trace.clone());
+    let write_files = move || {
+        let progress = Progress::new("generating a day of traffic");
+        let files =
+            write_trace_files(&written_trace, &directory, FileFormat::Csv, |fraction| progress.set_fraction(fraction))?;
+        let late_period_ms =
+            [LATE_PERIOD_MS.start, LATE_PERIOD_MS.end].map(|offset_ms| written_trace.settings().start_ms + offset_ms);
+        let late_path = extract_records(&files.tap_paths[LATE_TAP_INDEX], late_period_ms[0]..late_period_ms[1])?;
+        anyhow::Ok((files, late_path))
+    };
+    let (files, late_path) = tokio::task::spawn_blocking(write_files).await??;
+    let until = format!("--until={}", trace.get_final_watermark_ms());
+    let describe_tap =
+        |(index, path): (usize, &PathBuf)| (trace.tap_names()[index].clone(), vec![until.clone().into(), path.into()]);
+    for taps in [
+        files.tap_paths.iter().enumerate().map(describe_tap).collect(),
+        vec![describe_tap((LATE_TAP_INDEX, &late_path))],
+    ] {
+        cluster.run_taps(&taps).await?;
+        cluster.wait_for_reports().await?;
+    }
+    Ok(files.truth)
+}
+
+/// Moves the records that start in `period_ms` from the generated CSV file `path` to a new file, and returns its path.
+fn extract_records(path: &Path, period_ms: Range<u64>) -> Result<PathBuf> {
+    let (kept_path, extracted_path) = (path.with_extension("kept.csv"), path.with_extension("late.csv"));
+    let mut outputs = [File::create(&kept_path)?, File::create(&extracted_path)?].map(BufWriter::new);
+    let mut lines = BufReader::new(File::open(path)?).lines();
+    let header = lines.next().context("the generated file is empty")??;
+    let start_index = header.split(',').position(|column| column == "start").context("no start column")?;
+    outputs.iter_mut().try_for_each(|output| writeln!(output, "{header}"))?;
+    for line in lines {
+        let line = line?;
+        let start_ms: u64 = line.split(',').nth(start_index).unwrap_or_default().parse()?;
+        writeln!(outputs[usize::from(period_ms.contains(&start_ms))], "{line}")?;
+    }
+    outputs.iter_mut().try_for_each(Write::flush)?;
+    fs::rename(kept_path, path)?;
+    Ok(extracted_path)
+}
+
+async fn print_summary(cluster: &LocalCluster<'_>, trace: &Trace, truth: &GroundTruth) -> Result<()> {
+    let reports = fetch_reports(&cluster.client, HourQuery::default()).await?;
+    let differences = truth.find_differences(str::from_utf8(&render_report(&reports[..], Format::Json)?)?)?;
+    ensure!(differences.is_empty(), "the report differs from the ground truth: {}", differences.join("; "));
+    print_report(&reports[PEAK_HOUR], Format::Table)?;
+    println!("\nEvery counter of all {} hours equals the generator's ground truth.", reports.len());
+    println!("{}.", truth.describe_one_half_error());
+
+    let overloaded = &reports[OVERLOAD_HOURS.start as usize];
+    let tap = &overloaded.taps[0];
+    let percent = compute_percent(tap.outcomes.bypassed_bytes, tap.bytes);
+    println!(
+        "Overload: in hour {}, {percent:.0}% of {}'s bytes were counted but not inspected.",
+        overloaded.hour, tap.tap
+    );
+
+    let time_ms = trace.settings().start_ms + LATE_PERIOD_MS.start;
+    let diff = fetch_result(&cluster.client, DiffQuery { time_ms, old_version: Some(1), new_version: None }).await?;
+    let (late_bytes, late_tap) = (format_bytes(diff.total.change.bytes), &trace.tap_names()[LATE_TAP_INDEX]);
+    println!(
+        "Correction: {late_tap} sent {late_bytes} late, which made version {} of hour {}.",
+        diff.new_version, diff.hour
+    );
+    Ok(())
+}
+
+async fn serve_dashboard(cluster: &LocalCluster<'_>) -> Result<()> {
+    let termination = wait_for_termination()?;
+    let node: NodeFile = read_config(&cluster.layout.get_node_path(1, "toml"))?;
+    println!("\nDashboard: http://{}/", node.http_address.context("node 1 has no http_address")?);
+    println!("Also try:  splitpath statement --cluster {}", cluster.layout.get_client_path().display());
+    println!("Press Ctrl-C to stop the cluster and delete its data.");
+    termination.await;
+    Ok(())
 }

@@ -1,0 +1,67 @@
+// Formats of numbers and times.
+
+import { getRoute } from "./route.js";
+
+/** @type {Intl.DateTimeFormatOptions} */
+const DATE_AND_MINUTES = { dateStyle: "medium", timeStyle: "short" };
+const PREFIXES = ["", "k", "M", "G", "T", "P", "E", "Z", "Y"];
+
+/** Formats every digit. @type {(count: bigint | number) => string} */
+export function formatCount(count) {
+  return count.toLocaleString("en-US");
+}
+
+/** @type {(value: number, unit: string) => string} */
+function formatWithPrefix(value, unit) {
+  const exponent = Math.min(Math.floor(Math.log10(Math.max(Math.abs(value), 1)) / 3), PREFIXES.length - 1);
+  return `${Number((value / 1000 ** exponent).toPrecision(3))} ${PREFIXES[exponent]}${unit}`;
+}
+
+/** @type {(bytes: bigint) => string} */
+export function formatBytes(bytes) {
+  return formatWithPrefix(Number(bytes), "B");
+}
+
+/** @type {(bitsPerSecond: number | null) => string} */
+export function formatRate(bitsPerSecond) {
+  return bitsPerSecond === null ? "–" : formatWithPrefix(bitsPerSecond, "bit/s");
+}
+
+/** @type {(percent: number | null) => string} */
+export function formatPercent(percent) {
+  return percent === null ? "–" : `${percent.toFixed(1)}%`;
+}
+
+/** @type {(part: bigint, whole: bigint) => number} */
+export function computePercent(part, whole) {
+  return whole ? (Number(part) * 100) / Number(whole) : 0;
+}
+
+/** @type {(part: bigint, whole: bigint) => string} */
+export function formatShare(part, whole) {
+  return formatPercent(computePercent(part, whole));
+}
+
+/** @type {(rows: {bytes: bigint}[]) => bigint} */
+export function sumBytes(rows) {
+  return rows.reduce((sum, row) => sum + row.bytes, 0n);
+}
+
+/** @returns {string} */
+export function getTimeZone() {
+  return getRoute().parameters.time_zone ?? "UTC";
+}
+
+/**
+ * Formats a time in the selected zone.
+ * @type {(time: string | number | null, options?: Intl.DateTimeFormatOptions) => string}
+ */
+export function formatTime(time, options = DATE_AND_MINUTES) {
+  return time === null ? "–" : new Date(time).toLocaleString("en-GB", { ...options, timeZone: getTimeZone() });
+}
+
+/** Lists the non-zero counters. @type {(quality: SourceQuality) => string} */
+export function formatSourceQuality(quality) {
+  const counters = Object.entries(quality).filter(([, count]) => count > 0);
+  return counters.map(([name, count]) => `${formatCount(count)} ${name.replaceAll("_", " ")}`).join(", ");
+}

@@ -1,0 +1,49 @@
+// Fetches time series for a chart.
+
+/** @import {ChartData, Series} from "./chart.js" */
+import { fetchJson } from "./api.js";
+import { REMAINDER_COLOR } from "./colors.js";
+import { pinRange } from "./range.js";
+
+const DAY_MS = 86_400_000;
+/** `maxLengthMs` allows for a day of 25 hours. */
+const STEPS = [
+  { step: "5m", description: "5-minute", maxLengthMs: 300_000 },
+  { step: "hour", description: "hourly", maxLengthMs: 3_600_000 },
+  { step: "day", description: "daily", maxLengthMs: DAY_MS + 3_600_000 },
+];
+
+/**
+ * Fetches one series per value of `dimension`, at the finest step that gives at most `maxPeriodCount` periods.
+ * The values without a color of their own are summed into one series.
+ * @param {{range: Coverage, filters: QueryParameters, dimension: Dimension, maxPeriodCount: number}} query
+ * @param {string[]} names The values of `dimension`, in the order of the series.
+ * @param {(name: string) => string} getColor
+ * @returns {Promise<ChartData & {stepDescription: string}>}
+ */
+export async function fetchSeries({ range, filters, dimension, maxPeriodCount }, names, getColor) {
+  const [fromMs, toMs] = [Date.parse(range.from), Date.parse(range.to)];
+  const { step, description, maxLengthMs } =
+    STEPS.find((step) => (toMs - fromMs) / step.maxLengthMs <= maxPeriodCount) ?? STEPS[2];
+  /** @type {TrafficReport} */
+  const { rows } = await fetchJson("traffic", { ...pinRange(range), ...filters, group_by: dimension, step });
+
+  const periodIndices = new Map([...new Set(rows.map((row) => row.time))].map((time, index) => [time, index]));
+  const startsMs = [...periodIndices.keys()].map(Date.parse);
+  const publishedUntilMs = Date.parse(range.unpublished_hours[0] ?? range.to);
+  const periods = startsMs.map((startMs, index) => ({
+    startMs,
+    endMs: Math.min(startMs + maxLengthMs, startsMs[index + 1] ?? publishedUntilMs),
+  }));
+
+  /** @type {(name: string, color: string) => Series} */
+  const createSeries = (name, color) => ({ name, color, values: periods.map(() => 0) });
+  const coloredNames = names.filter((name) => getColor(name) !== REMAINDER_COLOR);
+  const named = new Map(coloredNames.map((name) => [name, createSeries(name, getColor(name))]));
+  const remainder = createSeries(`${names.length - named.size} more`, REMAINDER_COLOR);
+  for (const row of rows) {
+    (named.get(row[dimension]) ?? remainder).values[periodIndices.get(row.time) ?? 0] += row.bits_per_second;
+  }
+  const series = [...named.values(), remainder].filter(({ values }) => values.some((value) => value > 0));
+  return { fromMs, toMs, periods, series, stepDescription: description };
+}
