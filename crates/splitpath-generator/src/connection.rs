@@ -72,9 +72,12 @@ impl<'a> Connection<'a> {
         let settings = &trace.settings;
         let mut random = Random::new(population.content_seed, arrival.index);
         let (min_duration_ms, max_duration_ms) = population.duration_ms.clone().into_inner();
-        let duration_ms = (min_duration_ms + random.draw_below(max_duration_ms - min_duration_ms + 1))
-            .min(settings.get_active_span_ms() - 1 - arrival.start_ms);
-        let data_bytes = (population.mean_bytes * random.draw_heavy_tail()) as i64 as u64;
+        let full_duration_ms = min_duration_ms + random.draw_below(max_duration_ms - min_duration_ms + 1);
+        let duration_ms = full_duration_ms.min(settings.get_active_span_ms() - 1 - arrival.start_ms);
+        let weight = settings.flow_weight.map_or(random.draw_heavy_tail(), |weight| {
+            f64::from(weight.get()) * (duration_ms + 1) as f64 / (full_duration_ms + 1) as f64
+        });
+        let data_bytes = (population.mean_bytes * weight) as i64 as u64;
         if population.mix == Mix::HotKey {
             let tunnel = Self::create_tunnel(trace, random.draw_zipf(settings.hot_key_count), duration_ms, data_bytes);
             return Self { start_ms: arrival.start_ms, links: arrival.links, is_new_flow: false, ..tunnel };

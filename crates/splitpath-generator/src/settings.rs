@@ -37,6 +37,10 @@ pub struct TraceSettings {
     /// Vary the rate over each UTC day, from 20% of the peak at 04:00 to the peak at 21:00
     #[arg(long = "daily-curve")]
     pub has_daily_curve: bool,
+    /// Let each connection carry the mean bytes of N connections of its duration instead of a heavy-tailed amount,
+    /// so that a small trace has the smooth rates of a large link
+    #[arg(long, value_name = "N")]
+    pub flow_weight: Option<std::num::NonZeroU16>,
     /// Share of two-way connections whose halves cross different links
     #[arg(long, value_name = "SHARE", default_value_t = 0.1)]
     pub split_share: f64,

@@ -24,16 +24,17 @@ const FIXED_COLORS = new Map([
 ]);
 export const REMAINDER_COLOR = "#c3cad6";
 
+/** The labels in the order in which they were first shown. @type {Set<string>} */
+const shownLabels = new Set();
+
 /**
- * Returns the color function of a list of names.
+ * Returns the color function of a list of names. A label keeps its color on all pages until the next reload.
+ * @param {Dimension} dimension
  * @param {string[]} names In descending order of traffic.
  * @returns {(name: string) => string}
  */
-export function assignColors(names) {
-  const ranked = names.filter((name) => !FIXED_COLORS.has(name));
-  const colors = new Map([
-    ...PALETTE.map((color, rank) => /** @type {const} */ ([ranked[rank], color])),
-    ...FIXED_COLORS,
-  ]);
-  return (name) => colors.get(name) ?? REMAINDER_COLOR;
+export function assignColors(dimension, names) {
+  if (dimension === "label") for (const name of names) shownLabels.add(name);
+  const ranked = [...(dimension === "label" ? shownLabels : names)].filter((name) => !FIXED_COLORS.has(name));
+  return (name) => FIXED_COLORS.get(name) ?? PALETTE[ranked.indexOf(name)] ?? REMAINDER_COLOR;
 }

@@ -11,6 +11,11 @@ export function formatCount(count) {
   return count.toLocaleString("en-US");
 }
 
+/** Formats every digit and the sign. @type {(change: bigint) => string} */
+export function formatChange(change) {
+  return `${change > 0 ? "+" : ""}${formatCount(change)}`;
+}
+
 /** @type {(value: number, unit: string) => string} */
 function formatWithPrefix(value, unit) {
   const exponent = Math.min(Math.floor(Math.log10(Math.max(Math.abs(value), 1)) / 3), PREFIXES.length - 1);

@@ -115,6 +115,6 @@ export function createVersionCaption(range) {
     range.empty_hour_count > 0 && `${formatCount(range.empty_hour_count)} hours without records, counted as zero`,
   ];
   return createCaption(
-    `Versions used: ${parts.filter(Boolean).join("; ")}. Reproduce with --as-of ${range.as_of} --links-version ${range.links_version}.`,
+    `Versions used: ${parts.filter(Boolean).join("; ")}. Reproduce this range with --as-of ${range.as_of} --links-version ${range.links_version}.`,
   );
 }

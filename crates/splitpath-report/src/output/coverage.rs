@@ -23,7 +23,7 @@ impl Coverage {
         }
         let warnings: String = self.list_warnings().iter().map(|warning| format_line(warning)).collect();
         format!(
-            "Versions used: {}.\nReproduce with --as-of {} --links-version {}.\n{warnings}",
+            "Versions used: {}.\nReproduce this range with --as-of {} --links-version {}.\n{warnings}",
             parts.join(", "),
             self.as_of,
             self.links_version

@@ -17,13 +17,11 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-/// The group and the capacity in bit/s of each link.
-const LINKS: [(&str, u64); 4] = [
-    ("transit-east", 20_000_000),
-    ("transit-east", 20_000_000),
-    ("transit-west", 10_000_000),
-    ("transit-west", 25_000_000),
-];
+/// The group and the capacity in Gbit/s of each link.
+const LINKS: [(&str, u64); 4] =
+    [("transit-east", 300), ("transit-east", 300), ("transit-west", 100), ("transit-west", 300)];
+/// Each synthetic flow carries the bytes of this many.
+const FLOW_WEIGHT: u16 = 10_000;
 /// The hour of the day whose report is printed.
 const PEAK_HOUR: usize = 21;
 /// The hours in which the first link's tap bypasses inspection of half of the new connections.
@@ -47,6 +45,7 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         tap_count: LINKS.len(),
         duration_ms: 24 * HOUR_MS,
         flows_per_second: 30.0,
+        flow_weight: std::num::NonZero::new(FLOW_WEIGHT),
         has_daily_curve: true,
         site_bypass_share: 0.5,
         site_bypass_period_ms: Some(OVERLOAD_HOURS.start * HOUR_MS..OVERLOAD_HOURS.end * HOUR_MS),
@@ -69,8 +68,8 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
 
 async fn configure_links(cluster: &LocalCluster<'_>, trace: &Trace) -> Result<u32> {
     change_link_settings(&cluster.client, |settings| {
-        for (link, (group, capacity)) in trace.tap_names().iter().zip(LINKS) {
-            settings.capacities.insert(link.clone(), capacity);
+        for (link, (group, capacity_gbit)) in trace.tap_names().iter().zip(LINKS) {
+            settings.capacities.insert(link.clone(), capacity_gbit * 1_000_000_000);
             settings.groups.entry(group.to_owned()).or_default().insert(link.clone());
         }
         Ok(())
@@ -127,7 +126,8 @@ async fn print_summary(cluster: &LocalCluster<'_>, trace: &Trace, truth: &Ground
     let differences = truth.find_differences(str::from_utf8(&render_report(&reports[..], Format::Json)?)?)?;
     ensure!(differences.is_empty(), "the report differs from the ground truth: {}", differences.join("; "));
     print_report(&reports[PEAK_HOUR], Format::Table)?;
-    println!("\nEvery counter of all {} hours equals the generator's ground truth.", reports.len());
+    println!("\nThis is the peak hour of a synthetic day, in which each flow carries the bytes of {FLOW_WEIGHT}.");
+    println!("Every counter of all {} hours equals the generator's ground truth.", reports.len());
     println!("{}.", truth.describe_one_half_error());
 
     let overloaded = &reports[OVERLOAD_HOURS.start as usize];

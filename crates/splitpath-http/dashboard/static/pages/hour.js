@@ -25,6 +25,7 @@ import {
 } from "../dom.js";
 import {
   formatBytes,
+  formatChange,
   formatCount,
   formatShare,
   formatSourceQuality,
@@ -94,7 +95,10 @@ export async function renderHour({ hour, version, old_version, label }) {
 /** @type {(report: HourReport) => HTMLElement} */
 function renderLabels(report) {
   const rows = report.rows.toSorted((left, right) => Number(right.bytes - left.bytes));
-  const getColor = assignColors(rows.map((row) => row.label));
+  const getColor = assignColors(
+    "label",
+    rows.map((row) => row.label),
+  );
   const table = createTable(rows, [
     {
       title: "Label",
@@ -188,11 +192,8 @@ function renderDiff(diff) {
       { title, isText: true, render: (row) => row.name },
       { title: `Bytes in version ${diff.old_version}`, render: (row) => formatCount(row.old.bytes) },
       { title: `Bytes in version ${diff.new_version}`, render: (row) => formatCount(row.new.bytes) },
-      {
-        title: "Change",
-        render: ({ change }) =>
-          createElement("strong", {}, `${change.bytes > 0 ? "+" : ""}${formatCount(change.bytes)}`),
-      },
+      { title: "Change", render: ({ change }) => createElement("strong", {}, formatChange(change.bytes)) },
+      { title: "Flows", render: ({ change }) => formatChange(change.flows) },
     ]);
     const omittedCount = changes.length - LISTED_CHANGE_COUNT;
     return createGroup("", table, omittedCount > 0 && createCaption(`and ${omittedCount} smaller changes`));

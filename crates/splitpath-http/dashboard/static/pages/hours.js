@@ -31,7 +31,7 @@ export async function renderHours() {
   /** @type {HourReport[]} */
   const hours = await fetchJson("hours", bounds);
   const labels = rows.map((row) => row.label);
-  const getColor = assignColors(labels);
+  const getColor = assignColors("label", labels);
   const maxBytes = BigInt(Math.max(0, ...hours.map((hour) => Number(hour.total_bytes))));
   /** @type {(hour: HourReport) => HTMLElement} */
   const renderLabelBar = (hour) => {

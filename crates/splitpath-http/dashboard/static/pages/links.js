@@ -125,7 +125,7 @@ async function renderUsage(usage, range) {
   const chart = await fetchSeries(
     { range, filters, dimension: "direction", maxPeriodCount: MAX_PERIOD_COUNT },
     DIRECTIONS,
-    assignColors(DIRECTIONS),
+    assignColors("direction", DIRECTIONS),
   );
   const { capacity_bits_per_second: capacity, busy_hour: busyHour } = usage;
   const thresholds = [{ name: "Billable rate", color: "#1b2433", value: usage.billable_bits_per_second }];

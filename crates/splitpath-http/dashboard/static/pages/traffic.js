@@ -40,7 +40,7 @@ export async function renderTraffic({ label, application, link, direction, group
   const report = await fetchJson("traffic", { ...getRangeParameters(), ...filters, group_by });
   const { range, rows } = report;
   const names = rows.map((row) => row[dimension]);
-  const getColor = assignColors(names);
+  const getColor = assignColors(dimension, names);
   const [chart, labels, filterControls] = await Promise.all([
     fetchSeries({ range, filters, dimension, maxPeriodCount: MAX_PERIOD_COUNT }, names, getColor),
     dimension === "label"
