@@ -1,0 +1,23 @@
+# Default rules
+
+**Problem.** The rules are judged on captures of other services than the development sample, so fitting them to the
+sample would only hide their real accuracy.
+
+**Method.** They were written by a model from its own knowledge, in one pass. Of the sample, only the column names, the
+first two rows and the distinct `app_protocol` values had been seen. They were scored once and not changed afterwards:
+83.4% of bytes, and 82.9% as a mean over the 15 labels.
+
+| Label | Score | Where most of the rest went |
+|---|---|---|
+| file-sharing | 30% | `other`, and one-sided flows |
+| gaming | 53% | `web`, `other` |
+| conferencing | 63% | `web`, `messaging` |
+| remote-access | 71% | `web`, `tunnel` |
+| tunnel | 79% | `other`, `web` |
+| The other ten | 87% to 100% | |
+
+**Order.** Decisive wire protocols come first, because a DNS query for a video site carries that site's name. Then come
+subdomains, names, content types, general web names, prefixes, ports and fallbacks. Content types precede the names of
+shared CDNs, so that video from such a CDN is still video. A test checks that no name is shadowed by an earlier rule.
+
+**Not verified.** The prefixes were not compared with a routing table, and will go stale.
