@@ -48,6 +48,7 @@ pub fn register_handlers(service: &Arc<Service>, router: &Router) {
             ((state.settings.cluster_id, state.version) != (cluster_id, version)).then(|| {
                 let mut state = Arc::unwrap_or_clone(state);
                 (state.settings.hash_seed, state.history_checksum) = (0, 0);
+                state.processing.remove_work_details();
                 state
             })
         }))

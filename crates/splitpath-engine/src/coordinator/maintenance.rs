@@ -6,6 +6,7 @@ use crate::services::Retry;
 use splitpath_control::ClusterState;
 use splitpath_control::state::processing::{Cause, ProcessingCommand, TrackChange, get_closed_until_ms};
 use splitpath_control::state::streams::COPY_COUNT;
+use splitpath_record::time::format_time;
 use std::time::Duration;
 use tokio::time::Instant;
 
@@ -83,6 +84,10 @@ impl Maintainer<'_> {
             && withholding.hour_ms <= state.archive.published_until_ms
             && withholding.hour_ms < get_closed_until_ms(live.ready_until_ms, &state.settings.join)
         {
+            tracing::info!(
+                from = format_time(withholding.from_ms),
+                "joining late records before the hour is published"
+            );
             return Some(TrackChange::Rewind { from_ms: withholding.from_ms });
         }
         let target_ms = self.find_expired_until_ms(state).max(self.find_excess_until_ms(state));
@@ -99,6 +104,8 @@ impl Maintainer<'_> {
         {
             self.last_advance = Some((Instant::now(), live.get_recovery_checkpoint().0));
             self.has_floor_waited = false;
+            let excess_bytes = self.coordinator.inventories.borrow().get_excess_bytes();
+            tracing::info!(floor = format_time(floor_ms), excess_bytes, "advancing the retention floor");
             return Some(TrackChange::AdvanceFloor { floor_ms });
         }
         // Checkpoints that were planned after a late record arrived cannot be the floor until they are recomputed.
@@ -109,6 +116,7 @@ impl Maintainer<'_> {
         if due_from_ms.is_some() {
             self.late_throttle.record_event();
         }
+        tracing::info!(from = format_time(from_ms), causes = ?live.stale_times_ms.keys(), "starting a correction");
         Some(TrackChange::StartCorrection { from_ms })
     }
 

@@ -103,6 +103,16 @@ impl ProcessingState {
         self.correction.as_ref().filter(|correction| correction.dry_run.as_ref().is_some_and(|run| run.id == id))
     }
 
+    /// Removes the rule texts, steps, commits and checkpoint contents, which are large and of no use to clients.
+    pub(crate) fn remove_work_details(&mut self) {
+        self.rules.texts.clear();
+        for track in self.list_tracks_mut() {
+            track.steps.clear();
+            track.spans.clear();
+            track.checkpoints.values_mut().for_each(|checkpoint| *checkpoint = Arc::default());
+        }
+    }
+
     fn get_track_mut(&mut self, revision: Revision) -> Result<&mut Track, Rejection> {
         let track = self.list_tracks_mut().find(|track| track.revision == revision);
         track.ok_or_else(|| Rejection(format!("revision {revision} has been replaced")))
