@@ -2,6 +2,7 @@
 //!
 //! One thread runs one seed. Each simulated process has its own paused tokio runtime, and all advance in lockstep.
 
+mod checks;
 mod cluster;
 mod faults;
 mod host;

@@ -60,18 +60,23 @@ pub(crate) async fn run_reader_process(
     loop {
         tokio::time::sleep(READ_INTERVAL).await;
         let address = addresses[world.lock().random.usize(..addresses.len())].clone();
-        let (world, client) = (world.clone(), ControlClient::new(environment.clone(), vec![address]));
-        tokio::spawn(async move {
-            let requested_at_ms = world.lock().now_ms;
-            let query = HourQuery { versions: VersionSelection::All, ..HourQuery::default() };
-            match fetch_reports(&client, query).await {
-                Ok(reports) => world.lock().record_event(Event::ReportsRead { requested_at_ms, reports }),
-                Err(error) => tracing::debug!("cannot read the reports: {error:#}"),
-            }
-            if let Ok(status) = fetch_status(&client).await {
-                world.lock().last_status =
-                    format!("at {requested_at_ms} ms, waiting for {}, alarms {:?}", status.waiting_for, status.alarms);
-            }
-        });
+        tokio::spawn(read_reports(world.clone(), ControlClient::new(environment.clone(), vec![address])));
+    }
+}
+
+async fn read_reports(world: SharedWorld, client: ControlClient) {
+    let started_at_ms = world.lock().now_ms;
+    let status = fetch_status(&client).await.inspect(|status| {
+        world.lock().last_status =
+            format!("at {started_at_ms} ms, waiting for {}, alarms {:?}", status.waiting_for, status.alarms);
+    });
+    let requested_at_ms = world.lock().now_ms;
+    let query = HourQuery { versions: VersionSelection::All, ..HourQuery::default() };
+    let result = fetch_reports(&client, query).await;
+    let Ok(reports) = result.inspect_err(|error| tracing::debug!("cannot read the reports: {error:#}")) else { return };
+    let mut world = world.lock();
+    world.record_event(Event::ReportsRead { requested_at_ms, reports });
+    if status.is_ok_and(|status| status.is_caught_up) {
+        world.caught_up_at_ms = world.caught_up_at_ms.max(started_at_ms);
     }
 }

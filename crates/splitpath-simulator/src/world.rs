@@ -57,6 +57,8 @@ pub(crate) struct World {
     pub state_hashes: BTreeMap<u64, u64>,
     /// What `status` last said that the next report waits for, with its alarms.
     pub last_status: String,
+    /// The start of the last read of the reports that `status` had declared final.
+    pub caught_up_at_ms: u64,
     /// The machine whose node never runs again. There is at most one.
     pub destroyed_node: Option<MachineIndex>,
     /// A full disk has expired part of the trace before the operator put the true rules in force.

@@ -1,0 +1,72 @@
+//! Decides when a run has healed, and checks its result.
+
+use crate::cluster::Cluster;
+use crate::scenario::Scenario;
+use crate::world::World;
+use splitpath_history::{Event, Promise, TimedEvent, check_history};
+use splitpath_report::HourReport;
+
+/// Describes the first thing that has not recovered or finished. Sets `finished_at_ms` once no input is left.
+pub(crate) fn find_unfinished_work(cluster: &Cluster, finished_at_ms: &mut Option<u64>) -> Option<String> {
+    if let Some(tap) = cluster.list_unfinished_taps().first() {
+        return Some(format!("tap {tap} has not finished"));
+    }
+    if !cluster.operations.is_empty() {
+        return Some(format!("one of the operations {:?} has not finished", cluster.scenario.operations));
+    }
+    let states = cluster.list_running_nodes().map(|(_, node)| node.control.get_state());
+    let state = states.max_by_key(|state| state.version).unwrap_or_default();
+    let world = cluster.world.lock();
+    let member_count =
+        cluster.list_running_nodes().filter(|(_, node)| state.membership.is_up(node.control.node_id())).count();
+    if member_count + usize::from(world.destroyed_node.is_some()) < cluster.nodes.len() {
+        return Some("a node has not rejoined the cluster".into());
+    }
+    let finished_at_ms = *finished_at_ms.get_or_insert(world.now_ms);
+    if world.caught_up_at_ms < finished_at_ms {
+        return Some("the reports are not final".into());
+    }
+    (world.redundant_at_ms < finished_at_ms).then(|| "redundancy is not restored".into())
+}
+
+/// Returns all versions, as the latest read has returned them.
+fn get_last_reports(history: &[TimedEvent]) -> &[HourReport] {
+    let reads = history.iter().filter_map(|entry| match &entry.event {
+        Event::ReportsRead { requested_at_ms, reports } => Some((*requested_at_ms, &reports[..])),
+        _ => None,
+    });
+    reads.max_by_key(|(requested_at_ms, _)| *requested_at_ms).map_or(&[], |(_, reports)| reports)
+}
+
+fn is_shed(report: &HourReport) -> bool {
+    report.taps.iter().any(|tap| tap.outcomes.shed_bytes > 0)
+}
+
+fn is_unjoined(report: &HourReport) -> bool {
+    report.notes.iter().any(|note| note.contains("not be joined"))
+}
+
+/// Rows may differ from the ground truth only if the log has expired before a correction could read it.
+pub(crate) fn list_violations(world: &World, scenario: &Scenario) -> Vec<String> {
+    let may_expire = scenario.features.has_short_retention || world.statistics.contains_key("FullDisk");
+    let hours = get_last_reports(&world.history).chunk_by(|left, right| left.hour == right.hour);
+    let is_inexact = hours.filter_map(<[_]>::last).any(|report| is_shed(report) || is_unjoined(report));
+    let mut violations = check_history(&world.history, &scenario.expectation);
+    if may_expire && (is_inexact || world.has_expired_with_wrong_rules) {
+        violations
+            .retain(|violation| violation.promise != Promise::Joining || !violation.description.contains(" row "));
+    }
+    violations.iter().map(ToString::to_string).collect()
+}
+
+/// Counts the versions that show which features have taken effect.
+pub(crate) fn count_versions(history: &[TimedEvent]) -> [(&'static str, u64); 3] {
+    let count_reports = |predicate: fn(&HourReport) -> bool| {
+        get_last_reports(history).iter().filter(|report| predicate(report)).count() as u64
+    };
+    [
+        ("corrected versions", count_reports(|report| report.version > 1)),
+        ("shed versions", count_reports(is_shed)),
+        ("unjoined versions", count_reports(is_unjoined)),
+    ]
+}
