@@ -38,7 +38,7 @@ pub struct EngineConfig {
 impl Default for EngineConfig {
     fn default() -> Self {
         Self {
-            step_bytes: 16 << 20,
+            step_bytes: 4 << 20,
             commit_bytes: 256 << 20,
             commit_interval_ms: 60_000,
             checkpoint_bytes: 1 << 30,

@@ -59,7 +59,17 @@ fn run_program(arguments: Arguments) -> Result<()> {
     result
 }
 
+/// Keeps freed memory for longer than a slice, so that the next slice reuses it without page faults
+/// (journal/node-memory.md).
+fn delay_memory_release() {
+    // The allocator multiplies this delay by 4 for whole pages.
+    const RELEASE_DELAY_MS: u64 = splitpath_record::time::SLICE_MS / 2;
+    // SAFETY: the option is a valid constant, and no other thread exists yet.
+    unsafe { mimalloc::sys::mi_option_set_default(mimalloc::sys::mi_option_purge_delay, RELEASE_DELAY_MS as _) };
+}
+
 fn main() -> ExitCode {
+    delay_memory_release();
     let Err(error) = run_program(Arguments::parse()) else { return ExitCode::SUCCESS };
     if error.downcast_ref::<io::Error>().is_none_or(|error| error.kind() != io::ErrorKind::BrokenPipe) {
         eprintln!("error: {error:#}");

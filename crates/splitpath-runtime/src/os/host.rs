@@ -8,6 +8,9 @@ use std::time::{Duration, UNIX_EPOCH};
 
 const COMPUTE_NICENESS: i32 = 5;
 const BACKGROUND_NICENESS: i32 = 15;
+/// One thread joins while the other scatters, which is less work. Each further thread would keep about 50 MiB of free
+/// memory in its allocator heap (journal/node-memory.md).
+const MAX_POOL_THREAD_COUNT: usize = 2;
 
 #[derive(Default)]
 pub struct OsHost {
@@ -17,14 +20,14 @@ pub struct OsHost {
 }
 
 impl OsHost {
-    /// Returns a host that computes on `core_count` threads, instead of one per available core.
+    /// Returns a host that has `core_count` cores, instead of all available ones.
     pub fn with_core_count(core_count: usize) -> Self {
         Self { core_count: core_count.into(), ..Self::default() }
     }
 
     fn build_pool(&self, name: &'static str, niceness: i32) -> ThreadPool {
         ThreadPoolBuilder::new()
-            .num_threads(self.get_core_count())
+            .num_threads(self.get_core_count().min(MAX_POOL_THREAD_COUNT))
             .thread_name(move |_| name.to_owned())
             .start_handler(move |_| {
                 // On Linux, niceness is an attribute of the calling thread.
