@@ -44,7 +44,7 @@ impl Engine {
         router: &Router,
     ) -> anyhow::Result<Self> {
         config.check_limits()?;
-        let (alarms, holder_history, busy_time) = Default::default();
+        let (alarms, holder_history, busy_time, clock_samples) = Default::default();
         let report_version = tokio::sync::watch::Sender::new(environment.host.generate_random() / 2);
         let services = Arc::new(Services {
             environment,
@@ -55,6 +55,7 @@ impl Engine {
             alarms,
             holder_history,
             busy_time,
+            clock_samples,
             report_version,
         });
         rules::register_handlers(&services, router);

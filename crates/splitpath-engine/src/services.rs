@@ -7,6 +7,7 @@ use parking_lot::Mutex;
 use splitpath_archive::Archive;
 use splitpath_control::state::processing::{ProcessingCommand, Revision, TrackChange};
 use splitpath_control::{ClusterState, Command, Control, ControlError};
+use splitpath_join::ClockSamples;
 use splitpath_runtime::{Environment, WorkClass};
 use splitpath_storage::Storage;
 use std::collections::{BTreeMap, BTreeSet};
@@ -30,6 +31,8 @@ pub(crate) struct Services {
     pub holder_history: Mutex<HolderHistory>,
     /// The wall time that this process has spent on joining and classifying live work.
     pub busy_time: Mutex<Duration>,
+    /// From this node's partitions of live work, which are a random sample of all flows.
+    pub clock_samples: Mutex<ClockSamples>,
     /// Changes whenever the coordinator should get a new report from this node.
     pub report_version: tokio::sync::watch::Sender<u64>,
 }

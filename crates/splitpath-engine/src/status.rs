@@ -59,6 +59,8 @@ pub struct TapStatus {
     pub awaited_from_ms: Option<u64>,
     /// The operator's latest change, such as "retired at ...".
     pub last_change: Option<String>,
+    /// By how much the tap's clock is ahead of the median tap's. `None` until it has seen enough split flows.
+    pub clock_offset_ms: Option<i64>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

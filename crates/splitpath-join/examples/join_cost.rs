@@ -80,8 +80,7 @@ fn build_batches(arguments: &Arguments, trace: &Trace, tap_index: usize) -> Resu
             Ok(())
         })?,
         None => {
-            let TraceSettings { start_ms, duration_ms, .. } = arguments.trace;
-            for second_ms in (start_ms..=start_ms + duration_ms).step_by(1000) {
+            for second_ms in (0..=arguments.trace.duration_ms).step_by(1000) {
                 trace.generate_records(tap_index, second_ms..second_ms + 1000, &mut push_record);
             }
         }

@@ -54,6 +54,8 @@ pub struct TapStatus {
     pub source_quality: splitpath_record::SourceQuality,
     /// The operator's latest change, such as "retired at ...".
     pub last_change: Option<String>,
+    /// By how much the tap's clock is ahead of the median tap's, estimated from split flows.
+    pub clock_offset_ms: Option<i64>,
 }
 
 pub async fn fetch_cluster_status(client: &ControlClient) -> Result<ClusterStatus> {
@@ -85,6 +87,7 @@ pub async fn fetch_cluster_status(client: &ControlClient) -> Result<ClusterStatu
         name: tap.name,
         source_quality: tap.source_quality,
         last_change: tap.last_change,
+        clock_offset_ms: tap.clock_offset_ms,
         watermark: format_known_time(tap.watermark_ms),
         unchanged_seconds: tap.unchanged_for_ms.map(|duration_ms| duration_ms / 1000),
     });

@@ -7,6 +7,7 @@ use anyhow::{Context, Result};
 use splitpath_control::ClusterState;
 use splitpath_control::state::processing::{Cause, Republication, get_closed_until_ms};
 
+use splitpath_join::ClockOffset;
 use splitpath_record::time::{HOUR_MS, format_time};
 use std::sync::Arc;
 
@@ -27,6 +28,7 @@ impl Coordinator {
     fn compute_status(&self) -> EngineStatus {
         let (state, saved) = self.get_saved_input();
         let (live, inventories) = (&state.processing.live, self.inventories.borrow());
+        let offsets = self.services.clock_samples.lock().estimate_offsets();
         let taps = state.streams.taps.iter().map(|(tap_id, tap)| TapStatus {
             name: tap.name.clone(),
             watermark_ms: saved.watermarks_ms[tap_id],
@@ -35,6 +37,7 @@ impl Coordinator {
                 .cumulative_quality
                 .max(inventories.taps.get(tap_id).map(|tap| tap.quality).unwrap_or_default()),
             awaited_from_ms: tap.get_awaited_from_ms(saved.watermarks_ms[tap_id]),
+            clock_offset_ms: offsets.iter().find(|offset| offset.tap == *tap_id).map(|offset| offset.offset_ms),
             last_change: tap.changes.last().map(ToString::to_string),
             unchanged_for_ms: inventories.taps.get(tap_id).map(|tap| tap.advanced_at.elapsed().as_millis() as u64),
         });
@@ -63,7 +66,10 @@ impl Coordinator {
                 && correction.is_none()
                 && !has_batches_beyond(&state, |stream| live.get_batch_count(stream)),
             waiting_for: describe_wait(&state, ready_until_ms, &taps),
-            alarms: alarms.chain(list_warnings(&state)).collect(),
+            alarms: alarms
+                .chain(offsets.iter().filter_map(|offset| describe_clock_alarm(&state, offset)))
+                .chain(list_warnings(&state))
+                .collect(),
             retained_from_ms: live.get_floor().0,
             shed_from_ms: live.get_stale_from_ms(Cause::ShedLabels),
             rules: state.processing.rules.schedule.clone().into_iter().collect(),
@@ -86,6 +92,14 @@ format!("the disk budget or retention period holds less than the open hour: late
         )
     });
     retention.into_iter().chain(overload)
+}
+
+fn describe_clock_alarm(state: &ClusterState, offset: &ClockOffset) -> Option<String> {
+    let tap = state.streams.taps.get(&offset.tap).filter(|_| offset.threatens_join(&state.settings.join))?;
+    Some(format!(
+        "the clock of tap {:?} is {:+} ms from the other taps'; halves more than {} ms apart are not joined",
+        tap.name, offset.offset_ms, state.settings.join.join_window_ms
+    ))
 }
 
 fn describe_wait(state: &ClusterState, ready_until_ms: u64, taps: &[TapStatus]) -> String {

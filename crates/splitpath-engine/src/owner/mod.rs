@@ -137,6 +137,7 @@ impl Worker {
         let (joiner, totals) = self.services.environment.run_blocking(work_class, process).await?;
         if work_class == WorkClass::Compute {
             *self.services.busy_time.lock() += started_at.elapsed();
+            self.services.clock_samples.lock().clone_from(joiner.clock_samples());
         }
         self.processed_until_ms = self.processed_until_ms.max(end_ms);
         if let Some(totals) = totals {

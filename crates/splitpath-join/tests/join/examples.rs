@@ -81,3 +81,28 @@ fn block_with_more_names_than_a_frame_holds() {
     let expected = ["download", "web"].map(|label| (START_MS, label, 550 * flow_count as i128, flow_count as i128 / 2));
     assert_eq!(get_rows(&join_records(&records)), expected);
 }
+
+#[test]
+fn clock_offsets_are_estimated_apart_from_the_reply_delay() {
+    let offsets_ms = [0, -9000, 0, 2500, 0];
+    let mut records = Vec::new();
+    for index in 0..2000u16 {
+        let taps = [index % 5, index / 5 % 5];
+        let delays_ms = [0, 300 + i64::from(index % 41)];
+        for (side, (_, mut half)) in create_halves(START_MS + 15_000, 0).into_iter().enumerate() {
+            half.start_ms = half.start_ms.strict_add_signed(offsets_ms[usize::from(taps[side])] + delays_ms[side]);
+            half.end_ms = half.start_ms;
+            [&mut half.source, &mut half.destination][side].port += index;
+            records.push((taps[side], half));
+        }
+    }
+    let mut joiner = create_joiner(START_MS);
+    process_records(&mut joiner, &records, &POLICY);
+    joiner.advance_to(END_MS, &POLICY);
+    let estimates = joiner.clock_samples().estimate_offsets();
+    assert_eq!(estimates.len(), offsets_ms.len());
+    for (estimate, expected_ms) in estimates.iter().zip(offsets_ms) {
+        assert!(estimate.offset_ms.abs_diff(expected_ms) <= 20, "{estimate:?}, expected {expected_ms} ms");
+        assert_eq!(estimate.threatens_join(&Default::default()), expected_ms == -9000);
+    }
+}

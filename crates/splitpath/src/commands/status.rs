@@ -49,10 +49,15 @@ fn write_status(output: &mut impl Write, status: &ClusterStatus) -> io::Result<(
             (&tap.name).into(),
             format_time(&tap.watermark).into(),
             unchanged.into(),
+            tap.clock_offset_ms.map(|offset_ms| format!("{offset_ms:+} ms")).unwrap_or_default().into(),
             tap.last_change.clone().unwrap_or_default().into(),
         ]
     });
-    writeln!(output, "{}", Sheet::new("taps", &["tap", "watermark", "unchanged_for", "last_change"], taps).to_text())?;
+    writeln!(
+        output,
+        "{}",
+        Sheet::new("taps", &["tap", "watermark", "unchanged_for", "clock_offset", "last_change"], taps).to_text()
+    )?;
     for tap in &status.taps {
         if let Some(description) = describe_source_quality(&tap.source_quality) {
             writeln!(output, "Input of tap {:?} so far: {description}", tap.name)?;

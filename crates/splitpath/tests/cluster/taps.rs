@@ -63,3 +63,15 @@ fn reports_wait_for_an_added_tap() {
     assert_eq!(cluster.wait_for_truth(&trace), [1]);
     wait_for_report_text(&cluster, &format!("tap {new_tap} was added from 2027-01-04T00:00:00Z"));
 }
+
+#[test]
+fn status_warns_of_a_clock_offset() {
+    let trace = TestTrace::generate("--taps 2 --rate 50 --duration 2m --split-share 0.5 --clock-skew 12s");
+    let cluster = TestCluster::start(2, &trace.taps, &trace.get_rules_path());
+    trace.taps.iter().for_each(|tap| cluster.start_tap(&trace, tap, "").wait_for_success());
+    cluster.wait_for_truth(&trace);
+    let status = cluster.fetch_status();
+    let [first_ms, second_ms] = [0, 1].map(|index| status["taps"][index]["clock_offset_ms"].as_i64().unwrap());
+    assert!(first_ms.abs_diff(second_ms).abs_diff(12_000) < 100, "{status}");
+    assert!(status["alarms"].to_string().contains("the clock of tap"), "{status}");
+}
