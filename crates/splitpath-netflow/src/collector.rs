@@ -94,12 +94,12 @@ impl Collector {
     /// Stops waiting for templates that are overdue at `now_ms`; `u64::MAX` ends all waiting. Returns the time before
     /// which all received messages are now completely decoded.
     pub fn expire_pending_sets(&mut self, now_ms: u64, output: &mut dyn Output) -> u64 {
-        let received_until_ms = now_ms.saturating_sub(self.settings.template_timeout_ms);
+        let timeout_ms = self.settings.template_timeout_ms;
         let waiting = self.sessions.iter().filter(|(_, session)| session.pending_bytes > 0);
         let keys: Vec<SessionKey> = waiting.map(|(key, _)| *key).collect();
         keys.into_iter().fold(now_ms, |decoded_until_ms, key| {
             let (session, mut converter) = self.open_session(key, output);
-            session.expire_sets(received_until_ms, &mut converter);
+            session.expire_sets(now_ms, timeout_ms, &mut converter);
             decoded_until_ms.min(session.get_oldest_pending_ms().unwrap_or(u64::MAX))
         })
     }
@@ -119,7 +119,7 @@ impl Collector {
     fn remove_sessions(&mut self, is_removed: impl Fn(&SessionKey) -> bool, output: &mut dyn Output) {
         for key in self.sessions.keys().copied().filter(is_removed).collect::<Vec<_>>() {
             let (session, mut converter) = self.open_session(key, output);
-            session.expire_sets(u64::MAX, &mut converter);
+            session.expire_sets(u64::MAX, 0, &mut converter);
             self.sessions.remove(&key);
         }
     }
@@ -129,7 +129,7 @@ impl Collector {
             && let Some((&key, _)) = self.sessions.iter().max_by_key(|(_, session)| session.pending_bytes)
         {
             let (session, mut converter) = self.open_session(key, output);
-            session.expire_sets(session.get_oldest_pending_ms().unwrap_or(u64::MAX), &mut converter);
+            session.expire_sets(session.get_oldest_pending_ms().unwrap_or(u64::MAX), 0, &mut converter);
         }
     }
 

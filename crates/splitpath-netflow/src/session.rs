@@ -1,5 +1,6 @@
 //! The messages of one observation domain over one transport session.
 
+use crate::element::Target;
 use crate::flow::FlowConverter;
 use crate::message::{ExportTime, FIRST_DATA_SET_ID, IPFIX_VERSION, Message, is_padding};
 use crate::metadata::{Metadata, Sampling};
@@ -12,6 +13,8 @@ use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
 
 const MAX_TEMPLATE_COUNT: usize = 256;
+/// The wait for sampling options that no record refers to. Some exporters send their template and never a record.
+const OPTIONS_TIMEOUT_MS: u64 = 10_000;
 
 /// Data that waits for its template or its sampling interval.
 #[derive(Serialize, Deserialize)]
@@ -200,10 +203,20 @@ impl Session {
         self.pending_sets.front().map(|set| set.received_ms)
     }
 
-    /// Stops waiting for the sets that were received up to `received_until_ms`.
-    pub fn expire_sets(&mut self, received_until_ms: u64, converter: &mut FlowConverter) {
+    /// Returns how long the oldest pending set may wait.
+    fn get_timeout_ms(&self, template_timeout_ms: u64) -> u64 {
+        match self.pending_sets.front().and_then(|set| self.templates.get(&set.template_id)) {
+            Some(template) if !template.has_target(Target::SamplerId) => template_timeout_ms.min(OPTIONS_TIMEOUT_MS),
+            _ => template_timeout_ms,
+        }
+    }
+
+    /// Stops waiting for the sets that are overdue at `now_ms`.
+    pub fn expire_sets(&mut self, now_ms: u64, template_timeout_ms: u64, converter: &mut FlowConverter) {
         self.retry_pending_sets(converter);
-        while let Some(set) = self.pending_sets.pop_front_if(|set| set.received_ms <= received_until_ms) {
+        while let Some(received_until_ms) = now_ms.checked_sub(self.get_timeout_ms(template_timeout_ms))
+            && let Some(set) = self.pending_sets.pop_front_if(|set| set.received_ms <= received_until_ms)
+        {
             self.pending_bytes -= set.get_memory_bytes();
             if self.templates.contains_key(&set.template_id) {
                 self.has_new_definitions |= !std::mem::replace(&mut self.has_sampling_timed_out, true);

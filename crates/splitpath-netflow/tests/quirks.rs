@@ -276,6 +276,15 @@ fn record_waits_for_its_sampler_and_is_never_exact_without_it() {
 }
 
 #[test]
+fn sampling_template_without_a_record_delays_briefly_and_marks_estimates() {
+    let mut fixture = Fixture::new(9);
+    fixture.send_template(257, 1, &encode_integers(&[(1, 0), (34, 0)]));
+    assert!(fixture.decode_flow(&[(1, 7)], &[]).is_empty());
+    assert_eq!(fixture.advance_clock(10_000), NOW_MS + 10_000);
+    assert_eq!(list_bytes(&fixture.decode_flow(&[(1, 8)], &[])), [(7, true), (8, true)]);
+}
+
+#[test]
 fn lost_messages_are_counted_and_duplicates_are_dropped() {
     let endpoint = Endpoint { address: IpAddr::from([10, 0, 0, 1]).into(), port: 80 };
     let record = Record {

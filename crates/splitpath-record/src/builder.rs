@@ -19,6 +19,8 @@ type BlockKey = u64;
 pub struct BatchBuilder {
     watermark_ms: u64,
     cumulative_quality: SourceQuality,
+    /// Defects wait for a batch with a watermark or a record, which gives them an hour.
+    undated_quality: SourceQuality,
     cumulative_bytes: u128,
     record_count: usize,
     /// An upper bound of the text and the block overhead of the current batch.
@@ -36,6 +38,7 @@ impl BatchBuilder {
         Self {
             watermark_ms,
             cumulative_quality: SourceQuality::default(),
+            undated_quality: SourceQuality::default(),
             cumulative_bytes: 0,
             record_count: 0,
             variable_bytes: 0,
@@ -108,10 +111,12 @@ impl BatchBuilder {
         self.cumulative_bytes += blocks.iter().map(|block| block.counters.bytes).sum::<u128>();
         self.cumulative_quality += progress.quality;
         self.cumulative_quality.estimated_bytes += blocks.iter().map(|block| block.estimated_bytes).sum::<u128>();
+        self.undated_quality += progress.quality;
+        let has_time = self.watermark_ms > 0 || !blocks.is_empty();
         let header = BatchHeader {
             watermark_ms: self.watermark_ms,
             source_position: progress.position.clone(),
-            quality: progress.quality,
+            quality: if has_time { std::mem::take(&mut self.undated_quality) } else { SourceQuality::default() },
             cumulative_quality: self.cumulative_quality,
             cumulative_bytes: self.cumulative_bytes,
             blocks,

@@ -191,3 +191,13 @@ fn a_batch_of_long_evidence_is_full_before_it_exceeds_16_mib() {
     }
     assert!(builder.finish(&SourceProgress::default()).payload.len() < 16 << 20);
 }
+
+#[test]
+fn defects_wait_for_a_batch_that_has_a_time() {
+    let quality = splitpath_record::SourceQuality { sequence_gaps: 1, ..Default::default() };
+    let mut builder = BatchBuilder::new(0);
+    let gap_counts = [0, 0, 1000, 2000].map(|watermark_ms| {
+        builder.finish(&SourceProgress { watermark_ms, quality, ..Default::default() }).header.quality.sequence_gaps
+    });
+    assert_eq!(gap_counts, [0, 0, 3, 1]);
+}

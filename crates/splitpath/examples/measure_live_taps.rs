@@ -69,7 +69,10 @@ fn measure_inputs() -> Result<()> {
     fs::create_dir("watched").and_then(|()| fs::rename("trace/link01.csv", "watched/flows.csv"))?;
     measure_tap("watch-csv", "--watch watched --until 2020-01-01T00:00:00Z", &[], records.len())?;
     fs::write("flows.ipfix", encode_messages(10).concat())?;
-    measure_tap("file-ipfix", "flows.ipfix", &[], records.len())
+    measure_tap("file-ipfix", "flows.ipfix", &[], records.len())?;
+    let status = String::from_utf8(build_command("status --cluster cluster/client.toml")?.output()?.stdout)?;
+    status.lines().filter(|line| line.starts_with("Input of tap")).for_each(|line| println!("{line}"));
+    Ok(())
 }
 
 /// Runs a tap, and sends it `chunks`, which hold `record_count` records, at `RECORDS_PER_SECOND`.

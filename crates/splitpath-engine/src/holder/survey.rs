@@ -43,7 +43,8 @@ impl Holder {
             // A final watermark can be years after its batch's records, in an hour that nobody looks at.
             let batch = blocks[blocks.partition_point(|block| block.sequence < sequence)..].iter();
             let slices_ms = batch.take_while(|block| block.sequence == sequence).map(|block| block.info.slice_start_ms);
-            let slice_start_ms = align_down(watermark_ms, SLICE_MS).min(slices_ms.max().unwrap_or(u64::MAX));
+            let watermark_slice_ms = (watermark_ms > 0).then(|| align_down(watermark_ms, SLICE_MS));
+            let slice_start_ms = slices_ms.max().into_iter().chain(watermark_slice_ms).min().unwrap_or(0);
             let (sequences, quality) = (sequence..sequence + 1, Some(Box::new(quality)));
             survey.entry(slice_start_ms).or_default().merge(SliceExtent {
                 sequences,
