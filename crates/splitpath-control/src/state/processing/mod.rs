@@ -103,14 +103,10 @@ impl ProcessingState {
         self.correction.as_ref().filter(|correction| correction.dry_run.as_ref().is_some_and(|run| run.id == id))
     }
 
-    /// Removes the rule texts, steps, commits and checkpoint contents, which are large and of no use to clients.
+    /// Removes the rule texts and steps, which are large. Clients need commits and checkpoints to count copies.
     pub(crate) fn remove_work_details(&mut self) {
         self.rules.texts.clear();
-        for track in self.list_tracks_mut() {
-            track.steps.clear();
-            track.spans.clear();
-            track.checkpoints.values_mut().for_each(|checkpoint| *checkpoint = Arc::default());
-        }
+        self.list_tracks_mut().for_each(|track| track.steps.clear());
     }
 
     fn get_track_mut(&mut self, revision: Revision) -> Result<&mut Track, Rejection> {
