@@ -12,8 +12,10 @@ use splitpath_control::state::processing::{
     BlobPurpose, Revision, Span, SpanSum, Track, TrackChange, get_closed_until_ms, get_publishable_until_ms,
 };
 use splitpath_control::{ArchiveCommand, ClusterState};
+use splitpath_record::time::format_time;
 use splitpath_report::{BatchRange, HourContent};
 use std::ops::Range;
+use tokio::time::Instant;
 
 impl Coordinator {
     pub(super) async fn publish_track(&self, revision: Revision) {
@@ -41,8 +43,10 @@ impl Coordinator {
                 .await?;
             self.publish_hours(revision).await?;
         } else if let Some(span) = track.spans.front().filter(|span| span.totals.is_complete()) {
+            let started_at = Instant::now();
             let sum = self.sum_span(&state, track, span).await?;
             ensure!(self.services.change_track(revision, sum).await?, "the sum was rejected");
+            tracing::debug!(revision, until = format_time(span.time_ms.end), elapsed = ?started_at.elapsed(), "summed a span");
         }
         Ok(())
     }
@@ -76,15 +80,17 @@ impl Coordinator {
     }
 
     async fn publish_hours(&self, revision: Revision) -> Result<()> {
+        let started_at = Instant::now();
         let _publication_guard = self.publication_lock.lock().await;
         let state = self.services.control.get_state();
         let track = state.processing.find_track(revision).context("the revision has been replaced")?;
         let Some((hours_ms, reason)) = find_publication(&state, track) else { return Ok(()) };
         let hours = load_closed_hours(&self.services, &state, track, hours_ms.clone()).await?;
-        let request = PublicationRequest { hours, reason, published_until_ms: hours_ms.end };
+        let request = PublicationRequest { hours, reason: reason.clone(), published_until_ms: hours_ms.end };
         let publication = self.prepare_publication(&state, request).await?;
         let change = TrackChange::Publish { publication, unjoined_version: state.processing.unjoined.version };
         ensure!(self.services.change_track(revision, change).await?, "the publication was rejected");
+        tracing::info!(until = format_time(hours_ms.end), reason, elapsed = ?started_at.elapsed(), "published");
         Ok(())
     }
 

@@ -7,6 +7,7 @@ use splitpath_control::ClusterState;
 use splitpath_control::state::processing::{
     Boundary, InputCounters, Step, StreamRead, Track, get_closed_until_ms, get_rules_at,
 };
+use splitpath_record::time::HOUR_MS;
 use splitpath_record::{SequenceSet, StreamId};
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -19,6 +20,9 @@ const MAX_ENDED_SPAN_COUNT: usize = 2;
 const MAX_STEPS_PER_CHECKPOINT: usize = 256;
 /// The log is deleted from checkpoint to checkpoint, so a disk budget must hold several of those distances.
 const CHECKPOINTS_PER_DISK_BUDGET: u64 = 16;
+
+/// A checkpoint this long before an hour's end leaves little to repeat if an owner dies as the hour closes.
+const CHECKPOINT_LEAD_MS: u64 = 120_000;
 
 pub(super) struct StepBuilder<'a> {
     coordinator: &'a Coordinator,
@@ -102,19 +106,20 @@ impl<'a> StepBuilder<'a> {
     }
 
     /// Returns the input per owner that justifies a checkpoint.
-    fn get_checkpoint_bytes(&self, must_commit: bool) -> u64 {
+    fn get_checkpoint_bytes(&self, is_before_close: bool) -> u64 {
         let inventories = self.coordinator.inventories.borrow();
         let budget_bytes = inventories.get_smallest_capacity_bytes() / CHECKPOINTS_PER_DISK_BUDGET;
         let budget_bytes = if inventories.get_excess_bytes() > 0 { budget_bytes / 4 } else { budget_bytes };
-        // A checkpoint at an hour's close saves a commit, and spares corrections the previous hour.
-        let configured_bytes = self.coordinator.services.config.checkpoint_bytes / if must_commit { 2 } else { 1 };
+        let configured_bytes = self.coordinator.services.config.checkpoint_bytes / if is_before_close { 4 } else { 1 };
         configured_bytes.min(budget_bytes).max(1)
     }
 
     fn choose_boundary(&mut self, track: &Track, step: &StepContent, owner_count: u64, must_commit: bool) -> Boundary {
         let config = &self.coordinator.services.config;
         let unstored_bytes = step.byte_count + list_unstored_steps(track).map(|step| step.byte_count).sum::<u64>();
-        if unstored_bytes >= self.get_checkpoint_bytes(must_commit) * owner_count
+        let lead_start_ms = (step.end_ms + 1).next_multiple_of(HOUR_MS) - CHECKPOINT_LEAD_MS;
+        let is_before_close = (track.planned_until_ms + 1..=step.end_ms).contains(&lead_start_ms);
+        if unstored_bytes >= self.get_checkpoint_bytes(is_before_close) * owner_count
             || list_unstored_steps(track).count() + 1 >= MAX_STEPS_PER_CHECKPOINT
             || self.is_checkpoint_due()
         {

@@ -10,6 +10,7 @@ use splitpath_record::{PartitionSet, TapId};
 use splitpath_runtime::WorkClass;
 use splitpath_storage::StoredBlock;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 /// Bounds the size of a response when the records are highly compressed in the log.
 const MAX_CHUNK_RECORD_COUNT: u64 = 1 << 19;
@@ -18,6 +19,7 @@ const MAX_CHUNK_RECORD_COUNT: u64 = 1 << 19;
 pub(super) struct Chunk {
     end_sequence: u64,
     slices: Vec<(u64, ScatteredChunk)>,
+    is_requested: AtomicBool,
 }
 
 type Response = (Page<Vec<SliceInput>>, Vec<Bytes>);
@@ -40,11 +42,24 @@ impl Holder {
     pub(super) async fn serve_records(self: Arc<Self>, request: FetchRecords) -> Result<Response> {
         let work_class = self.services.get_work_class(request.revision);
         let chunk = self.cache.get_or_load(&request, self.load_chunk(&request.selection, work_class)).await?;
+        let sequences = request.selection.sequences.difference(&(0..chunk.end_sequence).into());
+        if !sequences.is_empty() && !chunk.is_requested.swap(true, Ordering::Relaxed) {
+            let selection = BlockSelection { sequences, ..request.selection.clone() };
+            tokio::spawn(
+                self.clone()
+                    .read_ahead(FetchRecords { selection, partitions: PartitionSet::default(), ..request }, work_class),
+            );
+        }
         Ok(self
             .services
             .environment
             .run_blocking(work_class, move || chunk.extract_partitions(&request.partitions))
             .await)
+    }
+
+    /// Hashes the next chunk while the owners receive the current one. An owner's own request reports any error.
+    async fn read_ahead(self: Arc<Self>, request: FetchRecords, work_class: WorkClass) {
+        drop(self.cache.get_or_load(&request, self.load_chunk(&request.selection, work_class)).await);
     }
 
     /// Returns the blocks of the first chunk of `selection`, each with the start of its slice.
@@ -69,7 +84,7 @@ impl Holder {
         let slices = self.services.environment.run_blocking(work_class, move || scatter_blocks(hash_seed, tap, blocks));
         let slices = slices.await?;
         let memory_bytes = slices.iter().map(|slice| size_of_val(slice) + slice.1.memory_bytes()).sum();
-        Ok((Chunk { end_sequence, slices }, memory_bytes))
+        Ok((Chunk { end_sequence, slices, is_requested: AtomicBool::new(false) }, memory_bytes))
     }
 }
 

@@ -7,8 +7,10 @@ use bytes::Bytes;
 use futures::future::join_all;
 use splitpath_control::state::processing::{BlockSelection, Revision, Step, Track};
 use splitpath_record::PartitionSet;
+use splitpath_record::time::format_time;
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 /// The inputs of a joiner, by the start of their slice.
@@ -70,6 +72,7 @@ async fn fetch_input(
     partitions: PartitionSet,
     is_replay: bool,
 ) -> Result<StepInput> {
+    let started_at = Instant::now();
     let streams = step.reads.iter().map(|read| {
         services.fetch_pages(read.stream, read.sequences.clone(), read.holder, |sequences| {
             let selection = BlockSelection { stream: read.stream, sequences, time_ms: step.time_ms.clone() };
@@ -83,5 +86,6 @@ async fn fetch_input(
             input.entry(slice.slice_start_ms).or_default().push(body.split_to(slice.length));
         }
     }
+    tracing::debug!(revision, until = format_time(step.time_ms.end), is_replay, elapsed = ?started_at.elapsed(), "fetched a step");
     Ok(input)
 }

@@ -14,6 +14,7 @@ use splitpath_control::ClusterState;
 use splitpath_control::state::processing::{Boundary, Output, OutputKind, Revision, Step};
 use splitpath_join::SlicePolicy;
 use splitpath_record::Digest;
+use splitpath_record::time::format_time;
 use splitpath_runtime::WorkClass;
 use std::sync::Arc;
 use task::Task;
@@ -135,6 +136,8 @@ impl Worker {
         let work_class = self.services.get_work_class(self.revision);
         let started_at = Instant::now();
         let (joiner, totals) = self.services.environment.run_blocking(work_class, process).await?;
+        let (until, memory_bytes) = (format_time(end_ms), joiner.memory_bytes());
+        tracing::debug!(revision = self.revision, until, memory_bytes, elapsed = ?started_at.elapsed(), "joined a step");
         if work_class == WorkClass::Compute {
             *self.services.busy_time.lock() += started_at.elapsed();
             self.services.clock_samples.lock().clone_from(joiner.clock_samples());

@@ -1,9 +1,9 @@
 //! An operator who keeps activating wrong rules and reclassifying with the right ones, while faults occur.
 
-use crate::config::write_text;
-use crate::local::Layout;
 use super::processes::run_operator_command;
 use super::workload::RULES_FILE_NAME;
+use crate::config::write_text;
+use crate::local::Layout;
 use anyhow::Result;
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
