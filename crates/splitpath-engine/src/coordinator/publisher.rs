@@ -9,13 +9,16 @@ use anyhow::{Context, Result, ensure};
 use futures::future::try_join;
 use splitpath_archive::PublicationRequest;
 use splitpath_control::state::processing::{
-    BlobPurpose, Revision, Span, SpanSum, Track, TrackChange, get_closed_until_ms, get_publishable_until_ms,
+    BlobPurpose, Cause, Revision, Span, SpanSum, Track, TrackChange, get_closed_until_ms, get_publishable_until_ms,
 };
 use splitpath_control::{ArchiveCommand, ClusterState};
-use splitpath_record::time::format_time;
+use splitpath_record::time::{HOUR_MS, format_time};
 use splitpath_report::{BatchRange, HourContent};
 use std::ops::Range;
 use tokio::time::Instant;
+
+const INCOMPLETE_NOTE: &str =
+    "Late records in the covered batches may be missing from this version, and await a correction.";
 
 impl Coordinator {
     pub(super) async fn publish_track(&self, revision: Revision) {
@@ -123,7 +126,16 @@ fn find_publication(state: &ClusterState, track: &Track) -> Option<(Range<u64>, 
     is_ready.then(|| (republication.get_hours_ms(state), republication.format_reason()))
 }
 
-pub(super) fn describe_hour(state: &ClusterState, mut hour: HourContent) -> HourContent {
+/// Whether `track` may have skipped late records of the hour at `hour_start_ms`.
+pub(super) fn has_skipped_records(track: &Track, hour_start_ms: u64) -> bool {
+    let times_ms = track.stale_times_ms.get(&Cause::LateRecords);
+    times_ms.is_some_and(|times_ms| *times_ms.start() < hour_start_ms + HOUR_MS && hour_start_ms <= *times_ms.end())
+}
+
+/// Adds the tap names and notes. `is_incomplete`: `hour.batches` may have records of the hour that it does not count.
+pub(super) fn describe_hour(state: &ClusterState, is_incomplete: bool, mut hour: HourContent) -> HourContent {
+    hour.notes.retain(|note| note != INCOMPLETE_NOTE);
+    hour.notes.extend(is_incomplete.then(|| INCOMPLETE_NOTE.to_owned()));
     for note in state.streams.taps.values().flat_map(|tap| tap.list_hour_notes(hour.hour_start_ms)) {
         push_unique(&mut hour.notes, &note);
     }
@@ -146,5 +158,9 @@ pub(crate) async fn load_closed_hours(
         hours.0.extend(sums.0.into_iter().filter(|(hour_start_ms, _)| hours_ms.contains(hour_start_ms)));
     }
     hours.merge_hours(&HourSums::load_blob(services, state.processing.unjoined.sums.as_ref()).await?, hours_ms);
-    Ok(hours.0.into_values().map(|hour| describe_hour(state, hour)).collect())
+    let is_incomplete = |hour_start_ms| {
+        has_skipped_records(track, hour_start_ms)
+            || state.processing.unjoined.pending.iter().any(|pending| pending.time_ms.end > hour_start_ms)
+    };
+    Ok(hours.0.into_values().map(|hour| describe_hour(state, is_incomplete(hour.hour_start_ms), hour)).collect())
 }

@@ -1,7 +1,7 @@
 //! Adds records that arrived below the retention floor to their hours, without joining them.
 
 use super::Coordinator;
-use super::publisher::describe_hour;
+use super::publisher::{describe_hour, has_skipped_records};
 use super::sums::HourSums;
 use super::throttle::Throttle;
 use crate::protocol::CountUnjoined;
@@ -67,11 +67,23 @@ impl Coordinator {
             published.0.insert(hour_start_ms, content.unwrap_or_else(|| HourContent::new(hour_start_ms)));
         }
         published.merge_hours(&added, 0..published_until_ms);
-        let hours = published.0.into_values().map(|hour| describe_hour(&state, hour)).collect();
+        let recomputable_ms = get_recomputable_from_ms(&state)..u64::MAX;
+        let is_incomplete = |hour_start_ms| {
+            state.processing.unjoined.pending != unjoined.pending
+                || state.processing.list_tracks().any(|track| {
+                    has_skipped_records(track, hour_start_ms)
+                        || (track.republication.is_some() && recomputable_ms.contains(&hour_start_ms))
+                })
+        };
+        let hours = published
+            .0
+            .into_values()
+            .map(|hour| describe_hour(&state, is_incomplete(hour.hour_start_ms), hour))
+            .collect();
         let request = PublicationRequest { hours, reason: REASON.to_owned(), published_until_ms };
         let publication = self.prepare_publication(&state, request).await?;
 
-        let (mut sums, recomputable_ms) = (HourSums::default(), get_recomputable_from_ms(&state)..u64::MAX);
+        let mut sums = HourSums::default();
         sums.merge_hours(&HourSums::load_blob(services, unjoined.sums.as_ref()).await?, recomputable_ms.clone());
         sums.merge_hours(&added, recomputable_ms);
         let sums = sums.store_blob(services, unjoined.get_blob_purpose()).await?;
