@@ -12,6 +12,9 @@ use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use xxhash_rust::xxh3::xxh3_64;
 
+/// The first pass over a file of this size takes long enough to announce it.
+const SLOW_SCAN_BYTES: u64 = 1 << 30;
+
 /// How a `FileSource` reads times and where its watermark ends.
 #[derive(Clone, Debug, Default)]
 pub struct FileOptions {
@@ -31,10 +34,14 @@ struct ScannedFile {
 
 impl ScannedFile {
     fn scan(path: &Path, options: &FileOptions) -> Result<Self> {
+        let stored_length = path.metadata()?.len();
+        if stored_length >= SLOW_SCAN_BYTES {
+            tracing::info!("reading the start times of {} ({} MiB)", path.display(), stored_length >> 20);
+        }
         Ok(Self {
             path: path.to_owned(),
             path_hash: xxh3_64(path.canonicalize()?.as_os_str().as_encoded_bytes()),
-            stored_length: path.metadata()?.len(),
+            stored_length,
             start_index: RecordFile::new(Input::open(path, false)?, &options.decode)?.scan_start_times(),
             saved: None,
         })

@@ -3,6 +3,7 @@
 mod crashes;
 mod errors;
 mod fault_harness;
+mod input_files;
 mod late_records;
 mod live_taps;
 mod membership;
