@@ -42,7 +42,7 @@ impl ScannedFile {
             path: path.to_owned(),
             path_hash: xxh3_64(path.canonicalize()?.as_os_str().as_encoded_bytes()),
             stored_length,
-            start_index: RecordFile::new(Input::open(path, false)?, &options.decode)?.scan_start_times(),
+            start_index: RecordFile::new(Input::open(path, false)?, &options.decode)?.scan_start_times()?,
             saved: None,
         })
     }
@@ -120,6 +120,10 @@ impl OpenFile {
         {}
         records.take_defects();
         ensure!(record_count == saved_count, "{saved_count} records are saved, but that part now has {record_count}");
+        ensure!(
+            records.input.is_blank_since(saved_length),
+            "record {saved_count} was saved as the end of the file, and has been extended since; restore it"
+        );
         Ok(Self { records, record_count, min_start_ms })
     }
 }

@@ -141,6 +141,12 @@ impl Input {
         Ok(())
     }
 
+    /// Returns whether only whitespace was consumed after `offset`, which lies in or after the last consumed unit.
+    pub fn is_blank_since(&self, offset: u64) -> bool {
+        let consumed = self.buffer.get(offset.saturating_sub(self.buffer_offset) as usize..self.window_start);
+        consumed.unwrap_or_default().trim_ascii().is_empty()
+    }
+
     /// Identifies the consumed bytes. The input must have been opened with `needs_digest`.
     pub fn compute_prefix(&self) -> Prefix {
         let mut hasher = self.hasher.clone().expect("the input was opened with needs_digest");

@@ -35,7 +35,9 @@ impl RecordFile {
 
     /// Reads the start times of the whole file. If one is unreadable it could become any time when the file is
     /// repaired, so the index then promises nothing. The error is reported when `read_unit` reaches it.
-    pub fn scan_start_times(mut self) -> StartIndex {
+    ///
+    /// Fails if the file cannot be decompressed: its checksum comes last, and the damage before it may look valid.
+    pub fn scan_start_times(mut self) -> Result<StartIndex> {
         let mut index = StartIndexBuilder::default();
         loop {
             let mut min_start_ms = u64::MAX;
@@ -43,10 +45,14 @@ impl RecordFile {
                 .consume_unit(|decoder, input| decoder.scan_unit(input.window(), input.is_at_end(), &mut min_start_ms))
             {
                 Ok(true) => index.add_unit(self.input.consumed_length(), min_start_ms),
-                Ok(false) => return index.finish(),
+                Ok(false) => return Ok(index.finish()),
+                Err(error) if error.is::<std::io::Error>() => {
+                    return Err(error.context("the file is truncated, damaged or unreadable"));
+                }
                 Err(_) => {
+                    self.input.skip_to(u64::MAX)?;
                     index.add_unit(u64::MAX, 0);
-                    return index.finish();
+                    return Ok(index.finish());
                 }
             }
         }

@@ -230,6 +230,25 @@ fn a_file_whose_saved_part_changed_is_refused() {
 }
 
 #[test]
+fn a_saved_last_row_may_get_its_line_terminator_but_no_more_digits() {
+    let (mut fixture, text) = (Fixture::new(5), format_file(0..2));
+    fixture.run_command(&[fixture.write_file("a.csv", text.trim_end())]);
+    fixture
+        .assert_command_fails(&[fixture.write_file("a.csv", format!("{}0\n", text.trim_end()))], "has been extended");
+    fixture.run_command(&[fixture.write_file("a.csv", format_file(0..3))]);
+    fixture.assert_saved_once_on_time(0..3);
+}
+
+#[test]
+fn nothing_is_sent_from_an_archive_with_a_wrong_checksum() {
+    let (mut fixture, mut content) = (Fixture::new(5), compress_gzip(format_file(0..5000).as_bytes()));
+    let checksum_offset = content.len() - 8;
+    content[checksum_offset] ^= 1;
+    fixture.assert_command_fails(&[fixture.write_file("a.csv.gz", content)], "damaged");
+    assert!(fixture.saved_ids.is_empty());
+}
+
+#[test]
 fn unusable_paths_and_oversized_rows_are_refused() {
     let mut fixture = Fixture::new(5);
     let path = fixture.write_file("a.csv", HEADER.to_owned() + &"x".repeat(2 << 20));
