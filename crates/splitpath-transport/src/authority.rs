@@ -10,6 +10,8 @@ use std::time::{Duration, SystemTime};
 
 pub const DEFAULT_VALID_DAYS: u16 = 1826;
 const AUTHORITY_VALID_DAYS: u16 = 10_958;
+/// Every pair of nodes makes a handshake, and `ring` is an order of magnitude slower with P-384, the default.
+const KEY_ALGORITHM: &rcgen::SignatureAlgorithm = &rcgen::PKCS_ECDSA_P256_SHA256;
 
 pub struct Authority {
     certificate_pem: String,
@@ -18,7 +20,7 @@ pub struct Authority {
 
 impl Authority {
     pub fn generate() -> Result<Self> {
-        let key = KeyPair::generate()?;
+        let key = KeyPair::generate_for(KEY_ALGORITHM)?;
         let mut parameters = create_parameters("splitpath cluster authority", Vec::new(), AUTHORITY_VALID_DAYS)?;
         parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign];
@@ -52,7 +54,7 @@ impl Authority {
         parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         parameters.extended_key_usages = usages;
         parameters.use_authority_key_identifier_extension = true;
-        let key = KeyPair::generate()?;
+        let key = KeyPair::generate_for(KEY_ALGORITHM)?;
         Ok(parameters.signed_by(&key, &self.issuer)?.pem() + &self.certificate_pem + &key.serialize_pem())
     }
 }
