@@ -23,6 +23,8 @@ pub struct Archive {
     pub(crate) store: Arc<Store>,
     pub(crate) catalog: Arc<RwLock<Catalog>>,
     pub(crate) query_permits: Arc<Semaphore>,
+    /// Set while the background repair keeps failing.
+    pub(crate) repair_alarm: Arc<RwLock<Option<String>>>,
     /// Held while the catalog is being extended.
     catch_up_lock: Arc<tokio::sync::Mutex<()>>,
 }
@@ -38,8 +40,15 @@ impl Archive {
         let disk = environment.disk.clone();
         let store = Arc::new(environment.run_blocking(WorkClass::Io, || Store::open(disk, directory)).await?);
         let query_permits = Arc::new(Semaphore::new(MAX_CONCURRENT_QUERY_COUNT));
-        let archive =
-            Self { environment, control, store, query_permits, catalog: Arc::default(), catch_up_lock: Arc::default() };
+        let archive = Self {
+            environment,
+            control,
+            store,
+            query_permits,
+            catalog: Arc::default(),
+            repair_alarm: Arc::default(),
+            catch_up_lock: Arc::default(),
+        };
         register_handlers(&archive, router);
         tokio::spawn(archive.clone().run_repair());
         Ok(archive)

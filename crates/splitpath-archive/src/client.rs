@@ -6,11 +6,12 @@ use anyhow::Result;
 use splitpath_control::ControlClient;
 use splitpath_report::{HourReport, decode_versioned};
 
-use crate::protocol::{CatchUp, RunQuery};
+use crate::protocol::{CatchUp, GetRepairAlarm, RunQuery};
 use crate::{ArchiveQuery, HourQuery};
 
 /// Per node. It is short, so that a paused or cut-off node is skipped quickly.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(1);
+const ALARM_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Runs `query` on any node.
 pub async fn fetch_result<Q: ArchiveQuery>(client: &ControlClient, query: Q) -> Result<Q::Output> {
@@ -22,6 +23,11 @@ pub async fn fetch_result<Q: ArchiveQuery>(client: &ControlClient, query: Q) -> 
     let (validity, body) = client.call_any_with_body(&RunQuery(query), Q::TIMEOUT).await?;
     validity?;
     Ok(decode_versioned(&body)?)
+}
+
+/// Returns one node's repair alarm. Every node verifies the whole archive, so a lost publication raises it on all.
+pub async fn fetch_repair_alarm(client: &ControlClient) -> Result<Option<String>> {
+    Ok(client.call_any(&GetRepairAlarm, ALARM_TIMEOUT).await?)
 }
 
 /// Fetches all pages of `query` from any node.

@@ -21,7 +21,7 @@ mod store;
 mod transfer;
 
 pub use archive::Archive;
-pub use client::{fetch_reports, fetch_result};
+pub use client::{fetch_repair_alarm, fetch_reports, fetch_result};
 pub use copies::is_archive_replicated;
 pub use history::{DiffQuery, Verification, VerifyArchive, VersionListQuery};
 pub use hours::{HourQuery, ReportPage, VersionSelection};

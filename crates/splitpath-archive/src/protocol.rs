@@ -38,6 +38,10 @@ pub struct CopyPublication {
 #[derive(Serialize, Deserialize)]
 pub struct CatchUp;
 
+/// Returns why the node's background repair keeps failing, if it does.
+#[derive(Serialize, Deserialize)]
+pub struct GetRepairAlarm;
+
 /// Returns the encoded output of a valid query in the response body.
 #[derive(Serialize, Deserialize)]
 pub struct RunQuery<Q>(pub Q);
@@ -65,6 +69,7 @@ define_rpc!(ReadRange => (), 401, Node);
 define_rpc!(CopyPublication => NodeId, 402, Node);
 define_rpc!(CheckCopies => (), 403, Admin);
 define_rpc!(CatchUp => (), 405, Read);
+define_rpc!(GetRepairAlarm => Option<String>, 406, Read);
 define_rpc!(VerifyArchive => Verification, 404, Admin);
 
 pub fn register_handlers(archive: &Archive, router: &Router) {
@@ -85,6 +90,7 @@ pub fn register_handlers(archive: &Archive, router: &Router) {
     register_method(archive, router, |archive, CheckCopies| async move { archive.check_copies().await });
     register_method(archive, router, |archive, CatchUp| async move { archive.synchronize_catalog().await.map(drop) });
     register_method(archive, router, |archive, VerifyArchive| async move { archive.verify_chain().await });
+    register_method(archive, router, |archive, GetRepairAlarm| async move { Ok(archive.repair_alarm.read().clone()) });
     register_query::<HourQuery>(archive, router);
     register_query::<VersionListQuery>(archive, router);
     register_query::<DiffQuery>(archive, router);

@@ -13,6 +13,8 @@ use crate::Archive;
 
 const SCRUB_PERIOD: Duration = Duration::from_hours(24);
 const RETRY_DELAY: Duration = Duration::from_secs(2);
+/// Fewer consecutive failures are normal while peers restart.
+const ALARM_FAILURE_COUNT: u64 = 3;
 
 /// The progress of one pass over the chain.
 #[derive(Default)]
@@ -26,15 +28,26 @@ impl Archive {
     /// Copies each new publication, and verifies all local files at start and once per [`SCRUB_PERIOD`].
     pub(crate) async fn run_repair(self) {
         let mut states = self.control.subscribe();
+        let mut failure_count = 0;
         loop {
             let mut pass = ScrubPass::default();
             let next_pass_time = Instant::now() + SCRUB_PERIOD;
             while Instant::now() < next_pass_time {
                 let head = self.control.get_state().archive.head;
                 let deadline = match self.repair_chain(head, &mut pass).await {
-                    Ok(()) => next_pass_time,
+                    Ok(()) => {
+                        failure_count = 0;
+                        *self.repair_alarm.write() = None;
+                        next_pass_time
+                    }
                     Err(error) => {
-                        tracing::warn!("archive repair will be retried: {error:#}");
+                        failure_count += 1;
+                        if failure_count >= ALARM_FAILURE_COUNT {
+                            let alarm = format!("the report archive cannot be repaired: {error:#}");
+                            if self.repair_alarm.write().replace(alarm.clone()).is_none() {
+                                tracing::warn!("{alarm}");
+                            }
+                        }
                         Instant::now() + RETRY_DELAY
                     }
                 };

@@ -105,6 +105,6 @@ pub async fn fetch_cluster_status(client: &ControlClient) -> Result<ClusterStatu
             .collect(),
         is_caught_up: engine.is_caught_up,
         waiting_for: engine.waiting_for,
-        alarms: engine.alarms,
+        alarms: engine.alarms.into_iter().chain(splitpath_archive::fetch_repair_alarm(client).await?).collect(),
     })
 }

@@ -87,9 +87,9 @@ impl TestNode {
     }
 }
 
-pub async fn wait_until(condition: impl Fn() -> bool) {
+pub async fn wait_until(condition: impl AsyncFn() -> bool) {
     let poll_condition = async {
-        while !condition() {
+        while !condition().await {
             tokio::time::sleep(Duration::from_millis(20)).await;
         }
     };

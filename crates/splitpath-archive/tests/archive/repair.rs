@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 use std::time::Duration;
 
-use splitpath_archive::{HourQuery, VerifyArchive};
+use splitpath_archive::{HourQuery, VerifyArchive, fetch_repair_alarm};
 use splitpath_record::time::HOUR_MS;
 use splitpath_report::testing::{START_MS, create_hour};
 
@@ -36,12 +36,18 @@ async fn reads_restore_damaged_files_from_the_only_intact_copy() {
 }
 
 #[tokio::test]
-async fn read_fails_if_no_copy_is_intact() {
+async fn read_fails_and_repair_raises_an_alarm_if_no_copy_is_intact() {
     let nodes = start_cluster(2).await;
     nodes[0].publish_hours(vec![create_hour(START_MS, 1)]).await;
     nodes.iter().for_each(|node| corrupt_labels(&node.list_files()[0]));
     let error = nodes[0].archive.query_hours(HourQuery::default()).await.unwrap_err();
     assert_eq!(error.to_string(), "no reachable node has an intact copy of publication 0");
+
+    let new_node = nodes[0].add_peer().await;
+    let has_alarm = async || {
+        fetch_repair_alarm(&new_node.client).await.unwrap().is_some_and(|alarm| alarm.contains("publication 0"))
+    };
+    wait_until(has_alarm).await;
 }
 
 #[tokio::test]
@@ -51,7 +57,7 @@ async fn node_with_an_empty_disk_copies_the_whole_chain() {
         nodes[0].publish_hours(vec![create_hour(START_MS + index * HOUR_MS, 1)]).await;
     }
     let new_node = nodes[0].add_peer().await;
-    wait_until(|| new_node.list_files().len() == 3).await;
+    wait_until(async || new_node.list_files().len() == 3).await;
     assert_eq!(new_node.query_reports(HourQuery::default()).await, nodes[0].query_reports(HourQuery::default()).await);
 }
 

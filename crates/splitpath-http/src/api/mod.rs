@@ -10,12 +10,16 @@ use std::sync::Arc;
 
 use axum::routing::get;
 use axum::{Json, Router, middleware};
+use tower::limit::GlobalConcurrencyLimitLayer;
 use utoipa::OpenApi;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use crate::HttpState;
 use crate::error::ApiError;
+
+/// Bounds memory: rendering the largest traffic report takes several hundred megabytes.
+const MAX_CONCURRENT_TRAFFIC_REQUESTS: usize = 2;
 
 #[derive(OpenApi)]
 #[openapi(
@@ -30,12 +34,13 @@ struct ApiDescription;
 
 pub fn build_routes() -> Router<HttpState> {
     let (router, description) = OpenApiRouter::with_openapi(ApiDescription::openapi())
+        .routes(routes!(ranges::get_traffic))
+        .route_layer(GlobalConcurrencyLimitLayer::new(MAX_CONCURRENT_TRAFFIC_REQUESTS))
         .routes(routes!(hours::list_hours))
         .routes(routes!(hours::get_hour))
         .routes(routes!(hours::list_hour_versions))
         .routes(routes!(hours::diff_versions))
         .routes(routes!(hours::list_versions))
-        .routes(routes!(ranges::get_traffic))
         .routes(routes!(ranges::get_statement))
         .routes(routes!(cluster::get_links, cluster::put_links))
         .routes(routes!(cluster::get_status))
