@@ -25,5 +25,5 @@ pub use client::{fetch_repair_alarm, fetch_reports, fetch_result};
 pub use copies::is_archive_replicated;
 pub use history::{DiffQuery, Verification, VerifyArchive, VersionListQuery};
 pub use hours::{HourQuery, ReportPage, VersionSelection};
-pub use publish::PublicationRequest;
+pub use publish::PublicationDraft;
 pub use query::ArchiveQuery;

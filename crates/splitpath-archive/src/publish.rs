@@ -28,46 +28,76 @@ const RETRY_DELAY: Duration = Duration::from_millis(250);
 const BASE_COPY_TIMEOUT: Duration = Duration::from_secs(5);
 const MIN_COPY_BYTES_PER_MS: u64 = 2_000;
 
-/// Hours to publish together.
-#[derive(Clone, Debug, Default)]
-pub struct PublicationRequest {
-    /// Closed hours, each at most once. An hour that has never had records may be left out.
-    pub hours: Vec<HourContent>,
-    pub reason: String,
-    /// Every hour that ends at or before this time is closed. A value below the committed one has no effect.
-    pub published_until_ms: u64,
+/// The encoded versions of a publication that is being prepared.
+pub struct PublicationDraft<'a> {
+    archive: &'a Archive,
+    expected: ArchiveState,
+    reason: String,
+    published_until_ms: u64,
+    hours_ms: BTreeSet<u64>,
+    versions: Vec<ReportVersion>,
 }
 
-impl Archive {
-    /// Checks the hours against their tap counters, gives each changed hour its next version, and syncs the versions
-    /// to three nodes, or to two while only two are up.
+impl PublicationDraft<'_> {
+    /// Checks closed `hours` against their tap counters, and gives each changed one its next version.
     ///
-    /// Nothing is published until the returned command is committed. It is rejected if another publication was
-    /// committed in between. A failed check is returned as a [`CheckError`](splitpath_report::CheckError).
-    pub async fn prepare_publication(&self, request: PublicationRequest) -> Result<ArchiveCommand> {
-        let PublicationRequest { hours, reason, published_until_ms } = request;
-        let expected = self.control.get_state().archive.clone();
-        let published_until_ms = expected.published_until_ms.max(align_down(published_until_ms, HOUR_MS));
-        let mut next = ArchiveState { published_until_ms, ..expected.clone() };
-        check_hours(&hours, published_until_ms)?;
-        self.extend_catalog(expected.head).await?;
+    /// Each hour may be added once, and one that has never had records may be left out. A failed check is returned as
+    /// a [`CheckError`](splitpath_report::CheckError).
+    pub async fn add_hours(&mut self, hours: Vec<HourContent>) -> Result<()> {
+        check_hours(&hours, self.published_until_ms, &mut self.hours_ms)?;
         let pair_with_previous = |content: HourContent| {
-            let previous = self.find_latest_version(&expected, content.hour_start_ms);
+            let previous = self.archive.find_latest_version(&self.expected, content.hour_start_ms);
             (content, previous)
         };
         let hours: Vec<_> = hours.into_iter().map(pair_with_previous).collect();
-        let (head, wall_time_ms) = (expected.head, self.environment.host.get_wall_time_ms());
-        let encode_file = move || {
-            let versions = build_versions(hours, &reason, wall_time_ms)?;
-            anyhow::Ok((!versions.is_empty()).then(|| encode_publication(head, versions)))
-        };
-        if let Some((id, content)) = self.environment.run_blocking(WorkClass::Io, encode_file).await? {
+        let (environment, reason) = (&self.archive.environment, self.reason.clone());
+        let wall_time_ms = environment.host.get_wall_time_ms();
+        self.versions.extend(
+            environment.run_blocking(WorkClass::Io, move || build_versions(hours, &reason, wall_time_ms)).await?,
+        );
+        Ok(())
+    }
+
+    /// Syncs the versions to three nodes, or to two while only two are up.
+    ///
+    /// Nothing is published until the returned command is committed. It is rejected if another publication was
+    /// committed in between.
+    pub async fn finish(self) -> Result<ArchiveCommand> {
+        let Self { archive, expected, published_until_ms, versions, .. } = self;
+        let mut next = ArchiveState { published_until_ms, ..expected.clone() };
+        if !versions.is_empty() {
+            let encode_file = move || encode_publication(expected.head, versions);
+            let (id, content) = archive.environment.run_blocking(WorkClass::Io, encode_file).await;
             let copy_timeout = BASE_COPY_TIMEOUT + Duration::from_millis(content.len() as u64 / MIN_COPY_BYTES_PER_MS);
-            self.access_store(move |store| store.write_publication(id, &content)).await?;
-            next.holders = self.replicate_publication(id, copy_timeout).await?;
+            archive.access_store(move |store| store.write_publication(id, &content)).await?;
+            next.holders = archive.replicate_publication(id, copy_timeout).await?;
             next.head = Some(id);
         }
         Ok(ArchiveCommand { expected, next })
+    }
+}
+
+impl Archive {
+    /// Begins the publication that follows the newest one of `state`.
+    ///
+    /// Every hour that ends at or before `published_until_ms` is closed. A value below the committed one has no effect.
+    pub async fn begin_publication(
+        &self,
+        state: &ClusterState,
+        reason: &str,
+        published_until_ms: u64,
+    ) -> Result<PublicationDraft<'_>> {
+        let expected = state.archive.clone();
+        let published_until_ms = expected.published_until_ms.max(align_down(published_until_ms, HOUR_MS));
+        self.extend_catalog(expected.head).await?;
+        Ok(PublicationDraft {
+            archive: self,
+            expected,
+            reason: reason.to_owned(),
+            published_until_ms,
+            hours_ms: BTreeSet::new(),
+            versions: Vec::new(),
+        })
     }
 
     /// Has peers copy the local file of `id`, and returns the nodes that have synced it.
@@ -105,8 +135,7 @@ fn count_required_copies(state: &ClusterState) -> usize {
     state.membership.members.values().filter(|member| member.is_up()).count().clamp(MIN_COPY_COUNT, TARGET_COPY_COUNT)
 }
 
-fn check_hours(hours: &[HourContent], published_until_ms: u64) -> Result<()> {
-    let mut seen_hours = BTreeSet::new();
+fn check_hours(hours: &[HourContent], published_until_ms: u64, seen_hours: &mut BTreeSet<u64>) -> Result<()> {
     for &HourContent { hour_start_ms, .. } in hours {
         ensure!(
             hour_start_ms.is_multiple_of(HOUR_MS) && hour_start_ms < published_until_ms,

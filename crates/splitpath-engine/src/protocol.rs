@@ -2,8 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 use splitpath_control::state::processing::{BlockSelection, InputCounters, Revision};
-use splitpath_record::time::{INTERVAL_MS, align_down};
-use splitpath_record::{NodeId, PartitionSet, SequenceSet, SourceQuality, StreamId, TapCounters, TapId};
+use splitpath_record::time::{HOUR_MS, INTERVAL_MS, align_down};
+use splitpath_record::{NodeId, PartitionSet, SourceQuality, TapCounters, TapId};
 use splitpath_report::Totals;
 use splitpath_runtime::{Access, Lane, Rpc};
 use splitpath_storage::Inventory;
@@ -47,9 +47,13 @@ pub(crate) struct Page<T> {
 /// Describes batches from the log's index, without reading their records.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct SurveyBatches {
-    pub stream: StreamId,
-    pub sequences: SequenceSet,
+    pub selection: BlockSelection,
+    /// A multiple of [`BUCKET_MS`]. The slices from this time on are combined into one entry per bucket.
+    pub horizon_ms: u64,
 }
+
+/// The unit of event time in which input that is far ahead of the plan is summarized.
+pub(crate) const BUCKET_MS: u64 = 6 * HOUR_MS;
 
 /// What some batches of a stream hold, by the start of the slice.
 pub(crate) type Survey = BTreeMap<u64, SliceExtent>;

@@ -1,6 +1,6 @@
 //! The requests with which an operator changes the rules. Any node serves them.
 
-use crate::coordinator::publisher::load_closed_hours;
+use crate::coordinator::publisher::{divide_hours, load_closed_hours};
 use crate::services::Services;
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
@@ -114,13 +114,15 @@ async fn get_dry_run(services: Arc<Services>, id: u64) -> Result<DryRunResult> {
 async fn compare_hours(services: &Services, state: &ClusterState, track: &Track) -> Result<Vec<HourDiff>> {
     let hours_ms = track.republication.as_ref().context("the dry run repeats no hours")?.get_hours_ms(state);
     let mut diffs = Vec::new();
-    for new in load_closed_hours(services, state, track, hours_ms).await? {
-        let query = VersionListQuery(HourQuery::for_hour(new.hour_start_ms, VersionSelection::Latest));
-        let version = services.archive.run_query(query).await?.last().map_or(1, |info| info.version);
-        let old = services.archive.read_latest_content(new.hour_start_ms).await?;
-        let old = old.unwrap_or_else(|| HourContent::new(new.hour_start_ms));
-        let compare = move || HourDiff::new((version, &old), (version + 1, &new));
-        diffs.push(services.environment.run_blocking(WorkClass::Io, compare).await);
+    for hours_ms in divide_hours(track, hours_ms) {
+        for new in load_closed_hours(services, state, track, hours_ms).await? {
+            let query = VersionListQuery(HourQuery::for_hour(new.hour_start_ms, VersionSelection::Latest));
+            let version = services.archive.run_query(query).await?.last().map_or(1, |info| info.version);
+            let old = services.archive.read_latest_content(new.hour_start_ms).await?;
+            let old = old.unwrap_or_else(|| HourContent::new(new.hour_start_ms));
+            let compare = move || HourDiff::new((version, &old), (version + 1, &new));
+            diffs.push(services.environment.run_blocking(WorkClass::Io, compare).await);
+        }
     }
     diffs.retain(|diff| !diff.labels.is_empty() || !diff.applications.is_empty());
     Ok(diffs)

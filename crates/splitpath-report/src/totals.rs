@@ -88,6 +88,24 @@ impl Totals {
         encode_versioned(self)
     }
 
+    /// Returns at least one encoding, each with at most `max_cell_count` traffic cells. They sum to these totals.
+    pub fn encode_parts(&self, max_cell_count: usize) -> Vec<Vec<u8>> {
+        if self.iter_traffic().count() <= max_cell_count {
+            return vec![self.encode()];
+        }
+        let mut outcomes = self.outcomes.clone();
+        let cells: Vec<_> = self.iter_traffic().map(|(key, _, counters)| (key, counters)).collect();
+        let encode_part = |cells: &[(CellKey, Counters)]| {
+            Self {
+                classes: self.classes.clone(),
+                cells: cells.iter().copied().collect(),
+                outcomes: std::mem::take(&mut outcomes),
+            }
+            .encode()
+        };
+        cells.chunks(max_cell_count).map(encode_part).collect()
+    }
+
     /// Inverse of [`Totals::encode`].
     pub fn decode(encoded: &[u8]) -> Result<Totals, DecodeError> {
         decode_versioned(encoded)

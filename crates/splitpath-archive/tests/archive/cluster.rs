@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use splitpath_archive::{Archive, HourQuery, PublicationRequest};
+use splitpath_archive::{Archive, HourQuery};
 use splitpath_control::{ArchiveCommand, BootstrapConfig, Command, Control, ControlClient, ControlConfig};
 use splitpath_record::time::HOUR_MS;
 use splitpath_report::{HourContent, HourReport};
@@ -64,7 +64,9 @@ impl TestNode {
     pub async fn prepare_hours(&self, hours: Vec<HourContent>) -> anyhow::Result<ArchiveCommand> {
         self.control.fetch_state().await.unwrap();
         let published_until_ms = hours.last().unwrap().hour_start_ms + HOUR_MS;
-        self.archive.prepare_publication(PublicationRequest { hours, reason: "test".into(), published_until_ms }).await
+        let mut draft = self.archive.begin_publication(&self.control.get_state(), "test", published_until_ms).await?;
+        draft.add_hours(hours).await?;
+        draft.finish().await
     }
 
     pub async fn publish_hours(&self, hours: Vec<HourContent>) -> ArchiveCommand {

@@ -1,7 +1,7 @@
 //! The saved input that a track has not planned yet, by slice.
 
-use crate::protocol::{SliceExtent, Survey};
-use splitpath_control::state::processing::{InputCounters, LogPosition};
+use crate::protocol::{BUCKET_MS, SliceExtent, Survey};
+use splitpath_control::state::processing::{BlockSelection, InputCounters, LogPosition};
 
 use splitpath_record::{SequenceSet, StreamId};
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,6 +14,8 @@ const MAX_REMAINING_RANGE_COUNT: usize = 8;
 pub(super) struct Catalog {
     planned_until_ms: u64,
     position: LogPosition,
+    /// The entries of `extents` from this time on are buckets, so that a long backlog takes little memory.
+    horizon_ms: u64,
     extents: BTreeMap<(u64, StreamId), SliceExtent>,
     late_slices_ms: BTreeSet<u64>,
 }
@@ -31,11 +33,35 @@ pub(super) struct StepContent {
 impl Catalog {
     /// The caller must then add the surveys of the remaining batches of `position`.
     pub fn new(planned_until_ms: u64, position: LogPosition) -> Self {
-        Self { planned_until_ms, position, extents: BTreeMap::new(), late_slices_ms: BTreeSet::new() }
+        Self {
+            planned_until_ms,
+            horizon_ms: planned_until_ms.next_multiple_of(BUCKET_MS),
+            position,
+            extents: BTreeMap::new(),
+            late_slices_ms: BTreeSet::new(),
+        }
     }
 
     pub fn get_position(&self) -> &LogPosition {
         &self.position
+    }
+
+    pub fn get_horizon_ms(&self) -> u64 {
+        self.horizon_ms
+    }
+
+    /// If the first entry is a bucket that starts before `time_ms`, moves the horizon past it and returns its blocks.
+    /// The caller must survey them and add them as remaining batches.
+    pub fn take_first_bucket(&mut self, time_ms: u64) -> Option<Vec<BlockSelection>> {
+        let start_ms = self.find_first_slice().filter(|start_ms| (self.horizon_ms..time_ms).contains(start_ms))?;
+        self.horizon_ms = start_ms + BUCKET_MS;
+        let mut selections = Vec::new();
+        while let Some(entry) = self.extents.first_entry().filter(|entry| entry.key().0 == start_ms) {
+            let ((_, stream), extent) = entry.remove_entry();
+            let sequences = self.position[&stream].remaining.intersection(&extent.sequences.into());
+            selections.push(BlockSelection { stream, sequences, time_ms: start_ms..self.horizon_ms });
+        }
+        Some(selections)
     }
 
     pub fn get_batch_count(&self, stream: StreamId) -> u64 {
@@ -82,7 +108,9 @@ impl Catalog {
         let mut last_slice_ms = None;
         while let Some(entry) = self.extents.first_entry().filter(|entry| entry.key().0 < limit_ms) {
             let (slice_ms, stream) = *entry.key();
-            let is_full = step.byte_count >= target_bytes || step.counters.count_entries() >= MAX_COUNTER_COUNT;
+            let is_full = slice_ms >= self.horizon_ms
+                || step.byte_count >= target_bytes
+                || step.counters.count_entries() >= MAX_COUNTER_COUNT;
             if last_slice_ms.replace(slice_ms) != Some(slice_ms) && is_full {
                 step.end_ms = slice_ms;
                 break;
@@ -100,6 +128,7 @@ impl Catalog {
             step.streams.push((stream, sequences, extent.byte_count));
         }
         self.planned_until_ms = step.end_ms;
+        self.horizon_ms = self.horizon_ms.max(step.end_ms.next_multiple_of(BUCKET_MS));
         self.shrink_remaining_batches();
         step
     }
@@ -145,14 +174,14 @@ mod tests {
     proptest::proptest! {
         #[test]
         fn steps_read_every_block_once_across_reloads(
-            batches in vec(btree_set(0..60u64, 0..3), 0..80),
+            batches in vec(btree_set(1..60u64, 0..3), 0..80),
             target_bytes in 1..8u64,
             reload_period in 1..5usize,
         ) {
             let batch_count = batches.len() as u64;
-            let mut catalog = Catalog::new(0, LogPosition::new());
+            let mut catalog = Catalog::new(SLICE_MS, LogPosition::new());
             catalog.add_new_batches(STREAM, batch_count, survey_batches(&batches, &(0..batch_count).into()));
-            let (mut unread, mut start_ms) = (batches.clone(), 0);
+            let (mut unread, mut start_ms) = (batches.clone(), SLICE_MS);
             for step_index in 0.. {
                 let remaining = catalog.get_position()[&STREAM].remaining.clone();
                 if step_index % reload_period == 0 {

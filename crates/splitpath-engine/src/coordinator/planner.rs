@@ -9,7 +9,7 @@ use crate::services::Retry;
 use anyhow::{Context, Result};
 use futures::future::join_all;
 use splitpath_control::ClusterState;
-use splitpath_control::state::processing::{Plan, Revision, Track, TrackChange, get_closed_until_ms};
+use splitpath_control::state::processing::{BlockSelection, Plan, Revision, Track, TrackChange, get_closed_until_ms};
 use splitpath_control::state::streams::StreamStatus;
 use splitpath_record::{SequenceSet, StreamId};
 use std::collections::BTreeMap;
@@ -46,6 +46,7 @@ impl Coordinator {
             states.mark_unchanged();
             inventories.mark_unchanged();
             planner.survey_new_batches().await;
+            planner.survey_next_bucket().await;
             let state = self.services.control.get_state();
             let track = state.processing.find_track(revision).filter(|track| track.plan_count == planner.plan_count);
             let Some(track) = track else { return Ok(()) };
@@ -64,11 +65,14 @@ impl Coordinator {
         }
     }
 
-    pub(super) async fn survey_batches(&self, stream: StreamId, sequences: SequenceSet) -> (StreamId, Survey) {
+    pub(super) async fn survey_blocks(&self, selection: BlockSelection, horizon_ms: u64) -> (StreamId, Survey) {
+        let BlockSelection { stream, sequences, time_ms } = selection;
         let state = self.services.control.get_state();
         let holder = self.inventories.borrow().choose_holder(&state, stream, &sequences, &BTreeMap::new());
-        let pages =
-            self.services.fetch_pages(stream, sequences, holder, |sequences| SurveyBatches { stream, sequences });
+        let pages = self.services.fetch_pages(stream, sequences, holder, |sequences| SurveyBatches {
+            selection: BlockSelection { stream, sequences, time_ms: time_ms.clone() },
+            horizon_ms,
+        });
         let mut survey = Survey::new();
         for (slice_start_ms, extent) in pages.await.into_iter().flat_map(|(page, _)| page) {
             survey.entry(slice_start_ms).or_default().merge(extent);
@@ -88,10 +92,9 @@ impl<'a> Planner<'a> {
         let state = coordinator.services.control.get_state();
         let track = state.processing.find_track(revision).context("the revision has been replaced")?;
         let mut catalog = Catalog::new(track.planned_until_ms, (*track.position).clone());
-        let surveys = track
-            .position
-            .iter()
-            .map(|(&stream, position)| coordinator.survey_batches(stream, position.remaining.clone()));
+        let surveys = track.position.iter().map(|(&stream, position)| {
+            coordinator.survey_blocks(select_batches(stream, position.remaining.clone()), catalog.get_horizon_ms())
+        });
         for (stream, survey) in join_all(surveys).await {
             catalog.add_remaining_batches(stream, survey);
         }
@@ -137,13 +140,24 @@ impl<'a> Planner<'a> {
         let added =
             saved.batch_counts.iter().map(|(&stream, &count)| (stream, self.catalog.get_batch_count(stream)..count));
         let added: Vec<_> = added.filter(|(_, sequences)| !sequences.is_empty()).collect();
-        let surveys =
-            added.into_iter().map(|(stream, sequences)| self.coordinator.survey_batches(stream, sequences.into()));
+        let surveys = added.into_iter().map(|(stream, sequences)| {
+            self.coordinator.survey_blocks(select_batches(stream, sequences.into()), self.catalog.get_horizon_ms())
+        });
         for (stream, survey) in join_all(surveys).await {
             self.catalog.add_new_batches(stream, saved.batch_counts[&stream], survey);
         }
         self.steps.extend_ready_time(ready_until_ms);
         self.surveyed_at = Some(Instant::now());
+    }
+
+    /// Makes sure that the catalog describes the first ready input by slice.
+    async fn survey_next_bucket(&mut self) {
+        while let Some(selections) = self.catalog.take_first_bucket(self.steps.get_ready_until_ms()) {
+            let surveys = selections.into_iter().map(|selection| self.coordinator.survey_blocks(selection, u64::MAX));
+            for (stream, survey) in join_all(surveys).await {
+                self.catalog.add_remaining_batches(stream, survey);
+            }
+        }
     }
 
     /// Returns `None` if there is nothing to record.
@@ -172,6 +186,10 @@ impl<'a> Planner<'a> {
             step,
         })
     }
+}
+
+fn select_batches(stream: StreamId, sequences: SequenceSet) -> BlockSelection {
+    BlockSelection { stream, sequences, time_ms: 0..u64::MAX }
 }
 
 /// Whether a seal, or the plan of any track, gives a stream more batches than `get_batch_count` returns for it.

@@ -7,13 +7,13 @@ use super::unjoined::delays_publication;
 use crate::services::{Retry, Services};
 use anyhow::{Context, Result, ensure};
 use futures::future::try_join;
-use splitpath_archive::PublicationRequest;
+
+use splitpath_control::ClusterState;
 use splitpath_control::state::processing::{
     BlobPurpose, Cause, Revision, Span, SpanSum, Track, TrackChange, get_closed_until_ms, get_publishable_until_ms,
 };
-use splitpath_control::{ArchiveCommand, ClusterState};
 use splitpath_record::time::{HOUR_MS, format_time};
-use splitpath_report::{BatchRange, HourContent};
+use splitpath_report::HourContent;
 use std::ops::Range;
 use tokio::time::Instant;
 
@@ -58,27 +58,28 @@ impl Coordinator {
         let services = &*self.services;
         let blobs = span.totals.parts.iter().map(|part| part.blob.clone()).collect();
         let (totals, mut sums) =
-            try_join(sum_totals(services, blobs), HourSums::load_blob(services, track.open_hours.as_ref())).await?;
+            try_join(sum_totals(services, blobs), HourSums::load_blobs(services, &track.open_hours)).await?;
         sums.add_counters(&span.counters);
         let add_totals = move || {
             sums.add_totals(&totals);
             sums
         };
         let mut closed = services.environment.run_blocking(SUM_WORK_CLASS, add_totals).await;
+        let first_open_ms = get_closed_until_ms(span.time_ms.start, &state.settings.join);
+        ensure!(
+            closed.0.range(..first_open_ms).next().is_none(),
+            "a commit changes an hour before {}",
+            format_time(first_open_ms)
+        );
         let get_labelled_ms = |time_ms: u64| time_ms.saturating_sub(state.settings.join.get_lookahead_ms());
         for step in track.steps.iter().filter(|step| span.time_ms.contains(&step.time_ms.start)) {
             closed.add_rules(get_labelled_ms(step.time_ms.start)..get_labelled_ms(step.time_ms.end), &step.rules);
         }
+        closed.add_position(&span.position);
         let open = HourSums(closed.0.split_off(&get_closed_until_ms(span.time_ms.end, &state.settings.join)));
-        for hour in closed.0.values_mut() {
-            let positions = span.position.iter();
-            hour.batches = positions
-                .map(|(&stream, position)| BatchRange { stream, sequences: 0..position.batch_count })
-                .collect();
-        }
         let purpose = BlobPurpose { revision: track.revision, time_ms: span.time_ms.end };
         let (open_hours, closed_hours) =
-            try_join(open.store_blob(services, purpose), closed.store_blob(services, purpose)).await?;
+            try_join(open.store_blobs(services, purpose), closed.store_blobs(services, purpose)).await?;
         Ok(TrackChange::Sum(SpanSum { end_ms: span.time_ms.end, open_hours, closed_hours }))
     }
 
@@ -88,24 +89,15 @@ impl Coordinator {
         let state = self.services.control.get_state();
         let track = state.processing.find_track(revision).context("the revision has been replaced")?;
         let Some((hours_ms, reason)) = find_publication(&state, track) else { return Ok(()) };
-        let hours = load_closed_hours(&self.services, &state, track, hours_ms.clone()).await?;
-        let request = PublicationRequest { hours, reason: reason.clone(), published_until_ms: hours_ms.end };
-        let publication = self.prepare_publication(&state, request).await?;
+        let mut draft = self.services.archive.begin_publication(&state, &reason, hours_ms.end).await?;
+        for hours_ms in divide_hours(track, hours_ms.clone()) {
+            draft.add_hours(load_closed_hours(&self.services, &state, track, hours_ms).await?).await?;
+        }
+        let publication = draft.finish().await?;
         let change = TrackChange::Publish { publication, unjoined_version: state.processing.unjoined.version };
         ensure!(self.services.change_track(revision, change).await?, "the publication was rejected");
         tracing::info!(until = format_time(hours_ms.end), reason, elapsed = ?started_at.elapsed(), "published");
         Ok(())
-    }
-
-    /// Fails if the archive is no longer that of `state`, from which `request` was made.
-    pub(super) async fn prepare_publication(
-        &self,
-        state: &ClusterState,
-        request: PublicationRequest,
-    ) -> Result<ArchiveCommand> {
-        let command = self.services.archive.prepare_publication(request).await?;
-        ensure!(command.expected == state.archive, "another publication was committed meanwhile");
-        Ok(command)
     }
 }
 
@@ -145,7 +137,14 @@ pub(super) fn describe_hour(state: &ClusterState, is_incomplete: bool, mut hour:
     }
 }
 
-/// Returns the content of the hours in `hours_ms` that `track` has closed and that have records.
+/// Divides `hours_ms` into the ranges that one span each has closed, so that only one is decoded at a time.
+pub(crate) fn divide_hours(track: &Track, hours_ms: Range<u64>) -> Vec<Range<u64>> {
+    let mut start_ms = hours_ms.start;
+    let ends_ms = track.closed_hours.iter().map(|closed| closed.until_ms.clamp(hours_ms.start, hours_ms.end));
+    ends_ms.map(|end_ms| std::mem::replace(&mut start_ms, end_ms)..end_ms).filter(|range| !range.is_empty()).collect()
+}
+
+/// Returns the content of the hours that have records in `hours_ms`, which is a result of [`divide_hours`].
 pub(crate) async fn load_closed_hours(
     services: &Services,
     state: &ClusterState,
@@ -153,11 +152,11 @@ pub(crate) async fn load_closed_hours(
     hours_ms: Range<u64>,
 ) -> Result<Vec<HourContent>> {
     let mut hours = HourSums::default();
-    for closed in &track.closed_hours {
-        let sums = HourSums::load_blob(services, closed.sums.as_ref()).await?;
+    if let Some(closed) = track.closed_hours.iter().find(|closed| closed.until_ms >= hours_ms.end) {
+        let sums = HourSums::load_blobs(services, &closed.sums).await?;
         hours.0.extend(sums.0.into_iter().filter(|(hour_start_ms, _)| hours_ms.contains(hour_start_ms)));
     }
-    hours.merge_hours(&HourSums::load_blob(services, state.processing.unjoined.sums.as_ref()).await?, hours_ms);
+    hours.merge_hours(&HourSums::load_blobs(services, &state.processing.unjoined.sums).await?, hours_ms);
     let is_incomplete = |hour_start_ms| {
         has_skipped_records(track, hour_start_ms)
             || state.processing.unjoined.pending.iter().any(|pending| pending.time_ms.end > hour_start_ms)

@@ -2,36 +2,42 @@
 
 use crate::services::Services;
 use anyhow::Result;
+use bytes::Bytes;
+use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
-use splitpath_control::state::processing::{BlobPurpose, InputCounters};
+use splitpath_control::state::processing::{BlobPurpose, InputCounters, LogPosition, StoredSums};
 use splitpath_record::time::{HOUR_MS, align_down};
 use splitpath_record::{BlobRef, Digest};
-use splitpath_report::{HourContent, Totals, decode_versioned, encode_versioned};
+use splitpath_report::{BatchRange, HourContent, Totals, decode_versioned, encode_versioned};
 use splitpath_runtime::WorkClass;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 /// Sums are short and a report waits for them, so they do not queue behind the join.
 pub(super) const SUM_WORK_CLASS: WorkClass = WorkClass::Io;
+const MAX_PIECE_BYTES: usize = 8 << 20;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct HourSums(pub BTreeMap<u64, HourContent>);
 
 impl HourSums {
-    /// Reads what [`store_blob`](Self::store_blob) returned.
-    pub async fn load_blob(services: &Services, blob: Option<&BlobRef>) -> Result<Self> {
-        let Some(blob) = blob else { return Ok(Self::default()) };
-        let content = services.storage.get_blob(blob).await?;
-        Ok(services.environment.run_blocking(SUM_WORK_CLASS, move || decode_versioned(&content)).await?)
+    /// Reads what [`store_blobs`](Self::store_blobs) returned.
+    pub async fn load_blobs(services: &Services, blobs: &[BlobRef]) -> Result<Self> {
+        if blobs.is_empty() {
+            return Ok(Self::default());
+        }
+        let pieces = try_join_all(blobs.iter().map(|blob| services.storage.get_blob(blob))).await?;
+        Ok(services.environment.run_blocking(SUM_WORK_CLASS, move || decode_versioned(&pieces.concat())).await?)
     }
 
-    /// Returns `None` if there is no hour.
-    pub async fn store_blob(self, services: &Services, purpose: BlobPurpose) -> Result<Option<BlobRef>> {
+    pub async fn store_blobs(self, services: &Services, purpose: BlobPurpose) -> Result<StoredSums> {
         if self.0.is_empty() {
-            return Ok(None);
+            return Ok(Vec::new());
         }
-        let content = services.environment.run_blocking(SUM_WORK_CLASS, move || encode_versioned(&self)).await;
-        Ok(Some(services.storage.put_blob(content.into(), purpose).await?))
+        let content =
+            Bytes::from(services.environment.run_blocking(SUM_WORK_CLASS, move || encode_versioned(&self)).await);
+        let pieces = content.chunks(MAX_PIECE_BYTES).map(|piece| content.slice_ref(piece));
+        try_join_all(pieces.map(|piece| services.storage.put_blob(piece, purpose))).await
     }
 
     pub fn add_totals(&mut self, totals: &Totals) {
@@ -60,13 +66,17 @@ impl HourSums {
             for (tap, quality) in &added.source_quality {
                 *hour.source_quality.entry(*tap).or_default() += *quality;
             }
-            for range in &added.batches {
-                match hour.batches.iter_mut().find(|known| known.stream == range.stream) {
-                    Some(known) => known.sequences.end = known.sequences.end.max(range.sequences.end),
-                    None => hour.batches.push(range.clone()),
-                }
-            }
+            added.batches.iter().for_each(|range| cover_batches(hour, range.clone()));
             added.notes.iter().for_each(|note| push_unique(&mut hour.notes, note));
+        }
+    }
+
+    /// Records that all hours cover the batches of `position`. A stream stays covered after it has expired.
+    pub fn add_position(&mut self, position: &LogPosition) {
+        for hour in self.0.values_mut() {
+            for (&stream, position) in position {
+                cover_batches(hour, BatchRange { stream, sequences: 0..position.batch_count });
+            }
         }
     }
 
@@ -79,6 +89,16 @@ impl HourSums {
 
     fn get_hour_mut(&mut self, time_ms: u64) -> &mut HourContent {
         self.0.entry(align_down(time_ms, HOUR_MS)).or_insert_with_key(|&hour_start_ms| HourContent::new(hour_start_ms))
+    }
+}
+
+fn cover_batches(hour: &mut HourContent, added: BatchRange) {
+    match hour.batches.binary_search_by_key(&added.stream, |known| known.stream) {
+        Ok(index) => {
+            let known = &mut hour.batches[index].sequences;
+            known.end = known.end.max(added.sequences.end);
+        }
+        Err(index) => hour.batches.insert(index, added),
     }
 }
 

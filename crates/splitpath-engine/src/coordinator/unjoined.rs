@@ -7,7 +7,7 @@ use super::throttle::Throttle;
 use crate::protocol::CountUnjoined;
 use crate::services::Retry;
 use anyhow::{Result, ensure};
-use splitpath_archive::PublicationRequest;
+
 use splitpath_control::ClusterState;
 use splitpath_control::state::processing::{
     BlockSelection, InputCounters, ProcessingCommand, UnjoinedCount, get_recomputable_from_ms,
@@ -44,8 +44,11 @@ impl Coordinator {
             while Instant::now() < throttle.get_deadline() && !is_urgent(&control.get_state()) {
                 tokio::time::sleep(URGENCY_CHECK_INTERVAL).await;
             }
+            let is_due = Instant::now() >= throttle.get_deadline();
             while retry.check_result(self.publish_pending_blocks().await).await.is_none() {}
-            throttle.record_event();
+            if is_due {
+                throttle.record_event();
+            }
         }
     }
 
@@ -80,13 +83,14 @@ impl Coordinator {
             .into_values()
             .map(|hour| describe_hour(&state, is_incomplete(hour.hour_start_ms), hour))
             .collect();
-        let request = PublicationRequest { hours, reason: REASON.to_owned(), published_until_ms };
-        let publication = self.prepare_publication(&state, request).await?;
+        let mut draft = services.archive.begin_publication(&state, REASON, published_until_ms).await?;
+        draft.add_hours(hours).await?;
+        let publication = draft.finish().await?;
 
         let mut sums = HourSums::default();
-        sums.merge_hours(&HourSums::load_blob(services, unjoined.sums.as_ref()).await?, recomputable_ms.clone());
+        sums.merge_hours(&HourSums::load_blobs(services, &unjoined.sums).await?, recomputable_ms.clone());
         sums.merge_hours(&added, recomputable_ms);
-        let sums = sums.store_blob(services, unjoined.get_blob_purpose()).await?;
+        let sums = sums.store_blobs(services, unjoined.get_blob_purpose()).await?;
         let count = UnjoinedCount { expected_version: unjoined.version, counted: unjoined.pending, sums, publication };
         ensure!(services.propose_command(ProcessingCommand::CountUnjoined(count)).await?, "the count was rejected");
         Ok(())
@@ -95,12 +99,10 @@ impl Coordinator {
     async fn count_blocks(&self, selections: &[BlockSelection]) -> HourSums {
         let (state, mut sums) = (self.services.control.get_state(), HourSums::default());
         for selection in selections {
-            let BlockSelection { stream, sequences, time_ms } = selection.clone();
-            let (_, survey) = self.survey_batches(stream, sequences.clone()).await;
+            let BlockSelection { stream, sequences, .. } = selection.clone();
+            let (_, survey) = self.survey_blocks(selection.clone(), u64::MAX).await;
             let mut counters = InputCounters::default();
-            survey
-                .range(time_ms)
-                .for_each(|(&slice_ms, extent)| extent.add_counters_to(&mut counters, slice_ms, stream.tap));
+            survey.iter().for_each(|(&slice_ms, extent)| extent.add_counters_to(&mut counters, slice_ms, stream.tap));
             sums.add_counters(&counters);
             let holder = self.inventories.borrow().choose_holder(&state, stream, &sequences, &BTreeMap::new());
             let create_request = |sequences| CountUnjoined(BlockSelection { sequences, ..selection.clone() });

@@ -1,8 +1,9 @@
 //! Summarizes held batches by slice.
 
 use super::Holder;
-use crate::protocol::{Page, SliceExtent, Survey, SurveyBatches};
+use crate::protocol::{BUCKET_MS, Page, SliceExtent, Survey, SurveyBatches};
 use anyhow::Result;
+use splitpath_control::state::processing::BlockSelection;
 use splitpath_record::SourceQuality;
 use splitpath_record::time::{SLICE_MS, align_down};
 use std::sync::Arc;
@@ -13,13 +14,14 @@ const MAX_PAGE_SLICE_COUNT: usize = 1 << 15;
 
 impl Holder {
     pub(super) async fn survey_batches(self: Arc<Self>, request: SurveyBatches) -> Result<Page<Survey>> {
-        let SurveyBatches { stream, sequences } = request;
+        let SurveyBatches { selection: BlockSelection { stream, sequences, time_ms }, horizon_ms } = request;
+        let get_key_ms = |slice_ms| if slice_ms < horizon_ms { slice_ms } else { align_down(slice_ms, BUCKET_MS) };
         let storage = &self.services.storage;
         let held = self.find_held_prefix(stream, &sequences)?;
         let bounds = held.get_bounds();
         let mut end_sequence = bounds.end.min(bounds.start.saturating_add(MAX_PAGE_BATCH_COUNT));
         let mut blocks =
-            storage.list_blocks(stream, &held.intersection(&(0..end_sequence).into()), 0..u64::MAX).await?;
+            storage.list_blocks(stream, &held.intersection(&(0..end_sequence).into()), time_ms.clone()).await?;
         blocks.sort_by_key(|block| block.sequence);
         let mut survey = Survey::new();
         for batch in blocks.chunk_by(|left, right| left.sequence == right.sequence) {
@@ -29,7 +31,7 @@ impl Holder {
             }
             for block in batch {
                 let estimated_bytes = block.info.estimated_bytes;
-                survey.entry(block.info.slice_start_ms).or_default().merge(SliceExtent {
+                survey.entry(get_key_ms(block.info.slice_start_ms)).or_default().merge(SliceExtent {
                     sequences: block.sequence..block.sequence + 1,
                     byte_count: block.info.length.into(),
                     counters: block.info.counters,
@@ -39,14 +41,24 @@ impl Holder {
             }
         }
         let qualities = storage.list_quality(stream, &held.intersection(&(0..end_sequence).into())).await?;
+        let defective = qualities.iter().map(|&(sequence, _)| sequence..sequence + 1).collect();
+        let mut blocks = if qualities.is_empty() {
+            Vec::new()
+        } else {
+            storage.list_blocks(stream, &defective, 0..u64::MAX).await?
+        };
+        blocks.sort_by_key(|block| block.sequence);
         for (sequence, (watermark_ms, quality)) in qualities {
             // A final watermark can be years after its batch's records, in an hour that nobody looks at.
             let batch = blocks[blocks.partition_point(|block| block.sequence < sequence)..].iter();
             let slices_ms = batch.take_while(|block| block.sequence == sequence).map(|block| block.info.slice_start_ms);
             let watermark_slice_ms = (watermark_ms > 0).then(|| align_down(watermark_ms, SLICE_MS));
             let slice_start_ms = slices_ms.max().into_iter().chain(watermark_slice_ms).min().unwrap_or(0);
+            if !time_ms.contains(&slice_start_ms) {
+                continue;
+            }
             let (sequences, quality) = (sequence..sequence + 1, Some(Box::new(quality)));
-            survey.entry(slice_start_ms).or_default().merge(SliceExtent {
+            survey.entry(get_key_ms(slice_start_ms)).or_default().merge(SliceExtent {
                 sequences,
                 quality,
                 ..SliceExtent::default()

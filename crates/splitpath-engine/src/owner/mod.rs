@@ -22,6 +22,9 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
+/// Keeps a part of the totals below the size limit of a blob, whatever its counters are.
+const MAX_PART_CELL_COUNT: usize = 1 << 19;
+
 type StateReceiver = watch::Receiver<Arc<ClusterState>>;
 
 pub(crate) async fn run_owner(services: Arc<Services>) {
@@ -131,7 +134,7 @@ impl Worker {
             }
             joiner.advance_to(end_ms, &policy);
             let totals = is_span_end.then(|| joiner.take_totals());
-            Ok((joiner, totals.filter(|_| is_committed).map(|totals| totals.encode())))
+            Ok((joiner, totals.filter(|_| is_committed).map(|totals| totals.encode_parts(MAX_PART_CELL_COUNT))))
         };
         let work_class = self.services.get_work_class(self.revision);
         let started_at = Instant::now();
@@ -145,7 +148,8 @@ impl Worker {
         self.processed_until_ms = self.processed_until_ms.max(end_ms);
         if let Some(totals) = totals {
             self.services.notify_coordinator();
-            let parts = std::iter::once((joiner.partitions().clone(), totals.into()));
+            let partitions = joiner.partitions().clone();
+            let parts = totals.into_iter().map(move |content| (partitions.clone(), content.into()));
             outputs::commit_output(self.services.clone(), self.revision, task.get_output(), parts).await;
         }
         self.shards.insert_shard(Shard { joiner, is_at_span_start: is_span_end })

@@ -38,6 +38,17 @@ proptest! {
     }
 
     #[test]
+    fn encoded_parts_sum_to_the_totals(deltas in generate_deltas(), max_cell_count in 1..10usize) {
+        let (totals, mut merged) = (sum_deltas(&deltas, 1), Totals::default());
+        for part in totals.encode_parts(max_cell_count) {
+            let part = Totals::decode(&part).unwrap();
+            prop_assert!(part.iter_traffic().count() <= max_cell_count);
+            merged.merge(&part);
+        }
+        prop_assert_eq!(merged, totals);
+    }
+
+    #[test]
     fn hours_partition_the_cells(deltas in generate_deltas()) {
         let totals = sum_deltas(&deltas, 1);
         let mut merged = Totals::default();

@@ -19,7 +19,9 @@ pub use plan::{BlockSelection, Boundary, InputCounters, LogPosition, Plan, Step,
 pub use retention::{Unjoined, UnjoinedCount, get_recomputable_from_ms};
 pub use rules::{RuleChange, RuleChangeMode, RuleSchedule, RulesState, get_reclassifiable_from_ms, get_rules_at};
 pub use stored_data::BlobPurpose;
-pub use track::{Checkpoint, ClosedHours, Output, OutputKind, Revision, Span, SpanSum, Track, get_closed_until_ms};
+pub use track::{
+    Checkpoint, ClosedHours, Output, OutputKind, Revision, Span, SpanSum, StoredSums, Track, get_closed_until_ms,
+};
 
 use super::archive::{self, ArchiveCommand};
 use super::streams::StreamStatus;

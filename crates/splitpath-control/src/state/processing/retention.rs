@@ -6,12 +6,12 @@
 use super::ProcessingState;
 use super::correction::Cause;
 use super::plan::{BlockSelection, LogPosition};
-use super::track::{Checkpoint, Track, get_closed_until_ms};
+use super::track::{Checkpoint, StoredSums, Track, get_closed_until_ms};
 use crate::state::archive::{self, ArchiveCommand};
 use crate::state::streams::StreamStatus;
 use crate::{ClusterState, Rejection};
 use serde::{Deserialize, Serialize};
-use splitpath_record::{BlobRef, SequenceSet, StreamId};
+use splitpath_record::{SequenceSet, StreamId};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -26,7 +26,7 @@ pub struct Unjoined {
     /// The blocks that are not counted yet.
     pub pending: Vec<BlockSelection>,
     /// The counted blocks, for the hours that a track may still publish. Tracks add them to their own sums.
-    pub sums: Option<BlobRef>,
+    pub sums: StoredSums,
     /// The number of changes to `sums`.
     pub version: u64,
 }
@@ -36,7 +36,7 @@ pub struct Unjoined {
 pub struct UnjoinedCount {
     pub expected_version: u64,
     pub counted: Vec<BlockSelection>,
-    pub sums: Option<BlobRef>,
+    pub sums: StoredSums,
     pub publication: ArchiveCommand,
 }
 

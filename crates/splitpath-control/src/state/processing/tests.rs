@@ -67,9 +67,10 @@ impl Cluster {
                 assert!(self.commit_part(revision, owner, Output { time_ms: end_ms, kind }, partitions.clone()));
             }
         }
-        assert!(
-            self.change_track(revision, TrackChange::Sum(SpanSum { end_ms, open_hours: None, closed_hours: None }))
-        );
+        assert!(self.change_track(
+            revision,
+            TrackChange::Sum(SpanSum { end_ms, open_hours: Vec::new(), closed_hours: Vec::new() })
+        ));
     }
 
     fn publish_until(&mut self, revision: Revision, hour_index: u64) -> bool {

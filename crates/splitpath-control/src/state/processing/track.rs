@@ -14,6 +14,9 @@ use std::sync::Arc;
 /// Identifies a track. It is never reused.
 pub type Revision = u64;
 
+/// The consecutive pieces of the encoded sums of some hours. Empty if those hours have no records.
+pub type StoredSums = Vec<BlobRef>;
+
 /// Returns the end of the last hour whose totals are complete once all records before `time_ms` are processed.
 pub fn get_closed_until_ms(time_ms: u64, settings: &JoinSettings) -> u64 {
     align_down(time_ms.saturating_sub(settings.join_window_ms), HOUR_MS)
@@ -44,15 +47,14 @@ pub struct Checkpoint {
     pub has_all_records: bool,
     pub live_flows: Coverage,
     /// The sums of the hours that were open. Set when the span that ends here is summed.
-    pub open_hours: Option<BlobRef>,
+    pub open_hours: StoredSums,
 }
 
 /// The sums of hours that are complete, and not yet published by their track.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ClosedHours {
     pub until_ms: u64,
-    /// `None` if the hours have no records.
-    pub sums: Option<BlobRef>,
+    pub sums: StoredSums,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -73,7 +75,7 @@ pub struct Track {
     /// By event time. At least one is usable.
     pub checkpoints: BTreeMap<u64, Arc<Checkpoint>>,
     /// The sums of the hours that are open at `summed_until_ms`.
-    pub open_hours: Option<BlobRef>,
+    pub open_hours: StoredSums,
     pub closed_hours: VecDeque<ClosedHours>,
     /// For each cause, the bounds of the planned times whose steps must be repeated.
     pub stale_times_ms: BTreeMap<Cause, RangeInclusive<u64>>,
@@ -165,7 +167,7 @@ impl Track {
                 planned_bytes: self.planned_bytes,
                 has_all_records: !self.stale_times_ms.contains_key(&Cause::LateRecords),
                 live_flows: span.totals.clone(),
-                open_hours: None,
+                open_hours: Vec::new(),
             };
             self.checkpoints.insert(end, Arc::new(checkpoint));
         }
@@ -205,7 +207,7 @@ impl Track {
             .pop_front_if(|span| span.time_ms.end == end_ms && span.totals.is_complete())
             .ok_or_else(|| Rejection(format!("the oldest span is incomplete or does not end at {end_ms}")))?;
         let until_ms = get_closed_until_ms(end_ms, settings);
-        if until_ms > get_closed_until_ms(self.summed_until_ms, settings) || closed_hours.is_some() {
+        if until_ms > get_closed_until_ms(self.summed_until_ms, settings) {
             self.closed_hours.push_back(ClosedHours { until_ms, sums: closed_hours });
         }
         if let Some(checkpoint) = self.checkpoints.get_mut(&end_ms) {
@@ -244,6 +246,6 @@ pub enum OutputKind {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SpanSum {
     pub end_ms: u64,
-    pub open_hours: Option<BlobRef>,
-    pub closed_hours: Option<BlobRef>,
+    pub open_hours: StoredSums,
+    pub closed_hours: StoredSums,
 }
