@@ -140,6 +140,16 @@ impl<'a> StepBuilder<'a> {
 
     /// Spreads the streams over their holders, largest first.
     fn assign_holders(&self, state: &ClusterState, mut streams: Vec<(StreamId, SequenceSet, u64)>) -> Vec<StreamRead> {
+        // Both holders of a busy link serve half of it. Otherwise one node's network would limit the step.
+        for index in 0..streams.len() {
+            let (stream, sequences, byte_count) = streams[index].clone();
+            let bounds = sequences.get_bounds();
+            if byte_count >= 2 * self.coordinator.services.config.chunk_bytes && sequences.len() > 1 {
+                let first_half = (0..bounds.start.midpoint(bounds.end)).into();
+                streams[index] = (stream, sequences.intersection(&first_half), byte_count / 2);
+                streams.push((stream, sequences.difference(&first_half), byte_count / 2));
+            }
+        }
         streams.sort_by_key(|(_, _, byte_count)| Reverse(*byte_count));
         let (inventories, mut loads) = (self.coordinator.inventories.borrow(), BTreeMap::new());
         let reads = streams.into_iter().map(|(stream, sequences, byte_count)| {

@@ -12,7 +12,7 @@ use anyhow::Result;
 use parking_lot::Mutex;
 use splitpath_control::state::processing::{BlockSelection, Revision};
 use splitpath_record::{PartitionSet, StreamId};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::{Notify, OnceCell};
@@ -37,8 +37,8 @@ pub(super) struct ChunkCache<T> {
 struct CacheState<T> {
     /// In the order of their last access.
     entries: VecDeque<Entry<T>>,
-    /// The furthest (step start, first sequence) requested so far.
-    cursors: BTreeMap<(Revision, StreamId), (u64, u64)>,
+    /// The start of the furthest step requested so far, and the first sequence of each of its requested chunks.
+    cursors: BTreeMap<(Revision, StreamId), (u64, BTreeSet<u64>)>,
     absent_partitions: BTreeMap<Revision, PartitionSet>,
 }
 
@@ -125,14 +125,21 @@ impl<T> CacheState<T> {
             return Some(entry.cell.clone());
         }
         let cursor_key = (request.revision, selection.stream);
-        let cursor = (selection.time_ms.start, selection.sequences.get_bounds().start);
-        let is_new = !request.is_replay && self.cursors.get(&cursor_key) < Some(&cursor);
+        let (start_ms, sequence) = (selection.time_ms.start, selection.sequences.get_bounds().start);
+        let is_new = !request.is_replay
+            && self.cursors.get(&cursor_key).is_none_or(|(step_ms, sequences)| {
+                *step_ms < start_ms || (*step_ms == start_ms && !sequences.contains(&sequence))
+            });
         let reservation = is_new.then_some(request.revision);
         if is_new {
             if !self.evict_until_below(reservation, capacity_bytes, RESERVATION_TIMEOUT) {
                 return None;
             }
-            self.cursors.insert(cursor_key, cursor);
+            let (step_ms, sequences) = self.cursors.entry(cursor_key).or_default();
+            if std::mem::replace(step_ms, start_ms) != start_ms {
+                sequences.clear();
+            }
+            sequences.insert(sequence);
             if self.cursors.len() > MAX_CURSOR_COUNT {
                 self.cursors.pop_first();
             }
