@@ -1,0 +1,180 @@
+//! Liveness, readiness and Prometheus metrics. `docs/monitoring.md` lists them.
+
+use crate::HttpState;
+use crate::error::ApiError;
+use anyhow::{Context, Result};
+use axum::Router;
+use axum::extract::State;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::IntoResponse;
+use axum::routing::get;
+use prometheus_client::encoding::text::encode;
+use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
+use prometheus_client::registry::Registry;
+use splitpath_archive::{HourQuery, VersionSelection};
+use splitpath_node::Node;
+use splitpath_record::PartitionSet;
+use std::sync::atomic::AtomicU64;
+use std::time::Duration;
+use tokio::time::timeout;
+
+const OPENMETRICS_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+/// A leader that has lost its quorum still answers a scrape with its own metrics.
+const CLUSTER_METRICS_TIMEOUT: Duration = Duration::from_secs(4);
+
+pub(crate) fn build_routes() -> Router<HttpState> {
+    Router::new()
+        .route("/healthz", get("ok\n"))
+        .route("/readyz", get(check_readiness))
+        .route("/metrics", get(serve_metrics))
+}
+
+/// Whether `node` is a member that has caught up and is in contact with a leader.
+async fn is_ready(node: &Node) -> bool {
+    let has_leader = node.control.subscribe_leader().borrow().is_some();
+    has_leader && timeout(Duration::ZERO, node.control.wait_until_ready()).await.is_ok()
+}
+
+async fn check_readiness(State(state): State<HttpState>) -> Result<&'static str, ApiError> {
+    Ok(is_ready(&state.node).await.then_some("ok\n").context("the node has not caught up, or has no leader")?)
+}
+
+async fn serve_metrics(State(state): State<HttpState>) -> Result<impl IntoResponse, ApiError> {
+    let mut metrics = Metrics(Registry::with_prefix("splitpath"));
+    metrics.add_gauge("ready", "Whether the node is ready", is_ready(&state.node).await.into());
+    metrics.add_node_metrics(&state.node);
+    if state.node.control.is_leader() {
+        metrics.add_replication_metrics(&state.node);
+        let add_remaining = async {
+            metrics.add_progress_metrics(&state).await?;
+            metrics.add_report_metrics(&state.node).await
+        };
+        if let Err(error) = timeout(CLUSTER_METRICS_TIMEOUT, add_remaining).await.map_err(Into::into).flatten() {
+            tracing::warn!("cannot collect the cluster's metrics: {error:#}");
+        }
+    }
+    let mut text = String::new();
+    encode(&mut text, &metrics.0).context("cannot encode the metrics")?;
+    Ok(([(CONTENT_TYPE, OPENMETRICS_TYPE)], text))
+}
+
+fn convert_to_seconds(time_ms: u64) -> f64 {
+    time_ms as f64 / 1000.0
+}
+
+/// The samples of one scrape.
+struct Metrics(Registry);
+
+impl Metrics {
+    fn add_gauge(&mut self, name: &str, help: &str, value: f64) {
+        self.0.register(name, help, ConstGauge::new(value));
+    }
+
+    fn add_counter(&mut self, name: &str, help: &str, value: f64) {
+        self.0.register(name, help, ConstCounter::new(value));
+    }
+
+    fn add_family<'a, const N: usize>(
+        &mut self,
+        name: &str,
+        help: &str,
+        label_names: [&'static str; N],
+        samples: impl IntoIterator<Item = ([&'a str; N], f64)>,
+    ) {
+        let family = Family::<Vec<(&str, String)>, Gauge<f64, AtomicU64>>::default();
+        for (label_values, value) in samples {
+            family.get_or_create(&label_names.into_iter().zip(label_values.map(str::to_owned)).collect()).set(value);
+        }
+        self.0.register(name, help, family);
+    }
+
+    fn add_node_metrics(&mut self, node: &Node) {
+        let partition_count = node.control.get_state().membership.assignment.get(&node.control.node_id()).map_or(0, PartitionSet::len);
+        self.add_gauge("leader", "Whether the node is the Raft leader", node.control.is_leader().into());
+        self.add_gauge("owned_partitions", "Partitions that the node owns", partition_count as f64);
+
+        let (usage, counters) = (node.storage.get_disk_usage(), node.storage.get_counters());
+        let used_bytes = [(["log"], usage.log_bytes as f64), (["blobs"], usage.blob_bytes as f64)];
+        self.add_family("disk_used_bytes", "Size of the stored data", ["kind"], used_bytes);
+        self.add_gauge("disk_capacity_bytes", "Space for the stored data", usage.capacity_bytes as f64);
+        self.add_counter("append_seconds", "Time that appends waited for the disk", counters.append_duration.as_secs_f64());
+        for (name, help, count) in [
+            ("appends", "Appends of taps that the node synced", counters.append_count),
+            ("appended_bytes", "Payload of those appends", counters.appended_bytes),
+            ("refused_writes", "Writes refused for lack of space", counters.refused_write_count),
+            ("disk_errors", "Failed disk operations and damaged files", counters.disk_error_count),
+            ("repaired_bytes", "Data that repair copied to the node", counters.repaired_bytes),
+            ("scrubbed_bytes", "Data that the scrub verified", counters.scrubbed_bytes),
+            ("scrub_passes", "Completed passes of the scrub", counters.scrub_pass_count),
+        ] {
+            self.add_counter(name, help, count as f64);
+        }
+    }
+
+    fn add_replication_metrics(&mut self, node: &Node) {
+        let membership = &node.control.get_state().membership;
+        let members = membership.members.values().map(|member| ([member.name.as_str()], member.is_up().into()));
+        self.add_family("member_up", "Whether the leader considers the member up", ["node"], members);
+        self.add_counter("moved_partitions", "Changes of a partition's owner", membership.moved_partition_count as f64);
+        let Some(status) = node.storage.get_replication_status() else { return };
+        for (name, help, count) in [
+            ("under_replicated_batches", "Batches with fewer than two copies", status.under_replicated_batch_count),
+            ("under_replicated_blobs", "Blobs with fewer than two copies", status.under_replicated_blob_count),
+            ("unavailable_batches", "Batches that no reachable node has", status.unavailable_batch_count),
+            ("unavailable_blobs", "Blobs that no reachable node has", status.unavailable_blob_count),
+        ] {
+            self.add_gauge(name, help, count as f64);
+        }
+    }
+
+    async fn add_progress_metrics(&mut self, state: &HttpState) -> Result<()> {
+        let status = splitpath_engine::fetch_status(&state.client).await?;
+        for (name, help, time_ms) in [
+            ("ready_timestamp_seconds", "Event time that all watermarks have reached", status.ready_until_ms),
+            ("processed_timestamp_seconds", "Event time up to which totals are committed", status.processed_until_ms),
+            ("published_timestamp_seconds", "End of the last published hour", status.published_until_ms),
+        ] {
+            self.add_gauge(name, help, convert_to_seconds(time_ms));
+        }
+        self.add_gauge("pending_bytes", "Stored input that is planned and not committed", status.pending_bytes as f64);
+        self.add_gauge("correction_running", "Whether a correction is running", status.correction.is_some().into());
+        self.add_gauge("processing_alarms", "Processing alarms in the status", status.alarms.len() as f64);
+
+        let taps = || status.taps.iter().filter(|tap| tap.awaited_from_ms.is_some()).map(|tap| (tap.name.as_str(), tap));
+        let watermarks = taps().map(|(name, tap)| ([name], convert_to_seconds(tap.watermark_ms)));
+        self.add_family("tap_watermark_timestamp_seconds", "Saved watermark of the tap", ["tap"], watermarks);
+        let defects = taps().flat_map(|(name, tap)| {
+            let counts = [
+                ("rejected_record", tap.source_quality.rejected_records),
+                ("sequence_gap", tap.source_quality.sequence_gaps),
+                ("undecodable_set", tap.source_quality.undecodable_sets),
+                ("socket_drop", tap.source_quality.socket_drops),
+            ];
+            counts.map(|(kind, count)| ([name, kind], count as f64))
+        });
+        self.add_family("tap_input_defects", "Defects in all input that the tap has saved", ["tap", "kind"], defects);
+        Ok(())
+    }
+
+    async fn add_report_metrics(&mut self, node: &Node) -> Result<()> {
+        let Some(time_ms) = node.control.get_state().archive.published_until_ms.checked_sub(1) else { return Ok(()) };
+        let page = node.archive.query_hours(HourQuery::for_hour(time_ms, VersionSelection::Latest)).await?;
+        let taps = || page.reports.iter().flat_map(|report| &report.taps).map(|row| (row.tap.as_str(), row));
+        let totals = taps().map(|(name, row)| ([name], row.bytes as f64));
+        self.add_family("report_bytes", "Traffic of the last published hour", ["tap"], totals);
+        let outcomes = taps().flat_map(|(name, row)| {
+            let byte_counts = [
+                ("matched", row.outcomes.matched_bytes),
+                ("split", row.outcomes.split_bytes),
+                ("one_sided", row.outcomes.one_sided_bytes),
+                ("bypassed", row.outcomes.bypassed_bytes),
+                ("shed", row.outcomes.shed_bytes),
+            ];
+            byte_counts.map(|(outcome, byte_count)| ([name, outcome], byte_count as f64))
+        });
+        self.add_family("report_outcome_bytes", "That traffic by join outcome", ["tap", "outcome"], outcomes);
+        Ok(())
+    }
+}

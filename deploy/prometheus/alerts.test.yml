@@ -1,0 +1,76 @@
+# Run with: promtool test rules alerts.test.yml
+# Each alert is silent at 4 minutes and fires at 20.
+rule_files: [alerts.yml]
+tests:
+  - interval: 1m
+    input_series:
+      - series: splitpath_tap_watermark_timestamp_seconds{tap="east", instance="a"}
+        values: 60x17 stale
+      - series: splitpath_tap_watermark_timestamp_seconds{tap="east", instance="b"}
+        values: _x18 60x5
+      - series: splitpath_tap_watermark_timestamp_seconds{tap="west"}
+        values: 0+60x20
+    alert_rule_test:
+      - {eval_time: 4m, alertname: SplitpathTapStalled}
+      - eval_time: 20m
+        alertname: SplitpathTapStalled
+        exp_alerts:
+          - exp_labels: {severity: critical, tap: east}
+            exp_annotations:
+              summary: The watermark of tap east has stopped, and reports wait for it.
+  - interval: 1m
+    input_series:
+      - series: splitpath_under_replicated_batches
+        values: 0x5 7x15
+      - series: splitpath_under_replicated_blobs
+        values: 0x20
+    alert_rule_test:
+      - {eval_time: 4m, alertname: SplitpathCopiesMissing}
+      - eval_time: 20m
+        alertname: SplitpathCopiesMissing
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: Some batches or blobs have fewer than two copies.
+  - interval: 1m
+    input_series:
+      - series: splitpath_report_outcome_bytes{tap="east", outcome="matched"}
+        values: 95x17 80x3
+      - series: splitpath_report_bytes{tap="east"}
+        values: 100x20
+    alert_rule_test:
+      - {eval_time: 4m, alertname: SplitpathMatchedShareFalling}
+      - eval_time: 20m
+        alertname: SplitpathMatchedShareFalling
+        exp_alerts:
+          - exp_labels: {severity: warning, tap: east}
+            exp_annotations:
+              summary: The matched share of tap east is over 5 points below its daily mean.
+  - interval: 1m
+    input_series:
+      - series: splitpath_report_outcome_bytes{tap="east", outcome="shed"}
+        values: 0x10 5x10
+    alert_rule_test:
+      - {eval_time: 4m, alertname: SplitpathShedding}
+      - eval_time: 20m
+        alertname: SplitpathShedding
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: Classification was skipped for lack of CPU, and is not restored yet.
+  - interval: 1m
+    input_series:
+      - series: splitpath_disk_used_bytes{instance="a", kind="log"}
+        values: 60x10 75x10
+      - series: splitpath_disk_used_bytes{instance="a", kind="blobs"}
+        values: 10x20
+      - series: splitpath_disk_capacity_bytes{instance="a"}
+        values: 100x20
+    alert_rule_test:
+      - {eval_time: 4m, alertname: SplitpathDiskFilling}
+      - eval_time: 20m
+        alertname: SplitpathDiskFilling
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a}
+            exp_annotations:
+              summary: Node a uses over 80% of its space, and refuses batches at 85%.
