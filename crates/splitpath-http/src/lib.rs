@@ -5,6 +5,7 @@ mod api;
 mod dashboard;
 mod error;
 mod etag;
+mod monitoring;
 mod server;
 
 use std::sync::Arc;
@@ -29,6 +30,7 @@ pub fn build_router(state: HttpState) -> Router {
     api::build_routes()
         .merge(dashboard::build_routes())
         .layer(middleware::from_fn(etag::apply_etag))
+        .merge(monitoring::build_routes())
         .layer(middleware::map_response(dashboard::add_security_headers))
         .with_state(state)
 }

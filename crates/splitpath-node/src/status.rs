@@ -6,6 +6,7 @@ use splitpath_control::{ControlClient, ControlError, QuorumDiagnosis};
 use splitpath_engine::CorrectionStatus;
 use splitpath_record::PartitionSet;
 use splitpath_record::time::format_time;
+use splitpath_storage::{ReplicationStatus, fetch_replication_status};
 
 /// Times are event times in RFC 3339, and `None` until there is one.
 #[derive(Debug, Serialize)]
@@ -23,6 +24,7 @@ pub struct ClusterStatus {
     pub is_caught_up: bool,
     /// What the next report waits for.
     pub waiting_for: String,
+    pub replication: ReplicationStatus,
     /// Conditions that need an operator's attention.
     pub alarms: Vec<String>,
 }
@@ -63,6 +65,7 @@ pub async fn fetch_cluster_status(client: &ControlClient) -> Result<ClusterStatu
         Err(ControlError::Unavailable(cause)) => anyhow::bail!("{cause}; {}", QuorumDiagnosis::fetch(client).await),
         result => result?,
     };
+    let replication = fetch_replication_status(client).await?;
     let engine = splitpath_engine::fetch_status(client).await?;
     let format_known_time = |time_ms: u64| (time_ms > 0).then(|| format_time(time_ms));
     let nodes = state.membership.members.iter().map(|(id, member)| NodeStatus {
@@ -105,6 +108,13 @@ pub async fn fetch_cluster_status(client: &ControlClient) -> Result<ClusterStatu
             .collect(),
         is_caught_up: engine.is_caught_up,
         waiting_for: engine.waiting_for,
-        alarms: engine.alarms.into_iter().chain(splitpath_archive::fetch_repair_alarm(client).await?).collect(),
+        alarms: replication
+            .alarms
+            .iter()
+            .cloned()
+            .chain(engine.alarms)
+            .chain(splitpath_archive::fetch_repair_alarm(client).await?)
+            .collect(),
+        replication,
     })
 }

@@ -6,6 +6,7 @@ use crate::repair::survey::{Surveys, survey_nodes};
 use anyhow::Result;
 use serde::Serialize;
 use splitpath_control::{ClusterState, ControlClient};
+use std::fmt;
 use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Clone, Debug, Default, Serialize)]
@@ -58,6 +59,23 @@ impl ReplicationStatus {
     /// Whether everything retained has two copies on nodes that are up and not draining.
     pub fn is_fully_replicated(&self) -> bool {
         self.under_replicated_batch_count == 0 && self.under_replicated_blob_count == 0
+    }
+}
+
+impl fmt::Display for ReplicationStatus {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        if self.is_fully_replicated() {
+            return write!(formatter, "all retained data has two");
+        }
+        write!(
+            formatter,
+            "{} blobs and {} batches (of taps {:?}) have fewer than two; {} and {} of them are on no reachable node",
+            self.under_replicated_blob_count,
+            self.under_replicated_batch_count,
+            self.under_replicated_taps,
+            self.unavailable_blob_count,
+            self.unavailable_batch_count,
+        )
     }
 }
 

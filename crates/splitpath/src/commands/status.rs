@@ -3,7 +3,8 @@
 use crate::client::ClusterArguments;
 use anyhow::Result;
 use splitpath_node::status::{ClusterStatus, fetch_cluster_status};
-use splitpath_report::output::{Sheet, Value, describe_source_quality};
+use splitpath_report::output::{Sheet, Value, describe_source_quality, format_bytes};
+use splitpath_storage::DiskUsage;
 use std::io::{self, Write};
 
 #[derive(clap::Args)]
@@ -31,6 +32,10 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     Ok(())
 }
 
+fn format_usage(usage: &DiskUsage) -> String {
+    format!("{} of {}", format_bytes(usage.get_used_bytes().into()), format_bytes(usage.capacity_bytes.into()))
+}
+
 fn write_status(output: &mut impl Write, status: &ClusterStatus) -> io::Result<()> {
     let format_time = |time: &Option<String>| time.clone().unwrap_or_else(|| "none".to_owned());
     let nodes = status.nodes.iter().map(|node| {
@@ -43,6 +48,10 @@ fn write_status(output: &mut impl Write, status: &ClusterStatus) -> io::Result<(
         ]
     });
     writeln!(output, "{}", Sheet::new("nodes", &["node", "address", "state", "role", "partitions"], nodes).to_text())?;
+        vec![(&node.name).into(), (&node.address).into(), node.state.into(), Value::Count(node.partitions as i128),
+            status.replication.disks.get(&node.name).map(format_usage).unwrap_or_default().into()]
+    });
+    writeln!(output, "{}", Sheet::new("nodes", &["node", "address", "state", "partitions", "disk"], nodes).to_text())?;
     let taps = status.taps.iter().map(|tap| {
         let unchanged = tap.unchanged_seconds.map(|seconds| format!("{seconds} s")).unwrap_or_default();
         vec![
@@ -63,6 +72,7 @@ fn write_status(output: &mut impl Write, status: &ClusterStatus) -> io::Result<(
             writeln!(output, "Input of tap {:?} so far: {description}", tap.name)?;
         }
     }
+    writeln!(output, "Copies: {}", status.replication)?;
     writeln!(output, "Processed until: {}", format_time(&status.processed_until))?;
     writeln!(output, "Published until: {}", format_time(&status.published_until))?;
     writeln!(output, "Log retained from: {}", status.retained_from.as_deref().unwrap_or("the first record"))?;
