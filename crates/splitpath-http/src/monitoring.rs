@@ -91,7 +91,8 @@ impl Metrics {
     }
 
     fn add_node_metrics(&mut self, node: &Node) {
-        let partition_count = node.control.get_state().membership.assignment.get(&node.control.node_id()).map_or(0, PartitionSet::len);
+        let partition_count =
+            node.control.get_state().membership.assignment.get(&node.control.node_id()).map_or(0, PartitionSet::len);
         self.add_gauge("leader", "Whether the node is the Raft leader", node.control.is_leader().into());
         self.add_gauge("owned_partitions", "Partitions that the node owns", partition_count as f64);
 
@@ -99,7 +100,11 @@ impl Metrics {
         let used_bytes = [(["log"], usage.log_bytes as f64), (["blobs"], usage.blob_bytes as f64)];
         self.add_family("disk_used_bytes", "Size of the stored data", ["kind"], used_bytes);
         self.add_gauge("disk_capacity_bytes", "Space for the stored data", usage.capacity_bytes as f64);
-        self.add_counter("append_seconds", "Time that appends waited for the disk", counters.append_duration.as_secs_f64());
+        self.add_counter(
+            "append_seconds",
+            "Time that appends waited for the disk",
+            counters.append_duration.as_secs_f64(),
+        );
         for (name, help, count) in [
             ("appends", "Appends of taps that the node synced", counters.append_count),
             ("appended_bytes", "Payload of those appends", counters.appended_bytes),
@@ -142,7 +147,8 @@ impl Metrics {
         self.add_gauge("correction_running", "Whether a correction is running", status.correction.is_some().into());
         self.add_gauge("processing_alarms", "Processing alarms in the status", status.alarms.len() as f64);
 
-        let taps = || status.taps.iter().filter(|tap| tap.awaited_from_ms.is_some()).map(|tap| (tap.name.as_str(), tap));
+        let taps =
+            || status.taps.iter().filter(|tap| tap.awaited_from_ms.is_some()).map(|tap| (tap.name.as_str(), tap));
         let watermarks = taps().map(|(name, tap)| ([name], convert_to_seconds(tap.watermark_ms)));
         self.add_family("tap_watermark_timestamp_seconds", "Saved watermark of the tap", ["tap"], watermarks);
         let defects = taps().flat_map(|(name, tap)| {

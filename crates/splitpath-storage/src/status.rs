@@ -6,8 +6,8 @@ use crate::repair::survey::{Surveys, survey_nodes};
 use anyhow::Result;
 use serde::Serialize;
 use splitpath_control::{ClusterState, ControlClient};
-use std::fmt;
 use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
 
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct ReplicationStatus {

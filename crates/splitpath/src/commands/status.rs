@@ -45,13 +45,14 @@ fn write_status(output: &mut impl Write, status: &ClusterStatus) -> io::Result<(
             node.state.into(),
             node.role.into(),
             Value::Count(node.partitions as i128),
+            status.replication.disks.get(&node.name).map(format_usage).unwrap_or_default().into(),
         ]
     });
-    writeln!(output, "{}", Sheet::new("nodes", &["node", "address", "state", "role", "partitions"], nodes).to_text())?;
-        vec![(&node.name).into(), (&node.address).into(), node.state.into(), Value::Count(node.partitions as i128),
-            status.replication.disks.get(&node.name).map(format_usage).unwrap_or_default().into()]
-    });
-    writeln!(output, "{}", Sheet::new("nodes", &["node", "address", "state", "partitions", "disk"], nodes).to_text())?;
+    writeln!(
+        output,
+        "{}",
+        Sheet::new("nodes", &["node", "address", "state", "role", "partitions", "disk"], nodes).to_text()
+    )?;
     let taps = status.taps.iter().map(|tap| {
         let unchanged = tap.unchanged_seconds.map(|seconds| format!("{seconds} s")).unwrap_or_default();
         vec![

@@ -7,16 +7,6 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use tempfile::TempDir;
 
-fn read_setting(path: &Path, key: &str) -> String {
-    fs::read_to_string(path).unwrap().parse::<toml::Table>().unwrap()[key].as_str().unwrap().to_owned()
-}
-
-fn build_curl_command(options: &str) -> Command {
-    let mut command = Command::new("curl");
-    command.args(["--silent", "--show-error", "--fail", "--noproxy", "*"]).args(options.split_whitespace());
-    command
-}
-
 /// Issues a credential, and returns its id and a client configuration that uses it.
 fn issue_client(cluster: &TestCluster, role: &str, name: &str) -> (String, PathBuf) {
     let path = cluster.directory.path().join(format!("{name}.toml"));

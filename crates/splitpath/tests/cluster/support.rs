@@ -20,6 +20,16 @@ pub fn build_command(arguments: &str) -> Command {
     command
 }
 
+pub fn read_setting(path: &Path, key: &str) -> String {
+    fs::read_to_string(path).unwrap().parse::<toml::Table>().unwrap()[key].as_str().unwrap().to_owned()
+}
+
+pub fn build_curl_command(options: &str) -> Command {
+    let mut command = Command::new("curl");
+    command.args(["--silent", "--show-error", "--fail", "--noproxy", "*"]).args(options.split_whitespace());
+    command
+}
+
 /// Runs `command`, which must succeed, and returns its standard output.
 pub fn expect_success(command: &mut Command) -> String {
     let output = command.output().unwrap();
