@@ -8,19 +8,14 @@ use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use axum::routing::get;
-use prometheus_client::encoding::text::encode;
-use prometheus_client::metrics::counter::ConstCounter;
-use prometheus_client::metrics::family::Family;
-use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
-use prometheus_client::registry::Registry;
+use prometheus::core::Collector;
+use prometheus::{Counter, GaugeVec, Opts, Registry, TEXT_FORMAT, TextEncoder};
 use splitpath_archive::{HourQuery, VersionSelection};
 use splitpath_node::Node;
 use splitpath_record::PartitionSet;
-use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 use tokio::time::timeout;
 
-const OPENMETRICS_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 /// A leader that has lost its quorum still answers a scrape with its own metrics.
 const CLUSTER_METRICS_TIMEOUT: Duration = Duration::from_secs(4);
 
@@ -42,7 +37,7 @@ async fn check_readiness(State(state): State<HttpState>) -> Result<&'static str,
 }
 
 async fn serve_metrics(State(state): State<HttpState>) -> Result<impl IntoResponse, ApiError> {
-    let mut metrics = Metrics(Registry::with_prefix("splitpath"));
+    let mut metrics = Metrics(Registry::new());
     metrics.add_gauge("ready", "Whether the node is ready", is_ready(&state.node).await.into());
     metrics.add_node_metrics(&state.node);
     if state.node.control.is_leader() {
@@ -55,9 +50,8 @@ async fn serve_metrics(State(state): State<HttpState>) -> Result<impl IntoRespon
             tracing::warn!("cannot collect the cluster's metrics: {error:#}");
         }
     }
-    let mut text = String::new();
-    encode(&mut text, &metrics.0).context("cannot encode the metrics")?;
-    Ok(([(CONTENT_TYPE, OPENMETRICS_TYPE)], text))
+    let text = TextEncoder.encode_to_string(&metrics.0.gather()).context("cannot encode the metrics")?;
+    Ok(([(CONTENT_TYPE, TEXT_FORMAT)], text))
 }
 
 fn convert_to_seconds(time_ms: u64) -> f64 {
@@ -69,11 +63,13 @@ struct Metrics(Registry);
 
 impl Metrics {
     fn add_gauge(&mut self, name: &str, help: &str, value: f64) {
-        self.0.register(name, help, ConstGauge::new(value));
+        self.add_family(name, help, [], [([], value)]);
     }
 
     fn add_counter(&mut self, name: &str, help: &str, value: f64) {
-        self.0.register(name, help, ConstCounter::new(value));
+        let counter = Counter::new(format!("splitpath_{name}_total"), help).expect("the name is valid");
+        counter.inc_by(value);
+        self.register_metric(counter);
     }
 
     fn add_family<'a, const N: usize>(
@@ -83,11 +79,14 @@ impl Metrics {
         label_names: [&'static str; N],
         samples: impl IntoIterator<Item = ([&'a str; N], f64)>,
     ) {
-        let family = Family::<Vec<(&str, String)>, Gauge<f64, AtomicU64>>::default();
-        for (label_values, value) in samples {
-            family.get_or_create(&label_names.into_iter().zip(label_values.map(str::to_owned)).collect()).set(value);
-        }
-        self.0.register(name, help, family);
+        let family =
+            GaugeVec::new(Opts::new(format!("splitpath_{name}"), help), &label_names).expect("the names are valid");
+        samples.into_iter().for_each(|(label_values, value)| family.with_label_values(&label_values).set(value));
+        self.register_metric(family);
+    }
+
+    fn register_metric(&mut self, metric: impl Collector + 'static) {
+        self.0.register(Box::new(metric)).expect("each metric has its own name");
     }
 
     fn add_node_metrics(&mut self, node: &Node) {
