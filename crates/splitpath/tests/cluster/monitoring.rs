@@ -69,9 +69,11 @@ fn prometheus_scrapes_every_metric_that_the_alert_rules_use() {
     });
     fs::write(directory.join("prometheus.yml"), config.to_string()).unwrap();
     let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
-    let listen_option = format!("--web.listen-address={address}");
+    // Debian's build defaults to the system's configuration and data directory.
+    let options =
+        ["--config.file=prometheus.yml", "--storage.tsdb.path=tsdb", &format!("--web.listen-address={address}")];
     let _prometheus =
-        Process::spawn(Command::new("prometheus").arg(listen_option).current_dir(directory).stderr(Stdio::null()));
+        Process::spawn(Command::new("prometheus").args(options).current_dir(directory).stderr(Stdio::null()));
     let query = format!("{address}/api/v1/query?query=splitpath_tap_watermark_timestamp_seconds");
     wait_for_response(&query, &serde_json::to_string(&tap_names[0]).unwrap());
 }
