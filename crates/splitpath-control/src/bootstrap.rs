@@ -8,7 +8,7 @@ use crate::protocol::{Identification, Identify};
 use crate::recovery::read_voter_state;
 use crate::service::Service;
 use crate::{Command, Initialization, leader};
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use openraft::BasicNode;
 use splitpath_runtime::{Request, Router};
 use std::collections::BTreeMap;
@@ -75,6 +75,13 @@ pub async fn create_raft_group(service: &Service) -> anyhow::Result<()> {
 pub async fn initialize_state(service: &Service) -> anyhow::Result<()> {
     let config = service.config.bootstrap.clone().context("this node has no bootstrap settings")?;
     let seeds = service.broadcast_request(&service.config.seeds, &Identify, IDENTIFY_TIMEOUT).await;
+    // A voter that is left out would lose its vote at once, and the cluster its redundancy.
+    ensure!(
+        seeds.len() == service.config.seeds.len(),
+        "only {} of {} seeds answer",
+        seeds.len(),
+        service.config.seeds.len()
+    );
     let initialization = Initialization {
         cluster_id: service.environment.host.generate_random(),
         hash_seed: service.environment.host.generate_random(),

@@ -12,7 +12,7 @@ use openraft::{ReadPolicy, ServerState};
 use std::time::Duration;
 use tokio::time::sleep;
 
-const RETRY_DELAY: Duration = Duration::from_millis(100);
+const RETRY_DELAY: Duration = Duration::from_millis(500);
 
 /// Runs the leader's tasks during each term in which this node leads. Returns when Raft has stopped.
 pub async fn run_leader_tasks(service: &Service) -> anyhow::Result<()> {
