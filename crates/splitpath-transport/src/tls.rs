@@ -110,5 +110,7 @@ fn build_acceptor(
 #[expect(deprecated, reason = "ring has no post-quantum key exchange, but needs no build tool beyond a C compiler")]
 fn create_provider() -> Arc<CryptoProvider> {
     let cipher_suites = vec![ring::cipher_suite::TLS13_AES_128_GCM_SHA256];
-    Arc::new(CryptoProvider { cipher_suites, ..ring::default_provider() })
+    // The provider prefers P-384, which has no assembly and dominates the N^2 handshakes of a large cluster.
+    let kx_groups = vec![ring::kx_group::X25519];
+    Arc::new(CryptoProvider { cipher_suites, kx_groups, ..ring::default_provider() })
 }
