@@ -3,6 +3,7 @@
 //! The simulator and the fault harness for real processes share this crate. It sees only the clients' side.
 
 mod batches;
+mod coverage;
 mod event;
 mod reports;
 

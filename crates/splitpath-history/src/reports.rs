@@ -1,6 +1,7 @@
 //! Checks the readers' side of a history against the saved batches and the ground truth.
 
 use crate::batches::SavedBatches;
+use crate::coverage::check_named_batches;
 use crate::{Event, Expectation, HourCounters, Promise, TimedEvent, Violations};
 use splitpath_generator::compare_reports;
 use splitpath_record::time::{HOUR_MS, format_time};
@@ -44,6 +45,7 @@ pub(crate) fn check_reports(
     reads.sort_by_key(|read| read.completed_at_ms);
     let hours = collect_versions(&reads, violations);
     check_reads_are_current(&reads, &hours, violations);
+    check_named_batches(events, hours.values().flat_map(Versions::values).map(|(_, report)| *report), violations);
 
     let mut saved_hours = sum_by_hour(saved_batches);
     let mut latest_reports = Vec::new();
@@ -80,7 +82,7 @@ pub(crate) fn check_reports(
     }
 }
 
-fn name_version(report: &HourReport) -> String {
+pub(crate) fn name_version(report: &HourReport) -> String {
     format!("version {} of {}", report.version, report.hour)
 }
 
@@ -177,7 +179,8 @@ fn check_on_time_bytes(report: &HourReport, tap: &str, saved_hour: &SavedHour, v
 /// Checks that a version differs from the latest one of the same records and rules only by its shed bytes.
 fn check_shedding(report: &HourReport, latest: &HourReport, violations: &mut Violations) {
     let sum_shed_bytes = |report: &HourReport| report.taps.iter().map(|tap| tap.outcomes.shed_bytes).sum::<i128>();
-    let has_same_input = report.batches == latest.batches && report.rules_digests == latest.rules_digests;
+    let has_same_input = (&report.batches, &report.rules_digests, &report.notes)
+        == (&latest.batches, &latest.rules_digests, &latest.notes);
     let shed_bytes = sum_shed_bytes(report);
     let get_bytes =
         |report: &HourReport, label: &str| report.rows.iter().find(|row| row.label == label).map_or(0, |row| row.bytes);

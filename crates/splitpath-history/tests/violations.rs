@@ -4,14 +4,16 @@ use splitpath_history::{Event, Expectation, HourCounters, Promise, ResumePoint, 
 use splitpath_record::time::{HOUR_MS, MIN_TIME_MS};
 use splitpath_record::{StreamId, TapCounters};
 use splitpath_report::testing::create_hour;
-use splitpath_report::{HourReport, ReportVersion, SectionReader};
+use splitpath_report::{BatchRange, HourReport, ReportVersion, SectionReader};
 
 const STREAM: StreamId = StreamId { tap: 0, epoch: 0 };
 const JOIN_WINDOW_MS: u64 = 30_000;
 const BYTE_COUNT: u64 = 1500;
 
 fn create_report(byte_count: u64) -> HourReport {
-    ReportVersion::new(&create_hour(MIN_TIME_MS, byte_count), "hour closed", None).unwrap().read_report().unwrap()
+    let mut content = create_hour(MIN_TIME_MS, byte_count);
+    content.batches = vec![BatchRange { stream: STREAM, sequences: 0..1 }];
+    ReportVersion::new(&content, "hour closed", None).unwrap().read_report().unwrap()
 }
 
 fn create_read(report: HourReport) -> Event {
@@ -83,6 +85,11 @@ fn missing_bytes_are_found() {
     assert_eq!(check_changed_report(|report| *report = create_report(BYTE_COUNT - 1)), expected);
     assert_eq!(check_changed_report(|report| report.rows[0].bytes -= 1), expected);
     assert_eq!(list_violated_promises(|events| events.truncate(5)), expected);
+}
+
+#[test]
+fn bytes_of_unnamed_batches_are_found() {
+    assert_eq!(check_changed_report(|report| report.batches.clear()), [Promise::Counting]);
 }
 
 #[test]
