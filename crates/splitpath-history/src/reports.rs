@@ -8,6 +8,7 @@ use splitpath_record::time::{HOUR_MS, format_time};
 use splitpath_report::HourReport;
 use std::collections::BTreeMap;
 
+const RESTORATION_REASON: &str = "shed labels restored";
 const OVERLOAD_LABEL: &str = "unclassified-overload";
 
 /// The versions of one hour by number, each with the time of its first read.
@@ -179,8 +180,8 @@ fn check_on_time_bytes(report: &HourReport, tap: &str, saved_hour: &SavedHour, v
 /// Checks that a version differs from the latest one of the same records and rules only by its shed bytes.
 fn check_shedding(report: &HourReport, latest: &HourReport, violations: &mut Violations) {
     let sum_shed_bytes = |report: &HourReport| report.taps.iter().map(|tap| tap.outcomes.shed_bytes).sum::<i128>();
-    let has_same_input = (&report.batches, &report.rules_digests, &report.notes)
-        == (&latest.batches, &latest.rules_digests, &latest.notes);
+    let has_same_input = (latest.version, latest.reason.as_str()) == (report.version + 1, RESTORATION_REASON)
+        && report.batches == latest.batches;
     let shed_bytes = sum_shed_bytes(report);
     let get_bytes =
         |report: &HourReport, label: &str| report.rows.iter().find(|row| row.label == label).map_or(0, |row| row.bytes);

@@ -77,6 +77,8 @@ impl Operator {
             let result = self.propose_rules(choose_value(&mut random, &modes), text, Some(from_ms)).await;
             tracing::info!("rules variant {variant} from {from_ms}: {result:?}");
             sleep(Duration::from_millis(random.u64(..3000))).await;
+            let discard = Command::Processing(ProcessingCommand::DiscardDryRun { id: variant });
+            retry_until_success(|| async { Ok(self.client.propose(discard.clone()).await?) }).await;
         }
         let from_ms = retry_until_success(|| {
             self.propose_rules(RuleChangeMode::Reclassify, self.scenario.trace.format_rules(), None)
