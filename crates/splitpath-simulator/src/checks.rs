@@ -5,6 +5,7 @@ use crate::scenario::Scenario;
 use crate::world::World;
 use splitpath_history::{Event, Promise, TimedEvent, check_history};
 use splitpath_report::HourReport;
+use std::collections::BTreeMap;
 
 /// Describes the first thing that has not recovered or finished. Sets `finished_at_ms` once no input is left.
 pub(crate) fn find_unfinished_work(cluster: &Cluster, finished_at_ms: &mut Option<u64>) -> Option<String> {
@@ -56,7 +57,35 @@ pub(crate) fn list_violations(world: &World, scenario: &Scenario) -> Vec<String>
         violations
             .retain(|violation| violation.promise != Promise::Joining || !violation.description.contains(" row "));
     }
-    violations.iter().map(ToString::to_string).collect()
+    let mut descriptions: Vec<_> = violations.iter().map(ToString::to_string).collect();
+    if scenario.features.is_single_failure {
+        descriptions.extend(find_missed_deadline(&world.history));
+    }
+    descriptions
+}
+
+fn find_missed_deadline(history: &[TimedEvent]) -> Option<String> {
+    const MAX_SAVE_LATENCY_MS: u64 = 500;
+    const MAX_REPORT_LATENCY_MS: u64 = 15_000;
+    let final_reports = get_last_reports(history);
+    let (mut sent_at_ms, mut last_save_ms) = (BTreeMap::new(), 0);
+    for TimedEvent { time_ms, event } in history {
+        match event {
+            Event::BatchSent { stream, sequence, .. } => _ = sent_at_ms.insert((stream, sequence), time_ms),
+            Event::BatchSaved { stream, sequence } => {
+                last_save_ms = *time_ms;
+                let latency_ms = time_ms - sent_at_ms[&(stream, sequence)];
+                if latency_ms > MAX_SAVE_LATENCY_MS {
+                    return Some(format!("saving batch {sequence} of stream {stream} took {latency_ms} ms"));
+                }
+            }
+            _ => {}
+        }
+    }
+    let is_final =
+        |entry: &&TimedEvent| matches!(&entry.event, Event::ReportsRead { reports, .. } if reports == final_reports);
+    let latency_ms = history.iter().find(is_final)?.time_ms.saturating_sub(last_save_ms);
+    (latency_ms > MAX_REPORT_LATENCY_MS).then(|| format!("the report followed the last watermark by {latency_ms} ms"))
 }
 
 /// Counts the versions that show which features have taken effect.

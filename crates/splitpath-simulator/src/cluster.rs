@@ -49,7 +49,7 @@ pub(crate) struct NodeSlot {
     pub backup: Option<MemoryDisk>,
     /// A fault has changed the disk, so the operator replaces it if the node fails.
     pub is_disk_corrupt: bool,
-    /// The disk of the running process has had I/O errors, so the node may exit.
+    /// The running process has had I/O errors or is shutting down, so it may exit.
     pub may_fail: bool,
     pub start_at_ms: u64,
     running: Option<RunningNode>,
@@ -185,6 +185,11 @@ impl Cluster {
             Some(Ok(())) => false,
             Some(Err(error)) => {
                 tracing::info!("exited: {error:#}");
+                let mut world = self.world.lock();
+                if !self.scenario.features.has_retirement && !world.statistics.contains_key("DuplicateTap") {
+                    world.failures.push(format!("{} failed without a competing process: {error:#}", process.name));
+                }
+                drop(world);
                 (slot.process, slot.start_at_ms) = (None, now_ms + RESTART_DELAY_MS);
                 !slot.is_duplicate
             }
@@ -221,6 +226,16 @@ impl Cluster {
     pub fn kill_taps(&mut self, machine: MachineIndex, until_ms: u64) {
         for slot in self.taps.iter_mut().filter(|slot| slot.machine == machine) {
             (slot.process, slot.start_at_ms) = (None, slot.start_at_ms.max(until_ms));
+        }
+    }
+
+    pub fn start_shutdown(&mut self, machine: MachineIndex) {
+        let slot = &mut self.nodes[machine];
+        if let Some(running) = &slot.running
+            && let Some(control) = running.node.get().map(|node| node.control.clone())
+        {
+            slot.may_fail = true;
+            running.process.runtime.spawn(async move { control.shut_down().await });
         }
     }
 

@@ -3,7 +3,7 @@
 //! Faults overlap freely, with one limit: one machine at a time loses synced data, since two copies survive no more.
 
 use crate::cluster::{Cluster, Outage};
-use crate::scenario::choose_value;
+use crate::scenario::{MAX_SEND_PERCENT, Scenario, choose_value};
 use crate::world::{MachineIndex, Temporary};
 use fastrand::Rng;
 use splitpath_runtime::memory::DiskFaults;
@@ -11,6 +11,8 @@ use splitpath_runtime::memory::DiskFaults;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum FaultKind {
     KillNode,
+    /// A graceful shutdown.
+    StopNode,
     PowerLoss,
     /// A kill or power loss between two disk operations.
     CrashDuringWrite,
@@ -43,8 +45,9 @@ enum FaultKind {
 
 use FaultKind::*;
 
-const INITIAL_KINDS: [FaultKind; 23] = [
+const INITIAL_KINDS: [FaultKind; 24] = [
     KillNode,
+    StopNode,
     PowerLoss,
     CrashDuringWrite,
     ClusterPowerLoss,
@@ -89,14 +92,18 @@ pub(crate) struct FaultInjector {
 }
 
 impl FaultInjector {
-    pub fn new(mut random: Rng, founder_count: usize) -> Self {
+    pub fn new(mut random: Rng, scenario: &Scenario) -> Self {
+        let is_single_failure = scenario.features.is_single_failure;
         let kind_count = choose_value(&mut random, &[2, 4, 8, INITIAL_KINDS.len()]);
         Self {
             enabled_kinds: random.choose_multiple(INITIAL_KINDS, kind_count),
             max_gap_ms: choose_value(&mut random, &[1500, 4000, 8000]),
-            next_fault_ms: random.u64(..4000),
-            unreliable_machine: random.usize(..founder_count),
-            scheduled_steps: Vec::new(),
+            next_fault_ms: if is_single_failure { u64::MAX } else { random.u64(..4000) },
+            unreliable_machine: random.usize(..scenario.founder_count),
+            scheduled_steps: is_single_failure
+                .then(|| draw_single_failure(&mut random, scenario))
+                .into_iter()
+                .collect(),
             random,
         }
     }
@@ -158,6 +165,10 @@ impl FaultInjector {
         match kind {
             KillNode | PowerLoss => {
                 cluster.stop_machine(machine, Outage { is_power_loss: kind == PowerLoss, duration_ms })
+            }
+            StopNode => {
+                cluster.start_shutdown(machine);
+                self.scheduled_steps.push((now_ms + random.u64(..300), Fault { kind: KillNode, ..fault }));
             }
             CrashDuringWrite => {
                 let remaining_operation_count = Some(random.u64(1..12));
@@ -242,6 +253,16 @@ impl FaultInjector {
             }
         }
     }
+}
+
+/// Returns a long failure of one node, while taps send or as the last hour closes.
+fn draw_single_failure(random: &mut Rng, scenario: &Scenario) -> (u64, Fault) {
+    let machine = random.usize(..scenario.founder_count);
+    let has_tap = machine < scenario.taps.len();
+    let kind = choose_value(random, if has_tap { &[KillNode, PauseNode] } else { &[PowerLoss, Isolation] });
+    let last_send_ms = scenario.fault_duration_ms * MAX_SEND_PERCENT / 100;
+    let earliest_ms = choose_value(random, &[2000, last_send_ms]);
+    (random.u64(earliest_ms..last_send_ms + 1000), Fault { kind, machine, duration_ms: 30_000 })
 }
 
 fn draw_disk_faults(random: &mut Rng, kind: FaultKind, used_bytes: u64) -> DiskFaults {

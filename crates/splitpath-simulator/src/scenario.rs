@@ -12,6 +12,8 @@ use std::num::NonZeroU64;
 use std::sync::Arc;
 use std::time::Duration;
 
+/// The longest part of `fault_duration_ms` over which a tap spreads its records.
+pub(crate) const MAX_SEND_PERCENT: u64 = 90;
 const MINUTE_MS: u64 = 60_000;
 /// The cluster never shrinks below this.
 const MIN_NODE_COUNT: usize = 3;
@@ -47,11 +49,13 @@ pub(crate) fn format_node_name(machine: usize) -> String {
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Features {
     has_late_records: bool,
-    has_retirement: bool,
+    pub has_retirement: bool,
     has_rule_changes: bool,
     has_shedding: bool,
     /// The log expires during the run, by age or by disk budget.
     pub has_short_retention: bool,
+    /// One node is killed, paused or cut off, and nothing else happens, so the latency targets apply.
+    pub is_single_failure: bool,
 }
 
 impl Features {
@@ -60,7 +64,15 @@ impl Features {
         let probability = choose_value(random, &[0.0, 0.25, 0.6]);
         let [has_late_records, has_retirement, has_rule_changes, has_shedding, has_short_retention] =
             std::array::from_fn(|_| random.f64() < probability);
-        Self { has_late_records, has_retirement, has_rule_changes, has_shedding, has_short_retention }
+        let is_single_failure = probability == 0.0 && random.u8(..4) == 0;
+        Self {
+            has_late_records,
+            has_retirement,
+            has_rule_changes,
+            has_shedding,
+            has_short_retention,
+            is_single_failure,
+        }
     }
 
     fn allows_corrections(self) -> bool {
@@ -99,7 +111,8 @@ impl Scenario {
     }
 
     fn add_tap(&mut self, random: &mut Rng, tap_index: usize) {
-        let send_duration_ms = self.fault_duration_ms * choose_value(random, &[1, 50, 70, 90, 90]) / 100;
+        let send_duration_ms =
+            self.fault_duration_ms * choose_value(random, &[1, 50, 70, MAX_SEND_PERCENT, MAX_SEND_PERCENT]) / 100;
         let record_count = self.trace.compute_tap_truth(tap_index).record_count;
         self.taps.push(TapConfig {
             home_node: random.bool().then(|| format_node_name(tap_index)),
@@ -143,7 +156,7 @@ impl Scenario {
     /// Returns whether a fault may destroy a node for good.
     pub fn has_spare_node(&self) -> bool {
         let has_removal = self.operations.iter().any(|(_, operation)| matches!(operation, Operation::RemoveNode(_)));
-        self.node_count > MIN_NODE_COUNT && !has_removal
+        self.node_count > MIN_NODE_COUNT && !has_removal && !self.features.is_single_failure
     }
 
     pub fn create_source(&self, tap_index: usize) -> Box<dyn Source> {
@@ -169,6 +182,9 @@ fn generate_storage_config(random: &mut Rng, features: Features) -> StorageConfi
 /// Returns limits that are as small relative to the trace as the defaults are relative to a carrier's traffic.
 fn generate_engine_config(random: &mut Rng, features: Features) -> EngineConfig {
     let defaults = EngineConfig::default();
+    if features.is_single_failure {
+        return defaults;
+    }
     EngineConfig {
         max_classification_lag_ms: if features.has_shedding {
             random.u64(2..30)

@@ -38,7 +38,7 @@ fn simulate_cluster(seed: u64) -> Outcome {
         scenario.storage,
         scenario.engine
     );
-    let mut injector = FaultInjector::new(random.fork(), scenario.founder_count);
+    let mut injector = FaultInjector::new(random.fork(), &scenario);
     let mut cluster = Cluster::new(scenario.clone(), random);
     let healing_result = run_until_healed(&mut cluster, &mut injector);
     let mut world = cluster.world.lock();
