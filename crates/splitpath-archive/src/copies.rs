@@ -5,13 +5,14 @@ use std::time::Duration;
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use splitpath_control::{ClusterState, ControlClient};
+use splitpath_runtime::WorkClass;
 
 use crate::Archive;
 use crate::publish::TARGET_COPY_COUNT;
 
 const CHECK_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// Succeeds if the node has a file for each committed publication.
+/// Succeeds if the node has a file for each committed publication. It first replaces unreadable ones.
 #[derive(Serialize, Deserialize)]
 pub struct CheckCopies;
 
@@ -19,7 +20,15 @@ impl Archive {
     pub(crate) async fn check_copies(&self) -> Result<()> {
         self.synchronize_catalog().await?;
         let chain = self.catalog.read().chain.clone();
-        self.access_store(move |store| chain.iter().try_for_each(|&id| store.read_manifest(id).map(drop))).await
+        let damaged: Vec<_> = self
+            .access_store(move |store| {
+                anyhow::Ok(chain.into_iter().filter(|&id| store.read_manifest(id).is_err()).collect())
+            })
+            .await?;
+        for id in damaged {
+            self.restore_if_damaged(id, WorkClass::Io).await?;
+        }
+        Ok(())
     }
 }
 
