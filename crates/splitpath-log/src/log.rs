@@ -156,6 +156,11 @@ impl Log {
             .is_some_and(|state| state.lost_until > state.saved_prefix.batch_count)
     }
 
+    /// Returns whether read errors, which can be transient, may be hiding batches.
+    pub fn has_unreadable_segments(&self) -> bool {
+        !self.shared.reader.catalog.read().unreadable_segments.is_empty()
+    }
+
     pub fn describe_streams(&self) -> BTreeMap<StreamId, StreamInventory> {
         self.shared.reader.catalog.read().describe_streams()
     }

@@ -61,7 +61,8 @@ impl Rpc for AppendBatches {
 }
 
 /// Reads the end of a fenced stream. The node waits (briefly) until its control state shows that the stream is no
-/// longer open, so the response covers every batch that it will ever acknowledge.
+/// longer open, so the response covers every batch that it will ever acknowledge. A node that is no witness fails the
+/// request while part of its log cannot be read.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadStreamTail {
     pub node: NodeId,

@@ -3,7 +3,7 @@
 use crate::Storage;
 use crate::budget::WritePriority;
 use crate::protocol::{AppendBatches, AppendResponse, CopyBatches, ReadStreamTail, StreamTail};
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use splitpath_control::state::streams::StreamStatus;
 use splitpath_log::Append;
@@ -131,12 +131,16 @@ impl StreamService {
         let log = &self.storage.log;
         // Read before the prefix, which the confirming append extended first.
         let is_confirmed = self.is_opened_after_start(stream) || self.confirmed_streams.lock().contains(&stream);
+        let was_readable = !log.has_unreadable_segments();
         let saved_prefix = log.get_saved_prefix(stream);
         let mut held: Vec<SavedPrefix> = Vec::new();
         loop {
             let unread = log.find_held(stream, &(held.last().unwrap_or(&saved_prefix).batch_count..u64::MAX).into());
             if unread.is_empty() {
-                return Ok(StreamTail { saved_prefix, held, is_witness: is_confirmed && !log.is_tail_damaged(stream) });
+                let is_witness = is_confirmed && !log.is_tail_damaged(stream);
+                let is_complete = is_witness || (was_readable && !log.has_unreadable_segments());
+                ensure!(is_complete, "part of the log has read errors, and may hold batches of stream {stream}");
+                return Ok(StreamTail { saved_prefix, held, is_witness });
             }
             let batches = log.read_batches(stream, unread, TAIL_READ_BYTES).await?;
             held.extend(batches.iter().map(|(sequence, batch)| SavedPrefix::from_last_batch(*sequence, &batch.header)));
