@@ -49,6 +49,7 @@ impl Services {
         preferred_holder: NodeId,
         create_request: impl Fn(SequenceSet) -> R,
     ) -> Vec<(T, Bytes)> {
+        sequences = sequences.difference(&self.control.get_state().processing.released.get_sequences(stream));
         let mut pages = Vec::new();
         while !sequences.is_empty() {
             let (request, first_sequence) = (create_request(sequences.clone()), sequences.get_bounds().start);

@@ -106,6 +106,7 @@ impl Catalog {
             late: state.late.clone(),
             saved_count: state.saved_prefix.batch_count,
             saved_watermark_ms: state.saved_prefix.watermark_ms,
+            saved_totals: state.saved_prefix.totals.clone(),
             saved_quality: state.saved_prefix.cumulative_quality,
         };
         self.streams.iter().map(|(stream, state)| (*stream, describe_stream(state))).collect()

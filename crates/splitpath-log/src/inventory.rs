@@ -1,7 +1,7 @@
 //! The description of a log's content that other nodes see.
 
 use serde::{Deserialize, Serialize};
-use splitpath_record::{SequenceSet, SourceQuality};
+use splitpath_record::{SequenceSet, SourceQuality, StreamTotals};
 
 /// What one node's log holds of one stream.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -14,6 +14,7 @@ pub struct StreamInventory {
     pub saved_count: u64,
     /// The watermark of batch `saved_count - 1`.
     pub saved_watermark_ms: u64,
+    pub saved_totals: StreamTotals,
     /// The cumulative source quality of the same batch.
     pub saved_quality: SourceQuality,
 }

@@ -1,8 +1,10 @@
 //! The batch: the immutable unit that a tap saves on two nodes.
 
 use crate::SourceQuality;
+use crate::time::SLICE_MS;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use std::ops::Range;
 
 /// A header and the concatenated blocks that it describes.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -22,8 +24,8 @@ pub struct BatchHeader {
     pub quality: SourceQuality,
     /// The sum over all batches of the tap up to this one, with the estimated bytes of their blocks.
     pub cumulative_quality: SourceQuality,
-    /// The tap-counter bytes of all batches of the tap up to this one. It gives the size of a lost range.
-    pub cumulative_bytes: u128,
+    /// Covers all batches of the stream up to this one.
+    pub totals: StreamTotals,
     /// The blocks, in payload order.
     pub blocks: Vec<BlockInfo>,
 }
@@ -60,6 +62,23 @@ impl std::ops::AddAssign for TapCounters {
     }
 }
 
+/// The running totals of a stream. They tell what a range of batches held after all its copies are gone.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StreamTotals {
+    /// The sum of the tap's byte counters.
+    pub byte_count: u128,
+    /// From the start of the earliest slice with a record to the end of the latest.
+    pub time_ms: Range<u64>,
+}
+
+impl StreamTotals {
+    pub(crate) fn add_block(&mut self, block: &BlockInfo) {
+        let start_ms = if self.time_ms.is_empty() { block.slice_start_ms } else { self.time_ms.start };
+        self.time_ms = start_ms.min(block.slice_start_ms)..self.time_ms.end.max(block.slice_start_ms + SLICE_MS);
+        self.byte_count += block.counters.bytes;
+    }
+}
+
 /// States that the batches `0..batch_count` of a stream are saved, and where its source continues after them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SavedPrefix {
@@ -67,7 +86,7 @@ pub struct SavedPrefix {
     pub watermark_ms: u64,
     pub source_position: Bytes,
     pub cumulative_quality: SourceQuality,
-    pub cumulative_bytes: u128,
+    pub totals: StreamTotals,
 }
 
 impl SavedPrefix {
@@ -79,7 +98,7 @@ impl SavedPrefix {
             watermark_ms: header.watermark_ms,
             source_position,
             cumulative_quality: header.cumulative_quality,
-            cumulative_bytes: header.cumulative_bytes,
+            totals: header.totals.clone(),
         }
     }
 

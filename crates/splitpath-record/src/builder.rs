@@ -2,7 +2,7 @@
 
 use crate::block::WriterSet;
 use crate::time::SLICE_MS;
-use crate::{Batch, BatchHeader, Record, SavedPrefix, SourceProgress, SourceQuality};
+use crate::{Batch, BatchHeader, Record, SavedPrefix, SourceProgress, SourceQuality, StreamTotals};
 use std::collections::BTreeMap;
 
 /// With the fixed-size fields of 65,536 records, a batch then stays below the 32 MiB that a node accepts.
@@ -21,7 +21,7 @@ pub struct BatchBuilder {
     cumulative_quality: SourceQuality,
     /// Defects wait for a batch with a watermark or a record, which gives them an hour.
     undated_quality: SourceQuality,
-    cumulative_bytes: u128,
+    totals: StreamTotals,
     record_count: usize,
     /// An upper bound of the text and the block overhead of the current batch.
     variable_bytes: usize,
@@ -39,7 +39,7 @@ impl BatchBuilder {
             watermark_ms,
             cumulative_quality: SourceQuality::default(),
             undated_quality: SourceQuality::default(),
-            cumulative_bytes: 0,
+            totals: StreamTotals::default(),
             record_count: 0,
             variable_bytes: 0,
             writer_indexes: BTreeMap::new(),
@@ -52,7 +52,7 @@ impl BatchBuilder {
     pub fn resume_after(prefix: &SavedPrefix) -> Self {
         Self {
             cumulative_quality: prefix.cumulative_quality,
-            cumulative_bytes: prefix.cumulative_bytes,
+            totals: prefix.totals.clone(),
             ..Self::new(prefix.watermark_ms)
         }
     }
@@ -108,7 +108,7 @@ impl BatchBuilder {
         self.recent_blocks.fill(NO_BLOCK);
         (self.record_count, self.variable_bytes) = (0, 0);
         self.watermark_ms = self.watermark_ms.max(progress.watermark_ms);
-        self.cumulative_bytes += blocks.iter().map(|block| block.counters.bytes).sum::<u128>();
+        blocks.iter().for_each(|block| self.totals.add_block(block));
         self.cumulative_quality += progress.quality;
         self.cumulative_quality.estimated_bytes += blocks.iter().map(|block| block.estimated_bytes).sum::<u128>();
         self.undated_quality += progress.quality;
@@ -118,7 +118,7 @@ impl BatchBuilder {
             source_position: progress.position.clone(),
             quality: if has_time { std::mem::take(&mut self.undated_quality) } else { SourceQuality::default() },
             cumulative_quality: self.cumulative_quality,
-            cumulative_bytes: self.cumulative_bytes,
+            totals: self.totals.clone(),
             blocks,
         };
         Batch { header, payload: payload.into() }

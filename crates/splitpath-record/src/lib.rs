@@ -12,7 +12,7 @@ mod settings;
 mod source;
 pub mod time;
 
-pub use batch::{Batch, BatchHeader, BlockInfo, SavedPrefix, TapCounters};
+pub use batch::{Batch, BatchHeader, BlockInfo, SavedPrefix, StreamTotals, TapCounters};
 pub use block::{Attributes, BlockEntry, BlockError, BlockReader, BlockRecord, decode_block};
 pub use builder::BatchBuilder;
 pub use identifiers::{BlobRef, Digest, NodeId, StreamId, TapId};

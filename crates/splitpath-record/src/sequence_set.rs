@@ -52,6 +52,13 @@ impl SequenceSet {
         self.0.splice(first_index..end_index, [added]);
     }
 
+    /// Removes and returns the members below `end`.
+    pub fn take_before(&mut self, end: u64) -> Self {
+        let taken = self.intersection(&(0..end).into());
+        *self = self.difference(&taken);
+        taken
+    }
+
     pub fn union(&self, other: &Self) -> Self {
         self.0.iter().chain(&other.0).cloned().collect()
     }

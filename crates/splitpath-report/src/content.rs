@@ -6,9 +6,9 @@ use std::ops::Range;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use splitpath_record::time::format_time;
-use splitpath_record::{Digest, SourceQuality, StreamId, TapCounters, TapId};
+use splitpath_record::{Digest, Direction, SourceQuality, StreamId, TapCounters, TapId};
 
-use crate::{Counters, Interval, Totals};
+use crate::{Counters, FlowOutcome, Interval, Totals};
 
 /// The batches of one stream that a version covers.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -84,6 +84,22 @@ impl HourContent {
             }
         }
         Ok(())
+    }
+
+    /// Adds to `label` what the rows lack of the tap counters, in the intervals that overlap `time_ms`.
+    pub fn add_unlabelled_traffic(&mut self, time_ms: &Range<u64>, label: &str) {
+        let intervals = Interval::from_time_ms(time_ms.start)..=Interval::from_time_ms(time_ms.end.saturating_sub(1));
+        for (&(interval, tap), counted) in
+            self.tap_counters.iter().filter(|((interval, _), _)| intervals.contains(interval))
+        {
+            let cells = self.totals.iter_traffic().filter(|(key, ..)| (key.interval, key.tap) == (interval, tap));
+            let rows: Counters = cells.map(|(.., counters)| counters).sum();
+            let missing =
+                Counters { bytes: counted.bytes.cast_signed(), packets: counted.packets.cast_signed(), ..rows } - rows;
+            let class = self.totals.intern_class(label, label);
+            self.totals.add_traffic(interval.start_ms(), tap, Direction::Unknown, class, missing);
+            self.totals.add_outcome(interval.start_ms(), tap, FlowOutcome::OneSided, missing);
+        }
     }
 
     /// The taps with a non-zero cell, counter or quality counter.

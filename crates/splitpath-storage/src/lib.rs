@@ -14,6 +14,7 @@ mod stream_service;
 
 pub use budget::DiskUsage;
 pub use config::StorageConfig;
+pub use repair::loss::BlockingLoss;
 pub use splitpath_log::{StoredBlock, StreamInventory};
-pub use status::{ReplicationStatus, fetch_replication_status};
+pub use status::{ReplicationStatus, fetch_replication_status, fetch_storage_status};
 pub use storage::{Inventory, Storage, StorageCounters};

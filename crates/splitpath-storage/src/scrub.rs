@@ -26,12 +26,13 @@ impl Storage {
             for (stream, inventory) in self.log.describe_streams() {
                 let mut unverified = inventory.held;
                 while !unverified.is_empty() {
-                    let window = SequenceSet::from(0..unverified.get_bounds().start.saturating_add(WINDOW_BATCH_COUNT));
+                    let window =
+                        unverified.take_before(unverified.get_bounds().start.saturating_add(WINDOW_BATCH_COUNT));
                     // A failed read has removed the damaged batches from the inventory, which starts their repair.
-                    if let Err(error) = self.scrub_batches(stream, unverified.intersection(&window)).await {
+                    if let Err(error) = self.scrub_batches(stream, window).await {
                         tracing::debug!("scrub: {error:#}");
                     }
-                    unverified = self.log.find_held(stream, &unverified.difference(&window));
+                    unverified = self.log.find_held(stream, &unverified);
                 }
             }
             self.counters.lock().scrub_pass_count += 1;

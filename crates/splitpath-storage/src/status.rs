@@ -1,15 +1,31 @@
 //! What has fewer than two copies, and how full the disks are.
 
-use crate::DiskUsage;
 use crate::repair::deficits::{Deficit, SavedData, StoredData, find_deficits};
+use crate::repair::loss::{BlockingLoss, find_lost_data};
 use crate::repair::survey::{Surveys, survey_nodes};
+use crate::{DiskUsage, Storage};
 use anyhow::Result;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use splitpath_control::{ClusterState, ControlClient};
+use splitpath_runtime::{Access, Lane, Request, Rpc};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
+use std::time::Duration;
 
-#[derive(Clone, Debug, Default, Serialize)]
+/// Covers two surveys that each wait for an unresponsive node.
+const STATUS_TIMEOUT: Duration = Duration::from_secs(8);
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct GetStorageStatus;
+
+impl Rpc for GetStorageStatus {
+    const METHOD: u16 = 233;
+    const LANE: Lane = Lane::Control;
+    const ACCESS: Access = Access::Read;
+    type Response = (ReplicationStatus, Option<BlockingLoss>);
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ReplicationStatus {
     /// The retained batches with fewer than two copies on nodes that are up and not draining.
     pub under_replicated_batch_count: u64,
@@ -24,7 +40,6 @@ pub struct ReplicationStatus {
     /// By node name.
     pub disks: BTreeMap<String, DiskUsage>,
     /// Conditions that need an operator's attention.
-    #[serde(skip)]
     pub alarms: Vec<String>,
 }
 
@@ -79,11 +94,32 @@ impl fmt::Display for ReplicationStatus {
     }
 }
 
-/// Surveys the nodes now. The result covers everything that they knew to be saved when the call began.
+impl Storage {
+    pub(crate) async fn serve_status(
+        self,
+        _: Request<GetStorageStatus>,
+    ) -> Result<(ReplicationStatus, Option<BlockingLoss>)> {
+        let state = self.control.fetch_state().await?;
+        let saved = SavedData::new(&state, &survey_nodes(&self.environment, &state).await);
+        let surveys = survey_nodes(&self.environment, &state).await;
+        let state = self.control.fetch_state().await?;
+        let deficits = find_deficits(&state, &saved, &surveys);
+        let mut status = ReplicationStatus::new(&state, &surveys, &deficits);
+        let Some(lost) = find_lost_data(&state, &surveys, &deficits) else { return Ok((status, None)) };
+        let loss = self.describe_loss(&state, &surveys, lost).await?;
+        status.alarms.extend(loss.iter().flat_map(|loss| &loss.notes).map(|note| {
+            format!("{}; restore a disk that has a copy, or run `splitpath release-lost-data`", note.text)
+        }));
+        Ok((status, loss))
+    }
+}
+
+/// Makes a node survey all nodes now. The result covers everything that they knew to be saved when the call began.
+pub async fn fetch_storage_status(client: &ControlClient) -> Result<(ReplicationStatus, Option<BlockingLoss>)> {
+    Ok(client.call_any(&GetStorageStatus, STATUS_TIMEOUT).await?)
+}
+
+/// Returns the first part of [`fetch_storage_status`].
 pub async fn fetch_replication_status(client: &ControlClient) -> Result<ReplicationStatus> {
-    let state = client.fetch_state().await?;
-    let saved = SavedData::new(&state, &survey_nodes(client.environment(), &state).await);
-    let surveys = survey_nodes(client.environment(), &state).await;
-    let state = client.fetch_state().await?;
-    Ok(ReplicationStatus::new(&state, &surveys, &find_deficits(&state, &saved, &surveys)))
+    Ok(fetch_storage_status(client).await?.0)
 }

@@ -27,7 +27,7 @@ pub struct Tap {
 impl Tap {
     /// Returns the empty prefix with which the tap's next stream starts.
     pub fn get_resume_point(&self) -> SavedPrefix {
-        SavedPrefix { batch_count: 0, ..self.last_seal.clone() }
+        SavedPrefix { batch_count: 0, totals: Default::default(), ..self.last_seal.clone() }
     }
 }
 

@@ -87,7 +87,7 @@ impl HourSums {
         }
     }
 
-    fn get_hour_mut(&mut self, time_ms: u64) -> &mut HourContent {
+    pub fn get_hour_mut(&mut self, time_ms: u64) -> &mut HourContent {
         self.0.entry(align_down(time_ms, HOUR_MS)).or_insert_with_key(|&hour_start_ms| HourContent::new(hour_start_ms))
     }
 }

@@ -3,6 +3,7 @@
 //! Repair only adds copies and keeps no durable state, so two leaders can at worst make a third copy.
 
 pub(crate) mod deficits;
+pub(crate) mod loss;
 pub(crate) mod survey;
 mod transfer;
 
@@ -10,7 +11,8 @@ use crate::{ReplicationStatus, Storage};
 use anyhow::Result;
 use deficits::{Deficit, SavedData, find_deficits};
 use futures::future::join_all;
-use splitpath_control::{ClusterState, Member};
+use splitpath_control::state::processing::{ProcessingCommand, Remedy};
+use splitpath_control::{ClusterState, Command, Member};
 use splitpath_record::NodeId;
 use splitpath_runtime::Router;
 use std::collections::BTreeMap;
@@ -20,11 +22,15 @@ use tokio::time::Instant;
 use transfer::plan_transfers;
 
 const SURVEY_INTERVAL: Duration = Duration::from_secs(3);
+/// A loss must last this long before work is repeated for it, since read errors can be transient.
+const RECOMPUTATION_DELAY: Duration = Duration::from_secs(5);
 /// The pause after a round whose transfers all succeeded.
 const BUSY_SURVEY_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(crate) fn register_handlers(storage: &Storage, router: &Router) {
-    let (survey_storage, repair_storage) = (storage.clone(), storage.clone());
+    let [survey_storage, repair_storage, count_storage, status_storage] = [(); 4].map(|()| storage.clone());
+    router.register_handler(move |request| count_storage.clone().serve_byte_count(request));
+    router.register_handler(move |request| status_storage.clone().serve_status(request));
     router.register_handler(move |request| survey_storage.clone().serve_survey(request));
     router.register_handler(move |request| repair_storage.clone().serve_repair(request));
 }
@@ -34,6 +40,7 @@ pub(crate) fn register_handlers(storage: &Storage, router: &Router) {
 struct Repair {
     surveys: Surveys,
     under_replicated_since: Option<Instant>,
+    lost_since: Option<Instant>,
     /// When a transfer to each node last failed.
     failed_at: BTreeMap<NodeId, Instant>,
 }
@@ -54,7 +61,7 @@ impl Storage {
 }
 
 impl Repair {
-    /// Returns whether it copied anything.
+    /// Returns whether it changed anything.
     async fn run_round(&mut self, storage: &Storage) -> Result<bool> {
         let state = storage.control.get_state();
         let saved = SavedData::new(&state, &self.surveys);
@@ -64,6 +71,16 @@ impl Repair {
         let status = ReplicationStatus::new(&state, &self.surveys, &deficits);
         let is_every_node_surveyed = status.unreachable_nodes.is_empty();
         *storage.replication_status.lock() = Some(status);
+        let lost = loss::find_lost_data(&state, &self.surveys, &deficits);
+        self.lost_since = lost.as_ref().map(|_| self.lost_since.unwrap_or_else(Instant::now));
+        if let Some(lost) = lost
+            && self.lost_since.is_some_and(|since| since.elapsed() >= RECOMPUTATION_DELAY)
+            && let remedy @ Remedy::Recompute { .. } = lost.find_remedy(&state)
+        {
+            tracing::warn!(?lost, ?remedy, "continuing without lost data that can be recomputed");
+            storage.control.propose(Command::Processing(ProcessingCommand::RecomputeLostData(lost))).await?;
+            return Ok(true);
+        }
         if deficits.is_empty() {
             self.under_replicated_since = None;
             self.failed_at.clear();

@@ -22,7 +22,7 @@ pub(crate) struct SurveyNode {
 impl Rpc for SurveyNode {
     const METHOD: u16 = 230;
     const LANE: Lane = Lane::Control;
-    const ACCESS: Access = Access::Read;
+    const ACCESS: Access = Access::Node;
     type Response = NodeSurvey;
 }
 

@@ -12,6 +12,7 @@ mod node;
 mod nodes;
 mod provision;
 mod range;
+mod release;
 mod replay;
 mod report;
 mod rules;
@@ -56,6 +57,8 @@ pub enum Command {
     Nodes(nodes::Arguments),
     /// Measure throughput, CPU, latency and memory under synthetic load, and check the reports
     Bench(Box<bench::Arguments>),
+    /// Let reports continue without data whose copies are all destroyed
+    ReleaseLostData(release::Arguments),
     /// Write a synthetic trace with its rules and ground truth
     Generate(generate::Arguments),
     /// Record taps and report readers while nodes fail, and check the record against the guarantees
@@ -81,6 +84,7 @@ pub async fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Statement(arguments) => range::print_statement(arguments).await,
         Command::Versions(arguments) => versions::run_command(arguments).await,
         Command::Links(arguments) => links::run_command(arguments).await,
+        Command::ReleaseLostData(arguments) => release::run_command(arguments).await,
         Command::Status(arguments) => status::run_command(arguments).await,
         Command::Convert(arguments) => convert::run_command(arguments).await,
         Command::Bench(arguments) => bench::run_command(*arguments).await,

@@ -1,6 +1,7 @@
 //! Tests that run real node and tap processes through the command line.
 
 mod crashes;
+mod data_loss;
 mod demo;
 mod errors;
 mod fault_harness;

@@ -47,7 +47,8 @@ pub struct Republication {
 
 impl Republication {
     pub fn get_hours_ms(&self, state: &ClusterState) -> Range<u64> {
-        self.from_ms.min(state.archive.published_until_ms)..state.archive.published_until_ms
+        let from_ms = self.from_ms.max(state.processing.released.frozen_until_ms);
+        from_ms.min(state.archive.published_until_ms)..state.archive.published_until_ms
     }
 
     pub fn format_reason(&self) -> String {

@@ -5,6 +5,7 @@
 
 mod correction;
 mod coverage;
+mod loss;
 mod plan;
 mod retention;
 mod rules;
@@ -15,6 +16,7 @@ mod track;
 
 pub use correction::{Cause, Correction, DryRun, Republication, Withholding};
 pub use coverage::{Coverage, Part};
+pub use loss::{LossNote, LostData, ReleasedLosses, Remedy};
 pub use plan::{BlockSelection, Boundary, InputCounters, LogPosition, Plan, Step, StreamPosition, StreamRead};
 pub use retention::{Unjoined, UnjoinedCount, get_recomputable_from_ms};
 pub use rules::{RuleChange, RuleChangeMode, RuleSchedule, RulesState, get_reclassifiable_from_ms, get_rules_at};
@@ -37,6 +39,7 @@ pub struct ProcessingState {
     pub correction: Option<Correction>,
     pub rules: RulesState,
     pub unjoined: Unjoined,
+    pub released: ReleasedLosses,
     last_revision: Revision,
     /// For each stream, the longest saved prefix that any plan has taken into account.
     planned_batch_counts: BTreeMap<StreamId, u64>,
@@ -54,6 +57,14 @@ pub enum ProcessingCommand {
         id: u64,
     },
     CountUnjoined(UnjoinedCount),
+    /// Repeats the work whose stored results are lost.
+    RecomputeLostData(LostData),
+    /// Continues from the checkpoint at `start_ms` without data that cannot be recomputed.
+    ReleaseLostData {
+        lost: LostData,
+        start_ms: u64,
+        notes: Vec<LossNote>,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -105,10 +116,14 @@ impl ProcessingState {
         self.correction.as_ref().filter(|correction| correction.dry_run.as_ref().is_some_and(|run| run.id == id))
     }
 
-    /// Removes the rule texts and steps, which are large. Clients need commits and checkpoints to count copies.
+    /// Removes the rule texts, steps, commits and checkpoint contents, which are large and of no use to clients.
     pub(crate) fn remove_work_details(&mut self) {
         self.rules.texts.clear();
-        self.list_tracks_mut().for_each(|track| track.steps.clear());
+        for track in self.list_tracks_mut() {
+            track.steps.clear();
+            track.spans.clear();
+            track.checkpoints.values_mut().for_each(|checkpoint| *checkpoint = Arc::default());
+        }
     }
 
     fn get_track_mut(&mut self, revision: Revision) -> Result<&mut Track, Rejection> {
@@ -149,8 +164,13 @@ fn record_position(state: &mut ClusterState, position: &LogPosition) -> Result<(
 fn extend_plan(state: &mut ClusterState, revision: Revision, mut plan: Plan) -> Result<(), Rejection> {
     // A stream can expire as a whole while a plan is in flight.
     Arc::make_mut(&mut plan.position).retain(|stream, _| state.streams.streams.contains_key(stream));
-    let (floor_ms, _) = state.processing.live.get_floor();
-    if plan.has_expired_slices || plan.late_slices_ms.as_ref().is_some_and(|slices_ms| *slices_ms.start() < floor_ms) {
+    let floor_ms = state.processing.get_joinable_from_ms();
+    // A track that has not passed the frozen hours cannot tell which records are late for them.
+    let is_in_frozen_hours = state.processing.get_track_mut(revision)?.planned_until_ms < floor_ms;
+    if is_in_frozen_hours
+        || plan.has_expired_slices
+        || plan.late_slices_ms.as_ref().is_some_and(|slices_ms| *slices_ms.start() < floor_ms)
+    {
         state.processing.queue_expired_blocks(&plan.position);
     }
     record_position(state, &plan.position)?;
@@ -249,6 +269,10 @@ pub(crate) fn apply(state: &mut ClusterState, command: ProcessingCommand) -> Res
                 state.processing.drop_unused_rules();
             }
             Ok(())
+        }
+        ProcessingCommand::RecomputeLostData(lost) => loss::recompute_lost_data(state, &lost),
+        ProcessingCommand::ReleaseLostData { lost, start_ms, notes } => {
+            loss::release_lost_data(state, &lost, start_ms, notes)
         }
         ProcessingCommand::CountUnjoined(count) => retention::count_unjoined(state, count),
     }

@@ -48,7 +48,7 @@ impl Unjoined {
 
     fn add_pending(&mut self, stream: StreamId, sequences: Range<u64>, time_ms: Range<u64>) {
         match self.find_pending(stream, &time_ms) {
-            _ if sequences.is_empty() => {}
+            _ if sequences.is_empty() || time_ms.is_empty() => {}
             Some(pending) => pending.insert_range(sequences),
             None => self.pending.push(BlockSelection { stream, sequences: sequences.into(), time_ms }),
         }
@@ -100,11 +100,16 @@ impl ProcessingState {
         })
     }
 
+    /// Returns the time before which late records are added without a join.
+    pub(super) fn get_joinable_from_ms(&self) -> u64 {
+        self.live.get_floor().0.max(self.released.frozen_until_ms)
+    }
+
     /// Queues the blocks below the floor of the batches that `position` is the first to take into account.
     pub(super) fn queue_expired_blocks(&mut self, position: &LogPosition) {
         for (&stream, position) in position {
             let sequences = self.get_planned_batch_count(stream)..position.batch_count;
-            self.unjoined.add_pending(stream, sequences, 0..self.live.get_floor().0);
+            self.unjoined.add_pending(stream, sequences, 0..self.get_joinable_from_ms());
         }
     }
 }
@@ -125,7 +130,7 @@ pub(super) fn advance_floor(state: &mut ClusterState, floor_ms: u64) -> Result<(
     if processing.live.get_stale_from_ms(Cause::LateRecords).is_some_and(|from_ms| from_ms < floor_ms) {
         for (&stream, &planned_count) in &processing.planned_batch_counts {
             let sequences = position.get(&stream).map_or(0, |position| position.batch_count)..planned_count;
-            processing.unjoined.add_pending(stream, sequences, processing.live.get_floor().0..floor_ms);
+            processing.unjoined.add_pending(stream, sequences, processing.get_joinable_from_ms()..floor_ms);
         }
     }
     processing.list_tracks_mut().for_each(|track| track.drop_before(floor_ms));

@@ -25,7 +25,7 @@ impl Coverage {
 }
 
 impl Checkpoint {
-    pub(super) fn list_blobs(&self) -> impl Iterator<Item = &BlobRef> {
+    pub fn list_blobs(&self) -> impl Iterator<Item = &BlobRef> {
         self.live_flows.list_blobs().chain(&self.open_hours)
     }
 
@@ -94,5 +94,6 @@ impl ProcessingState {
         let retained = self.live.get_floor().1.get_needed_sequences(stream);
         SequenceSet::from(0..u64::MAX)
             .difference(&pending.fold(retained, |needed, pending| needed.union(&pending.sequences)))
+            .union(&self.released.get_sequences(stream))
     }
 }

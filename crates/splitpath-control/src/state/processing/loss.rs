@@ -1,0 +1,165 @@
+//! Continuing after every copy of some batches or blobs is gone.
+//!
+//! While an intact checkpoint and all batches after it remain, the loss costs only time and retention. Otherwise the
+//! reports cannot be exact, and processing waits until the operator releases the loss.
+
+use super::ProcessingState;
+use super::correction::{Cause, rewind_live_track};
+use super::retention::advance_floor;
+use super::track::{Checkpoint, Revision, get_closed_until_ms};
+use crate::{ClusterState, Rejection};
+use serde::{Deserialize, Serialize};
+use splitpath_record::time::{HOUR_MS, align_down};
+use splitpath_record::{BlobRef, Digest, SequenceSet, StreamId};
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::Arc;
+
+/// The retained data that no member has.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LostData {
+    /// The live revision when the loss was found. A later revision may have stored the same blob again.
+    pub revision: Revision,
+    pub blobs: BTreeSet<Digest>,
+    pub batches: BTreeMap<StreamId, SequenceSet>,
+}
+
+/// What the reports of the hours that overlap `time_ms` say about a released loss.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LossNote {
+    pub time_ms: Range<u64>,
+    pub text: String,
+}
+
+/// The losses that the operator has released.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ReleasedLosses {
+    /// Tracks skip these batches.
+    batches: BTreeMap<StreamId, SequenceSet>,
+    notes: Vec<LossNote>,
+    /// Lost checkpoint parts held records of these times, which were counted but not yet labelled.
+    pub unlabelled_times_ms: Vec<Range<u64>>,
+    /// The hours before this time were published before a release. No track republishes them, as it has less data.
+    pub frozen_until_ms: u64,
+}
+
+impl ReleasedLosses {
+    pub fn get_sequences(&self, stream: StreamId) -> SequenceSet {
+        self.batches.get(&stream).cloned().unwrap_or_default()
+    }
+
+    /// Returns each note with the start of each hour in `hours_ms` that it applies to.
+    pub fn list_notes(&self, hours_ms: Range<u64>) -> impl Iterator<Item = (u64, &String)> {
+        self.notes.iter().flat_map(move |LossNote { time_ms, text }| {
+            let noted_ms = align_down(time_ms.start, HOUR_MS).max(hours_ms.start)..time_ms.end.min(hours_ms.end);
+            noted_ms.step_by(HOUR_MS as usize).map(move |hour_start_ms| (hour_start_ms, text))
+        })
+    }
+}
+
+/// How processing can continue after a loss.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Remedy {
+    /// The checkpoints at both times are intact: the first becomes the floor, and work resumes from the second.
+    Recompute { floor_ms: u64, start_ms: u64 },
+    /// After a release, work resumes from what is left of the checkpoint at `start_ms`.
+    Release { start_ms: u64 },
+}
+
+impl LostData {
+    pub fn contains_any<'a>(&self, blobs: impl IntoIterator<Item = &'a BlobRef>) -> bool {
+        blobs.into_iter().any(|blob| self.blobs.contains(&blob.digest))
+    }
+
+    /// Whether `checkpoint` and all input after it remain.
+    fn is_intact(&self, checkpoint: &Checkpoint) -> bool {
+        !self.contains_any(checkpoint.list_blobs())
+            && self.batches.iter().all(|(&stream, lost)| lost.is_disjoint(&checkpoint.get_needed_sequences(stream)))
+    }
+
+    fn affects_unjoined_records(&self, processing: &ProcessingState) -> bool {
+        let mut pending = processing.unjoined.pending.iter();
+        self.contains_any(&processing.unjoined.sums)
+            || pending
+                .any(|blocks| self.batches.get(&blocks.stream).is_some_and(|lost| !lost.is_disjoint(&blocks.sequences)))
+    }
+
+    pub fn find_remedy(&self, state: &ClusterState) -> Remedy {
+        let (processing, live) = (&state.processing, &state.processing.live);
+        let lost_hours = live.closed_hours.iter().find(|hours| self.contains_any(&hours.sums));
+        let recomputes_lost_hours = |time_ms| {
+            lost_hours.is_none_or(|hours| get_closed_until_ms(time_ms, &state.settings.join) < hours.until_ms)
+        };
+        let list_floors = || {
+            std::iter::once(live.get_floor())
+                .chain(processing.list_floor_candidates())
+                .filter(|&(time_ms, _)| recomputes_lost_hours(time_ms))
+        };
+        let mut starts = live.list_usable_checkpoints().filter(|&(time_ms, _)| recomputes_lost_hours(time_ms));
+        if !self.affects_unjoined_records(processing)
+            && let Some((floor_ms, _)) = list_floors().find(|(_, checkpoint)| self.is_intact(checkpoint))
+            && let Some((start_ms, _)) = starts.rfind(|(_, checkpoint)| self.is_intact(checkpoint))
+        {
+            return Remedy::Recompute { floor_ms, start_ms };
+        }
+        let start = list_floors().rfind(|(_, checkpoint)| !self.contains_any(&checkpoint.open_hours));
+        Remedy::Release { start_ms: start.unwrap_or(live.get_floor()).0 }
+    }
+}
+
+/// Drops the correction, which starts again by itself, and makes the checkpoint at `floor_ms` the oldest one.
+fn discard_history(state: &mut ClusterState, lost: &LostData, floor_ms: u64) -> Result<(), Rejection> {
+    if lost.revision != state.processing.live.revision {
+        return Err(Rejection("processing has restarted since the loss was found".into()));
+    }
+    state.processing.correction = None;
+    if floor_ms > state.processing.live.get_floor().0 { advance_floor(state, floor_ms) } else { Ok(()) }
+}
+
+/// Stops depending on `lost`. Rejected if that would change a report.
+pub(super) fn recompute_lost_data(state: &mut ClusterState, lost: &LostData) -> Result<(), Rejection> {
+    let Remedy::Recompute { floor_ms, start_ms } = lost.find_remedy(state) else {
+        return Err(Rejection("the lost data cannot be recomputed".into()));
+    };
+    discard_history(state, lost, floor_ms)?;
+    if lost.contains_any(state.processing.list_recovery_blobs()) {
+        rewind_live_track(state, start_ms, Cause::DataLoss);
+    }
+    state.processing.live.checkpoints.retain(|_, checkpoint| lost.is_intact(checkpoint));
+    Ok(())
+}
+
+/// Continues without `lost` from the checkpoint at `start_ms`, for which `notes` describe the effect.
+pub(super) fn release_lost_data(
+    state: &mut ClusterState,
+    lost: &LostData,
+    start_ms: u64,
+    notes: Vec<LossNote>,
+) -> Result<(), Rejection> {
+    if lost.find_remedy(state) != (Remedy::Release { start_ms }) {
+        return Err(Rejection("the effect of the loss has changed since it was described".into()));
+    }
+    discard_history(state, lost, start_ms)?;
+    let ProcessingState { live, unjoined, released, .. } = &mut state.processing;
+    let checkpoint = Arc::make_mut(live.checkpoints.get_mut(&start_ms).expect("the floor is a checkpoint"));
+    if lost.contains_any(checkpoint.list_blobs()) {
+        released.unlabelled_times_ms.push(start_ms.saturating_sub(state.settings.join.get_lookahead_ms())..start_ms);
+    }
+    // A late join moves bytes between the sums of open hours, so no live flow can outlast those sums.
+    let has_sums = !lost.contains_any(&checkpoint.open_hours);
+    checkpoint.live_flows.parts.retain(|part| has_sums && !lost.contains_any([&part.blob]));
+    let all_sums = live
+        .closed_hours
+        .iter_mut()
+        .map(|hours| &mut hours.sums)
+        .chain([&mut unjoined.sums, &mut checkpoint.open_hours]);
+    all_sums.filter(|sums| lost.contains_any(sums.iter())).for_each(Vec::clear);
+    unjoined.version += 1;
+    for (&stream, sequences) in &lost.batches {
+        released.batches.insert(stream, released.get_sequences(stream).union(sequences));
+    }
+    released.notes.extend(notes);
+    released.frozen_until_ms = state.archive.published_until_ms;
+    rewind_live_track(state, start_ms, Cause::DataLoss);
+    Ok(())
+}

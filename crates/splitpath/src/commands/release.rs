@@ -1,0 +1,32 @@
+//! `splitpath release-lost-data`: lets reports continue without data whose copies are all destroyed.
+
+use crate::client::ClusterArguments;
+use anyhow::{Context, Result, ensure};
+use splitpath_control::Command;
+use splitpath_control::state::processing::ProcessingCommand;
+use splitpath_storage::{BlockingLoss, fetch_storage_status};
+use std::io::{self, Write};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    cluster: ClusterArguments,
+    /// Publish the affected hours without the lost data. This cannot be undone. Without it, only describe the loss
+    #[arg(long)]
+    confirm: bool,
+}
+
+pub async fn run_command(arguments: Arguments) -> Result<()> {
+    let client = arguments.cluster.connect()?;
+    let (status, loss) = fetch_storage_status(&client).await?;
+    ensure!(
+        status.unreachable_nodes.is_empty(),
+        "nodes {:?} may still have the data; restart them, or use `splitpath nodes remove --force`",
+        status.unreachable_nodes
+    );
+    let BlockingLoss { lost, start_ms, notes } = loss.context("no report waits for lost data")?;
+    notes.iter().try_for_each(|note| writeln!(io::stdout(), "{}", note.text))?;
+    ensure!(arguments.confirm, "nothing was released; add --confirm to publish reports without this data");
+    client.propose(Command::Processing(ProcessingCommand::ReleaseLostData { lost, start_ms, notes })).await?;
+    Ok(writeln!(io::stdout(), "Released. The reports of the affected hours record the loss.")?)
+}
