@@ -104,9 +104,19 @@ impl Collector {
         })
     }
 
-    /// Forgets the templates of the exporters for which `is_closed` holds.
-    pub fn close_exporters(&mut self, is_closed: impl Fn(Exporter) -> bool, output: &mut dyn Output) {
-        self.remove_sessions(|key| is_closed(key.exporter), output);
+    /// Forgets the templates of an exporter that has closed its stream.
+    pub fn close_exporter(&mut self, exporter: Exporter, output: &mut dyn Output) {
+        self.remove_sessions(|key| key.exporter == exporter, output);
+    }
+
+    /// Closes the streams that were open when the previous process ended. Sequence numbers start again in a new stream,
+    /// so they cannot show what was lost in between. Each stream therefore counts as one gap.
+    pub fn close_interrupted_streams(&mut self, output: &mut dyn Output) {
+        while let Some(key) = self.sessions.keys().find(|key| !matches!(key.exporter, Exporter::Udp(_))) {
+            let cause = format!("the tap stopped while {} was open", key.exporter);
+            output.report_defect(&Defect { kind: DefectKind::SequenceGap, cause: &cause, content: &[] });
+            self.close_exporter(key.exporter, output);
+        }
     }
 
     /// Declares that another collector may have counted messages before `time_ms` that this one has not seen. Running

@@ -88,6 +88,8 @@ impl IntakeHandle {
 
 impl Intake {
     pub fn start(options: LiveOptions, inputs: LiveInputs) -> Result<Arc<Self>> {
+        // Datagrams queue while the spool is opened, so the receive buffers are enlarged first.
+        inputs.udp_sockets.iter().try_for_each(udp_receiver::configure_socket)?;
         let max_bytes = options.max_spool_bytes;
         ensure!(
             max_bytes >= MIN_SPOOL_BYTES,

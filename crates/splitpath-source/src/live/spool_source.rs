@@ -11,7 +11,7 @@ use crate::shared_position::{decode_position, encode_position};
 use crate::trace::TraceDecoder;
 use crate::{Decoder, Defects};
 use anyhow::{Context, Result, bail};
-use splitpath_netflow::{Collector, Defect, Exporter, Output};
+use splitpath_netflow::{Collector, Defect, Output};
 use splitpath_record::{BatchBuilder, Record, Source, SourceProgress};
 use std::ops::Bound;
 use std::sync::Arc;
@@ -219,7 +219,7 @@ fn decode_frame(
             output.report_defect(&Defect::from_undecodable(&format!("{} bytes are damaged", payload.len()), payload))
         }
         Some(Entry::Start(settings)) => {
-            collector.close_exporters(|exporter| !matches!(exporter, Exporter::Udp(_)), &mut output);
+            collector.close_interrupted_streams(&mut output);
             collector.settings = settings;
         }
         Some(Entry::Message { exporter, received_ms }) => {
@@ -231,7 +231,7 @@ fn decode_frame(
                 &mut CollectorOutput { emit_record, defects, source: &exporter },
             );
         }
-        Some(Entry::Closed(closed)) => collector.close_exporters(|exporter| exporter == closed, &mut output),
+        Some(Entry::Closed(closed)) => collector.close_exporter(closed, &mut output),
         Some(Entry::Records) => {
             let mut decoder = TraceDecoder::default();
             while let length @ 1.. = decoder.decode_unit(payload, true, output.emit_record)? {

@@ -108,7 +108,10 @@ impl<'a, R: Read + AsFd> Stream<'a, R> {
         };
         let result = spool_until_end();
         self.reject_unread(result.as_ref().err());
-        intake.append_entry(&Entry::Closed(exporter), &[]);
+        // After a stop, the next run finds the stream open and reports the interruption.
+        if self.is_at_end || result.is_err() {
+            intake.append_entry(&Entry::Closed(exporter), &[]);
+        }
         result
     }
 

@@ -13,15 +13,19 @@ use std::net::UdpSocket;
 const RECEIVE_BUFFER_BYTES: usize = 16 << 20;
 const DROP_CHECK_INTERVAL_MS: u64 = 1000;
 
-pub(super) fn receive_datagrams(receiver: &Receiver, socket: UdpSocket) -> Result<()> {
-    let intake = &receiver.intake;
+pub(super) fn configure_socket(socket: &UdpSocket) -> Result<()> {
     socket.set_nonblocking(true)?;
-    set_socket_recv_buffer_size(&socket, RECEIVE_BUFFER_BYTES)?;
-    if let buffer_bytes @ ..RECEIVE_BUFFER_BYTES = socket_recv_buffer_size(&socket)? {
+    set_socket_recv_buffer_size(socket, RECEIVE_BUFFER_BYTES)?;
+    if let buffer_bytes @ ..RECEIVE_BUFFER_BYTES = socket_recv_buffer_size(socket)? {
         tracing::warn!(
             "the UDP receive buffer has {buffer_bytes} bytes; for bursts, set net.core.rmem_max to {RECEIVE_BUFFER_BYTES}"
         );
     }
+    Ok(())
+}
+
+pub(super) fn receive_datagrams(receiver: &Receiver, socket: UdpSocket) -> Result<()> {
+    let intake = &receiver.intake;
     let mut datagram = vec![0; 1 << 16];
     let (mut checked_ms, mut reported_drop_count, mut refused_count) = (0, 0, 0);
     loop {

@@ -53,6 +53,18 @@ fn broken_connection_is_counted_and_leaves_the_others_working() {
 }
 
 #[test]
+fn connection_that_a_stop_interrupts_counts_as_a_gap() {
+    let (mut fixture, listener) = (Fixture::new(), TcpListener::bind("127.0.0.1:0").unwrap());
+    let mut connection = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+    let mut source = fixture.open_spool(LiveInputs { tcp_listeners: vec![listener], ..LiveInputs::default() });
+    connection.write_all(&[fixture.exporter.encode_record_templates(), fixture.encode_records([1])].concat()).unwrap();
+    fixture.save_until(&mut source, |fixture| fixture.saved_byte_counts == [1]);
+    drop(source);
+    fixture.save_all(fixture.open_spool(LiveInputs::default()));
+    assert_eq!(fixture.quality, SourceQuality { sequence_gaps: 1, ..SourceQuality::default() });
+}
+
+#[test]
 fn every_datagram_is_saved_or_counted_as_dropped() {
     let mut fixture = Fixture::new();
     let inputs = fixture.bind_udp();
