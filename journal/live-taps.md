@@ -1,0 +1,61 @@
+# Live taps
+
+## Problem
+An exporter cannot send again, and its messages mean nothing without earlier ones: templates, sampling options and, for
+running totals, the flow's previous record. A tap must lose nothing that it spooled and repeat nothing, even if it
+restarts while no node is reachable or comes back with an old disk. Its budget is a quarter of a core at 140,000
+records/s, which is 1,790 ns per record. All figures are from a 32-core EPYC VM at load averages of 70 to 170.
+
+## Our own decoder
+`experiments/netflow-parser` decodes the same IPFIX messages (68 bytes per record) both ways, alternately:
+
+| decoder | ns per record |
+|---|---|
+| netflow_parser 2.0.0, parsing only | 374, 377, 400 |
+| `splitpath-netflow`, with conversion and the interim table | 136, 138, 141 |
+
+Both fit the budget, so speed did not decide. Recovery needs all decoder state to be serializable, and every timeout to
+depend on spooled times instead of a clock. A library would have replaced only `message.rs` and `template.rs`.
+
+## What the spool holds
+- Decoded records (not built): resuming is trivial, but each change to templates, waiting data and running totals must
+  be logged atomically with the records, or a crash counts a total twice.
+- Raw messages (kept): the state is a function of the spool. A snapshot at a segment's start, and a silent replay up to
+  the saved position, rebuild it. The settings are spooled too, because a changed timeout would otherwise release a
+  waiting set a second time. Text is the exception: it is decoded first, as its decoders are not serializable.
+
+## The position
+A segment number and offset fail on a restored disk. The tap spools before it can learn the saved position, so new input
+would reuse offsets that count as saved. Each start is therefore a run with its own id, and the position lists how far
+each recent run was read. A list, not just the latest run, because a tap that ran elsewhere and came back may still have
+unsent input. Files, the spool and a watched directory each keep their own section of the position: sending one late file
+under a live tap's name would otherwise make the tap send its spool again.
+
+A watched directory is not spooled, since a lost spool would then send every file again.
+
+## Wake-ups
+After draining its socket, a receiver pauses for 1 ms. Million records per CPU-second of the whole tap, alternating runs:
+
+| input | without the pause | with it |
+|---|---|---|
+| IPFIX over UDP | 0.98, 1.16, 1.30 | 1.35, 1.43, 1.47 |
+| IPFIX over TCP | 0.96, 1.06, 1.12 | 1.30, 1.35, 1.58 |
+
+That is well inside the budget, so `recvmmsg` was not tried.
+
+## What went wrong
+- 10 of 18 UDP runs lost 22 to 109 datagrams, each correctly counted. The machine's load looked like the cause. It was the
+  order at start-up: the socket had its default buffer while the spool's first syncs ran. With the buffer enlarged first,
+  0 of 12 runs lost any.
+- Source quality was one value per batch, reported in the hour of its watermark. A sampled file of three hours would have
+  marked one. Estimated bytes are now counted per block.
+- Defects found before a tap's first watermark were reported in an hour of 1970. They now wait for a batch with a time.
+- A SIGTERM between binding the socket and installing the handler killed the tap with its queued datagrams. The softflowd
+  test found it.
+- Records first waited the whole template timeout for any announced sampling option. A FortiGate capture has such a
+  template and no record for it, which would have held the watermark for 30 minutes. That wait is now 10 s, and the
+  capture is marked as an estimate, although it may well be unsampled.
+
+## Not checked against real exporters
+Running totals in elements 1 and 2, repeated starts and flags, uptime wrap, late sampler tables and most vendor name
+fields are tested only on messages that the tests build.
