@@ -34,8 +34,8 @@ pub(crate) async fn maintain_eligible_set(
     loop {
         sleep(FAILURE_THRESHOLD).await;
         let now = Instant::now();
-        for (destination, failing_since, _) in sender.window.lock().list_failures() {
-            if now >= failing_since + FAILURE_THRESHOLD {
+        for (destination, series) in sender.window.lock().list_failures() {
+            if series.last_at >= series.first_at + FAILURE_THRESHOLD {
                 avoided_until.insert(destination.node, now + AVOIDANCE_DURATION);
                 refresh_at = now;
             }

@@ -95,7 +95,7 @@ async fn replicate_tail(
 ) -> Result<SavedPrefix> {
     let mut saved_prefix = stream.saved_prefix.clone();
     tails.values().for_each(|tail| saved_prefix.extend_to(&tail.saved_prefix));
-    let mut destinations: Vec<_> = state.membership.members.iter().collect();
+    let mut destinations: Vec<_> = state.membership.list_up_members().collect();
     destinations.sort_by_key(|(node, member)| (!tails.contains_key(node), !member.is_active()));
     loop {
         let sequence = saved_prefix.batch_count;
@@ -104,7 +104,7 @@ async fn replicate_tail(
         let Some((source, extended_prefix)) = copies.first() else { return Ok(saved_prefix) };
         if copies.len() < COPY_COUNT {
             let mut result = Err(anyhow::anyhow!("the cluster has fewer than two nodes"));
-            for &(&node, destination) in destinations.iter().filter(|(node, _)| *node != source).take(COPY_COUNT) {
+            for &(node, destination) in destinations.iter().filter(|(node, _)| node != source) {
                 let sequences = sequence..sequence + 1;
                 let request = CopyBatches { node, stream: stream_id, sequences, source: *source };
                 result =

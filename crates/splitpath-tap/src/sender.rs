@@ -122,8 +122,10 @@ impl Sender {
 
     fn log_stall(&self) {
         let window = self.window.lock();
-        let causes: Vec<String> =
-            window.list_failures().map(|(destination, _, cause)| format!("{}: {cause}", destination.address)).collect();
+        let causes: Vec<String> = window
+            .list_failures()
+            .map(|(destination, series)| format!("{}: {}", destination.address, series.cause))
+            .collect();
         tracing::warn!(
             "batch {} of stream {} is acknowledged by fewer than two nodes; retrying ({})",
             window.saved_prefix().batch_count,

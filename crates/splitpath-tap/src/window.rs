@@ -50,6 +50,14 @@ struct InFlightRequest {
     sent_at: Instant,
 }
 
+/// Failures in close succession. Successes between them do not end it, because a full node still accepts heartbeats.
+pub(crate) struct FailureSeries {
+    pub first_at: Instant,
+    pub last_at: Instant,
+    /// The cause of the last failure.
+    pub cause: String,
+}
+
 /// What the tap knows about one eligible node.
 struct Replica {
     destination: Destination,
@@ -62,8 +70,8 @@ struct Replica {
     /// When the next request is due even without batches. After a failure, no request is sent before then.
     next_request_at: Instant,
     demoted_until: Instant,
-    /// The start of the current series of failures, and the latest cause.
-    failure: Option<(Instant, String)>,
+    has_last_request_failed: bool,
+    failures: Option<FailureSeries>,
 }
 
 impl Replica {
@@ -76,7 +84,8 @@ impl Replica {
             in_flight: None,
             next_request_at: now,
             demoted_until: now,
-            failure: None,
+            has_last_request_failed: false,
+            failures: None,
         }
     }
 
@@ -153,7 +162,7 @@ impl Window {
         let mut ranking: Vec<usize> = (0..self.replicas.len()).collect();
         ranking.sort_by_key(|&index| {
             let replica = &self.replicas[index];
-            (replica.is_slow(now), replica.failure.is_some(), replica.demoted_until.max(now))
+            (replica.is_slow(now), replica.has_last_request_failed, replica.demoted_until.max(now))
         });
         let ranked_indexes = ranking.into_iter().enumerate();
         ranked_indexes.filter_map(|(rank, index)| self.take_request(index, rank < COPY_COUNT, now)).collect()
@@ -165,7 +174,7 @@ impl Window {
         let first_sequence = replica.synced_until.max(saved_count);
         let held_count = if gets_batches { (first_sequence - saved_count) as usize } else { self.batches.len() };
         let has_update = held_count < self.batches.len() || replica.announced_count < self.urgent_count;
-        let is_due = now >= replica.next_request_at || (has_update && replica.failure.is_none());
+        let is_due = now >= replica.next_request_at || (has_update && !replica.has_last_request_failed);
         if replica.in_flight.is_some() || !is_due {
             return None;
         }
@@ -223,7 +232,8 @@ impl Window {
         let is_witness = replica.incarnation.replace(incarnation) == Some(incarnation);
         replica.next_request_at = if is_witness { now + HEARTBEAT_INTERVAL } else { now };
         replica.in_flight = None;
-        replica.failure = None;
+        replica.has_last_request_failed = false;
+        replica.failures.take_if(|series| now >= series.last_at + DEMOTION_DURATION);
         let previous_until = std::mem::replace(&mut replica.synced_until, synced_until);
         (synced_until > previous_until.max(saved_count)).then_some(replica.destination.node)
     }
@@ -231,17 +241,15 @@ impl Window {
     pub fn record_failure(&mut self, request_id: u64, cause: String, now: Instant) {
         let Some(replica) = self.find_replica(request_id) else { return };
         let sent_at = replica.in_flight.take().map_or(now, |request| request.sent_at);
-        let failing_since = replica.failure.as_ref().map_or(sent_at, |(since, _)| *since);
-        replica.failure = Some((failing_since, cause));
+        let failing_since = replica.failures.as_ref().map_or(sent_at, |series| series.first_at);
+        replica.failures = Some(FailureSeries { first_at: failing_since, last_at: now, cause });
+        replica.has_last_request_failed = true;
         replica.next_request_at = now + ((now - failing_since) / 4).clamp(RETRY_DELAY, HEARTBEAT_INTERVAL / 4);
         replica.demoted_until = now + DEMOTION_DURATION;
     }
 
-    /// Returns each node whose last request failed, with the start of its failures and their latest cause.
-    pub fn list_failures(&self) -> impl Iterator<Item = (&Destination, Instant, &str)> {
-        self.replicas.iter().filter_map(|replica| {
-            replica.failure.as_ref().map(|(since, cause)| (&replica.destination, *since, cause.as_str()))
-        })
+    pub fn list_failures(&self) -> impl Iterator<Item = (&Destination, &FailureSeries)> {
+        self.replicas.iter().filter_map(|replica| Some((&replica.destination, replica.failures.as_ref()?)))
     }
 
     fn find_replica(&mut self, request_id: u64) -> Option<&mut Replica> {

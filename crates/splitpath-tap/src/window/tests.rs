@@ -100,3 +100,16 @@ fn is_full_at_the_batch_limit() {
     }
     assert!(window.is_full());
 }
+
+#[test]
+fn an_accepted_heartbeat_does_not_end_a_series_of_failures() {
+    let now = Instant::now();
+    let mut window = create_window(now);
+    let request_id = send_batch(&mut window, 0, now)[0].request_id;
+    window.record_failure(request_id, "the disk is full".into(), now);
+    for (time, expected_count) in [(now + RETRY_DELAY, 1), (now + DEMOTION_DURATION, 0)] {
+        let request = window.take_requests(time).into_iter().find(|request| request.header.node == 1).unwrap();
+        window.record_acknowledgement(request.request_id, INCARNATION, 0, time);
+        assert_eq!(window.list_failures().count(), expected_count);
+    }
+}
