@@ -150,3 +150,51 @@ fn correction_keeps_the_unpublished_hours_before_its_checkpoint() {
     assert!(cluster.change_track(0, TrackChange::StartCorrection { from_ms: get_close_ms(1) }));
     assert!(cluster.get_track(1).closed_hours.iter().map(|hours| hours.until_ms).eq([HOUR_MS]));
 }
+
+#[test]
+fn rewinding_for_a_withheld_hour_keeps_the_older_work_of_a_correction() {
+    let mut cluster = Cluster::new();
+    cluster.process_until(0, get_close_ms(1));
+    assert!(cluster.publish_until(0, 1));
+    cluster.process_until(0, 2 * HOUR_MS);
+    cluster.add_late_slice(0, SLICE_MS);
+    assert!(cluster.change_track(0, TrackChange::StartCorrection { from_ms: SLICE_MS }));
+    cluster.process_until(1, get_close_ms(1));
+    cluster.plan_step(1, 2 * HOUR_MS, Boundary::Commit);
+
+    cluster.add_late_slice(0, get_close_ms(1));
+    assert!(cluster.change_track(0, TrackChange::Rewind { from_ms: get_close_ms(1) }));
+    let [live, correction] = [2, 3].map(|revision| cluster.get_track(revision));
+    assert_eq!([live.planned_until_ms, correction.planned_until_ms], [get_close_ms(1); 2]);
+    assert_eq!([live.withholding, correction.withholding], [None; 2]);
+    assert_eq!([live, correction].map(|track| track.get_stale_from_ms(Cause::LateRecords)), [Some(SLICE_MS), None]);
+}
+
+#[test]
+fn floor_passes_neither_a_correction_nor_a_checkpoint_that_lacks_late_records() {
+    let mut cluster = Cluster::new();
+    let advance_floor = |cluster: &mut Cluster, hour_index| {
+        cluster.change_track(0, TrackChange::AdvanceFloor { floor_ms: get_close_ms(hour_index) })
+    };
+    cluster.process_until(0, get_close_ms(1));
+    cluster.process_until(0, get_close_ms(2));
+    cluster.add_late_slice(0, get_close_ms(1));
+    cluster.process_until(0, get_close_ms(3));
+    assert!(!advance_floor(&mut cluster, 3));
+    assert!(cluster.change_track(0, TrackChange::StartCorrection { from_ms: get_close_ms(1) }));
+    assert!(!advance_floor(&mut cluster, 2));
+    assert!(advance_floor(&mut cluster, 1));
+    assert_eq!(cluster.get_track(1).get_floor().0, get_close_ms(1));
+}
+
+#[test]
+fn state_does_not_grow_with_the_number_of_hours() {
+    let mut cluster = Cluster::new();
+    let process_hour = |hour_index| {
+        cluster.process_until(0, get_close_ms(hour_index));
+        assert!(cluster.publish_until(0, hour_index));
+        postcard::to_vec(&cluster.0).unwrap().len()
+    };
+    let sizes: Vec<_> = (500_000..500_500).map(process_hour).collect();
+    assert_eq!(sizes[499], sizes[199]);
+}
