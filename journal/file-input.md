@@ -1,0 +1,49 @@
+# File input: watermarks, resumption and parsing
+
+Figures are ns per record from the example `measure_input`; block-format.md describes the method and its noise.
+
+## Exact watermarks for rows in any order
+
+| option | cost | outcome |
+|---|---|---|
+| one watermark at the end | none | not built: no hour is published, and no log expires, until the last row |
+| external sort | disk as large as the input | not built |
+| **a first pass over `start`** | 38 for CSV, 69 for JSON Lines, 1 for a trace | at most 4,096 suffix minima per file |
+
+The first pass began as the full row splitter. Reading only the one field took JSON from 244 to 71, but CSV only from 61
+to 54, although its instructions fell from 553 to about 230: a third of the pass is the kernel's copy from the page
+cache. A compressed file is decompressed twice (gzip 112 each time, zstd 63). A trace stores each frame's earliest start,
+so its first pass seeks from header to header.
+
+The first version let the watermark rise to the next unread start. A last row with a mistyped year would have closed
+every hour before the tap found it invalid. The watermark now never passes the latest validated start.
+
+## The position
+
+It travels in every batch, so it must be small. A file index and offset cannot recognise a later command, and a list of
+all files grows without bound. We keep the length and XXH3 digest of the saved part of the last 128 files (under 4 KiB),
+one digest for the files that the latest command completed, and one time for everything older. Where that cannot
+decide, the tap refuses. Two ways to save a wrong number silently were found by review and closed: a last row that was
+cut off in its last number and completed later, and a damaged archive whose rows come before its checksum.
+
+## Parsers
+
+The `csv` crate was measured earlier at 9M rows/s before field parsing, which alone is the whole budget of 120 ns, so
+the splitter is our own: SIMD masks per 64 bytes, and word-at-a-time parsers for numbers, addresses and keywords. Each
+falls back to the standard library or jiff, and property tests compare the two paths. Parsing takes about 1,900
+instructions: 99 ns per record in the system profile, and 120 to 132 with the kernel's read. The profile is flat, and
+about a sixth of it is bounds checks. Fully quoted rows take the general path (318).
+
+JSON Lines compares the text between values with that of earlier objects instead of parsing keys (265 for 16 keys).
+RFC 3339 times cache each minute's start, and cost 5 to 10 more than integers. One bug came from having two paths: a
+string that ended beyond the read window went to serde_json, which rejects control bytes, so bad evidence could reject a
+record depending on its offset. The tests now feed every sample one byte at a time.
+
+The binary trace could have held finished blocks, which a tap would only forward. That would move cutting, pairing and
+encoding out of the timed run, so it holds plain records in their original order (57 bytes and 15 ns each).
+
+## Ordinary files
+
+296 variants of five samples (CSV with both time forms, JSON Lines, nfdump's CSV and JSON) and 24 of a rule file were
+written as spreadsheets and editors save them. None was misread. Two ordinary forms are refused with their cause: numbers
+in exponent notation, on purpose, since a spreadsheet has usually rounded them; and an nfdump footer with reordered columns.
