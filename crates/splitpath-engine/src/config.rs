@@ -19,7 +19,7 @@ pub struct EngineConfig {
     pub commit_bytes: u64,
     /// The wall time after which the next step ends with a commit.
     pub commit_interval_ms: u64,
-    /// The input after which owners store their live flows. It bounds the work that a failure repeats.
+    /// The input after which owners store their live flows. It is multiplied if they exceed 256 MiB.
     pub checkpoint_bytes: u64,
     /// The wall time after which the next step ends with a checkpoint.
     pub checkpoint_interval_ms: u64,

@@ -34,8 +34,7 @@ pub struct EngineStatus {
     pub published_until_ms: u64,
     /// Late records from this time on can be joined, and hours can be reclassified.
     pub retained_from_ms: u64,
-    /// Classification was shed from this time on, and the labels are not yet restored.
-    pub shed_from_ms: Option<u64>,
+
     /// The start of each period of rules, and the digest of their text.
     pub rules: Vec<(u64, Digest)>,
     pub correction: Option<CorrectionStatus>,

@@ -71,7 +71,7 @@ impl Coordinator {
                 .chain(list_warnings(&state))
                 .collect(),
             retained_from_ms: live.get_floor().0,
-            shed_from_ms: live.get_stale_from_ms(Cause::ShedLabels),
+
             rules: state.processing.rules.schedule.clone().into_iter().collect(),
             correction,
             taps,

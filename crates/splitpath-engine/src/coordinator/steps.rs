@@ -21,6 +21,8 @@ const MAX_STEPS_PER_CHECKPOINT: usize = 256;
 /// The log is deleted from checkpoint to checkpoint, so a disk budget must hold several of those distances.
 const CHECKPOINTS_PER_DISK_BUDGET: u64 = 16;
 
+/// Above this size per owner, the distance between checkpoints grows with their size, which bounds their cost per flow.
+const LARGE_CHECKPOINT_BYTES: u64 = 256 << 20;
 /// A checkpoint this long before an hour's end leaves little to repeat if an owner dies as the hour closes.
 const CHECKPOINT_LEAD_MS: u64 = 120_000;
 
@@ -106,12 +108,15 @@ impl<'a> StepBuilder<'a> {
     }
 
     /// Returns the input per owner that justifies a checkpoint.
-    fn get_checkpoint_bytes(&self, is_before_close: bool) -> u64 {
-        let inventories = self.coordinator.inventories.borrow();
+    fn get_checkpoint_bytes(&self, track: &Track, owner_count: u64, is_before_close: bool) -> u64 {
+        let (inventories, config) = (self.coordinator.inventories.borrow(), &self.coordinator.services.config);
         let budget_bytes = inventories.get_smallest_capacity_bytes() / CHECKPOINTS_PER_DISK_BUDGET;
         let budget_bytes = if inventories.get_excess_bytes() > 0 { budget_bytes / 4 } else { budget_bytes };
-        let configured_bytes = self.coordinator.services.config.checkpoint_bytes / if is_before_close { 4 } else { 1 };
-        configured_bytes.min(budget_bytes).max(1)
+        let base_bytes = config.checkpoint_bytes.min(budget_bytes);
+        let last_size: u64 =
+            track.get_recovery_checkpoint().1.live_flows.parts.iter().map(|part| part.blob.length).sum();
+        let scaled_bytes = base_bytes * (last_size / owner_count / LARGE_CHECKPOINT_BYTES).max(1);
+        scaled_bytes.min(if is_before_close { config.checkpoint_bytes / 4 } else { u64::MAX }).max(1)
     }
 
     fn choose_boundary(&mut self, track: &Track, step: &StepContent, owner_count: u64, must_commit: bool) -> Boundary {
@@ -119,7 +124,7 @@ impl<'a> StepBuilder<'a> {
         let unstored_bytes = step.byte_count + list_unstored_steps(track).map(|step| step.byte_count).sum::<u64>();
         let lead_start_ms = (step.end_ms + 1).next_multiple_of(HOUR_MS) - CHECKPOINT_LEAD_MS;
         let is_before_close = (track.planned_until_ms + 1..=step.end_ms).contains(&lead_start_ms);
-        if unstored_bytes >= self.get_checkpoint_bytes(is_before_close) * owner_count
+        if unstored_bytes >= self.get_checkpoint_bytes(track, owner_count, is_before_close) * owner_count
             || list_unstored_steps(track).count() + 1 >= MAX_STEPS_PER_CHECKPOINT
             || self.is_checkpoint_due()
         {
