@@ -112,9 +112,16 @@ interface ClusterStatus {
     unchanged_seconds: number | null;
     source_quality: SourceQuality;
     last_change: string | null;
+    clock_offset_ms: number | null;
   }[];
   processed_until: string | null;
   published_until: string | null;
+  correction: { reason: string; completed_fraction: number } | null;
+  replication: {
+    under_replicated_batch_count: number;
+    under_replicated_blob_count: number;
+    disks: Record<string, Record<`${"log" | "blob" | "capacity"}_bytes`, bigint> | undefined>;
+  };
   waiting_for: string;
   alarms: string[];
 }

@@ -28,7 +28,8 @@ pub async fn get_links(State(state): State<HttpState>) -> Result<Json<Arc<LinkSe
 /// Replace the link capacities and groups
 ///
 /// `version` must be the current version plus 1. This needs an admin credential.
-#[utoipa::path(put, path = "/api/v1/links", request_body = LinkSettings, responses((status = NO_CONTENT), ApiError))]
+#[utoipa::path(put, path = "/api/v1/links", request_body = LinkSettings,
+    responses((status = NO_CONTENT, description = "The settings are committed."), ApiError))]
 pub async fn put_links(
     State(state): State<HttpState>,
     JsonBody(settings): JsonBody<LinkSettings>,

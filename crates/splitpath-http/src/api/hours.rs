@@ -19,6 +19,7 @@ use crate::error::ApiError;
 #[into_params(parameter_in = Path)]
 pub struct HourPath {
     /// Any time in the hour: RFC 3339, Unix time, or a time in UTC
+    #[param(example = "2027-01-04T10:00:00Z")]
     hour: String,
 }
 

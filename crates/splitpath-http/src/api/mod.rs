@@ -33,7 +33,7 @@ const MAX_CONCURRENT_TRAFFIC_REQUESTS: usize = 2;
 struct ApiDescription;
 
 pub fn build_routes() -> Router<HttpState> {
-    let (router, description) = OpenApiRouter::with_openapi(ApiDescription::openapi())
+    let (router, mut description) = OpenApiRouter::with_openapi(ApiDescription::openapi())
         .routes(routes!(ranges::get_traffic))
         .route_layer(GlobalConcurrencyLimitLayer::new(MAX_CONCURRENT_TRAFFIC_REQUESTS))
         .routes(routes!(hours::list_hours))
@@ -45,6 +45,7 @@ pub fn build_routes() -> Router<HttpState> {
         .routes(routes!(cluster::get_links, cluster::put_links))
         .routes(routes!(cluster::get_status))
         .split_for_parts();
+    response::describe_shared_responses(&mut description);
     let description = Arc::new(description);
     router
         .route_layer(middleware::from_fn_with_state(description.clone(), parameters::refuse_unknown_parameters))

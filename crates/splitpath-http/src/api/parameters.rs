@@ -6,7 +6,7 @@ use axum::extract::{FromRequest, FromRequestParts, MatchedPath, Request, State};
 use axum::http::StatusCode;
 use axum::middleware::Next;
 use axum::response::Response;
-use utoipa::openapi::path::ParameterIn;
+use utoipa::openapi::path::{Operation, ParameterIn};
 use utoipa::openapi::{OpenApi, RefOr};
 
 use crate::error::ApiError;
@@ -31,15 +31,19 @@ pub async fn refuse_unknown_parameters(
     request: Request,
     next: Next,
 ) -> Result<Response, ApiError> {
-    let parameters = description.paths.paths.get(path.as_str()).and_then(|item| item.get.as_ref()?.parameters.as_ref());
-    let known_names = parameters.into_iter().flatten().filter_map(|parameter| match parameter {
-        RefOr::T(parameter) if parameter.parameter_in == ParameterIn::Query => Some(parameter.name.as_str()),
-        _ => None,
-    });
-    let known_names: Vec<_> = known_names.collect();
+    let operation = description.paths.paths.get(path.as_str()).and_then(|item| item.get.as_ref());
+    let known_names = operation.map(list_query_parameters).unwrap_or_default();
     if let Some((name, _)) = pairs.iter().find(|(name, _)| !known_names.contains(&name.as_str())) {
         let cause = format!("unknown parameter {name:?}; the known ones are [{}]", known_names.join(", "));
         return Err(ApiError::new(StatusCode::BAD_REQUEST, cause));
     }
     Ok(next.run(request).await)
+}
+
+pub fn list_query_parameters(operation: &Operation) -> Vec<&str> {
+    let names = operation.parameters.iter().flatten().filter_map(|parameter| match parameter {
+        RefOr::T(parameter) if parameter.parameter_in == ParameterIn::Query => Some(parameter.name.as_str()),
+        _ => None,
+    });
+    names.collect()
 }
