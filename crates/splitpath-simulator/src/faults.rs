@@ -32,6 +32,8 @@ enum FaultKind {
     FullDisk,
     FailingDisk,
     Corruption,
+    /// Corrupts every copy of some totals and checkpoints, which must then be recomputed from the log.
+    BlobLoss,
     EmptyDisk,
     DestroyNode,
     OldDisk,
@@ -45,7 +47,7 @@ enum FaultKind {
 
 use FaultKind::*;
 
-const INITIAL_KINDS: [FaultKind; 24] = [
+const INITIAL_KINDS: [FaultKind; 25] = [
     KillNode,
     StopNode,
     PowerLoss,
@@ -66,6 +68,7 @@ const INITIAL_KINDS: [FaultKind; 24] = [
     FullDisk,
     FailingDisk,
     Corruption,
+    BlobLoss,
     EmptyDisk,
     DestroyNode,
     OldDisk,
@@ -95,8 +98,12 @@ impl FaultInjector {
     pub fn new(mut random: Rng, scenario: &Scenario) -> Self {
         let is_single_failure = scenario.features.is_single_failure;
         let kind_count = choose_value(&mut random, &[2, 4, 8, INITIAL_KINDS.len()]);
+        let mut enabled_kinds = random.choose_multiple(INITIAL_KINDS, kind_count);
+        if scenario.features.has_short_retention || enabled_kinds.contains(&FullDisk) {
+            enabled_kinds.retain(|kind| *kind != BlobLoss);
+        }
         Self {
-            enabled_kinds: random.choose_multiple(INITIAL_KINDS, kind_count),
+            enabled_kinds,
             max_gap_ms: choose_value(&mut random, &[1500, 4000, 8000]),
             next_fault_ms: if is_single_failure { u64::MAX } else { random.u64(..4000) },
             unreliable_machine: random.usize(..scenario.founder_count),
@@ -220,6 +227,18 @@ impl FaultInjector {
                     slot.disk.corrupt_byte(&path, offset);
                 }
                 slot.is_disk_corrupt = true;
+            }
+            BlobLoss => {
+                // File names are digests, so this selects the same blobs on every node.
+                let first_name = format!("{:x}", random.u8(..16));
+                for slot in &cluster.nodes {
+                    for (path, length) in slot.disk.list_files() {
+                        let name = path.strip_prefix("/data/storage/blobs");
+                        if length > 0 && name.is_ok_and(|name| name.as_os_str() >= first_name.as_str()) {
+                            slot.disk.corrupt_byte(&path, random.u64(..length));
+                        }
+                    }
+                }
             }
             EmptyDisk => {
                 cluster.stop_machine(machine, outage);
