@@ -4,6 +4,7 @@ use crate::cluster::Cluster;
 use crate::scenario::Scenario;
 use crate::world::World;
 use splitpath_history::{Event, Promise, TimedEvent, check_history};
+use splitpath_record::Digest;
 use splitpath_report::HourReport;
 use std::collections::BTreeMap;
 
@@ -47,13 +48,18 @@ fn is_unjoined(report: &HourReport) -> bool {
     report.notes.iter().any(|note| note.contains("not be joined"))
 }
 
-/// Rows may differ from the ground truth only if the log has expired before a correction could read it.
+/// Rows may differ from the ground truth only if the log has expired before a correction, and a report shows it.
 pub(crate) fn list_violations(world: &World, scenario: &Scenario) -> Vec<String> {
     let may_expire = scenario.features.has_short_retention || world.statistics.contains_key("FullDisk");
     let hours = get_last_reports(&world.history).chunk_by(|left, right| left.hour == right.hour);
-    let is_inexact = hours.filter_map(<[_]>::last).any(|report| is_shed(report) || is_unjoined(report));
+    let true_digest = Digest::from_content(scenario.trace.format_rules().as_bytes()).to_string();
+    let has_wrong_rules = |report: &HourReport| {
+        !scenario.features.has_short_retention && report.rules_digests.iter().any(|digest| *digest != true_digest)
+    };
+    let is_inexact =
+        hours.filter_map(<[_]>::last).any(|report| is_shed(report) || is_unjoined(report) || has_wrong_rules(report));
     let mut violations = check_history(&world.history, &scenario.expectation);
-    if may_expire && (is_inexact || world.has_expired_with_wrong_rules) {
+    if may_expire && is_inexact {
         violations
             .retain(|violation| violation.promise != Promise::Joining || !violation.description.contains(" row "));
     }

@@ -80,23 +80,21 @@ impl Operator {
             let discard = Command::Processing(ProcessingCommand::DiscardDryRun { id: variant });
             retry_until_success(|| async { Ok(self.client.propose(discard.clone()).await?) }).await;
         }
-        let from_ms = retry_until_success(|| {
+        retry_until_success(|| {
             self.propose_rules(RuleChangeMode::Reclassify, self.scenario.trace.format_rules(), None)
         })
         .await;
-        let mut world = self.world.lock();
-        world.has_expired_with_wrong_rules = from_ms > settings.start_ms && !self.scenario.features.has_short_retention;
-        world.count_event("ChangeRules");
+        self.world.lock().count_event("ChangeRules");
     }
 
-    /// Without `from_ms`, the change covers the whole retained log. Returns its start.
-    async fn propose_rules(&self, mode: RuleChangeMode, text: String, from_ms: Option<u64>) -> Result<u64> {
+    /// Without `from_ms`, the change covers the whole retained log.
+    async fn propose_rules(&self, mode: RuleChangeMode, text: String, from_ms: Option<u64>) -> Result<()> {
         let state = self.client.fetch_state().await?;
         let from_ms = from_ms.unwrap_or_else(|| get_reclassifiable_from_ms(&state));
         let change_index = state.processing.rules.change_count;
         let change = RuleChange { change_index, mode, text: text.into(), from_ms, until_ms: None };
         self.client.propose(Command::Processing(ProcessingCommand::ChangeRules(change))).await?;
-        Ok(from_ms)
+        Ok(())
     }
 
     async fn remove_node(&self, machine: MachineIndex) {

@@ -61,8 +61,6 @@ pub(crate) struct World {
     pub caught_up_at_ms: u64,
     /// The machine whose node never runs again. There is at most one.
     pub destroyed_node: Option<MachineIndex>,
-    /// A full disk has expired part of the trace before the operator put the true rules in force.
-    pub has_expired_with_wrong_rules: bool,
     pub have_all_nodes_joined: bool,
     /// When a disk last lost synced data.
     pub data_lost_at_ms: u64,
