@@ -18,7 +18,8 @@ use crate::table::{CellTable, PackedTable};
 #[derive(Clone, Debug, Default)]
 pub struct Totals {
     classes: IndexSet<ClassName, FxBuildHasher>,
-    cells: FxHashMap<CellKey, Counters>,
+    /// One table per interval, so that the totals of many hours are built, merged and sorted within the cache.
+    cells: BTreeMap<Interval, FxHashMap<CellKey, Counters>>,
     outcomes: FxHashMap<OutcomeKey, Counters>,
 }
 
@@ -32,7 +33,7 @@ impl Totals {
     /// Adds `delta` to the traffic cell of the interval that contains `time_ms`.
     pub fn add_traffic(&mut self, time_ms: u64, tap: TapId, direction: Direction, class: ClassId, delta: Counters) {
         let key = CellKey { interval: Interval::from_time_ms(time_ms), tap, direction, class };
-        *self.cells.entry(key).or_default() += delta;
+        *self.cells.entry(key.interval).or_default().entry(key).or_default() += delta;
     }
 
     /// Adds `delta` to the outcome cell of the interval that contains `time_ms`.
@@ -45,9 +46,12 @@ impl Totals {
     pub fn merge(&mut self, other: &Totals) {
         let class_ids: Vec<ClassId> =
             other.classes.iter().map(|name| self.intern_class(&name.label, &name.application)).collect();
-        self.cells.reserve(other.cells.len().saturating_sub(self.cells.len()));
-        for (key, delta) in &other.cells {
-            *self.cells.entry(CellKey { class: class_ids[key.class.index()], ..*key }).or_default() += *delta;
+        for (&interval, other_cells) in &other.cells {
+            let cells = self.cells.entry(interval).or_default();
+            cells.reserve(other_cells.len().saturating_sub(cells.len()));
+            for (key, delta) in other_cells {
+                *cells.entry(CellKey { class: class_ids[key.class.index()], ..*key }).or_default() += *delta;
+            }
         }
         for (key, delta) in &other.outcomes {
             *self.outcomes.entry(*key).or_default() += *delta;
@@ -61,7 +65,7 @@ impl Totals {
 
     /// The non-zero traffic cells, in unspecified order.
     pub fn iter_traffic(&self) -> impl Iterator<Item = (CellKey, &ClassName, Counters)> {
-        let cells = self.cells.iter().filter(|(_, counters)| !counters.is_zero());
+        let cells = self.cells.values().flatten().filter(|(_, counters)| !counters.is_zero());
         cells.map(|(key, counters)| (*key, &self.classes[key.class.index()], *counters))
     }
 
@@ -70,12 +74,12 @@ impl Totals {
         self.outcomes.iter().filter(|(_, counters)| !counters.is_zero()).map(|(key, counters)| (*key, *counters))
     }
 
-    /// Partitions the non-zero cells by the start of their hour, in milliseconds.
+    /// Partitions the intervals that have non-zero cells by the start of their hour, in milliseconds.
     pub fn split_by_hour(&self) -> BTreeMap<u64, Totals> {
         let mut hours = BTreeMap::new();
         let create_hour = || Totals { classes: self.classes.clone(), ..Totals::default() };
-        for (key, _, counters) in self.iter_traffic() {
-            hours.entry(key.interval.hour_start_ms()).or_insert_with(create_hour).cells.insert(key, counters);
+        for (&interval, cells) in self.cells.iter().filter(|(_, cells)| !cells.values().all(Counters::is_zero)) {
+            hours.entry(interval.hour_start_ms()).or_insert_with(create_hour).cells.insert(interval, cells.clone());
         }
         for (key, counters) in self.iter_outcomes() {
             hours.entry(key.interval.hour_start_ms()).or_insert_with(create_hour).outcomes.insert(key, counters);
@@ -98,7 +102,7 @@ impl Totals {
         let encode_part = |cells: &[(CellKey, Counters)]| {
             Self {
                 classes: self.classes.clone(),
-                cells: cells.iter().copied().collect(),
+                cells: group_by_interval(cells),
                 outcomes: std::mem::take(&mut outcomes),
             }
             .encode()
@@ -112,9 +116,8 @@ impl Totals {
     }
 
     pub(crate) fn to_cell_table(&self) -> CellTable {
-        let mut cells: Vec<_> = self.iter_traffic().map(|(key, _, counters)| (key, counters)).collect();
         let mut is_used = vec![false; self.classes.len()];
-        for (key, _) in &cells {
+        for (key, ..) in self.iter_traffic() {
             is_used[key.class.index()] = true;
         }
         let mut used_indices: Vec<usize> = (0..self.classes.len()).filter(|&index| is_used[index]).collect();
@@ -123,10 +126,17 @@ impl Totals {
         for (rank, &index) in used_indices.iter().enumerate() {
             ranks[index] = rank;
         }
-        for (key, _) in &mut cells {
-            key.class = ClassId::from_index(ranks[key.class.index()]);
+        let mut cells = Vec::with_capacity(self.cells.values().map(FxHashMap::len).sum());
+        let mut sorted = Vec::new();
+        let pack_key =
+            |key: &CellKey| u64::from(key.tap) << 40 | (key.direction as u64) << 32 | ranks[key.class.index()] as u64;
+        for interval_cells in self.cells.values() {
+            sorted.extend(interval_cells.iter().filter(|cell| !cell.1.is_zero()).map(|cell| (pack_key(cell.0), cell)));
+            sorted.sort_unstable_by_key(|&(packed_key, _)| packed_key);
+            cells.extend(sorted.drain(..).map(|(_, (key, counters))| {
+                (CellKey { class: ClassId::from_index(ranks[key.class.index()]), ..*key }, *counters)
+            }));
         }
-        cells.sort_unstable_by_key(|(key, _)| *key);
         CellTable { classes: used_indices.iter().map(|&index| self.classes[index].clone()).collect(), cells }
     }
 
@@ -139,10 +149,18 @@ impl Totals {
     pub(crate) fn from_tables(table: CellTable, outcomes: Vec<(OutcomeKey, Counters)>) -> Self {
         Self {
             classes: table.classes.into_iter().collect(),
-            cells: table.cells.into_iter().collect(),
+            cells: group_by_interval(&table.cells),
             outcomes: outcomes.into_iter().collect(),
         }
     }
+}
+
+fn group_by_interval(cells: &[(CellKey, Counters)]) -> BTreeMap<Interval, FxHashMap<CellKey, Counters>> {
+    let mut intervals = BTreeMap::<_, FxHashMap<_, _>>::new();
+    for cells in cells.chunk_by(|left, right| left.0.interval == right.0.interval) {
+        intervals.entry(cells[0].0.interval).or_default().extend(cells.iter().copied());
+    }
+    intervals
 }
 
 impl PartialEq for Totals {
