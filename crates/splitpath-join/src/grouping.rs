@@ -1,7 +1,7 @@
 //! Finds the items of some partitions that have equal fingerprints.
 //!
 //! Most entries of a slice hold a whole flow and match nothing. Two bitmaps identify those without a hash table, and
-//! only the remaining candidates are sorted.
+//! only the remaining candidates go through one.
 
 use crate::key::Fingerprint;
 use crate::live_flows::REMOVED;
@@ -10,7 +10,9 @@ use std::ops::Range;
 
 /// The bitmaps have between 1 and 2 times this many bits per entry of the slice.
 const FILTER_BITS_PER_ENTRY: usize = 64;
-const MIN_FILTER_BITS: usize = 4096;
+const SLOTS_PER_CANDIDATE: usize = 4;
+const HASH_MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
+const MIN_FILTER_BITS: usize = 1024;
 const MAX_FILTER_BITS: usize = 1 << 24;
 
 /// An entry or a live flow.
@@ -60,7 +62,12 @@ struct FilterWord {
 pub(crate) struct Grouper {
     filter: Vec<FilterWord>,
     candidates: Vec<Item>,
-    sort_keys: Vec<u64>,
+    /// A linear-probing table of the latest candidate with each fingerprint: the fingerprint, then the index.
+    slots: Vec<(Fingerprint, u32)>,
+    /// For each candidate, the next one with its fingerprint. 0 ends the chain.
+    next_indexes: Vec<u32>,
+    /// The first candidate of each chain.
+    first_indexes: Vec<u32>,
 }
 
 impl Grouper {
@@ -85,7 +92,7 @@ impl Grouper {
                 word.present_bits |= mask;
             }
         }
-        // The first `entry_count` candidates are reserved for entries of the slice, so that those sort first.
+        // The first `entry_count` candidates are reserved for entries of the slice, so that those come first.
         self.candidates.resize(entry_count, Item::default());
         for column in probed_columns {
             upcoming_columns.next();
@@ -106,12 +113,36 @@ impl Grouper {
                 shared_count += usize::from(word.shared_bits & mask != 0);
             }
         }
-        let indexes = (0..shared_count).chain(entry_count..self.candidates.len());
-        self.sort_keys.clear();
-        self.sort_keys.extend(indexes.map(|index| u64::from(self.candidates[index].fingerprint) << 32 | index as u64));
-        self.sort_keys.sort_unstable();
-        for equal in self.sort_keys.chunk_by(|left, right| left >> 32 == right >> 32).filter(|equal| equal.len() > 1) {
-            matches.extend(equal.iter().map(|&sort_key| self.candidates[sort_key as u32 as usize]));
+        self.chain_candidates(shared_count, entry_count);
+        for &first_index in self.first_indexes.iter().filter(|&&index| self.next_indexes[index as usize] != 0) {
+            let get_next = |&index: &u32| Some(self.next_indexes[index as usize]).filter(|&next| next != 0);
+            matches.extend(
+                std::iter::successors(Some(first_index), get_next).map(|index| self.candidates[index as usize]),
+            );
+        }
+    }
+
+    /// Links the candidates with equal fingerprints, apart from the unused ones from `shared_count` to `entry_count`.
+    fn chain_candidates(&mut self, shared_count: usize, entry_count: usize) {
+        let mask = (SLOTS_PER_CANDIDATE * shared_count).next_power_of_two() - 1;
+        self.slots.clear();
+        self.slots.resize(mask + 1, (REMOVED, 0));
+        self.next_indexes.clear();
+        self.next_indexes.resize(self.candidates.len(), 0);
+        self.first_indexes.clear();
+        for index in (0..shared_count).chain(entry_count..self.candidates.len()) {
+            let fingerprint = self.candidates[index].fingerprint;
+            // Candidates agree in the low bits, which the filter used, so all bits are mixed into the slot index.
+            let mut slot_index = (u64::from(fingerprint).wrapping_mul(HASH_MULTIPLIER) >> 32) as usize & mask;
+            while ![REMOVED, fingerprint].contains(&self.slots[slot_index].0) {
+                slot_index = (slot_index + 1) & mask;
+            }
+            match self.slots[slot_index] {
+                (REMOVED, _) if index >= shared_count => continue,
+                (REMOVED, _) => self.first_indexes.push(index as u32),
+                (_, previous_index) => self.next_indexes[previous_index as usize] = index as u32,
+            }
+            self.slots[slot_index] = (fingerprint, index as u32);
         }
     }
 }
