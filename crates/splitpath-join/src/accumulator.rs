@@ -6,7 +6,6 @@ use crate::summary::Summary;
 use splitpath_record::time::{INTERVAL_MS, align_down};
 use splitpath_record::{Direction, TapId};
 use splitpath_report::{Counters, Totals};
-use std::collections::BTreeMap;
 
 /// A tapped link and a direction on it.
 pub(crate) type Link = (TapId, Direction);
@@ -42,7 +41,8 @@ struct Delta {
 pub(crate) struct Accumulator {
     interval_start_ms: u64,
     label_count: usize,
-    row_offsets: BTreeMap<Link, usize>,
+    /// Indexed by tap and direction.
+    row_offsets: Vec<[Option<usize>; 3]>,
     links: Vec<Link>,
     cells: Vec<Cell>,
     /// A bit for each cell that was added to since the last flush.
@@ -70,7 +70,8 @@ impl Accumulator {
 
     /// Returns the offset of the row of `link`, and adds the row if it is new.
     pub fn find_row(&mut self, link: Link) -> usize {
-        *self.row_offsets.entry(link).or_insert_with(|| {
+        self.row_offsets.resize(self.row_offsets.len().max(usize::from(link.0) + 1), [None; 3]);
+        *self.row_offsets[usize::from(link.0)][link.1 as usize].get_or_insert_with(|| {
             self.links.push(link);
             self.cells.resize(self.links.len() * self.label_count, Cell::default());
             self.dirty_bits.resize(self.cells.len().div_ceil(64), 0);

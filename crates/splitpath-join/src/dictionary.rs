@@ -10,6 +10,8 @@ use std::hash::BuildHasher;
 pub(crate) const MAX_VALUE_COUNT: usize = u16::MAX as usize;
 const UNUSED_INDEX: u16 = u16::MAX;
 const EMPTY_SLOT: u32 = u32::MAX;
+const MIN_SLOT_COUNT: usize = 64;
+const MIN_TYPICAL_VALUE_BYTES: usize = 16;
 const LOOKUP_BURST_LENGTH: usize = 64;
 
 /// The start offset of each value in a buffer, and the end offset of the last.
@@ -125,9 +127,13 @@ impl Interner {
 
     /// Keeps the table at most half full after `value_count` more values.
     fn reserve_slots(&mut self, value_count: usize) {
-        let slot_count = (2 * (self.hashes.len() + value_count)).next_power_of_two();
+        let slot_count = (2 * (self.hashes.len() + value_count)).next_power_of_two().max(MIN_SLOT_COUNT);
         if slot_count > self.slots.len() {
             self.slots = vec![EMPTY_SLOT; slot_count];
+            let added_count = slot_count / 2 - self.hashes.len();
+            self.hashes.reserve_exact(added_count);
+            self.bounds.0.reserve_exact(added_count);
+            self.buffer.reserve(added_count * MIN_TYPICAL_VALUE_BYTES);
             for (index, &hash) in self.hashes.iter().enumerate() {
                 let slot_index = self.find_slot(hash, |_| false);
                 self.slots[slot_index] = create_slot(hash, index);
@@ -150,7 +156,11 @@ pub(crate) struct DictionarySubset<'a> {
 
 impl<'a> DictionarySubset<'a> {
     pub fn new(interner: &'a Interner) -> Self {
-        Self { interner, subset_indexes: vec![UNUSED_INDEX; interner.bounds.value_count()], used_indexes: Vec::new() }
+        Self {
+            interner,
+            subset_indexes: vec![UNUSED_INDEX; interner.bounds.value_count()],
+            used_indexes: Vec::with_capacity(interner.bounds.value_count() + 1),
+        }
     }
 
     /// Returns the index in the subset of the interner's value at `index`, without a branch on whether it is new.

@@ -72,11 +72,13 @@ impl Segment {
     #[inline(never)]
     pub fn write_frame(&self, slice_start_ms: u64, partitions: &PartitionSet) -> Option<Bytes> {
         let find_index = |bound: u16| self.entries.partitions.partition_point(|(partition, _)| *partition < bound);
-        let (mut entry_counts, mut locations) = (Vec::new(), Vec::new());
+        let mut entry_counts = Vec::with_capacity(self.entries.partitions.len().min(partitions.len()));
+        let mut locations = Vec::new();
         for range in partitions.ranges() {
-            for (partition, entries) in &self.entries.partitions[find_index(range.start)..find_index(range.end)] {
-                entry_counts.push((*partition, entries.len() as u32));
-                locations.extend_from_slice(&self.entries.locations[entries.clone()]);
+            let selected = &self.entries.partitions[find_index(range.start)..find_index(range.end)];
+            entry_counts.extend(selected.iter().map(|(partition, entries)| (*partition, entries.len() as u32)));
+            if let Some((first, last)) = selected.first().zip(selected.last()) {
+                locations.extend_from_slice(&self.entries.locations[first.1.start..last.1.end]);
             }
         }
         if locations.is_empty() {
