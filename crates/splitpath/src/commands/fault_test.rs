@@ -3,6 +3,7 @@
 use crate::client::ClusterArguments;
 use crate::fault_test::{RunOptions, Workload, check_histories, record_reports, record_tap, run_local_test};
 use anyhow::Result;
+use std::io::{self, Write};
 use std::path::PathBuf;
 
 #[derive(clap::Args)]
@@ -46,6 +47,11 @@ enum Action {
     },
     /// Read and record reports from all nodes, until the whole workload is published
     Read(Recording),
+    /// Print the ground truth of a workload, in the format of `report --format json`
+    Expected {
+        #[arg(long, value_name = "FILE")]
+        workload: PathBuf,
+    },
     /// Check the histories of all taps and readers, and print the measurements
     Check {
         #[arg(long, value_name = "FILE")]
@@ -69,6 +75,9 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         }
         Action::Read(Recording { cluster, workload, history }) => {
             record_reports(&cluster.connect()?, &Workload::read_file(&workload)?, &history).await
+        }
+        Action::Expected { workload } => {
+            Ok(io::stdout().write_all(Workload::read_file(&workload)?.compute_truth()?.format_report().as_bytes())?)
         }
         Action::Check { workload, histories } => check_histories(&Workload::read_file(&workload)?, &histories),
     }

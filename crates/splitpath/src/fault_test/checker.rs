@@ -17,7 +17,7 @@ pub fn check_histories(workload: &Workload, paths: &[PathBuf]) -> Result<()> {
         lines.extend(read_lines(path)?);
     }
     let trace = workload.create_trace()?;
-    let truth = trace.compute_truth();
+    let truth = workload.compute_truth()?;
     let expectation = Expectation {
         tap_names: trace.tap_names().to_vec(),
         join_window_ms: JoinSettings::default().join_window_ms,

@@ -13,6 +13,10 @@ use tokio::time::sleep;
 
 /// Includes outages that the failure detector does not notice.
 const OUTAGE_MS: std::ops::Range<u64> = 500..10_000;
+const FLAP_COUNT: u32 = 5;
+/// Exceeds an election plus the failure detector's timeout.
+const FLAP_OUTAGE: Duration = Duration::from_secs(8);
+const FLAP_UPTIME: Duration = Duration::from_secs(2);
 /// Longer than the report may take, so that the node's return does not help.
 const HOUR_CLOSE_OUTAGE: Duration = Duration::from_secs(16);
 /// The wall time between a kill and the watermark that closes the hour.
@@ -25,6 +29,8 @@ pub enum Fault {
     Kill,
     /// SIGSTOP of a node
     Pause,
+    /// A node is paused repeatedly, each time until it is marked as down
+    Flap,
     /// SIGKILL of a node as an hour closes
     KillAtHourClose,
     /// A node returns with an empty disk
@@ -83,6 +89,14 @@ pub async fn inject_fault(
             processes.signal_node(node, Signal::STOP)?;
             sleep(outage).await;
             processes.signal_node(node, Signal::CONT)?;
+        }
+        Fault::Flap => {
+            for _ in 0..FLAP_COUNT {
+                processes.signal_node(node, Signal::STOP)?;
+                sleep(FLAP_OUTAGE).await;
+                processes.signal_node(node, Signal::CONT)?;
+                sleep(FLAP_UPTIME).await;
+            }
         }
         Fault::KillAtHourClose => {
             wait_for_hour_close(processes, workload).await?;

@@ -25,6 +25,10 @@ pub enum Entry {
     MovedPartitions {
         total_count: u64,
     },
+    /// Retention has moved the floor, below which the log is deleted.
+    FloorAdvanced {
+        floor_ms: u64,
+    },
     /// Measurements count towards this name until the next phase starts.
     Phase(String),
 }

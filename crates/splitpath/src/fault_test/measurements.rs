@@ -19,6 +19,7 @@ const COLUMNS: &[&str] = &[
     "partitions_moved",
     "versions",
     "shed_versions",
+    "floor_advances",
 ];
 
 #[derive(Default)]
@@ -30,6 +31,7 @@ struct PhaseMeasurements {
     moved_partition_count: u64,
     version_count: u64,
     shed_version_count: u64,
+    floor_advance_count: u64,
 }
 
 /// Returns one row per phase name. `hours` are the starts of the hours that have records.
@@ -40,7 +42,7 @@ pub fn summarize_phases(lines: &[Line], hours: impl Iterator<Item = u64>, join_w
         hours.map(|hour| (hour + HOUR_MS + join_window_ms, format_time(hour))).collect();
 
     let mut phases: BTreeMap<&str, PhaseMeasurements> = BTreeMap::new();
-    let (mut phase_name, mut moved_total) = (DEFAULT_PHASE, 0);
+    let (mut phase_name, mut moved_total, mut highest_floor_ms) = (DEFAULT_PHASE, 0, 0);
     let mut watermarks: BTreeMap<TapId, u64> = BTreeMap::new();
     let (mut closings, mut seen_versions) = (BTreeMap::new(), BTreeSet::new());
     for Line { time_ms, entry } in lines {
@@ -54,6 +56,10 @@ pub fn summarize_phases(lines: &[Line], hours: impl Iterator<Item = u64>, join_w
             Entry::MovedPartitions { total_count } => {
                 phase.moved_partition_count += total_count.saturating_sub(moved_total);
                 moved_total = moved_total.max(*total_count);
+            }
+            Entry::FloorAdvanced { floor_ms } => {
+                phase.floor_advance_count += u64::from(*floor_ms > highest_floor_ms);
+                highest_floor_ms = highest_floor_ms.max(*floor_ms);
             }
             Entry::Event(Event::BatchSent { stream, batch, .. }) => {
                 let watermark_ms = watermarks.entry(stream.tap).or_default();
@@ -92,6 +98,7 @@ fn format_row((name, mut phase): (&str, PhaseMeasurements)) -> Vec<Value> {
         phase.moved_partition_count,
         phase.version_count,
         phase.shed_version_count,
+        phase.floor_advance_count,
     ];
     std::iter::once(name.into()).chain(counts.map(|count| Value::Count(count.into()))).collect()
 }

@@ -113,8 +113,13 @@ impl ReportReader<'_> {
     async fn poll_cluster(&self, final_watermark_ms: u64) -> Result<bool> {
         let state = self.client.fetch_state().await?;
         let total_count = state.membership.moved_partition_count;
-        if self.state.replace(state.clone()).membership.moved_partition_count != total_count {
+        let previous_state = self.state.replace(state.clone());
+        if previous_state.membership.moved_partition_count != total_count {
             self.history.write_entry(Entry::MovedPartitions { total_count });
+        }
+        let floor_ms = state.processing.live.get_floor().0;
+        if floor_ms > previous_state.processing.live.get_floor().0 {
+            self.history.write_entry(Entry::FloorAdvanced { floor_ms });
         }
         let have_taps_ended = state.streams.taps.iter().all(|(&id, tap)| {
             tap.last_seal.watermark_ms >= final_watermark_ms && state.streams.find_unsealed_stream(id).is_none()

@@ -3,11 +3,14 @@
 use crate::config;
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
-use splitpath_generator::{GeneratorSource, LateSource, Lateness, Trace, TraceSettings, parse_duration_ms};
+use splitpath_generator::{
+    GeneratorSource, GroundTruth, LateSource, Lateness, Trace, TraceSettings, parse_duration_ms,
+};
 use splitpath_record::Source;
 use std::num::NonZeroU64;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::thread;
 
 /// The rules that the ground truth assumes.
 pub const RULES_FILE_NAME: &str = "rules.toml";
@@ -53,6 +56,18 @@ impl Workload {
             "--late-by exceeds --duration"
         );
         Trace::new(self.trace.clone()).map(Arc::new)
+    }
+
+    /// Computes the taps' shares in parallel, since a long test has hundreds of millions of flows.
+    pub fn compute_truth(&self) -> Result<GroundTruth> {
+        let (trace, thread_count) = (&self.create_trace()?, thread::available_parallelism()?.get());
+        let compute_share = |first_index| -> GroundTruth {
+            (first_index..self.trace.tap_count).step_by(thread_count).map(|index| trace.compute_tap_truth(index)).sum()
+        };
+        Ok(thread::scope(|scope| {
+            let threads: Vec<_> = (0..thread_count).map(|index| scope.spawn(move || compute_share(index))).collect();
+            threads.into_iter().map(|thread| thread.join().expect("the generator has panicked")).sum()
+        }))
     }
 
     /// Returns the event time that passes per unit of wall time.

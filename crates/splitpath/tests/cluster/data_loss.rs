@@ -5,13 +5,13 @@ use serde_json::Value;
 use std::fs;
 use std::path::Path;
 
-const NODE_COUNT: usize = 3;
+const CLUSTER_SIZE: usize = 3;
 const FREQUENT_CHECKPOINTS: &str = "step_bytes = 20000\ncheckpoint_bytes = 40000";
 
 fn start_cluster(engine_settings: &str) -> (TestTrace, TestCluster) {
     let trace = TestTrace::generate("--taps 2 --rate 5 --duration 3h --start 2027-01-08T10:00:00Z");
-    let cluster = TestCluster::start(NODE_COUNT, &trace.taps, &trace.get_rules_path());
-    cluster.reconfigure_nodes(NODE_COUNT, "engine", engine_settings);
+    let cluster = TestCluster::start(CLUSTER_SIZE, &trace.taps, &trace.get_rules_path());
+    cluster.reconfigure_nodes(CLUSTER_SIZE, "engine", engine_settings);
     (trace, cluster)
 }
 
@@ -35,11 +35,11 @@ fn close_all_hours(trace: &TestTrace, cluster: &TestCluster) {
 /// Restarts the cluster after calling `damage_file` with each file in `storage/{directory}` of every node.
 fn damage_files(cluster: &TestCluster, directory: &str, damage_file: impl Fn(&Path)) {
     cluster.stop_nodes();
-    for number in 1..=NODE_COUNT {
+    for number in 1..=CLUSTER_SIZE {
         let entries = fs::read_dir(cluster.directory.path().join(format!("node-{number}/storage/{directory}")));
         entries.unwrap().for_each(|entry| damage_file(&entry.unwrap().path()));
     }
-    expect_success(&mut cluster.build_up_command(NODE_COUNT));
+    expect_success(&mut cluster.build_up_command(CLUSTER_SIZE));
 }
 
 /// Releases the loss, and returns all three hours once they are published.
@@ -87,9 +87,9 @@ fn lost_batches_block_their_hours_and_are_named_with_their_bytes_until_released(
         if alarms.contains("release-lost-data") { Ok(alarms) } else { Err(alarms) }
     });
     expect_failure(&mut cluster.build_command("release-lost-data"), &["--confirm"]);
-    cluster.kill_node(NODE_COUNT);
+    cluster.kill_node(CLUSTER_SIZE);
     expect_failure(&mut cluster.build_command("release-lost-data --confirm"), &["node-3", "may still have the data"]);
-    expect_success(&mut cluster.build_up_command(NODE_COUNT));
+    expect_success(&mut cluster.build_up_command(CLUSTER_SIZE));
     assert!(!cluster.fetch_report().contains("T11:00"));
 
     let hours = release_loss(&cluster);

@@ -5,7 +5,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-const NODE_COUNT: usize = 4;
+const CLUSTER_SIZE: usize = 4;
 
 struct Scenario {
     trace: TestTrace,
@@ -15,8 +15,8 @@ struct Scenario {
 impl Scenario {
     fn start() -> Self {
         let trace = TestTrace::generate("--taps 2 --rate 5 --duration 3h");
-        let cluster = TestCluster::start(NODE_COUNT, &trace.taps, &trace.get_rules_path());
-        cluster.reconfigure_nodes(NODE_COUNT, "storage", "repair_delay_ms = 0\nscrub_interval_ms = 200");
+        let cluster = TestCluster::start(CLUSTER_SIZE, &trace.taps, &trace.get_rules_path());
+        cluster.reconfigure_nodes(CLUSTER_SIZE, "storage", "repair_delay_ms = 0\nscrub_interval_ms = 200");
         Self { trace, cluster }
     }
 
@@ -38,10 +38,10 @@ impl Scenario {
 
     /// Restarts each node in turn, after `damage_storage` has changed its storage directory.
     fn damage_each_node(&self, damage_storage: impl Fn(&Path)) {
-        for number in 1..=NODE_COUNT {
+        for number in 1..=CLUSTER_SIZE {
             self.cluster.kill_node(number);
             damage_storage(&self.get_storage_path(number));
-            expect_success(&mut self.cluster.build_up_command(NODE_COUNT));
+            expect_success(&mut self.cluster.build_up_command(CLUSTER_SIZE));
             let address =
                 read_setting(&self.cluster.directory.path().join(format!("node-{number}.toml")), "http_address");
             wait_until(|| {
@@ -70,11 +70,11 @@ fn every_node_in_turn_returns_with_an_empty_disk() {
 fn every_node_in_turn_returns_with_an_old_disk() {
     let scenario = Scenario::start();
     scenario.cluster.stop_nodes();
-    for number in 1..=NODE_COUNT {
+    for number in 1..=CLUSTER_SIZE {
         let path = scenario.cluster.directory.path().join(format!("node-{number}"));
         expect_success(Command::new("cp").arg("-a").arg(&path).arg(path.with_extension("old")));
     }
-    expect_success(&mut scenario.cluster.build_up_command(NODE_COUNT));
+    expect_success(&mut scenario.cluster.build_up_command(CLUSTER_SIZE));
     scenario.send_tap(0);
     scenario.damage_each_node(|storage_path| {
         let path = storage_path.parent().unwrap();
@@ -99,9 +99,30 @@ fn scrub_finds_corrupt_segments_on_every_node_in_turn() {
 }
 
 #[test]
+fn torn_checkpoints_raft_logs_and_reports_are_restored_on_every_node_in_turn() {
+    let scenario = Scenario::start();
+    scenario.cluster.reconfigure_nodes(CLUSTER_SIZE, "engine", "step_bytes = 50000\ncheckpoint_bytes = 100000");
+    let Scenario { trace, cluster } = &scenario;
+    for tap in &trace.taps {
+        expect_success(cluster.build_tap_command(tap, "").arg(trace.get_tap_path(tap)));
+    }
+    wait_until(|| cluster.fetch_report().contains("T01:00").then_some(()).ok_or("two hours are not published".into()));
+    scenario.damage_each_node(|storage_path| {
+        let directories = ["blobs", "../control", "../reports"].map(|name| fs::read_dir(storage_path.join(name)));
+        let paths = directories.into_iter().flat_map(Result::unwrap).map(|entry| entry.unwrap().path());
+        for path in paths.filter(|path| !path.ends_with("identity")) {
+            let content = fs::read(&path).unwrap();
+            fs::write(path, &content[..content.len() / 2]).unwrap();
+        }
+    });
+    scenario.send_tap(0);
+    scenario.check_final_report();
+}
+
+#[test]
 fn copies_of_a_node_that_stays_down_are_replaced() {
     let scenario = Scenario::start();
-    scenario.cluster.reconfigure_nodes(NODE_COUNT, "engine", "step_bytes = 50000\ncheckpoint_bytes = 100000");
+    scenario.cluster.reconfigure_nodes(CLUSTER_SIZE, "engine", "step_bytes = 50000\ncheckpoint_bytes = 100000");
     scenario.send_tap(0);
     scenario.check_final_report();
     assert!(fs::read_dir(scenario.get_storage_path(1).join("blobs")).unwrap().count() > 2);
