@@ -12,7 +12,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 /// The longest time that [`PollNode`] waits for a change.
-pub(crate) const POLL_DURATION: Duration = Duration::from_secs(5);
+pub(crate) const POLL_DURATION: Duration = Duration::from_secs(2);
 
 /// Returns a node's inventory: at once, or when its version differs from `known_version`.
 #[derive(Serialize, Deserialize)]

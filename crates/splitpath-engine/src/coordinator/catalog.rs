@@ -20,12 +20,14 @@ pub(super) struct Catalog {
     late_slices_ms: BTreeSet<u64>,
 }
 
+/// Some batches of a stream, and the size of their blocks in a range of time.
+pub(super) type StreamInput = (StreamId, SequenceSet, u64);
+
 /// The input of one step.
 #[derive(Default)]
 pub(super) struct StepContent {
     pub end_ms: u64,
-    /// Each stream's batches, and the size of their blocks in the step.
-    pub streams: Vec<(StreamId, SequenceSet, u64)>,
+    pub streams: Vec<StreamInput>,
     pub byte_count: u64,
     pub counters: InputCounters,
 }
@@ -93,6 +95,20 @@ impl Catalog {
         self.extents.first_key_value().map(|(&(slice_start_ms, _), _)| slice_start_ms)
     }
 
+    /// Returns the start of the first slice and its input so far, unless it is beyond the horizon.
+    pub fn get_first_slice_input(&self) -> Option<(u64, Vec<StreamInput>)> {
+        let slice_ms = self.find_first_slice().filter(|&slice_ms| slice_ms < self.horizon_ms)?;
+        let extents = self.extents.iter().take_while(|((start_ms, _), _)| *start_ms == slice_ms);
+        Some((slice_ms, extents.map(|(&(_, stream), extent)| self.get_stream_input(stream, extent)).collect()))
+    }
+
+    fn get_stream_input(&self, stream: StreamId, extent: &SliceExtent) -> StreamInput {
+        // Batches between the remaining ranges may have been deleted.
+        let position = self.position.get(&stream);
+        let sequences = position.map(|position| position.remaining.intersection(&extent.sequences.clone().into()));
+        (stream, sequences.unwrap_or_default(), extent.byte_count)
+    }
+
     pub fn has_input_before(&self, time_ms: u64) -> bool {
         self.find_first_slice().is_some_and(|slice_start_ms| slice_start_ms < time_ms)
     }
@@ -121,11 +137,8 @@ impl Catalog {
             streams.entry(stream).or_default().merge(extent);
         }
         for (stream, extent) in streams {
-            let position = self.position.entry(stream).or_default();
-            position.consumed_bytes += extent.counters.bytes;
-            // Batches between the remaining ranges may have been deleted.
-            let sequences = position.remaining.intersection(&extent.sequences.into());
-            step.streams.push((stream, sequences, extent.byte_count));
+            self.position.entry(stream).or_default().consumed_bytes += extent.counters.bytes;
+            step.streams.push(self.get_stream_input(stream, &extent));
         }
         self.planned_until_ms = step.end_ms;
         self.horizon_ms = self.horizon_ms.max(step.end_ms.next_multiple_of(BUCKET_MS));

@@ -2,7 +2,7 @@
 
 use super::Coordinator;
 use super::overload::BusyTimes;
-use crate::protocol::{NodeReport, POLL_DURATION, PollNode};
+use crate::protocol::{NodeReport, PollNode};
 use futures::future::join_all;
 use splitpath_control::ClusterState;
 use splitpath_control::state::streams::StreamStatus;
@@ -16,6 +16,7 @@ use tokio::time::Instant;
 
 /// Limits the rate of polls while taps replay files faster than real time.
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
+const POLL_TIMEOUT: Duration = Duration::from_secs(10);
 const FAILED_POLL_DELAY: Duration = Duration::from_millis(500);
 /// Every saved batch is known to two nodes, so one unresponsive node need not be waited for.
 const REFRESH_TIMEOUT: Duration = Duration::from_millis(500);
@@ -142,7 +143,7 @@ impl Coordinator {
     async fn poll_node(self: Arc<Self>, node: NodeId) {
         let mut known_version = None;
         loop {
-            known_version = self.fetch_report(PollNode { node, known_version }, POLL_DURATION * 2).await;
+            known_version = self.fetch_report(PollNode { node, known_version }, POLL_TIMEOUT).await;
             tokio::time::sleep(if known_version.is_some() { MIN_POLL_INTERVAL } else { FAILED_POLL_DELAY }).await;
         }
     }

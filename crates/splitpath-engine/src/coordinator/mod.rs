@@ -6,6 +6,7 @@ mod maintenance;
 mod overload;
 mod planner;
 pub(crate) mod publisher;
+mod reads;
 mod reduction;
 mod status;
 mod steps;

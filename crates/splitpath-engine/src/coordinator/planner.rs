@@ -11,14 +11,15 @@ use futures::future::join_all;
 use splitpath_control::ClusterState;
 use splitpath_control::state::processing::{BlockSelection, Plan, Revision, Track, TrackChange, get_closed_until_ms};
 use splitpath_control::state::streams::StreamStatus;
+use splitpath_record::time::SLICE_MS;
 use splitpath_record::{SequenceSet, StreamId};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::Instant;
 
-/// How often new batches are checked for late records while no further slice becomes ready.
-const SURVEY_INTERVAL: Duration = Duration::from_secs(4);
+/// How often new batches are checked for late records and for a prefetch, while no further slice becomes ready.
+const SURVEY_INTERVAL: Duration = Duration::from_secs(2);
 
 struct Planner<'a> {
     coordinator: &'a Coordinator,
@@ -150,9 +151,9 @@ impl<'a> Planner<'a> {
         self.surveyed_at = Some(Instant::now());
     }
 
-    /// Makes sure that the catalog describes the first ready input by slice.
+    /// Makes sure that the catalog describes the first input by slice, if it is ready or is the next to be.
     async fn survey_next_bucket(&mut self) {
-        while let Some(selections) = self.catalog.take_first_bucket(self.steps.get_ready_until_ms()) {
+        while let Some(selections) = self.catalog.take_first_bucket(self.steps.get_ready_until_ms() + SLICE_MS) {
             let surveys = selections.into_iter().map(|selection| self.coordinator.survey_blocks(selection, u64::MAX));
             for (stream, survey) in join_all(surveys).await {
                 self.catalog.add_remaining_batches(stream, survey);
@@ -167,6 +168,11 @@ impl<'a> Planner<'a> {
         let late_slices_ms = expired_slices_ms.split_off(&track.get_floor().0);
         let step = self.steps.create_step(state, track, &mut self.catalog);
         let ready_until_ms = self.steps.get_ready_until_ms();
+        let is_waiting_for_watermarks = step.is_none()
+            && self.revision == state.processing.live.revision
+            && !self.catalog.has_input_before(ready_until_ms);
+        let prefetch = is_waiting_for_watermarks.then(|| self.steps.reads.extend_prefetch(state, track, &self.catalog));
+        let prefetch = prefetch.flatten().map(Arc::new);
         let is_position_behind = has_batches_beyond(state, |stream| track.get_batch_count(stream))
             && state
                 .streams
@@ -176,15 +182,18 @@ impl<'a> Planner<'a> {
         // A full node uses the committed watermark to tell which taps are the slowest.
         let is_watermark_needed =
             ready_until_ms > track.ready_until_ms && self.coordinator.inventories.borrow().get_excess_bytes() > 0;
-        (step.is_some() || has_late_input || is_position_behind || is_watermark_needed).then(|| Plan {
-            plan_index: self.plan_count,
-            wall_time_ms: self.coordinator.services.environment.host.get_wall_time_ms(),
-            ready_until_ms,
-            position: Arc::new(self.catalog.get_position().clone()),
-            late_slices_ms: late_slices_ms.first().zip(late_slices_ms.last()).map(|(&first, &last)| first..=last),
-            has_expired_slices: !expired_slices_ms.is_empty(),
-            step,
-        })
+        (step.is_some() || prefetch.is_some() || has_late_input || is_position_behind || is_watermark_needed).then(
+            || Plan {
+                plan_index: self.plan_count,
+                wall_time_ms: self.coordinator.services.environment.host.get_wall_time_ms(),
+                ready_until_ms,
+                position: Arc::new(self.catalog.get_position().clone()),
+                late_slices_ms: late_slices_ms.first().zip(late_slices_ms.last()).map(|(&first, &last)| first..=last),
+                has_expired_slices: !expired_slices_ms.is_empty(),
+                step,
+                prefetch,
+            },
+        )
     }
 }
 

@@ -3,14 +3,10 @@
 use super::Coordinator;
 use super::catalog::{Catalog, MAX_COUNTER_COUNT, StepContent};
 use super::overload::LagMeter;
+use super::reads::ReadPlanner;
 use splitpath_control::ClusterState;
-use splitpath_control::state::processing::{
-    Boundary, InputCounters, Step, StreamRead, Track, get_closed_until_ms, get_rules_at,
-};
+use splitpath_control::state::processing::{Boundary, InputCounters, Step, Track, get_closed_until_ms, get_rules_at};
 use splitpath_record::time::HOUR_MS;
-use splitpath_record::{SequenceSet, StreamId};
-use std::cmp::Reverse;
-use std::collections::BTreeMap;
 use std::time::Duration;
 use tokio::time::Instant;
 
@@ -31,6 +27,7 @@ pub(super) struct StepBuilder<'a> {
     /// The catalog has all on-time input before this time.
     ready_until_ms: u64,
     lag_meter: LagMeter,
+    pub reads: ReadPlanner<'a>,
     commit_planned_at: Instant,
     checkpoint_planned_at: Instant,
 }
@@ -39,7 +36,8 @@ impl<'a> StepBuilder<'a> {
     pub fn new(coordinator: &'a Coordinator) -> Self {
         let lag_meter = LagMeter::new(Duration::from_millis(coordinator.services.config.max_classification_lag_ms));
         let now = Instant::now();
-        Self { coordinator, ready_until_ms: 0, lag_meter, commit_planned_at: now, checkpoint_planned_at: now }
+        let reads = ReadPlanner::new(coordinator);
+        Self { coordinator, ready_until_ms: 0, lag_meter, reads, commit_planned_at: now, checkpoint_planned_at: now }
     }
 
     pub fn get_ready_until_ms(&self) -> u64 {
@@ -73,6 +71,7 @@ impl<'a> StepBuilder<'a> {
         let labelled_from_ms = start_ms.saturating_sub(lookahead_ms);
         let rules_end_ms = schedule.range(labelled_from_ms + 1..).next().map(|(time_ms, _)| time_ms + lookahead_ms);
         let limit_ms = commit_time_ms.unwrap_or(self.ready_until_ms).min(rules_end_ms.unwrap_or(u64::MAX));
+        let limit_ms = track.prefetch.as_ref().map_or(limit_ms, |prefetch| limit_ms.min(prefetch.time_ms.end));
         // A repeated hour that is already published must not lose labels.
         let is_shed = track.revision == state.processing.live.revision
             && labelled_from_ms >= state.archive.published_until_ms
@@ -87,7 +86,7 @@ impl<'a> StepBuilder<'a> {
             rules: get_rules_at(schedule, labelled_from_ms),
             is_shed,
             boundary: self.choose_boundary(track, &content, owner_count, commit_time_ms == Some(content.end_ms)),
-            reads: self.assign_holders(state, content.streams),
+            reads: self.reads.create_reads(state, track, content.end_ms, content.streams),
         };
         Some((step, content.counters))
     }
@@ -141,28 +140,6 @@ impl<'a> StepBuilder<'a> {
             return Boundary::Commit;
         }
         Boundary::None
-    }
-
-    /// Spreads the streams over their holders, largest first.
-    fn assign_holders(&self, state: &ClusterState, mut streams: Vec<(StreamId, SequenceSet, u64)>) -> Vec<StreamRead> {
-        // Both holders of a busy link serve half of it. Otherwise one node's network would limit the step.
-        for index in 0..streams.len() {
-            let (stream, sequences, byte_count) = streams[index].clone();
-            let bounds = sequences.get_bounds();
-            if byte_count >= 2 * self.coordinator.services.config.chunk_bytes && sequences.len() > 1 {
-                let first_half = (0..bounds.start.midpoint(bounds.end)).into();
-                streams[index] = (stream, sequences.intersection(&first_half), byte_count / 2);
-                streams.push((stream, sequences.difference(&first_half), byte_count / 2));
-            }
-        }
-        streams.sort_by_key(|(_, _, byte_count)| Reverse(*byte_count));
-        let (inventories, mut loads) = (self.coordinator.inventories.borrow(), BTreeMap::new());
-        let reads = streams.into_iter().map(|(stream, sequences, byte_count)| {
-            let holder = inventories.choose_holder(state, stream, &sequences, &loads);
-            *loads.entry(holder).or_default() += byte_count;
-            StreamRead { stream, sequences, holder }
-        });
-        reads.collect()
     }
 }
 

@@ -1,14 +1,14 @@
-//! Fetches the input of a step from the holders, and prefetches that of the next step.
+//! Fetches the input of a step from the holders, and that of the next step as soon as the plan names any of it.
 
-use crate::protocol::FetchRecords;
+use crate::protocol::{FetchRecords, SliceInput};
 use crate::services::{Services, spawn_task};
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use futures::future::join_all;
-use splitpath_control::state::processing::{BlockSelection, Revision, Step, Track};
-use splitpath_record::PartitionSet;
+use splitpath_control::state::processing::{BlockSelection, Revision, Step, StreamRead};
 use splitpath_record::time::format_time;
+use splitpath_record::{PartitionSet, StreamId};
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
@@ -25,7 +25,7 @@ pub(super) struct Fetcher {
 struct Fetch {
     start_ms: u64,
     partitions: PartitionSet,
-    input: AbortOnDropHandle<Result<StepInput>>,
+    input: AbortOnDropHandle<Result<(Arc<Step>, StepInput)>>,
 }
 
 impl Fetcher {
@@ -36,18 +36,15 @@ impl Fetcher {
     /// Returns the step at `start_ms` and its input. The fetch continues if the returned future is dropped.
     pub async fn fetch_step(
         &mut self,
-        track: &Track,
         start_ms: u64,
         partitions: PartitionSet,
         replay_until_ms: u64,
     ) -> Result<(Arc<Step>, StepInput)> {
-        let step = track.find_step(start_ms).with_context(|| format!("no step starts at {start_ms}"))?;
-        let input = (&mut self.start_fetch(step, &partitions, replay_until_ms).input).await;
+        let fetched = (&mut self.start_fetch(start_ms, &partitions, replay_until_ms).input).await;
         self.cancel_fetch();
-        if let Some(next_step) = track.find_step(step.time_ms.end) {
-            self.start_fetch(next_step, &partitions, replay_until_ms);
-        }
-        Ok((step.clone(), input??))
+        let (step, input) = fetched??;
+        self.start_fetch(step.time_ms.end, &partitions, replay_until_ms);
+        Ok((step, input))
     }
 
     pub fn cancel_fetch(&mut self) {
@@ -55,37 +52,92 @@ impl Fetcher {
     }
 
     /// Replaces the running fetch, unless it is for the same step and partitions.
-    fn start_fetch(&mut self, step: &Arc<Step>, partitions: &PartitionSet, replay_until_ms: u64) -> &mut Fetch {
-        self.running.take_if(|fetch| fetch.start_ms != step.time_ms.start || fetch.partitions != *partitions);
+    fn start_fetch(&mut self, start_ms: u64, partitions: &PartitionSet, replay_until_ms: u64) -> &mut Fetch {
+        self.running.take_if(|fetch| fetch.start_ms != start_ms || fetch.partitions != *partitions);
         self.running.get_or_insert_with(|| {
-            let is_replay = step.time_ms.end <= replay_until_ms;
-            let input = fetch_input(self.services.clone(), self.revision, step.clone(), partitions.clone(), is_replay);
-            Fetch { start_ms: step.time_ms.start, partitions: partitions.clone(), input: spawn_task(input) }
+            let reads = ReadSet {
+                services: self.services.clone(),
+                revision: self.revision,
+                partitions: partitions.clone(),
+                is_replay: start_ms < replay_until_ms,
+                tasks: BTreeMap::new(),
+            };
+            Fetch { start_ms, partitions: partitions.clone(), input: spawn_task(reads.fetch_input(start_ms)) }
         })
     }
 }
 
-async fn fetch_input(
+type Pages = Vec<(Vec<SliceInput>, Bytes)>;
+
+/// The running and finished reads of one step.
+struct ReadSet {
     services: Arc<Services>,
     revision: Revision,
-    step: Arc<Step>,
     partitions: PartitionSet,
     is_replay: bool,
-) -> Result<StepInput> {
-    let started_at = Instant::now();
-    let streams = step.reads.iter().map(|read| {
-        services.fetch_pages(read.stream, read.sequences.clone(), read.holder, |sequences| {
-            let selection = BlockSelection { stream: read.stream, sequences, time_ms: step.time_ms.clone() };
-            FetchRecords { revision, selection, partitions: partitions.clone(), is_replay }
-        })
-    });
-    let mut input = StepInput::new();
-    for (slices, mut body) in join_all(streams).await.into_iter().flatten() {
-        for slice in slices {
-            ensure!(slice.length <= body.len(), "a slice of {} bytes exceeds the rest of the response", slice.length);
-            input.entry(slice.slice_start_ms).or_default().push(body.split_to(slice.length));
+    /// By stream and first sequence.
+    tasks: BTreeMap<(StreamId, u64), (BlockSelection, AbortOnDropHandle<Pages>)>,
+}
+
+impl ReadSet {
+    async fn fetch_input(mut self, start_ms: u64) -> Result<(Arc<Step>, StepInput)> {
+        let step = self.prefetch_until_planned(start_ms).await?;
+        let started_at = Instant::now();
+        self.replace_reads(&step.time_ms, &step.reads);
+        let mut input = StepInput::new();
+        for (_, pages) in self.tasks.into_values() {
+            for (slices, mut body) in pages.await? {
+                for SliceInput { slice_start_ms, length } in slices {
+                    ensure!(length <= body.len(), "a slice of {length} bytes exceeds the rest of the response");
+                    input.entry(slice_start_ms).or_default().push(body.split_to(length));
+                }
+            }
+        }
+        let (revision, until, is_replay) = (self.revision, format_time(step.time_ms.end), self.is_replay);
+        tracing::debug!(revision, until, is_replay, elapsed = ?started_at.elapsed(), "fetched a step");
+        Ok((step, input))
+    }
+
+    /// Follows the track's prefetch, and returns the step at `start_ms` once it is planned.
+    async fn prefetch_until_planned(&mut self, start_ms: u64) -> Result<Arc<Step>> {
+        let mut states = self.services.control.subscribe();
+        let mut known_prefetch = None;
+        loop {
+            let state = states.borrow_and_update().clone();
+            let track = state.processing.find_track(self.revision).context("the revision has been replaced")?;
+            if track.planned_until_ms != start_ms {
+                return track.find_step(start_ms).cloned().with_context(|| format!("no step starts at {start_ms}"));
+            }
+            if let Some(prefetch) = track.prefetch.as_ref().filter(|_| track.prefetch != known_prefetch) {
+                self.replace_reads(&prefetch.time_ms, &prefetch.reads);
+                known_prefetch = Some(prefetch.clone());
+            }
+            drop(state);
+            states.changed().await?;
         }
     }
-    tracing::debug!(revision, until = format_time(step.time_ms.end), is_replay, elapsed = ?started_at.elapsed(), "fetched a step");
-    Ok(input)
+
+    /// Starts those of `reads` that have not started yet, and drops all other reads.
+    fn replace_reads(&mut self, time_ms: &Range<u64>, reads: &[StreamRead]) {
+        let mut previous_tasks = std::mem::take(&mut self.tasks);
+        for read in reads.iter().filter(|read| !read.sequences.is_empty()) {
+            let key = (read.stream, read.sequences.get_bounds().start);
+            let selection =
+                BlockSelection { stream: read.stream, sequences: read.sequences.clone(), time_ms: time_ms.clone() };
+            let task = previous_tasks.remove(&key).filter(|(started, _)| *started == selection);
+            let pages = task.map_or_else(|| self.start_read(read, time_ms.clone()), |(_, pages)| pages);
+            self.tasks.insert(key, (selection, pages));
+        }
+    }
+
+    fn start_read(&self, read: &StreamRead, time_ms: Range<u64>) -> AbortOnDropHandle<Pages> {
+        let (services, partitions) = (self.services.clone(), self.partitions.clone());
+        let (revision, is_replay, StreamRead { stream, sequences, holder }) =
+            (self.revision, self.is_replay, read.clone());
+        let create_request = move |sequences| {
+            let selection = BlockSelection { stream, sequences, time_ms: time_ms.clone() };
+            FetchRecords { revision, selection, partitions: partitions.clone(), is_replay }
+        };
+        spawn_task(async move { services.fetch_pages(stream, sequences, holder, create_request).await })
+    }
 }

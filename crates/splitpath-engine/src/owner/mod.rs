@@ -72,8 +72,8 @@ impl Worker {
         let track = state.processing.find_track(self.revision).context("the revision has been replaced")?;
         let node = self.services.control.node_id();
         let Some(task) = task::find_task(track, node, self.upload.as_ref().map(|(task, _)| task)) else {
-            self.fetcher.cancel_fetch();
             if !state.membership.assignment.contains_key(&node) {
+                self.fetcher.cancel_fetch();
                 self.shards = Shards::default();
             }
             return self.wait_for_change(states).await;
@@ -88,7 +88,7 @@ impl Worker {
         let joiner = &self.shards.get_earliest(&task).joiner;
         if joiner.time_ms() < task.time_ms.end {
             let replay_until_ms = self.processed_until_ms.max(task.time_ms.start);
-            let fetch = self.fetcher.fetch_step(track, joiner.time_ms(), joiner.partitions().clone(), replay_until_ms);
+            let fetch = self.fetcher.fetch_step(joiner.time_ms(), joiner.partitions().clone(), replay_until_ms);
             return tokio::select! {
                 biased;
                 fetched = fetch => {

@@ -17,7 +17,9 @@ mod track;
 pub use correction::{Cause, Correction, DryRun, Republication, Withholding};
 pub use coverage::{Coverage, Part};
 pub use loss::{LossNote, LostData, ReleasedLosses, Remedy};
-pub use plan::{BlockSelection, Boundary, InputCounters, LogPosition, Plan, Step, StreamPosition, StreamRead};
+pub use plan::{
+    BlockSelection, Boundary, InputCounters, LogPosition, Plan, Prefetch, Step, StreamPosition, StreamRead,
+};
 pub use retention::{Unjoined, UnjoinedCount, get_recomputable_from_ms};
 pub use rules::{RuleChange, RuleChangeMode, RuleSchedule, RulesState, get_reclassifiable_from_ms, get_rules_at};
 pub use stored_data::BlobPurpose;
@@ -121,6 +123,7 @@ impl ProcessingState {
         self.rules.texts.clear();
         for track in self.list_tracks_mut() {
             track.steps.clear();
+            track.prefetch = None;
             track.spans.clear();
             track.checkpoints.values_mut().for_each(|checkpoint| *checkpoint = Arc::default());
         }
@@ -185,6 +188,7 @@ fn extend_plan(state: &mut ClusterState, revision: Revision, mut plan: Plan) -> 
     }
     track.plan_count += 1;
     track.position = plan.position;
+    track.prefetch = plan.prefetch.or(track.prefetch.take()).filter(|_| plan.step.is_none());
     let late_slices_ms = plan.late_slices_ms.map(|slices_ms| floor_ms.max(*slices_ms.start())..=*slices_ms.end());
     let late_slices_ms = late_slices_ms.filter(|slices_ms| !slices_ms.is_empty());
     if let Some(slices_ms) = &late_slices_ms {

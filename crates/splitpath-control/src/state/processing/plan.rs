@@ -50,6 +50,13 @@ pub struct StreamRead {
     pub holder: NodeId,
 }
 
+/// Reads that the next step will probably have. Owners fetch them early, and use only those that the step repeats.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Prefetch {
+    pub time_ms: Range<u64>,
+    pub reads: Vec<StreamRead>,
+}
+
 /// What owners store at the end of a step.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Boundary {
@@ -96,6 +103,8 @@ pub struct Plan {
     pub late_slices_ms: Option<RangeInclusive<u64>>,
     /// Those batches also have records below the retention floor, which `late_slices_ms` leaves out.
     pub has_expired_slices: bool,
-    /// `None` if the plan only records the position, the watermark or late input.
+    /// `None` if the plan only records the position, the watermark, late input or a prefetch.
     pub step: Option<(Step, InputCounters)>,
+    /// Replaces the track's prefetch. A step removes it.
+    pub prefetch: Option<Arc<Prefetch>>,
 }

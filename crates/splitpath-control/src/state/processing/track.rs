@@ -2,7 +2,7 @@
 
 use super::correction::{Cause, Republication, Withholding};
 use super::coverage::Coverage;
-use super::plan::{Boundary, InputCounters, LogPosition, Step};
+use super::plan::{Boundary, InputCounters, LogPosition, Prefetch, Step};
 use crate::Rejection;
 use serde::{Deserialize, Serialize};
 use splitpath_record::time::{HOUR_MS, align_down};
@@ -70,6 +70,8 @@ pub struct Track {
     pub position: Arc<LogPosition>,
     /// The steps from the newest usable checkpoint to `planned_until_ms`.
     pub steps: VecDeque<Arc<Step>>,
+    /// Starts at `planned_until_ms`.
+    pub prefetch: Option<Arc<Prefetch>>,
     /// The spans from `summed_until_ms` to `planned_until_ms`.
     pub spans: VecDeque<Arc<Span>>,
     /// By event time. At least one is usable.
@@ -101,6 +103,7 @@ impl Track {
             summed_until_ms: time_ms,
             position: checkpoint.position.clone(),
             steps: VecDeque::new(),
+            prefetch: None,
             spans: VecDeque::new(),
             open_hours: checkpoint.open_hours.clone(),
             closed_hours: VecDeque::new(),

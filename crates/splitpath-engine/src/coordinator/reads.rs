@@ -1,0 +1,126 @@
+//! Divides the input of a step into reads, gives each a holder, and announces them early as a prefetch.
+//!
+//! Without a prefetch, a whole slice would be hashed and sent between its last watermark and the report.
+
+use super::Coordinator;
+use super::catalog::{Catalog, StreamInput};
+use splitpath_control::ClusterState;
+use splitpath_control::state::processing::{Prefetch, StreamRead, Track};
+use splitpath_record::time::SLICE_MS;
+use splitpath_record::{NodeId, SequenceSet, StreamId};
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+pub(super) struct ReadPlanner<'a> {
+    coordinator: &'a Coordinator,
+    /// The bytes that each holder serves for the next step so far.
+    loads: BTreeMap<NodeId, u64>,
+}
+
+impl<'a> ReadPlanner<'a> {
+    pub fn new(coordinator: &'a Coordinator) -> Self {
+        Self { coordinator, loads: BTreeMap::new() }
+    }
+
+    /// Returns the track's prefetch with one more read of each stream that has a chunk of new input, if any has.
+    pub fn extend_prefetch(&mut self, state: &ClusterState, track: &Track, catalog: &Catalog) -> Option<Prefetch> {
+        let (slice_ms, inputs) = catalog.get_first_slice_input()?;
+        let time_ms = track.planned_until_ms..slice_ms + SLICE_MS;
+        let (mut reads, mut unread) = subtract_prefetch(track.prefetch.as_deref(), time_ms.end, inputs);
+        unread.retain(|(_, _, byte_count)| *byte_count >= self.coordinator.services.config.chunk_bytes);
+        if unread.is_empty() {
+            return None;
+        }
+        reads.extend(self.assign_holders(state, unread));
+        Some(Prefetch { time_ms, reads })
+    }
+
+    /// Returns the reads of the next step, which ends at `end_ms`. They cover each batch of `inputs` once.
+    pub fn create_reads(
+        &mut self,
+        state: &ClusterState,
+        track: &Track,
+        end_ms: u64,
+        inputs: Vec<StreamInput>,
+    ) -> Vec<StreamRead> {
+        let (mut reads, unread) = subtract_prefetch(track.prefetch.as_deref(), end_ms, inputs);
+        reads.extend(self.assign_holders(state, unread));
+        self.loads.clear();
+        reads
+    }
+
+    /// Spreads the inputs over their holders, largest first.
+    fn assign_holders(&mut self, state: &ClusterState, mut inputs: Vec<StreamInput>) -> Vec<StreamRead> {
+        // Both holders of a busy link serve half of it. Otherwise one node's network would limit the step.
+        for index in 0..inputs.len() {
+            let (stream, sequences, byte_count) = inputs[index].clone();
+            let bounds = sequences.get_bounds();
+            if byte_count >= 2 * self.coordinator.services.config.chunk_bytes && sequences.len() > 1 {
+                let first_half = (0..bounds.start.midpoint(bounds.end)).into();
+                inputs[index] = (stream, sequences.intersection(&first_half), byte_count / 2);
+                inputs.push((stream, sequences.difference(&first_half), byte_count / 2));
+            }
+        }
+        inputs.sort_by_key(|(_, _, byte_count)| Reverse(*byte_count));
+        let inventories = self.coordinator.inventories.borrow();
+        let reads = inputs.into_iter().map(|(stream, sequences, byte_count)| {
+            let holder = inventories.choose_holder(state, stream, &sequences, &self.loads);
+            *self.loads.entry(holder).or_default() += byte_count;
+            StreamRead { stream, sequences, holder }
+        });
+        reads.collect()
+    }
+}
+
+/// Returns the reads of `prefetch` that a step of `inputs` up to `end_ms` can repeat, and the rest of `inputs`.
+/// The size of a rest is estimated from its share of the batches.
+fn subtract_prefetch(
+    prefetch: Option<&Prefetch>,
+    end_ms: u64,
+    inputs: Vec<StreamInput>,
+) -> (Vec<StreamRead>, Vec<StreamInput>) {
+    let mut unread: BTreeMap<StreamId, SequenceSet> =
+        inputs.iter().map(|(stream, sequences, _)| (*stream, sequences.clone())).collect();
+    let mut reads = Vec::new();
+    for read in prefetch.iter().filter(|prefetch| prefetch.time_ms.end == end_ms).flat_map(|prefetch| &prefetch.reads) {
+        if let Some(sequences) = unread.get_mut(&read.stream).filter(|sequences| read.sequences.is_subset(sequences)) {
+            *sequences = sequences.difference(&read.sequences);
+            reads.push(read.clone());
+        }
+    }
+    let rest = inputs.into_iter().filter_map(|(stream, sequences, byte_count)| {
+        let rest = unread.remove(&stream).filter(|rest| !rest.is_empty())?;
+        let rest_bytes = u128::from(byte_count) * u128::from(rest.len()) / u128::from(sequences.len());
+        Some((stream, rest, rest_bytes as u64))
+    });
+    (reads, rest.collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::ops::Range;
+
+    const STREAM: StreamId = StreamId { tap: 0, epoch: 0 };
+
+    fn create_prefetch(sequences: &[Range<u64>]) -> Prefetch {
+        let create_read =
+            |range: &Range<u64>| StreamRead { stream: STREAM, sequences: range.clone().into(), holder: 1 };
+        Prefetch { time_ms: 0..SLICE_MS, reads: sequences.iter().map(create_read).collect() }
+    }
+
+    #[test]
+    fn step_repeats_only_the_prefetched_reads_within_its_input() {
+        let prefetch = create_prefetch(&[0..4, 4..6, 8..12]);
+        let (reads, rest) = subtract_prefetch(Some(&prefetch), SLICE_MS, vec![(STREAM, (0..10).into(), 1000)]);
+        assert_eq!(reads, prefetch.reads[..2]);
+        assert_eq!(rest, [(STREAM, (6..10).into(), 400)]);
+    }
+
+    #[test]
+    fn step_with_another_end_ignores_the_prefetch() {
+        let inputs = vec![(STREAM, (0..10).into(), 1000)];
+        let prefetch = create_prefetch(&[0..4, 4..6]);
+        assert_eq!(subtract_prefetch(Some(&prefetch), 2 * SLICE_MS, inputs.clone()), (Vec::new(), inputs));
+    }
+}
