@@ -72,7 +72,8 @@ impl Control {
         let state_machine = StateMachine::new(store.clone());
         let applied = state_machine.subscribe();
         let gate = Arc::new(RecoveryGate::new(stored_identity.is_none()));
-        let clients = ClientFactory { environment: environment.clone(), gate: gate.clone() };
+        let clients =
+            ClientFactory { environment: environment.clone(), gate: gate.clone(), own_address: node.address.clone() };
         let raft_config = openraft::Config { enable_elect: !gate.is_recovering(), ..raft::create_config() };
         let raft = Raft::new(node.id, Arc::new(raft_config), clients, store, state_machine);
         let raft = SeededRuntime::scope(environment.host.generate_random(), raft).await.context("cannot start Raft")?;
@@ -169,10 +170,7 @@ impl Control {
         let state = self.get_state();
         let voters =
             metrics.membership_config.voter_ids().filter(|&node| node != metrics.id && state.membership.is_up(node));
-        if let Some(replication) = &metrics.replication
-            && let Some(successor) = voters.max_by_key(|node| replication.get(node))
-            && raft.trigger().transfer_leader(successor).await.is_ok()
-        {
+        if let Ok(successor) = leader::voters::transfer_leadership(&self.service, voters).await {
             _ = raft.wait(Some(SHUTDOWN_TIMEOUT)).current_leader(successor, "leadership transfer").await;
         }
         _ = timeout(SHUTDOWN_TIMEOUT, raft.shutdown()).await;

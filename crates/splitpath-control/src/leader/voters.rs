@@ -47,6 +47,17 @@ fn choose_voters(
     candidates.into_iter().take(MAX_VOTER_COUNT).map(|(&node, _)| node).collect()
 }
 
+/// Starts a transfer to the one of `candidates` that has acknowledged the most in this term, and returns it.
+///
+/// A failed transfer ends the term before a dead candidate is marked as down, so it must not be chosen again.
+pub async fn transfer_leadership(service: &Service, candidates: impl IntoIterator<Item = NodeId>) -> Result<NodeId> {
+    let replication = service.raft.metrics().borrow_watched().replication.clone().unwrap_or_default();
+    let progress = candidates.into_iter().filter_map(|node| Some(((*replication.get(&node)?)?, node)));
+    let (_, successor) = progress.max().context("no successor has acknowledged an entry of this leader")?;
+    service.raft.trigger().transfer_leader(successor).await?;
+    Ok(successor)
+}
+
 async fn update_voters(
     service: &Service,
     membership: &MembershipState,
@@ -73,10 +84,9 @@ async fn update_voters(
     if group.get_joint_config().iter().eq([&voters]) || up_count <= voters.len() / 2 {
         return Ok(());
     }
-    if !voters.contains(&service.node.id)
-        && let Some(&successor) = voters.intersection(current).find(|&&node| membership.is_up(node))
-    {
-        return Ok(raft.trigger().transfer_leader(successor).await?);
+    let successors: Vec<_> = voters.intersection(current).copied().filter(|&node| membership.is_up(node)).collect();
+    if !voters.contains(&service.node.id) && !successors.is_empty() {
+        return transfer_leadership(service, successors).await.map(drop);
     }
 
     let learners: BTreeMap<_, _> = voters.difference(current).filter_map(|&node| get_raft_node(node)).collect();

@@ -28,6 +28,7 @@ const VOTE_TIMEOUT: Duration = Duration::from_secs(2);
 #[derive(Serialize, Deserialize)]
 struct Envelope<T> {
     target: NodeId,
+    source_address: String,
     message: T,
 }
 
@@ -84,7 +85,7 @@ pub fn register_handlers(service: &Arc<Service>, router: &Router) {
 
 fn open_envelope<T>(service: &Service, envelope: Envelope<T>) -> anyhow::Result<T> {
     ensure!(envelope.target == service.node.id, "node {} is no longer at {}", envelope.target, service.node.address);
-    service.gate.check_replication()?;
+    service.gate.check_replication(envelope.source_address)?;
     Ok(envelope.message)
 }
 
@@ -92,6 +93,7 @@ fn open_envelope<T>(service: &Service, envelope: Envelope<T>) -> anyhow::Result<
 pub struct ClientFactory {
     pub environment: Environment,
     pub gate: Arc<RecoveryGate>,
+    pub own_address: String,
 }
 
 impl RaftNetworkFactory<Types> for ClientFactory {
@@ -118,7 +120,7 @@ impl Client {
     where
         Envelope<T>: Rpc,
     {
-        let envelope = Envelope { target: self.target, message };
+        let envelope = Envelope { target: self.target, source_address: self.factory.own_address.clone(), message };
         let response = self.factory.environment.call_with_body(&self.address, &envelope, body, timeout).await;
         response.map(|(response, _)| response).map_err(|error| Unreachable::new(&error))
     }

@@ -21,22 +21,24 @@ pub struct RecoveryGate {
     phase: Mutex<Phase>,
     /// Notified whenever a message is refused.
     pub(super) refusal: Notify,
+    /// The last leader or candidate that was refused. It can be a voter that the local log does not name yet.
+    pub(super) refused_address: Mutex<Option<String>>,
 }
 
 impl RecoveryGate {
     /// A new identity has promised nothing, so it needs no recovery.
     pub fn new(is_new_identity: bool) -> Self {
         let phase = if is_new_identity { Phase::Recovered { floor: None } } else { Phase::Recovering };
-        Self { phase: phase.into(), refusal: Notify::new() }
+        Self { phase: phase.into(), refusal: Notify::new(), refused_address: Mutex::default() }
     }
 
     pub fn is_recovering(&self) -> bool {
         *self.phase.lock() == Phase::Recovering
     }
 
-    /// Fails unless this node may accept a message from a leader.
-    pub fn check_replication(&self) -> Result<(), RecoveringError> {
-        self.refuse_unless(!self.is_recovering())
+    /// Fails unless this node may accept a message from the leader or candidate at `source_address`.
+    pub fn check_replication(&self, source_address: String) -> Result<(), RecoveringError> {
+        self.refuse_unless(!self.is_recovering()).inspect_err(|_| *self.refused_address.lock() = Some(source_address))
     }
 
     /// Fails unless this node may vote for, or be, a candidate whose log ends at `last_log_id`.

@@ -147,6 +147,7 @@ impl Recovery<'_> {
         let local = read_voter_state(service).await?;
         let mut addresses: BTreeSet<_> = local.group.nodes().map(|(_, node)| node.addr.clone()).collect();
         addresses.insert(local.node.address);
+        addresses.extend(service.gate.refused_address.lock().clone());
         addresses.extend(service.locator.list_addresses().into_iter().take(MAX_VOTER_COUNT));
         if start.elapsed() >= FENCE_DELAY {
             addresses.extend(service.config.seeds.iter().cloned());

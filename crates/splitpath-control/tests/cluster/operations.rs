@@ -30,6 +30,18 @@ async fn leader_is_drained_and_removed_but_two_nodes_must_remain() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn draining_leader_does_not_keep_choosing_a_dead_successor() {
+    for dead_index in 1..4 {
+        let mut cluster = Cluster::start(4).await;
+        let node = cluster.nodes[&0].node_id();
+        cluster.kill_nodes([dead_index]).await;
+        let command = MembershipCommand::SetDraining { nodes: vec![node], is_draining: true };
+        propose_change(&cluster, command).await.unwrap();
+        assert!(cluster.find_leader().is_some_and(|leader| leader != 0), "node {dead_index} is dead");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn operator_replaces_each_voter() {
     let cluster = Cluster::start(7).await;
     let client = cluster.create_admin_client();

@@ -1,7 +1,8 @@
 //! Voters that return with an old disk, and the operator's override.
 
-use crate::support::{Cluster, create_empty_command};
+use crate::support::{Cluster, create_empty_command, get_name};
 use splitpath_control::QuorumDiagnosis;
+use splitpath_runtime::Peer;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::time::Duration;
 use tokio::time::{sleep, timeout};
@@ -132,6 +133,24 @@ async fn override_releases_voters_that_cannot_prove_their_disks_current() {
     diagnosis.force_voters(&client).await.unwrap();
     cluster.wait_until_healthy().await;
     assert_eq!(cluster.get_state().version, version + 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn override_continues_from_a_learner_that_the_voters_do_not_know() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.start_nodes([3]).await;
+    cluster.wait_until("node 3 is a member", || cluster.get_state().membership.members.len() == 4).await;
+    // Only node 3 receives the entry that makes it a learner.
+    cluster.block_links(|source, _| source == 0);
+    sleep(Duration::from_secs(1)).await;
+    cluster.kill_nodes(0..4).await;
+    cluster.block_links(|_, _| false);
+    cluster.start_nodes(1..4).await;
+    sleep(Duration::from_secs(5)).await;
+
+    let client = cluster.create_client_with_addresses(Peer::Admin("operator".into()), (1..4).map(get_name).collect());
+    QuorumDiagnosis::fetch(&client).await.force_voters(&client).await.unwrap();
+    cluster.wait_until_healthy().await;
 }
 
 #[tokio::test(start_paused = true)]

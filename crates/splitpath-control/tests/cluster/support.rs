@@ -130,7 +130,11 @@ impl Cluster {
     }
 
     pub fn create_client(&self, peer: Peer) -> ControlClient {
-        ControlClient::new(self.create_environment("client".into(), peer), self.seeds.clone())
+        self.create_client_with_addresses(peer, self.seeds.clone())
+    }
+
+    pub fn create_client_with_addresses(&self, peer: Peer, addresses: Vec<String>) -> ControlClient {
+        ControlClient::new(self.create_environment("client".into(), peer), addresses)
     }
 
     pub fn get_directory(&self, index: usize) -> PathBuf {
