@@ -1,13 +1,9 @@
 //! Checks that each version has exactly the bytes of the batches that it names.
 
-use crate::reports::name_version;
-use crate::{Event, Promise, TimedEvent, Violations};
+use crate::{Event, Promise, TimedEvent, Violations, has_pending_records, name_version};
 use splitpath_record::time::format_time;
 use splitpath_report::HourReport;
 use std::collections::BTreeMap;
-
-/// Part of the note of a version that lacks late records of the batches that it names.
-const PENDING_RECORDS_NOTE: &str = "await a correction";
 
 /// What one batch contributes to one hour.
 struct Contribution<'a> {
@@ -31,8 +27,7 @@ pub(crate) fn check_named_batches<'a>(
         };
         let named_batches = contributions.get(&report.hour).into_iter().flatten().filter(is_named);
         let (expected, actual): (i128, _) = (named_batches.map(|batch| batch.bytes).sum(), report.total_bytes);
-        let has_pending_records = report.notes.iter().any(|note| note.contains(PENDING_RECORDS_NOTE));
-        if actual > expected || (actual < expected && !has_pending_records) {
+        if actual > expected || (actual < expected && !has_pending_records(report)) {
             let description = format!("{} has {actual} bytes, but names batches with {expected}", name_version(report));
             violations.add_violation(Promise::Counting, description);
         }

@@ -96,8 +96,8 @@ impl Event {
                 let resume_point = ResumePoint::new(resume_point.watermark_ms, &resume_point.source_position);
                 Self::StreamOpened { tap: tap_name.to_owned(), stream, resume_point }
             }
-            TapEvent::BatchSent { stream, sequence, header } => {
-                Self::BatchSent { stream, sequence, batch: header.into() }
+            TapEvent::BatchSent { stream, sequence, batch } => {
+                Self::BatchSent { stream, sequence, batch: (&batch.header).into() }
             }
             TapEvent::Acknowledged { stream, node, synced_until } => Self::Acknowledged { stream, node, synced_until },
             TapEvent::BatchSaved { stream, sequence, .. } => Self::BatchSaved { stream, sequence },

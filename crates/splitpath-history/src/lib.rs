@@ -6,8 +6,10 @@ mod batches;
 mod coverage;
 mod event;
 mod reports;
+mod version;
 
 pub use event::{Event, HourCounters, ResumePoint, SentBatch, TimedEvent};
+pub use version::{has_pending_records, is_shed, is_unjoined, name_version};
 
 use std::fmt;
 
@@ -30,6 +32,13 @@ pub enum Promise {
 pub struct Violation {
     pub promise: Promise,
     pub description: String,
+}
+
+impl Violation {
+    /// Whether a row, and not a total or a tap counter, differs from the ground truth.
+    pub fn is_row_difference(&self) -> bool {
+        self.promise == Promise::Joining && self.description.contains(" row ")
+    }
 }
 
 impl fmt::Display for Violation {

@@ -2,8 +2,9 @@
 
 use crate::batches::SavedBatches;
 use crate::coverage::check_named_batches;
-use crate::{Event, Expectation, HourCounters, Promise, TimedEvent, Violations};
+use crate::{Event, Expectation, Promise, SentBatch, TimedEvent, Violations, name_version};
 use splitpath_generator::compare_reports;
+use splitpath_record::TapCounters;
 use splitpath_record::time::{HOUR_MS, format_time};
 use splitpath_report::HourReport;
 use std::collections::BTreeMap;
@@ -23,7 +24,7 @@ struct Read<'a> {
 /// What the taps saved for one hour.
 struct SavedHour<'a> {
     start_ms: u64,
-    taps: BTreeMap<&'a str, HourCounters>,
+    taps: BTreeMap<&'a str, TapCounters>,
 }
 
 pub(crate) fn check_reports(
@@ -63,13 +64,14 @@ pub(crate) fn check_reports(
             let is_awaited = |tap: &&String| retired_at_ms.get(tap).is_none_or(|time_ms| *time_ms > read_at_ms);
             for tap in expectation.tap_names.iter().filter(is_awaited) {
                 let closing_ms = saved_hour.start_ms + HOUR_MS + expectation.join_window_ms;
-                let mut batches = saved_batches.get(tap.as_str()).into_iter().flatten();
-                if !batches.any(|(sent_at_ms, batch)| *sent_at_ms <= read_at_ms && batch.end.watermark_ms >= closing_ms)
-                {
+                let batches = saved_batches.get(tap.as_str()).map_or(&[][..], Vec::as_slice);
+                let closing_index = batches.partition_point(|(_, batch)| batch.end.watermark_ms < closing_ms);
+                if batches.get(closing_index).is_none_or(|(sent_at_ms, _)| *sent_at_ms > read_at_ms) {
                     let description = format!("{} precedes the watermark of tap {tap}", name_version(report));
                     violations.add_violation(Promise::Publication, description);
                 }
-                check_on_time_bytes(report, tap, saved_hour, violations);
+                let later_batches = batches.get(closing_index + 1..).unwrap_or_default();
+                check_required_bytes(report, tap, saved_hour, later_batches, violations);
             }
         }
     }
@@ -81,10 +83,6 @@ pub(crate) fn check_reports(
     for difference in differences.unwrap_or_else(|error| vec![format!("{error:#}")]) {
         violations.add_violation(Promise::Joining, difference);
     }
-}
-
-pub(crate) fn name_version(report: &HourReport) -> String {
-    format!("version {} of {}", report.version, report.hour)
 }
 
 /// Groups the reports by hour, and checks that a version never changes.
@@ -125,16 +123,19 @@ fn check_version_chain(versions: &Versions, expectation: &Expectation, violation
         if previous.is_some_and(|(_, previous)| Some(&previous.digest) != report.previous_digest.as_ref()) {
             violations.add_violation(Promise::Publication, format!("{name} does not name its predecessor's digest"));
         }
+        let earlier_taps =
+            versions.range(..report.version).next_back().into_iter().flat_map(|(_, (_, earlier))| &earlier.taps);
+        for row in earlier_taps.filter(|row| row.bytes > get_tap_bytes(report, &row.tap)) {
+            violations.add_violation(Promise::Counting, format!("{name} has lost bytes of tap {}", row.tap));
+        }
     }
 }
 
 fn sum_by_hour<'a>(saved_batches: &SavedBatches<'a>) -> BTreeMap<String, SavedHour<'a>> {
-    let mut hours: BTreeMap<u64, BTreeMap<&str, HourCounters>> = BTreeMap::new();
+    let mut hours: BTreeMap<u64, BTreeMap<&str, TapCounters>> = BTreeMap::new();
     for (tap, batches) in saved_batches {
         for (start_ms, counters) in batches.iter().flat_map(|(_, batch)| &batch.counters) {
-            let sum = hours.entry(*start_ms).or_default().entry(tap).or_default();
-            sum.total += counters.total;
-            sum.late_bytes += counters.late_bytes;
+            *hours.entry(*start_ms).or_default().entry(tap).or_default() += counters.total;
         }
     }
     hours.into_iter().map(|(start_ms, taps)| (format_time(start_ms), SavedHour { start_ms, taps })).collect()
@@ -155,8 +156,7 @@ fn check_totals(report: &HourReport, violations: &mut Violations) {
 fn check_final_counters(report: &HourReport, saved_hour: Option<&SavedHour>, violations: &mut Violations) {
     let is_nonzero = |(_, counters): &(&str, [u128; 2])| *counters != [0, 0];
     let saved = saved_hour.iter().flat_map(|hour| &hour.taps);
-    let expected: Vec<_> =
-        saved.map(|(tap, sum)| (*tap, [sum.total.bytes, sum.total.packets])).filter(is_nonzero).collect();
+    let expected: Vec<_> = saved.map(|(tap, sum)| (*tap, [sum.bytes, sum.packets])).filter(is_nonzero).collect();
     let reported = report.taps.iter().map(|row| (row.tap.as_str(), [row.bytes, row.packets].map(i128::cast_unsigned)));
     let actual: Vec<_> = reported.filter(is_nonzero).collect();
     if actual != expected {
@@ -166,11 +166,22 @@ fn check_final_counters(report: &HourReport, saved_hour: Option<&SavedHour>, vio
     }
 }
 
-/// Checks that every version has all the bytes that were not late.
-fn check_on_time_bytes(report: &HourReport, tap: &str, saved_hour: &SavedHour, violations: &mut Violations) {
-    let saved = saved_hour.taps.get(tap).copied().unwrap_or_default();
-    let expected = saved.total.bytes - saved.late_bytes..=saved.total.bytes;
-    let actual = report.taps.iter().find(|row| row.tap == tap).map_or(0, |row| row.bytes.cast_unsigned());
+fn get_tap_bytes(report: &HourReport, tap: &str) -> i128 {
+    report.taps.iter().find(|row| row.tap == tap).map_or(0, |row| row.bytes)
+}
+
+/// Checks that a version lacks at most the late bytes of `later_batches`, which follow the tap's closing watermark.
+fn check_required_bytes(
+    report: &HourReport,
+    tap: &str,
+    saved_hour: &SavedHour,
+    later_batches: &[(u64, &SentBatch)],
+    violations: &mut Violations,
+) {
+    let saved_bytes = saved_hour.taps.get(tap).map_or(0, |counters| counters.bytes);
+    let later_counters = later_batches.iter().filter_map(|(_, batch)| batch.counters.get(&saved_hour.start_ms));
+    let expected = saved_bytes - later_counters.map(|counters| counters.late_bytes).sum::<u128>()..=saved_bytes;
+    let actual = get_tap_bytes(report, tap).cast_unsigned();
     if !expected.contains(&actual) {
         let description = format!("{} has {actual} bytes of tap {tap}, expected {expected:?}", name_version(report));
         violations.add_violation(Promise::Counting, description);

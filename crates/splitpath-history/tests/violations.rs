@@ -87,6 +87,36 @@ fn missing_bytes_are_found() {
     assert_eq!(list_violated_promises(|events| events.truncate(5)), expected);
 }
 
+/// Version 1 lacks one late byte, and version 2 has it.
+fn check_late_byte(is_before_watermark: bool) -> Vec<Promise> {
+    list_violated_promises(|events| {
+        let Event::BatchSent { batch, .. } = events[1].clone() else { unreachable!() };
+        let create_batch = |sequence: u64, bytes, late_bytes| {
+            let counters = HourCounters { total: TapCounters { bytes, packets: sequence.into() }, late_bytes };
+            let batch = SentBatch { counters: [(MIN_TIME_MS, counters)].into(), ..batch.clone() };
+            Event::BatchSent { stream: STREAM, sequence, batch }
+        };
+        let late_bytes = u128::from(is_before_watermark);
+        events[1] = create_batch(0, u128::from(BYTE_COUNT) - 1 + late_bytes, late_bytes);
+        let notes = vec!["Late records await a correction.".into()];
+        let first = HourReport { notes, ..create_report(BYTE_COUNT - 1) };
+        let mut second =
+            HourReport { version: 2, previous_digest: Some(first.digest.clone()), ..create_report(BYTE_COUNT) };
+        second.batches[0].end_sequence = 2;
+        events[5] = create_read(first);
+        events.push(create_batch(1, 1 - late_bytes, 1 - late_bytes));
+        events.extend([1, 2].map(|node| Event::Acknowledged { stream: STREAM, node, synced_until: 2 }));
+        events.extend([Event::BatchSaved { stream: STREAM, sequence: 1 }, create_read(second)]);
+    })
+}
+
+#[test]
+fn version_1_may_lack_only_late_bytes_that_follow_the_closing_watermark() {
+    // The expectation allows no version 2.
+    assert_eq!(check_late_byte(false), [Promise::Publication]);
+    assert_eq!(check_late_byte(true), [Promise::Counting, Promise::Publication]);
+}
+
 #[test]
 fn bytes_of_unnamed_batches_are_found() {
     assert_eq!(check_changed_report(|report| report.batches.clear()), [Promise::Counting]);

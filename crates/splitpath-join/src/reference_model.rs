@@ -13,24 +13,38 @@ type TapRecord<'a> = (TapId, Record<'a>);
 
 /// Returns the totals of `records`, which are normalised, in any order, and need not be cut at intervals.
 pub fn compute_totals(records: &[TapRecord], settings: &JoinSettings, rules: &Arc<RuleSet>) -> Totals {
+    compute_scheduled_totals(records, settings, &[(0, rules.clone())].into())
+}
+
+/// Labels each head by the rules in force at its start. `schedule` has the rules from each time on, and from time 0.
+pub fn compute_scheduled_totals(
+    records: &[TapRecord],
+    settings: &JoinSettings,
+    schedule: &BTreeMap<u64, Arc<RuleSet>>,
+) -> Totals {
     let mut records_by_key = BTreeMap::<_, Vec<TapRecord>>::new();
     for (tap, record) in records {
         let key = (record.protocol, record.source.min(record.destination), record.source.max(record.destination));
         record.cut_at_intervals(|piece| records_by_key.entry(key).or_default().push((*tap, *piece)));
     }
-    let mut classifier = Classifier::new(rules.clone());
+    let mut periods: BTreeMap<_, _> =
+        schedule.iter().map(|(time_ms, rules)| (*time_ms, (rules, Classifier::new(rules.clone())))).collect();
     let mut totals = Totals::default();
     for flow in records_by_key.into_values().flat_map(|records| assemble_flows(records, settings)) {
         let first = flow[0].1;
         let second_side = flow.iter().find(|(_, record)| record.source != first.source);
         let join_ms = second_side.map_or(first.start_ms, |(_, record)| record.start_ms);
         let is_late_join = join_ms > first.start_ms + settings.join_window_ms;
-        let [first_label, joined_label] = [first.start_ms, if is_late_join { join_ms } else { first.start_ms }]
-            .map(|head_start_ms| label_head(&flow, head_start_ms, settings, &mut classifier));
+        let [first_label, joined_label] =
+            [first.start_ms, if is_late_join { join_ms } else { first.start_ms }].map(|head_start_ms| {
+                let (_, (rules, classifier)) =
+                    periods.range_mut(..=head_start_ms).next_back().expect("time 0 has rules");
+                let (class, outcomes) = label_head(&flow, head_start_ms, settings, classifier);
+                (&rules.classes()[usize::from(class)], outcomes)
+            });
         for (index, &(tap, record)) in flow.iter().enumerate() {
             let (class, outcomes) =
                 if record.start_ms / HOUR_MS < join_ms / HOUR_MS { first_label } else { joined_label };
-            let class = &rules.classes()[usize::from(class)];
             let class = totals.intern_class(&class.label, &class.application);
             let counters = Counters {
                 bytes: record.byte_count.into(),

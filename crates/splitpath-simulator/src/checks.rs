@@ -1,12 +1,13 @@
 //! Decides when a run has healed, and checks its result.
 
 use crate::cluster::Cluster;
+use crate::reference::compare_with_reference;
 use crate::scenario::Scenario;
 use crate::world::World;
-use splitpath_history::{Event, Promise, TimedEvent, check_history};
-use splitpath_record::Digest;
+use splitpath_history::{Event, TimedEvent, check_history, is_shed, is_unjoined};
 use splitpath_report::HourReport;
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 /// Describes the first thing that has not recovered or finished. Sets `finished_at_ms` once no input is left.
 pub(crate) fn find_unfinished_work(cluster: &Cluster, finished_at_ms: &mut Option<u64>) -> Option<String> {
@@ -40,30 +41,29 @@ fn get_last_reports(history: &[TimedEvent]) -> &[HourReport] {
     reads.max_by_key(|(requested_at_ms, _)| *requested_at_ms).map_or(&[], |(_, reports)| reports)
 }
 
-fn is_shed(report: &HourReport) -> bool {
-    report.taps.iter().any(|tap| tap.outcomes.shed_bytes > 0)
-}
-
-fn is_unjoined(report: &HourReport) -> bool {
-    report.notes.iter().any(|note| note.contains("not be joined"))
-}
-
-/// Rows may differ from the ground truth only if the log has expired before a correction, and a report shows it.
+/// The last versions must equal the ground truth, unless they have other rules or the log expired before a correction.
+/// The rows of such a run are compared with the reference model alone.
 pub(crate) fn list_violations(world: &World, scenario: &Scenario) -> Vec<String> {
-    let may_expire = scenario.features.has_short_retention || world.statistics.contains_key("FullDisk");
-    let hours = get_last_reports(&world.history).chunk_by(|left, right| left.hour == right.hour);
-    let true_digest = Digest::from_content(scenario.trace.format_rules().as_bytes()).to_string();
-    let has_wrong_rules = |report: &HourReport| {
-        !scenario.features.has_short_retention && report.rules_digests.iter().any(|digest| *digest != true_digest)
-    };
-    let is_inexact =
-        hours.filter_map(<[_]>::last).any(|report| is_shed(report) || is_unjoined(report) || has_wrong_rules(report));
+    let (reports, processing) = (get_last_reports(&world.history), &world.processing);
+    let hours = reports.chunk_by(|left, right| left.hour == right.hour);
+    let has_shed_labels = hours.filter_map(<[_]>::last).any(is_shed);
+    let has_expired = processing.get_floor_ms() > 0;
+    let is_true_rules = |text: &Arc<str>| **text == scenario.trace.format_rules();
+    let has_other_rules = !processing.schedule.values().all(is_true_rules);
     let mut violations = check_history(&world.history, &scenario.expectation);
-    if may_expire && is_inexact {
-        violations
-            .retain(|violation| violation.promise != Promise::Joining || !violation.description.contains(" row "));
+    if has_other_rules && (has_expired || !scenario.features.restores_true_rules)
+        || has_expired && (has_shed_labels || !processing.unjoined_blocks.is_empty())
+    {
+        violations.retain(|violation| !violation.is_row_difference());
     }
     let mut descriptions: Vec<_> = violations.iter().map(ToString::to_string).collect();
+    descriptions.extend(compare_with_reference(world, reports));
+    if has_shed_labels && !has_expired {
+        descriptions.push("the log is retained, but the shed labels are not restored".into());
+    }
+    if has_expired && !scenario.features.has_short_retention && !world.statistics.contains_key("FullDisk") {
+        descriptions.push("the log has expired within its retention period and disk budget".into());
+    }
     if scenario.features.is_single_failure {
         descriptions.extend(find_missed_deadline(&world.history));
     }

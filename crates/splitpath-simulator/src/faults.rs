@@ -127,12 +127,12 @@ impl FaultInjector {
             let max_gap_ms = choose_value(&mut self.random, &[100, self.max_gap_ms, self.max_gap_ms]);
             self.next_fault_ms = now_ms + self.random.u64(..max_gap_ms);
             let fault = self.draw_fault(cluster);
-            cluster.world.lock().count_event(&format!("{:?}", fault.kind));
             self.scheduled_steps.push((now_ms, fault));
         }
         while let Some(index) = self.scheduled_steps.iter().position(|(time_ms, _)| *time_ms <= now_ms) {
             let (_, fault) = self.scheduled_steps.remove(index);
             tracing::info!("{fault:?}");
+            count_fault(cluster, fault.kind);
             self.apply_fault(cluster, fault);
         }
     }
@@ -248,6 +248,7 @@ impl FaultInjector {
                 let mut world = world.lock();
                 if cluster.scenario.has_spare_node() && world.destroyed_node.is_none() && world.have_all_nodes_joined {
                     (world.destroyed_node, world.data_lost_at_ms) = (Some(machine), now_ms);
+                    world.count_event("destroyed machine");
                 }
             }
             OldDisk => {
@@ -271,6 +272,14 @@ impl FaultInjector {
                 }
             }
         }
+    }
+}
+
+fn count_fault(cluster: &Cluster, kind: FaultKind) {
+    let mut world = cluster.world.lock();
+    world.count_event(&format!("{kind:?}"));
+    if kind != RepairDisk {
+        world.count_race("fault");
     }
 }
 

@@ -28,6 +28,9 @@ struct Arguments {
     /// Run each seed twice, and fail unless both histories are equal
     #[arg(long)]
     check_determinism: bool,
+    /// Print how often each fault, feature and overlap of them occurred
+    #[arg(long)]
+    statistics: bool,
     /// Print the processes' logs, with a filter such as "info,openraft=off"
     #[arg(long, value_name = "FILTER")]
     log: Option<String>,
@@ -37,7 +40,8 @@ struct Arguments {
 struct Summary {
     passed_count: u64,
     failed_count: u64,
-    statistics: BTreeMap<String, u64>,
+    /// For each event, the number of seeds that have it and its total count.
+    statistics: BTreeMap<String, (u64, u64)>,
 }
 
 fn main() -> Result<()> {
@@ -59,7 +63,11 @@ fn main() -> Result<()> {
     });
     progress.finish_and_clear();
     let Summary { passed_count, failed_count, statistics } = summary.into_inner();
-    println!("{statistics:?}\n{passed_count} passed, {failed_count} failed");
+    if arguments.statistics {
+        println!("{:>8} {:>10} event", "seeds", "count");
+        statistics.iter().for_each(|(name, (seed_count, count))| println!("{seed_count:8} {count:10} {name}"));
+    }
+    println!("{passed_count} passed, {failed_count} failed");
     ensure!(failed_count == 0, "to inspect a failed seed, run with --seed SEED --log info");
     Ok(())
 }
@@ -77,7 +85,9 @@ fn check_seed(seed: u64, arguments: &Arguments, summary: &Mutex<Summary>, progre
     summary.passed_count += u64::from(outcome.failures.is_empty());
     summary.failed_count += u64::from(!outcome.failures.is_empty());
     for (name, count) in outcome.statistics {
-        *summary.statistics.entry(name).or_default() += count;
+        let (seed_count, total_count) = summary.statistics.entry(name).or_default();
+        *seed_count += u64::from(count > 0);
+        *total_count += count;
     }
     progress.inc(1);
 }

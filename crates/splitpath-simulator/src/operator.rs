@@ -3,6 +3,7 @@
 use crate::scenario::{Scenario, choose_value, format_node_name};
 use crate::world::{MachineIndex, SharedWorld};
 use anyhow::{Context, Result, bail, ensure};
+use futures::{StreamExt, stream};
 use splitpath_control::state::processing::{ProcessingCommand, RuleChange, RuleChangeMode, get_reclassifiable_from_ms};
 use splitpath_control::state::tap_changes::{TapChange, TapChangeKind};
 use splitpath_control::{Command, ControlClient, MembershipCommand, QuorumDiagnosis};
@@ -26,8 +27,10 @@ pub(crate) enum Operation {
     RemoveNode(MachineIndex),
     /// Retires a running tap, and later restores it.
     RetireTap { tap_index: usize, duration_ms: u64 },
-    /// Makes random rule changes and dry runs, and then puts the true rules in force for the whole retained log.
+    /// Makes random rule changes and dry runs.
     ChangeRules { change_count: u64 },
+    /// Commits so many commands without effect that the voters take snapshots and compact their logs.
+    FillRaftLog,
 }
 
 pub(crate) struct Operator {
@@ -62,9 +65,18 @@ impl Operator {
                 self.world.lock().count_event("RetireTap");
             }
             Operation::ChangeRules { change_count } => self.change_rules(change_count).await,
+            Operation::FillRaftLog => self.fill_raft_log().await,
         }
         tracing::info!("finished {operation:?}");
         Ok(())
+    }
+
+    async fn fill_raft_log(&self) {
+        const COMMAND_COUNT: usize = 1400;
+        const CONCURRENT_COMMAND_COUNT: usize = 50;
+        let propose = |_| retry_until_success(|| self.propose_change(MembershipCommand::MarkDown(Vec::new())));
+        stream::iter(0..COMMAND_COUNT).for_each_concurrent(CONCURRENT_COMMAND_COUNT, propose).await;
+        self.world.lock().count_event("FillRaftLog");
     }
 
     async fn change_rules(&self, change_count: u64) {
@@ -73,26 +85,33 @@ impl Operator {
         for variant in 1..=change_count {
             let modes = [RuleChangeMode::Activate, RuleChangeMode::Reclassify, RuleChangeMode::DryRun { id: variant }];
             let from_ms = align_down(settings.start_ms + random.u64(..settings.duration_ms), INTERVAL_MS);
+            let until_ms = random.bool().then(|| from_ms + random.u64(1..4) * INTERVAL_MS);
             let text = self.scenario.format_rules_variant(variant);
-            let result = self.propose_rules(choose_value(&mut random, &modes), text, Some(from_ms)).await;
-            tracing::info!("rules variant {variant} from {from_ms}: {result:?}");
+            let result = self.propose_rules(choose_value(&mut random, &modes), text, Some(from_ms), until_ms).await;
+            tracing::info!("rules variant {variant} from {from_ms} until {until_ms:?}: {result:?}");
             sleep(Duration::from_millis(random.u64(..3000))).await;
             let discard = Command::Processing(ProcessingCommand::DiscardDryRun { id: variant });
             retry_until_success(|| async { Ok(self.client.propose(discard.clone()).await?) }).await;
         }
-        retry_until_success(|| {
-            self.propose_rules(RuleChangeMode::Reclassify, self.scenario.trace.format_rules(), None)
-        })
-        .await;
+        if self.scenario.features.restores_true_rules {
+            let text = self.scenario.trace.format_rules();
+            retry_until_success(|| self.propose_rules(RuleChangeMode::Reclassify, text.clone(), None, None)).await;
+        }
         self.world.lock().count_event("ChangeRules");
     }
 
     /// Without `from_ms`, the change covers the whole retained log.
-    async fn propose_rules(&self, mode: RuleChangeMode, text: String, from_ms: Option<u64>) -> Result<()> {
+    async fn propose_rules(
+        &self,
+        mode: RuleChangeMode,
+        text: String,
+        from_ms: Option<u64>,
+        until_ms: Option<u64>,
+    ) -> Result<()> {
         let state = self.client.fetch_state().await?;
         let from_ms = from_ms.unwrap_or_else(|| get_reclassifiable_from_ms(&state));
         let change_index = state.processing.rules.change_count;
-        let change = RuleChange { change_index, mode, text: text.into(), from_ms, until_ms: None };
+        let change = RuleChange { change_index, mode, text: text.into(), from_ms, until_ms };
         self.client.propose(Command::Processing(ProcessingCommand::ChangeRules(change))).await?;
         Ok(())
     }

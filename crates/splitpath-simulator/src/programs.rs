@@ -12,7 +12,6 @@ use splitpath_runtime::{Environment, Router};
 use splitpath_tap::{TapEvent, run_tap};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
-use xxhash_rust::xxh3::xxh3_64;
 
 const READ_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -31,8 +30,7 @@ pub(crate) async fn run_node_process(
         while states.changed().await.is_ok() {
             let state = states.borrow_and_update().clone();
             tracing::trace!("state {}: {:?} {:?}", state.version, state.streams, state.processing);
-            let encoded = postcard::to_vec(&*state).expect("the control state is serializable");
-            world.lock().record_state_hash(state.version, xxh3_64(&encoded));
+            world.lock().record_state(state);
         }
     });
     bail!("{:#}", control.wait_for_failure().await)
@@ -46,7 +44,13 @@ pub(crate) async fn run_tap_process(
 ) -> Result<()> {
     let config = scenario.taps[tap_index].clone();
     let name = config.name.clone();
-    let observer = Arc::new(move |event: TapEvent| world.lock().record_event(Event::from_tap_event(&name, event)));
+    let observer = Arc::new(move |event: TapEvent| {
+        let mut world = world.lock();
+        if let TapEvent::BatchSent { stream, sequence, batch } = event {
+            world.batches.insert((stream, sequence), batch.clone());
+        }
+        world.record_event(Event::from_tap_event(&name, event));
+    });
     run_tap(client.environment().clone(), client, config, scenario.create_source(tap_index), observer).await?;
     Ok(())
 }

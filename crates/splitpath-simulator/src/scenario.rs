@@ -41,6 +41,12 @@ pub(crate) fn choose_value<T: Copy>(random: &mut Rng, values: &[T]) -> T {
     values[random.usize(..values.len())]
 }
 
+/// Returns the true label for one of [`Scenario::format_rules_variant`].
+pub(crate) fn strip_variant(label: &str) -> &str {
+    let is_variant = |prefix: &str| prefix.strip_prefix('v').is_some_and(|variant| variant.parse::<u64>().is_ok());
+    label.split_once('-').filter(|(prefix, _)| is_variant(prefix)).map_or(label, |(_, true_label)| true_label)
+}
+
 pub(crate) fn format_node_name(machine: usize) -> String {
     format!("node-{machine}")
 }
@@ -51,6 +57,8 @@ pub(crate) struct Features {
     has_late_records: bool,
     pub has_retirement: bool,
     has_rule_changes: bool,
+    /// The last rule change puts the rules of the ground truth in force for the whole retained log.
+    pub restores_true_rules: bool,
     has_shedding: bool,
     /// The log expires during the run, by age or by disk budget.
     pub has_short_retention: bool,
@@ -61,7 +69,7 @@ pub(crate) struct Features {
 impl Features {
     fn generate(random: &mut Rng) -> Self {
         // A third of the seeds has no feature, so version 1 of each hour must be the ground truth.
-        let probability = choose_value(random, &[0.0, 0.25, 0.6]);
+        let probability = choose_value(random, &[0.0, 0.3, 0.8]);
         let [has_late_records, has_retirement, has_rule_changes, has_shedding, has_short_retention] =
             std::array::from_fn(|_| random.f64() < probability);
         let is_single_failure = probability == 0.0 && random.u8(..4) == 0;
@@ -69,6 +77,7 @@ impl Features {
             has_late_records,
             has_retirement,
             has_rule_changes,
+            restores_true_rules: !has_rule_changes || random.bool(),
             has_shedding,
             has_short_retention,
             is_single_failure,
@@ -133,7 +142,8 @@ impl Scenario {
         for (is_enabled, operation) in [
             (self.has_spare_node() && random.u8(..3) == 0, Operation::RemoveNode(random.usize(..self.node_count))),
             (self.features.has_retirement, Operation::RetireTap { tap_index, duration_ms }),
-            (self.features.has_rule_changes, Operation::ChangeRules { change_count: random.u64(..4) }),
+            (self.features.has_rule_changes, Operation::ChangeRules { change_count: random.u64(..6) }),
+            (!self.features.is_single_failure && random.u8(..6) == 0, Operation::FillRaftLog),
         ] {
             self.operations.extend(is_enabled.then(|| (random.u64(..self.fault_duration_ms), operation)));
         }
@@ -143,14 +153,9 @@ impl Scenario {
         if self.features.has_rule_changes { self.format_rules_variant(0) } else { self.trace.format_rules() }
     }
 
-    /// Returns rules with wrong labels. If the log can expire before they are replaced, only their digest is wrong.
+    /// Returns the true rules with the prefix `v{variant}-` on each label.
     pub fn format_rules_variant(&self, variant: u64) -> String {
-        let text = format!("# Variant {variant}\n{}", self.trace.format_rules());
-        if self.features.has_short_retention {
-            text
-        } else {
-            text.replace("label = \"", &format!("label = \"v{variant}-"))
-        }
+        self.trace.format_rules().replace("label = \"", &format!("label = \"v{variant}-"))
     }
 
     /// Returns whether a fault may destroy a node for good.
@@ -187,7 +192,7 @@ fn generate_engine_config(random: &mut Rng, features: Features) -> EngineConfig 
     }
     EngineConfig {
         max_classification_lag_ms: if features.has_shedding {
-            random.u64(2..30)
+            choose_value(random, &[1, 3, 10, 30])
         } else {
             defaults.max_classification_lag_ms
         },
@@ -220,6 +225,9 @@ fn generate_trace_settings(random: &mut Rng) -> TraceSettings {
         duration_ms: duration_minutes * MINUTE_MS,
         split_share: 0.5,
         service_count: 8,
+        hot_key_share: choose_value(random, &[0.0, 0.0, 0.2]),
+        clock_skew_ms: choose_value(random, &[20, 15_000]),
+        site_bypass_share: choose_value(random, &[0.0, 0.0, 0.5]),
         ..defaults
     }
 }

@@ -1,11 +1,14 @@
 //! The state that all simulated processes share: time, randomness, machine conditions, packets and the history.
 
 use crate::network::Packet;
+use crate::processing_log::ProcessingLog;
 use parking_lot::Mutex;
+use splitpath_control::ClusterState;
 use splitpath_history::{Event, TimedEvent};
+use splitpath_record::{Batch, StreamId};
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use xxhash_rust::xxh3::Xxh3;
+use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 pub(crate) type SharedWorld = Arc<Mutex<World>>;
 pub(crate) type MachineIndex = usize;
@@ -53,6 +56,9 @@ pub(crate) struct World {
     /// Covers every packet, so that two runs that differ anywhere differ here.
     pub packet_hasher: Xxh3,
     pub history: Vec<TimedEvent>,
+    /// Every batch that a tap has sent, by stream and sequence.
+    pub batches: BTreeMap<(StreamId, u64), Batch>,
+    pub processing: ProcessingLog,
     /// The hash of each version of the control state that any node has had.
     pub state_hashes: BTreeMap<u64, u64>,
     /// What `status` last said that the next report waits for, with its alarms.
@@ -83,13 +89,27 @@ impl World {
         *self.statistics.entry(name.to_owned()).or_default() += 1;
     }
 
+    /// Counts the overlap of the event `name` with each unfinished activity.
+    pub fn count_race(&mut self, name: &str) {
+        for activity in self.processing.list_activities() {
+            self.count_event(&format!("{name} during {activity}"));
+        }
+    }
+
     pub fn record_event(&mut self, event: Event) {
         tracing::trace!("{event:?}");
         self.history.push(TimedEvent { time_ms: self.now_ms, event });
     }
 
     /// Checks the safety of the replicated state machine: a version has the same content on every node, forever.
-    pub fn record_state_hash(&mut self, version: u64, hash: u64) {
+    pub fn record_state(&mut self, state: Arc<ClusterState>) {
+        let encoded = postcard::to_vec(&*state).expect("the control state is serializable");
+        let (version, hash) = (state.version, xxh3_64(&encoded));
+        for transition in self.processing.list_transitions(&state) {
+            self.count_race(transition);
+            self.count_event(transition);
+        }
+        self.processing.record_state(state);
         if self.state_hashes.insert(version, hash).is_some_and(|previous| previous != hash) {
             self.failures.push(format!("version {version} of the control state has two contents"));
         }

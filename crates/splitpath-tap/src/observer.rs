@@ -1,6 +1,6 @@
 //! What a tap reports while it runs and when it returns.
 
-use splitpath_record::{BatchHeader, NodeId, StreamId, TapCounters};
+use splitpath_record::{Batch, BatchHeader, NodeId, StreamId, TapCounters};
 use splitpath_storage::protocol::SavedPrefix;
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,7 +13,7 @@ pub enum TapEvent<'a> {
     /// The source resumes at the position and watermark of `resume_point`.
     StreamOpened { stream: StreamId, resume_point: &'a SavedPrefix },
     /// The batch has its name, and is about to be sent for the first time.
-    BatchSent { stream: StreamId, sequence: u64, header: &'a BatchHeader },
+    BatchSent { stream: StreamId, sequence: u64, batch: &'a Batch },
     /// `node` has synced every batch from the saved prefix up to `synced_until`, exclusive.
     Acknowledged { stream: StreamId, node: NodeId, synced_until: u64 },
     /// Two nodes have acknowledged the batch, and the tap drops it.

@@ -82,7 +82,7 @@ impl Sender {
     fn add_batch(&self, pending: PendingBatch) {
         let mut window = self.window.lock();
         let sequence = window.get_next_sequence();
-        (self.observer)(TapEvent::BatchSent { stream: self.stream, sequence, header: &pending.batch.header });
+        (self.observer)(TapEvent::BatchSent { stream: self.stream, sequence, batch: &pending.batch });
         window.push_batch(pending);
     }
 
