@@ -4,7 +4,7 @@
 sample would only hide their real accuracy.
 
 **Method.** They were written by a model from its own knowledge, in one pass. Of the sample, only the column names, the
-first two rows and the distinct `app_protocol` values had been seen. They were scored once and not changed afterwards:
+first two rows and the distinct `app_protocol` values had been seen. They were scored once:
 83.4% of bytes, and 82.9% as a mean over the 15 labels.
 
 | Label | Score | Where most of the rest went |
@@ -15,6 +15,13 @@ first two rows and the distinct `app_protocol` values had been seen. They were s
 | remote-access | 71% | `web`, `tunnel` |
 | tunnel | 79% | `other`, `web` |
 | The other ten | 87% to 100% | |
+
+**Second pass.** A model added about 200 applications, more ports and prefixes, other spellings of wire protocols,
+service names that exporters send as the protocol, and host name patterns such as `vpn.` and `vod.`. It had seen the
+table above, but no record or flow label of the sample. Scored once, through `splitpath replay`: 85.6% of bytes and 83.8%
+as a mean (the first pass gives the same figures through `replay` as through the oracle). Only video-streaming (94% to
+99%) and conferencing (63% to 71%) moved. The wrong guess was that more game and peer-to-peer ports would lift the two
+weakest labels: they did not change. The gains of the single additions were not measured, since that would be fitting.
 
 **Order.** Decisive wire protocols come first, because a DNS query for a video site carries that site's name. Then come
 subdomains, names, content types, general web names, prefixes, ports and fallbacks. Content types precede the names of

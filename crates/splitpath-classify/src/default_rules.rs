@@ -17,6 +17,7 @@ pub const DEFAULT_RULES: &str = concat!(
     include_str!("../default-rules/dns.toml"),
     include_str!("../default-rules/tunnel.toml"),
     include_str!("../default-rules/remote-access.toml"),
+    include_str!("../default-rules/service-protocols.toml"),
     include_str!("../default-rules/content.toml"),
     include_str!("../default-rules/web.toml"),
     include_str!("../default-rules/prefixes.toml"),
