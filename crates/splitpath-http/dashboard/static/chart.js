@@ -10,11 +10,13 @@ import { formatRate, formatTime } from "./format.js";
  * @typedef {(value: number) => number} Scale
  */
 
-const [WIDTH, HEIGHT] = [1300, 320];
+/** Follows the window, so that the labels keep their size on a narrow screen. */
+const WIDTH = Math.min(1300, Math.max(320, innerWidth - 60));
+const HEIGHT = Math.max(220, Math.round(WIDTH / 4));
 const PLOT = { left: 82, right: WIDTH - 24, top: 16, bottom: HEIGHT - 26 };
 const HOUR_MS = 3_600_000;
 const TICK_HOURS = [1 / 12, 0.25, 0.5, 1, 2, 6, 12, 24, 72, 168, 336, 840, 2400];
-const MAX_TIME_TICK_COUNT = 13;
+const MAX_TIME_TICK_COUNT = Math.max(3, WIDTH / 100);
 /** Keeps the date of a tick at local midnight unchanged when clocks go back. */
 const DATE_TICK_OFFSET_MS = 2 * HOUR_MS;
 
@@ -44,7 +46,7 @@ function drawTimeAxis({ fromMs, toMs }, scaleTime) {
     const text =
       tickHours >= 24
         ? formatTime(timeMs + DATE_TICK_OFFSET_MS, { day: "numeric", month: "short" })
-        : formatTime(timeMs, { weekday: tickHours >= 6 ? "short" : undefined, hour: "2-digit", minute: "2-digit" });
+        : formatTime(timeMs, { weekday: hourCount > 25 ? "short" : undefined, hour: "2-digit", minute: "2-digit" });
     return createShape("text", { x: scaleTime(timeMs), y: HEIGHT - 6, "text-anchor": "middle" }, text);
   });
 }
@@ -59,7 +61,9 @@ function drawRateTick(rate, y) {
 
 /** @type {(threshold: Threshold, index: number, y: number) => SVGElement[]} */
 function drawThreshold({ name, color, value }, index, y) {
-  const label = { class: "threshold-label", x: PLOT.left + 8 + index * 280, y: y - 5, fill: color };
+  // Labels on alternate sides do not collide when the values are close.
+  const position = index % 2 === 0 ? { x: PLOT.left + 8 } : { x: PLOT.right - 8, "text-anchor": "end" };
+  const label = { class: "threshold-label", ...position, y: y - 5, fill: color };
   return [
     createShape("path", { d: `M${PLOT.left} ${y}H${PLOT.right}`, stroke: color, "stroke-dasharray": "6 4" }),
     createShape("text", label, `${name} ${formatRate(value)}`),

@@ -1,40 +1,44 @@
 // Colors of series.
 
-const PALETTE = [
-  "#2f6fde",
-  "#19a895",
-  "#f0a62b",
-  "#8b5cd6",
-  "#54b6ec",
-  "#e873a8",
-  "#79b63f",
-  "#24468c",
-  "#c9783a",
-  "#0e7569",
-  "#b9a3ee",
-  "#d5c84a",
-];
-/** These names have the same color everywhere. */
-const FIXED_COLORS = new Map([
-  ["unclassified-overload", "#dc3d3d"],
-  ["unclassified-one-sided", "#566173"],
-  ["in", PALETTE[0]],
-  ["out", PALETTE[1]],
-  ["unknown", "#566173"],
+/** The labels of the built-in rules, whose colors are also the palette of all other names. */
+const LABEL_COLORS = new Map([
+  ["video-streaming", "#2f6fde"],
+  ["conferencing", "#19a895"],
+  ["web", "#f0a62b"],
+  ["social-media", "#8b5cd6"],
+  ["software-update", "#54b6ec"],
+  ["gaming", "#e873a8"],
+  ["cloud-storage", "#79b63f"],
+  ["file-sharing", "#3a5596"],
+  ["tunnel", "#c9783a"],
+  ["messaging", "#0e7569"],
+  ["audio-streaming", "#d5c84a"],
+  ["email", "#b9a3ee"],
+  ["remote-access", "#9c4f72"],
+  ["dns", "#8fd6c8"],
+  ["other", "#a39585"],
 ]);
-export const REMAINDER_COLOR = "#c3cad6";
-
-/** The labels in the order in which they were first shown. @type {Set<string>} */
-const shownLabels = new Set();
+const PALETTE = [...LABEL_COLORS.values()];
+/** @type {Partial<Record<Dimension, Map<string, string>>>} */
+const FIXED_COLORS = {
+  label: new Map([...LABEL_COLORS, ["unclassified-overload", "#dc3d3d"], ["unclassified-one-sided", "#6b778c"]]),
+  direction: new Map([
+    ["in", PALETTE[0]],
+    ["out", PALETTE[1]],
+    ["unknown", "#6b778c"],
+  ]),
+};
+export const REMAINDER_COLOR = "#b0b9c8";
 
 /**
- * Returns the color function of a list of names. A label keeps its color on all pages until the next reload.
+ * Returns the color function of a list of names. Names without a fixed color take the unused colors in order.
  * @param {Dimension} dimension
  * @param {string[]} names In descending order of traffic.
  * @returns {(name: string) => string}
  */
 export function assignColors(dimension, names) {
-  if (dimension === "label") for (const name of names) shownLabels.add(name);
-  const ranked = [...(dimension === "label" ? shownLabels : names)].filter((name) => !FIXED_COLORS.has(name));
-  return (name) => FIXED_COLORS.get(name) ?? PALETTE[ranked.indexOf(name)] ?? REMAINDER_COLOR;
+  const fixedColors = FIXED_COLORS[dimension] ?? new Map();
+  const unusedColors = PALETTE.filter((color) => !names.some((name) => fixedColors.get(name) === color));
+  const otherNames = names.filter((name) => !fixedColors.has(name));
+  return (name) => fixedColors.get(name) ?? unusedColors[otherNames.indexOf(name)] ?? REMAINDER_COLOR;
 }

@@ -38,9 +38,14 @@ export const OUTCOME_COLUMNS = OUTCOME_TITLES.map(([title, key]) => ({
 export const OUTCOME_CAPTION =
   "Shares of each link's bytes. Matched: both halves of the flow were found. Split: they crossed different links.";
 
+/** @type {(label: string) => boolean} */
+export function isUnclassified(label) {
+  return label.startsWith("unclassified-");
+}
+
 /** @type {(report: {rows: {label: string, bytes: bigint}[]}) => bigint} */
 export function sumUnclassifiedBytes(report) {
-  return sumBytes(report.rows.filter((row) => row.label.startsWith("unclassified-")));
+  return sumBytes(report.rows.filter((row) => isUnclassified(row.label)));
 }
 
 /** @type {(report: ReportTotals) => [string, string, string]} */

@@ -7,6 +7,7 @@ import { join } from "node:path";
 import { after, afterEach, before, test } from "node:test";
 import { chromium } from "playwright-core";
 import {
+  FIRST_HOUR,
   FORMULA_APPLICATION,
   HTML_LABEL,
   HTML_TAP,
@@ -117,7 +118,7 @@ test("an hour shows its reconciliation, its diff and the drill-down of an old ve
   assert.equal(await sumColumn("Labels", "Bytes"), hourBytes);
   assert.equal(await sumColumn("Reconciliation with the tap counters", "Bytes at the tap"), hourBytes);
   assert.deepEqual(await readColumn("Reconciliation with the tap counters", "Check"), ["equal", "equal"]);
-  assert.equal(await sumColumn("Changes from version 1 to version 2", "Change"), LATE_BYTES);
+  assert.equal(await sumColumn("Changes from version 1 to version 2", "Change in bytes"), LATE_BYTES);
   await clickLink("Version 1");
   await page.getByText("Version 2 corrects this version.").waitFor();
   assert.equal(await sumColumn("Labels", "Bytes"), hourBytes - LATE_BYTES);
@@ -134,6 +135,20 @@ test("links and groups are shown against their capacity", async () => {
     .getByRole("region", { name: `rate of ${HTML_TAP}` })
     .getByText("Capacity 100 Gbit/s")
     .waitFor();
+});
+
+test("no table overlaps its neighbor, and no page is wider than a narrow window", async () => {
+  for (const width of [390, 1280]) {
+    await page.setViewportSize({ width, height: 720 });
+    for (const fragment of ["traffic", "links", "hours", `hour?hour=${FIRST_HOUR}`, "cluster"]) {
+      await openPage(fragment);
+      const overflowCount = await page.locator("html, .columns > *").evaluateAll((elements) => {
+        const visible = elements.filter((element) => getComputedStyle(element).overflowX === "visible");
+        return visible.filter((element) => element.scrollWidth > element.clientWidth).length;
+      });
+      assert.equal(overflowCount, 0, `${fragment} at ${width} pixels`);
+    }
+  }
 });
 
 test("the health page names what the next report waits for, and notices a killed node", async () => {

@@ -63,7 +63,7 @@ export async function renderHour({ hour, version, old_version, label }) {
   return [
     createTitle(
       `Hour from ${formatTime(report.hour)}`,
-      `${getTimeZone()} · digest ${report.digest}`,
+      `${getTimeZone()} · digest ${report.digest.slice(0, SHORT_DIGEST_LENGTH)}`,
       createButtonLink("Previous hour", buildPageUrl("hour", { hour: addHours(report.hour, -1) })),
       createButtonLink("Next hour", buildPageUrl("hour", { hour: addHours(report.hour, 1) })),
       ...createExportLinks(path, { version: report.version }),
@@ -190,10 +190,10 @@ function renderDiff(diff) {
   const renderChanges = (title, changes) => {
     const table = createTable(changes.slice(0, LISTED_CHANGE_COUNT), [
       { title, isText: true, render: (row) => row.name },
-      { title: `Bytes in version ${diff.old_version}`, render: (row) => formatCount(row.old.bytes) },
-      { title: `Bytes in version ${diff.new_version}`, render: (row) => formatCount(row.new.bytes) },
-      { title: "Change", render: ({ change }) => createElement("strong", {}, formatChange(change.bytes)) },
-      { title: "Flows", render: ({ change }) => formatChange(change.flows) },
+      { title: `Version ${diff.old_version}`, render: (row) => formatBytes(row.old.bytes) },
+      { title: `Version ${diff.new_version}`, render: (row) => formatBytes(row.new.bytes) },
+      { title: "Change in bytes", render: ({ change }) => createElement("strong", {}, formatChange(change.bytes)) },
+      { title: "In flows", render: ({ change }) => formatChange(change.flows) },
     ]);
     const omittedCount = changes.length - LISTED_CHANGE_COUNT;
     return createGroup("", table, omittedCount > 0 && createCaption(`and ${omittedCount} smaller changes`));

@@ -101,7 +101,7 @@ export async function renderLinks({ link, direction_rule }) {
       "95th percentile statement",
       createTable(usage, STATEMENT_COLUMNS, (row) => row === selected),
       createCaption(
-        `The highest ${formatCount(statement.discarded_sample_count)} of ${formatCount(statement.sample_count)} 5-minute samples are discarded. Groups are summed per interval first.`,
+        `The highest ${formatCount(statement.discarded_sample_count)} of ${formatCount(statement.sample_count)} five-minute samples are discarded. Groups are summed per interval first.`,
       ),
       createCaption(`Billable rate: ${statement.direction_rule_description}.`),
       createCaption(`Byte definition: ${statement.byte_definition}.`),
@@ -128,8 +128,8 @@ async function renderUsage(usage, range) {
     assignColors("direction", DIRECTIONS),
   );
   const { capacity_bits_per_second: capacity, busy_hour: busyHour } = usage;
-  const thresholds = [{ name: "Billable rate", color: "#1b2433", value: usage.billable_bits_per_second }];
-  if (capacity !== null) thresholds.push({ name: "Capacity", color: "#c02b2b", value: capacity });
+  const thresholds = [{ name: "Billable rate", color: "var(--text)", value: usage.billable_bits_per_second }];
+  if (capacity !== null) thresholds.push({ name: "Capacity", color: "var(--bad)", value: capacity });
   return [
     createFigures([
       ["Billable rate", formatRate(usage.billable_bits_per_second), usage.name],

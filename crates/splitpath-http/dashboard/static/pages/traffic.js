@@ -3,7 +3,7 @@
 import { fetchJson } from "../api.js";
 import { createChart, sumSeries } from "../chart.js";
 import { assignColors } from "../colors.js";
-import { describeVolume, listCounterColumns, sumUnclassifiedBytes } from "../columns.js";
+import { describeVolume, isUnclassified, listCounterColumns, sumUnclassifiedBytes } from "../columns.js";
 import {
   createButtonLink,
   createCaption,
@@ -41,8 +41,10 @@ export async function renderTraffic({ label, application, link, direction, group
   const { range, rows } = report;
   const names = rows.map((row) => row[dimension]);
   const getColor = assignColors(dimension, names);
+  // On top of the stack, an overload does not distort the other series.
+  const stackedNames = names.toSorted((left, right) => Number(isUnclassified(left)) - Number(isUnclassified(right)));
   const [chart, labels, filterControls] = await Promise.all([
-    fetchSeries({ range, filters, dimension, maxPeriodCount: MAX_PERIOD_COUNT }, names, getColor),
+    fetchSeries({ range, filters, dimension, maxPeriodCount: MAX_PERIOD_COUNT }, stackedNames, getColor),
     dimension === "label"
       ? report
       : /** @type {Promise<TrafficReport>} */ (fetchJson("traffic", { ...pinRange(range), ...filters })),
