@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::Result;
+use futures::future::{join, join_all};
 use splitpath_control::ClusterState;
 use splitpath_record::time::{HOUR_MS, align_down};
 use splitpath_report::SectionReader;
@@ -12,13 +13,45 @@ use splitpath_runtime::WorkClass;
 use crate::Archive;
 use crate::catalog::ArchivedVersion;
 
+const READ_AHEAD_VERSION_COUNT: usize = 96;
+const READER_COUNT: usize = 8;
+
 impl Archive {
     pub(crate) async fn aggregate_range<Q: RangeQuery>(&self, query: Q) -> Result<Q::Output> {
         let state = self.synchronize_catalog().await?;
         let (context, versions) = self.select_range(&state, query.get_range())?;
-        let aggregator =
-            self.fold_versions(versions, query.create_aggregator(context)?, Aggregator::add_version).await?;
+        let mut aggregator = query.create_aggregator(context)?;
+        let mut current_chunk: &[_] = &[];
+        for next_chunk in versions.chunks(READ_AHEAD_VERSION_COUNT).chain([&[][..]]) {
+            let reads = self.read_ahead(next_chunk, &aggregator);
+            let fold = self.fold_versions(current_chunk.to_vec(), aggregator, Aggregator::add_version);
+            aggregator = join(reads, fold).await.1?;
+            current_chunk = next_chunk;
+        }
         Ok(self.environment.run_blocking(WorkClass::Io, || aggregator.finish()).await?)
+    }
+
+    /// Brings the sections that `aggregator` needs into the page cache. They are small and far apart, so reading them
+    /// one by one would cost the disk's latency for each (journal/report-archive.md).
+    fn read_ahead<A: Aggregator>(
+        &self,
+        versions: &[Arc<ArchivedVersion>],
+        aggregator: &A,
+    ) -> impl Future<Output = Vec<()>> + use<A> {
+        let start_reader = |versions: &[Arc<ArchivedVersion>]| {
+            let list_sections =
+                |version: &Arc<ArchivedVersion>| aggregator.list_sections(version.get_header().hour_start_ms);
+            let reads: Vec<_> = versions.iter().map(|version| (version.clone(), list_sections(version))).collect();
+            self.environment.run_blocking(WorkClass::Io, move || {
+                for (version, kinds) in reads {
+                    for section in kinds.into_iter().filter_map(|kind| version.get_header().find_section(kind)) {
+                        // The aggregation repeats a failed read, and restores the file.
+                        let _ = version.read_section(section);
+                    }
+                }
+            })
+        };
+        join_all(versions.chunks(READ_AHEAD_VERSION_COUNT / READER_COUNT).map(start_reader).collect::<Vec<_>>())
     }
 
     /// Picks each hour's latest version among the publications up to `parameters.as_of`.

@@ -63,7 +63,7 @@ impl Report for Statement {
         quality.append_columns(self.build_outcome_sheet());
         let mut text = format!(
             "Statement from {}\n{}{}Largest of {} applications:\n{}Total: {} bytes ({}).\n\
-             95th percentile: the highest {} of {} 5-minute samples are discarded. Groups are summed per interval first.\n\
+             95th percentile: the highest {} of {} five-minute samples are discarded. Groups are summed per interval first.\n\
              Direction rule: {}.\nByte definition: {}.\n",
             self.range.format_period(),
             self.build_usage_sheet(&[&BILLING_COLUMNS]).to_text(),

@@ -19,9 +19,13 @@ impl Report for TrafficReport {
 
     fn to_text(&self) -> String {
         let filters: String = self.filters.iter().map(|(name, value)| format!(", {name} {value}")).collect();
+        let table = match self.rows.is_empty() && !self.filters.is_empty() {
+            true => format_line("No published traffic matches these filters. Names must be complete."),
+            false => self.build_main_sheet().to_text(),
+        };
         [
             format_line(&format!("Traffic from {}{filters}", self.range.format_period())),
-            self.build_main_sheet().to_text(),
+            table,
             format_line(&format_total(self.total_bytes, self.total_packets, self.total_flows)),
             self.range.format_footer(),
         ]

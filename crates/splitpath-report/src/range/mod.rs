@@ -9,7 +9,7 @@ mod traffic;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::SectionReader;
+use crate::{SectionKind, SectionReader};
 
 pub use calendar::{RangeParameters, Step, TimeRange, parse_utc_time};
 pub use coverage::{Coverage, RangeContext, VersionReference};
@@ -35,6 +35,9 @@ pub trait RangeQuery: Send + 'static {
 /// The running state of a [`RangeQuery`].
 pub trait Aggregator: Send + 'static {
     type Output;
+
+    /// What `add_version` reads of the hour that starts at `hour_start_ms`, so that a caller can read ahead.
+    fn list_sections(&self, hour_start_ms: u64) -> Vec<SectionKind>;
 
     /// Adds one hour. If a read fails, the aggregator is unchanged.
     fn add_version<R: SectionReader>(&mut self, version: &R) -> Result<(), R::Error>;

@@ -23,6 +23,7 @@ use crate::{ClassDetail, Dimensions, OutcomeBytes, SectionKind, SectionReader};
 const MAX_SAMPLE_COUNT: usize = 1 << 24;
 /// In the order of their discriminants, which index [`LinkTraffic::series`].
 const DIRECTIONS: [Direction; 3] = [Direction::Unknown, Direction::In, Direction::Out];
+const SERIES_SECTION: SectionKind = SectionKind::Cells(Dimensions::new(true, true, ClassDetail::None));
 const BYTE_DEFINITION: &str = "bytes as the taps count them, normally IP bytes without link-layer framing; \
                                a record that spans intervals is divided in proportion to time";
 
@@ -30,23 +31,24 @@ const BYTE_DEFINITION: &str = "bytes as the taps count them, normally IP bytes w
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "kebab-case")]
 pub enum DirectionRule {
+    /// The highest of the directions' separate 95th percentiles
     #[default]
     Max,
+    /// The 95th percentile of each interval's highest direction
     MaxPerInterval,
+    /// The 95th percentile of each interval's sum of all directions
     Sum,
+    /// The 95th percentile of the inbound direction
     In,
+    /// The 95th percentile of the outbound direction
     Out,
 }
 
 impl DirectionRule {
-    fn get_description(self) -> &'static str {
-        match self {
-            Self::Max => "the highest of the directions' separate 95th percentiles",
-            Self::MaxPerInterval => "the 95th percentile of each interval's highest direction",
-            Self::Sum => "the 95th percentile of each interval's sum of all directions",
-            Self::In => "the 95th percentile of the inbound direction",
-            Self::Out => "the 95th percentile of the outbound direction",
-        }
+    /// The variant's help text, in lower case.
+    fn format_description(self) -> String {
+        let value = clap::ValueEnum::to_possible_value(&self).unwrap_or_default();
+        value.get_help().map(ToString::to_string).unwrap_or_default().to_lowercase()
     }
 }
 
@@ -243,12 +245,15 @@ impl StatementAggregator {
 impl Aggregator for StatementAggregator {
     type Output = Statement;
 
+    fn list_sections(&self, hour_start_ms: u64) -> Vec<SectionKind> {
+        [vec![SectionKind::Outcomes, SERIES_SECTION], self.applications.list_sections(hour_start_ms)].concat()
+    }
+
     fn add_version<R: SectionReader>(&mut self, version: &R) -> Result<(), R::Error> {
         if self.is_over_limit() {
             return Ok(());
         }
-        let cell_kind = SectionKind::Cells(Dimensions::new(true, true, ClassDetail::None));
-        let (tap_names, table): CellSection = decode_section(version, cell_kind)?;
+        let (tap_names, table): CellSection = decode_section(version, SERIES_SECTION)?;
         let published_ms = &self.context.published_ms;
         let table = table.unpack_runs(|(interval, ..)| published_ms.contains(&interval.start_ms()))?;
         let (_, outcomes): OutcomeSection = decode_section(version, SectionKind::Outcomes)?;
@@ -285,7 +290,7 @@ impl Aggregator for StatementAggregator {
         let applications = self.applications.finish()?;
         Ok(Statement {
             direction_rule: self.options.direction_rule,
-            direction_rule_description: self.options.direction_rule.get_description().to_owned(),
+            direction_rule_description: self.options.direction_rule.format_description(),
             byte_definition: BYTE_DEFINITION.to_owned(),
             sample_count: self.sample_count as u64,
             discarded_sample_count: count_discarded_samples(self.sample_count) as u64,

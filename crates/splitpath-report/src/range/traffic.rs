@@ -183,6 +183,14 @@ impl TrafficAggregator {
         self.context.range.time_ms.contains(&time_ms).then(find_index)
     }
 
+    /// Returns the period index of each interval of an hour, and the dimensions that its cells must keep apart.
+    fn plan_hour(&self, hour_start_ms: u64) -> (Vec<Option<u32>>, Dimensions) {
+        let intervals_ms = (hour_start_ms..hour_start_ms + HOUR_MS).step_by(INTERVAL_MS as usize);
+        let period_indices: Vec<_> = intervals_ms.map(|time_ms| self.find_period_index(time_ms)).collect();
+        let dimensions = self.options.find_dimensions(period_indices.iter().any(|index| *index != period_indices[0]));
+        (period_indices, dimensions)
+    }
+
     /// Returns the index of the group of `name`, or `None` if a filter excludes it.
     fn intern_class(&mut self, name: &ClassName) -> Option<u32> {
         let options = &self.options;
@@ -224,14 +232,15 @@ impl TrafficAggregator {
 impl Aggregator for TrafficAggregator {
     type Output = TrafficReport;
 
+    fn list_sections(&self, hour_start_ms: u64) -> Vec<SectionKind> {
+        vec![SectionKind::Cells(self.plan_hour(hour_start_ms).1)]
+    }
+
     fn add_version<R: SectionReader>(&mut self, version: &R) -> Result<(), R::Error> {
         if self.groups.len() > MAX_ROW_COUNT {
             return Ok(());
         }
-        let hour_start_ms = version.get_header().hour_start_ms;
-        let intervals_ms = (hour_start_ms..hour_start_ms + HOUR_MS).step_by(INTERVAL_MS as usize);
-        let period_indices: Vec<_> = intervals_ms.map(|time_ms| self.find_period_index(time_ms)).collect();
-        let dimensions = self.options.find_dimensions(period_indices.iter().any(|index| *index != period_indices[0]));
+        let (period_indices, dimensions) = self.plan_hour(version.get_header().hour_start_ms);
         let (tap_names, table): CellSection = decode_section(version, SectionKind::Cells(dimensions))?;
         let table = table.unpack_runs(|(_, tap, direction)| {
             (!dimensions.has_link || tap_names.get(&tap).is_some_and(|name| self.link_filter.contains(name)))
