@@ -31,6 +31,12 @@ impl Rpc for ChangeRules {
     const ACCESS: Access = Access::Admin;
     /// The effective `from_ms`, or the cause of a refusal.
     type Response = Result<u64, String>;
+
+    fn describe_action(&self) -> String {
+        let Self { text, mode, from_ms, until_ms } = self;
+        let digest = splitpath_record::Digest::from_content(text.as_bytes());
+        format!("ChangeRules {{ rules: {digest}, mode: {mode:?}, from_ms: {from_ms:?}, until_ms: {until_ms:?} }}")
+    }
 }
 
 /// Returns the progress or result of the dry run `id`.

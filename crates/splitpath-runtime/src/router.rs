@@ -56,10 +56,10 @@ impl Router {
         let record_action = self.get_audit_sink();
         let handler: Handler = Arc::new(move |peer, message| {
             peer.authorize_access(R::ACCESS)?;
+            let (header, body): (R, _) = message.decode_value()?;
             if R::ACCESS == Access::Admin {
-                record_action(&peer, std::any::type_name::<R>().rsplit("::").next().unwrap_or_default());
+                record_action(&peer, &header.describe_action());
             }
-            let (header, body) = message.decode_value()?;
             let response = handler(Request { peer, header, body }).map(|result| match result {
                 Ok((response, body)) => Message::encode_value(&response, body),
                 Err(error) => Err(match error.downcast_ref() {

@@ -18,6 +18,11 @@ pub trait Rpc: Serialize + DeserializeOwned + Send + Sync + 'static {
     const LANE: Lane;
     const ACCESS: Access;
     type Response: Serialize + DeserializeOwned + Send + 'static;
+
+    /// The audit log's entry for a request with [`Access::Admin`].
+    fn describe_action(&self) -> String {
+        std::any::type_name::<Self>().rsplit("::").next().unwrap_or_default().to_owned()
+    }
 }
 
 /// Each lane has its own connection, so that large transfers do not delay heartbeats or saving.

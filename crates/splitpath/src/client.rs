@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 #[derive(clap::Args)]
 pub struct ClusterArguments {
-    /// The cluster's client configuration
+    /// The client.toml that `cluster up` or `provision` wrote
     #[arg(long, env = "SPLITPATH_CLUSTER", value_name = "CLIENT_TOML")]
     pub cluster: PathBuf,
 }

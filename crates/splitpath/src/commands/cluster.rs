@@ -20,7 +20,7 @@ enum Action {
         /// The number of nodes. A larger number than before adds nodes
         #[arg(long, default_value_t = 3)]
         nodes: u16,
-        /// The names of the taps
+        /// The names of the taps, one per link
         #[arg(long, required = true, value_delimiter = ',', value_name = "A,B")]
         taps: Vec<String>,
         /// Holds the configuration, logs and data of all nodes
@@ -35,6 +35,7 @@ enum Action {
     },
     /// Stop the node processes. Their data is kept
     Down {
+        /// The directory that was given to `cluster up`
         #[arg(long, value_name = "DIR")]
         data_dir: PathBuf,
     },
@@ -66,5 +67,8 @@ async fn start_cluster(layout: &Layout, plan: &ClusterPlan) -> Result<()> {
         return Err(error);
     }
     eprintln!("{} nodes are ready. Use --cluster {}", plan.node_count, layout.get_client_path().display());
+    if let Ok(url) = layout.read_dashboard_url() {
+        eprintln!("Dashboard: {url}");
+    }
     Ok(())
 }

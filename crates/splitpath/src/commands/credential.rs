@@ -26,6 +26,7 @@ enum Action {
     Issue {
         #[command(flatten)]
         registry: RegistryArguments,
+        /// What the holder may do. A `tap` saves records only under its own name
         #[arg(long, value_parser = ["node", "tap", "admin", "reader"])]
         role: String,
         /// The name of the node, tap or person
@@ -34,8 +35,10 @@ enum Action {
         /// The host names at which a node serves HTTPS
         #[arg(long, value_delimiter = ',')]
         hosts: Vec<String>,
+        /// The certificate expires after this many days
         #[arg(long, value_name = "DAYS", default_value_t = DEFAULT_VALID_DAYS)]
         valid_days: u16,
+        /// The file to create
         #[arg(long, value_name = "PEM_FILE")]
         output: PathBuf,
     },
@@ -43,6 +46,7 @@ enum Action {
     Token {
         #[command(flatten)]
         cluster: ClusterArguments,
+        /// Only `admin` may change settings
         #[arg(long, value_parser = ["reader", "admin"], default_value = "reader")]
         role: String,
         /// The name of the person or program

@@ -2,7 +2,6 @@
 
 use super::links::change_link_settings;
 use super::report::print_report;
-use crate::config::{NodeFile, read_config};
 use crate::local::{ClusterPlan, LocalCluster, run_with_cluster};
 use crate::progress::Progress;
 use crate::signals::wait_for_termination;
@@ -126,7 +125,7 @@ async fn print_summary(cluster: &LocalCluster<'_>, trace: &Trace, truth: &Ground
     let differences = truth.find_differences(str::from_utf8(&render_report(&reports[..], Format::Json)?)?)?;
     ensure!(differences.is_empty(), "the report differs from the ground truth: {}", differences.join("; "));
     print_report(&reports[PEAK_HOUR], Format::Table)?;
-    println!("\nThis is the peak hour of a synthetic day, in which each flow carries the bytes of {FLOW_WEIGHT}.");
+    println!("\nThis is the peak hour of a synthetic day, in which each flow stands for {FLOW_WEIGHT} connections.");
     println!("Every counter of all {} hours equals the generator's ground truth.", reports.len());
     println!("{}.", truth.describe_one_half_error());
 
@@ -150,8 +149,7 @@ async fn print_summary(cluster: &LocalCluster<'_>, trace: &Trace, truth: &Ground
 
 async fn serve_dashboard(cluster: &LocalCluster<'_>) -> Result<()> {
     let termination = wait_for_termination()?;
-    let node: NodeFile = read_config(&cluster.layout.get_node_path(1, "toml"))?;
-    println!("\nDashboard: http://{}/", node.http_address.context("node 1 has no http_address")?);
+    println!("\nDashboard: {}", cluster.layout.read_dashboard_url()?);
     println!("Also try:  splitpath statement --cluster {}", cluster.layout.get_client_path().display());
     println!("Press Ctrl-C to stop the cluster and delete its data.");
     termination.await;

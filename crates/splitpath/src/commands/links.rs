@@ -29,6 +29,7 @@ enum Action {
         /// Bits per second, such as 100G or 2.5Gbit/s. 0 removes the capacity
         #[arg(value_parser = parse_rate)]
         capacity: u64,
+        /// The names of the links' taps
         #[arg(required = true, value_delimiter = ',', value_name = "LINK")]
         links: Vec<String>,
     },
@@ -36,7 +37,9 @@ enum Action {
     SetGroup {
         #[command(flatten)]
         cluster: ClusterArguments,
+        /// The name of the group, which `--link` then accepts
         name: String,
+        /// The names of the links' taps
         #[arg(required = true, value_delimiter = ',', value_name = "LINK")]
         links: Vec<String>,
     },
@@ -44,6 +47,7 @@ enum Action {
     RemoveGroup {
         #[command(flatten)]
         cluster: ClusterArguments,
+        /// The name of the group
         name: String,
     },
 }
@@ -94,10 +98,10 @@ pub async fn change_link_settings(
 
 fn parse_rate(text: &str) -> Result<u64> {
     let text = text.trim_end_matches("bit/s").trim_end_matches("bps");
-    let prefixes = [('k', 1e3), ('M', 1e6), ('G', 1e9), ('T', 1e12)];
+    let prefixes = [(['k', 'K'], 1e3), (['m', 'M'], 1e6), (['g', 'G'], 1e9), (['t', 'T'], 1e12)];
     let scaled = prefixes.into_iter().find_map(|(prefix, factor)| Some((text.strip_suffix(prefix)?, factor)));
     let (number, factor) = scaled.unwrap_or((text, 1.0));
     let rate = number.trim().parse::<f64>().context("expected bits per second, such as 100G")? * factor;
-    ensure!(rate >= 0.0, "a capacity cannot be negative");
+    ensure!((0.0..1e18).contains(&rate), "a capacity must be at least 0 and below 10^18 bit/s");
     Ok(rate.round() as u64)
 }

@@ -23,7 +23,7 @@ mod versions;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Run a local cluster on synthetic traffic and print its report
+    /// Run a local cluster on a synthetic day, print its report and serve the dashboard
     Demo(demo::Arguments),
     /// Run record files through a temporary local cluster and print the reports
     Replay(replay::Arguments),
@@ -49,7 +49,7 @@ pub enum Command {
     Statement(range::StatementArguments),
     /// List, compare and verify the versions of published hours
     Versions(versions::Arguments),
-    /// Set link capacities and groups of links
+    /// Show or set link capacities and groups of links
     Links(links::Arguments),
     /// Show the nodes, the taps and what the next report waits for
     Status(status::Arguments),

@@ -15,7 +15,7 @@ pub struct Arguments {
     /// The host of each node. RPC uses PORT (default 7400), and HTTPS the next port
     #[arg(long, required = true, value_delimiter = ',', value_name = "HOST[:PORT],...", value_parser = parse_host)]
     hosts: Vec<Host>,
-    /// The taps. A tap without a host goes to the next host in turn
+    /// One tap per link. A new tap without a host goes to the next host in turn
     #[arg(long, required = true, value_delimiter = ',', value_name = "NAME[@HOST],...")]
     taps: Vec<String>,
     /// Gets one subdirectory per host. Running again with more hosts or taps adds only their files
@@ -69,14 +69,15 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     let addresses: Vec<String> = hosts.iter().map(Host::format_address).collect();
     ensure!(hosts.len() >= 2, "--hosts names 1 host, but every batch is saved on two nodes: at least 2 are needed");
     ensure!(BTreeSet::from_iter(&addresses).len() == hosts.len(), "--hosts names a host twice");
-    let taps = assign_taps(&arguments.taps, hosts)?;
+    let get_directory = |host: &Host| output_dir.join("hosts").join(&host.name);
+    let get_tap_path = |name: &str, host: &Host| get_directory(host).join(format!("tap-{name}.toml"));
+    let taps = assign_taps(&arguments.taps, hosts, |name, host| get_tap_path(name, host).exists())?;
     let bootstrap = BootstrapSection::from_taps(taps.iter().map(|(name, _)| name.to_string()).collect())?;
     let rules_text = config::read_rules(arguments.rules.as_deref())?;
 
     let client_path = output_dir.join(CLIENT_FILE_NAME);
     let is_new = !client_path.exists();
     let authority = AuthorityDirectory::open_or_create(&output_dir.join(AUTHORITY_DIRECTORY_NAME))?;
-    let get_directory = |host: &Host| output_dir.join("hosts").join(&host.name);
     for host in hosts.iter().filter(|host| is_new || !get_directory(host).exists()) {
         let directory = get_directory(host);
         config::create_directory(&directory)?;
@@ -97,7 +98,7 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         println!("{}", directory.join("node.toml").display());
     }
     for (name, host) in taps {
-        let path = get_directory(host).join(format!("tap-{name}.toml"));
+        let path = get_tap_path(name, host);
         if !path.exists() {
             let client = ClientFile { nodes: addresses.clone(), home_node: Some(host.name.clone()), ..<_>::default() };
             authority.write_client_files(&path, client, &Peer::Tap(name.to_owned()))?;
@@ -107,12 +108,21 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     authority.write_admin_files(&client_path, addresses)?;
     println!("{}", client_path.display());
     eprintln!("Copy each directory under hosts/ to /etc/splitpath on its host. Keep authority/ off those hosts.");
+    if !is_new {
+        eprintln!("A running cluster accepts a new tap name after `splitpath taps add`.");
+    }
     Ok(())
 }
 
-fn assign_taps<'a>(taps: &'a [String], hosts: &'a [Host]) -> Result<Vec<(&'a str, &'a Host)>> {
+/// A tap without `@HOST` stays on a host for which `is_provisioned` holds.
+fn assign_taps<'a>(
+    taps: &'a [String],
+    hosts: &'a [Host],
+    is_provisioned: impl Fn(&str, &Host) -> bool,
+) -> Result<Vec<(&'a str, &'a Host)>> {
     let assign_tap = |(tap, next_host): (&'a String, &'a Host)| {
-        let (name, host_name) = tap.split_once('@').unwrap_or((tap, &next_host.name));
+        let default_host = hosts.iter().find(|host| is_provisioned(tap, host)).unwrap_or(next_host);
+        let (name, host_name) = tap.split_once('@').unwrap_or((tap, &default_host.name));
         ensure!(!name.contains('/'), "tap name {name:?} is part of a file name, and must not contain a slash");
         let host = hosts.iter().find(|host| host.name == host_name);
         Ok((name, host.with_context(|| format!("the host of tap {tap:?} is not in --hosts"))?))

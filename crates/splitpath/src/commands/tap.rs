@@ -85,7 +85,7 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     })
     .await?;
     log_summary(&arguments.sender.name, &summary);
-    if arguments.until.is_none() && summary.watermark_ms > 0 {
+    if arguments.until.is_none() && summary.watermark_ms > 0 && summary.late_record_count == 0 {
         let closing_time = format_time(align_down(summary.watermark_ms, HOUR_MS) + HOUR_MS + join_window_ms);
         tracing::info!("the last hour stays open for more files; to close it, run again with --until {closing_time}");
     }
@@ -130,11 +130,11 @@ async fn run_live_tap(
 
 fn log_summary(tap_name: &str, summary: &TapSummary) {
     tracing::info!(
-        "tap {:?} saved {} records ({} late) with {} bytes; watermark {}, worst save latency {:.0?}",
+        "tap {:?} saved {} records with {} bytes ({} late pieces); watermark {}, worst save latency {:.0?}",
         tap_name,
         summary.record_count,
-        summary.late_record_count,
         summary.counters.bytes,
+        summary.late_record_count,
         format_time(summary.watermark_ms),
         summary.max_latency
     );

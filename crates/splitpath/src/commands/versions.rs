@@ -38,10 +38,10 @@ enum Action {
         /// Any time in the hour
         #[arg(long, value_name = "TIME", value_parser = parse_utc_time)]
         hour: u64,
-        /// [default: the version before the new one]
+        /// The version to compare from [default: the version before the new one]
         #[arg(long, value_name = "V")]
         old_version: Option<u32>,
-        /// [default: the latest]
+        /// The version to compare to [default: the latest]
         #[arg(long, value_name = "V")]
         new_version: Option<u32>,
         #[command(flatten)]

@@ -13,6 +13,7 @@ use splitpath_node::WaitUntilReady;
 use std::fs::File;
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
+use std::os::unix::fs::OpenOptionsExt;
 use std::time::Duration;
 use tokio::process::Child;
 use tokio::time::{Instant, sleep};
@@ -55,7 +56,7 @@ pub async fn start_nodes(
     write_configuration(layout, plan)?;
     for number in (1..=plan.node_count).filter(|&number| find_lock_holder(&layout.get_node_path(number, "")).is_none())
     {
-        let log = File::options().create(true).append(true).open(layout.get_node_path(number, "log"))?;
+        let log = File::options().create(true).append(true).mode(0o600).open(layout.get_node_path(number, "log"))?;
         let mut command = build_command(lifetime)?;
         command.args(["node", "--config"]).arg(layout.get_node_path(number, "toml")).stderr(log);
         children.push((number, command.spawn().context("cannot start a node process")?));
@@ -74,7 +75,8 @@ pub async fn start_nodes(
     check_children(layout, children)?;
     let state = client.fetch_state().await?;
     if let Some(tap) = plan.taps.iter().find(|tap| state.streams.find_tap(tap).is_none()) {
-        bail!("tap {tap:?} is not registered in the existing cluster in {}", layout.directory.display());
+        let directory = layout.directory.display();
+        bail!("tap {tap:?} is not registered in the existing cluster in {directory}; use `splitpath taps add`");
     }
     Ok(client)
 }
@@ -150,7 +152,7 @@ fn write_configuration(layout: &Layout, plan: &ClusterPlan) -> Result<()> {
     } else if let Some(rules_text) = &plan.rules_text {
         ensure!(
             *rules_text == config::read_text(&rules_path)?,
-            "the cluster in {directory} was created with other rules"
+            "the cluster in {directory} was created with other rules; change them with `splitpath rules activate`"
         );
     }
     let authority = AuthorityDirectory::open_or_create(&layout.directory.join(AUTHORITY_DIRECTORY_NAME))?;

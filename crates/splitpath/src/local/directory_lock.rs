@@ -5,6 +5,7 @@ use anyhow::{Context, Result};
 use rustix::process::Pid;
 use std::fs::{self, File, TryLockError};
 use std::io::Write;
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
 const LOCK_FILE_NAME: &str = "lock";
@@ -12,7 +13,7 @@ const LOCK_FILE_NAME: &str = "lock";
 /// Locks `data_directory` until the returned file is closed.
 pub fn lock_directory(data_directory: &Path) -> Result<File> {
     create_directory(data_directory)?;
-    let mut file = File::options().create(true).append(true).open(data_directory.join(LOCK_FILE_NAME))?;
+    let mut file = File::options().create(true).append(true).mode(0o600).open(data_directory.join(LOCK_FILE_NAME))?;
     file.try_lock().with_context(|| format!("another node is running in {}", data_directory.display()))?;
     file.set_len(0)?;
     file.write_all(std::process::id().to_string().as_bytes())?;

@@ -1,5 +1,6 @@
 //! The files and ports of a local cluster. Nodes are numbered from 1.
 
+use crate::config::{CLIENT_FILE_NAME, NodeFile, read_config};
 use anyhow::{Context, Result, bail};
 use splitpath_runtime::Host;
 use splitpath_runtime::os::OsHost;
@@ -22,12 +23,18 @@ impl Layout {
     }
 
     pub fn get_client_path(&self) -> PathBuf {
-        self.directory.join(crate::config::CLIENT_FILE_NAME)
+        self.directory.join(CLIENT_FILE_NAME)
     }
 
     /// Returns `node-NUMBER.EXTENSION`. An empty `extension` gives the node's data directory.
     pub fn get_node_path(&self, number: u16, extension: &str) -> PathBuf {
         self.directory.join(format_node_name(number)).with_extension(extension)
+    }
+
+    /// Returns the URL of the first node's dashboard.
+    pub fn read_dashboard_url(&self) -> Result<String> {
+        let node: NodeFile = read_config(&self.get_node_path(1, "toml"))?;
+        Ok(format!("http://{}/", node.http_address.context("node-1 has no http_address")?))
     }
 
     /// Returns the numbers of the nodes that have a configuration file.

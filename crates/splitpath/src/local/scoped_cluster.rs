@@ -8,8 +8,11 @@ use crate::signals::run_interruptible;
 use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
 use splitpath_control::ControlClient;
+use splitpath_record::time::format_time;
 use std::cell::Cell;
 use std::ffi::OsString;
+use std::fs::Permissions;
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::process::Stdio;
 use std::time::Duration;
@@ -34,7 +37,8 @@ pub async fn run_with_cluster<T>(
     plan: &ClusterPlan,
     work: impl AsyncFnOnce(&mut LocalCluster) -> Result<T>,
 ) -> Result<T> {
-    let temporary_directory = tempfile::Builder::new().prefix("splitpath-").tempdir()?;
+    let permissions = Permissions::from_mode(0o700);
+    let temporary_directory = tempfile::Builder::new().prefix("splitpath-").permissions(permissions).tempdir()?;
     let layout = Layout::new(data_directory.unwrap_or(temporary_directory.path()))?;
     let (mut nodes, mut taps) = (Vec::new(), Vec::new());
     let result = run_interruptible(async {
@@ -109,7 +113,9 @@ impl LocalCluster<'_> {
                 Ok(status) => {
                     last_response = Instant::now();
                     max_pending_bytes = status.pending_bytes.max(max_pending_bytes);
-                    progress.set_detail(status.alarms.first().map_or("", String::as_str));
+                    let position = (status.processed_until_ms > 0)
+                        .then(|| format!("processed until {}", format_time(status.processed_until_ms)));
+                    progress.set_detail(status.alarms.first().or(position.as_ref()).map_or("", String::as_str));
                     progress.set_fraction(1.0 - status.pending_bytes as f64 / max_pending_bytes as f64);
                 }
                 Err(error) => ensure!(last_response.elapsed() < STATUS_TIMEOUT, "the cluster has no leader: {error}"),

@@ -2,7 +2,6 @@
 
 use crate::support::*;
 use std::fs;
-use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use tempfile::TempDir;
@@ -50,12 +49,62 @@ fn rpc_needs_a_valid_certificate_with_the_right_role() {
     });
     expect_failure(&mut build_client_command(&tap, "status"), &["revoked"]);
 
+    let rules_path = trace.get_rules_path();
+    expect_success(cluster.build_command("rules activate --from 2028-01-01T00:00:00Z").arg(&rules_path));
+    let rules_digest = splitpath_record::Digest::from_content(&fs::read(rules_path).unwrap()).to_string();
     let read_audit_log = |number| fs::read_to_string(directory.join(format!("node-{number}/audit.jsonl")));
     let audit_log: String = (1..=2).flat_map(read_audit_log).collect();
-    assert!(audit_log.contains(&tap_id) && audit_log.contains(r#""role":"admin""#), "{audit_log}");
-    for name in ["client.pem", "node-1.pem", "authority", "node-1"] {
-        assert_eq!(directory.join(name).metadata().unwrap().permissions().mode() & 0o077, 0, "{name}");
+    assert!([&tap_id, &rules_digest, r#""role":"admin""#].iter().all(|text| audit_log.contains(text)), "{audit_log}");
+}
+
+#[test]
+fn files_are_private_and_no_output_has_an_address_or_server_name() {
+    const SECRETS: [&str; 3] = ["203.0.113.77", "2001:db8::77", "private-name"];
+    let trace = TestTrace::generate("--taps 1 --rate 1 --duration 1m");
+    let cluster = TestCluster::start(2, &trace.taps, &trace.get_rules_path());
+    // The last record is invalid, and goes to the reject file.
+    let records = "start,end,protocol,src_ip,dst_ip,src_port,dst_port,server_name,bytes
+2020-01-01T00:00:00Z,2020-01-01T00:00:01Z,tcp,203.0.113.77,192.0.2.1,50000,443,private-name.example,100
+2020-01-01T00:00:00Z,2020-01-01T00:00:01Z,tcp,192.0.2.1,203.0.113.77,443,50000,,900
+2020-01-01T00:00:00Z,2020-01-01T00:00:01Z,tcp,2001:db8::77,2001:db8::1,50000,443,private-name.example,11
+2020-01-01T00:00:00Z,2020-01-01T00:00:01Z,tcp,203.0.113.77/32,192.0.2.1,50001,443,private-name.example,100
+";
+    fs::write(trace.get_tap_path("link01"), records).unwrap();
+    let mut command = cluster.build_tap_command("link01", "--stdin --until 2020-01-01T02:00:00Z --log splitpath=trace");
+    let tap = command.stdin(fs::File::open(trace.get_tap_path("link01")).unwrap()).output().unwrap();
+    let mut outputs = vec![String::from_utf8(tap.stderr).unwrap()];
+    assert!(tap.status.success(), "{outputs:?}");
+    wait_until(|| cluster.fetch_report().contains(r#""total_bytes": 1011"#).then_some(()).ok_or("no report".into()));
+
+    for arguments in ["report", "status", "statement", "traffic --group-by application,link", "versions list"] {
+        outputs.push(expect_success(&mut cluster.build_command(&format!("{arguments} --format json"))));
     }
+    for number in 1..=2 {
+        let path = cluster.directory.path().join(format!("node-{number}.toml"));
+        let url = format!("http://{}/metrics", read_setting(&path, "http_address"));
+        outputs.push(expect_success(&mut build_curl_command(&url)));
+        outputs.push(fs::read_to_string(path.with_extension("log")).unwrap());
+    }
+    for output in outputs {
+        assert!(!SECRETS.iter().any(|secret| output.contains(secret)), "{output}");
+    }
+
+    cluster.stop_nodes();
+    let reject_file = fs::read_to_string(cluster.directory.path().join("spool-link01/rejected.jsonl")).unwrap();
+    assert!(reject_file.contains(SECRETS[0]), "{reject_file}");
+    let mut command = Command::new("find");
+    assert_eq!(expect_success(command.arg(cluster.directory.path()).args(["-mindepth", "1", "-perm", "/077"])), "");
+}
+
+#[test]
+fn provisioning_more_hosts_keeps_each_tap_on_its_host() {
+    let directory = TempDir::new().unwrap();
+    let list_new_files = |options: &str| {
+        expect_success(build_command(&format!("provision {options} --output-dir .")).current_dir(&directory))
+    };
+    assert!(list_new_files("--hosts a,b --taps x,y,z").contains("hosts/a/tap-z.toml"));
+    let expected = "./hosts/c/node.toml\n./hosts/a/tap-w.toml\n./client.toml\n";
+    assert_eq!(list_new_files("--hosts a,b,c --taps x,y,z,w"), expected);
 }
 
 #[test]
