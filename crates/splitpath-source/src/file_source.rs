@@ -20,6 +20,8 @@ const SLOW_SCAN_BYTES: u64 = 1 << 30;
 pub struct FileOptions {
     /// The final watermark. By default it is the latest start, which leaves the last hour open for more files.
     pub until_ms: Option<u64>,
+    /// A later start is probably mistyped. Its record is counted, but never advances the watermark.
+    pub max_plausible_start_ms: Option<u64>,
     pub decode: DecodeOptions,
 }
 
@@ -52,11 +54,8 @@ impl ScannedFile {
     }
 
     /// Returns the longest of `candidates` whose saved bytes are a prefix of this file.
-    fn find_saved_part<'a>(
-        &self,
-        candidates: impl Iterator<Item = &'a mut SavedFile>,
-    ) -> Result<Option<&'a mut SavedFile>> {
-        let mut candidates: Vec<_> = candidates.collect();
+    fn find_saved_part(&self, candidates: impl IntoIterator<Item = SavedFile>) -> Result<Option<SavedFile>> {
+        let mut candidates = Vec::from_iter(candidates);
         candidates.sort_by_key(|candidate| candidate.prefix.length);
         let (mut input, mut longest_match) = (Input::open(&self.path, true)?, None);
         for candidate in candidates {
@@ -68,13 +67,13 @@ impl ScannedFile {
         Ok(longest_match)
     }
 
-    /// Finds this file in `position`: by path, or else by content among the entries whose path is not in
-    /// `command_path_hashes`, which recognises a file that was moved or compressed.
-    fn restore_saved_part(&mut self, position: &mut Position, command_path_hashes: &BTreeSet<u64>) -> Result<()> {
+    /// Finds this file in `position`: by path, or else by content among `originals`, which recognises a file that was
+    /// moved, copied or compressed.
+    fn restore_saved_part(&mut self, position: &Position, originals: &[SavedFile]) -> Result<()> {
         self.saved = position.files.iter().find(|saved| saved.path_hash == self.path_hash).copied();
-        if let Some(mut saved) = self.saved {
+        if let Some(saved) = self.saved {
             ensure!(
-                self.find_saved_part(std::iter::once(&mut saved))?.is_some(),
+                self.find_saved_part([saved])?.is_some(),
                 "the first {} records ({} bytes) are already saved, and that part of the file has changed; \
                  restore it, or give a file of new records another name",
                 saved.record_count,
@@ -82,11 +81,9 @@ impl ScannedFile {
             );
             return Ok(());
         }
-        let unclaimed = position.files.iter_mut().filter(|saved| !command_path_hashes.contains(&saved.path_hash));
-        if let Some(saved) = self.find_saved_part(unclaimed)? {
+        if let Some(saved) = self.find_saved_part(originals.iter().copied())? {
             tracing::info!("{}: {} records were saved under another path", self.path.display(), saved.record_count);
-            saved.path_hash = self.path_hash;
-            self.saved = Some(*saved);
+            self.saved = Some(SavedFile { path_hash: self.path_hash, ..saved });
             return Ok(());
         }
         ensure!(
@@ -176,16 +173,28 @@ impl FileSource {
             None => self.open_file.insert(OpenFile::open(file, &self.options)?),
         };
         let (previous_count, latest_start_ms) = (open_file.record_count, &mut self.position.latest_start_ms);
+        let (max_start_ms, mut implausible_count) = (self.options.max_plausible_start_ms.unwrap_or(u64::MAX), 0);
         let mut has_more = Ok(true);
         while matches!(has_more, Ok(true)) && !builder.is_full(piece_limit) {
             has_more = open_file.records.read_unit(&mut |record: &Record| {
                 open_file.record_count += 1;
                 open_file.min_start_ms = open_file.min_start_ms.min(record.start_ms);
-                *latest_start_ms = record.start_ms.max(*latest_start_ms);
+                if record.start_ms <= max_start_ms {
+                    *latest_start_ms = record.start_ms.max(*latest_start_ms);
+                } else {
+                    implausible_count += 1;
+                }
                 builder.push(record);
             });
         }
         progress.record_count += open_file.record_count - previous_count;
+        if implausible_count > 0 {
+            tracing::warn!(
+                "{}: {implausible_count} records start after {}; they are counted, but only --until moves the watermark there",
+                file.format_path(),
+                format_time(max_start_ms)
+            );
+        }
         let defects = open_file.records.take_defects();
         progress.quality += defects.quality;
         if let Some(defect) = defects.descriptions.first() {
@@ -237,10 +246,13 @@ impl Source for FileSource {
         if self.position.completed_count == 0 || !self.is_same_command() {
             self.position.start_command();
         }
-        let path_hashes = self.files.iter().map(|file| file.path_hash).collect();
-        for file in &mut self.files[self.position.completed_count..] {
-            file.restore_saved_part(&mut self.position, &path_hashes).with_context(|| file.format_path())?;
+        let path_hashes: BTreeSet<u64> = self.files.iter().map(|file| file.path_hash).collect();
+        let originals = self.position.record_command_paths(&path_hashes);
+        let unread_files = &mut self.files[self.position.completed_count..];
+        for file in &mut *unread_files {
+            file.restore_saved_part(&self.position, &originals).with_context(|| file.format_path())?;
         }
+        unread_files.iter().filter_map(|file| file.saved).for_each(|saved| self.position.update_file(saved));
         Ok(())
     }
 

@@ -177,6 +177,37 @@ fn later_commands_send_only_new_files_and_appended_rows() {
 }
 
 #[test]
+fn an_original_stays_known_after_its_copy_was_extended() {
+    let mut fixture = Fixture::new(3);
+    for (name, ids) in [("a.csv", 0..5), ("b.csv", 0..7), ("a.csv", 0..5)] {
+        fixture.run_command(&[fixture.write_file(name, format_file(ids))]);
+    }
+    fixture.assert_saved_once_on_time(0..7);
+}
+
+#[test]
+fn a_copy_of_a_saved_file_sends_nothing_beside_its_original_even_across_crashes() {
+    let mut fixture = Fixture::new(1);
+    let paths = [
+        fixture.write_file("a.csv", format_file(0..3)),
+        fixture.write_file("b.csv", format_file(3..6)),
+        fixture.write_file("a.csv.gz", compress_gzip(format_file(0..3).as_bytes())),
+    ];
+    fixture.run_command(&paths[..1]);
+    while !fixture.run_batches(&paths, 1).unwrap() {}
+    fixture.assert_saved_once_on_time(0..6);
+}
+
+#[test]
+fn a_valid_record_from_the_future_is_saved_without_advancing_the_watermark() {
+    let mut fixture = Fixture::new(1);
+    fixture.options.max_plausible_start_ms = Some(HOUR_START_MS + HOUR_MS);
+    fixture.run_command(&[fixture.write_file("a.csv", format_file(0..3) + &format_row(HOUR_START_MS * 2, 3))]);
+    fixture.assert_saved_once_on_time(0..4);
+    assert_eq!(fixture.watermarks.last(), Some(&(HOUR_START_MS + 2000)));
+}
+
+#[test]
 fn equal_files_of_one_command_are_both_sent_across_crashes() {
     let mut fixture = Fixture::new(1);
     let paths = ["a.csv", "b.csv"].map(|name| fixture.write_file(name, format_file(0..2)));

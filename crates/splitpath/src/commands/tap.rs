@@ -20,6 +20,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+/// A watermark cannot be lowered, so without `--until` it stays within this time after the wall clock.
+const MAX_CLOCK_LEAD_MS: u64 = 31 * 24 * HOUR_MS;
+
 /// The options of every command that runs a tap.
 #[derive(clap::Args)]
 pub struct SenderArguments {
@@ -72,7 +75,10 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     let client = arguments.sender.cluster.connect()?;
     let environment = client.environment().clone();
     let config = TapConfig { records_per_second: arguments.rate, ..arguments.sender.build_config()? };
-    let options = FileOptions { until_ms: arguments.until, decode: arguments.decode.to_options() };
+    let max_plausible_start_ms =
+        arguments.until.is_none().then(|| environment.host.get_wall_time_ms() + MAX_CLOCK_LEAD_MS);
+    let options =
+        FileOptions { until_ms: arguments.until, max_plausible_start_ms, decode: arguments.decode.to_options() };
     if arguments.live.has_input() {
         return run_live_tap(client, config, &arguments.live, &options).await;
     }
