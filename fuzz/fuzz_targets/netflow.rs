@@ -23,5 +23,5 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         (datagram, input) = rest.split_at(rest.len().min(u16::from_be_bytes(*length).into()));
         collector.decode_message(Exporter::Local, datagram, SEED_TIME_MS, &mut CheckedOutput);
     }
-    collector.close_exporters(|_| true, &mut CheckedOutput);
+    collector.close_exporter(Exporter::Local, &mut CheckedOutput);
 });
