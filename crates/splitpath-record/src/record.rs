@@ -27,7 +27,13 @@ pub mod protocol {
     /// Returns whether records of `protocol` keep their ports. All other protocols have port 0.
     #[inline]
     pub const fn has_ports(protocol: u8) -> bool {
-        matches!(protocol, TCP | UDP | SCTP)
+        // Comparisons compile to branches, which a mix of TCP and UDP mispredicts.
+        const HAS_PORTS: &[bool; 256] = &{
+            let mut table = [false; _];
+            (table[TCP as usize], table[UDP as usize], table[SCTP as usize]) = (true, true, true);
+            table
+        };
+        HAS_PORTS[protocol as usize]
     }
 }
 

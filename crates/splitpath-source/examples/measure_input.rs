@@ -1,17 +1,22 @@
-//! Measures the tap's stages on one file, without a cluster: `measure_input FILE [BATCH_RECORD_COUNT]`.
+//! Measures the CPU time of the tap's stages on one file, without a cluster: `measure_input FILE [BATCH_RECORD_COUNT]`.
 
 use anyhow::{Context, Result};
 use jiff::tz::TimeZone;
+use rustix::time::{ClockId, clock_gettime};
 use splitpath_record::{BatchBuilder, BlockReader, Source};
 use splitpath_source::{DecodeOptions, FileOptions, FileSource, read_file_records};
 use std::hint::black_box;
 use std::path::PathBuf;
-use std::time::{Duration, Instant};
+use std::time::Duration;
+
+fn read_cpu_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("a CPU time is not negative")
+}
 
 fn add_elapsed<T>(total: &mut Duration, operation: impl FnOnce() -> T) -> T {
-    let start = Instant::now();
+    let start = read_cpu_time();
     let result = operation();
-    *total += start.elapsed();
+    *total += read_cpu_time() - start;
     result
 }
 

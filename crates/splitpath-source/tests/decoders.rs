@@ -261,3 +261,92 @@ proptest! {
         prop_assert_eq!(keep_records(decode_in_parts(&input, part_length)), keep_records(decode_input(&input)));
     }
 }
+
+/// Returns rows with usual values, in which a few characters are then inserted, replaced or removed.
+fn generate_rows() -> impl Strategy<Value = Vec<Vec<String>>> {
+    let address = || {
+        prop_oneof![
+            8 => any::<IpAddr>().prop_map(|address| address.to_string()),
+            1 => "([12]?[0-9]{1,2}\\.){3}[0-9]{1,3}",
+            2 => "([0-9a-f]{1,4}:){0,4}::?([0-9a-f]{1,4}:){0,4}[0-9a-f]{0,4}",
+        ]
+    };
+    let row = [
+        "1799405700(0{3}|0{6}|0{9})?|2027-01-08T10:55:00Z".boxed(),
+        "17994057[0-9]{5}".boxed(),
+        "6|17|0|tcp|[0-9]{1,2}".boxed(),
+        address().boxed(),
+        address().boxed(),
+        "[0-6]?[0-9]{0,4}".boxed(),
+        "[0-9]{0,4}".boxed(),
+        "[0-9]{1,19}".boxed(),
+        "[0-9]{0,17}".boxed(),
+        "in|out|unknown|".boxed(),
+        "[0-9]{0,3}".boxed(),
+        "client|server|".boxed(),
+        "true|false|1|".boxed(),
+        "tls|QUIC|".boxed(),
+        "|[a-z.]{1,30}(:443)?|[a-z]{60,70}A?|[a-z]{100,200}".boxed(),
+        "|text/html".boxed(),
+    ];
+    let edit = (any::<Index>(), any::<Index>(), 0..2usize, "[0-9a-gA:./ ,;\"\r\n\u{0}\u{e9}]?");
+    (prop::collection::vec(row, 60), prop::collection::vec(edit, 0..20)).prop_map(|(mut rows, edits)| {
+        for (field_index, offset, removed_length, inserted) in edits {
+            let field = field_index.get_mut(rows.as_flattened_mut());
+            let offset = field.floor_char_boundary(offset.index(field.len() + 1));
+            field.replace_range(offset..field.ceil_char_boundary(offset + removed_length), &inserted);
+        }
+        rows.into_iter().map(Vec::from).collect()
+    })
+}
+
+/// Returns the earliest start that a scan finds in each unit, with the unit's end. An error promises nothing.
+fn scan_input(input: &[u8]) -> Vec<(usize, u64)> {
+    let (mut decoder, mut units, mut offset) = (create_decoder(input, &DecodeOptions::default()), Vec::new(), 0);
+    while offset < input.len() {
+        let mut min_start_ms = u64::MAX;
+        let Ok(length) = decoder.scan_unit(&input[offset..], true, &mut min_start_ms) else { break };
+        offset += length;
+        units.push((offset, min_start_ms));
+    }
+    units
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig {
+        cases: 400, rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..Default::default()
+    })]
+
+    /// A row takes the vector path only if much input follows it, so small parts take the portable path.
+    #[test]
+    fn vector_and_portable_paths_give_the_same_records_and_errors(
+        rows in generate_rows(),
+        field_order in Just(Vec::from_iter(0..16)).prop_shuffle(),
+        absent_index in 8..24usize,
+        quoted_fields in prop_oneof![Just(0), any::<u16>()],
+        (delimiter, terminator) in (select(&[",", ";", "\t"][..]), select(&["\n", "\r\n", "\r"][..])),
+    ) {
+        let header = Vec::from_iter(CSV.lines().next().unwrap().split(',').map(String::from));
+        let format_row = |row: &Vec<String>| {
+            let fields = field_order.iter().filter(|&&index| index != absent_index).map(|&index| {
+                if quoted_fields >> index & 1 == 1 { format!("\"{}\"", row[index]) } else { row[index].clone() }
+            });
+            Vec::from_iter(fields).join(delimiter) + terminator
+        };
+        let input: String = std::iter::once(&header).chain(&rows).map(format_row).collect();
+        prop_assert_eq!(decode_input(&input), decode_in_parts(input.as_bytes(), 40));
+    }
+
+    #[test]
+    fn a_scan_finds_the_earliest_start_of_each_unit(offsets in prop::collection::vec(0..1000u64, 200)) {
+        let (header, row) = (CSV.lines().next().unwrap(), CSV.lines().last().unwrap().split_once(',').unwrap().1);
+        let rows = Vec::from_iter(offsets.iter().map(|offset| format!("{},{row}\n", 1_799_405_000 + offset)));
+        let units = scan_input(format!("{header}\n{}", rows.concat()).as_bytes());
+        let count_rows = |end: usize| (end - header.len() - 1) / rows[0].len();
+        prop_assert_eq!(count_rows(units[units.len() - 1].0), rows.len());
+        for pair in units.windows(2) {
+            let min_offset = offsets[count_rows(pair[0].0)..count_rows(pair[1].0)].iter().min().unwrap();
+            prop_assert_eq!(pair[1].1, (1_799_405_000 + min_offset) * 1000);
+        }
+    }
+}

@@ -1,6 +1,7 @@
 //! The columns of a text record.
 
 use super::field::Field;
+use splitpath_record::Address;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Column {
@@ -28,10 +29,11 @@ pub(super) enum Column {
 }
 
 pub(super) const COLUMN_COUNT: usize = Column::Sampled as usize + 1;
+pub(super) const STANDARD_COLUMN_COUNT: usize = Column::ContentType as usize + 1;
 const REQUIRED_COLUMN_COUNT: usize = Column::Bytes as usize + 1;
 
 /// The required columns come first.
-const STANDARD_NAMES: &[(&str, Column)] = &[
+const STANDARD_NAMES: &[(&str, Column); STANDARD_COLUMN_COUNT] = &[
     ("start", Column::Start),
     ("end", Column::End),
     ("protocol", Column::Protocol),
@@ -80,7 +82,7 @@ impl Dialect {
     pub const ALL: [Self; 2] = [Self::Standard, Self::Nfdump];
 
     fn list_names(self) -> impl Iterator<Item = (&'static str, Column)> {
-        let table = if self == Self::Standard { STANDARD_NAMES } else { NFDUMP_NAMES };
+        let table = if self == Self::Standard { &STANDARD_NAMES[..] } else { NFDUMP_NAMES };
         table.iter().flat_map(|&(names, column)| names.split(' ').map(move |name| (name, column)))
     }
 
@@ -115,6 +117,21 @@ pub(super) trait Fields<'a> {
 
     /// Returns whether a required column is absent. A CSV header is checked once instead.
     fn is_missing(&self, _column: Column) -> bool {
+        false
+    }
+
+    /// Returns the column's value if the splitter has already parsed it as digits. An empty field gives 0.
+    fn get_parsed_integer(&self, _column: Column) -> Option<u64> {
+        None
+    }
+
+    /// Returns the column's value if the splitter has already parsed it as an address.
+    fn get_parsed_address(&self, _column: Column) -> Option<&Address> {
+        None
+    }
+
+    /// Returns true if the evidence is known to have no upper case, whitespace, port or trailing dot.
+    fn is_evidence_normalized(&self) -> bool {
         false
     }
 }

@@ -1,13 +1,14 @@
 //! CSV with a header. The header decides the delimiter; title, blank and comment rows are skipped.
 
 use super::address::parse_address;
+use super::avx512::VectorReader;
 use super::column::{Column, Dialect, Fields};
 use super::csv_header::{Header, join_names};
 use super::csv_row::{Row, RowError, RowSplitter};
 use super::field::Field;
 use super::nfdump::{NO_RECORDS_LINE, SUMMARY_LINE, SUMMARY_ROW_COUNT};
 use super::record_parser::{FieldError, RecordParser};
-use crate::{DecodeResult, Decoder, InvalidRecord};
+use crate::{DecodeResult, Decoder, InvalidRecord, MAX_UNIT_BYTES};
 use jiff::tz::TimeZone;
 use memchr::{memchr, memchr2};
 use splitpath_record::Record;
@@ -35,6 +36,8 @@ pub(crate) struct CsvDecoder {
     splitter: RowSplitter,
     parser: RecordParser,
     header: Option<Header>,
+    /// Set if the rows of `header` have a vector path on this processor.
+    vector_reader: Option<Box<VectorReader>>,
     /// The number of the next line, from 1.
     line_number: usize,
     /// The first line that was skipped as a title while no header is known.
@@ -50,10 +53,23 @@ impl CsvDecoder {
             splitter: RowSplitter::default(),
             parser,
             header: None,
+            vector_reader: None,
             line_number: 1,
             title_line_number: None,
             footer_line_number: 0,
         }
+    }
+
+    fn set_header(&mut self, header: Header) {
+        let RowSplitter { delimiter, terminator, .. } = self.splitter;
+        self.vector_reader = VectorReader::new(delimiter, terminator, header.field_count, &header.field_indexes)
+            .filter(|_| header.dialect == Dialect::Standard);
+        self.header = Some(header);
+    }
+
+    #[inline(never)]
+    fn decode_portably(&mut self, input: &[u8], is_last: bool, emit_record: &mut dyn FnMut(&Record)) -> DecodeResult {
+        self.read_row(input, is_last, |parser, fields| parser.parse_records(fields.header.dialect, fields, emit_record))
     }
 
     /// Passes the next row to `parse_row` if it has the header's fields.
@@ -82,9 +98,11 @@ impl CsvDecoder {
     /// Skips a blank row or a comment, adopts the header of a concatenated file, or reports the row as invalid.
     #[cold]
     fn read_irregular_row(&mut self, input: &[u8], is_last: bool, field_error: Option<FieldError>) -> DecodeResult {
+        let has_line = is_last || input.len() >= MAX_UNIT_BYTES || input.contains(&self.splitter.terminator);
         let row = match self.splitter.split_row(input, is_last) {
             Ok(Some(row)) => row,
             Ok(None) => return Ok(0),
+            Err(_) if !has_line => return Ok(0),
             Err(error) => return Err(self.reject_line(input, &error)),
         };
         let (line_number, length) = (self.line_number, row.length);
@@ -102,7 +120,7 @@ impl CsvDecoder {
                 return Ok(length);
             }
             if let Some(header) = Header::parse(row) {
-                self.header = Some(header.map_err(|cause| build_line_error(line_number, cause, length))?);
+                self.set_header(header.map_err(|cause| build_line_error(line_number, cause, length))?);
                 return Ok(length);
             }
         }
@@ -164,7 +182,7 @@ impl CsvDecoder {
             self.splitter.delimiter = delimiter;
             let Ok(Some(row)) = self.splitter.split_row(&input[..end], true) else { continue };
             if let Some(header) = Header::parse(row) {
-                self.header = Some(header.map_err(|cause| build_line_error(line_number, cause, length))?);
+                self.set_header(header.map_err(|cause| build_line_error(line_number, cause, length))?);
                 break;
             }
             if row.field_count() >= Column::list_required().count() && has_address(row) {
@@ -184,10 +202,21 @@ fn build_line_error(line_number: usize, cause: String, length: usize) -> Box<Inv
 
 impl Decoder for CsvDecoder {
     fn decode_unit(&mut self, input: &[u8], is_last: bool, emit_record: &mut dyn FnMut(&Record)) -> DecodeResult {
-        self.read_row(input, is_last, |parser, fields| parser.parse_records(fields.header.dialect, fields, emit_record))
+        if let Some(reader) = &mut self.vector_reader
+            && let Some(length) = reader.decode_row(input, &mut self.parser, emit_record)
+        {
+            self.line_number += 1;
+            return Ok(length);
+        }
+        self.decode_portably(input, is_last, emit_record)
     }
 
     fn scan_unit(&mut self, input: &[u8], is_last: bool, min_start_ms: &mut u64) -> DecodeResult {
+        if let Some(reader) = &mut self.vector_reader
+            && let length @ 1.. = reader.scan_rows(input, &mut self.parser, min_start_ms)
+        {
+            return Ok(length);
+        }
         if let Some(header) = &self.header
             && let Some((field, length)) =
                 self.splitter.find_unquoted_field(input, header.get_field_index(Column::Start))

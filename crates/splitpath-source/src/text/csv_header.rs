@@ -9,7 +9,7 @@ const ABSENT_FIELD_INDEX: u16 = u16::MAX;
 
 pub(super) struct Header {
     pub dialect: Dialect,
-    field_indexes: [u16; COLUMN_COUNT],
+    pub field_indexes: [u16; COLUMN_COUNT],
     /// Excludes blank names at the end of the row.
     pub field_count: usize,
 }

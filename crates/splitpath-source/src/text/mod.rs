@@ -3,6 +3,8 @@
 //! Every value parser has a branch-free path for the usual spelling and a general path for all others.
 
 mod address;
+#[cfg_attr(not(target_arch = "x86_64"), path = "avx512/unsupported.rs")]
+mod avx512;
 mod column;
 mod csv;
 mod csv_header;

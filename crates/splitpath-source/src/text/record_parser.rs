@@ -5,7 +5,7 @@ use super::column::{Column, Dialect, Fields};
 use super::field::{Field, build_low_mask, match_range, pack_keyword};
 use super::integer::parse_integer;
 use super::nfdump::parse_nfdump_record;
-use super::time::TimeParser;
+use super::time::{TimeParser, convert_unix_time};
 use crate::InvalidRecord;
 use jiff::tz::TimeZone;
 use splitpath_record::{
@@ -97,75 +97,93 @@ impl RecordParser {
         if end_ms.wrapping_sub(start_ms) > MAX_RECORD_DURATION_MS {
             return Err(FieldError { column: Column::End, expected: "a time from start to 31 days after start" });
         }
-        let protocol = parse_column(fields, Column::Protocol, "an IP protocol number or name", parse_protocol)?;
+        let protocol = parse_protocol(fields)
+            .ok_or(FieldError { column: Column::Protocol, expected: "an IP protocol number or name" })?;
         let has_ports = protocol::has_ports(protocol);
         let [app_protocol_buffer, server_name_buffer, content_type_buffer] = &mut self.evidence_buffers;
-        emit_record(&Record {
-            start_ms,
-            end_ms,
-            protocol,
-            source: parse_endpoint(fields, Column::SourceAddress, Column::SourcePort, has_ports)?,
-            destination: parse_endpoint(fields, Column::DestinationAddress, Column::DestinationPort, has_ports)?,
-            byte_count: parse_byte_count(fields)?,
-            packet_count: parse_counter(fields, Column::Packets)?,
-            direction: parse_keyword(fields, Column::Direction, "in, out or unknown", &DIRECTIONS)?,
-            tcp_flags: parse_u16_if(protocol == protocol::TCP, fields, Column::TcpFlags)? as u8,
-            role: parse_keyword(fields, Column::Role, "client, server or unknown", &ROLES)?,
-            is_estimate: false,
-            is_bypassed: !parse_keyword(fields, Column::Inspected, "true or false", &INSPECTED_VALUES)?,
-            app_protocol: normalize_evidence(fields.get_field(Column::AppProtocol), app_protocol_buffer),
-            server_name: match normalize_evidence(fields.get_field(Column::ServerName), server_name_buffer) {
-                name if name.len() > MAX_SERVER_NAME_BYTES => &[],
-                name => trim_server_name(name),
-            },
-            content_type: normalize_evidence(fields.get_field(Column::ContentType), content_type_buffer),
-        });
+        let mut record = Record { start_ms, end_ms, protocol, ..Record::default() };
+        parse_endpoint(fields, Column::SourceAddress, Column::SourcePort, has_ports, &mut record.source)?;
+        parse_endpoint(
+            fields,
+            Column::DestinationAddress,
+            Column::DestinationPort,
+            has_ports,
+            &mut record.destination,
+        )?;
+        record.byte_count = parse_byte_count(fields)?;
+        record.packet_count = parse_counter(fields, Column::Packets)?;
+        record.direction = parse_keyword(fields, Column::Direction, "in, out or unknown", &DIRECTIONS)?;
+        record.tcp_flags = parse_u16_if(protocol == protocol::TCP, fields, Column::TcpFlags)? as u8;
+        record.role = parse_keyword(fields, Column::Role, "client, server or unknown", &ROLES)?;
+        record.is_bypassed = !parse_keyword(fields, Column::Inspected, "true or false", &INSPECTED_VALUES)?;
+        record.app_protocol = normalize_evidence(fields, Column::AppProtocol, app_protocol_buffer);
+        record.server_name = match normalize_evidence(fields, Column::ServerName, server_name_buffer) {
+            name if name.len() > MAX_SERVER_NAME_BYTES => &[],
+            name if fields.is_evidence_normalized() => name,
+            name => trim_server_name(name),
+        };
+        record.content_type = normalize_evidence(fields, Column::ContentType, content_type_buffer);
+        emit_record(&record);
         Ok(())
     }
 
     #[inline(always)]
     pub fn parse_time<'a>(&mut self, fields: &impl Fields<'a>, column: Column) -> Result<u64, FieldError> {
-        self.times.parse_field(fields.get_field(column)).map_err(|expected| FieldError { column, expected })
+        match fields.get_parsed_integer(column) {
+            Some(value) => convert_unix_time(value, 0),
+            None => self.times.parse_field(fields.get_field(column)),
+        }
+        .map_err(|expected| FieldError { column, expected })
     }
 }
 
 #[inline(always)]
-fn parse_column<'a, T>(
-    fields: &impl Fields<'a>,
-    column: Column,
-    expected: &'static str,
-    parse: impl FnOnce(Field<'a>) -> Option<T>,
-) -> Result<T, FieldError> {
-    parse(fields.get_field(column)).ok_or(FieldError { column, expected })
+fn read_integer<'a>(fields: &impl Fields<'a>, column: Column, max_value: u64) -> Option<u64> {
+    match fields.get_parsed_integer(column) {
+        Some(value) => (value <= max_value).then_some(value),
+        None => parse_integer(fields.get_field(column), max_value),
+    }
 }
 
 #[inline(always)]
-fn parse_protocol(field: Field) -> Option<u8> {
+fn parse_protocol<'a>(fields: &impl Fields<'a>) -> Option<u8> {
+    if let Some(number @ 1..) = fields.get_parsed_integer(Column::Protocol) {
+        return number.try_into().ok();
+    }
+    let field = fields.get_field(Column::Protocol);
     match field.trim_whitespace() {
         [b'0'..=b'9', ..] => parse_integer(field, u8::MAX.into()).map(|number| number as u8),
         name => protocol::parse_name(name),
     }
 }
 
+/// Writes to `endpoint` in place: a returned address is copied in parts, which stalls the load that follows.
 #[inline(always)]
 fn parse_endpoint<'a>(
     fields: &impl Fields<'a>,
     column: Column,
     port_column: Column,
     has_ports: bool,
-) -> Result<Endpoint, FieldError> {
-    let address =
-        parse_address(fields.get_field(column)).ok_or(FieldError { column, expected: "an IPv4 or IPv6 address" })?;
+    endpoint: &mut Endpoint,
+) -> Result<(), FieldError> {
+    match fields.get_parsed_address(column) {
+        Some(address) => endpoint.address = *address,
+        None => {
+            let error = FieldError { column, expected: "an IPv4 or IPv6 address" };
+            endpoint.address = parse_address(fields.get_field(column)).ok_or(error)?;
+        }
+    }
     if fields.is_missing(port_column) && has_ports {
         return Err(FieldError { column: port_column, expected: "this key, because the protocol has ports" });
     }
-    Ok(Endpoint { address, port: parse_u16_if(has_ports, fields, port_column)? })
+    endpoint.port = parse_u16_if(has_ports, fields, port_column)?;
+    Ok(())
 }
 
 /// Returns the column's value if `is_used`, and otherwise 0, whatever the field holds.
 #[inline(always)]
 fn parse_u16_if<'a>(is_used: bool, fields: &impl Fields<'a>, column: Column) -> Result<u16, FieldError> {
-    let value = parse_integer(fields.get_field(column), u64::MAX).unwrap_or(u64::MAX);
+    let value = read_integer(fields, column, u64::MAX).unwrap_or(u64::MAX);
     u16::try_from(select_unpredictable(is_used, value, 0))
         .map_err(|_| FieldError { column, expected: "an integer from 0 to 65535" })
 }
@@ -174,7 +192,7 @@ const EXPECTED_COUNTER: &str = "an integer from 0 to 2^63 - 1, in digits only";
 
 #[inline(always)]
 pub(super) fn parse_counter<'a>(fields: &impl Fields<'a>, column: Column) -> Result<u64, FieldError> {
-    parse_integer(fields.get_field(column), MAX_COUNTER).ok_or(FieldError { column, expected: EXPECTED_COUNTER })
+    read_integer(fields, column, MAX_COUNTER).ok_or(FieldError { column, expected: EXPECTED_COUNTER })
 }
 
 #[inline(always)]
@@ -221,7 +239,11 @@ fn pack_lowercase(field: Field) -> Option<u64> {
 
 /// Returns the value in ASCII lower case without surrounding whitespace, copied to `buffer` only if necessary.
 #[inline(always)]
-fn normalize_evidence<'a>(field: Field<'a>, buffer: &'a mut Vec<u8>) -> &'a [u8] {
+fn normalize_evidence<'a: 'b, 'b>(fields: &impl Fields<'a>, column: Column, buffer: &'b mut Vec<u8>) -> &'b [u8] {
+    let field = fields.get_field(column);
+    if fields.is_evidence_normalized() {
+        return field.as_bytes();
+    }
     if let Some(window) = field.load_window::<48>()
         && (match_range(window, b'A', b'Z') | match_range(window, 0, b' ')) & build_low_mask(field.length) == 0
     {

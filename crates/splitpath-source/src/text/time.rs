@@ -94,7 +94,7 @@ pub(super) fn split_fraction(text: &[u8]) -> (u64, &[u8]) {
 
 /// Infers the unit of `value` from its size. `fraction_ms` applies if the unit is seconds.
 #[inline(always)]
-fn convert_unix_time(value: u64, fraction_ms: u64) -> TimeResult {
+pub(super) fn convert_unix_time(value: u64, fraction_ms: u64) -> TimeResult {
     check_range(if value < MAX_TIME_MS / 1000 {
         value * 1000 + fraction_ms
     } else if value < MAX_TIME_MS {
