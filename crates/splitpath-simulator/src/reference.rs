@@ -45,7 +45,9 @@ struct Reference<'a> {
 pub(crate) fn compare_with_reference(world: &World, reports: &[HourReport]) -> Vec<String> {
     let reference = Reference::new(world);
     let mut differences = Vec::new();
-    let saved_blocks = reference.list_named_blocks(reports);
+    let batch_counts = reference.count_named_batches(reports);
+    let is_saved = |block: &&Block| batch_counts.get(&block.stream).is_some_and(|count| block.sequence < *count);
+    let saved_blocks: Vec<_> = reference.blocks.iter().filter(is_saved).collect();
     for block in saved_blocks.iter().filter(|block| block.is_unjoined && !block.may_be_late) {
         differences.push(format!("batch {} of stream {} was on time, but is not joined", block.sequence, block.stream));
     }
@@ -53,10 +55,9 @@ pub(crate) fn compare_with_reference(world: &World, reports: &[HourReport]) -> V
     for versions in reports.chunk_by(|left, right| left.hour == right.hour) {
         let (last, earlier_versions) = versions.split_last().expect("a chunk is not empty");
         differences.extend(compare_rows(last, final_hours.remove(&last.hour).unwrap_or_default(), |label| label));
-        // An earlier version may have earlier rules, and does not say whether it has other hours' late records.
+        // An earlier version may have earlier rules.
         for report in earlier_versions.iter().filter(|report| !has_pending_records(report)) {
-            let blocks = reference.list_named_blocks(std::slice::from_ref(report));
-            if blocks.iter().all(|block| !block.may_be_late || (block.hour == report.hour && !block.is_unjoined)) {
+            if let Some(blocks) = reference.find_input(report, &saved_blocks) {
                 let expected = reference.compute_rows(&blocks).remove(&report.hour).unwrap_or_default();
                 differences.extend(compare_rows(report, expected, strip_variant));
             }
@@ -96,16 +97,31 @@ impl<'a> Reference<'a> {
         Self { world, blocks, schedule }
     }
 
-    /// Returns the blocks up to the last batch of each stream that any of `reports` names.
-    fn list_named_blocks(&self, reports: &[HourReport]) -> Vec<&Block> {
+    /// Returns the end of the batches of each stream that any of `reports` names.
+    fn count_named_batches(&self, reports: &[HourReport]) -> BTreeMap<StreamId, u64> {
         let mut batch_counts = BTreeMap::<StreamId, u64>::new();
         for range in reports.iter().flat_map(|report| &report.batches) {
             let tap = self.world.processing.state.streams.find_tap(&range.tap).expect("a tap stays registered");
             let batch_count = batch_counts.entry(StreamId { tap, epoch: range.stream }).or_default();
             *batch_count = range.end_sequence.max(*batch_count);
         }
-        let is_named = |block: &&Block| batch_counts.get(&block.stream).is_some_and(|count| block.sequence < *count);
-        self.blocks.iter().filter(is_named).collect()
+        batch_counts
+    }
+
+    /// Returns the blocks that `report` was computed from, or `None` if it may have had late blocks of other hours.
+    fn find_input<'b>(&self, report: &HourReport, saved_blocks: &[&'b Block]) -> Option<Vec<&'b Block>> {
+        let batch_counts = self.count_named_batches(std::slice::from_ref(report));
+        let mut blocks = Vec::new();
+        for &block in saved_blocks {
+            // A stream that is not named began after the version, or expired before its hour.
+            let is_named = batch_counts.get(&block.stream).map(|count| block.sequence < *count);
+            if !block.may_be_late || (is_named == Some(true) && block.hour == report.hour && !block.is_unjoined) {
+                blocks.push(block);
+            } else if is_named.unwrap_or(block.hour != report.hour) {
+                return None;
+            }
+        }
+        Some(blocks)
     }
 
     /// Returns the rows of each hour.

@@ -226,6 +226,12 @@ fn change_track(state: &mut ClusterState, revision: Revision, change: TrackChang
         }
         TrackChange::StartCorrection { from_ms } => correction::start_correction(state, from_ms, None)?,
         TrackChange::Rewind { from_ms } => correction::rewind_live_track(state, from_ms, Cause::LateRecords),
+        // The coordinator may have chosen `floor_ms` before the reclassification was accepted.
+        TrackChange::AdvanceFloor { floor_ms }
+            if track.get_stale_from_ms(Cause::ChangedRules).is_some_and(|from_ms| from_ms < floor_ms) =>
+        {
+            return Err(Rejection(format!("a reclassification needs the log before floor_ms {floor_ms}")));
+        }
         TrackChange::AdvanceFloor { floor_ms } => retention::advance_floor(state, floor_ms)?,
     }
     Ok(())

@@ -188,6 +188,18 @@ fn floor_passes_neither_a_correction_nor_a_checkpoint_that_lacks_late_records() 
 }
 
 #[test]
+fn floor_does_not_pass_an_accepted_reclassification() {
+    let mut cluster = Cluster::new();
+    cluster.process_until(0, get_close_ms(1));
+    cluster.process_until(0, get_close_ms(2));
+    let mode = RuleChangeMode::Reclassify;
+    let change = RuleChange { change_index: 0, mode, text: "# new".into(), from_ms: HOUR_MS, until_ms: None };
+    assert!(cluster.apply_command(Command::Processing(ProcessingCommand::ChangeRules(change))));
+    assert!(!cluster.change_track(0, TrackChange::AdvanceFloor { floor_ms: get_close_ms(2) }));
+    assert!(cluster.change_track(0, TrackChange::AdvanceFloor { floor_ms: get_close_ms(1) }));
+}
+
+#[test]
 fn state_does_not_grow_with_the_number_of_hours() {
     let mut cluster = Cluster::new();
     let process_hour = |hour_index| {
