@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result};
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 use splitpath_classify::{DEFAULT_RULES, RuleSet};
 use splitpath_control::state::streams::StreamsState;
 use splitpath_engine::EngineConfig;
@@ -51,10 +51,21 @@ pub struct NodeFile {
     pub compute_threads: Option<std::num::NonZeroUsize>,
     /// Present on the founding nodes, and used only to create the cluster.
     pub bootstrap: Option<BootstrapSection>,
-    #[serde(default)]
+    #[serde(default, serialize_with = "serialize_changed_settings")]
     pub storage: StorageConfig,
-    #[serde(default)]
+    #[serde(default, serialize_with = "serialize_changed_settings")]
     pub engine: EngineConfig,
+}
+
+/// Omits the values that equal their default, so that a generated file follows the defaults of later releases.
+fn serialize_changed_settings<T: Default + Serialize, S: Serializer>(
+    settings: &T,
+    serializer: S,
+) -> Result<S::Ok, S::Error> {
+    let convert_to_table = |settings: &T| toml::Table::try_from(settings).map_err(serde::ser::Error::custom);
+    let (mut table, defaults) = (convert_to_table(settings)?, convert_to_table(&T::default())?);
+    table.retain(|key, value| defaults.get(key) != Some(value));
+    table.serialize(serializer)
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -102,4 +113,16 @@ pub fn read_rules(path: Option<&Path>) -> Result<String> {
     let text = read_text(path)?;
     RuleSet::parse(&text).with_context(|| format!("invalid rules in {}", path.display()))?;
     Ok(text)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn node_file_holds_only_the_settings_that_differ_from_the_defaults() {
+        let engine = EngineConfig { retention_ms: 5, ..EngineConfig::default() };
+        let text = toml::to_string(&NodeFile { engine, ..NodeFile::default() }).unwrap();
+        assert!(text.ends_with("[storage]\n\n[engine]\nretention_ms = 5\n"), "{text}");
+    }
 }
