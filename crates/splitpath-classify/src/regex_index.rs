@@ -99,6 +99,8 @@ impl RegexIndex {
             rules_by_literal: rules_by_literal.into_values().collect(),
             unfiltered_regex: Regex::builder()
                 .configure(create_config().match_kind(MatchKind::All).nfa_size_limit(Some(MAX_COMPILED_BYTES)))
+                // Capture slots would take memory in proportion to states times patterns.
+                .configure(Config::new().which_captures(WhichCaptures::None))
                 .build_many_from_hir(&unfiltered_patterns)
                 .context("server_name_regex: cannot combine the patterns that have no literal")?,
             unfiltered_rules,
