@@ -3,6 +3,8 @@
 use crate::Storage;
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
+use splitpath_control::ClusterState;
+use splitpath_control::state::streams::COPY_COUNT;
 use splitpath_runtime::WorkClass;
 use std::sync::atomic::Ordering;
 
@@ -10,14 +12,20 @@ use std::sync::atomic::Ordering;
 const RETENTION_PERCENT: u64 = 70;
 /// Above this share, the node refuses [`WritePriority::Ordinary`] batches.
 const ORDINARY_PERCENT: u64 = 85;
-/// Above this share, the node refuses all batches.
+/// Above this share, the node refuses all batches for as long as processing can free space without them.
 const REQUIRED_PERCENT: u64 = 95;
+/// A checkpoint is deleted only after the next one is stored, which may be larger.
+const CHECKPOINT_RESERVE_PERCENT: u64 = 225;
+/// The floor's checkpoint, the last and the next one of both tracks, and some log.
+const CHECKPOINTS_PER_CORRECTION: u64 = 6;
 
 /// The disk use of one node.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DiskUsage {
     pub log_bytes: u64,
     pub blob_bytes: u64,
+    /// A node's average share of the newest checkpoint, with its copies.
+    pub checkpoint_bytes: u64,
     /// The disk budget, or the space that the file system has for log and blobs if that is less.
     pub capacity_bytes: u64,
 }
@@ -27,14 +35,33 @@ impl DiskUsage {
         self.log_bytes + self.blob_bytes
     }
 
+    /// Returns the used space, and the space that the next checkpoint needs even after retention has freed all it can.
+    fn get_committed_bytes(&self) -> u64 {
+        self.log_bytes + self.blob_bytes.max(take_percent(self.checkpoint_bytes, CHECKPOINT_RESERVE_PERCENT))
+    }
+
     /// Returns how much retention should free on this node.
     pub fn get_excess_bytes(&self) -> u64 {
-        self.get_used_bytes().saturating_sub(take_percent(self.capacity_bytes, RETENTION_PERCENT))
+        self.get_committed_bytes().saturating_sub(take_percent(self.capacity_bytes, RETENTION_PERCENT))
     }
 
     /// Whether the node refuses the batches that processing does not wait for.
     pub fn is_full(&self) -> bool {
-        self.get_used_bytes() >= take_percent(self.capacity_bytes, ORDINARY_PERCENT)
+        self.get_committed_bytes() >= take_percent(self.capacity_bytes, ORDINARY_PERCENT)
+    }
+
+    pub(crate) fn list_alarms(&self) -> impl Iterator<Item = String> + use<> {
+        let (capacity_bytes, minimum_bytes) = (self.capacity_bytes, self.checkpoint_bytes * CHECKPOINTS_PER_CORRECTION);
+        let full = self.is_full().then(|| format!("{}, so taps that are ahead must wait", self.describe_full_disk()));
+        let small = (capacity_bytes < minimum_bytes).then(|| {
+            format!("the disk budget is {capacity_bytes} bytes, but a correction at this load needs {minimum_bytes}")
+        });
+        full.into_iter().chain(small)
+    }
+
+    fn describe_full_disk(&self) -> String {
+        let (committed_bytes, capacity_bytes) = (self.get_committed_bytes(), self.capacity_bytes);
+        format!("the disk is full (log and checkpoints need {committed_bytes} of {capacity_bytes} bytes)")
     }
 }
 
@@ -58,8 +85,14 @@ impl Storage {
         DiskUsage {
             log_bytes: self.log.get_disk_bytes(),
             blob_bytes: self.blob_store.get_disk_bytes(),
+            checkpoint_bytes: self.checkpoint_bytes.load(Ordering::Relaxed),
             capacity_bytes: usable_bytes.min(self.config.disk_budget_bytes.unwrap_or(u64::MAX)),
         }
+    }
+
+    pub(crate) fn record_checkpoint_size(&self, state: &ClusterState) {
+        let total_bytes = state.processing.live.get_recovery_checkpoint().1.get_live_flow_bytes() * COPY_COUNT as u64;
+        self.checkpoint_bytes.store(total_bytes / state.membership.assignment.len().max(1) as u64, Ordering::Relaxed);
     }
 
     /// Updates `file_system_bytes`, which changes when other programs use the file system.
@@ -81,18 +114,34 @@ impl Storage {
     /// Fails if the node has no room for `byte_count` more bytes at `priority`.
     pub(crate) fn admit_write(&self, priority: WritePriority, byte_count: u64) -> Result<()> {
         let usage = self.get_disk_usage();
-        let DiskUsage { log_bytes, capacity_bytes, .. } = usage;
-        let (used_bytes, reserve_bytes) = (usage.get_used_bytes(), self.config.reserve_bytes);
-        let file_system_bytes = self.file_system_bytes.load(Ordering::Relaxed);
-        let batch_limit = take_percent(file_system_bytes.saturating_sub(reserve_bytes), REQUIRED_PERCENT);
-        let (is_within_budget, limit_bytes) = match priority {
-            WritePriority::Ordinary => (!usage.is_full(), batch_limit),
-            WritePriority::Required => (log_bytes < take_percent(capacity_bytes, REQUIRED_PERCENT), batch_limit),
-            WritePriority::Blob => (true, file_system_bytes.saturating_sub(reserve_bytes / 2)),
+        let (is_within_budget, reserve_bytes) = match priority {
+            WritePriority::Ordinary => (!usage.is_full(), self.config.reserve_bytes),
+            WritePriority::Required => {
+                let has_room = usage.get_committed_bytes() < take_percent(usage.capacity_bytes, REQUIRED_PERCENT);
+                // If the log holds only input that is not ready, a refusal would never end.
+                (has_room || self.control.get_state().processing.live.is_drained(), self.config.reserve_bytes)
+            }
+            WritePriority::Blob => (true, self.config.reserve_bytes / 2),
         };
-        let is_admitted = is_within_budget && used_bytes + byte_count <= limit_bytes;
+        let limit_bytes = self.file_system_bytes.load(Ordering::Relaxed).saturating_sub(reserve_bytes);
+        let is_admitted = is_within_budget && usage.get_used_bytes() + byte_count <= limit_bytes;
         self.counters.lock().refused_write_count += u64::from(!is_admitted);
-        ensure!(is_admitted, "the disk is full: log and blobs use {used_bytes} of {capacity_bytes} bytes");
+        ensure!(is_admitted, usage.describe_full_disk());
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn log_leaves_room_for_the_next_checkpoint() {
+        let usage = DiskUsage { log_bytes: 4000, blob_bytes: 2000, checkpoint_bytes: 2000, capacity_bytes: 10_000 };
+        assert_eq!((usage.get_excess_bytes(), usage.is_full(), usage.list_alarms().count()), (1500, true, 2));
+        let while_storing = DiskUsage { blob_bytes: 4000, ..usage };
+        assert_eq!(while_storing.get_excess_bytes(), 1500);
+        let without_live_flows = DiskUsage { checkpoint_bytes: 0, ..usage };
+        assert_eq!((without_live_flows.get_excess_bytes(), without_live_flows.list_alarms().count()), (0, 0));
     }
 }

@@ -29,6 +29,7 @@ impl Storage {
         let (mut cleaned_version, mut had_excess) = (None, false);
         loop {
             let state = states.borrow_and_update().clone();
+            self.record_checkpoint_size(&state);
             let mut result = self.measure_file_system().await;
             if cleaned_version != Some(state.version) || had_excess {
                 result =

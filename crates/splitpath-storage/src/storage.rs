@@ -63,6 +63,8 @@ pub struct SharedStorage {
     pub(crate) blob_purposes: Mutex<BTreeMap<Digest, BTreeSet<BlobPurpose>>>,
     /// The size of log and blobs at which the file system would be full.
     pub(crate) file_system_bytes: AtomicU64,
+    /// See [`DiskUsage::checkpoint_bytes`].
+    pub(crate) checkpoint_bytes: AtomicU64,
     pub(crate) counters: Mutex<StorageCounters>,
     pub(crate) replication_status: Mutex<Option<ReplicationStatus>>,
     /// The error of each disk activity whose latest attempt failed.
@@ -98,6 +100,7 @@ impl Storage {
             control,
             blob_purposes: Mutex::default(),
             file_system_bytes: AtomicU64::default(),
+            checkpoint_bytes: AtomicU64::default(),
             counters: Mutex::default(),
             replication_status: Mutex::default(),
             failures: Mutex::default(),
@@ -130,16 +133,11 @@ impl Storage {
 
     /// Returns the conditions of this node's disk that need an operator's attention.
     pub fn list_alarms(&self) -> Vec<String> {
-        let usage = self.get_disk_usage();
-        let full_disk_alarm = usage.is_full().then(|| {
-            let (used_bytes, capacity_bytes) = (usage.get_used_bytes(), usage.capacity_bytes);
-            format!("the disk is full ({used_bytes} of {capacity_bytes} bytes), so taps that are ahead must wait")
-        });
         self.failures
             .lock()
             .iter()
             .map(|(activity, error)| format!("{activity}: {error}"))
-            .chain(full_disk_alarm)
+            .chain(self.get_disk_usage().list_alarms())
             .collect()
     }
 

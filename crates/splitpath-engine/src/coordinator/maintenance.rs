@@ -55,13 +55,28 @@ impl Coordinator {
                 Some(id) => Some(ProcessingCommand::DiscardDryRun { id }),
                 None => maintainer.choose_change(&state).map(|change| ProcessingCommand::Track { revision, change }),
             };
-            if let Some(command) = command {
+            if let Some(command) = command.or_else(|| self.find_spare_checkpoints(&state)) {
                 retry.check_result(self.services.propose_command(command).await).await;
             }
             if let Ok(Err(_)) = tokio::time::timeout(TICK_INTERVAL, states.changed()).await {
                 return;
             }
         }
+    }
+
+    /// A correction holds the floor back while both tracks add checkpoints, so these must make room for the log.
+    fn find_spare_checkpoints(&self, state: &ClusterState) -> Option<ProcessingCommand> {
+        let (processing, inventories) = (&state.processing, self.inventories.borrow());
+        let correction = processing.correction.as_ref().filter(|_| inventories.get_excess_bytes() > 0)?;
+        let is_full = inventories.reports.values().any(|report| report.inventory.usage.is_full());
+        // Until a node is full, only checkpoints that will be discarded anyway are dropped, so retention loses nothing.
+        let discarded = if correction.dry_run.is_some() { &correction.track } else { &processing.live };
+        let until_ms = if is_full { u64::MAX } else { correction.track.get_recovery_checkpoint().0 };
+        let track = std::iter::once(discarded).chain(processing.list_tracks().filter(|_| is_full)).find(|track| {
+            processing.list_spare_checkpoints(track).first().is_some_and(|&time_ms| time_ms <= until_ms)
+        })?;
+        let change = TrackChange::DropSpareCheckpoints { until_ms };
+        Some(ProcessingCommand::Track { revision: track.revision, change })
     }
 }
 

@@ -112,8 +112,7 @@ impl<'a> StepBuilder<'a> {
         let budget_bytes = inventories.get_smallest_capacity_bytes() / CHECKPOINTS_PER_DISK_BUDGET;
         let budget_bytes = if inventories.get_excess_bytes() > 0 { budget_bytes / 4 } else { budget_bytes };
         let base_bytes = config.checkpoint_bytes.min(budget_bytes);
-        let last_size: u64 =
-            track.get_recovery_checkpoint().1.live_flows.parts.iter().map(|part| part.blob.length).sum();
+        let last_size = track.get_recovery_checkpoint().1.get_live_flow_bytes();
         let scaled_bytes = base_bytes * (last_size / owner_count / LARGE_CHECKPOINT_BYTES).max(1);
         scaled_bytes.min(if is_before_close { config.checkpoint_bytes / 4 } else { u64::MAX }).max(1)
     }

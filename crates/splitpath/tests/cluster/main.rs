@@ -13,6 +13,7 @@ mod monitoring;
 mod overload;
 mod repair;
 mod replay;
+mod retention;
 mod rules;
 mod security;
 mod support;

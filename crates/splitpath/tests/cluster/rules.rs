@@ -8,7 +8,7 @@ use std::fs;
 
 const CATCH_ALL_RULES: &str = "[[rule]]\nlabel = \"everything\"\nprotocol = [\"tcp\", \"udp\"]\n";
 
-fn get_row<'a>(hour: &'a Value, label: &str) -> &'a Value {
+pub fn get_row<'a>(hour: &'a Value, label: &str) -> &'a Value {
     hour["rows"].as_array().unwrap().iter().find(|row| row["label"] == label).unwrap_or(&Value::Null)
 }
 

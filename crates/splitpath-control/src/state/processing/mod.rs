@@ -97,6 +97,10 @@ pub enum TrackChange {
     AdvanceFloor {
         floor_ms: u64,
     },
+    /// Drops the track's [spare checkpoints](ProcessingState::list_spare_checkpoints) at or before `until_ms`.
+    DropSpareCheckpoints {
+        until_ms: u64,
+    },
 }
 
 impl ProcessingState {
@@ -233,6 +237,9 @@ fn change_track(state: &mut ClusterState, revision: Revision, change: TrackChang
             return Err(Rejection(format!("a reclassification needs the log before floor_ms {floor_ms}")));
         }
         TrackChange::AdvanceFloor { floor_ms } => retention::advance_floor(state, floor_ms)?,
+        TrackChange::DropSpareCheckpoints { until_ms } => {
+            state.processing.drop_spare_checkpoints(revision, until_ms)?
+        }
     }
     Ok(())
 }

@@ -6,7 +6,7 @@
 use super::ProcessingState;
 use super::correction::Cause;
 use super::plan::{BlockSelection, LogPosition};
-use super::track::{Checkpoint, StoredSums, Track, get_closed_until_ms};
+use super::track::{Checkpoint, Revision, StoredSums, Track, get_closed_until_ms};
 use crate::state::archive::{self, ArchiveCommand};
 use crate::state::streams::StreamStatus;
 use crate::{ClusterState, Rejection};
@@ -62,6 +62,11 @@ impl Track {
         (time_ms, checkpoint)
     }
 
+    /// Whether no commit is outstanding and the floor is the newest checkpoint, so that only new input can free space.
+    pub fn is_drained(&self) -> bool {
+        self.checkpoints.len() == 1 && self.spans.iter().all(|span| !span.is_ended)
+    }
+
     /// Drops old checkpoints so that the remaining ones are evenly spaced in wall time.
     pub(super) fn thin_checkpoints(&mut self) {
         let usable: Vec<_> = self.list_usable_checkpoints().collect();
@@ -98,6 +103,20 @@ impl ProcessingState {
             });
             time_ms > self.live.get_floor().0 && has_seen_all_batches && is_shared && checkpoint.has_all_records
         })
+    }
+
+    /// Returns the checkpoints of `track` that a running correction keeps the floor from releasing, but does not need.
+    pub fn list_spare_checkpoints(&self, track: &Track) -> Vec<u64> {
+        let Some(correction) = &self.correction else { return Vec::new() };
+        let times_ms = track.checkpoints.range(..track.get_recovery_checkpoint().0).skip(1);
+        times_ms.map(|(&time_ms, _)| time_ms).filter(|&time_ms| time_ms > correction.start_ms).collect()
+    }
+
+    pub(super) fn drop_spare_checkpoints(&mut self, revision: Revision, until_ms: u64) -> Result<(), Rejection> {
+        let spare_ms = self.find_track(revision).map(|track| self.list_spare_checkpoints(track)).unwrap_or_default();
+        let checkpoints = &mut self.get_track_mut(revision)?.checkpoints;
+        checkpoints.retain(|time_ms, _| *time_ms > until_ms || !spare_ms.contains(time_ms));
+        Ok(())
     }
 
     /// Returns the time before which late records are added without a join.

@@ -29,6 +29,11 @@ impl Checkpoint {
         self.live_flows.list_blobs().chain(&self.open_hours)
     }
 
+    /// Returns the size of one copy of the live flows.
+    pub fn get_live_flow_bytes(&self) -> u64 {
+        self.live_flows.list_blobs().map(|blob| blob.length).sum()
+    }
+
     /// Returns the batches of `stream`, saved or not, that a track reads if it continues from this checkpoint.
     pub fn get_needed_sequences(&self, stream: StreamId) -> SequenceSet {
         let position = self.position.get(&stream).cloned().unwrap_or_default();

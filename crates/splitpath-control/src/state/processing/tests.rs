@@ -200,6 +200,22 @@ fn floor_does_not_pass_an_accepted_reclassification() {
 }
 
 #[test]
+fn spare_checkpoints_exclude_the_start_of_the_correction_and_the_newest_of_each_track() {
+    let mut cluster = Cluster::new();
+    let drop_spares = |cluster: &mut Cluster, revision, until_ms| {
+        assert!(cluster.change_track(revision, TrackChange::DropSpareCheckpoints { until_ms }));
+        Vec::from_iter(cluster.get_track(revision).checkpoints.keys().map(|time_ms| time_ms / HOUR_MS))
+    };
+    (1..=5).for_each(|hour_index| cluster.process_until(0, get_close_ms(hour_index)));
+    assert_eq!(drop_spares(&mut cluster, 0, u64::MAX), [0, 1, 2, 3, 4, 5]);
+    assert!(cluster.change_track(0, TrackChange::StartCorrection { from_ms: get_close_ms(1) }));
+    (2..=3).for_each(|hour_index| cluster.process_until(1, get_close_ms(hour_index)));
+    assert_eq!(drop_spares(&mut cluster, 0, get_close_ms(3)), [0, 1, 4, 5]);
+    assert_eq!(drop_spares(&mut cluster, 0, u64::MAX), [0, 1, 5]);
+    assert_eq!(drop_spares(&mut cluster, 1, u64::MAX), [0, 1, 3]);
+}
+
+#[test]
 fn state_does_not_grow_with_the_number_of_hours() {
     let mut cluster = Cluster::new();
     let process_hour = |hour_index| {

@@ -1,0 +1,46 @@
+//! Clusters whose disk budget is smaller than their input.
+
+use crate::support::{Process, TestCluster, TestTrace, wait_until};
+
+fn start_cluster(trace: &TestTrace, budget_bytes: u64) -> TestCluster {
+    let cluster = TestCluster::start(2, &trace.taps, &trace.get_rules_path());
+    cluster.reconfigure_nodes(2, "storage", &format!("disk_budget_bytes = {budget_bytes}"));
+    cluster
+}
+
+fn start_taps(cluster: &TestCluster, trace: &TestTrace, taps: &[String]) -> Vec<Process> {
+    taps.iter().map(|tap| cluster.start_tap(trace, tap, "")).collect()
+}
+
+#[test]
+fn late_tap_is_named_and_admitted_after_the_other_taps_have_filled_the_disks() {
+    // One batch of a tap that is ahead exceeds the budget, and cannot be deleted before the late tap has caught up.
+    let trace = TestTrace::generate("--taps 3 --rate 20 --duration 3h");
+    let cluster = start_cluster(&trace, 200_000);
+    let mut processes = start_taps(&cluster, &trace, &trace.taps[1..]);
+    wait_until(|| {
+        let status = cluster.fetch_status();
+        let is_full = status["alarms"].to_string().contains("the disk is full");
+        (is_full && status["waiting_for"].to_string().contains(&trace.taps[0])).then_some(()).ok_or(status.to_string())
+    });
+    assert_eq!(cluster.fetch_report().trim(), "[]");
+    processes.extend(start_taps(&cluster, &trace, &trace.taps[..1]));
+    processes.iter_mut().for_each(Process::wait_for_success);
+    assert_eq!(cluster.wait_for_truth(&trace), [1; 3]);
+}
+
+#[test]
+fn log_shrinks_to_the_budget_and_all_reports_remain() {
+    const BUDGET_BYTES: u64 = 4 << 20;
+    let trace = TestTrace::generate("--taps 2 --rate 5 --duration 1d");
+    let cluster = start_cluster(&trace, BUDGET_BYTES);
+    start_taps(&cluster, &trace, &trace.taps).iter_mut().for_each(Process::wait_for_success);
+    assert_eq!(cluster.wait_for_truth(&trace), [1; 24]);
+    wait_until(|| {
+        let status = cluster.fetch_status();
+        let disks = status["replication"]["disks"].as_object().unwrap().values();
+        let used_bytes = disks.map(|disk| disk["log_bytes"].as_u64().unwrap() + disk["blob_bytes"].as_u64().unwrap());
+        let is_within_budget = used_bytes.max().is_some_and(|byte_count| byte_count < BUDGET_BYTES);
+        (is_within_budget && status["retained_from"].is_string()).then_some(()).ok_or(status.to_string())
+    });
+}
