@@ -1,0 +1,102 @@
+"""The command line: `python3 -m audit COMMAND --help`."""
+
+import argparse
+import os
+import ssl
+import sys
+import threading
+import time
+from pathlib import Path
+
+from audit.checks import CHECKS_BY_PROMISE, Audit
+from audit.history import append_event, get_time_ms, load_history
+from audit.probe_tap import ProbeTap
+from audit.probes import PROBE_RULES, PROBE_TAPS, Probes
+from audit.reader import CommandEndpoint, Endpoint, HttpEndpoint, Reader
+from audit.summary import describe_history
+from audit.workload import read_schedule, write_workload
+
+MAX_PRINTED_VIOLATION_COUNT = 10
+
+
+def prepare_workload(arguments: argparse.Namespace) -> None:
+    """Write the workload, its rules and its expected report, and print the tap names."""
+    late_rounds = {int(sent): int(source) for sent, source in (text.split(":") for text in arguments.late)}
+    if not all(0 <= source < sent - 1 < arguments.rounds - 1 for sent, source in late_rounds.items()):
+        sys.exit(f"--late needs SOURCE + 1 < ROUND < {arguments.rounds}, got {arguments.late}")
+    schedule = write_workload(
+        arguments.binary, arguments.workload_dir, arguments.rounds, late_rounds, PROBE_RULES, arguments.options
+    )
+    print(",".join([*schedule.bulk_taps, *PROBE_TAPS]))
+
+
+def run_probe(arguments: argparse.Namespace) -> None:
+    """Run one probe tap. After a crash, run it again."""
+    probes = Probes(read_schedule(arguments.workload_dir))
+    tap = ProbeTap(probes, arguments.name, arguments.binary, arguments.cluster, arguments.data_dir, arguments.history)
+    tap.send_rounds(arguments.start_time, arguments.close_delay)
+
+
+def read_reports(arguments: argparse.Namespace) -> None:
+    """Read and record reports until terminated. The token is in the variable SPLITPATH_TOKEN."""
+    context, token = ssl.create_default_context(cafile=arguments.ca_file), os.environ.get("SPLITPATH_TOKEN")
+    endpoints: list[Endpoint] = [HttpEndpoint(url, token, context) for url in arguments.urls]
+    reader = Reader(arguments.history)
+    for endpoint in [*endpoints, CommandEndpoint(arguments.binary, arguments.cluster)]:
+        threading.Thread(target=reader.read_until_shutdown, args=[endpoint]).start()
+
+
+def record_isolation(arguments: argparse.Namespace) -> None:
+    """Record that the taps can reach at most one node while this command runs."""
+    start_ms = get_time_ms()
+    time.sleep(arguments.seconds)
+    append_event(arguments.history, "Isolation", taps=arguments.taps, start_ms=start_ms)
+
+
+def check_histories(arguments: argparse.Namespace) -> None:
+    """Check the histories of all recorders against the promises."""
+    audit, violation_count = Audit(arguments.workload_dir, load_history(arguments.histories)), 0
+    print(*describe_history(audit), sep="\n")
+    for promise, checks in CHECKS_BY_PROMISE.items():
+        for check in checks:
+            violations = list(check(audit))
+            violation_count += len(violations)
+            print(f"promise {promise}, {check.__name__}: {len(violations)} violations")
+            print(*(f"    {text}\n" for text in violations[:MAX_PRINTED_VIOLATION_COUNT]), sep="", end="")
+    sys.exit(violation_count > 0)
+
+
+def build_parser() -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(prog="python3 -m audit")
+    subparsers = parser.add_subparsers(required=True)
+    commands = {}
+    for name, function, path_options in [
+        ("prepare", prepare_workload, ["--binary", "--workload-dir"]),
+        ("probe", run_probe, ["--binary", "--workload-dir", "--cluster", "--history", "--data-dir"]),
+        ("read", read_reports, ["--binary", "--cluster", "--history"]),
+        ("isolation", record_isolation, ["--history"]),
+        ("check", check_histories, ["--workload-dir"]),
+    ]:
+        commands[name] = subparsers.add_parser(name, help=function.__doc__, description=function.__doc__)
+        commands[name].set_defaults(function=function)
+        for option in path_options:
+            commands[name].add_argument(option, type=Path, required=True)
+    commands["prepare"].add_argument("--rounds", type=int, default=90)
+    commands["prepare"].add_argument(
+        "--late", action="append", default=[], metavar="ROUND:SOURCE", help="in ROUND, send records of round SOURCE"
+    )
+    commands["prepare"].add_argument("options", nargs="*", help="after --: options of `splitpath fault-test prepare`")
+    commands["probe"].add_argument("--name", choices=PROBE_TAPS, required=True)
+    commands["probe"].add_argument("--start-time", type=float, required=True, help="Unix time of the workload's start")
+    commands["probe"].add_argument("--close-delay", type=float, default=0, help="seconds of delay at each hour's close")
+    commands["read"].add_argument("--ca-file", type=Path)
+    commands["read"].add_argument("urls", nargs="+")
+    commands["isolation"].add_argument("--seconds", type=float, required=True)
+    commands["isolation"].add_argument("taps", nargs="+")
+    commands["check"].add_argument("histories", type=Path, nargs="+")
+    return parser
+
+
+if __name__ == "__main__":
+    parsed_arguments = build_parser().parse_args()
+    parsed_arguments.function(parsed_arguments)
