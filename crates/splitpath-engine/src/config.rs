@@ -5,9 +5,10 @@ use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
 const DAY_MS: u64 = 86_400_000;
-/// Planned spans cannot be shed, so a span must take a fraction of the maximum lag even with costly rules.
+/// Planned spans cannot be shed, so a span must take a fraction of the maximum lag.
+const MIN_SPANS_PER_LAG: u32 = 8;
+/// Limits a span while owners have not measured their rate yet.
 const SPAN_BYTES_PER_LAG_MS: u64 = 512;
-const MIN_SPANS_PER_LAG: u64 = 8;
 
 /// Sizes are stored log bytes per owner, unless stated otherwise. The leader's values apply, except for chunks and the cache.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -57,12 +58,13 @@ impl EngineConfig {
         self.commit_bytes.min(self.max_classification_lag_ms * SPAN_BYTES_PER_LAG_MS)
     }
 
-    pub(crate) fn get_step_bytes(&self) -> u64 {
-        self.step_bytes.min(self.max_classification_lag_ms * SPAN_BYTES_PER_LAG_MS)
+    /// Returns the longest time that owners should need for one span.
+    pub(crate) fn get_max_span_duration(&self) -> Duration {
+        Duration::from_millis(self.max_classification_lag_ms) / MIN_SPANS_PER_LAG
     }
 
     pub(crate) fn get_commit_interval(&self) -> Duration {
-        Duration::from_millis(self.commit_interval_ms.min(self.max_classification_lag_ms / MIN_SPANS_PER_LAG))
+        Duration::from_millis(self.commit_interval_ms).min(self.get_max_span_duration())
     }
 
     pub(crate) fn check_limits(&self) -> Result<()> {

@@ -9,6 +9,7 @@ mod config;
 mod coordinator;
 mod holder;
 mod holder_client;
+mod load;
 mod owner;
 mod protocol;
 mod rules;
@@ -44,7 +45,7 @@ impl Engine {
         router: &Router,
     ) -> anyhow::Result<Self> {
         config.check_limits()?;
-        let (alarms, holder_history, busy_time, clock_samples) = Default::default();
+        let (alarms, holder_history, load, clock_samples) = Default::default();
         let report_version = tokio::sync::watch::Sender::new(environment.host.generate_random() / 2);
         let services = Arc::new(Services {
             environment,
@@ -54,7 +55,7 @@ impl Engine {
             archive,
             alarms,
             holder_history,
-            busy_time,
+            load,
             clock_samples,
             report_version,
         });

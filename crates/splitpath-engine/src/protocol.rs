@@ -1,5 +1,6 @@
 //! The requests that the coordinator and the owners send to holders.
 
+use crate::load::OwnerLoad;
 use serde::{Deserialize, Serialize};
 use splitpath_control::state::processing::{BlockSelection, InputCounters, Revision};
 use splitpath_record::time::{HOUR_MS, INTERVAL_MS, align_down};
@@ -25,7 +26,7 @@ pub(crate) struct PollNode {
 pub(crate) struct NodeReport {
     pub version: u64,
     pub inventory: Inventory,
-    pub busy_time: Duration,
+    pub load: OwnerLoad,
     pub alarms: Vec<String>,
 }
 

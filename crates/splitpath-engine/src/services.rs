@@ -2,6 +2,7 @@
 
 use crate::EngineConfig;
 use crate::holder_client::HolderHistory;
+use crate::load::OwnerLoad;
 use anyhow::Result;
 use parking_lot::Mutex;
 use splitpath_archive::Archive;
@@ -29,8 +30,7 @@ pub(crate) struct Services {
     /// The latest error of each activity that keeps failing.
     pub alarms: Mutex<BTreeMap<String, String>>,
     pub holder_history: Mutex<HolderHistory>,
-    /// The wall time that this process has spent on joining and classifying live work.
-    pub busy_time: Mutex<Duration>,
+    pub load: Mutex<OwnerLoad>,
     /// From this node's partitions of live work, which are a random sample of all flows.
     pub clock_samples: Mutex<ClockSamples>,
     /// Changes whenever the coordinator should get a new report from this node.

@@ -37,7 +37,16 @@ impl DiskUsage {
 
     /// Returns the used space, and the space that the next checkpoint needs even after retention has freed all it can.
     fn get_committed_bytes(&self) -> u64 {
-        self.log_bytes + self.blob_bytes.max(take_percent(self.checkpoint_bytes, CHECKPOINT_RESERVE_PERCENT))
+        self.log_bytes + self.blob_bytes.max(self.get_checkpoint_reserve_bytes())
+    }
+
+    fn get_checkpoint_reserve_bytes(&self) -> u64 {
+        take_percent(self.checkpoint_bytes, CHECKPOINT_RESERVE_PERCENT)
+    }
+
+    /// Returns the size of the log at which even the shortest retention exceeds its share of the capacity.
+    pub fn get_log_room_bytes(&self) -> u64 {
+        take_percent(self.capacity_bytes, RETENTION_PERCENT).saturating_sub(self.get_checkpoint_reserve_bytes())
     }
 
     /// Returns how much retention should free on this node.

@@ -1,13 +1,15 @@
 //! What the nodes hold, and the saved prefixes and watermarks that follow from it.
 
 use super::Coordinator;
+use super::capacity::CapacityHistory;
 use super::overload::BusyTimes;
 use crate::protocol::{NodeReport, PollNode};
 use futures::future::join_all;
 use splitpath_control::ClusterState;
-use splitpath_control::state::streams::StreamStatus;
+use splitpath_control::state::streams::{COPY_COUNT, StreamStatus};
 use splitpath_record::time::{HOUR_MS, MAX_TIME_MS, SLICE_MS, align_down};
 use splitpath_record::{NodeId, SequenceSet, SourceQuality, StreamId, TapId};
+use splitpath_storage::DiskUsage;
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -27,6 +29,7 @@ pub(super) struct Inventories {
     pub reports: BTreeMap<NodeId, NodeReport>,
     /// The longest saved prefix reported for each tap's newest stream.
     pub taps: BTreeMap<TapId, ReportedPrefix>,
+    capacities: BTreeMap<NodeId, CapacityHistory>,
 }
 
 #[derive(Clone, Copy)]
@@ -65,6 +68,7 @@ impl Inventories {
                 *known = ReportedPrefix { advanced_at, ..reported };
             }
         }
+        self.capacities.entry(node).or_default().record_capacity(report.inventory.usage.capacity_bytes);
         self.reports.insert(node, report);
     }
 
@@ -88,16 +92,21 @@ impl Inventories {
     }
 
     pub fn get_busy_times(&self) -> BusyTimes {
-        self.reports.iter().map(|(&node, report)| (node, report.busy_time)).collect()
+        self.reports.iter().map(|(&node, report)| (node, report.load.busy_time)).collect()
+    }
+
+    /// Returns the disks that limit retention. The floor deletes on all nodes and cannot go back, so one node whose
+    /// capacity has just dropped is left out, if the others can take its writes.
+    pub fn list_disk_usages(&self) -> impl Iterator<Item = DiskUsage> {
+        let dropped = self.reports.iter().filter(|(node, _)| self.capacities[node].has_dropped());
+        let omitted = dropped.max_by_key(|(_, report)| report.inventory.usage.get_excess_bytes());
+        let omitted = omitted.map(|(node, _)| node).filter(|_| self.reports.len() > COPY_COUNT);
+        self.reports.iter().filter(move |(node, _)| Some(*node) != omitted).map(|(_, report)| report.inventory.usage)
     }
 
     /// Returns how much the fullest node needs to delete.
     pub fn get_excess_bytes(&self) -> u64 {
-        self.reports.values().map(|report| report.inventory.usage.get_excess_bytes()).max().unwrap_or(0)
-    }
-
-    pub fn get_smallest_capacity_bytes(&self) -> u64 {
-        self.reports.values().map(|report| report.inventory.usage.capacity_bytes).min().unwrap_or(u64::MAX)
+        self.list_disk_usages().map(|usage| usage.get_excess_bytes()).max().unwrap_or(0)
     }
 
     /// Returns the node that is up and holds most of `sequences`. Among equals, it has the smallest entry in `loads`.

@@ -68,7 +68,7 @@ impl Coordinator {
     fn find_spare_checkpoints(&self, state: &ClusterState) -> Option<ProcessingCommand> {
         let (processing, inventories) = (&state.processing, self.inventories.borrow());
         let correction = processing.correction.as_ref().filter(|_| inventories.get_excess_bytes() > 0)?;
-        let is_full = inventories.reports.values().any(|report| report.inventory.usage.is_full());
+        let is_full = inventories.list_disk_usages().any(|usage| usage.is_full());
         // Until a node is full, only checkpoints that will be discarded anyway are dropped, so retention loses nothing.
         let discarded = if correction.dry_run.is_some() { &correction.track } else { &processing.live };
         let until_ms = if is_full { u64::MAX } else { correction.track.get_recovery_checkpoint().0 };

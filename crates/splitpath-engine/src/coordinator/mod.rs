@@ -1,5 +1,6 @@
 //! The coordinator role, which runs on the Raft leader. It keeps nothing that a new leader cannot rebuild.
 
+mod capacity;
 mod catalog;
 mod inventories;
 mod maintenance;

@@ -6,6 +6,7 @@ use super::overload::LagMeter;
 use super::reads::ReadPlanner;
 use splitpath_control::ClusterState;
 use splitpath_control::state::processing::{Boundary, InputCounters, Step, Track, get_closed_until_ms, get_rules_at};
+use splitpath_control::state::streams::COPY_COUNT;
 use splitpath_record::time::HOUR_MS;
 use std::time::Duration;
 use tokio::time::Instant;
@@ -16,7 +17,8 @@ const MAX_ENDED_SPAN_COUNT: usize = 2;
 const MAX_STEPS_PER_CHECKPOINT: usize = 256;
 /// The log is deleted from checkpoint to checkpoint, so a disk budget must hold several of those distances.
 const CHECKPOINTS_PER_DISK_BUDGET: u64 = 16;
-
+/// A checkpoint is complete before the log that follows the previous one has used its room on the disk.
+const MIN_CHECKPOINTS_PER_LOG_ROOM: u64 = 2;
 /// Above this size per owner, the distance between checkpoints grows with their size, which bounds their cost per flow.
 const LARGE_CHECKPOINT_BYTES: u64 = 256 << 20;
 /// A checkpoint this long before an hour's end leaves little to repeat if an owner dies as the hour closes.
@@ -79,7 +81,8 @@ impl<'a> StepBuilder<'a> {
                 self.lag_meter.is_overdue(slice_ms, &self.coordinator.inventories.borrow().get_busy_times())
             });
         let owner_count = state.membership.assignment.len() as u64;
-        let content = catalog.take_step(limit_ms, self.coordinator.services.config.get_step_bytes() * owner_count);
+        let step_bytes = self.coordinator.services.config.step_bytes * owner_count;
+        let content = catalog.take_step(limit_ms, step_bytes.min(self.get_span_bytes(owner_count)));
         let step = Step {
             time_ms: start_ms..content.end_ms,
             byte_count: content.byte_count,
@@ -106,14 +109,25 @@ impl<'a> StepBuilder<'a> {
             >= Duration::from_millis(self.coordinator.services.config.checkpoint_interval_ms)
     }
 
+    /// Returns the input of all owners that ends a span. With costly rules it is small, so that later input can be shed.
+    fn get_span_bytes(&self, owner_count: u64) -> u64 {
+        let (inventories, config) = (self.coordinator.inventories.borrow(), &self.coordinator.services.config);
+        let loads = inventories.reports.values().map(|report| report.load);
+        let estimates = loads.filter_map(|load| load.estimate_classified_bytes(config.get_max_span_duration()));
+        estimates.fold(config.get_commit_bytes() * owner_count, u64::min).max(1)
+    }
+
     /// Returns the input per owner that justifies a checkpoint.
     fn get_checkpoint_bytes(&self, track: &Track, owner_count: u64, is_before_close: bool) -> u64 {
         let (inventories, config) = (self.coordinator.inventories.borrow(), &self.coordinator.services.config);
-        let budget_bytes = inventories.get_smallest_capacity_bytes() / CHECKPOINTS_PER_DISK_BUDGET;
+        let disk = inventories.list_disk_usages().min_by_key(|usage| usage.capacity_bytes);
+        let budget_bytes = disk.map_or(u64::MAX, |usage| usage.capacity_bytes) / CHECKPOINTS_PER_DISK_BUDGET;
         let budget_bytes = if inventories.get_excess_bytes() > 0 { budget_bytes / 4 } else { budget_bytes };
         let base_bytes = config.checkpoint_bytes.min(budget_bytes);
         let last_size = track.get_recovery_checkpoint().1.get_live_flow_bytes();
         let scaled_bytes = base_bytes * (last_size / owner_count / LARGE_CHECKPOINT_BYTES).max(1);
+        let room_bytes = disk.map_or(u64::MAX, |usage| usage.get_log_room_bytes()) / COPY_COUNT as u64;
+        let scaled_bytes = scaled_bytes.min(room_bytes / MIN_CHECKPOINTS_PER_LOG_ROOM).max(base_bytes);
         scaled_bytes.min(if is_before_close { config.checkpoint_bytes / 4 } else { u64::MAX }).max(1)
     }
 
@@ -131,7 +145,7 @@ impl<'a> StepBuilder<'a> {
         }
         let span = track.spans.back().filter(|span| !span.is_ended);
         if must_commit
-            || step.byte_count + span.map_or(0, |span| span.byte_count) >= config.get_commit_bytes() * owner_count
+            || step.byte_count + span.map_or(0, |span| span.byte_count) >= self.get_span_bytes(owner_count)
             || step.counters.count_entries() + span.map_or(0, |span| span.counters.count_entries()) >= MAX_COUNTER_COUNT
             || self.commit_planned_at.elapsed() >= config.get_commit_interval()
         {

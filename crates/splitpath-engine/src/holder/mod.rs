@@ -54,7 +54,7 @@ impl Holder {
         let inventory = self.services.storage.get_inventory();
         let alarms =
             self.services.alarms.lock().iter().map(|(activity, error)| format!("{activity}: {error}")).collect();
-        Ok(NodeReport { version, inventory, busy_time: *self.services.busy_time.lock(), alarms })
+        Ok(NodeReport { version, inventory, load: *self.services.load.lock(), alarms })
     }
 
     /// Returns the longest prefix of `sequences` that the local log holds. Fails if it is empty.

@@ -142,7 +142,7 @@ impl Worker {
         let (until, memory_bytes) = (format_time(end_ms), joiner.memory_bytes());
         tracing::debug!(revision = self.revision, until, memory_bytes, elapsed = ?started_at.elapsed(), "joined a step");
         if work_class == WorkClass::Compute {
-            *self.services.busy_time.lock() += started_at.elapsed();
+            self.services.load.lock().record_step(step.byte_count, step.is_shed, started_at.elapsed());
             self.services.clock_samples.lock().clone_from(joiner.clock_samples());
         }
         self.processed_until_ms = self.processed_until_ms.max(end_ms);
