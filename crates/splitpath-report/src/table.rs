@@ -16,6 +16,10 @@ pub(crate) struct CellTable {
 /// The part of the key that the cells of one run share.
 pub(crate) type RunKey = (Interval, TapId, Direction);
 
+pub(crate) fn get_run_key(key: &CellKey) -> RunKey {
+    (key.interval, key.tap, key.direction)
+}
+
 /// A [`CellTable`] as runs of cells that differ only in their class. A reader can skip a run without decoding it.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct PackedTable {
@@ -28,14 +32,13 @@ pub(crate) struct PackedTable {
 
 impl CellTable {
     pub fn into_packed(self) -> PackedTable {
-        let get_run_key = |(key, _): &(CellKey, Counters)| (key.interval, key.tap, key.direction);
         let (mut runs, mut cells) = (Vec::new(), Vec::new());
-        for run in self.cells.chunk_by(|left, right| get_run_key(left) == get_run_key(right)) {
+        for run in self.cells.chunk_by(|left, right| get_run_key(&left.0) == get_run_key(&right.0)) {
             let offset = cells.len();
             for (key, counters) in run {
                 postcard::to_extend(&(key.class, counters), &mut cells).expect("a vector accepts every write");
             }
-            runs.push((get_run_key(&run[0]), cells.len() - offset));
+            runs.push((get_run_key(&run[0].0), cells.len() - offset));
         }
         PackedTable { classes: self.classes, runs, cells: cells.into() }
     }

@@ -10,7 +10,10 @@ use splitpath_record::{Direction, TapId};
 use crate::cell::{CellKey, ClassId, ClassName, FlowOutcome, Interval, OutcomeKey};
 use crate::codec::{DecodeError, decode_versioned, encode_versioned};
 use crate::counters::Counters;
-use crate::table::{CellTable, PackedTable};
+use crate::table::{CellTable, PackedTable, RunKey, get_run_key};
+
+/// One small table per run, so that building, merging and sorting stay within the cache for any number of taps and hours.
+type Runs = BTreeMap<RunKey, FxHashMap<ClassId, Counters>>;
 
 /// Counter deltas by (interval, tap, direction, class) and by (interval, tap, outcome).
 ///
@@ -18,8 +21,7 @@ use crate::table::{CellTable, PackedTable};
 #[derive(Clone, Debug, Default)]
 pub struct Totals {
     classes: IndexSet<ClassName, FxBuildHasher>,
-    /// One table per interval, so that the totals of many hours are built, merged and sorted within the cache.
-    cells: BTreeMap<Interval, FxHashMap<CellKey, Counters>>,
+    runs: Runs,
     outcomes: FxHashMap<OutcomeKey, Counters>,
 }
 
@@ -32,8 +34,8 @@ impl Totals {
 
     /// Adds `delta` to the traffic cell of the interval that contains `time_ms`.
     pub fn add_traffic(&mut self, time_ms: u64, tap: TapId, direction: Direction, class: ClassId, delta: Counters) {
-        let key = CellKey { interval: Interval::from_time_ms(time_ms), tap, direction, class };
-        *self.cells.entry(key.interval).or_default().entry(key).or_default() += delta;
+        let run = self.runs.entry((Interval::from_time_ms(time_ms), tap, direction)).or_default();
+        *run.entry(class).or_default() += delta;
     }
 
     /// Adds `delta` to the outcome cell of the interval that contains `time_ms`.
@@ -46,11 +48,11 @@ impl Totals {
     pub fn merge(&mut self, other: &Totals) {
         let class_ids: Vec<ClassId> =
             other.classes.iter().map(|name| self.intern_class(&name.label, &name.application)).collect();
-        for (&interval, other_cells) in &other.cells {
-            let cells = self.cells.entry(interval).or_default();
-            cells.reserve(other_cells.len().saturating_sub(cells.len()));
-            for (key, delta) in other_cells {
-                *cells.entry(CellKey { class: class_ids[key.class.index()], ..*key }).or_default() += *delta;
+        for (&key, other_run) in &other.runs {
+            let run = self.runs.entry(key).or_default();
+            run.reserve(other_run.len().saturating_sub(run.len()));
+            for (class, delta) in other_run {
+                *run.entry(class_ids[class.index()]).or_default() += *delta;
             }
         }
         for (key, delta) in &other.outcomes {
@@ -65,8 +67,11 @@ impl Totals {
 
     /// The non-zero traffic cells, in unspecified order.
     pub fn iter_traffic(&self) -> impl Iterator<Item = (CellKey, &ClassName, Counters)> {
-        let cells = self.cells.values().flatten().filter(|(_, counters)| !counters.is_zero());
-        cells.map(|(key, counters)| (*key, &self.classes[key.class.index()], *counters))
+        self.runs.iter().flat_map(move |(&(interval, tap, direction), run)| {
+            run.iter().filter(|(_, counters)| !counters.is_zero()).map(move |(&class, counters)| {
+                (CellKey { interval, tap, direction, class }, &self.classes[class.index()], *counters)
+            })
+        })
     }
 
     /// The non-zero outcome cells, in unspecified order.
@@ -74,12 +79,12 @@ impl Totals {
         self.outcomes.iter().filter(|(_, counters)| !counters.is_zero()).map(|(key, counters)| (*key, *counters))
     }
 
-    /// Partitions the intervals that have non-zero cells by the start of their hour, in milliseconds.
+    /// Partitions the runs that have non-zero cells by the start of their hour, in milliseconds.
     pub fn split_by_hour(&self) -> BTreeMap<u64, Totals> {
         let mut hours = BTreeMap::new();
         let create_hour = || Totals { classes: self.classes.clone(), ..Totals::default() };
-        for (&interval, cells) in self.cells.iter().filter(|(_, cells)| !cells.values().all(Counters::is_zero)) {
-            hours.entry(interval.hour_start_ms()).or_insert_with(create_hour).cells.insert(interval, cells.clone());
+        for (&key, run) in self.runs.iter().filter(|(_, run)| !run.values().all(Counters::is_zero)) {
+            hours.entry(key.0.hour_start_ms()).or_insert_with(create_hour).runs.insert(key, run.clone());
         }
         for (key, counters) in self.iter_outcomes() {
             hours.entry(key.interval.hour_start_ms()).or_insert_with(create_hour).outcomes.insert(key, counters);
@@ -102,7 +107,7 @@ impl Totals {
         let encode_part = |cells: &[(CellKey, Counters)]| {
             Self {
                 classes: self.classes.clone(),
-                cells: group_by_interval(cells),
+                runs: group_by_run(cells),
                 outcomes: std::mem::take(&mut outcomes),
             }
             .encode()
@@ -126,16 +131,15 @@ impl Totals {
         for (rank, &index) in used_indices.iter().enumerate() {
             ranks[index] = rank;
         }
-        let mut cells = Vec::with_capacity(self.cells.values().map(FxHashMap::len).sum());
+        let mut cells = Vec::with_capacity(self.runs.values().map(FxHashMap::len).sum());
         let mut sorted = Vec::new();
-        let pack_key =
-            |key: &CellKey| u64::from(key.tap) << 40 | (key.direction as u64) << 32 | ranks[key.class.index()] as u64;
-        for interval_cells in self.cells.values() {
-            sorted.extend(interval_cells.iter().filter(|cell| !cell.1.is_zero()).map(|cell| (pack_key(cell.0), cell)));
-            sorted.sort_unstable_by_key(|&(packed_key, _)| packed_key);
-            cells.extend(sorted.drain(..).map(|(_, (key, counters))| {
-                (CellKey { class: ClassId::from_index(ranks[key.class.index()]), ..*key }, *counters)
-            }));
+        for (&(interval, tap, direction), run) in &self.runs {
+            let non_zero = run.iter().filter(|(_, counters)| !counters.is_zero());
+            sorted.extend(non_zero.map(|(class, counters)| (ClassId::from_index(ranks[class.index()]), counters)));
+            sorted.sort_unstable_by_key(|&(class, _)| class);
+            cells.extend(
+                sorted.drain(..).map(|(class, counters)| (CellKey { interval, tap, direction, class }, *counters)),
+            );
         }
         CellTable { classes: used_indices.iter().map(|&index| self.classes[index].clone()).collect(), cells }
     }
@@ -149,18 +153,19 @@ impl Totals {
     pub(crate) fn from_tables(table: CellTable, outcomes: Vec<(OutcomeKey, Counters)>) -> Self {
         Self {
             classes: table.classes.into_iter().collect(),
-            cells: group_by_interval(&table.cells),
+            runs: group_by_run(&table.cells),
             outcomes: outcomes.into_iter().collect(),
         }
     }
 }
 
-fn group_by_interval(cells: &[(CellKey, Counters)]) -> BTreeMap<Interval, FxHashMap<CellKey, Counters>> {
-    let mut intervals = BTreeMap::<_, FxHashMap<_, _>>::new();
-    for cells in cells.chunk_by(|left, right| left.0.interval == right.0.interval) {
-        intervals.entry(cells[0].0.interval).or_default().extend(cells.iter().copied());
+fn group_by_run(cells: &[(CellKey, Counters)]) -> Runs {
+    let mut runs = Runs::new();
+    for cells in cells.chunk_by(|left, right| get_run_key(&left.0) == get_run_key(&right.0)) {
+        let run = runs.entry(get_run_key(&cells[0].0)).or_default();
+        run.extend(cells.iter().map(|(key, counters)| (key.class, *counters)));
     }
-    intervals
+    runs
 }
 
 impl PartialEq for Totals {
