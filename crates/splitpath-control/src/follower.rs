@@ -16,8 +16,8 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 /// Longer than the failure detector needs to release the name of a node that has moved to another address.
 const MAX_REJECTION_COUNT: u32 = 10;
-/// Each member adds this much to the least time between a node's polls, which bounds the leader's request rate.
-const POLL_INTERVAL_PER_MEMBER: Duration = Duration::from_micros(250);
+/// Each member adds this much to the least time between the polls of another node, which bounds the leader's request rate.
+const POLL_INTERVAL_PER_MEMBER: Duration = Duration::from_millis(1);
 
 pub fn register_handlers(service: &Arc<Service>, router: &Router) {
     service.register_handler(router, async |service, request: Request<Announcement>| {
@@ -59,7 +59,7 @@ pub async fn follow_leader(service: &Service) -> Result<()> {
         };
         service.leader.send_if_modified(|current| mem::replace(current, leader) != leader);
         let next_poll = start + POLL_INTERVAL_PER_MEMBER * service.state.borrow().membership.members.len() as u32;
-        if next_poll > Instant::now() {
+        if next_poll > Instant::now() && leader != Some(service.node.id) {
             sleep_until(next_poll).await;
         }
     }

@@ -84,8 +84,7 @@ impl Services {
         let mut states = self.control.subscribe();
         let mut tasks = BTreeMap::new();
         loop {
-            let state = states.borrow_and_update().clone();
-            let keys = list_keys(&state);
+            let keys = list_keys(&states.borrow_and_update().clone());
             tasks.retain(|key, _| keys.contains(key));
             for key in keys {
                 tasks.entry(key).or_insert_with(|| spawn_task(create_task(key)));

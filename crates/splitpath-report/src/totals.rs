@@ -105,12 +105,8 @@ impl Totals {
         let mut outcomes = self.outcomes.clone();
         let cells: Vec<_> = self.iter_traffic().map(|(key, _, counters)| (key, counters)).collect();
         let encode_part = |cells: &[(CellKey, Counters)]| {
-            Self {
-                classes: self.classes.clone(),
-                runs: group_by_run(cells),
-                outcomes: std::mem::take(&mut outcomes),
-            }
-            .encode()
+            Self { classes: self.classes.clone(), runs: group_by_run(cells), outcomes: std::mem::take(&mut outcomes) }
+                .encode()
         };
         cells.chunks(max_cell_count).map(encode_part).collect()
     }

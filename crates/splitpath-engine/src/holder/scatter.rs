@@ -6,7 +6,7 @@ use anyhow::Result;
 use bytes::Bytes;
 use splitpath_control::state::processing::BlockSelection;
 use splitpath_join::{Scatter, ScatteredChunk};
-use splitpath_record::{PartitionSet, TapId};
+use splitpath_record::{PARTITION_COUNT, PartitionSet, TapId};
 use splitpath_runtime::WorkClass;
 use splitpath_storage::StoredBlock;
 use std::sync::Arc;
@@ -14,6 +14,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 /// Bounds the size of a response when the records are highly compressed in the log.
 const MAX_CHUNK_RECORD_COUNT: u64 = 1 << 19;
+/// A smaller response is extracted on the network thread, which costs less than waking a compute thread and being woken.
+const MAX_INLINE_RESPONSE_BYTES: usize = 128 << 10;
 
 /// The hashed records of a prefix of a [`BlockSelection`].
 pub(super) struct Chunk {
@@ -25,6 +27,10 @@ pub(super) struct Chunk {
 type Response = (Page<Vec<SliceInput>>, Vec<Bytes>);
 
 impl Chunk {
+    fn get_memory_bytes(&self) -> usize {
+        self.slices.iter().map(|slice| size_of_val(slice) + slice.1.memory_bytes()).sum()
+    }
+
     fn extract_partitions(&self, partitions: &PartitionSet) -> Response {
         let (mut inputs, mut body) = (Vec::new(), Vec::new());
         for (slice_start_ms, slice) in &self.slices {
@@ -49,6 +55,10 @@ impl Holder {
                 self.clone()
                     .read_ahead(FetchRecords { selection, partitions: PartitionSet::default(), ..request }, work_class),
             );
+        }
+        let response_bytes = chunk.get_memory_bytes() * request.partitions.len() / usize::from(PARTITION_COUNT);
+        if response_bytes <= MAX_INLINE_RESPONSE_BYTES {
+            return Ok(chunk.extract_partitions(&request.partitions));
         }
         Ok(self
             .services
@@ -82,9 +92,9 @@ impl Holder {
         let Page { end_sequence, content: blocks } = self.read_chunk(selection).await?;
         let (hash_seed, tap) = (state.settings.hash_seed, selection.stream.tap);
         let slices = self.services.environment.run_blocking(work_class, move || scatter_blocks(hash_seed, tap, blocks));
-        let slices = slices.await?;
-        let memory_bytes = slices.iter().map(|slice| size_of_val(slice) + slice.1.memory_bytes()).sum();
-        Ok((Chunk { end_sequence, slices, is_requested: AtomicBool::new(false) }, memory_bytes))
+        let chunk = Chunk { end_sequence, slices: slices.await?, is_requested: AtomicBool::new(false) };
+        let memory_bytes = chunk.get_memory_bytes();
+        Ok((chunk, memory_bytes))
     }
 }
 

@@ -76,7 +76,7 @@ impl Worker {
                 self.fetcher.cancel_fetch();
                 self.shards = Shards::default();
             }
-            return self.wait_for_change(states).await;
+            return self.wait_for_change(state, states).await;
         };
         let (checkpoint_ms, checkpoint) = track.get_recovery_checkpoint();
         let missing = self.shards.prepare_task(&task, checkpoint_ms);
@@ -89,11 +89,12 @@ impl Worker {
         if joiner.time_ms() < task.time_ms.end {
             let replay_until_ms = self.processed_until_ms.max(task.time_ms.start);
             let fetch = self.fetcher.fetch_step(joiner.time_ms(), joiner.partitions().clone(), replay_until_ms);
+            drop(state);
             return tokio::select! {
                 biased;
                 fetched = fetch => {
                     let (step, input) = fetched?;
-                    self.process_step(&state, &task, step, input).await
+                    self.process_step(&task, step, input).await
                 }
                 change = states.changed() => Ok(change?),
             };
@@ -101,10 +102,12 @@ impl Worker {
         if task.kind == OutputKind::LiveFlows && self.upload.is_none() {
             return self.start_upload(task).await;
         }
-        self.wait_for_change(states).await
+        self.wait_for_change(state, states).await
     }
 
-    async fn wait_for_change(&mut self, states: &mut StateReceiver) -> Result<()> {
+    /// Releases `state` first, since the next command would otherwise be applied to a copy of it.
+    async fn wait_for_change(&mut self, state: Arc<ClusterState>, states: &mut StateReceiver) -> Result<()> {
+        drop(state);
         let Some((_, upload)) = &mut self.upload else { return Ok(states.changed().await?) };
         tokio::select! {
             biased;
@@ -117,14 +120,8 @@ impl Worker {
     }
 
     /// Advances the earliest shard of `task` by `step`, and commits its totals if that ends the task's span.
-    async fn process_step(
-        &mut self,
-        state: &ClusterState,
-        task: &Task,
-        step: Arc<Step>,
-        input: StepInput,
-    ) -> Result<()> {
-        let policy = SlicePolicy { rules: self.compile_rules(state, step.rules).await?, is_shed: step.is_shed };
+    async fn process_step(&mut self, task: &Task, step: Arc<Step>, input: StepInput) -> Result<()> {
+        let policy = SlicePolicy { rules: self.compile_rules(step.rules).await?, is_shed: step.is_shed };
         let mut joiner = self.shards.take_earliest(task).joiner;
         let (end_ms, is_span_end) = (step.time_ms.end, step.boundary != Boundary::None);
         let is_committed = task.get_output() == Output { time_ms: end_ms, kind: OutputKind::Totals };
@@ -165,12 +162,12 @@ impl Worker {
         self.shards.insert_shard(shard)
     }
 
-    async fn compile_rules(&mut self, state: &ClusterState, digest: Digest) -> Result<Arc<RuleSet>> {
+    async fn compile_rules(&mut self, digest: Digest) -> Result<Arc<RuleSet>> {
         if let Some((_, rules)) = self.rules.as_ref().filter(|(compiled, _)| *compiled == digest) {
             return Ok(rules.clone());
         }
-        let text =
-            state.processing.rules.texts.get(&digest).with_context(|| format!("rules {digest} are unknown"))?.clone();
+        let text = self.services.control.get_state().processing.rules.texts.get(&digest).cloned();
+        let text = text.with_context(|| format!("rules {digest} are unknown"))?;
         let work_class = self.services.get_work_class(self.revision);
         let rules = self.services.environment.run_blocking(work_class, move || RuleSet::parse(&text)).await?;
         Ok(self.rules.insert((digest, Arc::new(rules))).1.clone())
