@@ -13,7 +13,6 @@ use crate::{
     BootstrapConfig, ClusterState, Command, Initialization, NodeDescriptor, Rejection, bootstrap, follower, leader,
 };
 use anyhow::{Context, anyhow, ensure};
-use openraft::async_runtime::WatchReceiver;
 use splitpath_record::NodeId;
 use splitpath_runtime::{Environment, Router};
 use std::path::PathBuf;
@@ -166,10 +165,7 @@ impl Control {
     /// Hands over the leadership, if any, and stops all tasks.
     pub async fn shut_down(&self) {
         let raft = &self.service.raft;
-        let metrics = raft.metrics().borrow_watched().clone();
-        let state = self.get_state();
-        let voters =
-            metrics.membership_config.voter_ids().filter(|&node| node != metrics.id && state.membership.is_up(node));
+        let voters = self.service.list_other_up_voters();
         if let Ok(successor) = leader::voters::transfer_leadership(&self.service, voters).await {
             _ = raft.wait(Some(SHUTDOWN_TIMEOUT)).current_leader(successor, "leadership transfer").await;
         }

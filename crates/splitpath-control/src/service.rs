@@ -43,6 +43,11 @@ impl Service {
         self.applied.borrow().state.clone()
     }
 
+    pub fn list_other_up_voters(&self) -> Vec<NodeId> {
+        let state = self.get_applied_state();
+        self.raft.voter_ids().filter(|&node| node != self.node.id && state.membership.is_up(node)).collect()
+    }
+
     pub fn register_handler<R: Rpc, F>(
         self: &Arc<Self>,
         router: &Router,

@@ -102,9 +102,7 @@ impl Storage {
 
     pub(crate) async fn write_local_blob(&self, digest: Digest, content: Bytes, priority: WritePriority) -> Result<()> {
         self.admit_write(priority, content.len() as u64)?;
-        let result = self.blob_store.write_blob(digest, content).await;
-        self.record_outcome("writing a blob", &result);
-        result
+        self.monitor_write("writing a blob", self.blob_store.write_blob(digest, content)).await
     }
 
     pub(crate) async fn read_local_blob(&self, digest: Digest) -> Result<Bytes> {

@@ -2,7 +2,7 @@
 
 use crate::budget::{DiskUsage, WritePriority};
 use crate::{ReplicationStatus, StorageConfig, batch_transfer, blobs, repair, stream_service};
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -14,15 +14,19 @@ use splitpath_runtime::{Environment, Router, Rpc};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Deref, Range};
 use std::path::PathBuf;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 use tokio::sync::watch;
+use tokio::time::timeout;
 
 /// The timeout of a request that carries batches or a blob between nodes.
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long a request waits for the local control state to catch up with the sender's.
 const CONTROL_STATE_TIMEOUT: Duration = Duration::from_secs(2);
+/// A write that takes longer than this raises an alarm.
+const WRITE_ALARM_DELAY: Duration = Duration::from_secs(10);
 
 /// What one node stores.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -153,15 +157,32 @@ impl Storage {
         }
     }
 
+    /// Awaits `write`, and records its outcome. A hung disk returns no error, so a long wait also raises the alarm.
+    pub(crate) async fn monitor_write(
+        &self,
+        activity: &'static str,
+        write: impl Future<Output = Result<()>>,
+    ) -> Result<()> {
+        let mut write = pin!(write);
+        let result = match timeout(WRITE_ALARM_DELAY, &mut write).await {
+            Ok(result) => result,
+            Err(_) => {
+                self.record_outcome(activity, &Err(anyhow!("the disk has not responded for {WRITE_ALARM_DELAY:?}")));
+                write.await
+            }
+        };
+        self.record_outcome(activity, &result);
+        result
+    }
+
     /// Validates and syncs the batches of `append`, if there is room at `priority`. Returns their payload bytes.
     pub(crate) async fn store_batches(&self, append: Append, priority: WritePriority) -> Result<u64> {
         append.batches.iter().try_for_each(|(_, batch)| validate_batch(batch))?;
         let byte_count = append.batches.iter().map(|(_, batch)| batch.payload.len() as u64).sum();
         // An empty batch only carries a watermark, which lets processing go on.
         self.admit_write(if byte_count == 0 { WritePriority::Required } else { priority }, byte_count)?;
-        let result = self.log.append_batches(append).await;
-        self.record_outcome("appending to the log", &result);
-        result.map(|()| byte_count)
+        self.monitor_write("appending to the log", self.log.append_batches(append)).await?;
+        Ok(byte_count)
     }
 
     /// Returns the local control state once it satisfies `is_expected`.
@@ -174,7 +195,7 @@ impl Storage {
             self.control.wait_until_ready().await;
             states.wait_for(|state| is_expected(state)).await.ok().map(|state| state.clone())
         };
-        let state = tokio::time::timeout(CONTROL_STATE_TIMEOUT, wait_for_state).await;
+        let state = timeout(CONTROL_STATE_TIMEOUT, wait_for_state).await;
         state.ok().flatten().context("the control state of this node has not caught up")
     }
 

@@ -2,6 +2,7 @@
 
 pub mod detector;
 pub mod handlers;
+mod resignation;
 pub mod voters;
 
 use crate::raft::EncodedCommand;
@@ -41,7 +42,11 @@ async fn lead_term(service: &Service, term: u64) {
             sleep(RETRY_DELAY).await;
         }
     }
-    futures::join!(detector::detect_failures(service, term), voters::maintain_voters(service));
+    futures::join!(
+        detector::detect_failures(service, term),
+        voters::maintain_voters(service),
+        resignation::resign_on_disk_failure(service)
+    );
 }
 
 /// Commits `command` through the local Raft instance.

@@ -5,6 +5,7 @@ use splitpath_control::state::streams::StreamsCommand;
 use splitpath_control::{Command, ControlError};
 use splitpath_record::StreamId;
 use splitpath_runtime::Peer;
+use splitpath_runtime::memory::{DiskFaults, MemoryDisk};
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
@@ -37,6 +38,26 @@ async fn client_sees_no_secret_and_tap_may_change_only_its_own_streams() {
     }
     client.propose(create_open_command("east")).await.unwrap();
     assert_eq!(client.fetch_state().await.unwrap().version, 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn leader_resigns_only_if_its_own_disk_fails() {
+    let mut cluster = Cluster::new(3, 0);
+    cluster.memory_disks = (0..3).map(|index| (index, MemoryDisk::new(0))).collect();
+    cluster.start_nodes(0..3).await;
+    cluster.wait_until_healthy().await;
+    let leader = cluster.find_leader().unwrap();
+    for failing_node in [(leader + 1) % 3, leader] {
+        let disk = &cluster.memory_disks[&failing_node];
+        disk.set_faults(DiskFaults { sync_error_probability: 1.0, ..DiskFaults::default() });
+        cluster.commit_commands(leader, 1).await;
+        sleep(Duration::from_secs(10)).await;
+        assert_eq!(cluster.find_leader().unwrap() == leader, failing_node != leader);
+        cluster.commit_commands((leader + 2) % 3, 1).await;
+        disk.set_faults(DiskFaults::default());
+        sleep(Duration::from_secs(5)).await;
+    }
+    assert_eq!(cluster.get_state().membership.moved_partition_count, 0);
 }
 
 #[tokio::test(start_paused = true)]

@@ -5,6 +5,7 @@ use parking_lot::Mutex;
 use splitpath_control::{
     BootstrapConfig, ClusterState, Command, Control, ControlClient, ControlConfig, MembershipCommand,
 };
+use splitpath_runtime::memory::MemoryDisk;
 use splitpath_runtime::os::OsDisk;
 use splitpath_runtime::{Environment, Host, Lane, Message, Network, Peer, Router, RpcError, WorkClass};
 use std::collections::{BTreeMap, BTreeSet};
@@ -93,6 +94,8 @@ pub struct Cluster {
     topology: Arc<Mutex<Topology>>,
     seeds: Vec<String>,
     pub nodes: BTreeMap<usize, Control>,
+    /// The nodes that start on these disks instead of the real one.
+    pub memory_disks: BTreeMap<usize, MemoryDisk>,
 }
 
 /// Returns the name of node `index`, which is also its address.
@@ -114,6 +117,7 @@ impl Cluster {
             topology: Arc::default(),
             seeds: (0..seed_count).map(get_name).collect(),
             nodes: BTreeMap::new(),
+            memory_disks: BTreeMap::new(),
         }
     }
 
@@ -149,7 +153,10 @@ impl Cluster {
 
     pub async fn start_named_node(&mut self, index: usize, name: String) {
         let (address, router) = (get_name(index), Router::default());
-        let environment = self.create_environment(address.clone(), Peer::Node(name.clone()));
+        let mut environment = self.create_environment(address.clone(), Peer::Node(name.clone()));
+        if let Some(disk) = self.memory_disks.get(&index) {
+            environment.disk = Arc::new(disk.clone());
+        }
         self.topology.lock().routers.insert(address.clone(), router.clone());
         let bootstrap = Some(BootstrapConfig { taps: vec!["east".into(), "west".into()], ..Default::default() });
         let config =

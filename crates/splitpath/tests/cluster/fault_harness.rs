@@ -5,6 +5,7 @@ use std::fs;
 use tempfile::TempDir;
 
 const WORKLOAD: &str = "--nodes 3 --taps 2 --rate 5 --duration 4h --send-time 25s";
+const SHORT_RETENTION: &str = "[engine]\nretention_ms = 1\nstep_bytes = 20000\ncheckpoint_bytes = 40000";
 
 /// Runs a test that must pass, with the TOML `node_settings`. Returns its directory and all its histories.
 fn run_harness(options: &str, node_settings: &str) -> (TempDir, String) {
@@ -37,9 +38,14 @@ fn late_records_shedding_and_rule_changes_race_with_faults() {
 
 #[test]
 fn retention_races_with_lost_disks() {
-    let settings = "[engine]\nretention_ms = 1\nstep_bytes = 20000\ncheckpoint_bytes = 40000";
-    let (_, history) = run_harness("--faults lose-machine,old-disk", settings);
+    let (_, history) = run_harness("--faults lose-machine,old-disk", SHORT_RETENTION);
     assert!(history.contains("FloorAdvanced"));
+}
+
+#[test]
+fn retention_races_with_late_records_and_faults() {
+    let (_, history) = run_harness("--late-every 31 --faults kill,kill-tap", SHORT_RETENTION);
+    assert!(history.contains("FloorAdvanced") && history.contains("late records"));
 }
 
 #[test]
