@@ -4,7 +4,7 @@
 //! bit fields and the packet count. Counters that exceed their fields follow each record as two 64-bit numbers.
 //! Two records are in order of side.
 
-use crate::key::{FlowKey, IPV6_KEY_BYTES};
+use crate::key::{FlowKey, IPV4_KEY_BYTES, IPV6_KEY_BYTES};
 use splitpath_record::time::{INTERVAL_MS, SLICE_MS};
 use splitpath_record::{BlockEntry, BlockRecord, protocol};
 
@@ -17,6 +17,7 @@ pub(crate) const SORTED_SHAPE_BITS: u32 = 3;
 
 const NARROW_RECORD_BYTES: usize = 14;
 const WIDE_RECORD_BYTES: usize = NARROW_RECORD_BYTES + 16;
+pub(crate) const MIN_ENTRY_BYTES: usize = 1 + IPV4_KEY_BYTES + NARROW_RECORD_BYTES;
 pub(crate) const MAX_ENTRY_BYTES: usize = 1 + IPV6_KEY_BYTES + 2 * WIDE_RECORD_BYTES;
 
 const DURATION_SHIFT: u32 = 16;
@@ -174,12 +175,11 @@ impl<'a> Entry<'a> {
         }
     }
 
-    /// Returns the server name index of the first and of the last record.
+    /// Returns the dictionary indexes of the first and of the last record.
     #[inline(always)]
-    pub fn get_name_indexes(self) -> [usize; 2] {
-        let get_index =
-            |record_index| read_indexes(&self.encoded[self.shape.get_record_offset(record_index)..])[1].into();
-        [get_index(0), get_index(self.shape.record_count() - 1)]
+    pub fn get_dictionary_indexes(self) -> [DictionaryIndexes; 2] {
+        let get_indexes = |record_index| read_indexes(&self.encoded[self.shape.get_record_offset(record_index)..]);
+        [get_indexes(0), get_indexes(self.shape.record_count() - 1)]
     }
 
     /// Appends the entry to `output`, with the dictionary indexes of each record translated.

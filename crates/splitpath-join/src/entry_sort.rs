@@ -1,7 +1,7 @@
 //! Sorts entries by partition in two steps whose random accesses stay in the cache: entries are copied to one of 64
-//! buckets as they arrive, and then each bucket's locations are sorted.
+//! buckets as they arrive, and then each bucket's locations are sorted. A few pages of entries are sorted in place.
 
-use crate::entry::{DictionaryIndexes, Entry, MAX_ENTRY_BYTES, SORTED_SHAPE_BITS};
+use crate::entry::{DictionaryIndexes, Entry, MAX_ENTRY_BYTES, MIN_ENTRY_BYTES, SORTED_SHAPE_BITS};
 use crate::prefetch::prefetch_element;
 use splitpath_record::{BlockEntry, BlockRecord, PARTITION_COUNT};
 use std::ops::Range;
@@ -11,8 +11,9 @@ const BUCKET_COUNT: usize = (PARTITION_COUNT / PARTITIONS_PER_BUCKET) as usize;
 const SORT_KEY_COUNT: usize = (PARTITIONS_PER_BUCKET as usize) << SORTED_SHAPE_BITS;
 /// Entries are stored in pages of this size, so that growth copies nothing and the allocator reuses the memory.
 const PAGE_BYTES: usize = 8 << 10;
-/// Entries are encoded in a buffer of this size before they are hashed, which avoids store-forwarding stalls.
-const STAGING_BYTES: usize = 2 << 10;
+/// Up to this many pages are sorted without buckets, whose allocation would cost more than their entries.
+const MAX_UNDISTRIBUTED_PAGE_COUNT: usize = 6;
+const _: () = assert!(MAX_UNDISTRIBUTED_PAGE_COUNT * PAGE_BYTES <= 1 << u16::BITS);
 const WRITE_PREFETCH_BYTES: usize = 192;
 
 #[derive(Default)]
@@ -23,64 +24,102 @@ struct Bucket {
     descriptors: Vec<(u16, u16)>,
 }
 
+impl Bucket {
+    #[inline(always)]
+    fn push_entry(&mut self, sort_key: u16, entry: Entry) {
+        let Self { open_page, pages, descriptors } = self;
+        if open_page.len() + MAX_ENTRY_BYTES > PAGE_BYTES {
+            pages.push(std::mem::replace(open_page, Vec::with_capacity(PAGE_BYTES)));
+        }
+        descriptors.push((sort_key, open_page.len() as u16));
+        prefetch_element(open_page, open_page.len() + WRITE_PREFETCH_BYTES);
+        prefetch_element(descriptors, descriptors.len() + 16);
+        open_page.extend_from_slice(entry.as_bytes());
+    }
+}
+
 pub(crate) struct EntrySorter {
     hash_seed: u64,
-    staging: [u8; STAGING_BYTES + MAX_ENTRY_BYTES],
+    /// Entries are encoded here before they are hashed, which avoids store-forwarding stalls.
+    staging: Box<[u8; PAGE_BYTES]>,
     staged_bytes: usize,
-    distributed_bytes: usize,
+    flushed_bytes: usize,
+    /// The flushed entries while there are no buckets.
+    undistributed_pages: Vec<Vec<u8>>,
     buckets: Vec<Bucket>,
 }
 
 impl EntrySorter {
     pub fn new(hash_seed: u64) -> Self {
-        Self { hash_seed, staging: [0; _], staged_bytes: 0, distributed_bytes: 0, buckets: Vec::new() }
+        let (undistributed_pages, buckets) = Default::default();
+        Self { hash_seed, staging: Box::new([0; _]), staged_bytes: 0, flushed_bytes: 0, undistributed_pages, buckets }
     }
 
     pub fn entry_bytes(&self) -> usize {
-        self.staged_bytes + self.distributed_bytes
+        self.staged_bytes + self.flushed_bytes
     }
 
     #[inline(always)]
     pub fn push_entry(&mut self, source: &BlockEntry, get_indexes: impl FnMut(&BlockRecord) -> DictionaryIndexes) {
         let buffer = self.staging[self.staged_bytes..].first_chunk_mut().expect("staging has room for an entry");
         self.staged_bytes += Entry::encode(source, buffer, get_indexes).as_bytes().len();
-        if self.staged_bytes > STAGING_BYTES {
-            self.distribute_entries();
+        if self.staged_bytes + MAX_ENTRY_BYTES > PAGE_BYTES {
+            self.flush_staging();
         }
     }
 
     #[inline(never)]
-    fn distribute_entries(&mut self) {
-        self.buckets.resize_with(BUCKET_COUNT, Bucket::default);
-        let mut unread = &self.staging[..self.staged_bytes];
-        while let Some(entry) = Entry::from_prefix(unread) {
-            let partition = entry.key().compute_hash(self.hash_seed).0;
-            let Bucket { open_page, pages, descriptors } =
-                &mut self.buckets[usize::from(partition / PARTITIONS_PER_BUCKET)];
-            if open_page.len() + MAX_ENTRY_BYTES > PAGE_BYTES {
-                pages.push(std::mem::replace(open_page, Vec::with_capacity(PAGE_BYTES)));
-            }
-            let shape_bits = u16::from(entry.shape().0) % (1 << SORTED_SHAPE_BITS);
-            descriptors
-                .push(((partition % PARTITIONS_PER_BUCKET) << SORTED_SHAPE_BITS | shape_bits, open_page.len() as u16));
-            prefetch_element(open_page, open_page.len() + WRITE_PREFETCH_BYTES);
-            prefetch_element(descriptors, descriptors.len() + 16);
-            open_page.extend_from_slice(entry.as_bytes());
-            unread = &unread[entry.as_bytes().len()..];
+    fn flush_staging(&mut self) {
+        let staged = &self.staging[..std::mem::take(&mut self.staged_bytes)];
+        self.flushed_bytes += staged.len();
+        if self.buckets.is_empty() && self.undistributed_pages.len() < MAX_UNDISTRIBUTED_PAGE_COUNT {
+            return self.undistributed_pages.push(staged.to_vec());
         }
-        self.distributed_bytes += std::mem::take(&mut self.staged_bytes);
+        self.buckets.resize_with(BUCKET_COUNT, Bucket::default);
+        for page in std::mem::take(&mut self.undistributed_pages).iter().map(Vec::as_slice).chain([staged]) {
+            for_each_sort_key(page, self.hash_seed, |sort_key, _, entry| {
+                self.buckets[usize::from(sort_key) / SORT_KEY_COUNT]
+                    .push_entry(sort_key % SORT_KEY_COUNT as u16, entry);
+            });
+        }
     }
 
     #[inline(never)]
     pub fn finish(mut self) -> SortedEntries {
-        self.distribute_entries();
-        let locations = Vec::with_capacity(self.buckets.iter().map(|bucket| bucket.descriptors.len()).sum());
-        let mut sorted =
-            SortedEntries { entry_bytes: self.distributed_bytes, locations, partitions: Vec::new(), pages: Vec::new() };
+        self.flush_staging();
+        let mut sorted = SortedEntries {
+            entry_bytes: self.flushed_bytes,
+            locations: Vec::with_capacity(self.buckets.iter().map(|bucket| bucket.descriptors.len()).sum()),
+            partitions: Vec::new(),
+            pages: self.undistributed_pages,
+        };
+        sorted.sort_pages(self.hash_seed);
         for (bucket_index, bucket) in (0..).zip(self.buckets).filter(|(_, bucket)| !bucket.descriptors.is_empty()) {
             sorted.append_bucket(bucket_index * PARTITIONS_PER_BUCKET, bucket);
         }
         sorted
+    }
+}
+
+/// Calls `visit_entry` with the sort key (partition, then shape) of each entry of `page`, its offset and the entry.
+#[inline(always)]
+fn for_each_sort_key(page: &[u8], hash_seed: u64, mut visit_entry: impl FnMut(u16, usize, Entry)) {
+    let mut offset = 0;
+    while let Some(&shape) = page.get(offset) {
+        offset += Entry::visit_prefix(
+            &page[offset..],
+            #[inline(always)]
+            |entry| {
+                let partition = entry.key().compute_hash(hash_seed).0;
+                visit_entry(
+                    partition << SORTED_SHAPE_BITS | u16::from(shape) % (1 << SORTED_SHAPE_BITS),
+                    offset,
+                    entry,
+                );
+                entry.as_bytes().len()
+            },
+        )
+        .expect("a page has whole entries");
     }
 }
 
@@ -98,6 +137,24 @@ impl SortedEntries {
     #[inline(always)]
     pub fn locate_entry(&self, location: u32) -> (&[u8], usize) {
         (&self.pages[location as usize / PAGE_BYTES], location as usize % PAGE_BYTES)
+    }
+
+    /// A comparison sort of the locations of the entries in `pages`.
+    fn sort_pages(&mut self, hash_seed: u64) {
+        let mut keys = Vec::with_capacity(self.pages.iter().map(|page| page.len() / MIN_ENTRY_BYTES).sum());
+        for (page_index, page) in self.pages.iter().enumerate() {
+            for_each_sort_key(page, hash_seed, |sort_key, offset, _| {
+                keys.push(u32::from(sort_key) << u16::BITS | (page_index * PAGE_BYTES + offset) as u32);
+            });
+        }
+        keys.sort_unstable();
+        let get_partition = |key: u32| (key >> (u16::BITS + SORTED_SHAPE_BITS)) as u16;
+        self.partitions.reserve_exact(keys.len());
+        self.locations.reserve_exact(keys.len());
+        for keys in keys.chunk_by(|&left, &right| get_partition(left) == get_partition(right)) {
+            self.partitions.push((get_partition(keys[0]), self.locations.len()..self.locations.len() + keys.len()));
+            self.locations.extend(keys.iter().map(|&key| u32::from(key as u16)));
+        }
     }
 
     /// A counting sort of the locations of the entries of `bucket`.

@@ -17,6 +17,13 @@ pub(crate) fn prefetch_element<T>(values: &[T], index: usize) {
     let _ = address;
 }
 
+/// Starts loading both ends of `values[index]`.
+#[inline(always)]
+pub(crate) fn prefetch_value<T>(values: &[T], index: usize) {
+    prefetch_element(values, index);
+    prefetch_element(values, index + 1);
+}
+
 /// Starts loading the two cache lines that an item of typical size at `offset` can span.
 #[inline(always)]
 pub(crate) fn prefetch_item(buffer: &[u8], offset: usize) {

@@ -8,11 +8,11 @@ use crate::head::select_pair_server_side;
 use crate::key::{FlowKey, PARTITIONS_PER_GROUP};
 use crate::key_join::KeyJoin;
 use crate::live_flows::{EncodedFlows, FlowRun};
-use crate::prefetch::{prefetch_element, prefetch_item};
+use crate::prefetch::{prefetch_element, prefetch_item, prefetch_value};
 use crate::summary::{NameTable, Origin, Summary};
 use std::collections::BTreeMap;
 
-/// An item's names are prefetched this many items ahead, its bytes twice as many, and its offset three times as many.
+/// An item's dictionary values are prefetched this many items ahead, its bytes twice as many, and its offset three times as many.
 const PREFETCH_DISTANCE: usize = 12;
 const MAX_BATCH_ENTRY_COUNT: usize = 4096;
 /// The number of split flows per slice and frame from which clock offsets are estimated.
@@ -138,9 +138,9 @@ impl<'a> SharedKeys<'a> {
             {
                 let key = self.get_key(&matches[0]);
                 let mut is_one_key = true;
-                self.prefetch_after(position, name_tables);
+                self.prefetch_after(position, name_tables, origins);
                 for (item, position) in matches[1..].iter().zip(position + 1..) {
-                    self.prefetch_after(position, name_tables);
+                    self.prefetch_after(position, name_tables, origins);
                     is_one_key &= self.get_key(item) == key;
                 }
                 position += matches.len();
@@ -171,7 +171,7 @@ impl<'a> SharedKeys<'a> {
     }
 
     #[inline(always)]
-    fn prefetch_after(&self, position: usize, name_tables: &[NameTable]) {
+    fn prefetch_after(&self, position: usize, name_tables: &[NameTable], origins: &[Vec<Origin>]) {
         let Some(items) = self.items.get(position..=position + 3 * PREFETCH_DISTANCE) else { return };
         let get_item = |distance: usize| (&items[distance], &self.sources[items[distance].source_index as usize]);
         let (item, source) = get_item(3 * PREFETCH_DISTANCE);
@@ -180,7 +180,10 @@ impl<'a> SharedKeys<'a> {
         prefetch_item(source.get_bytes(item), 0);
         let (item, source) = get_item(PREFETCH_DISTANCE);
         if let Some(names) = name_tables.get(item.source_index as usize) {
-            source.get_entry(item).get_name_indexes().into_iter().for_each(|index| names.prefetch_name(index));
+            for [attributes_index, server_name_index] in source.get_entry(item).get_dictionary_indexes() {
+                prefetch_value(&origins[item.source_index as usize], attributes_index.into());
+                names.prefetch_name(server_name_index.into());
+            }
         }
     }
 }
