@@ -23,10 +23,6 @@ struct Column<'a> {
 /// The offset of a row's first word in the matrix.
 type RowOffset = u32;
 
-/// The rows of one flow's five attribute values.
-#[derive(Clone, Copy)]
-pub(crate) struct AttributeRows([RowOffset; 5]);
-
 /// The rules that accept the IP protocol, `app_protocol` and `content_type` of one half of a flow.
 #[derive(Clone, Copy)]
 pub struct HalfMatch {
@@ -34,6 +30,10 @@ pub struct HalfMatch {
     client_protocol: RowOffset,
     server_protocol: RowOffset,
     content_type: RowOffset,
+    /// The first word of the intersection of the rows that apply to a client half.
+    client_word: u64,
+    /// The same for a server half.
+    server_word: u64,
 }
 
 struct TextAttribute {
@@ -128,24 +128,31 @@ impl AttributeIndex {
 
     #[inline]
     pub fn match_half(&self, protocol: u8, app_protocol: &[u8], content_type: &[u8]) -> HalfMatch {
-        HalfMatch {
-            protocol: self.protocol_rows[usize::from(protocol)],
-            client_protocol: self.client_protocol.find_exact_row(app_protocol),
-            server_protocol: self.server_protocol.find_exact_row(app_protocol),
-            content_type: self.content_type.find_prefix_row(content_type),
+        let client_protocol = self.client_protocol.find_exact_row(app_protocol);
+        let server_rows @ [protocol, server_protocol, content_type] = [
+            self.protocol_rows[usize::from(protocol)],
+            self.server_protocol.find_exact_row(app_protocol),
+            self.content_type.find_prefix_row(content_type),
+        ];
+        let (client_word, server_word) =
+            (self.intersect_rows([client_protocol], 0), self.intersect_rows(server_rows, 0));
+        HalfMatch { protocol, client_protocol, server_protocol, content_type, client_word, server_word }
+    }
+
+    /// Returns a bit for each of the 64 columns from `word_index * 64` whose conditions all hold for a flow.
+    #[inline(always)]
+    pub fn match_columns(&self, server_port: u16, client: &HalfMatch, server: &HalfMatch, word_index: usize) -> u64 {
+        let port_row = self.port_rows.get_row(server_port);
+        if word_index == 0 {
+            return self.intersect_rows([port_row], 0) & client.client_word & server.server_word;
         }
+        let rows = [port_row, server.protocol, client.client_protocol, server.server_protocol, server.content_type];
+        self.intersect_rows(rows, word_index)
     }
 
     #[inline(always)]
-    pub fn find_rows(&self, server_port: u16, client: &HalfMatch, server: &HalfMatch) -> AttributeRows {
-        let port_row = self.port_rows.get_row(server_port);
-        AttributeRows([port_row, server.protocol, client.client_protocol, server.server_protocol, server.content_type])
-    }
-
-    /// Returns a bit for each of the 64 columns from `word_index * 64` whose conditions all hold.
-    #[inline]
-    pub fn intersect_rows(&self, rows: AttributeRows, word_index: usize) -> u64 {
-        rows.0.iter().fold(u64::MAX, |word, &row| word & self.matrix[row as usize + word_index])
+    fn intersect_rows<const N: usize>(&self, rows: [RowOffset; N], word_index: usize) -> u64 {
+        rows.iter().fold(u64::MAX, |word, &row| word & self.matrix[row as usize + word_index])
     }
 }
 

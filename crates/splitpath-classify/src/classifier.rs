@@ -1,6 +1,6 @@
 //! Finds the first rule that matches a flow.
 
-use crate::attribute_index::{AttributeRows, HalfMatch};
+use crate::attribute_index::HalfMatch;
 use crate::regex_index::RegexCaches;
 use crate::rule_set::CompiledRule;
 use crate::{ClassIndex, OTHER_CLASS, RuleIndex, RuleSet};
@@ -130,14 +130,9 @@ impl Classifier {
     #[inline(always)]
     pub fn classify_matched(&self, features: &MatchedFeatures) -> ClassIndex {
         let rule_set = &*self.rule_set;
-        let attribute_rows =
-            rule_set.attributes.find_rows(features.server.port, features.client_half, features.server_half);
-        let flow = Flow {
-            rule_set,
-            features,
-            attribute_rows,
-            first_word: rule_set.attributes.intersect_rows(attribute_rows, 0),
-        };
+        let MatchedFeatures { server, client_half, server_half, .. } = *features;
+        let first_word = rule_set.attributes.match_columns(server.port, client_half, server_half, 0);
+        let flow = Flow { rule_set, features, first_word };
         let name_rules = &self.rule_lists[features.server_name.0 as usize..];
         let mut best_rule = flow.find_attribute_rule(find_lower_rule(
             name_rules,
@@ -173,12 +168,11 @@ fn find_lower_rule(
     best_rule
 }
 
-/// One flow with its attribute rows.
+/// One flow that is being classified.
 struct Flow<'a> {
     rule_set: &'a RuleSet,
     features: &'a MatchedFeatures<'a>,
-    attribute_rows: AttributeRows,
-    /// The first word of the intersection of `attribute_rows`, which is the only one for most rule sets.
+    /// The first word of the matching attribute columns, which is the only one for most rule sets.
     first_word: u64,
 }
 
@@ -188,7 +182,8 @@ impl Flow<'_> {
         if word_index == 0 {
             self.first_word
         } else {
-            self.rule_set.attributes.intersect_rows(self.attribute_rows, word_index)
+            let MatchedFeatures { server, client_half, server_half, .. } = *self.features;
+            self.rule_set.attributes.match_columns(server.port, client_half, server_half, word_index)
         }
     }
 

@@ -150,35 +150,49 @@ fn create_slot(hash: u32, index: usize) -> u32 {
 /// The values of an interner that one frame uses, renumbered in order of first use.
 pub(crate) struct DictionarySubset<'a> {
     interner: &'a Interner,
-    subset_indexes: Vec<u16>,
-    used_indexes: Vec<u16>,
+    subset_indexes: Box<[u16]>,
+    /// The first `used_count` elements are the interner's indexes of the subset. There is always one more element.
+    used_indexes: Box<[u16]>,
+    used_count: u16,
 }
 
 impl<'a> DictionarySubset<'a> {
     pub fn new(interner: &'a Interner) -> Self {
-        Self {
-            interner,
-            subset_indexes: vec![UNUSED_INDEX; interner.bounds.value_count()],
-            used_indexes: Vec::with_capacity(interner.bounds.value_count() + 1),
-        }
+        let value_count = interner.bounds.value_count();
+        let (subset_indexes, used_indexes) = (vec![UNUSED_INDEX; value_count].into(), vec![0; value_count + 1].into());
+        Self { interner, subset_indexes, used_indexes, used_count: 0 }
     }
 
     /// Returns the index in the subset of the interner's value at `index`, without a branch on whether it is new.
     #[inline(always)]
     pub fn translate_index(&mut self, index: u16) -> u16 {
-        let used_count = self.used_indexes.len();
-        let subset_index = &mut self.subset_indexes[usize::from(index)];
-        self.used_indexes.push(index);
-        self.used_indexes.truncate(used_count + usize::from(*subset_index == UNUSED_INDEX));
-        *subset_index = (*subset_index).min(used_count as u16);
-        *subset_index
+        let earlier_index = self.subset_indexes[usize::from(index)];
+        let subset_index = earlier_index.min(self.used_count);
+        self.subset_indexes[usize::from(index)] = subset_index;
+        self.used_indexes[usize::from(self.used_count)] = index;
+        self.used_count += u16::from(earlier_index == UNUSED_INDEX);
+        subset_index
+    }
+
+    /// A faster `translate_index` for values that are rarely new.
+    #[inline(always)]
+    pub fn translate_common_index(&mut self, index: u16) -> u16 {
+        match self.subset_indexes[usize::from(index)] {
+            UNUSED_INDEX => {
+                std::hint::cold_path();
+                self.translate_index(index)
+            }
+            subset_index => subset_index,
+        }
     }
 
     #[inline(never)]
-    pub fn write_to(&self, output: &mut Vec<u8>) {
+    pub fn write_to(self, output: &mut Vec<u8>) {
         let Interner { bounds, buffer, .. } = self.interner;
-        let values: Vec<&[u8]> =
-            self.used_indexes.iter().map(|&index| bounds.get_value(buffer, index.into())).collect();
+        let values: Vec<&[u8]> = self.used_indexes[..self.used_count.into()]
+            .iter()
+            .map(|&index| bounds.get_value(buffer, index.into()))
+            .collect();
         output.extend((values.len() as u16).to_le_bytes());
         output.extend(values.iter().flat_map(|value| (value.len() as u16).to_le_bytes()));
         for (index, value) in values.iter().enumerate() {

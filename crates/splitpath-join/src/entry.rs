@@ -73,38 +73,22 @@ impl<'a> Entry<'a> {
     pub fn encode(
         source: &BlockEntry,
         buffer: &'a mut [u8; MAX_ENTRY_BYTES],
-        mut get_indexes: impl FnMut(&BlockRecord) -> DictionaryIndexes,
+        get_indexes: impl FnMut(&BlockRecord) -> DictionaryIndexes,
     ) -> Self {
         let key_buffer = buffer[1..].first_chunk_mut().expect("the buffer has room for any key");
         let is_ipv6 = FlowKey::encode(source.protocol, &source.endpoints, key_buffer).is_ipv6();
-        let records = source.records();
-        let excess_bits = records.iter().fold(0, |bits, record| {
-            bits | record.byte_count >> (u64::BITS - BYTE_COUNT_SHIFT) | record.packet_count >> u16::BITS
+        let mut excess_bits = 0;
+        source.for_each_record(|record| {
+            excess_bits |= record.byte_count >> (u64::BITS - BYTE_COUNT_SHIFT) | record.packet_count >> u16::BITS;
         });
-        let shape = Shape(
-            (u8::from(is_ipv6) * IS_IPV6)
-                | (u8::from(records.len() == 2) * IS_PAIR)
-                | (u8::from(source.protocol == protocol::TCP) * IS_TCP)
-                | (u8::from(excess_bits != 0) * HAS_WIDE_COUNTERS),
-        );
-        buffer[0] = shape.0;
-        // A flow between identical endpoints has one side only.
-        let side_mask = u8::from(source.endpoints[0] != source.endpoints[1]);
-        for record in records {
-            let record_index = usize::from(record.side) & (records.len() - 1);
-            let output = &mut buffer[shape.get_record_offset(record_index)..][..WIDE_RECORD_BYTES];
-            let fields = u64::from(record.start_offset_ms)
-                | u64::from(record.duration_ms) << DURATION_SHIFT
-                | u64::from(record.side & side_mask) << SIDE_SHIFT
-                | record.byte_count << BYTE_COUNT_SHIFT;
-            write_indexes(output, get_indexes(record));
-            output[4..12].copy_from_slice(&fields.to_le_bytes());
-            output[12..14].copy_from_slice(&(record.packet_count as u16).to_le_bytes());
-            if shape.has_wide_counters() {
-                output[14..22].copy_from_slice(&record.byte_count.to_le_bytes());
-                output[22..].copy_from_slice(&record.packet_count.to_le_bytes());
-            }
-        }
+        let narrow_bits = (u8::from(is_ipv6) * IS_IPV6) | (u8::from(source.records().len() == 2) * IS_PAIR);
+        let shape = if excess_bits == 0 {
+            write_records(source, Shape(narrow_bits), buffer, get_indexes)
+        } else {
+            std::hint::cold_path();
+            write_records(source, Shape(narrow_bits | HAS_WIDE_COUNTERS), buffer, get_indexes)
+        };
+        buffer[0] = shape.0 | (u8::from(source.protocol == protocol::TCP) * IS_TCP);
         Self { shape, encoded: &buffer[..shape.entry_length()] }
     }
 
@@ -155,7 +139,8 @@ impl<'a> Entry<'a> {
     #[inline(always)]
     pub fn decode_record(self, record_index: usize) -> BlockRecord {
         let input = &self.encoded[self.shape.get_record_offset(record_index)..];
-        let read_word = |offset: usize| u64::from_le_bytes(std::array::from_fn(|index| input[offset..][..8][index]));
+        let read_word =
+            |offset: usize| u64::from_le_bytes(*input[offset..].first_chunk().expect("an entry has whole records"));
         let narrow_packet_count = u16::from_le_bytes([input[12], input[13]]);
         let fields = read_word(4);
         let (byte_count, packet_count) = if self.shape.has_wide_counters() {
@@ -196,6 +181,37 @@ impl<'a> Entry<'a> {
             write_indexes(&mut output[entry_offset + offset..], translate(read_indexes(&self.encoded[offset..])));
         }
     }
+}
+
+/// Writes the records of `source` to their offsets in an entry of `shape`, and returns `shape`.
+#[inline(always)]
+fn write_records(
+    source: &BlockEntry,
+    shape: Shape,
+    buffer: &mut [u8; MAX_ENTRY_BYTES],
+    mut get_indexes: impl FnMut(&BlockRecord) -> DictionaryIndexes,
+) -> Shape {
+    // A flow between identical endpoints has one side only.
+    let side_mask = u8::from(source.endpoints[0] != source.endpoints[1]);
+    source.for_each_record(
+        #[inline(always)]
+        |record| {
+            let record_index = usize::from(record.side) & (shape.record_count() - 1);
+            let output = &mut buffer[shape.get_record_offset(record_index)..][..WIDE_RECORD_BYTES];
+            let fields = u64::from(record.start_offset_ms)
+                | u64::from(record.duration_ms) << DURATION_SHIFT
+                | u64::from(record.side & side_mask) << SIDE_SHIFT
+                | record.byte_count << BYTE_COUNT_SHIFT;
+            write_indexes(output, get_indexes(record));
+            output[4..12].copy_from_slice(&fields.to_le_bytes());
+            output[12..14].copy_from_slice(&(record.packet_count as u16).to_le_bytes());
+            if shape.has_wide_counters() {
+                output[14..22].copy_from_slice(&record.byte_count.to_le_bytes());
+                output[22..].copy_from_slice(&record.packet_count.to_le_bytes());
+            }
+        },
+    );
+    shape
 }
 
 #[inline(always)]

@@ -61,11 +61,11 @@ impl EntrySorter {
 
     #[inline(always)]
     pub fn push_entry(&mut self, source: &BlockEntry, get_indexes: impl FnMut(&BlockRecord) -> DictionaryIndexes) {
-        let buffer = self.staging[self.staged_bytes..].first_chunk_mut().expect("staging has room for an entry");
-        self.staged_bytes += Entry::encode(source, buffer, get_indexes).as_bytes().len();
-        if self.staged_bytes + MAX_ENTRY_BYTES > PAGE_BYTES {
+        if self.staged_bytes > PAGE_BYTES - MAX_ENTRY_BYTES {
             self.flush_staging();
         }
+        let buffer = self.staging[self.staged_bytes..].first_chunk_mut().expect("staging has room for an entry");
+        self.staged_bytes += Entry::encode(source, buffer, get_indexes).as_bytes().len();
     }
 
     #[inline(never)]

@@ -6,7 +6,7 @@
 use crate::accumulator::Link;
 use crate::boundary::{Boundary, MAX_REQUEST_DURATION_MS};
 use crate::head::Head;
-use crate::key::FlowKey;
+use crate::key::{FlowKey, IPV6_KEY_BYTES};
 use crate::label::Label;
 use crate::{append_value, take_array, take_value};
 use serde::{Deserialize, Serialize};
@@ -16,6 +16,8 @@ use splitpath_report::Counters;
 /// Layout bits 0 and 1 say whether each side has a name digest.
 const IS_IPV6: u8 = 4;
 const HAS_PENDING_JOIN: u8 = 8;
+/// The longest encoding without a `PendingJoin`.
+const MAX_FIXED_BYTES: usize = 1 + IPV6_KEY_BYTES + 8 + 1 + 4 + 2 * 8;
 const TIME_OFFSET_BITS: usize = 21;
 const _: () = assert!(MAX_REQUEST_DURATION_MS + SLICE_MS + INTERVAL_MS < 1 << TIME_OFFSET_BITS);
 /// No flow has 2^40 records in an interval, so a larger stored counter is corrupt.
@@ -72,19 +74,26 @@ impl<'a> Flow<'a> {
         let base_ms = get_base_time_ms(slice_start_ms);
         let times = [start_ms, side_end_ms[0], side_end_ms[1]];
         let offsets = times.iter().rfold(0, |word, time_ms| word << TIME_OFFSET_BITS | time_ms.saturating_sub(base_ms));
-        output.push(
-            u8::from(name_digests[0] != 0)
-                | u8::from(name_digests[1] != 0) << 1
-                | (u8::from(key.is_ipv6()) * IS_IPV6)
-                | (u8::from(self.pending_join.is_some()) * HAS_PENDING_JOIN),
-        );
-        output.extend_from_slice(key.as_bytes());
-        output.extend(offsets.to_le_bytes());
-        output.push(side_flags[0] | side_flags[1] << 4);
-        output.extend(self.label.0.to_le_bytes());
-        for digest in name_digests.into_iter().filter(|&digest| digest != 0) {
-            output.extend(digest.to_le_bytes());
-        }
+        let layout = u8::from(name_digests[0] != 0)
+            | u8::from(name_digests[1] != 0) << 1
+            | (u8::from(key.is_ipv6()) * IS_IPV6)
+            | (u8::from(self.pending_join.is_some()) * HAS_PENDING_JOIN);
+        // One resize replaces a capacity check for each field and a branch for each digest.
+        let flow_offset = output.len();
+        output.extend_from_slice(&[0; MAX_FIXED_BYTES]);
+        let (buffer, mut length) = (&mut output[flow_offset..][..MAX_FIXED_BYTES], 0);
+        let mut write_field = |field: &[u8], is_kept: bool| {
+            buffer[length..][..field.len()].copy_from_slice(field);
+            length += field.len() * usize::from(is_kept);
+        };
+        write_field(&[layout], true);
+        write_field(key.as_bytes(), true);
+        write_field(&offsets.to_le_bytes(), true);
+        write_field(&[side_flags[0] | side_flags[1] << 4], true);
+        write_field(&self.label.0.to_le_bytes(), true);
+        write_field(&name_digests[0].to_le_bytes(), name_digests[0] != 0);
+        write_field(&name_digests[1].to_le_bytes(), name_digests[1] != 0);
+        output.truncate(flow_offset + length);
         if let Some(pending_join) = &self.pending_join {
             append_value(output, pending_join);
         }

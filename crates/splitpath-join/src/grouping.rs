@@ -40,12 +40,9 @@ impl<'a> Column<'a> {
     }
 
     #[inline(always)]
-    fn iter_items(self) -> impl Iterator<Item = Item> {
-        self.fingerprints.iter().enumerate().map(move |(index, &fingerprint)| Item {
-            fingerprint,
-            source_index: self.source_index,
-            item_index: self.first_item_index + index as u32,
-        })
+    fn get_item(self, index: usize) -> Item {
+        let item_index = self.first_item_index + index as u32;
+        Item { fingerprint: self.fingerprints[index], source_index: self.source_index, item_index }
     }
 }
 
@@ -96,17 +93,28 @@ impl Grouper {
         self.candidates.resize(entry_count, Item::default());
         for column in probed_columns {
             upcoming_columns.next();
-            for item in column.iter_items() {
-                let (word, mask) = locate_bit(filter, item.fingerprint);
-                if word.present_bits & mask != 0 && item.fingerprint != REMOVED {
-                    word.shared_bits |= mask;
-                    self.candidates.push(item);
+            // Few probes hit, so each chunk's results are collected without a branch.
+            for (chunk_start, chunk) in
+                (0..).step_by(u64::BITS as usize).zip(column.fingerprints.chunks(u64::BITS as usize))
+            {
+                let mut hit_bits = chunk.iter().rfold(0u64, |hit_bits, &fingerprint| {
+                    let (word, mask) = locate_bit(filter, fingerprint);
+                    2 * hit_bits + u64::from(word.present_bits & mask != 0)
+                });
+                while hit_bits != 0 {
+                    let item = column.get_item(chunk_start + hit_bits.trailing_zeros() as usize);
+                    hit_bits &= hit_bits - 1;
+                    if item.fingerprint != REMOVED {
+                        let (word, mask) = locate_bit(filter, item.fingerprint);
+                        word.shared_bits |= mask;
+                        self.candidates.push(item);
+                    }
                 }
             }
         }
         let mut shared_count = 0;
         for column in slice_columns {
-            for item in column.iter_items() {
+            for item in (0..column.fingerprints.len()).map(|index| column.get_item(index)) {
                 let (word, mask) = locate_bit(filter, item.fingerprint);
                 // An unconditional write avoids an unpredictable branch.
                 self.candidates[shared_count] = item;

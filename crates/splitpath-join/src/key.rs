@@ -31,11 +31,13 @@ impl<'a> FlowKey<'a> {
     #[inline(always)]
     pub fn encode(protocol: u8, endpoints: &[Endpoint; 2], buffer: &'a mut [u8; IPV6_KEY_BYTES]) -> Self {
         buffer[0] = protocol;
-        for (side, endpoint) in endpoints.iter().enumerate() {
+        let mut write_endpoint = |side: usize, endpoint: Endpoint| {
             buffer[1 + 2 * side..][..2].copy_from_slice(&endpoint.port.to_le_bytes());
             buffer[5 + 4 * side..][..4].copy_from_slice(&endpoint.address.0[12..]);
             buffer[IPV4_KEY_BYTES + 12 * side..][..12].copy_from_slice(&endpoint.address.0[..12]);
-        }
+        };
+        write_endpoint(0, endpoints[0]);
+        write_endpoint(1, endpoints[1]);
         let is_ipv4 = endpoints[0].address.is_ipv4() & endpoints[1].address.is_ipv4();
         Self(&buffer[..Self::get_length(!is_ipv4)])
     }

@@ -32,6 +32,7 @@ impl KeyJoin<'_> {
     #[inline(always)]
     pub fn join_pair(&mut self, key: FlowKey, fingerprint: Fingerprint, first: &Summary, second: &Summary) {
         if first.side() >= second.side() || first.start_ms.abs_diff(second.start_ms) > self.settings.join_window_ms {
+            std::hint::cold_path();
             return self.join_records(key, fingerprint, None, &mut [*first, *second]);
         }
         let boundary = Boundary::from_halves(key.is_tcp(), first, second);

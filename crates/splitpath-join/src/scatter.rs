@@ -26,31 +26,37 @@ impl Scatter {
         if actual_ms != expected_ms {
             return Err(JoinError::TimeMismatch { subject: "block", actual_ms, expected_ms });
         }
-        let (attributes, server_names) = (block.attributes(), &block.list_server_names());
-        if self.reserve_values(attributes.len(), server_names.len()) {
-            let OpenSegment { dictionaries, entries } = &mut self.open_segment;
-            let attributes: Vec<u16> =
-                attributes.iter().map(|value| dictionaries.intern_attributes(tap, value)).collect();
-            let server_names = dictionaries.server_names.intern_values(server_names);
-            block.for_each_entry(|entry| {
+        let server_names = &block.list_server_names();
+        if !self.reserve_values(block.attributes().len(), server_names.len()) {
+            return self.add_large_block(tap, &block, server_names);
+        }
+        let OpenSegment { dictionaries, entries } = &mut self.open_segment;
+        let attributes: Vec<u16> =
+            block.attributes().iter().map(|value| dictionaries.intern_attributes(tap, value)).collect();
+        let server_names = dictionaries.server_names.intern_values(server_names);
+        Ok(block.for_each_entry(
+            #[inline(always)]
+            |entry| {
                 entries.push_entry(entry, |record| {
                     [attributes[record.attributes_index as usize], server_names[record.server_name_index as usize]]
                 });
-            })?;
-        } else {
-            // The block's dictionaries exceed one segment's, so each entry interns its own values.
-            block.for_each_entry(|entry| {
-                self.reserve_values(entry.records().len(), entry.records().len());
-                let OpenSegment { dictionaries, entries } = &mut self.open_segment;
-                entries.push_entry(entry, |record| {
-                    [
-                        dictionaries.intern_attributes(tap, &attributes[record.attributes_index as usize]),
-                        dictionaries.server_names.intern_value(server_names[record.server_name_index as usize]),
-                    ]
-                });
-            })?;
-        }
-        Ok(())
+            },
+        )?)
+    }
+
+    /// Adds a block whose dictionaries exceed one segment's, so each entry interns its own values.
+    #[cold]
+    fn add_large_block(&mut self, tap: TapId, block: &BlockReader, server_names: &[&[u8]]) -> Result<(), JoinError> {
+        Ok(block.for_each_entry(|entry| {
+            self.reserve_values(entry.records().len(), entry.records().len());
+            let OpenSegment { dictionaries, entries } = &mut self.open_segment;
+            entries.push_entry(entry, |record| {
+                [
+                    dictionaries.intern_attributes(tap, &block.attributes()[record.attributes_index as usize]),
+                    dictionaries.server_names.intern_value(server_names[record.server_name_index as usize]),
+                ]
+            });
+        })?)
     }
 
     pub fn finish(mut self) -> ScatteredChunk {

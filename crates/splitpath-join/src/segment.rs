@@ -91,9 +91,10 @@ impl Segment {
         let mut server_names = DictionarySubset::new(&self.dictionaries.server_names);
         server_names.translate_index(0);
         for (index, &location) in locations.iter().enumerate() {
-            let (page, offset) =
-                self.entries.locate_entry(locations.get(index + PREFETCH_DISTANCE).copied().unwrap_or(location));
-            prefetch_item(page, offset);
+            if let Some(&later_location) = locations.get(index + PREFETCH_DISTANCE) {
+                let (page, offset) = self.entries.locate_entry(later_location);
+                prefetch_item(page, offset);
+            }
             let (page, offset) = self.entries.locate_entry(location);
             Entry::visit_prefix(
                 &page[offset..],
@@ -104,7 +105,7 @@ impl Segment {
                         #[inline(always)]
                         |[attributes_index, server_name_index]| {
                             [
-                                attributes.translate_index(attributes_index),
+                                attributes.translate_common_index(attributes_index),
                                 server_names.translate_index(server_name_index),
                             ]
                         },

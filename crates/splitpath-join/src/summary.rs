@@ -150,14 +150,17 @@ impl<'a> Summary<'a> {
     #[inline(always)]
     pub fn compare_order(&self, other: &Self) -> Ordering {
         if self.start_ms == other.start_ms {
-            self.compare_simultaneous(*other)
+            Self::compare_simultaneous(self.origin, self.server_name_index, other.origin, other.server_name_index)
         } else {
             self.start_ms.cmp(&other.start_ms)
         }
     }
 
+    /// Takes no `Summary`, which the caller would have to keep in memory.
     #[inline(never)]
-    fn compare_simultaneous(self, other: Self) -> Ordering {
-        (self.get_server_name(), self.origin.get_link()).cmp(&(other.get_server_name(), other.origin.get_link()))
+    fn compare_simultaneous(left: &Origin, left_name_index: u32, right: &Origin, right_name_index: u32) -> Ordering {
+        let [left, right] = [(left, left_name_index), (right, right_name_index)]
+            .map(|(origin, name_index)| (origin.names.frame.get_server_name(name_index as usize), origin.get_link()));
+        left.cmp(&right)
     }
 }

@@ -95,4 +95,13 @@ impl BlockEntry {
     pub fn records(&self) -> &[BlockRecord] {
         &self.records[..1 + usize::from(self.is_pair)]
     }
+
+    /// Calls `visit_record` with each of `records`. Unlike a loop over that slice, it keeps the entry in registers.
+    #[inline(always)]
+    pub fn for_each_record(&self, mut visit_record: impl FnMut(&BlockRecord)) {
+        visit_record(&self.records[0]);
+        if self.is_pair {
+            visit_record(&self.records[1]);
+        }
+    }
 }

@@ -99,7 +99,7 @@ impl<'a> BlockReader<'a> {
     #[inline]
     pub fn for_each_entry(&self, mut visit_entry: impl FnMut(&BlockEntry)) -> Result<(), BlockError> {
         let (mut input, mut columns) = (self.segments, Columns::allocate());
-        let (mut entry, mut entry_index) = (BlockEntry::default(), 0);
+        let mut entry_index = 0;
         while entry_index < self.header.entry_count {
             let error = BlockError::InvalidSegment(entry_index);
             let segment = Segment::unpack(&mut input, &mut columns).ok_or(error)?;
@@ -109,12 +109,18 @@ impl<'a> BlockReader<'a> {
             }
             let mut reader = segment.create_reader();
             for _ in 0..segment.header.counts.entries {
-                reader.read_entry(&mut entry);
-                if !self.is_in_range(&entry.records[0]) || entry.is_pair && !self.is_in_range(&entry.records[1]) {
-                    return Err(error);
-                }
-                entry.protocol = self.attributes[entry.records[0].attributes_index as usize].protocol;
-                visit_entry(&entry);
+                reader.visit_next(
+                    #[inline(always)]
+                    |mut entry| {
+                        let [first, second] = &entry.records;
+                        if !self.is_in_range(first) || entry.is_pair && !self.is_in_range(second) {
+                            return Err(error);
+                        }
+                        entry.protocol = self.attributes[first.attributes_index as usize].protocol;
+                        visit_entry(&entry);
+                        Ok(())
+                    },
+                )?;
             }
             if !reader.is_at_end(&segment.header) {
                 return Err(error);

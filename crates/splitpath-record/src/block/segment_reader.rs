@@ -6,7 +6,7 @@ use super::layout::{
 };
 use super::mantissa::{MantissaReader, PADDING_BYTES};
 use super::{BlockEntry, BlockRecord};
-use crate::Address;
+use crate::{Address, Endpoint};
 
 pub(super) struct Segment<'a> {
     pub header: SegmentHeader,
@@ -51,20 +51,31 @@ pub(super) struct SegmentReader<'a> {
 }
 
 impl SegmentReader<'_> {
-    /// Reads all of the next entry but its protocol. The caller checks the ranges of its values.
+    /// Passes all of the next entry but its protocol to `visit_entry`, which checks the ranges of its values.
+    /// `visit_entry` is inlined for each address family and record count, so that its own branches on them vanish.
     #[inline(always)]
-    pub fn read_entry(&mut self, entry: &mut BlockEntry) {
+    pub fn visit_next<T>(&mut self, visit_entry: impl FnOnce(BlockEntry) -> T) -> T {
+        let prefix = self.columns.prefixes.get_value(self.counts.entries);
+        match (prefix & IS_IPV6 != 0, prefix & IS_PAIR != 0) {
+            (false, false) => visit_entry(self.read_entry(prefix, false, false)),
+            (false, true) => visit_entry(self.read_entry(prefix, false, true)),
+            (true, false) => visit_entry(self.read_entry(prefix, true, false)),
+            (true, true) => visit_entry(self.read_entry(prefix, true, true)),
+        }
+    }
+
+    #[inline(always)]
+    fn read_entry(&mut self, prefix: u32, is_ipv6: bool, is_pair: bool) -> BlockEntry {
         let columns = self.columns;
-        let prefix = columns.prefixes.get_value(self.counts.entries);
-        self.read_endpoints(prefix, entry);
+        let mut entry =
+            BlockEntry { endpoints: self.read_endpoints(prefix, is_ipv6), is_pair, ..BlockEntry::default() };
         self.time_ms = decode_difference(columns.time_differences.get_value(self.counts.entries), self.time_ms);
         let duration_ms = columns.durations.get_value(self.counts.entries);
         let start_offset_ms = self.time_ms.wrapping_sub(duration_ms & self.duration_mask);
         let side = u8::from(prefix & IS_SENDER_SECOND != 0);
         entry.records[0] = self.read_record(side, start_offset_ms, duration_ms);
-        entry.is_pair = prefix & IS_PAIR != 0;
         self.counts.entries += 1;
-        if entry.is_pair {
+        if is_pair {
             let [start_differences, duration_differences] = &columns.pair_differences;
             entry.records[1] = self.read_record(
                 side ^ 1,
@@ -73,32 +84,26 @@ impl SegmentReader<'_> {
             );
             self.counts.pairs += 1;
         }
+        entry
     }
 
     #[inline(always)]
-    fn read_endpoints(&mut self, prefix: u32, entry: &mut BlockEntry) {
+    fn read_endpoints(&mut self, prefix: u32, is_ipv6: bool) -> [Endpoint; 2] {
         let (columns, counts) = (self.columns, &mut self.counts);
         let common_port = COMMON_PORTS[(prefix >> PORT_CODE_SHIFT) as usize % COMMON_PORTS.len()];
         let explicit_port = columns.explicit_ports.get_value(counts.explicit_ports) as u16;
-        entry.endpoints[0].port = std::hint::select_unpredictable(common_port == 0, explicit_port, common_port);
-        entry.endpoints[1].port = (prefix >> HIGH_PORT_SHIFT) as u16;
+        let low_port = std::hint::select_unpredictable(common_port == 0, explicit_port, common_port);
         counts.explicit_ports += usize::from(common_port == 0);
         let inside_index = usize::from(prefix & IS_INSIDE_SECOND != 0);
-        let mut set_address =
-            |order: usize, bits: u128| entry.endpoints[inside_index ^ order].address = Address(bits.to_be_bytes());
-        if prefix & IS_IPV6 == 0 {
-            for (order, column) in columns.ipv4_addresses.iter().enumerate() {
-                set_address(order, 0xffff << 32 | u128::from(column.get_value(counts.count_ipv4_entries())));
-            }
-        } else {
-            for (order, words) in columns.ipv6_words.iter().enumerate() {
-                set_address(
-                    order,
-                    words.iter().fold(0, |bits, column| bits << 32 | u128::from(column.get_value(counts.ipv6_entries))),
-                );
-            }
-            counts.ipv6_entries += 1;
-        }
+        let endpoints = [
+            Endpoint { address: read_address(columns, counts, inside_index, is_ipv6), port: low_port },
+            Endpoint {
+                address: read_address(columns, counts, inside_index ^ 1, is_ipv6),
+                port: (prefix >> HIGH_PORT_SHIFT) as u16,
+            },
+        ];
+        counts.ipv6_entries += usize::from(is_ipv6);
+        endpoints
     }
 
     #[inline(always)]
@@ -131,4 +136,17 @@ impl SegmentReader<'_> {
     pub fn is_at_end(&self, header: &SegmentHeader) -> bool {
         self.counts == header.counts && self.mantissas.consumed_length() == header.mantissa_length
     }
+}
+
+/// Returns the next entry's inside address if `column_index` is 0, else its outside address.
+#[inline(always)]
+fn read_address(columns: &Columns, counts: &ColumnCounts, column_index: usize, is_ipv6: bool) -> Address {
+    let words = if is_ipv6 {
+        columns.ipv6_words[column_index].each_ref().map(|column| column.get_value(counts.ipv6_entries))
+    } else {
+        [0, 0, 0xffff, columns.ipv4_addresses[column_index].get_value(counts.count_ipv4_entries())]
+    };
+    let mut address = Address::default();
+    address.0.copy_from_slice(words.map(u32::to_be_bytes).as_flattened());
+    address
 }
