@@ -15,7 +15,7 @@ import sys
 BASE_MIX = "default"
 BASE_OPTIONS = {"--nodes": "4", "--taps": "24", "--rate": "33000", "--duration": "10m"}
 # Every mix has about 20M flows.
-MIX_OPTIONS = {
+MIX_OPTIONS: dict[str, dict[str, str]] = {
     BASE_MIX: {},
     "regex-rules": {"--services": "5000", "--regex-share": "0.2"},
     "one-way-flood": {"--one-way-share": "0.9"},
@@ -27,11 +27,13 @@ MIX_OPTIONS = {
     "sparse-days": {"--rate": "77", "--duration": "3d"},
 }
 
+Run = dict[str, float]
 
-def run_benchmark(binary, mix):
+
+def run_benchmark(binary: str, mix: str) -> Run:
     options = [word for option in (BASE_OPTIONS | MIX_OPTIONS[mix]).items() for word in option]
     command = [binary, "bench", "--format", "json", *options]
-    process = subprocess.run(command, capture_output=True, text=True)
+    process = subprocess.run(command, capture_output=True, text=True, check=False)
     if process.returncode != 0:
         sys.exit(f"{shlex.join(command)} exited with status {process.returncode}:\n{process.stderr}")
     summary = json.loads(process.stdout)
@@ -44,13 +46,13 @@ def run_benchmark(binary, mix):
     }
 
 
-def compute_median(runs, field):
+def compute_median(runs: list[Run], field: str) -> float:
     return statistics.median(run[field] for run in runs)
 
 
-def print_table(runs_by_mix):
+def print_table(runs_by_mix: dict[str, list[Run]]) -> None:
     base_ns = compute_median(runs_by_mix[BASE_MIX], "total_ns")
-    print("| mix | ns per flow, each run | ratio of medians | ns in nodes | records per flow | stored bytes | node MiB |")
+    print("| mix | ns per flow, each run | median ratio | ns in nodes | records per flow | stored bytes | node MiB |")
     print("|---" * 7 + "|")
     for mix, runs in runs_by_mix.items():
         cells = [
@@ -65,13 +67,13 @@ def print_table(runs_by_mix):
         print("| " + " | ".join(cells) + " |")
 
 
-def main():
+def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--binary", default="target/release/splitpath")
     parser.add_argument("--runs", type=int, default=3)
     parser.add_argument("--mix", action="append", choices=MIX_OPTIONS, help="measure only these and the default mix")
     arguments = parser.parse_args()
-    runs_by_mix = {mix: [] for mix in [BASE_MIX, *(arguments.mix or MIX_OPTIONS)]}
+    runs_by_mix: dict[str, list[Run]] = {mix: [] for mix in [BASE_MIX, *(arguments.mix or MIX_OPTIONS)]}
     for _ in range(arguments.runs):
         for mix, runs in runs_by_mix.items():
             runs.append(run_benchmark(arguments.binary, mix))
