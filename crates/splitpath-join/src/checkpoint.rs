@@ -132,6 +132,9 @@ impl Joiner {
                         return Err(JoinError::InvalidCheckpoint);
                     }
                     if frame.retain_partitions(&partitions) {
+                        // A new node takes a few partitions from every owner, and must not keep all of their input.
+                        frame = Frame::take_from(&mut frame.encode_read_partitions(), self.hash_seed)?;
+                        frame.retain_partitions(&partitions);
                         self.frames.push(frame);
                     }
                 }

@@ -72,6 +72,10 @@ impl Interner {
         2 + 2 * self.bounds.value_count() + self.buffer.len()
     }
 
+    pub fn create_subset(&self) -> DictionarySubset<'_> {
+        DictionarySubset::new(&self.bounds, &self.buffer)
+    }
+
     /// Returns the index of `value`, and adds it if it is new. The caller has checked that there is room.
     pub fn intern_value(&mut self, value: &[u8]) -> u16 {
         self.reserve_slots(1);
@@ -147,23 +151,24 @@ fn create_slot(hash: u32, index: usize) -> u32 {
     hash >> u16::BITS << u16::BITS | index as u32
 }
 
-/// The values of an interner that one frame uses, renumbered in order of first use.
+/// The values of a dictionary that one frame uses, renumbered in order of first use.
 pub(crate) struct DictionarySubset<'a> {
-    interner: &'a Interner,
+    bounds: &'a ValueBounds,
+    buffer: &'a [u8],
     subset_indexes: Box<[u16]>,
-    /// The first `used_count` elements are the interner's indexes of the subset. There is always one more element.
+    /// The first `used_count` elements are the dictionary's indexes of the subset. There is always one more element.
     used_indexes: Box<[u16]>,
     used_count: u16,
 }
 
 impl<'a> DictionarySubset<'a> {
-    pub fn new(interner: &'a Interner) -> Self {
-        let value_count = interner.bounds.value_count();
+    pub fn new(bounds: &'a ValueBounds, buffer: &'a [u8]) -> Self {
+        let value_count = bounds.value_count();
         let (subset_indexes, used_indexes) = (vec![UNUSED_INDEX; value_count].into(), vec![0; value_count + 1].into());
-        Self { interner, subset_indexes, used_indexes, used_count: 0 }
+        Self { bounds, buffer, subset_indexes, used_indexes, used_count: 0 }
     }
 
-    /// Returns the index in the subset of the interner's value at `index`, without a branch on whether it is new.
+    /// Returns the index in the subset of the dictionary's value at `index`, without a branch on whether it is new.
     #[inline(always)]
     pub fn translate_index(&mut self, index: u16) -> u16 {
         let earlier_index = self.subset_indexes[usize::from(index)];
@@ -188,7 +193,7 @@ impl<'a> DictionarySubset<'a> {
 
     #[inline(never)]
     pub fn write_to(self, output: &mut Vec<u8>) {
-        let Interner { bounds, buffer, .. } = self.interner;
+        let Self { bounds, buffer, .. } = self;
         let values: Vec<&[u8]> = self.used_indexes[..self.used_count.into()]
             .iter()
             .map(|&index| bounds.get_value(buffer, index.into()))

@@ -112,7 +112,7 @@ fn for_each_sort_key(page: &[u8], hash_seed: u64, mut visit_entry: impl FnMut(u1
             |entry| {
                 let partition = entry.key().compute_hash(hash_seed).0;
                 visit_entry(
-                    partition << SORTED_SHAPE_BITS | u16::from(shape) % (1 << SORTED_SHAPE_BITS),
+                    (partition << SORTED_SHAPE_BITS) | (u16::from(shape) % (1 << SORTED_SHAPE_BITS)),
                     offset,
                     entry,
                 );

@@ -3,7 +3,7 @@
 //! A frame is a version byte, a postcard `FrameHeader`, the entries in partition order, the dictionary of attributes
 //! and the dictionary of server names. Index 0 of the server names is the empty name.
 
-use crate::dictionary::ValueBounds;
+use crate::dictionary::{DictionarySubset, ValueBounds};
 use crate::entry::Entry;
 use crate::key::{Fingerprint, PARTITIONS_PER_GROUP};
 use crate::prefetch::{STREAM_PREFETCH_BYTES, prefetch_element};
@@ -23,10 +23,56 @@ pub(crate) struct FrameHeader {
     pub entry_counts: Vec<(u16, u32)>,
 }
 
-impl FrameHeader {
-    pub fn write_to(&self, output: &mut Vec<u8>) {
-        output.push(FORMAT_VERSION);
-        append_value(output, self);
+/// Writes a frame with entries of a larger collection, and with the dictionary values that they use.
+pub(crate) struct FrameWriter<'a> {
+    output: Vec<u8>,
+    attributes: DictionarySubset<'a>,
+    server_names: DictionarySubset<'a>,
+}
+
+impl<'a> FrameWriter<'a> {
+    #[inline(always)]
+    pub fn new(header: &FrameHeader, attributes: DictionarySubset<'a>, mut server_names: DictionarySubset<'a>) -> Self {
+        let mut output = vec![FORMAT_VERSION];
+        append_value(&mut output, header);
+        server_names.translate_index(0);
+        Self { output, attributes, server_names }
+    }
+
+    #[inline(always)]
+    pub fn reserve_bytes(&mut self, byte_count: usize) {
+        self.output.reserve_exact(byte_count);
+    }
+
+    /// Appends the valid entry at the front of `input`.
+    #[inline(always)]
+    pub fn push_entry(&mut self, input: &[u8]) {
+        let Self { output, attributes, server_names } = self;
+        Entry::visit_prefix(
+            input,
+            #[inline(always)]
+            |entry| {
+                entry.write_translated(
+                    output,
+                    #[inline(always)]
+                    |[attributes_index, server_name_index]| {
+                        [
+                            attributes.translate_common_index(attributes_index),
+                            server_names.translate_index(server_name_index),
+                        ]
+                    },
+                );
+            },
+        )
+        .expect("the entry is valid");
+    }
+
+    #[inline(always)]
+    pub fn finish(self) -> Bytes {
+        let Self { mut output, attributes, server_names } = self;
+        attributes.write_to(&mut output);
+        server_names.write_to(&mut output);
+        output.into()
     }
 }
 
@@ -140,6 +186,19 @@ impl Frame {
         self.partitions.retain(|(partition, _)| partitions.contains(*partition));
         self.owned_partitions = self.owned_partitions.intersection(partitions);
         !self.partitions.is_empty()
+    }
+
+    /// Returns the encoding of a frame that has only the read partitions.
+    pub fn encode_read_partitions(&self) -> Bytes {
+        let entry_counts = self.partitions.iter().map(|(partition, entries)| (*partition, entries.len() as u32));
+        let header = FrameHeader { slice_start_ms: self.slice_start_ms, entry_counts: entry_counts.collect() };
+        let [attributes, server_names] =
+            [&self.attributes, &self.server_names].map(|bounds| DictionarySubset::new(bounds, &self.encoded));
+        let mut writer = FrameWriter::new(&header, attributes, server_names);
+        for &offset in self.iter_groups().flat_map(|(_, entries)| &self.entry_offsets[entries]) {
+            writer.push_entry(&self.encoded[offset as usize..]);
+        }
+        writer.finish()
     }
 
     /// Returns the entry indexes of each maximal sequence of read partitions that lies in one group, with that group.

@@ -1,9 +1,8 @@
 //! A segment: scattered entries that share one pair of dictionaries, and the frames cut from it.
 
-use crate::dictionary::{DictionarySubset, Interner};
-use crate::entry::Entry;
+use crate::dictionary::Interner;
 use crate::entry_sort::{EntrySorter, SortedEntries};
-use crate::frame::{FrameHeader, encode_attributes};
+use crate::frame::{FrameHeader, FrameWriter, encode_attributes};
 use crate::prefetch::prefetch_item;
 use bytes::Bytes;
 use splitpath_record::{Attributes, PartitionSet, TapId};
@@ -84,39 +83,19 @@ impl Segment {
         if locations.is_empty() {
             return None;
         }
-        let mut output = Vec::new();
-        FrameHeader { slice_start_ms, entry_counts }.write_to(&mut output);
-        output.reserve_exact(self.estimate_frame_bytes(locations.len()));
-        let mut attributes = DictionarySubset::new(&self.dictionaries.attributes);
-        let mut server_names = DictionarySubset::new(&self.dictionaries.server_names);
-        server_names.translate_index(0);
+        let Dictionaries { attributes, server_names, .. } = &self.dictionaries;
+        let header = FrameHeader { slice_start_ms, entry_counts };
+        let mut writer = FrameWriter::new(&header, attributes.create_subset(), server_names.create_subset());
+        writer.reserve_bytes(self.estimate_frame_bytes(locations.len()));
         for (index, &location) in locations.iter().enumerate() {
             if let Some(&later_location) = locations.get(index + PREFETCH_DISTANCE) {
                 let (page, offset) = self.entries.locate_entry(later_location);
                 prefetch_item(page, offset);
             }
             let (page, offset) = self.entries.locate_entry(location);
-            Entry::visit_prefix(
-                &page[offset..],
-                #[inline(always)]
-                |entry| {
-                    entry.write_translated(
-                        &mut output,
-                        #[inline(always)]
-                        |[attributes_index, server_name_index]| {
-                            [
-                                attributes.translate_common_index(attributes_index),
-                                server_names.translate_index(server_name_index),
-                            ]
-                        },
-                    );
-                },
-            )
-            .expect("a page has whole entries");
+            writer.push_entry(&page[offset..]);
         }
-        attributes.write_to(&mut output);
-        server_names.write_to(&mut output);
-        Some(output.into())
+        Some(writer.finish())
     }
 
     /// The distinct values in a sample grow with a power of its size (Heaps' law).

@@ -1,12 +1,13 @@
 //! Cases with known totals, and sizes that random records do not reach.
 
 use crate::harness::{
-    END_MS, HOUR_BOUNDARY_MS, POLICY, START_MS, TapRecord, create_joiner, create_policy, join_records, process_records,
+    END_MS, HASH_SEED, HOUR_BOUNDARY_MS, POLICY, START_MS, TapRecord, create_joiner, create_policy, join_records,
+    process_records,
 };
 use crate::strategies::parse_endpoint;
-use splitpath_join::SlicePolicy;
+use splitpath_join::{Joiner, SlicePolicy};
 use splitpath_record::protocol::UDP;
-use splitpath_record::{Endpoint, Record};
+use splitpath_record::{Endpoint, PARTITION_COUNT, Record};
 use splitpath_report::Totals;
 use std::collections::BTreeMap;
 
@@ -105,4 +106,20 @@ fn clock_offsets_are_estimated_apart_from_the_reply_delay() {
         assert!(estimate.offset_ms.abs_diff(expected_ms) <= 20, "{estimate:?}, expected {expected_ms} ms");
         assert_eq!(estimate.threatens_join(&Default::default()), expected_ms == -9000);
     }
+}
+
+#[test]
+fn restored_joiner_keeps_only_the_input_of_its_own_partitions() {
+    let names: Vec<_> = (0..8000).map(|index| format!("host-{index}.a.test")).collect();
+    let mut records = Vec::new();
+    for (name, port) in names.iter().zip(10_000..) {
+        let [(tap, request), _] = create_halves(START_MS, 0);
+        let source = Endpoint { port, ..request.source };
+        records.push((tap, Record { source, server_name: name.as_bytes(), ..request }));
+    }
+    let mut owner = create_joiner(START_MS);
+    process_records(&mut owner, &records, &POLICY);
+    let mut restored = Joiner::new(Default::default(), HASH_SEED, (0..PARTITION_COUNT / 16).into(), owner.time_ms());
+    owner.start_checkpoint().for_each(|(_, part)| restored.restore(&part).unwrap());
+    assert!((owner.memory_bytes() / 20..owner.memory_bytes() / 12).contains(&restored.memory_bytes()));
 }
