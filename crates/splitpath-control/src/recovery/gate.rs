@@ -43,7 +43,11 @@ impl RecoveryGate {
 
     /// Fails unless this node may vote for, or be, a candidate whose log ends at `last_log_id`.
     pub fn check_candidate(&self, last_log_id: Option<LogId>) -> Result<(), RecoveringError> {
-        self.refuse_unless(matches!(*self.phase.lock(), Phase::Recovered { floor } if last_log_id >= floor))
+        self.refuse_unless(self.allows_candidate(last_log_id))
+    }
+
+    pub(super) fn allows_candidate(&self, last_log_id: Option<LogId>) -> bool {
+        matches!(*self.phase.lock(), Phase::Recovered { floor } if last_log_id >= floor)
     }
 
     /// Ends the recovery. Every survey gives a sufficient floor, so the lowest one is kept.

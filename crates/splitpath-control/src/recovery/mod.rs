@@ -64,14 +64,14 @@ pub fn register_handlers(service: &Arc<Service>, router: &Router) {
 
 pub async fn read_voter_state(service: &Service) -> Result<VoterState> {
     let (node, cluster_id) = (service.node.clone(), service.identity.lock().cluster_id);
-    let (is_recovering, has_leader) = (service.gate.is_recovering(), service.leader.borrow().is_some());
+    let (gate, has_leader) = (service.gate.clone(), service.leader.borrow().is_some());
     let state = service.raft.with_raft_state(move |state| VoterState {
         node,
         cluster_id,
         vote: *state.vote_ref(),
         last_log_id: state.log_ids.last().copied(),
         group: state.membership_state.effective().membership().clone(),
-        is_recovering,
+        is_recovering: !gate.allows_candidate(state.log_ids.last().copied()),
         has_leader,
     });
     Ok(state.await?)

@@ -22,6 +22,7 @@ pub struct VoterState {
     pub last_log_id: Option<LogId>,
     /// The latest configuration in the node's log.
     pub group: Membership<NodeId, BasicNode>,
+    /// The node has not finished its survey, or lacks entries that it may have acknowledged before its restart.
     pub is_recovering: bool,
     pub has_leader: bool,
 }

@@ -136,6 +136,23 @@ async fn override_releases_voters_that_cannot_prove_their_disks_current() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn diagnosis_names_a_restarted_voter_that_waits_for_lost_entries() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.block_links(|source, target| source + target == 2);
+    let image = cluster.copy_disk(1);
+    cluster.commit_commands(0, 10).await;
+    // Node 0 loses its quorum, and still answers the survey of node 1.
+    cluster.block_links(|source, _| source == 0);
+    sleep(Duration::from_secs(2)).await;
+    cluster.restore_disk(1, &image).await;
+    sleep(Duration::from_millis(20)).await;
+    cluster.kill_nodes([0]).await;
+    sleep(Duration::from_secs(20)).await;
+    let diagnosis = QuorumDiagnosis::fetch(&cluster.create_admin_client()).await.to_string();
+    assert!(diagnosis.contains("[\"node-1\"] restarted"), "{diagnosis}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn override_continues_from_a_learner_that_the_voters_do_not_know() {
     let mut cluster = Cluster::start(3).await;
     cluster.start_nodes([3]).await;
