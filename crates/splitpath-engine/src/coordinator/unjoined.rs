@@ -73,6 +73,7 @@ impl Coordinator {
         let recomputable_ms = get_recomputable_from_ms(&state)..u64::MAX;
         let is_incomplete = |hour_start_ms| {
             state.processing.unjoined.pending != unjoined.pending
+                || !state.processing.has_live_track_seen_all_batches()
                 || state.processing.list_tracks().any(|track| {
                     has_skipped_records(track, hour_start_ms)
                         || (track.republication.is_some() && recomputable_ms.contains(&hour_start_ms))

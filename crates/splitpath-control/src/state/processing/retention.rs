@@ -92,11 +92,15 @@ impl Track {
 }
 
 impl ProcessingState {
+    /// False from the end of a correction or a rewind until the new live track has surveyed what the old one had.
+    pub fn has_live_track_seen_all_batches(&self) -> bool {
+        self.planned_batch_counts.iter().all(|(&stream, &count)| self.live.get_batch_count(stream) >= count)
+    }
+
     /// Returns the checkpoints that can become the floor now, oldest first.
     pub fn list_floor_candidates(&self) -> impl DoubleEndedIterator<Item = (u64, &Arc<Checkpoint>)> {
         // Otherwise the live track may not know of a late record below the new floor.
-        let has_seen_all_batches =
-            self.planned_batch_counts.iter().all(|(&stream, &count)| self.live.get_batch_count(stream) >= count);
+        let has_seen_all_batches = self.has_live_track_seen_all_batches();
         self.live.list_usable_checkpoints().filter(move |&(time_ms, checkpoint)| {
             let is_shared = self.correction.as_ref().is_none_or(|correction| {
                 time_ms <= correction.start_ms && correction.track.checkpoints.contains_key(&time_ms)
