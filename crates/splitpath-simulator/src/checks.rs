@@ -1,10 +1,12 @@
 //! Decides when a run has healed, and checks its result.
 
 use crate::cluster::Cluster;
+use crate::operator::RELEASE_EVENT;
 use crate::reference::compare_with_reference;
 use crate::scenario::Scenario;
 use crate::world::World;
-use splitpath_history::{Event, TimedEvent, check_history, is_shed, is_unjoined};
+use splitpath_history::{Event, Promise, TimedEvent, check_history, is_shed, is_unjoined};
+use splitpath_record::time::{HOUR_MS, align_down, format_time};
 use splitpath_report::HourReport;
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -45,6 +47,9 @@ fn get_last_reports(history: &[TimedEvent]) -> &[HourReport] {
 /// The rows of such a run are compared with the reference model alone.
 pub(crate) fn list_violations(world: &World, scenario: &Scenario) -> Vec<String> {
     let (reports, processing) = (get_last_reports(&world.history), &world.processing);
+    if world.statistics.contains_key(RELEASE_EVENT) {
+        return list_violations_after_release(world, scenario);
+    }
     let hours = reports.chunk_by(|left, right| left.hour == right.hour);
     let has_shed_labels = hours.filter_map(<[_]>::last).any(is_shed);
     let has_expired = processing.get_floor_ms() > 0;
@@ -61,11 +66,41 @@ pub(crate) fn list_violations(world: &World, scenario: &Scenario) -> Vec<String>
     if has_shed_labels && !has_expired {
         descriptions.push("the log is retained, but the shed labels are not restored".into());
     }
-    if has_expired && !scenario.features.has_short_retention && !world.statistics.contains_key("FullDisk") {
+    let may_expire = scenario.features.has_short_retention || scenario.features.has_total_loss;
+    if has_expired && !may_expire && !world.statistics.contains_key("FullDisk") {
         descriptions.push("the log has expired within its retention period and disk budget".into());
     }
     if scenario.features.is_single_failure {
         descriptions.extend(find_missed_deadline(&world.history));
+    }
+    descriptions
+}
+
+/// Flows that lose records can get any label. No hour may gain bytes, and one may lack bytes only if its last version
+/// has a note, or if the release has declared it final.
+fn list_violations_after_release(world: &World, scenario: &Scenario) -> Vec<String> {
+    let mut violations = check_history(&world.history, &scenario.expectation);
+    violations.retain(|violation| !matches!(violation.promise, Promise::Counting | Promise::Joining));
+    let mut descriptions: Vec<_> = violations.iter().map(ToString::to_string).collect();
+    let notes = world.processing.state.processing.released.list_notes(0..u64::MAX);
+    let final_until_ms =
+        notes.filter(|(_, text)| text.starts_with("any late records")).map(|(hour_ms, _)| hour_ms).max();
+    let mut true_bytes = BTreeMap::<u64, i128>::new();
+    for tap_index in 0..scenario.taps.len() {
+        scenario.trace.generate_records(tap_index, 0..scenario.trace.settings().duration_ms, |record| {
+            record.cut_at_intervals(|piece| {
+                *true_bytes.entry(align_down(piece.start_ms, HOUR_MS)).or_default() += i128::from(piece.byte_count);
+            });
+        });
+    }
+    for (hour_ms, expected) in true_bytes {
+        let hour = format_time(hour_ms);
+        let report = get_last_reports(&world.history).iter().rfind(|report| report.hour == hour);
+        let has_note = report.iter().flat_map(|report| &report.notes).any(|note| note.starts_with("Released by"));
+        let actual = report.map_or(0, |report| report.total_bytes);
+        if actual > expected || (actual < expected && !has_note && Some(hour_ms) >= final_until_ms) {
+            descriptions.push(format!("after a release, {hour} has {actual} bytes, expected {expected}"));
+        }
     }
     descriptions
 }

@@ -3,10 +3,14 @@
 //! Faults overlap freely, with one limit: one machine at a time loses synced data, since two copies survive no more.
 
 use crate::cluster::{Cluster, Outage};
+use crate::operator::has_announced_prefix;
 use crate::scenario::{MAX_SEND_PERCENT, Scenario, choose_value};
-use crate::world::{MachineIndex, Temporary};
+use crate::world::{MachineIndex, Temporary, World};
+use bytes::Bytes;
 use fastrand::Rng;
-use splitpath_runtime::memory::DiskFaults;
+use splitpath_history::Event;
+use splitpath_runtime::memory::{DiskFaults, MemoryDisk};
+use splitpath_runtime::{Disk, OpenMode};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum FaultKind {
@@ -34,6 +38,8 @@ enum FaultKind {
     Corruption,
     /// Corrupts every copy of some totals and checkpoints, which must then be recomputed from the log.
     BlobLoss,
+    /// Corrupts every copy of some batches that are known to be saved. Only seeds with `has_total_loss` have it.
+    LogLoss,
     EmptyDisk,
     DestroyNode,
     OldDisk,
@@ -99,7 +105,9 @@ impl FaultInjector {
         let is_single_failure = scenario.features.is_single_failure;
         let kind_count = choose_value(&mut random, &[2, 4, 8, INITIAL_KINDS.len()]);
         let mut enabled_kinds = random.choose_multiple(INITIAL_KINDS, kind_count);
-        if scenario.features.has_short_retention || enabled_kinds.contains(&FullDisk) {
+        if scenario.features.has_total_loss {
+            enabled_kinds.extend([BlobLoss, LogLoss]);
+        } else if scenario.features.has_short_retention || enabled_kinds.contains(&FullDisk) {
             enabled_kinds.retain(|kind| *kind != BlobLoss);
         }
         Self {
@@ -240,6 +248,14 @@ impl FaultInjector {
                     }
                 }
             }
+            LogLoss => {
+                let payloads = random.choose_multiple(list_announced_payloads(&world.lock()), 3);
+                for (slot, payload) in
+                    cluster.nodes.iter().flat_map(|slot| payloads.iter().map(move |payload| (slot, payload)))
+                {
+                    corrupt_content(&slot.disk, payload);
+                }
+            }
             EmptyDisk => {
                 cluster.stop_machine(machine, outage);
                 cluster.erase_disk(machine);
@@ -271,6 +287,31 @@ impl FaultInjector {
                     self.scheduled_steps.push((start_ms, Fault { kind: Isolation, machine, duration_ms: STEP_MS }));
                 }
             }
+        }
+    }
+}
+
+/// Returns the payloads of the batches that a later saved batch has declared as saved.
+fn list_announced_payloads(world: &World) -> Vec<Bytes> {
+    let is_announced = |stream, sequence| {
+        let saved_event = Event::BatchSaved { stream, sequence };
+        let index = world.history.iter().position(|entry| entry.event == saved_event);
+        index.is_some_and(|index| has_announced_prefix(&world.history[index..], stream))
+    };
+    let batches = world
+        .batches
+        .iter()
+        .filter(|((stream, sequence), batch)| !batch.payload.is_empty() && is_announced(*stream, *sequence));
+    batches.map(|(_, batch)| batch.payload.clone()).collect()
+}
+
+/// Corrupts the first occurrence of `content` in each file.
+fn corrupt_content(disk: &MemoryDisk, content: &[u8]) {
+    let snapshot = disk.take_snapshot();
+    for (path, length) in disk.list_files() {
+        let file = snapshot.open_file(&path, OpenMode::Existing).and_then(|file| file.read_at(0, length as usize));
+        if let Some(offset) = memchr::memmem::find(&file.expect("a snapshot has no faults"), content) {
+            disk.corrupt_byte(&path, offset as u64);
         }
     }
 }

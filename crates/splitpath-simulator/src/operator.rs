@@ -11,12 +11,13 @@ use splitpath_history::{Event, TimedEvent};
 use splitpath_node::drain::find_drain_blocker;
 use splitpath_record::StreamId;
 use splitpath_record::time::{INTERVAL_MS, align_down};
-use splitpath_storage::fetch_replication_status;
+use splitpath_storage::{BlockingLoss, fetch_replication_status, fetch_storage_status};
 use splitpath_tap::{change_tap, retire_tap_now};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::sleep;
 
+pub(crate) const RELEASE_EVENT: &str = "ReleaseLostData";
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// How long after the start of the last fault a cluster without a leader gets the override. Every fault has ended.
 const OVERRIDE_DELAY_MS: u64 = 30_000;
@@ -165,6 +166,11 @@ impl Operator {
             bail!("a destroyed node was a member");
         }
         ensure!(voters.iter().all(|voter| state.membership.is_up(*voter)), "a voter is not a running member");
+        if self.scenario.features.has_total_loss
+            && let (_, Some(loss)) = fetch_storage_status(&self.client).await?
+        {
+            return self.release_loss(loss).await;
+        }
         for stream in state.streams.taps.keys().filter_map(|tap| Some(state.streams.find_unsealed_stream(*tap)?.0)) {
             let world = self.world.lock();
             let start_index = world.history.partition_point(|entry| entry.time_ms <= world.data_lost_at_ms);
@@ -174,6 +180,13 @@ impl Operator {
         ensure!(replication.is_fully_replicated() && replication.unreachable_nodes.is_empty(), "{replication:?}");
         ensure!(splitpath_archive::is_archive_replicated(&self.client, &state).await, "reports lack copies");
         Ok(())
+    }
+
+    async fn release_loss(&self, BlockingLoss { lost, start_ms, notes }: BlockingLoss) -> Result<()> {
+        tracing::info!("releasing {lost:?} from {start_ms}: {notes:?}");
+        self.world.lock().count_event(RELEASE_EVENT);
+        self.client.propose(Command::Processing(ProcessingCommand::ReleaseLostData { lost, start_ms, notes })).await?;
+        bail!("data was lost")
     }
 
     /// Uses the override only where it is documented as necessary: a voter is lost, and another one has restarted.
@@ -192,7 +205,7 @@ impl Operator {
 /// Returns whether nodes know that every batch sent before `events` is saved. Repair covers only such batches.
 ///
 /// That takes two round trips: one that saves those batches, and one whose request announces it.
-fn has_announced_prefix(events: &[TimedEvent], expected_stream: StreamId) -> bool {
+pub(crate) fn has_announced_prefix(events: &[TimedEvent], expected_stream: StreamId) -> bool {
     let mut events = events.iter().map(|entry| &entry.event);
     (0..2).all(|_| {
         let saved_event = events.find_map(|event| match *event {

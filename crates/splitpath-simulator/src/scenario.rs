@@ -62,6 +62,8 @@ pub(crate) struct Features {
     has_shedding: bool,
     /// The log expires during the run, by age or by disk budget.
     pub has_short_retention: bool,
+    /// Faults may destroy every copy of data that cannot be recomputed, so that the operator must release it.
+    pub has_total_loss: bool,
     /// One node is killed, paused or cut off, and nothing else happens, so the latency targets apply.
     pub is_single_failure: bool,
 }
@@ -80,6 +82,7 @@ impl Features {
             restores_true_rules: !has_rule_changes || random.bool(),
             has_shedding,
             has_short_retention,
+            has_total_loss: random.f64() < probability / 4.0,
             is_single_failure,
         }
     }
