@@ -69,10 +69,10 @@ async fn apply_update(service: &Service, update: Update) -> Result<()> {
     match update {
         Update::Commands(commands) if commands.is_empty() => {}
         Update::Commands(commands) => {
-            let mut result = Ok(());
+            let mut result = anyhow::Ok(());
             service.state.send_modify(|state| {
                 let state = Arc::make_mut(state);
-                result = commands.iter().try_for_each(|command| command.apply_to(state));
+                result = commands.iter().try_for_each(|command| Ok(command.apply_to(state)??));
             });
             result.context("cannot apply a command that the leader accepted; the nodes may run different versions")?;
         }

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use openraft::type_config::alias;
 use openraft::{Config, SnapshotPolicy};
 use serde::{Deserialize, Serialize};
-use std::fmt;
+use std::{fmt, io};
 
 /// The largest encoded command.
 pub const MAX_COMMAND_BYTES: usize = 8 << 20;
@@ -43,16 +43,15 @@ impl EncodedCommand {
         Ok(Self(content.into()))
     }
 
-    pub fn apply_to(&self, state: &mut ClusterState) -> Result<(), Rejection> {
-        state.apply_command(self.decode_command()?)?;
+    /// Returns the state machine's verdict. Fails if the command cannot be decoded, which must stop the node.
+    pub fn apply_to(&self, state: &mut ClusterState) -> io::Result<Result<(), Rejection>> {
+        if let Err(rejection) = state.apply_command(record::decode_exactly(&self.0)?) {
+            return Ok(Err(rejection));
+        }
         let mut hasher = crc32fast::Hasher::new_with_initial(state.history_checksum);
         hasher.update(&self.0);
         state.history_checksum = hasher.finalize();
-        Ok(())
-    }
-
-    fn decode_command(&self) -> Result<Command, Rejection> {
-        postcard::from_bytes(&self.0).map_err(|error| Rejection(format!("cannot decode command: {error}")))
+        Ok(Ok(()))
     }
 }
 

@@ -1,6 +1,6 @@
 //! Applies committed entries on a voter, and keeps the recent commands for the nodes that follow it.
 
-use super::record::Record;
+use super::record::{Record, decode_exactly};
 use super::store::Store;
 use super::{EncodedCommand, LogId, MAX_COMMAND_BYTES, Outcome, Snapshot, SnapshotMeta, Types};
 use crate::{ClusterState, Rejection};
@@ -42,16 +42,18 @@ impl AppliedState {
         self.recent_commands.len().checked_sub(self.state.version.checked_sub(version)? as usize)
     }
 
-    fn apply_command(&mut self, command: EncodedCommand) -> Result<(), Rejection> {
+    fn apply_command(&mut self, command: EncodedCommand) -> io::Result<Result<(), Rejection>> {
         let mut state = ClusterState::clone(&self.state);
-        command.apply_to(&mut state)?;
+        if let Err(rejection) = command.apply_to(&mut state)? {
+            return Ok(Err(rejection));
+        }
         self.recent_bytes += command.0.len();
         self.recent_commands.push_back((self.state.history_checksum, command));
         self.state = Arc::new(state);
         while self.recent_commands.len() > MAX_RECENT_COMMAND_COUNT || self.recent_bytes > MAX_COMMAND_BYTES {
             self.recent_bytes -= self.recent_commands.pop_front().map_or(0, |(_, oldest)| oldest.0.len());
         }
-        Ok(())
+        Ok(Ok(()))
     }
 }
 
@@ -86,19 +88,20 @@ impl RaftStateMachine<Types> for StateMachine {
     ) -> io::Result<()> {
         while let Some((entry, responder)) = entries.try_next().await? {
             self.meta.last_log_id = Some(entry.log_id);
-            let mut result = Ok(());
+            let mut result = Ok(Ok(()));
             match entry.payload {
                 EntryPayload::Blank => {}
                 EntryPayload::Normal(command) => {
                     self.applied.send_if_modified(|applied| {
                         result = applied.apply_command(command);
-                        result.is_ok()
+                        matches!(result, Ok(Ok(())))
                     });
                 }
                 EntryPayload::Membership(voters) => {
                     self.meta.last_membership = openraft::StoredMembership::new(Some(entry.log_id), voters);
                 }
             }
+            let result = result?;
             if let Some(responder) = responder {
                 responder.send(Outcome { version: self.applied.borrow().state.version, result });
             }
@@ -115,7 +118,7 @@ impl RaftStateMachine<Types> for StateMachine {
     }
 
     async fn install_snapshot(&mut self, meta: &SnapshotMeta, snapshot: Bytes) -> io::Result<()> {
-        let state = postcard::from_bytes(&snapshot).map_err(io::Error::other)?;
+        let state = decode_exactly(&snapshot)?;
         if self.store.get_snapshot().is_none_or(|stored| stored.meta != *meta) {
             self.store.write_record(Record::Snapshot(meta.clone(), snapshot)).await?;
         }

@@ -2,7 +2,7 @@
 //!
 //! Every prefix of the file is a consistent store that lacks only later changes: damage is no worse than an old disk.
 
-use super::record::{MAGIC, Record, decode_record, encode_record};
+use super::record::{MAGIC, Record, decode_exactly, encode_record, take_record};
 use super::{Entry, LogId, MAX_COMMAND_BYTES, Snapshot, Types, Vote};
 use anyhow::{Context, ensure};
 use openraft::storage::{IOFlushed, RaftLogStorage};
@@ -139,8 +139,8 @@ fn load_content(disk: &dyn Disk, path: &Path) -> anyhow::Result<Content> {
     };
     ensure!(MAGIC.iter().zip(&file).all(|(expected, actual)| expected == actual), "unknown file format or version");
     let mut input = file.get(MAGIC.len()..).unwrap_or_default();
-    while let Some(record) = decode_record(&mut input) {
-        content.apply_record(record);
+    while let Some(record) = take_record(&mut input) {
+        content.apply_record(decode_exactly(record)?);
     }
     if !input.is_empty() {
         tracing::warn!("discarding {} torn or corrupt bytes at the end of {}", input.len(), path.display());

@@ -4,6 +4,7 @@ use super::state_machine::StateMachine;
 use super::store::Store;
 use super::*;
 use crate::{Initialization, MembershipCommand, MembershipState, NodeDescriptor};
+use openraft::storage::RaftStateMachine;
 use openraft::testing::log::{ApplicationStoreBuilder, ApplicationSuite, StoreBuilder, Suite};
 use openraft::testing::log_id;
 use openraft::{EntryPayload, RaftLogReader, StorageError};
@@ -90,5 +91,24 @@ async fn torn_or_corrupt_file_reopens_as_an_earlier_state() {
             std::fs::write(&path, content).unwrap();
             assert_eq!(describe_store(&mut open_store(&path).await).await, *expected, "damage at offset {offset}");
         }
+    }
+}
+
+#[tokio::test]
+async fn intact_data_of_another_version_is_refused_and_zeros_are_a_torn_tail() {
+    let directory = TempDir::new().unwrap();
+    let (path, environment) = (directory.path().join("raft"), start_endpoint().await.0);
+    let unknown_record = [&1u32.to_le_bytes()[..], &crc32fast::hash(&[99]).to_le_bytes(), &[99]].concat();
+    for (tail, is_accepted) in [(vec![0; 512], true), (unknown_record, false)] {
+        std::fs::write(&path, [&record::MAGIC[..], &tail].concat()).unwrap();
+        assert_eq!(Store::open(environment.clone(), path.clone()).await.is_ok(), is_accepted);
+    }
+
+    let command = EncodedCommand::from_command(&Command::Membership(MembershipCommand::MarkDown(vec![1]))).unwrap();
+    for content in [command.0.slice(..command.0.len() - 1), [&command.0[..], &[0]].concat().into()] {
+        let payload = EntryPayload::Normal(EncodedCommand(content));
+        let entry = Entry { log_id: log_id::<Types>(1, 1, 0), payload };
+        let mut state_machine = StateMachine::new(open_store(&directory.path().join("empty")).await);
+        assert!(state_machine.apply(futures::stream::iter([Ok((entry, None))])).await.is_err());
     }
 }
