@@ -61,12 +61,16 @@ impl Trace {
         self.settings.flows_per_second * self.load_curve.get_total_load_ms() / 1000.0
     }
 
+    /// Returns the share of all flows that a tap's link carries.
+    pub fn get_link_share(&self, tap_index: usize) -> f64 {
+        let slots = &self.topology.slots_by_link[tap_index];
+        (slots.end - slots.start) as f64 / self.topology.slot_count() as f64
+    }
+
     /// Returns a tap's expected records per second of event time, at the peak rate and with all links up.
     pub fn estimate_record_rate(&self, tap_index: usize) -> f64 {
-        let slots = &self.topology.slots_by_link[tap_index];
-        let link_share = (slots.end - slots.start) as f64 / self.topology.slot_count() as f64;
         let record_shares = self.populations.iter().map(|population| population.estimate_record_share(&self.settings));
-        self.settings.flows_per_second * link_share * record_shares.sum::<f64>()
+        self.settings.flows_per_second * self.get_link_share(tap_index) * record_shares.sum::<f64>()
     }
 
     /// Calls `emit_record` with a tap's records for `period_ms`, which counts from the start of the trace.
