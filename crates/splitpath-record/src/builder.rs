@@ -76,7 +76,15 @@ impl BatchBuilder {
     }
 
     /// Adds a valid, normalised record. Only the first 255 bytes of each evidence field are kept.
+    #[inline(always)]
     pub fn push(&mut self, record: &Record) {
+        if record.is_in_one_interval() { self.push_piece(record) } else { self.push_pieces(*record) }
+    }
+
+    /// Takes a copy, so that the record of `push` can stay in registers.
+    #[cold]
+    #[inline(never)]
+    fn push_pieces(&mut self, record: Record) {
         record.cut_at_intervals(|piece| self.push_piece(piece));
     }
 

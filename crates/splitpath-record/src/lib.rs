@@ -6,6 +6,7 @@ mod builder;
 mod identifiers;
 mod links;
 mod partition;
+mod prefetch;
 mod record;
 mod sequence_set;
 mod settings;
@@ -18,6 +19,7 @@ pub use builder::BatchBuilder;
 pub use identifiers::{BlobRef, Digest, NodeId, StreamId, TapId};
 pub use links::LinkSettings;
 pub use partition::{PARTITION_COUNT, PartitionSet};
+pub use prefetch::prefetch_element;
 pub use record::{
     Address, Direction, Endpoint, MAX_RECORD_DURATION_MS, MAX_SERVER_NAME_BYTES, Record, Role, protocol, tcp_flags,
     trim_server_name,

@@ -147,13 +147,18 @@ pub struct Record<'a> {
 }
 
 impl Record<'_> {
+    #[inline]
+    pub(crate) fn is_in_one_interval(&self) -> bool {
+        self.end_ms <= align_down(self.start_ms, INTERVAL_MS) + INTERVAL_MS
+    }
+
     /// Calls `emit_piece` with the pieces of this record between interval boundaries. Their counters sum exactly.
     #[inline]
     pub fn cut_at_intervals(&self, mut emit_piece: impl FnMut(&Self)) {
-        let mut boundary_ms = align_down(self.start_ms, INTERVAL_MS) + INTERVAL_MS;
-        if self.end_ms <= boundary_ms {
+        if self.is_in_one_interval() {
             return emit_piece(self);
         }
+        let mut boundary_ms = align_down(self.start_ms, INTERVAL_MS) + INTERVAL_MS;
         let prorate = |total: u64, time_ms: u64| {
             (u128::from(total) * u128::from(time_ms - self.start_ms) / u128::from(self.end_ms - self.start_ms)) as u64
         };

@@ -35,6 +35,11 @@ impl Column {
         self.0[index % COLUMN_CAPACITY] = value;
     }
 
+    #[inline(always)]
+    pub fn list_values(&self, value_count: usize) -> &[u32] {
+        &self.0[..value_count]
+    }
+
     /// Appends the first `value_count` values to `output`, and leaves arbitrary values in the column.
     pub fn pack_values(&mut self, value_count: usize, encoding: Encoding, output: &mut Vec<u8>) {
         let values = &mut self.0[..value_count];

@@ -14,6 +14,7 @@ mod pairing;
 mod reader;
 mod segment_reader;
 mod segment_writer;
+mod staging;
 mod writer;
 mod writer_set;
 

@@ -1,106 +1,118 @@
-//! Finds the entry that may hold the other half of a record's flow, and decides how long entries wait for it.
+//! Links the two halves of a flow, and decides how long a record waits for its other half.
+//!
+//! Whether a record finds its partner is unpredictable, so the loops here have no branch on it. Their cache misses then
+//! overlap as well.
 
-use crate::Record;
+use super::staging::{RingView, SECOND_HALF, StagedRecord, UNPAIRED};
+use crate::prefetch::prefetch_element;
+use std::hint::select_unpredictable;
+use std::ops::Range;
 
 pub(super) const HASH_MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
-/// The part of a slot that holds an entry index. The other bits hold part of the key's hash.
-const ENTRY_INDEX_MASK: u32 = (1 << 20) - 1;
-const MIN_WINDOW_LOG2: usize = 8;
-const MAX_WINDOW_LOG2: usize = 15;
-/// With 16 slots per entry of the window, about 2% of first halves are overwritten before the second arrives.
-const SLOTS_PER_ENTRY_LOG2: usize = 4;
-const MAX_SLOT_COUNT_LOG2: usize = 17;
-const COVERED_PAIR_PERCENT: u64 = 98;
-/// One batch in this many uses the largest window, to measure the distance between halves.
-const MEASUREMENT_PERIOD: u64 = 64;
+/// The largest number of records that are paired in one call.
+pub(super) const GROUP_RECORD_COUNT: usize = 128;
+/// Twice the records of a segment.
+const MIN_WINDOW_RECORD_COUNT: usize = 2048;
+/// A slot holds 16 bits of a record's index, and 16 bits of its key's hash.
+const MAX_WINDOW_RECORD_COUNT: usize = 1 << u16::BITS;
+/// About 2% of first halves are then overwritten before the second arrives.
+const SLOTS_PER_RECORD: usize = 8;
+const MAX_SLOT_COUNT: usize = 1 << 17;
 
 /// Returns a hash that is equal for the two directions of a connection.
 #[inline(always)]
-pub(super) fn hash_key(record: &Record) -> u64 {
-    let [source, destination] = [&record.source, &record.destination]
-        .map(|endpoint| u128::from_be_bytes(endpoint.address.0) as u64 ^ u64::from(endpoint.port) << 32);
-    source.wrapping_add(destination).wrapping_mul(HASH_MULTIPLIER)
+fn hash_key(record: &StagedRecord) -> u64 {
+    let hash_endpoint =
+        |index: usize| u128::from_be_bytes(record.addresses[index].0) as u64 ^ u64::from(record.ports[index]) << 32;
+    hash_endpoint(0).wrapping_add(hash_endpoint(1)).wrapping_mul(HASH_MULTIPLIER)
 }
 
-/// A direct-mapped table of the latest entry for each key hash. A collision only leaves two halves unpaired.
+#[inline(always)]
+fn get_slot_index(key_hash: u64, window_record_count: usize) -> usize {
+    (key_hash >> (u64::BITS - MAX_SLOT_COUNT.ilog2())) as usize & (window_record_count * SLOTS_PER_RECORD - 1)
+}
+
+#[inline(always)]
+fn are_opposite_halves(left: &StagedRecord, right: &StagedRecord) -> bool {
+    let compare_addresses =
+        |index: usize| u128::from_ne_bytes(left.addresses[index].0) ^ u128::from_ne_bytes(right.addresses[1 - index].0);
+    let addresses = compare_addresses(0) | compare_addresses(1);
+    let scalars =
+        left.ports[0] ^ right.ports[1] | left.ports[1] ^ right.ports[0] | u16::from(left.protocol ^ right.protocol);
+    addresses as u64 | (addresses >> 64) as u64 | u64::from(scalars) == 0
+}
+
+/// How far apart the halves of the current batch's pairs were.
+#[derive(Clone, Copy, Default)]
+pub(super) struct PairDistances {
+    pair_count: usize,
+    beyond_quarter_count: usize,
+    beyond_half_count: usize,
+}
+
+impl PairDistances {
+    #[inline(always)]
+    pub fn count_pair(&mut self, distance: usize, window_record_count: usize) {
+        self.pair_count += 1;
+        self.beyond_quarter_count += usize::from(distance > window_record_count / 4);
+        self.beyond_half_count += usize::from(distance > window_record_count / 2);
+    }
+}
+
+/// A direct-mapped table of the latest record for each key hash. A collision only leaves two halves unpaired.
 ///
 /// The window and the table are as small as the measured distances allow, so that they stay in the CPU cache.
 pub(super) struct PairingTable {
-    slots: Box<[u32; 1 << MAX_SLOT_COUNT_LOG2]>,
-    slot_mask: usize,
-    window_entry_count: usize,
-    batch_count: u64,
-    /// The pairs of the current batch, by the bit length of the number of entries between their halves.
-    pair_counts: [u64; usize::BITS as usize + 1],
+    slots: Box<[u32; MAX_SLOT_COUNT]>,
+    /// The number of a block's latest records that stay unpacked. A power of two.
+    pub window_record_count: usize,
+    pub distances: PairDistances,
 }
 
 impl Default for PairingTable {
     fn default() -> Self {
-        let slots = vec![0; 1 << MAX_SLOT_COUNT_LOG2].try_into().expect("the lengths are equal");
-        Self {
-            slots,
-            slot_mask: usize::MAX,
-            window_entry_count: 1 << MAX_WINDOW_LOG2,
-            batch_count: 0,
-            pair_counts: [0; _],
-        }
+        let slots = vec![0; MAX_SLOT_COUNT].try_into().expect("the lengths are equal");
+        Self { slots, window_record_count: 2 * MIN_WINDOW_RECORD_COUNT, distances: PairDistances::default() }
     }
 }
 
 impl PairingTable {
-    /// Returns the slot index and the hash tag for `key_hash`.
     #[inline(always)]
-    fn locate_key(&self, key_hash: u64) -> (usize, u32) {
-        (
-            (key_hash >> (64 - MAX_SLOT_COUNT_LOG2)) as usize & self.slot_mask,
-            (key_hash >> 14) as u32 & !ENTRY_INDEX_MASK,
-        )
+    pub fn prefetch_slot(&self, record: &StagedRecord) {
+        prefetch_element(&*self.slots, get_slot_index(hash_key(record), self.window_record_count));
     }
 
-    /// Returns the latest entry index stored for `key_hash`. The caller must check that it is in range and that its
-    /// entry has the same key.
-    #[inline(always)]
-    pub fn get_candidate(&self, key_hash: u64) -> usize {
-        let (slot_index, hash_tag) = self.locate_key(key_hash);
-        (self.slots[slot_index] ^ hash_tag) as usize
-    }
-
-    #[inline(always)]
-    pub fn insert_entry(&mut self, key_hash: u64, entry_index: usize) {
-        let (slot_index, hash_tag) = self.locate_key(key_hash);
-        self.slots[slot_index] = hash_tag | entry_index as u32 & ENTRY_INDEX_MASK;
-    }
-
-    /// Returns whether the entries of the window exceed about half of a 1 MiB L2 cache.
-    pub fn is_window_large(&self) -> bool {
-        self.window_entry_count >= 4096
-    }
-
-    /// Counts a pair whose first half was added `distance` entries ago.
-    #[inline(always)]
-    pub fn count_pair(&mut self, distance: usize) {
-        self.pair_counts[(usize::BITS - distance.leading_zeros()) as usize] += 1;
-    }
-
-    /// Returns the number of a block's latest entries that should stay unpacked.
-    pub fn window_entry_count(&self) -> usize {
-        self.window_entry_count
+    /// Pairs each record of `group` with an earlier one from `first_unpacked_index` on, if the table finds one.
+    pub fn pair_records(&mut self, records: &mut RingView, group: Range<usize>, first_unpacked_index: usize) {
+        let (mut distances, window_record_count) = ([0; GROUP_RECORD_COUNT], self.window_record_count);
+        for (index, distance) in group.clone().zip(&mut distances) {
+            let record = &records[index];
+            let key_hash = hash_key(record);
+            let content = (key_hash >> 14) as u32 & 0xffff_0000 | u32::from(index as u16);
+            let previous = std::mem::replace(&mut self.slots[get_slot_index(key_hash, window_record_count)], content);
+            let candidate = usize::from(content.wrapping_sub(previous) as u16);
+            let has_two_sides = record.ports[0] != record.ports[1] || record.addresses[0] != record.addresses[1];
+            let limit = select_unpredictable((content ^ previous) >> 16 == 0, index - first_unpacked_index, 0);
+            *distance = select_unpredictable(has_two_sides & (candidate <= limit), candidate, 0);
+            records.prefetch_record(index - *distance);
+        }
+        for (index, &distance) in group.zip(&distances) {
+            let candidate = &records[index - distance];
+            let (old_distance, is_opposite) =
+                (candidate.partner_distance, are_opposite_halves(candidate, &records[index]));
+            let match_mask = u32::from(is_opposite & (old_distance == UNPAIRED) & (distance != 0)).wrapping_neg();
+            records[index - distance].partner_distance = old_distance | distance as u32 & match_mask;
+            records[index].partner_distance = SECOND_HALF & match_mask;
+        }
     }
 
     /// Chooses the window of the next batch.
     pub fn finish_batch(&mut self) {
-        let pair_counts = std::mem::replace(&mut self.pair_counts, [0; _]);
-        let count_covered = |window_log2: usize| pair_counts[..=window_log2].iter().sum::<u64>();
-        let covers_pairs = |&window_log2: &usize| {
-            count_covered(window_log2) * 100 >= count_covered(MAX_WINDOW_LOG2) * COVERED_PAIR_PERCENT
-        };
-        self.batch_count += 1;
-        let window_log2 = match self.batch_count % MEASUREMENT_PERIOD {
-            0 => MAX_WINDOW_LOG2,
-            1 => (MIN_WINDOW_LOG2..MAX_WINDOW_LOG2).find(covers_pairs).unwrap_or(MAX_WINDOW_LOG2),
-            _ => return,
-        };
-        self.window_entry_count = 1 << window_log2;
-        self.slot_mask = (1 << (window_log2 + SLOTS_PER_ENTRY_LOG2)) - 1;
+        let PairDistances { pair_count, beyond_quarter_count, beyond_half_count } = std::mem::take(&mut self.distances);
+        if beyond_half_count > pair_count / 32 {
+            self.window_record_count = MAX_WINDOW_RECORD_COUNT.min(self.window_record_count * 2);
+        } else if beyond_quarter_count < pair_count / 64 {
+            self.window_record_count = MIN_WINDOW_RECORD_COUNT.max(self.window_record_count / 2);
+        }
     }
 }

@@ -1,26 +1,14 @@
 //! The block writers of one batch.
 //!
-//! Names and pairs are looked up in tables that miss the CPU cache. Records are therefore queued, and a short loop
-//! loads the table slots of the whole queue, so that their misses overlap instead of following one another.
+//! Names are looked up in tables that miss the CPU cache, so they wait in a queue while those are prefetched.
 
 use super::names::PaddedName;
-use super::pairing::hash_key;
-use super::segment_writer::{PendingKey, PendingRecord};
 use super::writer::{BlockWriter, WriterCaches};
 use crate::{BlockInfo, Record};
-use std::hint::black_box;
 
-const QUEUE_CAPACITY: usize = 128;
+const QUEUE_CAPACITY: usize = 64;
 /// The number of block writers whose allocations are kept between batches.
 const RETAINED_WRITER_COUNT: usize = 16;
-
-#[derive(Clone, Copy, Default)]
-struct QueuedRecord {
-    key: PendingKey,
-    key_hash: u64,
-    record: PendingRecord,
-    writer_index: usize,
-}
 
 #[derive(Clone, Copy)]
 struct QueuedName {
@@ -35,8 +23,6 @@ pub(crate) struct WriterSet {
     open_count: usize,
     started_block_count: u64,
     caches: WriterCaches,
-    records: Box<[QueuedRecord; QUEUE_CAPACITY]>,
-    record_count: usize,
     names: Box<[QueuedName; QUEUE_CAPACITY]>,
     name_count: usize,
 }
@@ -48,8 +34,6 @@ impl WriterSet {
             open_count: 0,
             started_block_count: 0,
             caches: WriterCaches::default(),
-            records: Box::new([QueuedRecord::default(); _]),
-            record_count: 0,
             names: Box::new([QueuedName { record_index: 0, writer_index: 0, name: PaddedName::EMPTY }; _]),
             name_count: 0,
         }
@@ -69,49 +53,39 @@ impl WriterSet {
     /// Adds a record that starts in the writer's slice and crosses no interval boundary.
     #[inline(always)]
     pub fn push_record(&mut self, writer_index: usize, record: &Record) {
-        let (writer, record_index) = (&mut self.writers[writer_index], self.record_count);
-        let pending = writer.count_record(record, &mut self.caches);
-        self.records[record_index] =
-            QueuedRecord { key: PendingKey::new(record), key_hash: hash_key(record), record: pending, writer_index };
-        if !record.server_name.is_empty() {
-            let queued = &mut self.names[self.name_count];
-            (queued.record_index, queued.writer_index) = (record_index, writer_index);
-            queued.name.set_name(record.server_name, writer.block_id);
-            self.name_count += 1;
+        if self.writers[writer_index].is_full() {
+            self.make_room(writer_index);
         }
-        self.record_count += 1;
-        if self.record_count == QUEUE_CAPACITY {
+        let (writer, queued) = (&mut self.writers[writer_index], &mut self.names[self.name_count % QUEUE_CAPACITY]);
+        (queued.record_index, queued.writer_index) = (writer.add_record(record, &mut self.caches), writer_index);
+        // An empty name is overwritten by the next one, which is cheaper than a mispredicted branch.
+        queued.name.set_name(record.server_name, writer.block_id);
+        self.caches.names.prefetch_slot(&queued.name);
+        self.name_count += usize::from(!record.server_name.is_empty());
+        if self.name_count == QUEUE_CAPACITY {
             self.drain_queue();
         }
     }
 
+    #[cold]
+    fn make_room(&mut self, writer_index: usize) {
+        if self.writers[writer_index].is_window_full(&self.caches) {
+            self.drain_queue();
+        }
+        self.writers[writer_index].make_room(&mut self.caches);
+    }
+
     #[inline(never)]
     fn drain_queue(&mut self) {
-        let (writers, caches) = (&mut self.writers[..], &mut self.caches);
-        let records = &mut self.records[..std::mem::take(&mut self.record_count)];
-        let names = &mut self.names[..std::mem::take(&mut self.name_count)];
-        names.iter_mut().for_each(|queued| queued.name.compute_hash());
-        let mut loaded_bits = 0;
-        for queued in &*names {
-            loaded_bits ^= writers[queued.writer_index].server_names.preload_name(&queued.name, &caches.names);
-        }
-        if caches.pairing.is_window_large() {
-            for queued in &*records {
-                loaded_bits ^=
-                    writers[queued.writer_index].preload_entry(caches.pairing.get_candidate(queued.key_hash));
-            }
-        } else {
-            for queued in &*records {
-                loaded_bits ^= caches.pairing.get_candidate(queued.key_hash) as u8;
-            }
-        }
-        black_box(loaded_bits);
+        let (writers, table) = (&mut self.writers[..], &mut self.caches.names);
+        let names = &self.names[..std::mem::take(&mut self.name_count)];
         for queued in names {
-            let name_index = writers[queued.writer_index].server_names.intern_name(&queued.name, &mut caches.names);
-            records[queued.record_index].record.server_name_index = name_index + 1;
+            writers[queued.writer_index].server_names.prefetch_name(&queued.name, table);
         }
-        for queued in records {
-            writers[queued.writer_index].add_record(&queued.key, queued.key_hash, &queued.record, caches);
+        for queued in names {
+            let writer = &mut writers[queued.writer_index];
+            let name_index = writer.server_names.intern_name(&queued.name, table);
+            writer.set_server_name(queued.record_index, name_index + 1);
         }
     }
 

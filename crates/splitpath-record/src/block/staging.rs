@@ -1,0 +1,100 @@
+//! The latest records of a block, which wait in a ring buffer for their other halves.
+
+use crate::prefetch::prefetch_element;
+use crate::{Address, Direction, Record};
+
+/// `partner_distance` of a record without a partner.
+pub(super) const UNPAIRED: u32 = 0;
+/// `partner_distance` of a record that is stored in its earlier partner's entry.
+pub(super) const SECOND_HALF: u32 = u32::MAX;
+
+#[derive(Clone, Copy, Default)]
+#[repr(C)]
+pub(super) struct StagedRecord {
+    /// The source and the destination, like `ports`.
+    pub addresses: [Address; 2],
+    pub ports: [u16; 2],
+    pub protocol: u8,
+    pub direction: Direction,
+    pub start_offset_ms: u16,
+    pub duration_ms: u32,
+    /// The number of records from this one to its other half, `UNPAIRED` or `SECOND_HALF`.
+    pub partner_distance: u32,
+    pub attributes_index: u32,
+    pub server_name_index: u32,
+    pub byte_count: u64,
+    pub packet_count: u64,
+}
+
+const _: () = assert!(crate::time::SLICE_MS <= 1 << u16::BITS);
+
+impl StagedRecord {
+    /// The server name is set later.
+    #[inline(always)]
+    pub fn new(record: &Record, slice_start_ms: u64, attributes_index: u32) -> Self {
+        Self {
+            addresses: [record.source.address, record.destination.address],
+            ports: [record.source.port, record.destination.port],
+            protocol: record.protocol,
+            direction: record.direction,
+            start_offset_ms: (record.start_ms - slice_start_ms) as u16,
+            duration_ms: (record.end_ms - record.start_ms) as u32,
+            partner_distance: UNPAIRED,
+            attributes_index,
+            server_name_index: 0,
+            byte_count: record.byte_count,
+            packet_count: record.packet_count,
+        }
+    }
+}
+
+/// The records of a block by their index. A later record overwrites the one whose index is `capacity` lower.
+#[derive(Default)]
+pub(super) struct RecordRing {
+    /// Its length is 0 or a power of two, and grows with the block.
+    records: Vec<StagedRecord>,
+}
+
+impl RecordRing {
+    #[inline(always)]
+    pub fn capacity(&self) -> usize {
+        self.records.len()
+    }
+
+    /// `capacity` is 0 or a power of two. The records are preserved only if none has been overwritten yet.
+    pub fn set_capacity(&mut self, capacity: usize) {
+        self.records.resize(capacity, StagedRecord::default());
+    }
+
+    /// Returns a view whose indexing needs no bounds check.
+    #[inline(always)]
+    pub fn borrow_records(&mut self) -> RingView<'_> {
+        assert!(!self.records.is_empty());
+        RingView(&mut self.records)
+    }
+}
+
+pub(super) struct RingView<'a>(&'a mut [StagedRecord]);
+
+impl RingView<'_> {
+    #[inline(always)]
+    pub fn prefetch_record(&self, index: usize) {
+        prefetch_element(self.0, index & (self.0.len() - 1));
+    }
+}
+
+impl std::ops::Index<usize> for RingView<'_> {
+    type Output = StagedRecord;
+
+    #[inline(always)]
+    fn index(&self, index: usize) -> &StagedRecord {
+        &self.0[index & (self.0.len() - 1)]
+    }
+}
+
+impl std::ops::IndexMut<usize> for RingView<'_> {
+    #[inline(always)]
+    fn index_mut(&mut self, index: usize) -> &mut StagedRecord {
+        &mut self.0[index & (self.0.len() - 1)]
+    }
+}
