@@ -2,6 +2,7 @@
 
 use crate::Defects;
 use crate::ipfix_file::IpfixDecoder;
+use crate::sink::RecordSink;
 use crate::text::{CsvDecoder, JsonDecoder};
 use crate::trace::{TRACE_MAGIC, TraceDecoder};
 use jiff::tz::TimeZone;
@@ -34,6 +35,12 @@ pub trait Decoder: Send {
     /// `is_last` says that no bytes follow `input`, so that an incomplete unit is an error. A call that returns 0 or an
     /// error emits no record.
     fn decode_unit(&mut self, input: &[u8], is_last: bool, emit_record: &mut dyn FnMut(&Record)) -> DecodeResult;
+
+    /// A faster `decode_unit` for many units. Decodes leading valid units until `sink` is full or one needs
+    /// `decode_unit`, and returns their length.
+    fn decode_run(&mut self, _input: &[u8], _sink: &mut RecordSink) -> usize {
+        0
+    }
 
     /// Like `decode_unit`, but only lowers `min_start_ms` to the records' earliest start. It may skip validation and
     /// cover several units, even beyond `input`. A decoder is used either for scanning or for decoding.

@@ -4,10 +4,11 @@ use crate::DecodeOptions;
 use crate::input::Input;
 use crate::position::{MAX_LISTED_FILE_COUNT, Position, SavedFile};
 use crate::record_file::RecordFile;
+use crate::sink::RecordSink;
 use crate::start_index::StartIndex;
 use anyhow::{Context, Result, ensure};
 use splitpath_record::time::format_time;
-use splitpath_record::{BatchBuilder, Record, Source, SourceProgress};
+use splitpath_record::{BatchBuilder, Source, SourceProgress};
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use xxhash_rust::xxh3::xxh3_64;
@@ -172,27 +173,20 @@ impl FileSource {
             Some(open_file) => open_file,
             None => self.open_file.insert(OpenFile::open(file, &self.options)?),
         };
-        let (previous_count, latest_start_ms) = (open_file.record_count, &mut self.position.latest_start_ms);
-        let (max_start_ms, mut implausible_count) = (self.options.max_plausible_start_ms.unwrap_or(u64::MAX), 0);
+        let mut sink = RecordSink::new(builder, piece_limit, self.options.max_plausible_start_ms);
         let mut has_more = Ok(true);
-        while matches!(has_more, Ok(true)) && !builder.is_full(piece_limit) {
-            has_more = open_file.records.read_unit(&mut |record: &Record| {
-                open_file.record_count += 1;
-                open_file.min_start_ms = open_file.min_start_ms.min(record.start_ms);
-                if record.start_ms <= max_start_ms {
-                    *latest_start_ms = record.start_ms.max(*latest_start_ms);
-                } else {
-                    implausible_count += 1;
-                }
-                builder.push(record);
-            });
+        while matches!(has_more, Ok(true)) && !sink.is_full() {
+            has_more = open_file.records.read_units(&mut sink);
         }
-        progress.record_count += open_file.record_count - previous_count;
-        if implausible_count > 0 {
+        progress.record_count += sink.record_count;
+        open_file.record_count += sink.record_count;
+        open_file.min_start_ms = open_file.min_start_ms.min(sink.min_start_ms);
+        self.position.latest_start_ms = self.position.latest_start_ms.max(sink.max_start_ms);
+        if sink.implausible_count > 0 {
             tracing::warn!(
-                "{}: {implausible_count} records start after {}; they are counted, but only --until moves the watermark there",
+                "{}: {} records start far in the future; they are counted, but only --until moves the watermark there",
                 file.format_path(),
-                format_time(max_start_ms)
+                sink.implausible_count
             );
         }
         let defects = open_file.records.take_defects();

@@ -1,6 +1,7 @@
 //! Runs a decoder over one file.
 
 use crate::input::Input;
+use crate::sink::RecordSink;
 use crate::start_index::{StartIndex, StartIndexBuilder};
 use crate::{DecodeOptions, DecodeResult, Decoder, Defects, create_decoder};
 use anyhow::{Context, Result};
@@ -27,6 +28,15 @@ impl RecordFile {
     #[inline]
     pub fn read_unit(&mut self, emit_record: &mut dyn FnMut(&Record)) -> Result<bool> {
         self.consume_unit(|decoder, input| decoder.decode_unit(input.window(), input.is_at_end(), emit_record))
+    }
+
+    /// Like `read_unit`, but may read more units until `sink` is full.
+    #[inline]
+    pub fn read_units(&mut self, sink: &mut RecordSink) -> Result<bool> {
+        match self.decoder.decode_run(self.input.window(), sink) {
+            0 => self.read_unit(&mut |record| sink.push_record(record)),
+            length => self.input.consume_bytes(length).map(|()| true),
+        }
     }
 
     pub fn take_defects(&mut self) -> Defects {

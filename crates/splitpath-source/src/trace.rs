@@ -1,5 +1,6 @@
 //! The binary trace: validated, normalised records in their original order. docs/input.md specifies the format.
 
+use crate::sink::RecordSink;
 use crate::{DecodeResult, Decoder, InvalidRecord, MAX_UNIT_BYTES};
 use splitpath_record::time::{MAX_TIME_MS, MIN_TIME_MS};
 use splitpath_record::{Address, Attributes, Endpoint, MAX_RECORD_DURATION_MS, Record};
@@ -62,7 +63,7 @@ fn take_endpoint(input: &mut &[u8], is_ipv6: bool) -> Option<(u128, u16)> {
 
 /// Emits the record at the front of `payload` and returns its length, unless it is truncated or out of range.
 #[inline(always)]
-fn decode_trace_record(payload: &[u8], emit_record: &mut dyn FnMut(&Record)) -> Option<usize> {
+fn decode_trace_record(payload: &[u8], emit_record: impl FnOnce(&Record)) -> Option<usize> {
     let input = &mut &*payload;
     let start_and_layout = u64::from_le_bytes(take_array(input)?);
     let (start_ms, layout) = (start_and_layout & u64::MAX >> 8, (start_and_layout >> 56) as u8);
@@ -235,6 +236,20 @@ impl Decoder for TraceDecoder {
         };
         self.remaining_length -= length;
         Ok(length)
+    }
+
+    fn decode_run(&mut self, input: &[u8], sink: &mut RecordSink) -> usize {
+        let Some(mut payload) = input.get(..self.remaining_length) else { return 0 };
+        while !sink.is_full()
+            && let Some(length) = decode_trace_record(
+                payload,
+                #[inline(always)]
+                |record| sink.push_record(record),
+            )
+        {
+            payload = &payload[length..];
+        }
+        std::mem::replace(&mut self.remaining_length, payload.len()) - payload.len()
     }
 
     fn scan_unit(&mut self, input: &[u8], is_last: bool, min_start_ms: &mut u64) -> DecodeResult {

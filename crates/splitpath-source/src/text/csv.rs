@@ -8,6 +8,7 @@ use super::csv_row::{Row, RowError, RowSplitter};
 use super::field::Field;
 use super::nfdump::{NO_RECORDS_LINE, SUMMARY_LINE, SUMMARY_ROW_COUNT};
 use super::record_parser::{FieldError, RecordParser};
+use crate::sink::RecordSink;
 use crate::{DecodeResult, Decoder, InvalidRecord, MAX_UNIT_BYTES};
 use jiff::tz::TimeZone;
 use memchr::{memchr, memchr2};
@@ -203,12 +204,29 @@ fn build_line_error(line_number: usize, cause: String, length: usize) -> Box<Inv
 impl Decoder for CsvDecoder {
     fn decode_unit(&mut self, input: &[u8], is_last: bool, emit_record: &mut dyn FnMut(&Record)) -> DecodeResult {
         if let Some(reader) = &mut self.vector_reader
-            && let Some(length) = reader.decode_row(input, &mut self.parser, emit_record)
+            && let Some(length) = reader.decode_row(input, &mut self.parser, &mut *emit_record)
         {
             self.line_number += 1;
             return Ok(length);
         }
         self.decode_portably(input, is_last, emit_record)
+    }
+
+    fn decode_run(&mut self, input: &[u8], sink: &mut RecordSink) -> usize {
+        let Some(reader) = &mut self.vector_reader else { return 0 };
+        let mut unread = input;
+        while !sink.is_full()
+            && let Some(length) = reader.decode_row(
+                unread,
+                &mut self.parser,
+                #[inline(always)]
+                |record| sink.push_record(record),
+            )
+        {
+            self.line_number += 1;
+            unread = &unread[length..];
+        }
+        input.len() - unread.len()
     }
 
     fn scan_unit(&mut self, input: &[u8], is_last: bool, min_start_ms: &mut u64) -> DecodeResult {

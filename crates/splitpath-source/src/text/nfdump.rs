@@ -77,7 +77,7 @@ pub(super) fn parse_nfdump_record<'a>(
     let reverse_byte_count = parse_counter(fields, Column::ReverseBytes)?;
     let reverse_packet_count = parse_counter(fields, Column::ReversePackets)?;
     let is_estimate = fields.get_field(Column::Sampled).as_bytes() == b"1";
-    parser.parse_standard_record(&StandardFields(fields), &mut |record| {
+    parser.parse_standard_record(&StandardFields(fields), |record| {
         let tcp_flags = if record.protocol == protocol::TCP { tcp_flags } else { 0 };
         let forward = Record { end_ms: record.end_ms + duration_ms, tcp_flags, is_estimate, ..*record };
         let reverse = Record {

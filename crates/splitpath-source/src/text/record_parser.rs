@@ -90,7 +90,7 @@ impl RecordParser {
     pub fn parse_standard_record<'a>(
         &mut self,
         fields: &impl Fields<'a>,
-        emit_record: &mut dyn FnMut(&Record),
+        emit_record: impl FnOnce(&Record),
     ) -> Result<(), FieldError> {
         let start_ms = self.parse_time(fields, Column::Start)?;
         let end_ms = self.parse_time(fields, Column::End)?;

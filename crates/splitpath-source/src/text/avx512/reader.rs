@@ -57,7 +57,7 @@ impl VectorReader {
         &mut self,
         input: &[u8],
         parser: &mut RecordParser,
-        emit_record: &mut dyn FnMut(&Record),
+        emit_record: impl FnOnce(&Record),
     ) -> Option<usize> {
         if self.unread_rows.is_empty() {
             self.unread_rows = 0..self.split_group(input);

@@ -10,7 +10,7 @@ impl VectorReader {
         None
     }
 
-    pub fn decode_row(&mut self, _: &[u8], _: &mut RecordParser, _: &mut dyn FnMut(&Record)) -> Option<usize> {
+    pub fn decode_row(&mut self, _: &[u8], _: &mut RecordParser, _: impl FnOnce(&Record)) -> Option<usize> {
         match *self {}
     }
 

@@ -1,0 +1,49 @@
+//! The destination of a file's records.
+
+use splitpath_record::{BatchBuilder, Record};
+
+/// Pushes records into a batch, and keeps the range of their starts.
+///
+/// It is a concrete type, so that a decoder's loop compiles together with the builder.
+pub struct RecordSink<'a> {
+    builder: &'a mut BatchBuilder,
+    piece_limit: usize,
+    pub(crate) record_count: u64,
+    pub(crate) min_start_ms: u64,
+    /// Covers only the starts up to `max_plausible_start_ms`.
+    pub(crate) max_start_ms: u64,
+    max_plausible_start_ms: u64,
+    pub(crate) implausible_count: u64,
+}
+
+impl<'a> RecordSink<'a> {
+    /// The sink is full when `builder` holds `piece_limit` records.
+    pub(crate) fn new(builder: &'a mut BatchBuilder, piece_limit: usize, max_plausible_start_ms: Option<u64>) -> Self {
+        Self {
+            builder,
+            piece_limit,
+            record_count: 0,
+            min_start_ms: u64::MAX,
+            max_start_ms: 0,
+            max_plausible_start_ms: max_plausible_start_ms.unwrap_or(u64::MAX),
+            implausible_count: 0,
+        }
+    }
+
+    #[inline(always)]
+    pub(crate) fn is_full(&self) -> bool {
+        self.builder.is_full(self.piece_limit)
+    }
+
+    #[inline(always)]
+    pub(crate) fn push_record(&mut self, record: &Record) {
+        self.record_count += 1;
+        self.min_start_ms = self.min_start_ms.min(record.start_ms);
+        if record.start_ms <= self.max_plausible_start_ms {
+            self.max_start_ms = self.max_start_ms.max(record.start_ms);
+        } else {
+            self.implausible_count += 1;
+        }
+        self.builder.push(record);
+    }
+}
