@@ -149,6 +149,35 @@ fn halves_are_paired_across_segments_and_kept_when_they_leave_the_window() {
 }
 
 #[test]
+fn the_pairing_window_follows_the_distance_between_halves() {
+    const FLOW_COUNT: u64 = 70_000;
+    let names = Vec::from_iter((0..97).map(|index| format!("host{index}.service.example")));
+    let build_half = |id: u64| {
+        let client = Endpoint { address: IpAddr::from((id as u32 / 2 * 7919).to_be_bytes()).into(), port: 40_000 };
+        let [source, destination] = [[client, Endpoint::default()], [Endpoint::default(), client]][id as usize % 2];
+        let server_name = names[id as usize % names.len()].as_bytes();
+        Record { source, destination, server_name, byte_count: id, ..Record::default() }
+    };
+    let mut builder = BatchBuilder::new(0);
+    for max_distance in [20_000, 100] {
+        let mut ids = Vec::from_iter(0..2 * FLOW_COUNT);
+        ids.sort_by_key(|id| id / 2 + id % 2 * (id * 7919 % max_distance));
+        let (records, mut entry_count) = (Vec::from_iter(ids.into_iter().map(build_half)), 0);
+        for _ in 0..6 {
+            let (batch, mut decoded) = (build_batch(&mut builder, &records, 0), vec![0; records.len()]);
+            decode_block(&batch.payload, |record| {
+                assert_eq!(*record, build_half(record.byte_count));
+                decoded[record.byte_count as usize] += 1;
+            })
+            .unwrap();
+            assert!(decoded.iter().all(|&count| count == 1));
+            entry_count = BlockReader::parse(&batch.payload).unwrap().entry_count() as u64;
+        }
+        assert!(entry_count < FLOW_COUNT * 6 / 5, "{entry_count} entries at distances up to {max_distance}");
+    }
+}
+
+#[test]
 fn names_of_every_length_that_differ_in_one_byte_stay_distinct() {
     let build_name = |length: usize, index: usize| (0..length).map(|offset| b'a' + u8::from(offset == index)).collect();
     let names: Vec<Vec<u8>> =

@@ -137,7 +137,7 @@ impl SegmentWriter {
     fn write_addresses(&mut self, records: &RingView, counts: &ColumnCounts) {
         let ([ipv4_indexes, ipv6_indexes], columns) = (&self.lists.addresses, &mut *self.columns);
         let get_word = |address_index: u32, order: usize, word_index: usize| {
-            let address = &records[address_index as usize / 2].addresses[address_index as usize % 2 ^ order];
+            let address = &records[address_index as usize / 2].addresses[(address_index as usize % 2) ^ order];
             u32::from_be_bytes(address.0.as_chunks().0[word_index])
         };
         for (value_index, &address_index) in ipv4_indexes.list_values(counts.count_ipv4_entries()).iter().enumerate() {
