@@ -25,9 +25,8 @@ fn main() -> anyhow::Result<()> {
     // The generator ends all connections shortly before the trace ends.
     let sample_end_ms = duration_ms.saturating_sub(30_000).max(SAMPLE_MS);
     let sample_ms = start_ms + sample_end_ms - SAMPLE_MS..start_ms + sample_end_ms;
-    let orders: [(&str, fn(&Record) -> u64); 2] =
-        [("start", |record| record.start_ms), ("export", |record| record.end_ms)];
-    for (order, get_time_ms) in orders {
+    for order in ["start", "export"] {
+        let get_time_ms = |record: &Record| if order == "start" { record.start_ms } else { record.end_ms };
         let (mut records, first_ms) = (Vec::new(), sample_end_ms.saturating_sub(export_timeout_ms + 2 * SAMPLE_MS));
         let mut text = Vec::new();
         trace.generate_records(0, first_ms..sample_end_ms, |record| {
