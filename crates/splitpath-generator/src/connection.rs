@@ -62,25 +62,30 @@ pub(crate) struct Connection<'a> {
 }
 
 impl<'a> Connection<'a> {
+    /// Returns `None` if the connection lasts less than `elapsed_ms`.
     #[inline(always)]
     pub fn simulate(
         trace: &'a Trace,
         population: &Population,
         mut arrival: Arrival,
+        elapsed_ms: u64,
         name_buffer: &'a mut NameBuffer,
-    ) -> Self {
+    ) -> Option<Self> {
         let settings = &trace.settings;
         let mut random = Random::new(population.content_seed, arrival.index);
         let (min_duration_ms, max_duration_ms) = population.duration_ms.clone().into_inner();
         let full_duration_ms = min_duration_ms + random.draw_below(max_duration_ms - min_duration_ms + 1);
         let duration_ms = full_duration_ms.min(settings.get_active_span_ms() - 1 - arrival.start_ms);
+        if duration_ms < elapsed_ms {
+            return None;
+        }
         let weight = settings.flow_weight.map_or(random.draw_heavy_tail(), |weight| {
             f64::from(weight.get()) * (duration_ms + 1) as f64 / (full_duration_ms + 1) as f64
         });
         let data_bytes = (population.mean_bytes * weight) as i64 as u64;
         if population.mix == Mix::HotKey {
             let tunnel = Self::create_tunnel(trace, random.draw_zipf(settings.hot_key_count), duration_ms, data_bytes);
-            return Self { start_ms: arrival.start_ms, links: arrival.links, is_new_flow: false, ..tunnel };
+            return Some(Self { start_ms: arrival.start_ms, links: arrival.links, is_new_flow: false, ..tunnel });
         }
 
         let service = trace.catalog.draw_service(population.mix, &mut random);
@@ -102,14 +107,14 @@ impl<'a> Connection<'a> {
         let is_one_way = population.routing == Routing::OneWay;
         let has_half = [!is_one_way || is_upload, !is_one_way || !is_upload];
         let is_bypassed = draw_bypassed_halves(trace, &arrival, &mut random);
-        let label = match [CLIENT, SERVER].map(|half| has_half[half] && is_bypassed[half]) {
+        let label = match [has_half[CLIENT] & is_bypassed[CLIENT], has_half[SERVER] & is_bypassed[SERVER]] {
             [false, false] if is_one_way => ONE_SIDED_LABEL,
             [false, false] => service.label,
             _ => OVERLOAD_LABEL,
         };
         let min_ratio = if is_unanswered || population.mix == Mix::Request { 1 } else { MIN_DATA_RATIO };
         let (byte_counts, packet_counts) = compute_counters(data_bytes, duration_ms, min_ratio, is_upload);
-        Self {
+        Some(Self {
             label,
             start_ms: arrival.start_ms,
             duration_ms,
@@ -132,10 +137,11 @@ impl<'a> Connection<'a> {
             } else {
                 select_unpredictable(random.draw_bool(RESET_SHARE), RST, FIN)
             },
-        }
+        })
     }
 
     /// Returns traffic on hot key `key_index` that begins with the trace, on the first link.
+    #[inline(always)]
     pub fn create_tunnel(trace: &'a Trace, key_index: u32, duration_ms: u64, data_bytes: u64) -> Self {
         let service = trace.catalog.draw_service(Mix::HotKey, &mut Random::new(0, 0));
         let addresses = [Ipv4Addr::new(192, 0, 2, key_index as u8 + 1), catalog::get_server_ipv4(service.first_server)];
@@ -224,10 +230,11 @@ fn draw_bypassed_halves(trace: &Trace, arrival: &Arrival, random: &mut Random) -
     let settings = &trace.settings;
     let is_bypassed_at_site = random.draw_bool(settings.site_bypass_share)
         && settings.site_bypass_period_ms.as_ref().is_none_or(|period_ms| period_ms.contains(&arrival.start_ms));
-    arrival.links.map(|link| {
+    let mut draw_half = |link| {
         random.draw_bool(settings.bypass_share)
             || is_bypassed_at_site && trace.topology.find_tap(link, arrival.start_ms) < settings.site_tap_count
-    })
+    };
+    [draw_half(arrival.links[CLIENT]), draw_half(arrival.links[SERVER])]
 }
 
 #[inline(always)]

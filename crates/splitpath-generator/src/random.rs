@@ -42,7 +42,11 @@ impl Random {
     #[inline]
     pub fn draw_zipf(&mut self, count: u32) -> u32 {
         let (low_bits, high_bits) = (1f32.to_bits(), ((count + 1) as f32).to_bits());
-        f32::from_bits(low_bits + self.draw_below(u64::from(high_bits - low_bits)) as u32) as u32 - 1
+        const MANTISSA_BITS: u32 = f32::MANTISSA_DIGITS - 1;
+        let bits = self.draw_below(u64::from(high_bits - low_bits));
+        // The integer part of the float `low_bits + bits`, without the range checks of a cast.
+        let significand = 1 << MANTISSA_BITS | (bits % (1 << MANTISSA_BITS));
+        (significand << (bits >> MANTISSA_BITS) >> MANTISSA_BITS) as u32 - 1
     }
 
     /// Returns a truncated Pareto variate with mean 1, median 0.14 and maximum 560.

@@ -13,6 +13,8 @@ use splitpath_record::time::HOUR_MS;
 use splitpath_record::{JoinSettings, Record};
 use std::ops::Range;
 
+const ARRIVAL_GROUP_SIZE: usize = 64;
+
 /// An immutable description of all taps' traffic. Its ground truth holds for the default [`JoinSettings`].
 ///
 /// A `tap_index` is an index into [`Trace::tap_names`].
@@ -111,7 +113,7 @@ impl Trace {
     ) {
         let period_ms = intersect_periods(&period_ms, &(0..self.settings.get_active_span_ms()));
         let (failing_link, failure_ms) = (self.topology.failing_link(), &self.topology.failure_period_ms);
-        let mut exporter = Exporter { trace: self, tap_index, truth, emit_record };
+        let mut exporter = Exporter { trace: self, tap_index, truth, emit_record, arrivals: Vec::new() };
         if tap_index == failing_link {
             exporter.export_link(tap_index, intersect_periods(&period_ms, &(0..failure_ms.start)));
             exporter.export_link(tap_index, intersect_periods(&period_ms, &(failure_ms.end..u64::MAX)));
@@ -136,6 +138,8 @@ struct Exporter<'a, F> {
     tap_index: usize,
     truth: Option<&'a mut TruthAccumulator>,
     emit_record: F,
+    /// An empty buffer.
+    arrivals: Vec<Arrival>,
 }
 
 impl<F: FnMut(&Record)> Exporter<'_, F> {
@@ -190,53 +194,80 @@ impl<F: FnMut(&Record)> Exporter<'_, F> {
         let last_round = ((step.get_cumulative_load(period_ms.end) + MARGIN_MS) / round_ms) as u64;
         let is_split = population.routing == Routing::Split;
         let visible_half_sets: &[[bool; 2]] = if is_split { &[[true, false], [false, true]] } else { &[[true; 2]] };
-        let mut name_buffer = [0; _];
+        let slots = &topology.slots_by_link[link];
         for &visible_halves in visible_half_sets {
+            // An arrival time is a long chain of floating-point operations. In a loop of their own, the chains overlap.
+            let mut arrivals = std::mem::take(&mut self.arrivals);
             for round in first_round..last_round + 1 {
                 let rotation =
                     if is_split { topology.draw_rotation(Random::new(!population.key_seed, round)) } else { 0 };
-                for slot in topology.slots_by_link[link].clone() {
+                for slot in slots.clone() {
                     let slot =
                         if visible_halves[CLIENT] { slot } else { topology.rotate_slot(slot, slot_count - rotation) };
                     let index = round * slot_count + slot;
                     let mut key_random = Random::new(population.key_seed, index);
                     let arrival_ms = step.find_time_ms((round as f64 + key_random.draw_fraction()) * round_ms);
                     let Some(arrival_ms) = arrival_ms.filter(|time_ms| period_ms.contains(time_ms)) else { continue };
-                    let links =
-                        [slot, topology.rotate_slot(slot, rotation)].map(|slot| topology.link_by_slot[slot as usize]);
-                    let arrival = Arrival { index, start_ms: arrival_ms + population.delay_ms, links, key_random };
-                    let connection = Connection::simulate(self.trace, population, arrival, &mut name_buffer);
-                    self.export_halves(&connection, visible_halves, elapsed_ms);
+                    let get_link = |slot: u64| topology.link_by_slot[slot as usize];
+                    let links = [get_link(slot), get_link(topology.rotate_slot(slot, rotation))];
+                    arrivals.push(Arrival { index, start_ms: arrival_ms + population.delay_ms, links, key_random });
                 }
+                if arrivals.len() >= ARRIVAL_GROUP_SIZE || round == last_round {
+                    self.export_connections(population, arrivals.drain(..), visible_halves, elapsed_ms);
+                }
+            }
+            self.arrivals = arrivals;
+        }
+    }
+
+    #[inline(never)]
+    fn export_connections(
+        &mut self,
+        population: &Population,
+        arrivals: impl Iterator<Item = Arrival>,
+        visible_halves: [bool; 2],
+        elapsed_ms: u64,
+    ) {
+        let mut name_buffer = [0; _];
+        for arrival in arrivals {
+            if let Some(connection) =
+                Connection::simulate(self.trace, population, arrival, elapsed_ms, &mut name_buffer)
+            {
+                self.export_halves(&connection, visible_halves, elapsed_ms);
             }
         }
     }
 
     #[inline(always)]
     fn export_halves(&mut self, connection: &Connection, visible_halves: [bool; 2], elapsed_ms: u64) {
+        // With a constant half, the connection's arrays stay in registers.
+        if visible_halves[CLIENT] && connection.has_half[CLIENT] {
+            self.export_half::<CLIENT>(connection, elapsed_ms);
+        }
+        if visible_halves[SERVER] && connection.has_half[SERVER] {
+            self.export_half::<SERVER>(connection, elapsed_ms);
+        }
+    }
+
+    #[inline(always)]
+    fn export_half<const HALF: usize>(&mut self, connection: &Connection, elapsed_ms: u64) {
         let Trace { topology, settings, .. } = self.trace;
         let origin_ms = settings.start_ms + topology.clock_offsets_ms[self.tap_index];
-        for half in [CLIENT, SERVER] {
-            if !visible_halves[half] || !connection.has_half[half] || elapsed_ms > connection.duration_ms {
-                continue;
-            }
-            let record = connection.export_record(half, elapsed_ms, settings.export_timeout_ms, origin_ms);
-            (self.emit_record)(&record);
-            let Some(truth) = &mut self.truth else { continue };
-            truth.add_record(connection.label, &record);
-            let other_tap = topology.find_tap(connection.links[1 - half], connection.start_ms + elapsed_ms);
-            if other_tap != self.tap_index {
-                let is_mislabelled = connection.label != OVERLOAD_LABEL && !connection.is_half_sufficient(half);
-                truth.add_split_bytes(record.byte_count, is_mislabelled);
-            }
-            // The tap of the client half counts a two-way flow, at the earlier half's start on its own tap's clock.
-            if elapsed_ms == 0 && !connection.has_half[1 - half] {
-                truth.add_flow(connection.label, record.start_ms);
-            } else if elapsed_ms == 0 && half == CLIENT && connection.is_new_flow {
-                let reply_ms =
-                    connection.start_ms + connection.delays_ms[SERVER] + topology.clock_offsets_ms[other_tap];
-                truth.add_flow(connection.label, record.start_ms.min(settings.start_ms + reply_ms));
-            }
+        let record = connection.export_record(HALF, elapsed_ms, settings.export_timeout_ms, origin_ms);
+        (self.emit_record)(&record);
+        let Some(truth) = &mut self.truth else { return };
+        truth.add_record(connection.label, &record);
+        let other_tap = topology.find_tap(connection.links[1 - HALF], connection.start_ms + elapsed_ms);
+        if other_tap != self.tap_index {
+            let is_mislabelled = connection.label != OVERLOAD_LABEL && !connection.is_half_sufficient(HALF);
+            truth.add_split_bytes(record.byte_count, is_mislabelled);
+        }
+        // The tap of the client half counts a two-way flow, at the earlier half's start on its own tap's clock.
+        if elapsed_ms == 0 && !connection.has_half[1 - HALF] {
+            truth.add_flow(connection.label, record.start_ms);
+        } else if elapsed_ms == 0 && HALF == CLIENT && connection.is_new_flow {
+            let reply_ms = connection.start_ms + connection.delays_ms[SERVER] + topology.clock_offsets_ms[other_tap];
+            truth.add_flow(connection.label, record.start_ms.min(settings.start_ms + reply_ms));
         }
     }
 }

@@ -211,7 +211,7 @@ impl TruthAccumulator {
     }
 
     /// Adds a record of at most one hour, in proportion to its time in each hour.
-    #[inline]
+    #[inline(always)]
     pub fn add_record(&mut self, label: LabelIndex, record: &Record) {
         let hour = record.start_ms / HOUR_MS;
         let boundary_ms = (hour + 1) * HOUR_MS;
