@@ -42,3 +42,21 @@ the source has more than 256 cells, so sparse hours have none.
   needs only the manifests, and fetches bodies in the background or on first read.
 - An hour without records is not stored, but it is served as version 1 with zero totals. Late records for it must
   therefore make version 2, or version 1 would change.
+
+## Cold statements
+Timed on two real nodes with `journal/experiments/time-statement.py` and its shell predecessor, on a 32-core VM at a load
+average of 40 to 155. Cold means a restart and an evicted page cache. Seconds, command line and HTTP together:
+
+| | month, cold | month, warm | year, cold | year, warm |
+|---|---|---|---|---|
+| one read after another (one run) | 1.13-1.49 | 0.27-0.79 | 4.0-4.3 | 1.4-2.2 |
+| **eight readers, 96 hours ahead** (built; month four runs, year two) | 0.30-0.37 | 0.18-0.32 | 2.7-4.7 | 2.1-3.2 |
+
+A cold month missed its 1 s: it is 2,232 reads of about 10 kB, far apart, each of which waited for the disk. Reading ahead
+into the page cache leaves the aggregation and its repair of damaged files unchanged. The two rows ran at different loads,
+so only the distance between cold and warm compares: it fell from 0.9 s to 0.1 s for a month. The price is that each
+section is read and hashed twice, which may be part of the slower warm year.
+
+The statement of one group reads (link, application), which is 12 times larger: 0.44-0.72 s cold for a month. The year had
+100 of the 400 applications on each link and hour, to fit the disk, and took 2.9-3.7 s cold for a group. With all 400, the
+month's figure predicts 5 to 8 s. The statement of all links reads the same cells either way.

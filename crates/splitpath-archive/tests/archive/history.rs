@@ -45,6 +45,15 @@ async fn statement_is_reproduced_after_corrections_and_changed_groups() {
 }
 
 #[tokio::test]
+async fn range_longer_than_the_read_ahead_counts_every_hour_once() {
+    let nodes = start_cluster(2).await;
+    nodes[0].publish_hours((0..200).map(|index| create_hour(START_MS + index * HOUR_MS, index + 1)).collect()).await;
+    let range = RangeParameters { month: Some("2027-01".into()), ..Default::default() };
+    let statement = fetch_result(&nodes[1].client, StatementQuery { range, ..Default::default() }).await.unwrap();
+    assert_eq!(statement.total_bytes, (1..=200).sum());
+}
+
+#[tokio::test]
 async fn versions_are_listed_and_compared() {
     let nodes = start_cluster(2).await;
     let mut corrected = create_hour(START_MS, 10);
