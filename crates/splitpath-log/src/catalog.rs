@@ -112,6 +112,23 @@ impl Catalog {
         self.streams.iter().map(|(stream, state)| (*stream, describe_stream(state))).collect()
     }
 
+    /// See [`Log::limit_block_count`](crate::Log::limit_block_count).
+    pub fn limit_block_count(&self, stream: StreamId, sequences: &SequenceSet, max_block_count: u64) -> SequenceSet {
+        let summaries = self.segments.values().flat_map(Segment::list_streams).filter(|(other, _)| **other == stream);
+        let mut block_counts = BTreeMap::<u64, u64>::new();
+        for (_, summary) in summaries {
+            if let Some(first_sequence) = summary.held.intersection(sequences).iter().next() {
+                *block_counts.entry(first_sequence).or_default() += summary.block_count;
+            }
+        }
+        let mut total_count = 0;
+        let excluded = block_counts.into_iter().enumerate().find(|&(index, (_, block_count))| {
+            total_count += block_count;
+            index > 0 && total_count > max_block_count
+        });
+        sequences.intersection(&(0..excluded.map_or(u64::MAX, |(_, (sequence, _))| sequence)).into())
+    }
+
     pub fn is_held(&self, stream: StreamId, sequence: u64) -> bool {
         self.streams.get(&stream).is_some_and(|state| state.held.contains(sequence))
     }

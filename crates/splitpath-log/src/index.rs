@@ -14,6 +14,11 @@ use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::Arc;
 
+/// A segment is sealed early once its index rows have this size, which bounds memory when blocks are small.
+const MAX_ROW_BYTES: usize = 4 << 20;
+/// Every query decodes the whole section table. Sparse input has a section for almost every record.
+const MAX_SECTION_COUNT: usize = 1 << 14;
+
 /// Each row of a section is a sequence number and a value of the type named here.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Section {
@@ -39,6 +44,8 @@ pub(crate) type SectionKey = (StreamId, Section);
 pub(crate) struct StreamSummary {
     pub held: SequenceSet,
     pub late: SequenceSet,
+    /// Includes the blocks of batches that have expired.
+    pub block_count: u64,
     /// The start times of the earliest and the latest slice with a block.
     slice_bounds_ms: Option<(u64, u64)>,
     has_quality_rows: bool,
@@ -116,6 +123,7 @@ impl SegmentIndex {
             return;
         }
         indexed.insert_range(sequence..sequence + 1);
+        summary.block_count += header.blocks.len() as u64;
         self.add_row::<FrameRow>((stream, Section::Frames), sequence, (bounds.start, bounds.end - bounds.start));
         if has_defects {
             self.add_row::<QualityRow>((stream, Section::Quality), sequence, (header.watermark_ms, header.quality));
@@ -134,8 +142,9 @@ impl SegmentIndex {
         self.row_bytes += rows.len() - old_length;
     }
 
-    pub fn get_row_bytes(&self) -> usize {
-        self.row_bytes
+    /// Whether the segment should be sealed, whatever its length.
+    pub fn is_full(&self) -> bool {
+        self.row_bytes >= MAX_ROW_BYTES || self.sections.len() >= MAX_SECTION_COUNT
     }
 
     /// Returns the concatenated rows of the sections in `keys`.

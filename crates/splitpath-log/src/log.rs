@@ -145,6 +145,11 @@ impl Log {
         catalog.streams.get(&stream).map(|state| sequences.intersection(&state.held)).unwrap_or_default()
     }
 
+    /// Returns the first of the held `sequences`: those in one segment, or in several with `max_block_count` blocks.
+    pub fn limit_block_count(&self, stream: StreamId, sequences: &SequenceSet, max_block_count: u64) -> SequenceSet {
+        self.shared.reader.catalog.read().limit_block_count(stream, sequences, max_block_count)
+    }
+
     /// Returns whether a batch beyond the saved prefix of `stream` has been lost since the log was opened.
     pub fn is_tail_damaged(&self, stream: StreamId) -> bool {
         self.shared

@@ -13,9 +13,6 @@ use splitpath_runtime::{DIRECT_IO_ALIGNMENT, File, Host, OpenMode};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-/// A segment is sealed early once its index rows have this size, which bounds memory when blocks are small.
-const MAX_INDEX_BYTES: usize = 4 << 20;
-
 struct ActiveSegment {
     id: SegmentId,
     file: Arc<dyn File>,
@@ -98,7 +95,7 @@ impl Writer {
         let mut catalog = self.catalog.write();
         entries.iter().zip(frame_bounds).for_each(|((entry, _), bounds)| catalog.add_frame(active.id, entry, bounds));
         let is_index_full = matches!(
-            &catalog.segments[&active.id], Segment::IndexInMemory(index) if index.get_row_bytes() >= MAX_INDEX_BYTES
+            &catalog.segments[&active.id], Segment::IndexInMemory(index) if index.is_full()
         );
         drop(catalog);
         if is_index_full || end >= self.directory.options.segment_bytes {

@@ -204,6 +204,11 @@ impl Storage {
         self.log.subscribe()
     }
 
+    /// See [`Log::limit_block_count`].
+    pub fn limit_block_count(&self, stream: StreamId, sequences: &SequenceSet, max_block_count: u64) -> SequenceSet {
+        self.log.limit_block_count(stream, sequences, max_block_count)
+    }
+
     /// See [`Log::list_blocks`].
     pub async fn list_blocks(
         &self,

@@ -9,6 +9,8 @@ use splitpath_record::time::{SLICE_MS, align_down};
 use std::sync::Arc;
 
 const MAX_PAGE_BATCH_COUNT: u64 = 1 << 14;
+/// Bounds the memory of a page. One batch of sparse input has thousands of blocks.
+const MAX_PAGE_BLOCK_COUNT: u64 = 1 << 15;
 /// A page ends at the first batch boundary after this many slices.
 const MAX_PAGE_SLICE_COUNT: usize = 1 << 15;
 
@@ -17,7 +19,7 @@ impl Holder {
         let SurveyBatches { selection: BlockSelection { stream, sequences, time_ms }, horizon_ms } = request;
         let get_key_ms = |slice_ms| if slice_ms < horizon_ms { slice_ms } else { align_down(slice_ms, BUCKET_MS) };
         let storage = &self.services.storage;
-        let held = self.find_held_prefix(stream, &sequences)?;
+        let held = storage.limit_block_count(stream, &self.find_held_prefix(stream, &sequences)?, MAX_PAGE_BLOCK_COUNT);
         let bounds = held.get_bounds();
         let mut end_sequence = bounds.end.min(bounds.start.saturating_add(MAX_PAGE_BATCH_COUNT));
         let mut blocks =

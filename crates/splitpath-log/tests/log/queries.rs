@@ -49,6 +49,20 @@ async fn limited_read_returns_at_least_one_batch() {
 }
 
 #[tokio::test]
+async fn limited_pages_have_few_blocks_and_cover_every_batch() {
+    const MAX_BLOCK_COUNT: u64 = 50;
+    let (_, log) = create_filled_log(200).await;
+    let mut start = 0;
+    while start < 200 {
+        let sequences = (start..200).into();
+        assert!(log.limit_block_count(STREAMS[0], &sequences, 0).contains(start));
+        let page = log.limit_block_count(STREAMS[0], &sequences, MAX_BLOCK_COUNT);
+        assert!(log.list_blocks(STREAMS[0], &page, 0..u64::MAX).await.unwrap().len() as u64 <= MAX_BLOCK_COUNT);
+        start += page.len();
+    }
+}
+
+#[tokio::test]
 async fn subscribers_wake_only_when_the_saved_watermark_enters_another_slice() {
     let log = open_log(&MemoryDisk::new(0)).await;
     let changes = log.subscribe();
