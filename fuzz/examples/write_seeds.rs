@@ -18,6 +18,11 @@ const TEXT_SEEDS: [&str; 4] = [
     r#"[{"first": 1799405700, "last": 1799405700, "proto": 1, "sa": "::1", "da": "::2", "in_bytes": 1, "x": [{}]}]"#,
 ];
 
+const VECTOR_ROWS: &str = "\
+    1799405700000,1799405700001,6,192.0.2.1,198.51.100.1,40000,443,100,3,out,2,client,true,a.example\n\
+    1799405700,1799405701,17,2001:db8::1,1:2:3:4:5:6:7:8,53,53,1,,in,,,,\"b\"\n";
+const VECTOR_OBJECT: &str = r#"{"start": 1799405700, "end":1799405700,"protocol":6,"src_ip":"::1","dst_ip":"1.2.3.4","src_port":1,"dst_port":null,"bytes":1}"#;
+
 fn write_seed(target: &str, content: &[u8]) -> Result<()> {
     std::fs::create_dir_all(format!("corpus/{target}"))?;
     Ok(std::fs::write(format!("corpus/{target}/seed-{:08x}", crc32fast::hash(content)), content)?)
@@ -70,6 +75,10 @@ fn main() -> Result<()> {
     for text in TEXT_SEEDS {
         write_seed("records", text.repeat(2).as_bytes())?;
     }
+    // The vector paths need several lines and 512 bytes after them.
+    let (header, _) = TEXT_SEEDS[0].split_once('\n').expect("the seed has a header");
+    write_seed("records", format!("{header}\n{}", VECTOR_ROWS.repeat(6)).as_bytes())?;
+    write_seed("records", format!("{VECTOR_OBJECT}\n").repeat(4).as_bytes())?;
     let mut trace = TraceWriter::new(Vec::new())?;
     records.iter().try_for_each(|record| trace.write_record(record))?;
     write_seed("records", &trace.finish()?)?;

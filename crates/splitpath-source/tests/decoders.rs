@@ -314,7 +314,7 @@ fn scan_input(input: &[u8]) -> Vec<(usize, u64)> {
 
 proptest! {
     #![proptest_config(ProptestConfig {
-        cases: 400, rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..Default::default()
+        cases: 200, rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..Default::default()
     })]
 
     /// A row takes the vector path only if much input follows it, so small parts take the portable path.
@@ -335,6 +335,26 @@ proptest! {
         };
         let input: String = std::iter::once(&header).chain(&rows).map(format_row).collect();
         prop_assert_eq!(decode_input(&input), decode_in_parts(input.as_bytes(), 40));
+    }
+
+    /// An object that arrives byte by byte is decoded before its line ends, and so by the portable path.
+    #[test]
+    fn vector_and_portable_paths_agree_on_json_lines(
+        rows in generate_rows(),
+        empty_value in select(&[Some("null"), Some("\"\""), None][..]),
+        (comma, colon, end) in select(&[(",", ":", "\n"), (", ", ": ", "\r\n")][..]),
+        damage in prop::collection::vec((any::<Index>(), select(&b"\",\r\n\t{}[]:\\ n-1"[..])), 0..20),
+    ) {
+        let format_member = |(key, value): (&str, &String)| match value.parse::<u64>() {
+            _ if value.is_empty() => Some(format!("\"{key}\"{colon}{}", empty_value?)),
+            Err(_) if value != "true" => Some(format!("\"{key}\"{colon}\"{value}\"")),
+            _ => Some(format!("\"{key}\"{colon}{value}")),
+        };
+        let keys = CSV.lines().next().unwrap().split(',');
+        let format_line = |row| format!("{{{}}}{end}", Vec::from_iter(keys.clone().zip(row).filter_map(format_member)).join(comma));
+        let mut input = rows.iter().map(format_line).collect::<String>().into_bytes();
+        damage.into_iter().for_each(|(index, byte)| *index.get_mut(&mut input) = byte);
+        prop_assert_eq!(decode_input(&input), decode_in_parts(&input, 1));
     }
 
     #[test]

@@ -1,7 +1,7 @@
 //! CSV with a header. The header decides the delimiter; title, blank and comment rows are skipped.
 
 use super::address::parse_address;
-use super::avx512::VectorReader;
+use super::avx512::{CsvSplitter, VectorReader};
 use super::column::{Column, Dialect, Fields};
 use super::csv_header::{Header, join_names};
 use super::csv_row::{Row, RowError, RowSplitter};
@@ -38,7 +38,7 @@ pub(crate) struct CsvDecoder {
     parser: RecordParser,
     header: Option<Header>,
     /// Set if the rows of `header` have a vector path on this processor.
-    vector_reader: Option<Box<VectorReader>>,
+    vector_reader: Option<Box<VectorReader<CsvSplitter>>>,
     /// The number of the next line, from 1.
     line_number: usize,
     /// The first line that was skipped as a title while no header is known.
@@ -63,7 +63,7 @@ impl CsvDecoder {
 
     fn set_header(&mut self, header: Header) {
         let RowSplitter { delimiter, terminator, .. } = self.splitter;
-        self.vector_reader = VectorReader::new(delimiter, terminator, header.field_count, &header.field_indexes)
+        self.vector_reader = VectorReader::for_csv(delimiter, terminator, header.field_count, &header.field_indexes)
             .filter(|_| header.dialect == Dialect::Standard);
         self.header = Some(header);
     }
@@ -214,19 +214,9 @@ impl Decoder for CsvDecoder {
 
     fn decode_run(&mut self, input: &[u8], sink: &mut RecordSink) -> usize {
         let Some(reader) = &mut self.vector_reader else { return 0 };
-        let mut unread = input;
-        while !sink.is_full()
-            && let Some(length) = reader.decode_row(
-                unread,
-                &mut self.parser,
-                #[inline(always)]
-                |record| sink.push_record(record),
-            )
-        {
-            self.line_number += 1;
-            unread = &unread[length..];
-        }
-        input.len() - unread.len()
+        let (length, row_count) = reader.decode_run(input, &mut self.parser, sink);
+        self.line_number += row_count;
+        length
     }
 
     fn scan_unit(&mut self, input: &[u8], is_last: bool, min_start_ms: &mut u64) -> DecodeResult {

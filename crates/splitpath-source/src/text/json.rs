@@ -1,16 +1,19 @@
 //! JSON Lines, or one JSON array of objects.
 
+use super::avx512::{JsonSplitter, VectorReader};
 use super::column::{Column, Dialect, Fields};
 use super::json_object::{Object, ObjectError, ObjectSplitter};
 use super::nfdump::NO_RECORDS_LINE;
 use super::record_parser::{FieldError, RecordParser};
-use crate::{DecodeResult, Decoder, InvalidRecord};
+use crate::{DecodeResult, Decoder, InvalidRecord, RecordSink};
 use jiff::tz::TimeZone;
 use memchr::memchr;
 use splitpath_record::Record;
 
 pub(crate) struct JsonDecoder {
     splitter: ObjectSplitter,
+    /// Set once the dialect is known to be the standard one, if this processor has the vector path.
+    vector_reader: Option<Box<VectorReader<JsonSplitter>>>,
     parser: RecordParser,
     /// The number of the current line, from 1.
     line_number: usize,
@@ -23,6 +26,7 @@ impl JsonDecoder {
         Self {
             splitter: ObjectSplitter::default(),
             parser: RecordParser::new(time_zone),
+            vector_reader: None,
             line_number: 1,
             is_in_array: false,
             is_dialect_known: false,
@@ -67,12 +71,14 @@ impl JsonDecoder {
     /// Adopts the first dialect in which the object at the front of `input` has a source address.
     #[cold]
     fn detect_dialect(&mut self, input: &[u8]) {
-        for mut splitter in Dialect::ALL.map(ObjectSplitter::new) {
+        for dialect in Dialect::ALL {
+            let mut splitter = ObjectSplitter::new(dialect);
             if splitter
                 .split_object::<false>(input)
                 .is_ok_and(|object| object.get_field(Column::SourceAddress).length > 0)
             {
                 (self.splitter, self.is_dialect_known) = (splitter, true);
+                self.vector_reader = VectorReader::for_json().filter(|_| dialect == Dialect::Standard);
                 return;
             }
         }
@@ -113,9 +119,22 @@ impl JsonDecoder {
 
 impl Decoder for JsonDecoder {
     fn decode_unit(&mut self, input: &[u8], is_last: bool, emit_record: &mut dyn FnMut(&Record)) -> DecodeResult {
+        if let Some(reader) = &mut self.vector_reader
+            && let Some(length) = reader.decode_row(input, &mut self.parser, &mut *emit_record)
+        {
+            self.line_number += 1;
+            return Ok(length);
+        }
         self.read_object::<false>(input, is_last, |parser, object| {
             parser.parse_records(object.dialect(), object, emit_record)
         })
+    }
+
+    fn decode_run(&mut self, input: &[u8], sink: &mut RecordSink) -> usize {
+        let Some(reader) = &mut self.vector_reader else { return 0 };
+        let (length, row_count) = reader.decode_run(input, &mut self.parser, sink);
+        self.line_number += row_count;
+        length
     }
 
     fn scan_unit(&mut self, input: &[u8], is_last: bool, min_start_ms: &mut u64) -> DecodeResult {

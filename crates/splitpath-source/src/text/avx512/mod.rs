@@ -3,9 +3,13 @@
 //! This module only recognises usual spellings. It leaves every other value, and every error, to the portable parsers.
 
 mod address;
+mod csv;
 mod integers;
+mod json;
+mod layout;
 mod reader;
-mod split;
 mod vector;
 
+pub(super) use csv::CsvSplitter;
+pub(super) use json::JsonSplitter;
 pub(super) use reader::VectorReader;

@@ -5,8 +5,9 @@
 
 use super::address::parse_address;
 use super::integers::Integers;
-use super::split::{GroupSplitter, MAX_GROUP_ROW_COUNT, RowBounds};
-use super::vector::{RowText, Window, build_mask, get_window, is_supported, load_vector, match_byte, match_range};
+use super::layout::{GroupSplitter, MAX_GROUP_ROW_COUNT, RowBounds};
+use super::vector::{RowText, Window, build_mask, is_supported, load_vector, match_byte, match_range};
+use crate::RecordSink;
 use crate::text::column::{Column, Fields};
 use crate::text::field::Field;
 use crate::text::record_parser::RecordParser;
@@ -26,8 +27,8 @@ struct RowValues {
 }
 
 /// It exists only on a processor that has the required instructions.
-pub(in crate::text) struct VectorReader {
-    splitter: GroupSplitter,
+pub(in crate::text) struct VectorReader<S> {
+    splitter: S,
     bounds: [RowBounds; MAX_GROUP_ROW_COUNT],
     values: [RowValues; MAX_GROUP_ROW_COUNT],
     /// The indexes of the parsed rows that begin the next input.
@@ -36,18 +37,17 @@ pub(in crate::text) struct VectorReader {
     portable_row_count: usize,
 }
 
-impl VectorReader {
-    /// `field_indexes` is in the order of [`Column`], and has an index of `field_count` or more for an absent one.
-    pub fn new(delimiter: u8, terminator: u8, field_count: usize, field_indexes: &[u16]) -> Option<Box<Self>> {
-        let splitter =
-            GroupSplitter::new(delimiter, terminator, field_count, field_indexes).filter(|_| is_supported())?;
-        Some(Box::new(Self {
-            splitter,
-            bounds: [RowBounds::default(); _],
-            values: [RowValues::default(); _],
-            unread_rows: 0..0,
-            portable_row_count: 0,
-        }))
+impl<S: GroupSplitter> VectorReader<S> {
+    pub(super) fn new(splitter: S) -> Option<Box<Self>> {
+        is_supported().then(|| {
+            Box::new(Self {
+                splitter,
+                bounds: [RowBounds::default(); _],
+                values: [RowValues::default(); _],
+                unread_rows: 0..0,
+                portable_row_count: 0,
+            })
+        })
     }
 
     /// Emits the record of the first row and returns its length, after which the next `input` must begin. Returns `None`
@@ -65,7 +65,7 @@ impl VectorReader {
             unsafe { self.parse_group(input) };
         }
         let index = self.unread_rows.next()? % MAX_GROUP_ROW_COUNT;
-        if let Some(window) = input.first_chunk()
+        if let Some(window) = self.splitter.get_window(input, index)
             && let row = (ParsedRow { window, bounds: &self.bounds[index], values: &self.values[index] })
             && parser.parse_standard_record(&row, emit_record).is_ok()
         {
@@ -75,12 +75,30 @@ impl VectorReader {
         None
     }
 
+    /// Decodes leading rows until `sink` is full or one needs the portable path. Returns their length and number.
+    #[inline(always)]
+    pub fn decode_run(&mut self, input: &[u8], parser: &mut RecordParser, sink: &mut RecordSink) -> (usize, usize) {
+        let (mut unread, mut row_count) = (input, 0);
+        while !sink.is_full()
+            && let Some(length) = self.decode_row(
+                unread,
+                parser,
+                #[inline(always)]
+                |record| sink.push_record(record),
+            )
+        {
+            (unread, row_count) = (&unread[length..], row_count + 1);
+        }
+        (input.len() - unread.len(), row_count)
+    }
+
     /// Lowers `min_start_ms` to the starts of some leading rows, and returns their length.
     pub fn scan_rows(&mut self, input: &[u8], parser: &mut RecordParser, min_start_ms: &mut u64) -> usize {
         let row_count = self.split_group(input);
         let mut offset = 0;
-        for bounds in &self.bounds[..row_count] {
-            let field = bounds.get_field(get_window(input, offset), Column::Start);
+        for (index, bounds) in self.bounds[..row_count].iter().enumerate() {
+            let Some(window) = self.splitter.get_window(&input[offset..], index) else { break };
+            let field = bounds.get_field(window, Column::Start);
             let Ok(start_ms) = parser.times.parse_field(field) else { break };
             *min_start_ms = start_ms.min(*min_start_ms);
             offset += bounds.length;
@@ -105,8 +123,8 @@ impl VectorReader {
     #[target_feature(enable = "avx512vbmi,avx512vbmi2,avx512vl,bmi1,bmi2,popcnt")]
     fn parse_group(&mut self, input: &[u8]) {
         let mut offset = 0;
-        for (bounds, values) in self.bounds[..self.unread_rows.end].iter().zip(&mut self.values) {
-            let window = get_window(input, offset);
+        for (index, (bounds, values)) in self.bounds[..self.unread_rows.end].iter().zip(&mut self.values).enumerate() {
+            let window = self.splitter.get_window(&input[offset..], index).expect("a split row has a window");
             let load_field = |column: Column| {
                 let field = bounds.get_field(window, column);
                 (load_vector(field.tail.first_chunk().expect("a vector follows each offset")), field.length)

@@ -33,6 +33,7 @@ pub(super) fn is_supported() -> bool {
         && is_x86_feature_detected!("bmi1")
         && is_x86_feature_detected!("bmi2")
         && is_x86_feature_detected!("popcnt")
+        && is_x86_feature_detected!("pclmulqdq")
 }
 
 #[inline(always)]
@@ -62,11 +63,6 @@ pub(super) fn match_byte(vector: __m512i, byte: u8) -> u64 {
 #[target_feature(enable = "avx512bw")]
 pub(super) fn match_range(vector: __m512i, low: u8, high: u8) -> u64 {
     _mm512_cmple_epu8_mask(_mm512_sub_epi8(vector, splat_byte(low)), splat_byte(high - low))
-}
-
-#[inline(always)]
-pub(super) fn get_window(input: &[u8], row_start: usize) -> &Window {
-    input[row_start..].first_chunk().expect("a window begins at each row of a group")
 }
 
 /// The first 256 bytes of a row, in registers.
