@@ -147,10 +147,15 @@ impl Joiner {
                 clock_samples: &mut self.clock_samples,
                 new_runs: [slice_start_ms; 2].map(RunBuilder::new),
             };
-            join_slice(key_join, self.hash_seed, &self.frames, &mut self.live_flows);
+            let new_runs = join_slice(key_join, self.hash_seed, &self.frames, &mut self.live_flows);
+            // The new runs are allocated last, so that they reuse the memory of the slice and of the expired runs.
             self.frames.retain(|frame| frame.slice_start_ms != slice_start_ms);
+            self.free_dead_flows(slice_start_ms + SLICE_MS);
+            for run in new_runs.into_iter().flat_map(RunBuilder::finish) {
+                self.live_flows.entry(run.group).or_default().push(run);
+            }
         }
-        self.free_dead_flows();
+        self.free_dead_flows(joined_until_ms);
     }
 
     /// Returns the signed deltas produced since the last call.
@@ -193,11 +198,10 @@ impl Joiner {
         self.partitions = self.partitions.intersection(partitions);
         self.frames.retain_mut(|frame| frame.retain_partitions(partitions));
         self.live_flows.values_mut().flatten().for_each(|run| run.retain_partitions(partitions));
-        self.free_dead_flows();
+        self.free_dead_flows(self.get_joined_until_ms());
     }
 
-    fn free_dead_flows(&mut self) {
-        let joined_until_ms = self.get_joined_until_ms();
+    fn free_dead_flows(&mut self, joined_until_ms: u64) {
         self.live_flows.retain(|_, runs| {
             runs.retain(|run| run.is_live_at(joined_until_ms));
             runs.iter_mut().for_each(|run| run.compact_flows(joined_until_ms));

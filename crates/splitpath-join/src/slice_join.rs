@@ -9,17 +9,19 @@ use crate::frame::Frame;
 use crate::key_join::KeyJoin;
 use crate::live_flows::FlowRun;
 use crate::prefetch::{STREAM_PREFETCH_BYTES, prefetch_element};
+use crate::run_builder::RunBuilder;
 use crate::shared_keys::SharedKeys;
 use crate::summary::{NameTable, Origin, Summary};
 use std::collections::BTreeMap;
 
-/// Joins the slice of `key_join`. `frames` holds that slice and then its lookahead.
+/// Joins the slice of `key_join`. `frames` holds that slice and then its lookahead. Returns the flows that
+/// outlive the slice, and removes their earlier versions from `live_flows`.
 pub(crate) fn join_slice(
     mut key_join: KeyJoin,
     hash_seed: u64,
     frames: &[Frame],
     live_flows: &mut BTreeMap<u16, Vec<FlowRun>>,
-) {
+) -> [RunBuilder; 2] {
     let slice_frame_count = frames.partition_point(|frame| frame.slice_start_ms == key_join.slice_start_ms);
     let name_tables: Vec<_> = frames.iter().map(|frame| NameTable::new(frame, hash_seed)).collect();
     let shared_keys = SharedKeys::find_all(frames, slice_frame_count, live_flows);
@@ -36,9 +38,7 @@ pub(crate) fn join_slice(
         let runs = live_flows.entry(removals[0].group).or_default();
         removals.iter().for_each(|removal| runs[removal.run_index as usize].remove_flow(removal.flow_index as usize));
     }
-    for run in key_join.new_runs.into_iter().flat_map(|builder| builder.finish()) {
-        live_flows.entry(run.group).or_default().push(run);
-    }
+    key_join.new_runs
 }
 
 #[inline(never)]
