@@ -66,7 +66,7 @@ fn write_join_seeds() -> Result<()> {
             write_seed("join_frames", &input)?;
             return joiner.start_checkpoint().try_for_each(|(_, part)| write_seed("checkpoints", &part));
         }
-        joiner.process_slice(joiner.time_ms(), &[input.into()], &POLICY)?;
+        joiner.process_slices([(joiner.time_ms(), vec![input.into()])].into(), &POLICY)?;
     }
 }
 

@@ -127,7 +127,7 @@ fn measure_run(slices: &Slices, node_count: usize, policy: &SlicePolicy) -> Resu
         }
         for (owner, inputs) in owners.iter_mut().zip(inputs) {
             frame_bytes += inputs.iter().map(Bytes::len).sum::<usize>();
-            times.measure_stage("join", || owner.process_slice(slice_start_ms, &inputs, policy))?;
+            times.measure_stage("join", || owner.process_slices([(slice_start_ms, inputs)].into(), policy))?;
             peak_state = peak_state.max((owner.memory_bytes(), owner.live_flow_count()));
             if slice_start_ms.is_multiple_of(INTERVAL_MS) {
                 times.measure_stage("totals", || totals.merge(&owner.take_totals()));

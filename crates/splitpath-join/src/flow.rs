@@ -10,7 +10,7 @@ use crate::key::{FlowKey, IPV6_KEY_BYTES};
 use crate::label::Label;
 use crate::{append_value, take_array, take_value};
 use serde::{Deserialize, Serialize};
-use splitpath_record::time::{HOUR_MS, INTERVAL_MS, MAX_TIME_MS, SLICE_MS, align_down};
+use splitpath_record::time::{HOUR_MS, INTERVAL_MS, MAX_TIME_MS, align_down};
 use splitpath_report::Counters;
 
 /// Layout bits 0 and 1 say whether each side has a name digest.
@@ -19,7 +19,7 @@ const HAS_PENDING_JOIN: u8 = 8;
 /// The longest encoding without a `PendingJoin`.
 const MAX_FIXED_BYTES: usize = 1 + IPV6_KEY_BYTES + 8 + 1 + 4 + 2 * 8;
 const TIME_OFFSET_BITS: usize = 21;
-const _: () = assert!(MAX_REQUEST_DURATION_MS + SLICE_MS + INTERVAL_MS < 1 << TIME_OFFSET_BITS);
+const _: () = assert!(MAX_REQUEST_DURATION_MS + 2 * INTERVAL_MS < 1 << TIME_OFFSET_BITS);
 /// No flow has 2^40 records in an interval, so a larger stored counter is corrupt.
 const MAX_STORED_COUNTER: i128 = 1 << 104;
 
@@ -67,7 +67,7 @@ impl PendingJoin<'_> {
 }
 
 impl<'a> Flow<'a> {
-    /// Appends the flow, whose last record starts in the slice at `slice_start_ms`, to `output`.
+    /// Appends the flow, whose last record starts at most an interval after `slice_start_ms`, to `output`.
     #[inline(always)]
     pub fn write_to(&self, key: FlowKey, slice_start_ms: u64, output: &mut Vec<u8>) {
         let Boundary { start_ms, side_end_ms, side_flags, name_digests, .. } = self.boundary;

@@ -11,7 +11,7 @@ use crate::run_builder::RunBuilder;
 use crate::slice_join::join_slice;
 use bytes::Bytes;
 use splitpath_classify::RuleSet;
-use splitpath_record::time::{SLICE_MS, align_down};
+use splitpath_record::time::{INTERVAL_MS, SLICE_MS, align_down};
 use splitpath_record::{JoinSettings, PartitionSet};
 use splitpath_report::Totals;
 use std::collections::BTreeMap;
@@ -93,33 +93,31 @@ impl Joiner {
         flow_bytes + self.frames.iter().map(|frame| frame.encoded.len()).sum::<usize>()
     }
 
-    /// Takes all `inputs` of one slice, in any order, and advances to the slice's end. Slices without records may be
-    /// skipped. Each input is a concatenation of frames from `ScatteredChunk::extract`. An error changes nothing.
-    pub fn process_slice(
-        &mut self,
-        slice_start_ms: u64,
-        inputs: &[Bytes],
-        policy: &SlicePolicy,
-    ) -> Result<(), JoinError> {
-        if slice_start_ms < self.time_ms {
-            return Err(JoinError::SliceOutOfOrder { slice_start_ms, time_ms: self.time_ms });
-        }
-        let mut frames = Vec::new();
-        for mut input in inputs.iter().cloned() {
-            while !input.is_empty() {
-                let mut frame = Frame::take_from(&mut input, self.hash_seed)?;
-                let (actual_ms, expected_ms) = (frame.slice_start_ms, slice_start_ms);
-                if actual_ms != expected_ms {
-                    return Err(JoinError::TimeMismatch { subject: "summary frame", actual_ms, expected_ms });
-                }
-                if frame.retain_partitions(&self.partitions) {
-                    frames.push(frame);
+    /// Takes all inputs of each of `slices`, by its start, and advances to the end of the last. Slices without records
+    /// may be skipped. Each input is a concatenation of frames from `ScatteredChunk::extract`, in any order. An error
+    /// changes nothing.
+    pub fn process_slices(&mut self, slices: BTreeMap<u64, Vec<Bytes>>, policy: &SlicePolicy) -> Result<(), JoinError> {
+        let (mut frames, mut end_ms) = (Vec::new(), self.time_ms);
+        for (slice_start_ms, inputs) in slices {
+            if slice_start_ms < self.time_ms {
+                return Err(JoinError::SliceOutOfOrder { slice_start_ms, time_ms: self.time_ms });
+            }
+            end_ms = slice_start_ms + SLICE_MS;
+            for mut input in inputs {
+                while !input.is_empty() {
+                    let mut frame = Frame::take_from(&mut input, self.hash_seed)?;
+                    let (actual_ms, expected_ms) = (frame.slice_start_ms, slice_start_ms);
+                    if actual_ms != expected_ms {
+                        return Err(JoinError::TimeMismatch { subject: "summary frame", actual_ms, expected_ms });
+                    }
+                    if frame.retain_partitions(&self.partitions) {
+                        frames.push(frame);
+                    }
                 }
             }
         }
-        self.advance_to(slice_start_ms, policy);
         self.frames.append(&mut frames);
-        self.advance_to(slice_start_ms + SLICE_MS, policy);
+        self.advance_to(end_ms, policy);
         Ok(())
     }
 
@@ -136,21 +134,25 @@ impl Joiner {
         while let Some(&Frame { slice_start_ms, .. }) = self.frames.first()
             && slice_start_ms < joined_until_ms
         {
+            // The available slices of an interval are joined as one, which spreads the fixed cost of small slices.
+            let slice_end_ms = joined_until_ms.min((slice_start_ms + 1).next_multiple_of(INTERVAL_MS));
+            let lookahead_end_ms = slice_end_ms + lookahead_ms;
             let labeller = Labeller::get_or_create(&mut self.labeller, policy, &mut self.classes);
             self.accumulator.start_slice(slice_start_ms, &self.classes);
             let key_join = KeyJoin {
                 settings: self.settings,
-                slice_start_ms,
-                lookahead_end_ms: slice_start_ms + SLICE_MS + lookahead_ms,
+                slice_ms: slice_start_ms..slice_end_ms,
+                lookahead_end_ms,
                 labeller,
                 accumulator: &mut self.accumulator,
                 clock_samples: &mut self.clock_samples,
                 new_runs: [slice_start_ms; 2].map(RunBuilder::new),
             };
-            let new_runs = join_slice(key_join, self.hash_seed, &self.frames, &mut self.live_flows);
+            let frames = &self.frames[..self.frames.partition_point(|frame| frame.slice_start_ms < lookahead_end_ms)];
+            let new_runs = join_slice(key_join, self.hash_seed, frames, &mut self.live_flows);
             // The new runs are allocated last, so that they reuse the memory of the slice and of the expired runs.
-            self.frames.retain(|frame| frame.slice_start_ms != slice_start_ms);
-            self.free_dead_flows(slice_start_ms + SLICE_MS);
+            self.frames.retain(|frame| frame.slice_start_ms >= slice_end_ms);
+            self.free_dead_flows(slice_end_ms);
             for run in new_runs.into_iter().flat_map(RunBuilder::finish) {
                 self.live_flows.entry(run.group).or_default().push(run);
             }

@@ -11,13 +11,14 @@ use crate::live_flows::SHORT_LIFETIME_MS;
 use crate::run_builder::RunBuilder;
 use crate::summary::Summary;
 use splitpath_record::JoinSettings;
-use splitpath_record::time::SLICE_MS;
 use splitpath_report::Counters;
+use std::ops::Range;
 
 /// The outputs of the join of one slice.
 pub(crate) struct KeyJoin<'a> {
     pub settings: JoinSettings,
-    pub slice_start_ms: u64,
+    /// One slice, or several of one interval that are treated as one.
+    pub slice_ms: Range<u64>,
     /// At least a join window after the end of the slice. All records that start before it are known.
     pub lookahead_end_ms: u64,
     pub labeller: &'a mut Labeller,
@@ -66,7 +67,7 @@ impl KeyJoin<'_> {
     ) {
         records.sort_unstable_by(Summary::compare_order);
         let mut remaining = &*records;
-        let slice_end_ms = self.slice_start_ms + SLICE_MS;
+        let slice_end_ms = self.slice_ms.end;
         for simultaneous in group_by_start(records).take_while(|group| group[0].start_ms < slice_end_ms) {
             match &mut flow {
                 Some(flow) if !flow.boundary.is_ended_by(simultaneous, &self.settings) => {
@@ -99,7 +100,7 @@ impl KeyJoin<'_> {
     fn store_flow(&mut self, key: FlowKey, fingerprint: Fingerprint, flow: &Flow, next_start_ms: u64) {
         let expiry_ms = flow.boundary.get_expiry_ms(&self.settings);
         if expiry_ms >= next_start_ms {
-            let is_long_lived = expiry_ms >= self.slice_start_ms + SLICE_MS + SHORT_LIFETIME_MS;
+            let is_long_lived = expiry_ms >= self.slice_ms.end + SHORT_LIFETIME_MS;
             self.new_runs[usize::from(is_long_lived)].push_flow(fingerprint, key, flow, expiry_ms);
         }
     }

@@ -34,7 +34,7 @@ impl EncodedFlows {
     }
 }
 
-/// Flows of one group of partitions whose last records start in the same slice, in partition order.
+/// Flows of one group of partitions whose last records were joined together, in partition order.
 #[derive(Clone, Default)]
 pub(crate) struct FlowRun {
     pub group: u16,

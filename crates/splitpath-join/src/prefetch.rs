@@ -1,21 +1,10 @@
 //! Cache prefetch hints. The gain is measured in journal/join-speed.md.
 
+pub(crate) use splitpath_record::prefetch_element;
+
 const CACHE_LINE_BYTES: usize = 64;
 /// How far ahead a sequential reader prefetches.
 pub(crate) const STREAM_PREFETCH_BYTES: usize = 2048;
-
-/// Starts loading `values[index]` into the cache. An index out of bounds is harmless.
-#[inline(always)]
-pub(crate) fn prefetch_element<T>(values: &[T], index: usize) {
-    let address = values.as_ptr().wrapping_add(index);
-    #[cfg(target_arch = "x86_64")]
-    // SAFETY: every x86-64 processor has this instruction, and it neither faults nor reads a value at any address.
-    unsafe {
-        std::arch::x86_64::_mm_prefetch(address.cast(), std::arch::x86_64::_MM_HINT_T0);
-    }
-    #[cfg(not(target_arch = "x86_64"))]
-    let _ = address;
-}
 
 /// Starts loading both ends of `values[index]`.
 #[inline(always)]

@@ -191,7 +191,7 @@ impl<'a> SharedKeys<'a> {
 /// Returns how many partitions are matched at once: a power of two, at most a group, whose filter fits in the cache.
 fn choose_batch_width(slice_frames: &[Frame]) -> u16 {
     let entry_count: usize = slice_frames.iter().map(|frame| frame.fingerprints.len()).sum();
-    let partition_count = slice_frames.iter().map(|frame| frame.partitions.len()).max().unwrap_or_default();
+    let partition_count = slice_frames.iter().map(|frame| frame.owned_partitions.len()).max().unwrap_or_default();
     1 << (MAX_BATCH_ENTRY_COUNT * partition_count / entry_count).clamp(1, PARTITIONS_PER_GROUP.into()).ilog2()
 }
 
@@ -211,7 +211,7 @@ impl SharedKeyJoin<'_> {
         let (mut flow, mut is_within_slice) = (None, true);
         for item in items {
             let source = &self.sources[item.source_index as usize];
-            is_within_slice &= source.slice_start_ms == key_join.slice_start_ms;
+            is_within_slice &= key_join.slice_ms.contains(&source.slice_start_ms);
             if let Some(run_index) = source.run_index {
                 flow = Flow::decode(source.get_bytes(item), source.slice_start_ms).map(|(_, flow)| flow);
                 self.removals.push(Removal { group, run_index, flow_index: item.item_index });

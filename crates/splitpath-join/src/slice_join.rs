@@ -22,7 +22,7 @@ pub(crate) fn join_slice(
     frames: &[Frame],
     live_flows: &mut BTreeMap<u16, Vec<FlowRun>>,
 ) -> [RunBuilder; 2] {
-    let slice_frame_count = frames.partition_point(|frame| frame.slice_start_ms == key_join.slice_start_ms);
+    let slice_frame_count = frames.partition_point(|frame| frame.slice_start_ms < key_join.slice_ms.end);
     let name_tables: Vec<_> = frames.iter().map(|frame| NameTable::new(frame, hash_seed)).collect();
     let shared_keys = SharedKeys::find_all(frames, slice_frame_count, live_flows);
     let mut origins = Vec::with_capacity(frames.len());

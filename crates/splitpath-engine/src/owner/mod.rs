@@ -126,9 +126,7 @@ impl Worker {
         let (end_ms, is_span_end) = (step.time_ms.end, step.boundary != Boundary::None);
         let is_committed = task.get_output() == Output { time_ms: end_ms, kind: OutputKind::Totals };
         let process = move || -> Result<_> {
-            for (slice_start_ms, inputs) in input {
-                joiner.process_slice(slice_start_ms, &inputs, &policy)?;
-            }
+            joiner.process_slices(input, &policy)?;
             joiner.advance_to(end_ms, &policy);
             let totals = is_span_end.then(|| joiner.take_totals());
             Ok((joiner, totals.filter(|_| is_committed).map(|totals| totals.encode_parts(MAX_PART_CELL_COUNT))))

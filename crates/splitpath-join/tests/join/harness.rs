@@ -69,9 +69,9 @@ pub fn create_joiner(time_ms: u64) -> Joiner {
 
 /// Gives all slices of `records` to `joiner`.
 pub fn process_records(joiner: &mut Joiner, records: &[TapRecord], policy: &SlicePolicy) {
-    for (slice_start_ms, blocks) in build_blocks(records, usize::MAX) {
-        joiner.process_slice(slice_start_ms, &scatter_blocks(&blocks).extract(&PartitionSet::all()), policy).unwrap();
-    }
+    let slices = build_blocks(records, usize::MAX).into_iter();
+    let slices = slices.map(|(start_ms, blocks)| (start_ms, scatter_blocks(&blocks).extract(&PartitionSet::all())));
+    joiner.process_slices(slices.collect(), policy).unwrap();
 }
 
 /// Returns the totals of `records` from one joiner with the default settings.

@@ -28,15 +28,15 @@ proptest! {
         let frames = scatter_blocks(&blocks).extract(&PartitionSet::all());
         let mut joiner = create_joiner(START_MS);
         let truncated = frames[0].slice(..1 + length.index(frames[0].len() - 1));
-        prop_assert_eq!(joiner.process_slice(slice_start_ms, &[truncated], &POLICY), Err(JoinError::InvalidFrame));
-        let wrong_slice = joiner.process_slice(slice_start_ms + SLICE_MS, &frames, &POLICY);
+        prop_assert_eq!(joiner.process_slices([(slice_start_ms, vec![truncated])].into(), &POLICY), Err(JoinError::InvalidFrame));
+        let wrong_slice = joiner.process_slices([(slice_start_ms + SLICE_MS, frames.clone())].into(), &POLICY);
         assert!(matches!(wrong_slice, Err(JoinError::TimeMismatch { .. })));
-        joiner.process_slice(slice_start_ms, &frames, &POLICY).unwrap();
-        let repeated = joiner.process_slice(slice_start_ms, &frames, &POLICY);
+        joiner.process_slices([(slice_start_ms, frames.clone())].into(), &POLICY).unwrap();
+        let repeated = joiner.process_slices([(slice_start_ms, frames.clone())].into(), &POLICY);
         assert!(matches!(repeated, Err(JoinError::SliceOutOfOrder { .. })));
         for edit in edits {
             let mut joiner = create_joiner(START_MS);
-            if joiner.process_slice(slice_start_ms, &[replace_byte(&frames[0], edit).into()], &POLICY).is_ok() {
+            if joiner.process_slices([(slice_start_ms, vec![replace_byte(&frames[0], edit).into()])].into(), &POLICY).is_ok() {
                 joiner.advance_to(END_MS, &POLICY);
                 joiner.take_totals();
             }

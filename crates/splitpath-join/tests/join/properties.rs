@@ -11,6 +11,7 @@ use splitpath_join::reference_model::compute_totals;
 use splitpath_record::time::HOUR_MS;
 use splitpath_record::{JoinSettings, PARTITION_COUNT, PartitionSet};
 use splitpath_report::Totals;
+use std::collections::BTreeMap;
 
 /// What happens to the owners before a slice.
 #[derive(Clone, Copy, Debug)]
@@ -27,20 +28,26 @@ enum Event {
 #[derive(Clone, Copy, Debug)]
 struct Step {
     event: Event,
+    /// The number of slices with records that the owners get at once.
+    slice_count: usize,
     blocks_per_chunk: usize,
     concatenates_frames: bool,
 }
 
-const PLAIN_STEP: Step = Step { event: Event::Nothing, blocks_per_chunk: usize::MAX, concatenates_frames: false };
+const PLAIN_STEP: Step =
+    Step { event: Event::Nothing, slice_count: 1, blocks_per_chunk: usize::MAX, concatenates_frames: false };
 
 fn generate_steps() -> impl Strategy<Value = Vec<Step>> {
     let restore = (1..4u16).prop_map(|owner_count| Event::Restore { owner_count });
     let event = prop_oneof![Just(Event::Nothing), restore, Just(Event::Merge), Just(Event::HandOver)];
-    let step = (event, 1..4usize, any::<bool>()).prop_map(|(event, blocks_per_chunk, concatenates_frames)| Step {
-        event,
-        blocks_per_chunk,
-        concatenates_frames,
-    });
+    let step = (event, 1..5usize, 1..4usize, any::<bool>()).prop_map(
+        |(event, slice_count, blocks_per_chunk, concatenates_frames)| Step {
+            event,
+            slice_count,
+            blocks_per_chunk,
+            concatenates_frames,
+        },
+    );
     prop::collection::vec(step, 1..6)
 }
 
@@ -73,27 +80,39 @@ fn apply_event(event: Event, owners: &mut Vec<Joiner>, settings: JoinSettings) {
     }
 }
 
-/// Returns the totals produced up to the start of each slice with records, then up to the end, with those times.
-fn run_owners(records: &[TapRecord], settings: JoinSettings, batch_size: usize, steps: &[Step]) -> Vec<(u64, Totals)> {
+/// Returns the totals produced up to the start of each step, then up to the end, by those times.
+fn run_owners(
+    records: &[TapRecord],
+    settings: JoinSettings,
+    batch_size: usize,
+    steps: &[Step],
+) -> BTreeMap<u64, Totals> {
     let mut owners = vec![Joiner::new(settings, HASH_SEED, PartitionSet::all(), START_MS)];
     let mut slices = build_blocks(records, batch_size);
-    slices.insert(END_MS, Vec::new());
-    let (mut totals, mut history) = (Totals::default(), Vec::new());
-    for ((slice_start_ms, blocks), step) in slices.into_iter().zip(steps.iter().cycle()) {
+    let (mut totals, mut history) = (Totals::default(), BTreeMap::new());
+    for step in steps.iter().cycle() {
+        let start_ms = slices.keys().next().copied().unwrap_or(END_MS);
         for owner in &mut owners {
-            owner.advance_to(slice_start_ms, &POLICY);
+            owner.advance_to(start_ms, &POLICY);
             totals.merge(&owner.take_totals());
         }
-        history.push((slice_start_ms, totals.clone()));
+        history.insert(start_ms, totals.clone());
         apply_event(step.event, &mut owners, settings);
-        let chunks: Vec<_> = blocks.rchunks(step.blocks_per_chunk).map(scatter_blocks).collect();
-        for owner in &mut owners {
-            let mut inputs: Vec<Bytes> = chunks.iter().flat_map(|chunk| chunk.extract(owner.partitions())).collect();
-            if step.concatenates_frames {
-                inputs = vec![inputs.concat().into()];
-            }
-            owner.process_slice(slice_start_ms, &inputs, &POLICY).unwrap();
+        if slices.is_empty() {
+            break;
         }
+        let mut inputs = vec![BTreeMap::new(); owners.len()];
+        for (slice_start_ms, blocks) in std::iter::from_fn(|| slices.pop_first()).take(step.slice_count) {
+            let chunks: Vec<_> = blocks.rchunks(step.blocks_per_chunk).map(scatter_blocks).collect();
+            for (owner, inputs) in owners.iter().zip(&mut inputs) {
+                let frames: Vec<Bytes> = chunks.iter().flat_map(|chunk| chunk.extract(owner.partitions())).collect();
+                inputs.insert(
+                    slice_start_ms,
+                    if step.concatenates_frames { vec![frames.concat().into()] } else { frames },
+                );
+            }
+        }
+        owners.iter_mut().zip(inputs).for_each(|(owner, inputs)| owner.process_slices(inputs, &POLICY).unwrap());
     }
     assert!(owners.iter().all(|owner| owner.memory_bytes() == 0), "state remains after all timeouts");
     history
@@ -115,9 +134,10 @@ proptest! {
         steps in generate_steps(),
     ) {
         let history = run_owners(&records, settings, batch_size, &steps);
-        prop_assert_eq!(&history, &run_owners(&records, settings, usize::MAX, &[PLAIN_STEP]));
+        let plain_history = run_owners(&records, settings, usize::MAX, &[PLAIN_STEP]);
         let expected_hours = compute_totals(&records, &settings, &POLICY.rules).split_by_hour();
         for (time_ms, totals) in history {
+            prop_assert_eq!(&totals, &plain_history[&time_ms]);
             let closed_hours = ..=time_ms - settings.get_lookahead_ms() - HOUR_MS;
             let is_equal = totals.split_by_hour().range(closed_hours).eq(expected_hours.range(closed_hours));
             prop_assert!(is_equal, "the hours closed at {} ms differ from the model", time_ms);
