@@ -90,6 +90,7 @@ impl Control {
             heartbeats: Default::default(),
             state: Default::default(),
             leader: Default::default(),
+            last_leader_contact: Default::default(),
             is_ready: Default::default(),
             failure: Default::default(),
         });

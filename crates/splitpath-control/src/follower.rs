@@ -39,6 +39,9 @@ pub async fn follow_leader(service: &Service) -> Result<()> {
         let leader = match service.locator.call_leader(&request, timeout).await.and_then(|result| Ok(result?)) {
             Ok(FollowResponse { leader, update }) => {
                 rejection_count = 0;
+                if leader != service.node.id {
+                    *service.last_leader_contact.lock() = Some((leader, Instant::now()));
+                }
                 apply_update(service, update).await?;
                 Some(leader)
             }

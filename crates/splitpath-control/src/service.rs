@@ -14,6 +14,7 @@ use splitpath_runtime::{AuditSink, Environment, Request, Router, Rpc};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::watch;
+use tokio::time::Instant;
 
 /// Ends the handlers that wait for a quorum or a disk after their callers have timed out.
 const HANDLER_TIMEOUT: Duration = Duration::from_secs(20);
@@ -34,6 +35,8 @@ pub struct Service {
     /// The copy of the state that this node received from the leader.
     pub state: watch::Sender<Arc<ClusterState>>,
     pub leader: watch::Sender<Option<NodeId>>,
+    /// The last other node that answered a poll as the leader, and when.
+    pub last_leader_contact: Mutex<Option<(NodeId, Instant)>>,
     pub is_ready: watch::Sender<bool>,
     pub failure: watch::Sender<Option<String>>,
 }

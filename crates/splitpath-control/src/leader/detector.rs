@@ -18,6 +18,8 @@ const TICK_INTERVAL: Duration = Duration::from_millis(500);
 const ANNOUNCEMENT_TICK_COUNT: u64 = 3;
 /// After this many ticks of silence a node is down.
 const FAILURE_TICK_COUNT: u64 = 9;
+/// The most ticks of the previous leader's silence, before this term, that count. The rest let it find the new leader.
+const MAX_INHERITED_TICK_COUNT: u64 = 4;
 /// The silence of a healthy node by the time a leader notices that it is cut off: one poll and the lease.
 const QUORUM_LOSS_TICK_COUNT: u64 = 5;
 /// How long a node stays up without partitions after its second failure (30 s). Each further failure doubles it.
@@ -44,7 +46,15 @@ struct Observation {
 
 pub async fn detect_failures(service: &Service, term: u64) {
     let mut observations = BTreeMap::new();
-    for tick in 0u64.. {
+    let first_tick = MAX_INHERITED_TICK_COUNT;
+    if let Some((predecessor, contact_time)) = service.last_leader_contact.lock().take() {
+        let silent_tick_count = contact_time.elapsed().div_duration_f64(TICK_INTERVAL) as u64;
+        let heartbeat_tick = first_tick.saturating_sub(silent_tick_count);
+        observations.insert(predecessor, Observation { heartbeat_tick, down_tick: first_tick });
+    }
+    // Polls that were recorded in an earlier term of this node say nothing about the present.
+    service.heartbeats.0.lock().clear();
+    for tick in first_tick.. {
         let state = service.get_applied_state();
         let heartbeats = mem::take(&mut *service.heartbeats.0.lock());
         observations.retain(|node, _| state.membership.members.contains_key(node));
@@ -56,7 +66,8 @@ pub async fn detect_failures(service: &Service, term: u64) {
                 observation.heartbeat_tick = tick;
             }
             let silent_tick_count = tick - observation.heartbeat_tick;
-            if tick == 0 || silent_tick_count > 0 && silent_tick_count.is_multiple_of(ANNOUNCEMENT_TICK_COUNT) {
+            if tick == first_tick || silent_tick_count > 0 && silent_tick_count.is_multiple_of(ANNOUNCEMENT_TICK_COUNT)
+            {
                 send_announcement(service, term, member.address.clone());
             }
             if !member.is_up() {

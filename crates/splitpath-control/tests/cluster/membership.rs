@@ -61,6 +61,16 @@ async fn leader_resigns_only_if_its_own_disk_fails() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn election_time_counts_towards_the_failure_timeout_of_the_killed_leader() {
+    let mut cluster = Cluster::start(5).await;
+    sleep(Duration::from_secs(3)).await;
+    let start = Instant::now();
+    cluster.kill_nodes([cluster.find_leader().unwrap()]).await;
+    cluster.wait_until_healthy().await;
+    assert!(start.elapsed() < Duration::from_millis(5500), "{:?} of virtual time", start.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
 async fn partitioned_leader_alone_loses_its_partitions() {
     for (blocks_input, blocks_output) in [(true, true), (true, false), (false, true)] {
         let cluster = Cluster::start(7).await;

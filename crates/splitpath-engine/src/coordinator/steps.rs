@@ -21,8 +21,11 @@ const CHECKPOINTS_PER_DISK_BUDGET: u64 = 16;
 const MIN_CHECKPOINTS_PER_LOG_ROOM: u64 = 2;
 /// Above this size per owner, the distance between checkpoints grows with their size, which bounds their cost per flow.
 const LARGE_CHECKPOINT_BYTES: u64 = 256 << 20;
-/// A checkpoint this long before an hour's end leaves little to repeat if an owner dies as the hour closes.
-const CHECKPOINT_LEAD_MS: u64 = 120_000;
+/// Checkpoints this long before an hour's end leave little to repeat if an owner dies as the hour closes. The first
+/// covers a death before the second is stored. See `journal/failover.md`.
+const CHECKPOINT_LEADS_MS: [u64; 2] = [120_000, 0];
+/// Those checkpoints are skipped below `checkpoint_bytes` divided by this, which takes about 5 s to repeat.
+const CLOSING_CHECKPOINT_DIVISOR: u64 = 16;
 
 pub(super) struct StepBuilder<'a> {
     coordinator: &'a Coordinator,
@@ -128,14 +131,19 @@ impl<'a> StepBuilder<'a> {
         let scaled_bytes = base_bytes * (last_size / owner_count / LARGE_CHECKPOINT_BYTES).max(1);
         let room_bytes = disk.map_or(u64::MAX, |usage| usage.get_log_room_bytes()) / COPY_COUNT as u64;
         let scaled_bytes = scaled_bytes.min(room_bytes / MIN_CHECKPOINTS_PER_LOG_ROOM).max(base_bytes);
-        scaled_bytes.min(if is_before_close { config.checkpoint_bytes / 4 } else { u64::MAX }).max(1)
+        scaled_bytes
+            .min(if is_before_close { config.checkpoint_bytes / CLOSING_CHECKPOINT_DIVISOR } else { u64::MAX })
+            .max(1)
     }
 
     fn choose_boundary(&mut self, track: &Track, step: &StepContent, owner_count: u64, must_commit: bool) -> Boundary {
         let config = &self.coordinator.services.config;
         let unstored_bytes = step.byte_count + list_unstored_steps(track).map(|step| step.byte_count).sum::<u64>();
-        let lead_start_ms = (step.end_ms + 1).next_multiple_of(HOUR_MS) - CHECKPOINT_LEAD_MS;
-        let is_before_close = (track.planned_until_ms + 1..=step.end_ms).contains(&lead_start_ms);
+        // During a backlog the hour has closed already, so its report gains nothing.
+        let hour_end_ms = self.ready_until_ms.next_multiple_of(HOUR_MS);
+        let is_before_close = CHECKPOINT_LEADS_MS
+            .iter()
+            .any(|lead_ms| (track.planned_until_ms + 1..=step.end_ms).contains(&hour_end_ms.saturating_sub(*lead_ms)));
         if unstored_bytes >= self.get_checkpoint_bytes(track, owner_count, is_before_close) * owner_count
             || list_unstored_steps(track).count() + 1 >= MAX_STEPS_PER_CHECKPOINT
             || self.is_checkpoint_due()
