@@ -136,7 +136,7 @@ impl Recovery<'_> {
                 if is_own { (highest.term + 1, NO_CANDIDATE) } else { (highest.term, highest.node_id) };
             adopt_vote(service, Vote::new(term, candidate)).await?;
         }
-        let floor = survey.find_most_advanced().and_then(|state| state.last_log_id);
+        let floor = survey.find_floor();
         service.gate.lower_floor(floor);
         Ok(floor)
     }

@@ -57,6 +57,14 @@ impl Survey {
         self.0.values().filter(|state| state.last_log_id.is_some()).max_by_key(|state| state.last_log_id)
     }
 
+    /// Returns the end of the most advanced log of a voter or the last leader, which covers all committed entries.
+    ///
+    /// A learner can hold an entry that no voter has. It cannot be elected, so waiting for that entry would never end.
+    pub fn find_floor(&self) -> Option<LogId> {
+        let nodes = self.list_voters().into_keys().chain([self.find_highest_vote().leader_id.node_id]);
+        nodes.filter_map(|id| self.0.get(&id)?.last_log_id).max()
+    }
+
     pub fn find_highest_vote(&self) -> Vote {
         self.0.values().map(|state| state.vote).max_by_key(|vote| vote.leader_id).unwrap_or(Vote::new(0, 0))
     }

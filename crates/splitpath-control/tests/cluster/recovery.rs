@@ -1,6 +1,6 @@
 //! Voters that return with an old disk, and the operator's override.
 
-use crate::support::{Cluster, create_empty_command, get_name};
+use crate::support::{Cluster, DiskImage, create_empty_command, get_name};
 use splitpath_control::QuorumDiagnosis;
 use splitpath_runtime::Peer;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
@@ -152,14 +152,31 @@ async fn diagnosis_names_a_restarted_voter_that_waits_for_lost_entries() {
     assert!(diagnosis.contains("[\"node-1\"] restarted"), "{diagnosis}");
 }
 
-#[tokio::test(start_paused = true)]
-async fn override_continues_from_a_learner_that_the_voters_do_not_know() {
+/// Returns a cluster in which only nodes 0 and 3 have the entry that makes node 3 a learner, and node 0's earlier disk.
+async fn start_with_unknown_learner() -> (Cluster, DiskImage) {
     let mut cluster = Cluster::start(3).await;
     cluster.start_nodes([3]).await;
     cluster.wait_until("node 3 is a member", || cluster.get_state().membership.members.len() == 4).await;
-    // Only node 3 receives the entry that makes it a learner.
+    let image = cluster.copy_disk(0);
     cluster.block_links(|source, _| source == 0);
     sleep(Duration::from_secs(1)).await;
+    (cluster, image)
+}
+
+#[tokio::test(start_paused = true)]
+async fn restarted_voters_do_not_wait_for_an_entry_that_only_a_learner_has() {
+    let (mut cluster, image) = start_with_unknown_learner().await;
+    cluster.kill_nodes(1..3).await;
+    cluster.seeds.push(get_name(3));
+    cluster.restore_disk(0, &image).await;
+    cluster.block_links(|_, _| false);
+    cluster.start_nodes(1..3).await;
+    cluster.wait_until_healthy().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn override_continues_from_a_learner_that_the_voters_do_not_know() {
+    let (mut cluster, _) = start_with_unknown_learner().await;
     cluster.kill_nodes(0..4).await;
     cluster.block_links(|_, _| false);
     cluster.start_nodes(1..4).await;

@@ -92,7 +92,7 @@ pub struct Cluster {
     directory: TempDir,
     host: Arc<SeededHost>,
     topology: Arc<Mutex<Topology>>,
-    seeds: Vec<String>,
+    pub seeds: Vec<String>,
     pub nodes: BTreeMap<usize, Control>,
     /// The nodes that start on these disks instead of the real one.
     pub memory_disks: BTreeMap<usize, MemoryDisk>,
