@@ -8,7 +8,7 @@ use splitpath_simulator::{install_logger, run_seed};
 use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
 
-const MAX_PRINTED_FAILURES: usize = 5;
+const MAX_PRINTED_FAILURES: usize = 4;
 
 /// Runs splitpath's taps and nodes under simulated faults, and checks the promises
 #[derive(Parser)]
@@ -78,8 +78,7 @@ fn check_seed(seed: u64, arguments: &Arguments, summary: &Mutex<Summary>, progre
         outcome.failures.insert(0, "two runs have different histories".into());
     }
     let mut summary = summary.lock();
-    let printed_count = if arguments.count == 1 { MAX_PRINTED_FAILURES } else { 1 };
-    for failure in outcome.failures.iter().take(printed_count) {
+    for failure in outcome.failures.iter().take(MAX_PRINTED_FAILURES) {
         progress.suspend(|| println!("seed {seed}: {failure}"));
     }
     summary.passed_count += u64::from(outcome.failures.is_empty());

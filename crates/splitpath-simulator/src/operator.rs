@@ -75,7 +75,7 @@ impl Operator {
     async fn fill_raft_log(&self) {
         const COMMAND_COUNT: usize = 1400;
         const CONCURRENT_COMMAND_COUNT: usize = 50;
-        let propose = |_| retry_until_success(|| self.propose_change(MembershipCommand::MarkDown(Vec::new())));
+        let propose = |_| retry_until_success(|| self.discard_dry_run(0));
         stream::iter(0..COMMAND_COUNT).for_each_concurrent(CONCURRENT_COMMAND_COUNT, propose).await;
         self.world.lock().count_event("FillRaftLog");
     }
@@ -91,14 +91,17 @@ impl Operator {
             let result = self.propose_rules(choose_value(&mut random, &modes), text, Some(from_ms), until_ms).await;
             tracing::info!("rules variant {variant} from {from_ms} until {until_ms:?}: {result:?}");
             sleep(Duration::from_millis(random.u64(..3000))).await;
-            let discard = Command::Processing(ProcessingCommand::DiscardDryRun { id: variant });
-            retry_until_success(|| async { Ok(self.client.propose(discard.clone()).await?) }).await;
+            retry_until_success(|| self.discard_dry_run(variant)).await;
         }
         if self.scenario.features.restores_true_rules {
             let text = self.scenario.trace.format_rules();
             retry_until_success(|| self.propose_rules(RuleChangeMode::Reclassify, text.clone(), None, None)).await;
         }
         self.world.lock().count_event("ChangeRules");
+    }
+
+    async fn discard_dry_run(&self, id: u64) -> Result<()> {
+        Ok(self.client.propose(Command::Processing(ProcessingCommand::DiscardDryRun { id })).await?)
     }
 
     /// Without `from_ms`, the change covers the whole retained log.

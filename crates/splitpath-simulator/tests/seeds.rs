@@ -1,22 +1,67 @@
 //! A fixed set of seeds. `docs/testing.md` describes longer runs.
 
 use splitpath_simulator::run_seed;
+use std::collections::BTreeSet;
 use std::ops::Range;
 
-fn check_seeds(seeds: Range<u64>) {
+/// Each occurs in more than a tenth of all seeds.
+const EXPECTED_EVENTS: [&str; 37] = [
+    "KillNode",
+    "StopNode",
+    "PowerLoss",
+    "CrashDuringWrite",
+    "ClusterPowerLoss",
+    "PauseNode",
+    "KillTap",
+    "PauseTap",
+    "DuplicateTap",
+    "Isolation",
+    "Partition",
+    "OneWayPartition",
+    "SlowNetwork",
+    "PacketLoss",
+    "SlowDisk",
+    "SlowProcessor",
+    "ClockStep",
+    "FullDisk",
+    "FailingDisk",
+    "Corruption",
+    "BlobLoss",
+    "EmptyDisk",
+    "DestroyNode",
+    "RestoreBackup",
+    "OldDiskInMinority",
+    "RemoveNode",
+    "RetireTap",
+    "FillRaftLog",
+    "corrected versions",
+    "shed versions",
+    "rule change",
+    "log expiry",
+    "fault during a correction",
+    "fault during unrestored shedding",
+    "late records during a correction",
+    "rewind during a correction",
+    "finished correction during a reclassification",
+];
+
+/// Returns the names of the events that occurred.
+fn check_seeds(seeds: Range<u64>) -> BTreeSet<String> {
+    let mut events = BTreeSet::new();
     for seed in seeds {
-        assert_eq!(run_seed(seed).failures, [""; 0], "seed {seed}");
+        let outcome = run_seed(seed);
+        assert_eq!(outcome.failures, [""; 0], "seed {seed}");
+        events.extend(outcome.statistics.into_iter().filter(|(_, count)| *count > 0).map(|(name, _)| name));
     }
+    events
 }
 
 #[test]
-fn seeds_0_to_49_keep_every_promise() {
-    check_seeds(0..50);
-}
-
-#[test]
-fn seeds_50_to_99_keep_every_promise() {
-    check_seeds(50..100);
+fn seeds_0_to_99_keep_every_promise_under_every_fault() {
+    let first_half = std::thread::spawn(|| check_seeds(0..50));
+    let events = &check_seeds(50..100) | &first_half.join().unwrap();
+    let missing: Vec<_> = EXPECTED_EVENTS.into_iter().filter(|name| !events.contains(*name)).collect();
+    assert_eq!(missing, [""; 0]);
 }
 
 #[test]
