@@ -16,6 +16,10 @@ const ORDINARY_PERCENT: u64 = 85;
 const REQUIRED_PERCENT: u64 = 95;
 /// A checkpoint is deleted only after the next one is stored, which may be larger.
 const CHECKPOINT_RESERVE_PERCENT: u64 = 225;
+/// The live flows of a backlog are unknown until it is processed, so this share of the capacity is always reserved.
+const MIN_CHECKPOINT_RESERVE_PERCENT: u64 = 25;
+/// Limits that share. On a larger disk, the room above [`ORDINARY_PERCENT`] is enough.
+const MAX_UNMEASURED_RESERVE_BYTES: u64 = 4 << 30;
 /// The floor's checkpoint, the last and the next one of both tracks, and some log.
 const CHECKPOINTS_PER_CORRECTION: u64 = 6;
 
@@ -41,7 +45,8 @@ impl DiskUsage {
     }
 
     fn get_checkpoint_reserve_bytes(&self) -> u64 {
-        take_percent(self.checkpoint_bytes, CHECKPOINT_RESERVE_PERCENT)
+        let min_bytes = take_percent(self.capacity_bytes, MIN_CHECKPOINT_RESERVE_PERCENT);
+        take_percent(self.checkpoint_bytes, CHECKPOINT_RESERVE_PERCENT).max(min_bytes.min(MAX_UNMEASURED_RESERVE_BYTES))
     }
 
     /// Returns the size of the log at which even the shortest retention exceeds its share of the capacity.
@@ -152,5 +157,6 @@ mod tests {
         assert_eq!(while_storing.get_excess_bytes(), 1500);
         let without_live_flows = DiskUsage { checkpoint_bytes: 0, ..usage };
         assert_eq!((without_live_flows.get_excess_bytes(), without_live_flows.list_alarms().count()), (0, 0));
+        assert!(DiskUsage { log_bytes: 6000, blob_bytes: 0, ..without_live_flows }.is_full());
     }
 }

@@ -144,10 +144,12 @@ impl<'a> StepBuilder<'a> {
         let is_before_close = CHECKPOINT_LEADS_MS
             .iter()
             .any(|lead_ms| (track.planned_until_ms + 1..=step.end_ms).contains(&hour_end_ms.saturating_sub(*lead_ms)));
-        if unstored_bytes >= self.get_checkpoint_bytes(track, owner_count, is_before_close) * owner_count
-            || list_unstored_steps(track).count() + 1 >= MAX_STEPS_PER_CHECKPOINT
-            || self.is_checkpoint_due()
-        {
+        let is_due = unstored_bytes >= self.get_checkpoint_bytes(track, owner_count, is_before_close) * owner_count
+            || self.is_checkpoint_due();
+        // Disks keep room for one new checkpoint. Parts of two could fill it before either is complete.
+        let has_room =
+            count_unfinished_checkpoints(track) == 0 || self.coordinator.inventories.borrow().get_excess_bytes() == 0;
+        if (is_due && has_room) || list_unstored_steps(track).count() + 1 >= MAX_STEPS_PER_CHECKPOINT {
             (self.commit_planned_at, self.checkpoint_planned_at) = (Instant::now(), Instant::now());
             return Boundary::Checkpoint;
         }
@@ -169,11 +171,14 @@ fn list_unstored_steps(track: &Track) -> impl Iterator<Item = &Step> {
     track.steps.iter().rev().map(|step| &**step).take_while(|step| step.boundary != Boundary::Checkpoint)
 }
 
+fn count_unfinished_checkpoints(track: &Track) -> usize {
+    track.checkpoints.range(track.get_recovery_checkpoint().0 + 1..).count()
+}
+
 /// Whether the owners are close enough to the end of the plan to extend it, and the result could be published.
 fn has_capacity(state: &ClusterState, track: &Track) -> bool {
-    let unfinished_checkpoint_count = track.checkpoints.range(track.get_recovery_checkpoint().0 + 1..).count();
     let awaits_rewind = track.revision == state.processing.live.revision && track.is_blocked(&state.settings.join);
     track.spans.iter().filter(|span| span.is_ended).count() < MAX_ENDED_SPAN_COUNT
-        && unfinished_checkpoint_count < MAX_ENDED_SPAN_COUNT
+        && count_unfinished_checkpoints(track) < MAX_ENDED_SPAN_COUNT
         && !awaits_rewind
 }
