@@ -112,9 +112,14 @@ impl<'a> Values<'a> {
                     short_length => short_length.into(),
                 };
             }
+            let first_word = set.first_chunk().map(|word| u64::from_be_bytes(*word));
             let value = set.split_off(..usize::from(length))?;
             let integer = &mut self.integers[target as usize];
-            let read_integer = || value.iter().fold(0, |number, &byte| number << 8 | u64::from(byte));
+            let read_integer = || match first_word {
+                // `accepts_length` limits an integer to 8 bytes.
+                Some(word) => word >> (u64::BITS - 8 * u32::from(length)),
+                None => value.iter().fold(0, |number, &byte| number << 8 | u64::from(byte)),
+            };
             match (target, self.byte_strings.get_mut(target as usize)) {
                 (_, Some(byte_string)) if is_padding(byte_string) && !value.is_empty() => *byte_string = value,
                 (Target::Ignore, _) | (_, Some(_)) => {}

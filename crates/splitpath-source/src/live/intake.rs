@@ -22,8 +22,10 @@ use std::time::{Duration, Instant, SystemTime};
 const SYNC_INTERVAL: Duration = Duration::from_millis(20);
 const WRITE_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 const WATERMARK_INTERVAL: Duration = Duration::from_secs(1);
-/// After its input is drained, a receiver pauses for this long, so that one wake-up serves several datagrams.
-const RECEIVE_PAUSE: Duration = Duration::from_millis(1);
+/// The bytes of input that a kernel buffer must hold for each millisecond that its receiver pauses: one link's peak
+/// with a margin of 4, since the kernel counts its own overhead.
+const BUFFER_BYTES_PER_PAUSE_MS: usize = 64 << 10;
+const MAX_RECEIVE_PAUSE: Duration = Duration::from_millis(5);
 /// How long receivers go on reading queued input after a stop.
 const STOP_TIMEOUT: Duration = Duration::from_secs(2);
 const MIN_SPOOL_BYTES: u64 = 64 << 10;
@@ -205,7 +207,10 @@ pub(super) enum Readiness {
 
 impl Receiver {
     /// Waits briefly for `input`. The caller must have appended everything that it has read.
-    pub fn wait_for_input(&self, input: impl AsFd) -> Result<Readiness> {
+    ///
+    /// After the input is drained, it pauses for as long as a kernel buffer of `buffer_bytes` allows, so that one wake-up
+    /// serves many messages.
+    pub fn wait_for_input(&self, input: impl AsFd, buffer_bytes: usize) -> Result<Readiness> {
         let is_readable = |timeout: Duration| -> Result<bool> {
             let timeout = timeout.try_into()?;
             Ok(rustix::io::retry_on_intr(|| poll(&mut [PollFd::new(&input, PollFlags::IN)], Some(&timeout)))? > 0)
@@ -221,7 +226,9 @@ impl Receiver {
             return Ok(Readiness::Stopped);
         }
         self.drained_ms.store(now_ms, Ordering::Release);
-        std::thread::sleep(RECEIVE_PAUSE);
+        std::thread::sleep(
+            MAX_RECEIVE_PAUSE.min(Duration::from_millis((buffer_bytes / BUFFER_BYTES_PER_PAUSE_MS) as u64)),
+        );
         Ok(if is_readable(POLL_TIMEOUT)? { Readiness::Readable } else { Readiness::Idle })
     }
 }

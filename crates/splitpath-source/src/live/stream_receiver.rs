@@ -19,13 +19,16 @@ const MAX_CONNECTION_COUNT: usize = 64;
 /// Frees the connection of an exporter that disappeared without closing it.
 const KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(60);
 const READ_BYTES: usize = 128 << 10;
+const PIPE_BUFFER_BYTES: usize = 64 << 10;
+/// The kernel enlarges the buffer of a busy connection beyond this.
+const TCP_BUFFER_BYTES: usize = 256 << 10;
 const UTF8_BYTE_ORDER_MARK: &[u8] = b"\xef\xbb\xbf";
 
 pub(super) fn accept_connections(receiver: &Receiver, listener: TcpListener) -> Result<()> {
     listener.set_nonblocking(true)?;
     // Each connection holds a reference.
     let connection_counter = Arc::new(());
-    while receiver.wait_for_input(&listener)? != Readiness::Stopped {
+    while receiver.wait_for_input(&listener, 0)? != Readiness::Stopped {
         // A failure concerns one connection, which its exporter opens again.
         let Ok((connection, peer)) = listener.accept() else { continue };
         if receiver.intake.is_allowed(peer) && Arc::strong_count(&connection_counter) <= MAX_CONNECTION_COUNT {
@@ -77,8 +80,9 @@ impl<'a, R: Read + AsFd> Stream<'a, R> {
 
     /// Extends `unread`. Returns false at the end of the input or after a stop.
     fn read_more(&mut self) -> Result<bool> {
+        let buffer_bytes = if self.exporter == Exporter::Local { PIPE_BUFFER_BYTES } else { TCP_BUFFER_BYTES };
         while !self.is_at_end {
-            match self.receiver.wait_for_input(&self.input)? {
+            match self.receiver.wait_for_input(&self.input, buffer_bytes)? {
                 Readiness::Idle => {}
                 Readiness::Stopped => break,
                 Readiness::Readable => {

@@ -11,6 +11,7 @@ use std::net::UdpSocket;
 
 /// About two seconds of one link's peak.
 const RECEIVE_BUFFER_BYTES: usize = 16 << 20;
+const MAX_DATAGRAMS_PER_POLL: usize = 64;
 const DROP_CHECK_INTERVAL_MS: u64 = 1000;
 
 pub(super) fn configure_socket(socket: &UdpSocket) -> Result<()> {
@@ -26,21 +27,23 @@ pub(super) fn configure_socket(socket: &UdpSocket) -> Result<()> {
 
 pub(super) fn receive_datagrams(receiver: &Receiver, socket: UdpSocket) -> Result<()> {
     let intake = &receiver.intake;
-    let mut datagram = vec![0; 1 << 16];
+    let (mut datagram, buffer_bytes) = (vec![0; 1 << 16], socket_recv_buffer_size(&socket)?);
     let (mut checked_ms, mut reported_drop_count, mut refused_count) = (0, 0, 0);
     loop {
-        let readiness = receiver.wait_for_input(&socket)?;
+        let readiness = receiver.wait_for_input(&socket, buffer_bytes)?;
         let received_ms = intake.clock.get_time_ms();
-        match socket.recv_from(&mut datagram) {
-            Ok((length, sender)) if intake.is_allowed(sender) => {
-                intake.append_entry(
-                    &Entry::Message { exporter: Exporter::Udp(sender), received_ms },
-                    &datagram[..length],
-                );
+        for _ in 0..MAX_DATAGRAMS_PER_POLL {
+            match socket.recv_from(&mut datagram) {
+                Ok((length, sender)) if intake.is_allowed(sender) => {
+                    intake.append_entry(
+                        &Entry::Message { exporter: Exporter::Udp(sender), received_ms },
+                        &datagram[..length],
+                    );
+                }
+                Ok(_) => refused_count += 1,
+                Err(error) if error.kind() == ErrorKind::WouldBlock => break,
+                Err(error) => return Err(error).context("cannot receive a datagram"),
             }
-            Ok(_) => refused_count += 1,
-            Err(error) if error.kind() == ErrorKind::WouldBlock => {}
-            Err(error) => return Err(error).context("cannot receive a datagram"),
         }
         if received_ms >= checked_ms + DROP_CHECK_INTERVAL_MS || readiness == Readiness::Stopped {
             let drop_count = read_drop_count(&socket).context("cannot read the UDP socket's drop counter")?;
