@@ -1,17 +1,29 @@
 //! Fetches the input of a step from the holders, and that of the next step as soon as the plan names any of it.
+//!
+//! While owners keep up, they spread their requests over time. Simultaneous requests saturate the holders' links and
+//! delay saving (journal/prefetch.md).
 
 use crate::protocol::{FetchRecords, SliceInput};
 use crate::services::{Services, spawn_task};
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use splitpath_control::state::processing::{BlockSelection, Revision, Step, StreamRead};
+use splitpath_control::state::processing::{BlockSelection, Revision, Step, StreamRead, get_closed_until_ms};
 use splitpath_record::time::format_time;
-use splitpath_record::{PartitionSet, StreamId};
+use splitpath_record::{PARTITION_COUNT, PartitionSet, StreamId};
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
-use tokio::time::Instant;
+use std::time::Duration;
+use tokio::time::{Instant, timeout};
+use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
+
+/// Shorter than the interval between two extensions of a prefetch.
+const MAX_PACING_PERIOD: Duration = Duration::from_millis(1600);
+/// The pacing period is this fraction of the wall time between the last two steps, so that it costs a backlog little.
+const PACING_DIVISOR: u32 = 16;
+/// `PARTITION_COUNT` divided by the golden ratio: the multiples of it are spread evenly.
+const TAP_ROTATION: u32 = 2531;
 
 /// The inputs of a joiner, by the start of their slice.
 pub(super) type StepInput = BTreeMap<u64, Vec<Bytes>>;
@@ -20,6 +32,8 @@ pub(super) struct Fetcher {
     services: Arc<Services>,
     revision: Revision,
     running: Option<Fetch>,
+    fetched_at: Instant,
+    pacing_period: Duration,
 }
 
 struct Fetch {
@@ -30,7 +44,7 @@ struct Fetch {
 
 impl Fetcher {
     pub fn new(services: Arc<Services>, revision: Revision) -> Self {
-        Self { services, revision, running: None }
+        Self { services, revision, running: None, fetched_at: Instant::now(), pacing_period: Duration::ZERO }
     }
 
     /// Returns the step at `start_ms` and its input. The fetch continues if the returned future is dropped.
@@ -43,6 +57,8 @@ impl Fetcher {
         let fetched = (&mut self.start_fetch(start_ms, &partitions, replay_until_ms).input).await;
         self.cancel_fetch();
         let (step, input) = fetched??;
+        let step_interval = std::mem::replace(&mut self.fetched_at, Instant::now()).elapsed();
+        self.pacing_period = (step_interval / PACING_DIVISOR).min(MAX_PACING_PERIOD);
         self.start_fetch(step.time_ms.end, &partitions, replay_until_ms);
         Ok((step, input))
     }
@@ -60,6 +76,8 @@ impl Fetcher {
                 revision: self.revision,
                 partitions: partitions.clone(),
                 is_replay: start_ms < replay_until_ms,
+                pacing_period: self.pacing_period,
+                pacing_end: CancellationToken::new(),
                 tasks: BTreeMap::new(),
             };
             Fetch { start_ms, partitions: partitions.clone(), input: spawn_task(reads.fetch_input(start_ms)) }
@@ -75,6 +93,9 @@ struct ReadSet {
     revision: Revision,
     partitions: PartitionSet,
     is_replay: bool,
+    pacing_period: Duration,
+    /// Cancelled to start all delayed reads at once.
+    pacing_end: CancellationToken,
     /// By stream and first sequence.
     tasks: BTreeMap<(StreamId, u64), (BlockSelection, AbortOnDropHandle<Pages>)>,
 }
@@ -106,6 +127,12 @@ impl ReadSet {
             let state = states.borrow_and_update().clone();
             let track = state.processing.find_track(self.revision).context("the revision has been replaced")?;
             if track.planned_until_ms != start_ms {
+                let [closed_ms, closing_ms] =
+                    [start_ms, track.ready_until_ms].map(|time_ms| get_closed_until_ms(time_ms, &state.settings.join));
+                // Without a prefetch, the step is small or the owner is behind.
+                if known_prefetch.is_none() || closing_ms > closed_ms {
+                    self.pacing_end.cancel();
+                }
                 return track.find_step(start_ms).cloned().with_context(|| format!("no step starts at {start_ms}"));
             }
             if let Some(prefetch) = track.prefetch.as_ref().filter(|_| track.prefetch != known_prefetch) {
@@ -138,6 +165,17 @@ impl ReadSet {
             let selection = BlockSelection { stream, sequences, time_ms: time_ms.clone() };
             FetchRecords { revision, selection, partitions: partitions.clone(), is_replay }
         };
-        spawn_task(async move { services.fetch_pages(stream, sequences, holder, create_request).await })
+        let (delay, pacing_end) = (self.get_pacing_delay(stream), self.pacing_end.clone());
+        spawn_task(async move {
+            _ = timeout(delay, pacing_end.cancelled()).await;
+            services.fetch_pages(stream, sequences, holder, create_request).await
+        })
+    }
+
+    /// Spreads both the owners of one stream and the streams of one owner over the pacing period.
+    fn get_pacing_delay(&self, stream: StreamId) -> Duration {
+        let first_partition = self.partitions.ranges().first().map_or(0, |range| range.start);
+        let position = u32::from(first_partition) + u32::from(stream.tap) * TAP_ROTATION;
+        self.pacing_period * (position % u32::from(PARTITION_COUNT)) / u32::from(PARTITION_COUNT)
     }
 }

@@ -3,11 +3,17 @@
 use crate::services::Services;
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use splitpath_control::state::processing::{BlobPurpose, Checkpoint, Output, Part, Revision, TrackChange};
+use splitpath_control::state::processing::{BlobPurpose, Checkpoint, Output, OutputKind, Part, Revision, TrackChange};
 use splitpath_join::Joiner;
 use splitpath_record::PartitionSet;
 use splitpath_record::time::format_time;
 use std::sync::Arc;
+use std::time::Duration;
+use tokio::time::{Instant, sleep};
+
+/// The pause after a part of a checkpoint is this multiple of its transfer time, which leaves links and disks to saving.
+const PAUSE_FACTOR: u32 = 2;
+const MAX_PAUSE: Duration = Duration::from_millis(250);
 
 /// Stores `contents` on two nodes and commits them. Returns once the commit is accepted or rejected.
 pub(super) async fn commit_output(
@@ -18,20 +24,32 @@ pub(super) async fn commit_output(
 ) {
     let activity = format!("committing {:?} of revision {revision}", output.kind);
     let purpose = BlobPurpose { revision, time_ms: output.time_ms };
-    let mut parts = Vec::new();
+    let (mut parts, mut transfer_time) = (Vec::new(), Duration::ZERO);
     loop {
         // Parts are encoded one at a time, so that a checkpoint does not double the memory of the live flows.
         let encode_part = move || (contents.next(), contents);
         let (part, remaining) = services.environment.run_blocking(services.get_work_class(revision), encode_part).await;
         let Some((partitions, content)) = part else { break };
         contents = remaining;
+        if output.kind == OutputKind::LiveFlows && !parts.is_empty() && !has_backlog(&services, revision) {
+            sleep((transfer_time * PAUSE_FACTOR).min(MAX_PAUSE)).await;
+        }
+        let started_at = Instant::now();
         let blob = services
             .retry_until_success(activity.clone(), || services.storage.put_blob(content.clone(), purpose))
             .await;
+        transfer_time = started_at.elapsed();
         parts.push(Part { partitions, blob });
     }
     let commit = TrackChange::Commit { owner: services.control.node_id(), output, parts };
     services.retry_until_success(activity, || services.change_track(revision, commit.clone())).await;
+}
+
+/// Whether the plan of `revision` may be waiting for the checkpoint that is being stored.
+fn has_backlog(services: &Services, revision: Revision) -> bool {
+    let state = services.control.get_state();
+    let track = state.processing.find_track(revision);
+    track.is_some_and(|track| track.checkpoints.range(track.get_recovery_checkpoint().0 + 1..).count() > 1)
 }
 
 /// Returns a joiner with the live flows that `partitions` have in `checkpoint`, which is at `time_ms`.
