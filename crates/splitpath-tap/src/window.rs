@@ -14,14 +14,24 @@ use tokio::time::Instant;
 
 /// A node that has not responded after this long is replaced by the next eligible one.
 const HEDGE_DELAY: Duration = Duration::from_millis(150);
+/// The bytes of a request beyond this size extend its hedge delay, at [`SLOW_BYTES_PER_SECOND`].
+const SMALL_REQUEST_BYTES: usize = 1 << 20;
+const SLOW_BYTES_PER_SECOND: f64 = 12e6;
 /// How long a slow or failed node stays behind the others. Each switch fragments the nodes' sequence ranges.
 const DEMOTION_DURATION: Duration = Duration::from_secs(3);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// The longest time without a request. It keeps every node a witness that knows the saved prefix.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_REQUEST_BYTES: usize = 4 << 20;
-const MAX_WINDOW_BYTES: usize = 8 << 20;
+/// Lets the source of a backlog continue while the owners' fetches occupy the network (journal/backlog.md).
+const MAX_WINDOW_BYTES: usize = 48 << 20;
 const MAX_WINDOW_BATCHES: usize = 64;
+
+/// Hedging the large requests of a backlog would add traffic to links that are slow because they are full.
+fn get_hedge_delay(body_length: usize) -> Duration {
+    HEDGE_DELAY
+        + Duration::from_secs_f64(body_length.saturating_sub(SMALL_REQUEST_BYTES) as f64 / SLOW_BYTES_PER_SECOND)
+}
 
 /// A batch that is not saved yet.
 pub(crate) struct PendingBatch {
@@ -48,6 +58,7 @@ pub(crate) struct OutgoingRequest {
 struct InFlightRequest {
     request_id: u64,
     sent_at: Instant,
+    hedge_at: Instant,
 }
 
 /// Failures in close succession. Successes between them do not end it, because a full node still accepts heartbeats.
@@ -90,7 +101,7 @@ impl Replica {
     }
 
     fn is_slow(&self, now: Instant) -> bool {
-        self.in_flight.as_ref().is_some_and(|request| now >= request.sent_at + HEDGE_DELAY)
+        self.in_flight.as_ref().is_some_and(|request| now >= request.hedge_at)
     }
 }
 
@@ -188,7 +199,8 @@ impl Window {
             body.push(batch.payload.clone());
         }
         self.request_count += 1;
-        replica.in_flight = Some(InFlightRequest { request_id: self.request_count, sent_at: now });
+        let hedge_at = now + get_hedge_delay(body.iter().map(Bytes::len).sum());
+        replica.in_flight = Some(InFlightRequest { request_id: self.request_count, sent_at: now, hedge_at });
         replica.announced_count = saved_count;
         let header = AppendBatches {
             node: replica.destination.node,
@@ -209,7 +221,7 @@ impl Window {
     /// Returns the next time after `now` at which `take_requests` can have a result without another event.
     pub fn get_next_deadline(&self, now: Instant) -> Instant {
         let deadlines = self.replicas.iter().map(|replica| match &replica.in_flight {
-            Some(request) => request.sent_at + HEDGE_DELAY,
+            Some(request) => request.hedge_at,
             None => replica.next_request_at,
         });
         deadlines.filter(|deadline| *deadline > now).min().unwrap_or(now + HEARTBEAT_INTERVAL)

@@ -57,6 +57,18 @@ fn hedges_to_the_third_node_after_the_delay() {
 }
 
 #[test]
+fn hedges_a_large_request_later_but_within_half_a_second() {
+    let now = Instant::now();
+    let mut window = create_window(now);
+    let batch = Batch { payload: vec![0; MAX_REQUEST_BYTES].into(), ..Batch::default() };
+    window.push_batch(PendingBatch { batch, record_count: 0, completed_fraction: None, scheduled_at: now });
+    let requests = window.take_requests(now);
+    window.record_acknowledgement(requests[1].request_id, INCARNATION, 1, now);
+    assert!(window.take_requests(now + 2 * HEDGE_DELAY).is_empty());
+    assert_eq!(count_batches_by_node(&window.take_requests(now + Duration::from_millis(450))), [(3, 1)]);
+}
+
+#[test]
 fn replaces_a_failed_node_without_delay() {
     let now = Instant::now();
     let mut window = create_window(now);
