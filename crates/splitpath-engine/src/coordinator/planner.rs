@@ -3,6 +3,7 @@
 use super::Coordinator;
 use super::catalog::Catalog;
 use super::inventories::SavedInput;
+use super::reads::is_closing_slice;
 use super::steps::StepBuilder;
 use crate::protocol::{Survey, SurveyBatches};
 use crate::services::Retry;
@@ -132,8 +133,10 @@ impl<'a> Planner<'a> {
             return;
         }
         let settings = &state.settings.join;
-        if get_closed_until_ms(ready_until_ms, settings) > get_closed_until_ms(known_until_ms, settings) {
-            // Version 1 includes every batch that was saved before the watermark that closes the hour.
+        // Version 1 includes every batch that was saved before the watermark that closes the hour.
+        let is_closing = get_closed_until_ms(ready_until_ms, settings) > get_closed_until_ms(known_until_ms, settings);
+        // Whatever the last prefetch before that watermark leaves out delays the report.
+        if is_closing || (live.prefetch.is_some() && is_closing_slice(&state, ready_until_ms)) {
             self.coordinator.refresh_reports().await;
             (_, saved) = self.coordinator.get_saved_input();
         }

@@ -5,11 +5,20 @@
 use super::Coordinator;
 use super::catalog::{Catalog, StreamInput};
 use splitpath_control::ClusterState;
-use splitpath_control::state::processing::{Prefetch, StreamRead, Track};
+use splitpath_control::state::processing::{Prefetch, StreamRead, Track, get_closed_until_ms};
 use splitpath_record::time::SLICE_MS;
 use splitpath_record::{NodeId, SequenceSet, StreamId};
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+
+/// A prefetched read has at least a chunk. In the slice that a report waits for, this much per owner is enough.
+const MIN_CLOSING_BYTES_PER_OWNER: u64 = 32 << 10;
+
+/// Whether an hour closes once the slice at `slice_ms` is ready.
+pub(super) fn is_closing_slice(state: &ClusterState, slice_ms: u64) -> bool {
+    let settings = &state.settings.join;
+    get_closed_until_ms(slice_ms + SLICE_MS, settings) > get_closed_until_ms(slice_ms, settings)
+}
 
 pub(super) struct ReadPlanner<'a> {
     coordinator: &'a Coordinator,
@@ -22,12 +31,16 @@ impl<'a> ReadPlanner<'a> {
         Self { coordinator, loads: BTreeMap::new() }
     }
 
-    /// Returns the track's prefetch with one more read of each stream that has a chunk of new input, if any has.
+    /// Returns the track's prefetch with one more read of each stream that has enough new input, if any has.
     pub fn extend_prefetch(&mut self, state: &ClusterState, track: &Track, catalog: &Catalog) -> Option<Prefetch> {
         let (slice_ms, inputs) = catalog.get_first_slice_input()?;
         let time_ms = track.planned_until_ms..slice_ms + SLICE_MS;
         let (mut reads, mut unread) = subtract_prefetch(track.prefetch.as_deref(), time_ms.end, inputs);
-        unread.retain(|(_, _, byte_count)| *byte_count >= self.coordinator.services.config.chunk_bytes);
+        let mut min_bytes = self.coordinator.services.config.chunk_bytes;
+        if is_closing_slice(state, slice_ms) {
+            min_bytes = min_bytes.min(MIN_CLOSING_BYTES_PER_OWNER * state.membership.assignment.len() as u64);
+        }
+        unread.retain(|(_, _, byte_count)| *byte_count >= min_bytes);
         if unread.is_empty() {
             return None;
         }
