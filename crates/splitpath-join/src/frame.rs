@@ -6,7 +6,7 @@
 use crate::dictionary::{DictionarySubset, ValueBounds};
 use crate::entry::Entry;
 use crate::key::{Fingerprint, PARTITIONS_PER_GROUP};
-use crate::prefetch::{STREAM_PREFETCH_BYTES, prefetch_element};
+use crate::prefetch::{STREAM_PREFETCH_BYTES, prefetch_element, prefetch_spare_capacity};
 use crate::{JoinError, append_value, check_version, take_array, take_value};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -48,6 +48,7 @@ impl<'a> FrameWriter<'a> {
     #[inline(always)]
     pub fn push_entry(&mut self, input: &[u8]) {
         let Self { output, attributes, server_names } = self;
+        prefetch_spare_capacity(output);
         Entry::visit_prefix(
             input,
             #[inline(always)]
@@ -142,6 +143,8 @@ impl Frame {
             partitions.push((partition, fingerprints.len() as u32..count.checked_add(fingerprints.len() as u32)?));
             for _ in 0..count {
                 prefetch_element(buffer, offset + STREAM_PREFETCH_BYTES);
+                prefetch_spare_capacity(&entry_offsets);
+                prefetch_spare_capacity(&fingerprints);
                 entry_offsets.push(offset as u32);
                 offset += Entry::visit_prefix(
                     &buffer[offset..],

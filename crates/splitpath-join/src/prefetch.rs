@@ -6,6 +6,12 @@ const CACHE_LINE_BYTES: usize = 64;
 /// How far ahead a sequential reader prefetches.
 pub(crate) const STREAM_PREFETCH_BYTES: usize = 2048;
 
+/// Starts loading the memory that later appends to `values` will write.
+#[inline(always)]
+pub(crate) fn prefetch_spare_capacity<T>(values: &[T]) {
+    prefetch_element(values, values.len() + STREAM_PREFETCH_BYTES / 2 / size_of::<T>());
+}
+
 /// Starts loading both ends of `values[index]`.
 #[inline(always)]
 pub(crate) fn prefetch_value<T>(values: &[T], index: usize) {

@@ -3,7 +3,7 @@
 use crate::flow::Flow;
 use crate::key::{Fingerprint, FlowKey};
 use crate::live_flows::{EncodedFlows, FlowRun};
-use crate::prefetch::prefetch_front;
+use crate::prefetch::{prefetch_front, prefetch_spare_capacity};
 use std::ops::Range;
 
 /// A builder starts a new page at this size, so that growth copies little.
@@ -43,6 +43,7 @@ impl RunBuilder {
     pub fn push_flow(&mut self, fingerprint: Fingerprint, key: FlowKey, flow: &Flow, expiry_ms: u64) {
         let Page { fingerprints, flows } = &mut self.open_page;
         self.expiry_ms = self.expiry_ms.max(expiry_ms);
+        prefetch_spare_capacity(&flows.encoded);
         fingerprints.push(fingerprint);
         flows.offsets.push(flows.encoded.len() as u32);
         flow.write_to(key, self.slice_start_ms, &mut flows.encoded);

@@ -8,7 +8,7 @@ use crate::entry::Entry;
 use crate::frame::Frame;
 use crate::key_join::KeyJoin;
 use crate::live_flows::FlowRun;
-use crate::prefetch::{STREAM_PREFETCH_BYTES, prefetch_element};
+use crate::prefetch::{STREAM_PREFETCH_BYTES, prefetch_element, prefetch_front};
 use crate::run_builder::RunBuilder;
 use crate::shared_keys::SharedKeys;
 use crate::summary::{NameTable, Origin, Summary};
@@ -44,6 +44,10 @@ pub(crate) fn join_slice(
 #[inline(never)]
 fn join_unshared_entries(key_join: &mut KeyJoin, frame: &Frame, origins: &[Origin], is_shared: &[bool]) {
     for (group, entries) in frame.iter_groups() {
+        // The next group has about as many entries.
+        let later_fingerprints = &frame.fingerprints[entries.end..];
+        prefetch_front(&later_fingerprints[..entries.len().min(later_fingerprints.len())]);
+        prefetch_element(&frame.entry_offsets, entries.end);
         let mut unread = &frame.encoded[frame.entry_offsets[entries.start] as usize..];
         for (&fingerprint, &is_shared) in frame.fingerprints[entries.clone()].iter().zip(&is_shared[entries.clone()]) {
             prefetch_element(unread, STREAM_PREFETCH_BYTES);
