@@ -65,6 +65,26 @@ The halves of a flow end 5 to 255 ms apart, so short batches cannot pair them, a
 Dictionaries across batches could recover some of that, but a block would no longer be readable alone, which repair, retention
 and reads by slice rely on. save-protocol.md has the save latency for each interval.
 
+## Export order
+
+`splitpath bench` sends a flow's halves together when it starts, which is the best case. An exporter sends a record when it
+ends, so one batch has records of every slice within the export timeout. The example `measure_export_order` sorts the
+generator's records both ways. Bytes per flow on the first link, at 1.5M flows/s, **with** batch headers:
+
+| trace and order | 10 ms | 50 ms | 100 ms | **250 ms** | 1 s | blocks per batch at 250 ms |
+|---|---|---|---|---|---|---|
+| 24 taps, by start | 31.3 | 30.4 | 28.3 | 25.8 | 24.0 | 1 |
+| 24 taps, by end, 60 s timeout | 34.3 | 31.0 | 28.4 | **26.2** | 24.2 | 3 |
+| 24 taps, by end, 30 min timeout | 38.2 | 32.7 | 29.6 | **26.4** | 24.0 | 46 |
+| 240 taps, by end, 60 s timeout | 53.3 | 33.8 | 33.7 | **30.2** | 26.3 | 3 |
+| 240 taps, by end, 30 min timeout | 58.1 | 38.6 | 37.6 | **32.6** | 27.4 | 21 |
+| 24 taps, by end, 3% one-way flows instead of 35% | 41.0 | 36.5 | 33.2 | 30.3 | 27.6 | 3 |
+| 24 taps, by end, 90% split | 36.4 | 32.1 | 32.7 | 31.5 | 29.9 | 3 |
+| 24 taps, by end, names that never repeat | 41.9 | 36.0 | 34.6 | 33.2 | 32.6 | 3 |
+
+We expected the small blocks of long timeouts to break the target. They cost 0.6 bytes, because few flows are long.
+The generator has 1.73 records per flow and fewer distinct names than the peer trace above, hence the smaller figures.
+
 ## Cache misses
 
 After the columns, table look-ups were the largest cost of a tap: 100 ns per flow, mostly waiting for memory.
@@ -76,9 +96,7 @@ After the columns, table look-ups were the largest cost of a tap: 100 ns per flo
   overlap") gave 100 to 74 ns per flow in the system. In the single-process stage benchmark it gave **nothing** on an
   ordinary link (111 against 114 ns per record, medians), and would have been dropped on that evidence.
 
-Batch building now costs about 100 ns per flow in the system: 48 look-ups, 26 queueing and attributes, 21 packing, 5 rare
-attributes. That is about 500 instructions per record; the next step would be to pass records from source to builder
-in arrays, and to write the columns directly instead of transposing entries.
+Batch building then cost about 100 ns per flow in the system. tap-speed.md describes the design that replaced the queue.
 
 ## Wrong guesses and bugs
 

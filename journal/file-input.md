@@ -26,7 +26,14 @@ one digest for the files that the latest command completed, and one time for eve
 decide, the tap refuses. Two ways to save a wrong number silently were found by review and closed: a last row that was
 cut off in its last number and completed later, and a damaged archive whose rows come before its checksum.
 
+An audit then found two ways to count a file twice. A copy took over its original's entry, so the original was unknown
+once the copy had grown; a copy now gets its own entry. And a copy was compared only with files outside the command, so
+`*.csv*` sent a saved file's gzip copy; it is now compared with all files of earlier commands. The same audit closed every
+later hour of a tap with one valid record dated 2072, so the default watermark now ignores starts over 31 days ahead.
+
 ## Parsers
+
+These are the portable parsers. tap-speed.md covers the vector paths.
 
 The `csv` crate was measured earlier at 9M rows/s before field parsing, which alone is the whole budget of 120 ns, so
 the splitter is our own: SIMD masks per 64 bytes, and word-at-a-time parsers for numbers, addresses and keywords. Each
@@ -44,6 +51,6 @@ encoding out of the timed run, so it holds plain records in their original order
 
 ## Ordinary files
 
-296 variants of five samples (CSV with both time forms, JSON Lines, nfdump's CSV and JSON) and 24 of a rule file were
-written as spreadsheets and editors save them. None was misread. Two ordinary forms are refused with their cause: numbers
+296 variants of five samples (CSV with both time forms, JSON Lines, nfdump's CSV and JSON) and 29 of a rule file were
+written as spreadsheets and editors save them. None was misread, before or after the vector paths. Two ordinary forms are refused with their cause: numbers
 in exponent notation, on purpose, since a spreadsheet has usually rounded them; and an nfdump footer with reordered columns.

@@ -36,3 +36,10 @@ cannot change the label. The price is that late joins and idle resumption are no
 Six traces (default; 20 s skew with link failure, hot keys and site bypass; 30-minute, 21-second and 1-second export
 timeouts; 30 sparse days; 1 to 240 taps) were compared with a single-process Python implementation of the flow rules.
 No counter differed.
+
+## Making it cheaper
+Its CPU counts in load tests. A third of the profile waited for the floating-point chain that gives an arrival time. Computing
+arrivals in a loop of their own, skipping connections that have ended before an interim record, and exporting each half with
+a constant index removed 13% of the instructions (cachegrind). `measure_generator` took 1.40, 1.20, 1.62 s against 1.49,
+1.32, 1.72, run at once on one core. The rest is mostly about 15 random draws per connection. Fewer draws would change
+every seeded trace, and with it the workload of every test, so the records were kept identical.

@@ -41,7 +41,16 @@ After draining its socket, a receiver pauses for 1 ms. Million records per CPU-s
 | IPFIX over UDP | 0.98, 1.16, 1.30 | 1.35, 1.43, 1.47 |
 | IPFIX over TCP | 0.96, 1.06, 1.12 | 1.30, 1.35, 1.58 |
 
-That is well inside the budget, so `recvmmsg` was not tried.
+On a guest whose host was busy, the same taps took 19 to 23% of a core, and about 45% of that in the kernel. The pause is now as
+long as the kernel's buffer allows, up to 5 ms, and a UDP receiver polls once per 64 datagrams. Integers are read as one word,
+which alone saves 5% on an `.ipfix` file. Together, alternating runs on that guest:
+
+| input | 1 ms | up to 5 ms |
+|---|---|---|
+| IPFIX over UDP | 0.74, 0.70, 0.67 | 0.91, 0.86, 0.84 |
+| IPFIX over TCP | 0.61, 0.61 | 0.87, 0.78, 0.80 |
+
+About 40% of the decoder's time is now cache misses in the interim table, which has no prefetch interface. `recvmmsg` was not tried.
 
 ## What went wrong
 - 10 of 18 UDP runs lost 22 to 109 datagrams, each correctly counted. The machine's load looked like the cause. It was the
