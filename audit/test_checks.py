@@ -27,7 +27,7 @@ BINARY = Path(os.environ.get("SPLITPATH_BINARY", "target/debug/splitpath")).reso
 WORKLOAD_OPTIONS = "--taps 2 --rate 20 --start 2027-01-04T00:50:00Z --duration 20m --send-time 2s"
 ROUND_COUNT = 6
 LATE_ROUND = 2
-NODE_COUNT = 3
+CLUSTER_SIZE = 3
 PORTS_PER_NODE = 4
 PUBLICATION_TIMEOUT_S = 300
 ALL_CHECKS = [check for promise_checks in CHECKS_BY_PROMISE.values() for check in promise_checks]
@@ -45,9 +45,9 @@ def find_free_ports(port_count: int) -> int:
 
 def record_history(directory: Path, cleanup: ExitStack) -> History:
     schedule = write_workload(BINARY, directory, ROUND_COUNT, {LATE_ROUND: 0}, PROBE_RULES, WORKLOAD_OPTIONS.split())
-    port, cluster_directory = find_free_ports(NODE_COUNT * PORTS_PER_NODE), directory / "cluster"
+    port, cluster_directory = find_free_ports(CLUSTER_SIZE * PORTS_PER_NODE), directory / "cluster"
     cleanup.callback(lambda: subprocess.run([BINARY, "cluster", "down", "--data-dir", cluster_directory]))
-    options = f"--nodes {NODE_COUNT} --base-port {port} --taps {','.join([*schedule.bulk_taps, *PROBE_TAPS])}".split()
+    options = f"--nodes {CLUSTER_SIZE} --base-port {port} --taps {','.join([*schedule.bulk_taps, *PROBE_TAPS])}".split()
     paths: list[str | Path] = ["--data-dir", cluster_directory, "--rules", directory / RULES_FILE_NAME]
     subprocess.run([BINARY, "cluster", "up", *options, *paths], check=True)
     cluster_path = cluster_directory / "client.toml"
