@@ -29,6 +29,8 @@ pub(super) struct Inventories {
     pub reports: BTreeMap<NodeId, NodeReport>,
     /// The longest saved prefix reported for each tap's newest stream.
     pub taps: BTreeMap<TapId, ReportedPrefix>,
+    /// Each tap's highest watermark in a report or a seal, and when this coordinator first saw it.
+    pub advances: BTreeMap<TapId, (u64, Instant)>,
     capacities: BTreeMap<NodeId, CapacityHistory>,
 }
 
@@ -37,8 +39,6 @@ pub(super) struct ReportedPrefix {
     epoch: u32,
     batch_count: u64,
     watermark_ms: u64,
-    /// When this coordinator first saw `watermark_ms`.
-    pub advanced_at: Instant,
     pub quality: SourceQuality,
 }
 
@@ -55,21 +55,21 @@ impl Inventories {
         for (stream, inventory) in &report.inventory.streams {
             let (epoch, batch_count, watermark_ms) =
                 (stream.epoch, inventory.saved_count, inventory.saved_watermark_ms);
-            let reported = ReportedPrefix {
-                epoch,
-                batch_count,
-                watermark_ms,
-                advanced_at: Instant::now(),
-                quality: inventory.saved_quality,
-            };
+            let reported = ReportedPrefix { epoch, batch_count, watermark_ms, quality: inventory.saved_quality };
             let known = self.taps.entry(stream.tap).or_insert(reported);
             if (epoch, batch_count) > (known.epoch, known.batch_count) {
-                let advanced_at = if watermark_ms > known.watermark_ms { Instant::now() } else { known.advanced_at };
-                *known = ReportedPrefix { advanced_at, ..reported };
+                *known = reported;
             }
+            self.record_watermark(stream.tap, watermark_ms);
         }
         self.capacities.entry(node).or_default().record_capacity(report.inventory.usage.capacity_bytes);
         self.reports.insert(node, report);
+    }
+
+    fn record_watermark(&mut self, tap: TapId, watermark_ms: u64) {
+        if watermark_ms > self.advances.get(&tap).map_or(0, |&(known_ms, _)| known_ms) {
+            self.advances.insert(tap, (watermark_ms, Instant::now()));
+        }
     }
 
     pub fn get_saved_input(&self, state: &ClusterState) -> SavedInput {
@@ -142,6 +142,9 @@ impl Coordinator {
         let list_nodes = |state: &ClusterState| {
             self.inventories.send_if_modified(|inventories| {
                 inventories.reports.retain(|&node, _| state.membership.is_up(node));
+                for (&tap_id, tap) in &state.streams.taps {
+                    inventories.record_watermark(tap_id, tap.last_seal.watermark_ms);
+                }
                 false
             });
             state.membership.list_up_members().map(|(node, _)| node).collect()

@@ -39,7 +39,10 @@ impl Coordinator {
             awaited_from_ms: tap.get_awaited_from_ms(saved.watermarks_ms[tap_id]),
             clock_offset_ms: offsets.iter().find(|offset| offset.tap == *tap_id).map(|offset| offset.offset_ms),
             last_change: tap.changes.last().map(ToString::to_string),
-            unchanged_for_ms: inventories.taps.get(tap_id).map(|tap| tap.advanced_at.elapsed().as_millis() as u64),
+            unchanged_for_ms: inventories
+                .advances
+                .get(tap_id)
+                .map(|(_, advanced_at)| advanced_at.elapsed().as_millis() as u64),
         });
         let alarms = state.membership.list_up_members().flat_map(|(node, member)| {
             let alarms = inventories.reports.get(&node).into_iter().flat_map(|report| &report.alarms);

@@ -65,6 +65,20 @@ fn reports_wait_for_an_added_tap() {
 }
 
 #[test]
+fn status_counts_the_time_since_the_last_short_run_of_a_tap() {
+    let trace = TestTrace::generate(TRACE_OPTIONS);
+    let cluster = TestCluster::start(2, &trace.taps, &trace.get_rules_path());
+    let send_watermark =
+        |time| expect_success(&mut cluster.build_tap_command(&trace.taps[0], &format!("--until 2027-01-04T{time}Z")));
+    let fetch_seconds = || cluster.fetch_status()["taps"][0]["unchanged_seconds"].as_u64();
+    send_watermark("00:00:01");
+    wait_until(|| fetch_seconds().filter(|&seconds| seconds >= 2).ok_or("the watermark is recent".to_owned()));
+    let started_at = std::time::Instant::now();
+    send_watermark("00:00:02");
+    assert!(fetch_seconds().unwrap() <= started_at.elapsed().as_secs());
+}
+
+#[test]
 fn status_warns_of_a_clock_offset() {
     let trace = TestTrace::generate("--taps 2 --rate 50 --duration 2m --split-share 0.5 --clock-skew 12s");
     let cluster = TestCluster::start(2, &trace.taps, &trace.get_rules_path());
