@@ -20,6 +20,8 @@ const CHECKPOINT_RESERVE_PERCENT: u64 = 225;
 const MIN_CHECKPOINT_RESERVE_PERCENT: u64 = 25;
 /// Limits that share. On a larger disk, the room above [`ORDINARY_PERCENT`] is enough.
 const MAX_UNMEASURED_RESERVE_BYTES: u64 = 4 << 30;
+/// A blob leaves this multiple of its size free, so that totals still fit once the large parts of a checkpoint do not.
+const BLOB_MARGIN_FACTOR: u64 = 8;
 /// The floor's checkpoint, the last and the next one of both tracks, and some log.
 const CHECKPOINTS_PER_CORRECTION: u64 = 6;
 
@@ -135,7 +137,10 @@ impl Storage {
                 // If the log holds only input that is not ready, a refusal would never end.
                 (has_room || self.control.get_state().processing.live.is_drained(), self.config.reserve_bytes)
             }
-            WritePriority::Blob => (true, self.config.reserve_bytes / 2),
+            WritePriority::Blob => {
+                let reserve_bytes = self.config.reserve_bytes;
+                (true, reserve_bytes.min(reserve_bytes / 2 + byte_count * BLOB_MARGIN_FACTOR))
+            }
         };
         let limit_bytes = self.file_system_bytes.load(Ordering::Relaxed).saturating_sub(reserve_bytes);
         let is_admitted = is_within_budget && usage.get_used_bytes() + byte_count <= limit_bytes;

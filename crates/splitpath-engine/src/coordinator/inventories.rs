@@ -104,6 +104,10 @@ impl Inventories {
         self.reports.iter().filter(move |(node, _)| Some(*node) != omitted).map(|(_, report)| report.inventory.usage)
     }
 
+    pub fn has_full_disk(&self) -> bool {
+        self.list_disk_usages().any(|usage| usage.is_full())
+    }
+
     /// Returns how much the fullest node needs to delete.
     pub fn get_excess_bytes(&self) -> u64 {
         self.list_disk_usages().map(|usage| usage.get_excess_bytes()).max().unwrap_or(0)

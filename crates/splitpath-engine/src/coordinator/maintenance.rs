@@ -68,11 +68,11 @@ impl Coordinator {
     fn find_spare_checkpoints(&self, state: &ClusterState) -> Option<ProcessingCommand> {
         let (processing, inventories) = (&state.processing, self.inventories.borrow());
         let correction = processing.correction.as_ref().filter(|_| inventories.get_excess_bytes() > 0)?;
-        let is_full = inventories.list_disk_usages().any(|usage| usage.is_full());
+        let is_full = inventories.has_full_disk();
         // Until a node is full, only checkpoints that will be discarded anyway are dropped, so retention loses nothing.
-        let discarded = if correction.dry_run.is_some() { &correction.track } else { &processing.live };
+        let outgoing = processing.find_outgoing_track()?;
         let until_ms = if is_full { u64::MAX } else { correction.track.get_recovery_checkpoint().0 };
-        let track = std::iter::once(discarded).chain(processing.list_tracks().filter(|_| is_full)).find(|track| {
+        let track = std::iter::once(outgoing).chain(processing.list_tracks().filter(|_| is_full)).find(|track| {
             processing.list_spare_checkpoints(track).first().is_some_and(|&time_ms| time_ms <= until_ms)
         })?;
         let change = TrackChange::DropSpareCheckpoints { until_ms };

@@ -91,7 +91,7 @@ impl<'a> StepBuilder<'a> {
             byte_count: content.byte_count,
             rules: get_rules_at(schedule, labelled_from_ms),
             is_shed,
-            boundary: self.choose_boundary(track, &content, owner_count, commit_time_ms == Some(content.end_ms)),
+            boundary: self.choose_boundary(state, track, &content, commit_time_ms == Some(content.end_ms)),
             reads: self.reads.create_reads(state, track, content.end_ms, content.streams),
         };
         Some((step, content.counters))
@@ -136,7 +136,22 @@ impl<'a> StepBuilder<'a> {
             .max(1)
     }
 
-    fn choose_boundary(&mut self, track: &Track, step: &StepContent, owner_count: u64, must_commit: bool) -> Boundary {
+    /// Disks keep room for one new checkpoint. Parts of two could fill it before either is complete.
+    fn has_checkpoint_room(&self, state: &ClusterState, track: &Track) -> bool {
+        let inventories = self.coordinator.inventories.borrow();
+        let is_outgoing = state.processing.find_outgoing_track().is_some_and(|other| other.revision == track.revision);
+        inventories.get_excess_bytes() == 0
+            || (count_unfinished_checkpoints(track) == 0 && !(is_outgoing && inventories.has_full_disk()))
+    }
+
+    fn choose_boundary(
+        &mut self,
+        state: &ClusterState,
+        track: &Track,
+        step: &StepContent,
+        must_commit: bool,
+    ) -> Boundary {
+        let owner_count = state.membership.assignment.len() as u64;
         let config = &self.coordinator.services.config;
         let unstored_bytes = step.byte_count + list_unstored_steps(track).map(|step| step.byte_count).sum::<u64>();
         // During a backlog the hour has closed already, so its report gains nothing.
@@ -146,9 +161,7 @@ impl<'a> StepBuilder<'a> {
             .any(|lead_ms| (track.planned_until_ms + 1..=step.end_ms).contains(&hour_end_ms.saturating_sub(*lead_ms)));
         let is_due = unstored_bytes >= self.get_checkpoint_bytes(track, owner_count, is_before_close) * owner_count
             || self.is_checkpoint_due();
-        // Disks keep room for one new checkpoint. Parts of two could fill it before either is complete.
-        let has_room =
-            count_unfinished_checkpoints(track) == 0 || self.coordinator.inventories.borrow().get_excess_bytes() == 0;
+        let has_room = self.has_checkpoint_room(state, track);
         if (is_due && has_room) || list_unstored_steps(track).count() + 1 >= MAX_STEPS_PER_CHECKPOINT {
             (self.commit_planned_at, self.checkpoint_planned_at) = (Instant::now(), Instant::now());
             return Boundary::Checkpoint;

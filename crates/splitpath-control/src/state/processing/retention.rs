@@ -109,6 +109,12 @@ impl ProcessingState {
         })
     }
 
+    /// Returns the track that is dropped when the running correction ends.
+    pub fn find_outgoing_track(&self) -> Option<&Track> {
+        let correction = self.correction.as_ref()?;
+        Some(if correction.dry_run.is_some() { &correction.track } else { &self.live })
+    }
+
     /// Returns the checkpoints of `track` that a running correction keeps the floor from releasing, but does not need.
     pub fn list_spare_checkpoints(&self, track: &Track) -> Vec<u64> {
         let Some(correction) = &self.correction else { return Vec::new() };
