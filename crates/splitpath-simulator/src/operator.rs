@@ -1,6 +1,6 @@
 //! The simulated operator: carries out planned changes, and follows the documented recovery procedures.
 
-use crate::scenario::{Scenario, choose_value, format_node_name};
+use crate::scenario::{MIN_NODE_COUNT, Scenario, choose_value, format_node_name};
 use crate::world::{MachineIndex, SharedWorld};
 use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, stream};
@@ -32,6 +32,8 @@ pub(crate) enum Operation {
     ChangeRules { change_count: u64 },
     /// Commits so many commands without effect that the voters take snapshots and compact their logs.
     FillRaftLog,
+    /// Replaces voters, and drains nodes for a moment.
+    ReassignRoles,
 }
 
 pub(crate) struct Operator {
@@ -67,6 +69,7 @@ impl Operator {
             }
             Operation::ChangeRules { change_count } => self.change_rules(change_count).await,
             Operation::FillRaftLog => self.fill_raft_log().await,
+            Operation::ReassignRoles => self.reassign_roles().await,
         }
         tracing::info!("finished {operation:?}");
         Ok(())
@@ -78,6 +81,30 @@ impl Operator {
         let propose = |_| retry_until_success(|| self.discard_dry_run(0));
         stream::iter(0..COMMAND_COUNT).for_each_concurrent(CONCURRENT_COMMAND_COUNT, propose).await;
         self.world.lock().count_event("FillRaftLog");
+    }
+
+    async fn reassign_roles(&self) {
+        let mut random = self.world.lock().random.fork();
+        for _ in 0..3 {
+            let state = retry_until_success(|| async { Ok(self.client.fetch_state().await?) }).await;
+            let mut nodes: Vec<_> = state.membership.members.keys().copied().collect();
+            random.shuffle(&mut nodes);
+            let [former, successor, ..] = nodes[..] else { continue };
+            let result = self.propose_change(MembershipCommand::ReplaceVoter { former, successor }).await;
+            tracing::info!("replacing voter {former} by {successor}: {result:?}");
+            // Three nodes must remain, even if a fault destroys one meanwhile.
+            if state.membership.select_nodes(|member| !member.is_draining).count() > MIN_NODE_COUNT + 1
+                && self.scenario.has_spare_node()
+            {
+                for is_draining in [true, false] {
+                    let command = MembershipCommand::SetDraining { nodes: vec![former], is_draining };
+                    let result = self.propose_change(command).await;
+                    tracing::info!("setting is_draining of {former} to {is_draining}: {result:?}");
+                    sleep(Duration::from_millis(random.u64(..3000))).await;
+                }
+            }
+        }
+        self.world.lock().count_event("ReassignRoles");
     }
 
     async fn change_rules(&self, change_count: u64) {

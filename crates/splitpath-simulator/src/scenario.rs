@@ -16,7 +16,7 @@ use std::time::Duration;
 pub(crate) const MAX_SEND_PERCENT: u64 = 90;
 const MINUTE_MS: u64 = 60_000;
 /// The cluster never shrinks below this.
-const MIN_NODE_COUNT: usize = 3;
+pub(crate) const MIN_NODE_COUNT: usize = 3;
 
 pub(crate) struct Scenario {
     pub features: Features,
@@ -147,6 +147,7 @@ impl Scenario {
             (self.features.has_retirement, Operation::RetireTap { tap_index, duration_ms }),
             (self.features.has_rule_changes, Operation::ChangeRules { change_count: random.u64(..6) }),
             (!self.features.is_single_failure && random.u8(..6) == 0, Operation::FillRaftLog),
+            (!self.features.is_single_failure && self.node_count > 4 && random.bool(), Operation::ReassignRoles),
         ] {
             self.operations.extend(is_enabled.then(|| (random.u64(..self.fault_duration_ms), operation)));
         }

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 /// Each occurs in more than a tenth of all seeds.
-const EXPECTED_EVENTS: [&str; 37] = [
+const EXPECTED_EVENTS: [&str; 38] = [
     "KillNode",
     "StopNode",
     "PowerLoss",
@@ -34,6 +34,7 @@ const EXPECTED_EVENTS: [&str; 37] = [
     "RemoveNode",
     "RetireTap",
     "FillRaftLog",
+    "ReassignRoles",
     "corrected versions",
     "shed versions",
     "rule change",
