@@ -1,0 +1,64 @@
+# The simulator and what it found
+
+**Problem.** The promises must hold when faults overlap each other and overlap corrections, shedding, rule changes and
+retention. A run on real processes samples a few hundred interleavings in 20 minutes and cannot repeat one.
+
+**Design.** Each simulated process is a paused tokio runtime with a seeded scheduler, and all advance in 5 ms ticks on
+one thread. Dropping a runtime kills its process. The real tap and node code runs unchanged, because it reaches disk,
+network, clock and randomness only through `Environment`. Each seed enables a random subset of the fault kinds, so some
+seeds repeat two kinds many times: the three election deadlocks below needed that.
+
+## An exemption hid a wrong answer
+
+The generator's ground truth does not say what a report should contain once the log has expired before a correction.
+The first checker therefore ignored *all* row differences of a run if any last version was shed, unjoined, or named
+other rules. With short retention, the wrong rules even had the true labels, so nothing could differ.
+
+| checker | seeds | failures | wrong rows |
+|---|---|---|---|
+| ground truth with that exemption | 10,000 | 3 | 0 |
+| reference model on the sent batches, distinct labels for each rule set, more features per seed | about 6,500 | 6 | 3 real, 2 false |
+
+The reference model gets the rule schedule and the set of unjoined blocks from the control state, which the simulator
+follows because the state forgets both. Shedding is not modelled: the shed ranges would have to be traced through
+rewinds and corrections. Instead, every rule's row may only shrink, and the overload row must grow by exactly the shed
+bytes. The two false alarms came from assuming that a version names every stream that it depends on. It does not name
+a stream that expired before its hour, although flows of that stream continue into it.
+
+## Bugs
+
+| bug | frequency | fix |
+|---|---|---|
+| **Wrong answer.** The coordinator chose a retention floor, a reclassification was committed first, and the floor then passed it. The command succeeded, and the hours kept their old labels. | 3 in 6,500 seeds | The state machine rejects that floor |
+| A draining leader transferred leadership to a dead voter. The transfer ended its term, it won the next election, and the failure detector started again from zero, forever. | 2 in 10,000 | Choose a voter that has acknowledged an entry of this term |
+| `force-quorum` continued from a learner that the restarted voters had never heard of, so their surveys never sufficed. | 1 in 10,000 | Also survey the sender of the last refused message |
+| Only a learner had the last entry. It became the floor of the restarted voters, which none could reach, and `force-quorum` refuses while all voters answer. | 1 in 10,000 | Take the floor from voters and the last leader only |
+| A restarted voter waited for entries of a lost voter. That is correct, but the diagnosis gave no cause. | 1 in 6,500 | Count such a voter as recovering |
+| A version for records past retention lacked the note that other late records were pending, just after a correction had replaced the live track. | once | Add the note until the new track has surveyed all planned batches |
+| A release dropped the pending corrections of published hours, and no report said so. | 4 in 80 releases | A note in the first unpublished hour |
+| Nodes over their disk budget refused even the slowest tap, so nothing could expire. | once | Accept that tap once processing has drained |
+| A founder that was cut off at initialization became no member. | | Initialize only with all seeds |
+| A founder lost its disk between its votes and its first entry, and no cluster was created. | | See voter-recovery.md |
+
+## Losing every copy
+
+Corrupting random bytes of every node's log failed 15 of 150 seeds. Five were the missing notes above. The other ten
+destroyed the last batches of a stream, together with the only record of its saved prefix, while the tap restarted:
+
+- If no plan had used those batches, the seal ends before them and the tap resumes there. A file tap sends them again.
+- Otherwise the seal is refused for good, since resuming earlier would count records twice. The operator must retire the
+  tap at a time and continue under a new name.
+
+Committing the source position with every plan would remove the second case. It was not built: a position can have up
+to 1 MiB, and the case needs two lost disks and a tap restart at once. The fault now selects only batches that a later
+batch has declared saved, so the simulator does not cover these two cases.
+
+## Planted bugs
+
+At first any failing seed counted as a catch. "Let an old disk vote" was then caught by a stalled cluster, which an
+unrelated bug could also cause. Each bug must now show its own symptom.
+
+## Cost
+
+Raft snapshots begin after 1,024 entries, which no seed reached. Filling the log with an empty `MarkDown` took about a third
+of all CPU time, because each one recomputes the assignment. Discarding an unknown dry run is as effective and nearly free.
