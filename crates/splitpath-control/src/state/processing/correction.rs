@@ -1,5 +1,6 @@
 //! Repeating past event time: beside the live track as a correction, or by rewinding the live track itself.
 
+use super::ProcessingState;
 use super::rules::RuleSchedule;
 use super::track::{Revision, Track, get_closed_until_ms};
 use crate::{ClusterState, Rejection};
@@ -100,6 +101,11 @@ impl Track {
         self.stale_times_ms.get(&cause).map(|times_ms| *times_ms.start())
     }
 
+    /// Returns the causes that a repetition of the time from `start_ms` on deals with.
+    fn list_causes_from(&self, start_ms: u64) -> impl Iterator<Item = Cause> {
+        self.stale_times_ms.iter().filter(move |(_, times_ms)| *times_ms.end() >= start_ms).map(|(&cause, _)| cause)
+    }
+
     pub(super) fn mark_stale(&mut self, cause: Cause, times_ms: RangeInclusive<u64>) {
         let known_ms = self.stale_times_ms.entry(cause).or_insert(times_ms.clone());
         *known_ms = *known_ms.start().min(times_ms.start())..=*known_ms.end().max(times_ms.end());
@@ -126,10 +132,8 @@ impl Track {
             if *times_ms.start() < start_ms {
                 track.mark_stale(cause, *times_ms.start()..=(start_ms - 1).min(*times_ms.end()));
             }
-            if *times_ms.end() >= start_ms {
-                republication.causes.insert(cause);
-            }
         }
+        republication.causes.extend(self.list_causes_from(start_ms));
         Self {
             ready_until_ms: self.ready_until_ms,
             closed_hours: self.closed_hours.iter().filter(|hours| hours.until_ms <= closed_until_ms).cloned().collect(),
@@ -155,6 +159,15 @@ pub(super) fn start_correction(
     let (start_ms, target_ms) = (track.planned_until_ms, processing.live.planned_until_ms);
     processing.correction = Some(Correction { track, start_ms, target_ms, dry_run });
     Ok(())
+}
+
+/// Adds the causes that have arisen since a correction started to the reason that its versions will state.
+pub(super) fn update_causes(processing: &mut ProcessingState) {
+    if let Some(correction) = &mut processing.correction
+        && let Some(republication) = &mut correction.track.republication
+    {
+        republication.causes.extend(processing.live.list_causes_from(correction.start_ms));
+    }
 }
 
 /// Makes the correction the live track.

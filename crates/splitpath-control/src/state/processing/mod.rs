@@ -216,7 +216,10 @@ fn extend_plan(state: &mut ClusterState, revision: Revision, mut plan: Plan) -> 
 fn change_track(state: &mut ClusterState, revision: Revision, change: TrackChange) -> Result<(), Rejection> {
     let track = state.processing.get_track_mut(revision)?;
     match change {
-        TrackChange::Plan(plan) => extend_plan(state, revision, plan)?,
+        TrackChange::Plan(plan) => {
+            extend_plan(state, revision, plan)?;
+            correction::update_causes(&mut state.processing);
+        }
         TrackChange::Commit { owner, output, parts } => {
             track.get_coverage_mut(output)?.add_parts(owner, parts)?;
             track.drop_checkpointed_steps();

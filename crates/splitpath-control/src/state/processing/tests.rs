@@ -188,6 +188,15 @@ fn floor_passes_neither_a_correction_nor_a_checkpoint_that_lacks_late_records() 
 }
 
 #[test]
+fn correction_states_a_cause_that_arises_while_it_runs() {
+    let mut cluster = Cluster::new();
+    cluster.process_until(0, get_close_ms(1));
+    assert!(cluster.change_track(0, TrackChange::StartCorrection { from_ms: 0 }));
+    cluster.add_late_slice(0, SLICE_MS);
+    assert_eq!(cluster.get_track(1).republication.as_ref().unwrap().format_reason(), "late records");
+}
+
+#[test]
 fn floor_does_not_pass_an_accepted_reclassification() {
     let mut cluster = Cluster::new();
     cluster.process_until(0, get_close_ms(1));
