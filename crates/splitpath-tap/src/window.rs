@@ -25,6 +25,9 @@ const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_REQUEST_BYTES: usize = 4 << 20;
 /// Lets the source of a backlog continue while the owners' fetches occupy the network (journal/backlog.md).
 const MAX_WINDOW_BYTES: usize = 48 << 20;
+/// The window grows from this size with the saved bytes, so that a short run does not pay for the page faults.
+const MIN_WINDOW_BYTES: usize = 4 << 20;
+const WINDOW_GROWTH_DIVISOR: usize = 8;
 const MAX_WINDOW_BATCHES: usize = 64;
 
 /// Hedging the large requests of a backlog would add traffic to links that are slow because they are full.
@@ -114,11 +117,20 @@ pub(crate) struct Window {
     batches: VecDeque<PendingBatch>,
     replicas: Vec<Replica>,
     request_count: u64,
+    capacity_bytes: usize,
 }
 
 impl Window {
     pub fn new(stream: StreamId, saved_prefix: SavedPrefix) -> Self {
-        Self { stream, saved_prefix, urgent_count: 0, batches: VecDeque::new(), replicas: Vec::new(), request_count: 0 }
+        Self {
+            stream,
+            saved_prefix,
+            urgent_count: 0,
+            batches: VecDeque::new(),
+            replicas: Vec::new(),
+            request_count: 0,
+            capacity_bytes: MIN_WINDOW_BYTES,
+        }
     }
 
     pub fn saved_prefix(&self) -> &SavedPrefix {
@@ -143,7 +155,7 @@ impl Window {
 
     pub fn is_full(&self) -> bool {
         self.batches.len() >= MAX_WINDOW_BATCHES
-            || self.batches.iter().map(|pending| pending.batch.payload.len()).sum::<usize>() >= MAX_WINDOW_BYTES
+            || self.batches.iter().map(|pending| pending.batch.payload.len()).sum::<usize>() >= self.capacity_bytes
     }
 
     pub fn get_next_sequence(&self) -> u64 {
@@ -159,6 +171,8 @@ impl Window {
         let sequence = self.saved_prefix.batch_count;
         let copy_count = self.replicas.iter().filter(|replica| replica.synced_until > sequence).count();
         let pending = self.batches.pop_front_if(|_| copy_count >= COPY_COUNT)?;
+        let added_bytes = pending.batch.payload.len() / WINDOW_GROWTH_DIVISOR;
+        self.capacity_bytes = MAX_WINDOW_BYTES.min(self.capacity_bytes + added_bytes);
         let header = &pending.batch.header;
         let completes_slice = header.watermark_ms / SLICE_MS > self.saved_prefix.watermark_ms / SLICE_MS;
         if completes_slice || header.blocks.iter().any(|block| block.is_late) {

@@ -114,6 +114,23 @@ fn is_full_at_the_batch_limit() {
 }
 
 #[test]
+fn capacity_grows_with_the_saved_bytes() {
+    let now = Instant::now();
+    let mut window = create_window(now);
+    let batch = Batch { payload: vec![0; MIN_WINDOW_BYTES].into(), ..Batch::default() };
+    let create_batch =
+        || PendingBatch { batch: batch.clone(), record_count: 0, completed_fraction: None, scheduled_at: now };
+    window.push_batch(create_batch());
+    assert!(window.is_full());
+    for request in window.take_requests(now) {
+        window.record_acknowledgement(request.request_id, INCARNATION, 1, now);
+    }
+    assert!(window.pop_saved_batch().is_some());
+    window.push_batch(create_batch());
+    assert!(!window.is_full());
+}
+
+#[test]
 fn an_accepted_heartbeat_does_not_end_a_series_of_failures() {
     let now = Instant::now();
     let mut window = create_window(now);
