@@ -18,7 +18,7 @@ mod trace_files;
 mod truth;
 
 pub use late_source::{LateSource, Lateness};
-pub use settings::{TraceSettings, parse_duration_ms};
+pub use settings::TraceSettings;
 pub use source::{GeneratorSource, TruthHandle};
 pub use trace::Trace;
 pub use trace_files::{FileFormat, TraceFiles, write_trace_files};

@@ -58,11 +58,6 @@ impl LoadCurve {
         let end_index = self.steps.len().min(period_ms.end.div_ceil(INTERVAL_MS) as usize);
         self.steps.get((period_ms.start / INTERVAL_MS) as usize..end_index).unwrap_or_default()
     }
-
-    /// Returns the time that the trace's connections would take at the peak rate.
-    pub fn get_total_load_ms(&self) -> f64 {
-        self.steps.last().map_or(0.0, |step| step.cumulative_load.end)
-    }
 }
 
 fn interpolate_daily_load(time_ms: u64) -> f64 {

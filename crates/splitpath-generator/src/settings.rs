@@ -2,9 +2,8 @@
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Command, FromArgMatches};
-use jiff::{Span, SpanRelativeTo, Timestamp};
 use serde::{Deserialize, Serialize};
-use splitpath_record::time::{HOUR_MS, MAX_TIME_MS, MIN_TIME_MS};
+use splitpath_record::time::{DAY_MS, HOUR_MS, MAX_TIME_MS, MIN_TIME_MS, parse_duration_ms};
 use std::fmt::Debug;
 use std::ops::RangeInclusive;
 
@@ -12,7 +11,7 @@ use std::ops::RangeInclusive;
 pub(crate) const MAX_REPLY_DELAY_MS: u64 = 200;
 /// Both halves stay well inside the default join window, which the ground truth relies on.
 const MAX_CLOCK_SKEW_MS: u64 = 20_000;
-const MAX_DURATION_MS: u64 = 400 * 24 * HOUR_MS;
+const MAX_DURATION_MS: u64 = 400 * DAY_MS;
 
 /// Equal settings give the same records on every machine.
 #[derive(Args, Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -29,7 +28,7 @@ pub struct TraceSettings {
     #[arg(long = "rate", value_name = "FLOWS_PER_S", default_value_t = 1000.0)]
     pub flows_per_second: f64,
     /// Start of the trace, in RFC 3339
-    #[arg(long = "start", value_name = "TIME", default_value = "2027-01-04T00:00:00Z", value_parser = parse_time_ms)]
+    #[arg(long = "start", value_name = "TIME", default_value = "2027-01-04T00:00:00Z", value_parser = splitpath_source::parse_time)]
     pub start_ms: u64,
     /// Length of the trace, such as 90s, 1h or 30d. Every record ends within it
     #[arg(long = "duration", value_name = "DURATION", default_value = "10m", value_parser = parse_duration_ms)]
@@ -139,17 +138,6 @@ impl TraceSettings {
 fn check_range<T: PartialOrd + Debug>(option: &str, value: T, range: RangeInclusive<T>) -> Result<()> {
     ensure!(range.contains(&value), "{option} must be from {:?} to {:?}, got {value:?}", range.start(), range.end());
     Ok(())
-}
-
-/// Parses a duration such as `250ms`, `1h30m` or `30d`. A number without a unit is in seconds.
-pub fn parse_duration_ms(text: &str) -> Result<u64> {
-    let span: Span = if text.parse::<f64>().is_ok() { format!("{text}s").parse()? } else { text.parse()? };
-    let duration_ms = span.to_duration(SpanRelativeTo::days_are_24_hours())?.as_millis();
-    u64::try_from(duration_ms).ok().context("a duration cannot be negative")
-}
-
-fn parse_time_ms(text: &str) -> Result<u64> {
-    u64::try_from(text.parse::<Timestamp>()?.as_millisecond()).ok().context("the time is before 1970")
 }
 
 fn parse_period_ms(text: &str) -> Result<std::ops::Range<u64>> {

@@ -58,11 +58,6 @@ impl Trace {
             + JoinSettings::default().join_window_ms
     }
 
-    /// Returns the expected number of flows on all links.
-    pub fn estimate_flow_count(&self) -> f64 {
-        self.settings.flows_per_second * self.load_curve.get_total_load_ms() / 1000.0
-    }
-
     /// Returns the share of all flows that a tap's link carries.
     pub fn get_link_share(&self, tap_index: usize) -> f64 {
         let slots = &self.topology.slots_by_link[tap_index];

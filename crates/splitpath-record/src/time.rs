@@ -1,11 +1,15 @@
 //! Event time, in milliseconds since the Unix epoch, and its fixed divisions.
 
+use anyhow::{Context, Result};
+use jiff::{Span, SpanRelativeTo};
+
 /// The unit in which the log indexes records and owners process them.
 pub const SLICE_MS: u64 = 30_000;
 /// The unit in which bytes are counted and billed.
 pub const INTERVAL_MS: u64 = 300_000;
 /// The unit in which reports are published.
 pub const HOUR_MS: u64 = 3_600_000;
+pub const DAY_MS: u64 = 24 * HOUR_MS;
 /// 2000-01-01T00:00:00Z, the earliest valid record time.
 pub const MIN_TIME_MS: u64 = 946_684_800_000;
 /// 2100-01-01T00:00:00Z, the exclusive upper bound of record times.
@@ -15,6 +19,13 @@ pub const MAX_TIME_MS: u64 = 4_102_444_800_000;
 #[inline]
 pub const fn align_down(time_ms: u64, unit_ms: u64) -> u64 {
     time_ms - time_ms % unit_ms
+}
+
+/// Parses a duration such as `250ms`, `1h30m` or `30d`. A number without a unit is in seconds.
+pub fn parse_duration_ms(text: &str) -> Result<u64> {
+    let span: Span = if text.parse::<f64>().is_ok() { format!("{text}s").parse()? } else { text.parse()? };
+    let duration_ms = span.to_duration(SpanRelativeTo::days_are_24_hours())?.as_millis();
+    u64::try_from(duration_ms).ok().context("a duration cannot be negative")
 }
 
 /// Formats `time_ms` as RFC 3339 in UTC.

@@ -1,11 +1,10 @@
 //! The `splitpath` command line.
 
+mod arguments;
 mod client;
 mod commands;
 mod config;
-mod decode_arguments;
 mod fault_test;
-mod live_arguments;
 mod local;
 mod progress;
 mod security;

@@ -6,11 +6,10 @@ use jiff::civil::{Date, DateTime, ISOWeekDate};
 use jiff::tz::TimeZone;
 use jiff::{Span, Timestamp, ToSpan};
 use serde::{Deserialize, Serialize};
-use splitpath_record::time::{HOUR_MS, INTERVAL_MS, MAX_TIME_MS, MIN_TIME_MS, align_down};
+use splitpath_record::time::{DAY_MS, HOUR_MS, INTERVAL_MS, MAX_TIME_MS, MIN_TIME_MS, align_down};
 
 use super::QueryError;
 
-const DAY_MS: u64 = 24 * HOUR_MS;
 const MAX_RANGE_DAYS: u64 = 1100;
 
 /// Selects a range of time and the versions to read. Without a period, the range is the last 24 hours with records.

@@ -1,6 +1,6 @@
 //! `splitpath convert`: validates record files and writes them as binary traces.
 
-use crate::decode_arguments::DecodeArguments;
+use crate::arguments::DecodeArguments;
 use crate::progress::Progress;
 use anyhow::{Context, Result, ensure};
 use splitpath_source::{TraceWriter, read_file_records};

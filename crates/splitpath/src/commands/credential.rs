@@ -1,6 +1,6 @@
 //! `splitpath credential`: issues, lists and revokes certificates and HTTP tokens.
 
-use crate::client::ClusterArguments;
+use crate::arguments::ClusterArguments;
 use crate::security::authority::{AUTHORITY_DIRECTORY_NAME, AuthorityDirectory};
 use anyhow::{Context, Result, ensure};
 use splitpath_control::Command;

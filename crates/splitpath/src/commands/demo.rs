@@ -1,14 +1,14 @@
 //! `splitpath demo`: a day of synthetic traffic, with an overload and a correction, through a real local cluster.
 
 use super::links::change_link_settings;
-use super::report::print_report;
+use crate::arguments::print_report;
 use crate::local::{ClusterPlan, LocalCluster, run_with_cluster};
 use crate::progress::Progress;
 use crate::signals::wait_for_termination;
 use anyhow::{Context, Result, ensure};
 use splitpath_archive::{DiffQuery, HourQuery, fetch_reports, fetch_result};
 use splitpath_generator::{FileFormat, GroundTruth, Trace, TraceSettings, write_trace_files};
-use splitpath_record::time::{HOUR_MS, INTERVAL_MS};
+use splitpath_record::time::{DAY_MS, HOUR_MS, INTERVAL_MS};
 use splitpath_report::output::{Format, compute_percent, format_bytes, render_report};
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader, BufWriter, Write};
@@ -42,7 +42,7 @@ pub struct Arguments {
 pub async fn run_command(arguments: Arguments) -> Result<()> {
     let trace = Arc::new(Trace::new(TraceSettings {
         tap_count: LINKS.len(),
-        duration_ms: 24 * HOUR_MS,
+        duration_ms: DAY_MS,
         flows_per_second: 30.0,
         flow_weight: std::num::NonZero::new(FLOW_WEIGHT),
         has_daily_curve: true,

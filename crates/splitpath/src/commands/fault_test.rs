@@ -1,6 +1,6 @@
 //! `splitpath fault-test`: checks the five promises on real processes.
 
-use crate::client::ClusterArguments;
+use crate::arguments::ClusterArguments;
 use crate::fault_test::{RunOptions, Workload, check_histories, record_reports, record_tap, run_local_test};
 use anyhow::Result;
 use std::io::{self, Write};

@@ -4,8 +4,7 @@ use anyhow::{Context, Result, ensure};
 use splitpath_control::{Command, ControlClient};
 use splitpath_record::LinkSettings;
 
-use super::report::OutputArguments;
-use crate::client::ClusterArguments;
+use crate::arguments::{ClusterArguments, OutputArguments};
 
 #[derive(clap::Args)]
 pub struct Arguments {

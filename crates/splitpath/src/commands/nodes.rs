@@ -1,10 +1,11 @@
 //! `splitpath nodes`: changes the membership of a running cluster.
 
-use crate::client::ClusterArguments;
+use crate::arguments::ClusterArguments;
 use anyhow::{Context, Result, ensure};
 use splitpath_control::{Command, ControlClient, MembershipCommand, QuorumDiagnosis};
 use splitpath_node::drain::find_drain_blocker;
 use splitpath_record::NodeId;
+use splitpath_record::time::parse_duration_ms;
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
@@ -29,7 +30,7 @@ struct Selection {
 #[derive(clap::Args)]
 struct WaitOptions {
     /// Stop waiting after this time. The cluster continues with the change
-    #[arg(long = "timeout", value_name = "DURATION", default_value = "24h", value_parser = splitpath_generator::parse_duration_ms)]
+    #[arg(long = "timeout", value_name = "DURATION", default_value = "24h", value_parser = parse_duration_ms)]
     timeout_ms: u64,
 }
 

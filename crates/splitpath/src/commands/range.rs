@@ -4,8 +4,7 @@ use anyhow::Result;
 use splitpath_archive::fetch_result;
 use splitpath_report::range::{RangeParameters, StatementOptions, StatementQuery, TrafficOptions, TrafficQuery};
 
-use super::report::OutputArguments;
-use crate::client::ClusterArguments;
+use crate::arguments::{ClusterArguments, OutputArguments};
 
 #[derive(clap::Args)]
 pub struct Arguments<Options: clap::Args> {

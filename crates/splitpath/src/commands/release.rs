@@ -1,6 +1,6 @@
 //! `splitpath release-lost-data`: lets reports continue without data whose copies are all destroyed.
 
-use crate::client::ClusterArguments;
+use crate::arguments::ClusterArguments;
 use anyhow::{Context, Result, ensure};
 use splitpath_control::Command;
 use splitpath_control::state::processing::ProcessingCommand;

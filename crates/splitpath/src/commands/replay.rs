@@ -1,8 +1,7 @@
 //! `splitpath replay`: record files in, reports out, through a real local cluster.
 
-use super::report::print_report;
+use crate::arguments::{DecodeArguments, print_report};
 use crate::config::read_rules;
-use crate::decode_arguments::DecodeArguments;
 use crate::local::{ClusterPlan, run_with_cluster};
 use anyhow::{Context, Result};
 use splitpath_archive::{HourQuery, fetch_reports};

@@ -1,7 +1,7 @@
 //! `splitpath rules`: checks, exports and changes the classification rules.
 
-use super::report::OutputArguments;
-use crate::client::{ClusterArguments, connect_client};
+use crate::arguments::{CLUSTER_VARIABLE, ClusterArguments, OutputArguments};
+use crate::client::connect_client;
 use crate::config::read_rules;
 use crate::progress::Progress;
 use crate::signals::run_interruptible;
@@ -34,8 +34,8 @@ enum Action {
     Check { file: PathBuf },
     /// Print the built-in rules, or the newest rules of a cluster
     Export {
-        /// The cluster's client configuration
-        #[arg(long, value_name = "CLIENT_TOML")]
+        /// The client.toml that `cluster up` or `provision` wrote
+        #[arg(long, env = CLUSTER_VARIABLE, value_name = "CLIENT_TOML")]
         cluster: Option<PathBuf>,
     },
     /// Use a rules file for flows that are not labelled yet

@@ -1,6 +1,6 @@
 //! `splitpath status`: nodes, taps, watermarks, and what the next report waits for.
 
-use crate::client::ClusterArguments;
+use crate::arguments::{ClusterArguments, SummaryFormat};
 use anyhow::Result;
 use splitpath_node::status::{ClusterStatus, fetch_cluster_status};
 use splitpath_report::output::{Sheet, Value, describe_source_quality, format_bytes};
@@ -12,22 +12,14 @@ pub struct Arguments {
     #[command(flatten)]
     cluster: ClusterArguments,
     #[arg(long, value_enum, default_value_t)]
-    format: Format,
-}
-
-/// The output formats of results that are not reports.
-#[derive(Clone, Copy, Default, clap::ValueEnum)]
-pub enum Format {
-    #[default]
-    Table,
-    Json,
+    format: SummaryFormat,
 }
 
 pub async fn run_command(arguments: Arguments) -> Result<()> {
     let status = fetch_cluster_status(&arguments.cluster.connect()?).await?;
     match arguments.format {
-        Format::Table => write_status(&mut io::stdout().lock(), &status)?,
-        Format::Json => writeln!(io::stdout(), "{}", serde_json::to_string_pretty(&status)?)?,
+        SummaryFormat::Table => write_status(&mut io::stdout().lock(), &status)?,
+        SummaryFormat::Json => writeln!(io::stdout(), "{}", serde_json::to_string_pretty(&status)?)?,
     }
     Ok(())
 }

@@ -1,55 +1,21 @@
 //! `splitpath tap`: saves the flow records of one link in the cluster.
 
-use crate::client::ClusterArguments;
-use crate::decode_arguments::DecodeArguments;
-use crate::live_arguments::{LiveArguments, LiveInput};
-use crate::progress::Progress;
+use crate::arguments::{DecodeArguments, LiveArguments, LiveInput, SenderArguments};
 use crate::signals::{run_interruptible, wait_for_termination};
 use anyhow::Result;
 use splitpath_control::ControlClient;
-use splitpath_record::time::{HOUR_MS, align_down, format_time};
+use splitpath_record::time::{DAY_MS, HOUR_MS, align_down, format_time};
 use splitpath_runtime::WorkClass;
 use splitpath_source::{FileOptions, FileSource, SharedPositionSource, SourceKind};
-use splitpath_tap::{
-    DEFAULT_BATCH_INTERVAL_MS, TapConfig, TapEvent, TapObserver, TapSummary, fetch_join_settings, run_tap,
-};
+use splitpath_tap::{TapConfig, TapSummary, fetch_join_settings, run_tap};
 use std::num::NonZeroU64;
 use std::path::PathBuf;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 /// A watermark cannot be lowered, so without `--until` it stays within this time after the wall clock.
-const MAX_CLOCK_LEAD_MS: u64 = 31 * 24 * HOUR_MS;
-
-/// The options of every command that runs a tap.
-#[derive(clap::Args)]
-pub struct SenderArguments {
-    #[command(flatten)]
-    pub cluster: ClusterArguments,
-    /// The registered name of this tap
-    #[arg(long)]
-    name: String,
-    /// The node on this machine, which gets the first copy of each batch [default: `home_node` in CLIENT_TOML]
-    #[arg(long, value_name = "NODE_NAME")]
-    home_node: Option<String>,
-    /// How long live or paced input fills one batch. Shorter intervals save records sooner and cost more CPU
-    #[arg(long, value_name = "MS", default_value_t = DEFAULT_BATCH_INTERVAL_MS)]
-    #[arg(value_parser = clap::value_parser!(u64).range(1..=10_000))]
-    batch_interval_ms: u64,
-    /// Print the completed fraction on standard output, for a parent process
-    #[arg(long, hide = true)]
-    pub report_progress: bool,
-}
-
-impl SenderArguments {
-    pub fn build_config(&self) -> Result<TapConfig> {
-        let home_node = self.home_node.clone().or(self.cluster.read_home_node()?);
-        let batch_interval = Duration::from_millis(self.batch_interval_ms);
-        Ok(TapConfig { home_node, batch_interval, ..TapConfig::new(&self.name) })
-    }
-}
+const MAX_CLOCK_LEAD_MS: u64 = 31 * DAY_MS;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -87,7 +53,7 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         let source =
             environment.run_blocking(WorkClass::Io, move || FileSource::open(&arguments.files, options)).await?;
         let source = SharedPositionSource::new(SourceKind::Files, source);
-        run_tap(environment, client, config, Box::new(source), create_observer(arguments.sender.report_progress)).await
+        run_tap(environment, client, config, Box::new(source), arguments.sender.create_observer()).await
     })
     .await?;
     log_summary(&arguments.sender.name, &summary);
@@ -144,19 +110,4 @@ fn log_summary(tap_name: &str, summary: &TapSummary) {
         format_time(summary.watermark_ms),
         summary.max_latency
     );
-}
-
-pub fn create_observer(reports_to_parent: bool) -> TapObserver {
-    const REPORTED_STEP_COUNT: f64 = 200.0;
-    let progress = (!reports_to_parent).then(|| Progress::new("saving"));
-    let reported_step = AtomicU64::new(0);
-    Arc::new(move |event| {
-        let TapEvent::BatchSaved { completed_fraction: Some(fraction), .. } = event else { return };
-        let step = (fraction * REPORTED_STEP_COUNT) as u64;
-        match &progress {
-            Some(progress) => progress.set_fraction(fraction),
-            None if reported_step.fetch_max(step, Ordering::Relaxed) < step => println!("{fraction:.3}"),
-            None => {}
-        }
-    })
 }

@@ -1,6 +1,6 @@
 //! `splitpath taps`: changes which taps the reports wait for.
 
-use crate::client::ClusterArguments;
+use crate::arguments::ClusterArguments;
 use anyhow::Result;
 use splitpath_control::ControlClient;
 use splitpath_control::state::tap_changes::{TapChange, TapChangeKind};

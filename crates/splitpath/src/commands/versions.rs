@@ -8,8 +8,7 @@ use splitpath_archive::{DiffQuery, VerifyArchive, VersionListQuery, VersionSelec
 use splitpath_control::ControlClient;
 use splitpath_report::range::parse_utc_time;
 
-use super::report::{HourArguments, OutputArguments};
-use crate::client::ClusterArguments;
+use crate::arguments::{ClusterArguments, HourArguments, OutputArguments};
 
 /// A node reads its whole archive, which grows by about 30 GB a year.
 const VERIFICATION_TIMEOUT: Duration = Duration::from_hours(1);

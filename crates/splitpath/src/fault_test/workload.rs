@@ -3,10 +3,9 @@
 use crate::config;
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
-use splitpath_generator::{
-    GeneratorSource, GroundTruth, LateSource, Lateness, Trace, TraceSettings, parse_duration_ms,
-};
+use splitpath_generator::{GeneratorSource, GroundTruth, LateSource, Lateness, Trace, TraceSettings};
 use splitpath_record::Source;
+use splitpath_record::time::parse_duration_ms;
 use std::num::NonZeroU64;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;

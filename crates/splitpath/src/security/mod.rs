@@ -6,13 +6,13 @@ pub mod revocation;
 
 use crate::config::read_text;
 use anyhow::{Context, Result, ensure};
-use splitpath_record::time::{HOUR_MS, format_time};
+use splitpath_record::time::{DAY_MS, format_time};
 use splitpath_runtime::Host;
 use splitpath_runtime::os::OsHost;
 use splitpath_transport::Credential;
 use std::path::Path;
 
-const EXPIRY_WARNING_MS: u64 = 90 * 24 * HOUR_MS;
+const EXPIRY_WARNING_MS: u64 = 90 * DAY_MS;
 
 pub fn read_credential(path: &Path) -> Result<Credential> {
     let credential =

@@ -1,6 +1,6 @@
 //! One tap of a benchmark: the real sender, with the generator as its source.
 
-use crate::commands::tap::{SenderArguments, create_observer};
+use crate::arguments::SenderArguments;
 use crate::config::write_text;
 use crate::usage::{ResourceUsage, measure_usage};
 use anyhow::{Context, Result};
@@ -61,8 +61,7 @@ pub async fn send_load(trace: Trace, arguments: Arguments) -> Result<()> {
 
     let source = GeneratorSource::new(trace.clone(), tap_index);
     let truth = source.get_truth_handle();
-    let (show_progress, (latency_sender, latencies)) =
-        (create_observer(arguments.sender.report_progress), mpsc::channel());
+    let (show_progress, (latency_sender, latencies)) = (arguments.sender.create_observer(), mpsc::channel());
     let host = environment.host.clone();
     let observer = Arc::new(move |event: TapEvent| {
         show_progress(event);

@@ -3,8 +3,7 @@
 mod load;
 mod summary;
 
-use super::status::Format;
-use crate::client::ClusterArguments;
+use crate::arguments::{ClusterArguments, SummaryFormat};
 use crate::config::{read_config, write_config};
 use crate::local::{ClusterPlan, run_with_cluster};
 use anyhow::Result;
@@ -33,7 +32,7 @@ pub struct Arguments {
     #[arg(long)]
     real_time: bool,
     #[arg(long, value_enum, default_value_t)]
-    format: Format,
+    format: SummaryFormat,
     #[command(flatten)]
     trace: TraceSettings,
 }
@@ -54,7 +53,7 @@ enum Step {
         #[command(flatten)]
         cluster: ClusterArguments,
         #[arg(long, value_enum, default_value_t)]
-        format: Format,
+        format: SummaryFormat,
         #[arg(required = true, value_name = "RESULT_FILE")]
         results: Vec<PathBuf>,
     },

@@ -1,7 +1,7 @@
 //! The result of a benchmark, from the measurements of all taps and nodes.
 
 use super::load::TapResult;
-use crate::commands::status::Format;
+use crate::arguments::SummaryFormat;
 use crate::config::read_text;
 use crate::usage::GetResourceUsage;
 use anyhow::{Context, Result, ensure};
@@ -46,14 +46,14 @@ struct Summary {
 }
 
 /// Prints the summary, and fails if a report is not exact.
-pub async fn print_summary(client: &ControlClient, result_paths: &[PathBuf], format: Format) -> Result<()> {
+pub async fn print_summary(client: &ControlClient, result_paths: &[PathBuf], format: SummaryFormat) -> Result<()> {
     let read_result = |path: &PathBuf| {
         serde_json::from_str(&read_text(path)?).with_context(|| format!("invalid result in {}", path.display()))
     };
     let summary = compute_summary(client, result_paths.iter().map(read_result).collect::<Result<_>>()?).await?;
     match format {
-        Format::Table => println!("{summary}"),
-        Format::Json => println!("{}", serde_json::to_string_pretty(&summary)?),
+        SummaryFormat::Table => println!("{summary}"),
+        SummaryFormat::Json => println!("{}", serde_json::to_string_pretty(&summary)?),
     }
     ensure!(summary.differences.is_empty(), "the report is not exact: {}", summary.differences[0]);
     Ok(())

@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, ensure};
 use clap::ArgGroup;
 use ipnet::IpNet;
-use splitpath_generator::parse_duration_ms;
+use splitpath_record::time::parse_duration_ms;
 use splitpath_source::live::{DirectorySource, IntakeHandle, LiveInputs, LiveOptions, SpoolSource};
 use splitpath_source::{FileOptions, SharedPositionSource, SourceKind};
 use std::net::{IpAddr, SocketAddr, TcpListener, UdpSocket};
