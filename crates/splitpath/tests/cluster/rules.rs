@@ -20,6 +20,8 @@ fn activation_labels_new_flows_and_reclassification_does_what_its_dry_run_showed
     fs::write(&catch_all_path, CATCH_ALL_RULES).unwrap();
     expect_success(cluster.build_command(&format!("rules activate --from {second_hour}")).arg(&catch_all_path));
     assert_eq!(expect_success(&mut cluster.build_command("rules export")), CATCH_ALL_RULES);
+    let client_path = cluster.directory.path().join("client.toml");
+    assert_eq!(expect_success(build_command("rules export").env("SPLITPATH_CLUSTER", client_path)), CATCH_ALL_RULES);
     trace.taps.iter().for_each(|tap| cluster.start_tap(&trace, tap, "").wait_for_success());
     let original = wait_for_hours(&cluster, 3);
     assert!(get_row(&original[0], "everything").is_null());

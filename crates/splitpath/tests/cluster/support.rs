@@ -16,7 +16,7 @@ const TIMEOUT: Duration = Duration::from_secs(240);
 /// Returns a command that runs the binary with the space-separated `arguments`.
 pub fn build_command(arguments: &str) -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_splitpath"));
-    command.args(arguments.split_whitespace()).stdin(Stdio::null());
+    command.args(arguments.split_whitespace()).env_remove("SPLITPATH_CLUSTER").stdin(Stdio::null());
     command
 }
 
