@@ -2,7 +2,7 @@
 
 use crate::block::WriterSet;
 use crate::time::SLICE_MS;
-use crate::{Batch, BatchHeader, Record, SavedPrefix, SourceProgress, SourceQuality, StreamTotals};
+use crate::{AttributesKey, Batch, BatchHeader, Record, SavedPrefix, SourceProgress, SourceQuality, StreamTotals};
 use std::collections::BTreeMap;
 
 /// With the fixed-size fields of 65,536 records, a batch then stays below the 32 MiB that a node accepts.
@@ -78,22 +78,28 @@ impl BatchBuilder {
     /// Adds a valid, normalised record. Only the first 255 bytes of each evidence field are kept.
     #[inline(always)]
     pub fn push(&mut self, record: &Record) {
-        if record.is_in_one_interval() { self.push_piece(record) } else { self.push_pieces(*record) }
+        self.push_with_key(record, AttributesKey::pack_record(record));
+    }
+
+    /// A faster `push` for a source that already has a key of the record's attributes.
+    #[inline(always)]
+    pub fn push_with_key(&mut self, record: &Record, key: Option<AttributesKey>) {
+        if record.is_in_one_interval() { self.push_piece(record, key) } else { self.push_pieces(*record) }
     }
 
     /// Takes a copy, so that the record of `push` can stay in registers.
     #[cold]
     #[inline(never)]
     fn push_pieces(&mut self, record: Record) {
-        record.cut_at_intervals(|piece| self.push_piece(piece));
+        record.cut_at_intervals(|piece| self.push_piece(piece, AttributesKey::pack_record(piece)));
     }
 
     #[inline(always)]
-    fn push_piece(&mut self, piece: &Record) {
+    fn push_piece(&mut self, piece: &Record, attributes_key: Option<AttributesKey>) {
         let key = piece.start_ms / SLICE_MS * 2 + u64::from(piece.start_ms < self.watermark_ms);
         let (recent_key, recent_index) = self.recent_blocks[key as usize % RECENT_BLOCK_COUNT];
         let writer_index = if recent_key == key { recent_index } else { self.find_writer(key) };
-        self.writers.push_record(writer_index, piece);
+        self.writers.push_record(writer_index, piece, attributes_key);
         self.record_count += 1;
         self.variable_bytes += piece.app_protocol.len() + piece.server_name.len() + piece.content_type.len();
     }

@@ -14,7 +14,7 @@ mod source;
 pub mod time;
 
 pub use batch::{Batch, BatchHeader, BlockInfo, SavedPrefix, StreamTotals, TapCounters};
-pub use block::{Attributes, BlockEntry, BlockError, BlockReader, BlockRecord, decode_block};
+pub use block::{Attributes, AttributesKey, BlockEntry, BlockError, BlockReader, BlockRecord, decode_block};
 pub use builder::BatchBuilder;
 pub use identifiers::{BlobRef, Digest, NodeId, StreamId, TapId};
 pub use links::LinkSettings;

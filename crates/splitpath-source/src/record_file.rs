@@ -5,7 +5,7 @@ use crate::sink::RecordSink;
 use crate::start_index::{StartIndex, StartIndexBuilder};
 use crate::{DecodeOptions, DecodeResult, Decoder, Defects, create_decoder};
 use anyhow::{Context, Result};
-use splitpath_record::Record;
+use splitpath_record::{AttributesKey, Record};
 use std::path::Path;
 
 /// The number of bytes from which the format is detected.
@@ -34,7 +34,7 @@ impl RecordFile {
     #[inline]
     pub fn read_units(&mut self, sink: &mut RecordSink) -> Result<bool> {
         match self.decoder.decode_run(self.input.window(), sink) {
-            0 => self.read_unit(&mut |record| sink.push_record(record)),
+            0 => self.read_unit(&mut |record| sink.push_record(record, AttributesKey::pack_record(record))),
             length => self.input.consume_bytes(length).map(|()| true),
         }
     }

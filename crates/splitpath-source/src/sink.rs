@@ -1,6 +1,6 @@
 //! The destination of a file's records.
 
-use splitpath_record::{BatchBuilder, Record};
+use splitpath_record::{AttributesKey, BatchBuilder, Record};
 
 /// Pushes records into a batch, and keeps the range of their starts.
 ///
@@ -36,7 +36,7 @@ impl<'a> RecordSink<'a> {
     }
 
     #[inline(always)]
-    pub(crate) fn push_record(&mut self, record: &Record) {
+    pub(crate) fn push_record(&mut self, record: &Record, key: Option<AttributesKey>) {
         self.record_count += 1;
         self.min_start_ms = self.min_start_ms.min(record.start_ms);
         if record.start_ms <= self.max_plausible_start_ms {
@@ -44,6 +44,6 @@ impl<'a> RecordSink<'a> {
         } else {
             self.implausible_count += 1;
         }
-        self.builder.push(record);
+        self.builder.push_with_key(record, key);
     }
 }

@@ -3,7 +3,7 @@
 use crate::sink::RecordSink;
 use crate::{DecodeResult, Decoder, InvalidRecord, MAX_UNIT_BYTES};
 use splitpath_record::time::{MAX_TIME_MS, MIN_TIME_MS};
-use splitpath_record::{Address, Attributes, Endpoint, MAX_RECORD_DURATION_MS, Record};
+use splitpath_record::{Address, Attributes, AttributesKey, Endpoint, MAX_RECORD_DURATION_MS, Record};
 use std::io::{self, Write};
 
 pub(crate) const TRACE_MAGIC: &[u8] = b"\x89SPTRAC";
@@ -63,13 +63,14 @@ fn take_endpoint(input: &mut &[u8], is_ipv6: bool) -> Option<(u128, u16)> {
 
 /// Emits the record at the front of `payload` and returns its length, unless it is truncated or out of range.
 #[inline(always)]
-fn decode_trace_record(payload: &[u8], emit_record: impl FnOnce(&Record)) -> Option<usize> {
+fn decode_trace_record(payload: &[u8], emit_record: impl FnOnce(&Record, Option<AttributesKey>)) -> Option<usize> {
     let input = &mut &*payload;
     let start_and_layout = u64::from_le_bytes(take_array(input)?);
     let (start_ms, layout) = (start_and_layout & u64::MAX >> 8, (start_and_layout >> 56) as u8);
     let duration_ms = u64::from(u32::from_le_bytes(take_array(input)?));
-    let attributes = Attributes::from_packed(take_array(input)?, &[], &[]);
-    let [app_protocol_length, server_name_length, content_type_length] = take_array(input)?;
+    let attributes_header @ [scalars @ .., app_protocol_length] = take_array::<4>(input)?;
+    let attributes = Attributes::from_packed(scalars, &[], &[]);
+    let [server_name_length, content_type_length] = take_array(input)?;
     let (source, destination) = match layout & HAS_IPV6 {
         0 => (take_endpoint(input, false)?, take_endpoint(input, false)?),
         _ => (take_endpoint(input, true)?, take_endpoint(input, true)?),
@@ -86,7 +87,9 @@ fn decode_trace_record(payload: &[u8], emit_record: impl FnOnce(&Record)) -> Opt
     {
         return None;
     }
-    emit_record(&Record {
+    let key = input.first_chunk().filter(|_| content_type_length == 0);
+    let key = key.and_then(|text| AttributesKey::pack_prefix(attributes_header, *text));
+    let record = Record {
         start_ms,
         end_ms,
         protocol: attributes.protocol,
@@ -102,7 +105,8 @@ fn decode_trace_record(payload: &[u8], emit_record: impl FnOnce(&Record)) -> Opt
         app_protocol: input.split_off(..usize::from(app_protocol_length))?,
         server_name: input.split_off(..usize::from(server_name_length))?,
         content_type: input.split_off(..usize::from(content_type_length))?,
-    });
+    };
+    emit_record(&record, key);
     Some(payload.len() - input.len())
 }
 
@@ -228,8 +232,9 @@ impl Decoder for TraceDecoder {
         if self.remaining_length == 0 {
             return self.read_header(input, is_last, None);
         }
-        let Some(length) =
-            input.get(..self.remaining_length).and_then(|payload| decode_trace_record(payload, emit_record))
+        let Some(length) = input
+            .get(..self.remaining_length)
+            .and_then(|payload| decode_trace_record(payload, |record, _| emit_record(record)))
         else {
             return self
                 .reject_input("the record is truncated, or a time or counter is out of range".to_owned(), input.len());
@@ -244,7 +249,7 @@ impl Decoder for TraceDecoder {
             && let Some(length) = decode_trace_record(
                 payload,
                 #[inline(always)]
-                |record| sink.push_record(record),
+                |record, key| sink.push_record(record, key),
             )
         {
             payload = &payload[length..];

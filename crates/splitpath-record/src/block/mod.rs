@@ -4,6 +4,7 @@
 //! and 8 zero bytes. A segment holds up to 512 entries in columns. An entry is one flow key with one record, or with
 //! one record from each side.
 
+mod attributes_key;
 mod column;
 mod compression;
 mod dictionary;
@@ -18,6 +19,7 @@ mod staging;
 mod writer;
 mod writer_set;
 
+pub use attributes_key::AttributesKey;
 pub use reader::{BlockError, BlockReader, decode_block};
 pub(crate) use writer_set::WriterSet;
 

@@ -1,6 +1,5 @@
 //! Encoding of blocks: collects the records of one slice, pairs opposite halves, and packs them.
 
-use super::Attributes;
 use super::compression::compress_names;
 use super::dictionary::Dictionary;
 use super::layout::{BlockHeader, FORMAT_VERSION};
@@ -9,14 +8,14 @@ use super::names::{NameDictionary, NameTable};
 use super::pairing::{GROUP_RECORD_COUNT, HASH_MULTIPLIER, PairingTable};
 use super::segment_writer::SegmentWriter;
 use super::staging::{RecordRing, StagedRecord};
+use super::{Attributes, AttributesKey};
 use crate::{BlockInfo, Record, TapCounters};
-use std::hint::select_unpredictable;
 
 /// Sparse input has many blocks of a few records.
 const MIN_RING_CAPACITY: usize = 8;
 /// Interleaved blocks defeat the hardware prefetcher, so a writer prefetches the slot that is this far ahead.
 const PREFETCH_DISTANCE: usize = 8;
-const ATTRIBUTES_SLOT_BITS: u32 = 10;
+const ATTRIBUTES_SLOT_BITS: u32 = 11;
 
 /// Direct-mapped caches and scratch space shared by the blocks of a batch. A collision costs only size or time.
 pub(super) struct WriterCaches {
@@ -28,7 +27,7 @@ pub(super) struct WriterCaches {
 
 #[derive(Clone, Copy, Default)]
 struct CachedAttributes {
-    key: u64,
+    key: AttributesKey,
     /// 0 in an unused slot.
     block_id: u64,
     index: u32,
@@ -92,11 +91,11 @@ impl BlockWriter {
 
     /// Adds a record without its server name, and returns its index. The writer must not be full.
     #[inline(always)]
-    pub fn add_record(&mut self, record: &Record, caches: &mut WriterCaches) -> usize {
+    pub fn add_record(&mut self, record: &Record, key: Option<AttributesKey>, caches: &mut WriterCaches) -> usize {
         if record.is_estimate {
             self.info.estimated_bytes += u128::from(record.byte_count);
         }
-        let (attributes_index, index) = (self.find_attributes(record, caches), self.record_count);
+        let (attributes_index, index) = (self.find_attributes(record, key, caches), self.record_count);
         let (staged, mut records) =
             (StagedRecord::new(record, self.info.slice_start_ms, attributes_index), self.records.borrow_records());
         caches.pairing.prefetch_slot(&staged);
@@ -147,32 +146,22 @@ impl BlockWriter {
         self.packed_count = unpacked.start;
     }
 
-    /// Returns the attributes index of `record`, from the cache if its attributes fit in one word.
+    /// Returns the attributes index of `record`, from the cache if it has a key.
     #[inline(always)]
-    fn find_attributes(&mut self, record: &Record, caches: &mut WriterCaches) -> u32 {
-        let (length, scalars) = (record.app_protocol.len(), Attributes::pack_scalars(record));
-        if length > 4 || !record.content_type.is_empty() {
-            return self.intern_attributes(scalars, record.app_protocol, record.content_type);
-        }
-        // These four indexes cover every byte of a value of 1 to 4 bytes, without a branch on its length.
-        let text = select_unpredictable(length == 0, &[0][..], record.app_protocol);
-        let last = text.len() - 1;
-        let [protocol, tcp_flags, enumerations] = scalars;
-        let text_bits = u32::from_le_bytes([text[0], text[last / 2], text[text.len() / 2], text[last]]);
-        let scalar_bits = u32::from_le_bytes([protocol, tcp_flags, enumerations, length as u8]);
-        let key = u64::from(text_bits) << 32 | u64::from(scalar_bits);
-        let hash = (key ^ self.block_id << 27).wrapping_mul(HASH_MULTIPLIER);
+    fn find_attributes(&mut self, record: &Record, key: Option<AttributesKey>, caches: &mut WriterCaches) -> u32 {
+        let intern = |writer: &mut Self| {
+            writer.intern_attributes(Attributes::pack_scalars(record), record.app_protocol, record.content_type)
+        };
+        let Some(key) = key else { return intern(self) };
+        let hash = (key.0 ^ self.block_id << 12).wrapping_mul(HASH_MULTIPLIER);
         let slot = &mut caches.attributes[(hash >> (64 - ATTRIBUTES_SLOT_BITS)) as usize];
         if slot.key != key || slot.block_id != self.block_id {
-            *slot = CachedAttributes {
-                key,
-                block_id: self.block_id,
-                index: self.intern_attributes(scalars, record.app_protocol, &[]),
-            };
+            *slot = CachedAttributes { key, block_id: self.block_id, index: intern(self) };
         }
         slot.index
     }
 
+    #[cold]
     #[inline(never)]
     fn intern_attributes(&mut self, scalars: [u8; 3], app_protocol: &[u8], content_type: &[u8]) -> u32 {
         let [protocol, tcp_flags, enumerations] = scalars;

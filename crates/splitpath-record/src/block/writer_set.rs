@@ -4,7 +4,7 @@
 
 use super::names::PaddedName;
 use super::writer::{BlockWriter, WriterCaches};
-use crate::{BlockInfo, Record};
+use crate::{AttributesKey, BlockInfo, Record};
 
 const QUEUE_CAPACITY: usize = 64;
 /// The number of block writers whose allocations are kept between batches.
@@ -52,12 +52,12 @@ impl WriterSet {
 
     /// Adds a record that starts in the writer's slice and crosses no interval boundary.
     #[inline(always)]
-    pub fn push_record(&mut self, writer_index: usize, record: &Record) {
+    pub fn push_record(&mut self, writer_index: usize, record: &Record, key: Option<AttributesKey>) {
         if self.writers[writer_index].is_full() {
             self.make_room(writer_index);
         }
         let (writer, queued) = (&mut self.writers[writer_index], &mut self.names[self.name_count % QUEUE_CAPACITY]);
-        (queued.record_index, queued.writer_index) = (writer.add_record(record, &mut self.caches), writer_index);
+        (queued.record_index, queued.writer_index) = (writer.add_record(record, key, &mut self.caches), writer_index);
         // An empty name is overwritten by the next one, which is cheaper than a mispredicted branch.
         queued.name.set_name(record.server_name, writer.block_id);
         self.caches.names.prefetch_slot(&queued.name);

@@ -1,7 +1,7 @@
 //! The columns of a text record.
 
 use super::field::Field;
-use splitpath_record::Address;
+use splitpath_record::{Address, Attributes};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Column {
@@ -130,8 +130,13 @@ pub(super) trait Fields<'a> {
         None
     }
 
-    /// Returns true if the evidence is known to have no upper case, whitespace, port or trailing dot.
-    fn is_evidence_normalized(&self) -> bool {
+    /// Returns the attributes if an earlier row had the same text in their columns.
+    fn get_parsed_attributes(&self) -> Option<Attributes<'a>> {
+        None
+    }
+
+    /// Returns true if the server name is known to have no upper case, whitespace, port or trailing dot.
+    fn is_name_normalized(&self) -> bool {
         false
     }
 }

@@ -204,7 +204,7 @@ fn build_line_error(line_number: usize, cause: String, length: usize) -> Box<Inv
 impl Decoder for CsvDecoder {
     fn decode_unit(&mut self, input: &[u8], is_last: bool, emit_record: &mut dyn FnMut(&Record)) -> DecodeResult {
         if let Some(reader) = &mut self.vector_reader
-            && let Some(length) = reader.decode_row(input, &mut self.parser, &mut *emit_record)
+            && let Some(length) = reader.decode_row(input, &mut self.parser, emit_record)
         {
             self.line_number += 1;
             return Ok(length);

@@ -120,7 +120,7 @@ impl JsonDecoder {
 impl Decoder for JsonDecoder {
     fn decode_unit(&mut self, input: &[u8], is_last: bool, emit_record: &mut dyn FnMut(&Record)) -> DecodeResult {
         if let Some(reader) = &mut self.vector_reader
-            && let Some(length) = reader.decode_row(input, &mut self.parser, &mut *emit_record)
+            && let Some(length) = reader.decode_row(input, &mut self.parser, emit_record)
         {
             self.line_number += 1;
             return Ok(length);

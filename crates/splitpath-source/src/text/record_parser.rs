@@ -9,7 +9,8 @@ use super::time::{TimeParser, convert_unix_time};
 use crate::InvalidRecord;
 use jiff::tz::TimeZone;
 use splitpath_record::{
-    Direction, Endpoint, MAX_RECORD_DURATION_MS, MAX_SERVER_NAME_BYTES, Record, Role, protocol, trim_server_name,
+    Attributes, Direction, Endpoint, MAX_RECORD_DURATION_MS, MAX_SERVER_NAME_BYTES, Record, Role, protocol,
+    trim_server_name,
 };
 use std::hint::select_unpredictable;
 
@@ -97,11 +98,25 @@ impl RecordParser {
         if end_ms.wrapping_sub(start_ms) > MAX_RECORD_DURATION_MS {
             return Err(FieldError { column: Column::End, expected: "a time from start to 31 days after start" });
         }
-        let protocol = parse_protocol(fields)
-            .ok_or(FieldError { column: Column::Protocol, expected: "an IP protocol number or name" })?;
-        let has_ports = protocol::has_ports(protocol);
         let [app_protocol_buffer, server_name_buffer, content_type_buffer] = &mut self.evidence_buffers;
-        let mut record = Record { start_ms, end_ms, protocol, ..Record::default() };
+        let Attributes { protocol, direction, tcp_flags, role, is_bypassed, app_protocol, content_type } =
+            match fields.get_parsed_attributes() {
+                Some(attributes) => attributes,
+                None => parse_attributes(fields, app_protocol_buffer, content_type_buffer)?,
+            };
+        let has_ports = protocol::has_ports(protocol);
+        let mut record = Record {
+            start_ms,
+            end_ms,
+            protocol,
+            direction,
+            tcp_flags,
+            role,
+            is_bypassed,
+            app_protocol,
+            content_type,
+            ..Record::default()
+        };
         parse_endpoint(fields, Column::SourceAddress, Column::SourcePort, has_ports, &mut record.source)?;
         parse_endpoint(
             fields,
@@ -112,17 +127,15 @@ impl RecordParser {
         )?;
         record.byte_count = parse_byte_count(fields)?;
         record.packet_count = parse_counter(fields, Column::Packets)?;
-        record.direction = parse_keyword(fields, Column::Direction, "in, out or unknown", &DIRECTIONS)?;
-        record.tcp_flags = parse_u16_if(protocol == protocol::TCP, fields, Column::TcpFlags)? as u8;
-        record.role = parse_keyword(fields, Column::Role, "client, server or unknown", &ROLES)?;
-        record.is_bypassed = !parse_keyword(fields, Column::Inspected, "true or false", &INSPECTED_VALUES)?;
-        record.app_protocol = normalize_evidence(fields, Column::AppProtocol, app_protocol_buffer);
-        record.server_name = match normalize_evidence(fields, Column::ServerName, server_name_buffer) {
-            name if name.len() > MAX_SERVER_NAME_BYTES => &[],
-            name if fields.is_evidence_normalized() => name,
-            name => trim_server_name(name),
+        let server_name = fields.get_field(Column::ServerName);
+        record.server_name = if fields.is_name_normalized() {
+            server_name.as_bytes()
+        } else {
+            match normalize_evidence(server_name, server_name_buffer) {
+                name if name.len() > MAX_SERVER_NAME_BYTES => &[],
+                name => trim_server_name(name),
+            }
         };
-        record.content_type = normalize_evidence(fields, Column::ContentType, content_type_buffer);
         emit_record(&record);
         Ok(())
     }
@@ -138,6 +151,25 @@ impl RecordParser {
 }
 
 #[inline(always)]
+fn parse_attributes<'a: 'b, 'b>(
+    fields: &impl Fields<'a>,
+    app_protocol_buffer: &'b mut Vec<u8>,
+    content_type_buffer: &'b mut Vec<u8>,
+) -> Result<Attributes<'b>, FieldError> {
+    let protocol = parse_protocol(fields.get_field(Column::Protocol))
+        .ok_or(FieldError { column: Column::Protocol, expected: "an IP protocol number or name" })?;
+    Ok(Attributes {
+        protocol,
+        direction: parse_keyword(fields, Column::Direction, "in, out or unknown", &DIRECTIONS)?,
+        tcp_flags: parse_u16_if(protocol == protocol::TCP, fields, Column::TcpFlags)? as u8,
+        role: parse_keyword(fields, Column::Role, "client, server or unknown", &ROLES)?,
+        is_bypassed: !parse_keyword(fields, Column::Inspected, "true or false", &INSPECTED_VALUES)?,
+        app_protocol: normalize_evidence(fields.get_field(Column::AppProtocol), app_protocol_buffer),
+        content_type: normalize_evidence(fields.get_field(Column::ContentType), content_type_buffer),
+    })
+}
+
+#[inline(always)]
 fn read_integer<'a>(fields: &impl Fields<'a>, column: Column, max_value: u64) -> Option<u64> {
     match fields.get_parsed_integer(column) {
         Some(value) => (value <= max_value).then_some(value),
@@ -146,11 +178,7 @@ fn read_integer<'a>(fields: &impl Fields<'a>, column: Column, max_value: u64) ->
 }
 
 #[inline(always)]
-fn parse_protocol<'a>(fields: &impl Fields<'a>) -> Option<u8> {
-    if let Some(number @ 1..) = fields.get_parsed_integer(Column::Protocol) {
-        return number.try_into().ok();
-    }
-    let field = fields.get_field(Column::Protocol);
+fn parse_protocol(field: Field) -> Option<u8> {
     match field.trim_whitespace() {
         [b'0'..=b'9', ..] => parse_integer(field, u8::MAX.into()).map(|number| number as u8),
         name => protocol::parse_name(name),
@@ -239,11 +267,7 @@ fn pack_lowercase(field: Field) -> Option<u64> {
 
 /// Returns the value in ASCII lower case without surrounding whitespace, copied to `buffer` only if necessary.
 #[inline(always)]
-fn normalize_evidence<'a: 'b, 'b>(fields: &impl Fields<'a>, column: Column, buffer: &'b mut Vec<u8>) -> &'b [u8] {
-    let field = fields.get_field(column);
-    if fields.is_evidence_normalized() {
-        return field.as_bytes();
-    }
+fn normalize_evidence<'a>(field: Field<'a>, buffer: &'a mut Vec<u8>) -> &'a [u8] {
     if let Some(window) = field.load_window::<48>()
         && (match_range(window, b'A', b'Z') | match_range(window, 0, b' ')) & build_low_mask(field.length) == 0
     {

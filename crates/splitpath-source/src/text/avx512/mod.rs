@@ -3,6 +3,7 @@
 //! This module only recognises usual spellings. It leaves every other value, and every error, to the portable parsers.
 
 mod address;
+mod attributes;
 mod csv;
 mod integers;
 mod json;

@@ -3,7 +3,8 @@
 //! One row is a long chain of dependent vector instructions. In a loop over a group, the chains of several rows overlap,
 //! and no mispredicted branch waits for one.
 
-use super::address::parse_address;
+use super::address::parse_addresses;
+use super::attributes::{AttributesCache, Spelling};
 use super::integers::Integers;
 use super::layout::{GroupSplitter, MAX_GROUP_ROW_COUNT, RowBounds};
 use super::vector::{RowText, Window, build_mask, is_supported, load_vector, match_byte, match_range};
@@ -11,7 +12,7 @@ use crate::RecordSink;
 use crate::text::column::{Column, Fields};
 use crate::text::field::Field;
 use crate::text::record_parser::RecordParser;
-use splitpath_record::{Address, Record};
+use splitpath_record::{Address, Attributes, AttributesKey, Record};
 use std::arch::x86_64::*;
 use std::ops::Range;
 
@@ -19,11 +20,16 @@ use std::ops::Range;
 const MIN_GROUP_ROW_COUNT: usize = 2;
 const PORTABLE_ROW_COUNT: usize = 8;
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
 struct RowValues {
+    spelling: Spelling,
+    spelling_hash: u64,
+    /// `spelling` is complete.
+    has_spelling: bool,
     integers: Integers,
-    addresses: [Option<Address>; 2],
-    is_evidence_normalized: bool,
+    addresses: [Address; 2],
+    has_addresses: bool,
+    is_name_normalized: bool,
 }
 
 /// It exists only on a processor that has the required instructions.
@@ -31,6 +37,7 @@ pub(in crate::text) struct VectorReader<S> {
     splitter: S,
     bounds: [RowBounds; MAX_GROUP_ROW_COUNT],
     values: [RowValues; MAX_GROUP_ROW_COUNT],
+    attributes: AttributesCache,
     /// The indexes of the parsed rows that begin the next input.
     unread_rows: Range<usize>,
     /// The number of rows before the next attempt to split a group.
@@ -43,7 +50,16 @@ impl<S: GroupSplitter> VectorReader<S> {
             Box::new(Self {
                 splitter,
                 bounds: [RowBounds::default(); _],
-                values: [RowValues::default(); _],
+                values: [RowValues {
+                    spelling: Spelling::EMPTY,
+                    spelling_hash: 0,
+                    has_spelling: false,
+                    integers: Integers::default(),
+                    addresses: <_>::default(),
+                    has_addresses: false,
+                    is_name_normalized: false,
+                }; _],
+                attributes: AttributesCache::default(),
                 unread_rows: 0..0,
                 portable_row_count: 0,
             })
@@ -52,44 +68,73 @@ impl<S: GroupSplitter> VectorReader<S> {
 
     /// Emits the record of the first row and returns its length, after which the next `input` must begin. Returns `None`
     /// if the row needs the portable path.
-    #[inline(always)]
     pub fn decode_row(
         &mut self,
         input: &[u8],
         parser: &mut RecordParser,
-        emit_record: impl FnOnce(&Record),
+        emit_record: &mut dyn FnMut(&Record),
     ) -> Option<usize> {
-        if self.unread_rows.is_empty() {
-            self.unread_rows = 0..self.split_group(input);
-            // SAFETY: `new` has checked the processor's features.
-            unsafe { self.parse_group(input) };
-        }
-        let index = self.unread_rows.next()? % MAX_GROUP_ROW_COUNT;
-        if let Some(window) = self.splitter.get_window(input, index)
-            && let row = (ParsedRow { window, bounds: &self.bounds[index], values: &self.values[index] })
-            && parser.parse_standard_record(&row, emit_record).is_ok()
-        {
-            return Some(row.bounds.length);
-        }
-        self.unread_rows = 0..0;
-        None
+        self.emit_row(input, parser, |record, _| emit_record(record))
     }
 
     /// Decodes leading rows until `sink` is full or one needs the portable path. Returns their length and number.
-    #[inline(always)]
     pub fn decode_run(&mut self, input: &[u8], parser: &mut RecordParser, sink: &mut RecordSink) -> (usize, usize) {
+        // SAFETY: `new` has checked the processor's features.
+        unsafe { self.emit_rows(input, parser, sink) }
+    }
+
+    #[target_feature(enable = "avx512vbmi,avx512vbmi2,avx512vl,bmi1,bmi2,popcnt")]
+    fn emit_rows(&mut self, input: &[u8], parser: &mut RecordParser, sink: &mut RecordSink) -> (usize, usize) {
         let (mut unread, mut row_count) = (input, 0);
         while !sink.is_full()
-            && let Some(length) = self.decode_row(
+            && let Some(length) = self.emit_row(
                 unread,
                 parser,
                 #[inline(always)]
-                |record| sink.push_record(record),
+                |record, key| sink.push_record(record, key),
             )
         {
             (unread, row_count) = (&unread[length..], row_count + 1);
         }
         (input.len() - unread.len(), row_count)
+    }
+
+    #[inline(always)]
+    fn emit_row(
+        &mut self,
+        input: &[u8],
+        parser: &mut RecordParser,
+        emit_record: impl FnOnce(&Record, Option<AttributesKey>),
+    ) -> Option<usize> {
+        if self.unread_rows.is_empty() {
+            self.read_group(input);
+        }
+        let index = self.unread_rows.next()? % MAX_GROUP_ROW_COUNT;
+        let (bounds, values) = (&self.bounds[index], &self.values[index]);
+        let entry = self.attributes.find_entry(&values.spelling, values.spelling_hash).filter(|_| values.has_spelling);
+        let is_valid = match (self.splitter.get_window(input, index), entry) {
+            (Some(window), Some(entry)) => {
+                let row = ParsedRow { window, bounds, values, attributes: Some(entry.get_attributes()) };
+                parser
+                    .parse_standard_record(
+                        &row,
+                        #[inline(always)]
+                        |record| emit_record(record, Some(entry.key)),
+                    )
+                    .is_ok()
+            }
+            (Some(window), None) => emit_new_spelling(
+                &ParsedRow { window, bounds, values, attributes: None },
+                &mut self.attributes,
+                parser,
+                emit_record,
+            ),
+            (None, _) => false,
+        };
+        if !is_valid {
+            self.unread_rows = 0..0;
+        }
+        is_valid.then_some(bounds.length)
     }
 
     /// Lowers `min_start_ms` to the starts of some leading rows, and returns their length.
@@ -120,42 +165,67 @@ impl<S: GroupSplitter> VectorReader<S> {
         row_count
     }
 
-    #[target_feature(enable = "avx512vbmi,avx512vbmi2,avx512vl,bmi1,bmi2,popcnt")]
-    fn parse_group(&mut self, input: &[u8]) {
-        let mut offset = 0;
-        for (index, (bounds, values)) in self.bounds[..self.unread_rows.end].iter().zip(&mut self.values).enumerate() {
-            let window = self.splitter.get_window(&input[offset..], index).expect("a split row has a window");
-            let load_field = |column: Column| {
-                let field = bounds.get_field(window, column);
-                (load_vector(field.tail.first_chunk().expect("a vector follows each offset")), field.length)
-            };
-            let [starts, lengths] =
-                [bounds.starts, bounds.lengths].map(|bytes| _mm512_castsi128_si512(bytemuck::must_cast(bytes)));
-            values.integers = Integers::parse(&RowText::load(window), _mm512_add_epi8(starts, lengths), lengths);
-            values.is_evidence_normalized = true;
-            for column in [Column::AppProtocol, Column::ServerName, Column::ContentType] {
-                let (text, length) = load_field(column);
-                let mut changed_bytes = match_range(text, b'A', b'Z') | match_range(text, 0, b' ');
-                if column == Column::ServerName {
-                    changed_bytes |= match_byte(text, b':') | match_byte(text, b'.') & !(build_mask(length) >> 1);
-                }
-                values.is_evidence_normalized &= changed_bytes.trailing_zeros() as usize >= length;
-            }
-            for (address, column) in
-                values.addresses.iter_mut().zip([Column::SourceAddress, Column::DestinationAddress])
-            {
-                let (text, length) = load_field(column);
-                *address = parse_address(text, length);
-            }
-            offset += bounds.length;
+    #[inline(never)]
+    fn read_group(&mut self, input: &[u8]) {
+        self.unread_rows = 0..self.split_group(input);
+        let (mut windows, mut unread) = ([&[0; _]; MAX_GROUP_ROW_COUNT], input);
+        for index in self.unread_rows.clone() {
+            windows[index] = self.splitter.get_window(unread, index).expect("a split row has a window");
+            unread = &unread[self.bounds[index].length..];
         }
+        // SAFETY: `new` has checked the processor's features.
+        unsafe { parse_rows(&windows[..self.unread_rows.end], &self.bounds, &mut self.values) };
     }
+}
+
+#[target_feature(enable = "avx512vbmi,avx512vbmi2,avx512vl,bmi1,bmi2,popcnt")]
+fn parse_rows(windows: &[&Window], bounds: &[RowBounds], values: &mut [RowValues]) {
+    for ((&window, bounds), values) in windows.iter().zip(bounds).zip(values) {
+        let load_field = |column: Column| {
+            let field = bounds.get_field(window, column);
+            (load_vector(field.tail.first_chunk().expect("a vector follows each offset")), field.length)
+        };
+        let [starts, lengths] =
+            [bounds.starts, bounds.lengths].map(|bytes| _mm512_castsi128_si512(bytemuck::must_cast(bytes)));
+        let text = RowText::load(window);
+        values.integers = Integers::parse(&text, _mm512_add_epi8(starts, lengths), lengths);
+        (values.spelling, values.has_spelling) = Spelling::gather(&text, starts, lengths);
+        values.spelling_hash = values.spelling.compute_hash();
+        let (name, length) = load_field(Column::ServerName);
+        let changed_bytes = match_range(name, b'A', b'Z')
+            | match_range(name, 0, b' ')
+            | match_byte(name, b':')
+            | match_byte(name, b'.') & !(build_mask(length) >> 1);
+        values.is_name_normalized = changed_bytes.trailing_zeros() as usize >= length;
+        let (source, destination) = (load_field(Column::SourceAddress), load_field(Column::DestinationAddress));
+        let addresses = parse_addresses([source.0, destination.0], [source.1, destination.1]);
+        (values.addresses, values.has_addresses) = (addresses.unwrap_or_default(), addresses.is_some());
+    }
+}
+
+/// Returns whether the row is valid.
+#[cold]
+#[inline(never)]
+fn emit_new_spelling(
+    row: &ParsedRow,
+    cache: &mut AttributesCache,
+    parser: &mut RecordParser,
+    emit_record: impl FnOnce(&Record, Option<AttributesKey>),
+) -> bool {
+    let result = parser.parse_standard_record(row, |record| {
+        if row.values.has_spelling {
+            cache.insert_entry(row.values.spelling, row.values.spelling_hash, record);
+        }
+        emit_record(record, None);
+    });
+    result.is_ok()
 }
 
 struct ParsedRow<'a> {
     window: &'a Window,
     bounds: &'a RowBounds,
     values: &'a RowValues,
+    attributes: Option<Attributes<'a>>,
 }
 
 impl<'a> Fields<'a> for ParsedRow<'a> {
@@ -171,11 +241,16 @@ impl<'a> Fields<'a> for ParsedRow<'a> {
 
     #[inline(always)]
     fn get_parsed_address(&self, column: Column) -> Option<&Address> {
-        self.values.addresses[usize::from(column == Column::DestinationAddress)].as_ref()
+        self.values.has_addresses.then(|| &self.values.addresses[usize::from(column == Column::DestinationAddress)])
     }
 
     #[inline(always)]
-    fn is_evidence_normalized(&self) -> bool {
-        self.values.is_evidence_normalized
+    fn get_parsed_attributes(&self) -> Option<Attributes<'a>> {
+        self.attributes
+    }
+
+    #[inline(always)]
+    fn is_name_normalized(&self) -> bool {
+        self.values.is_name_normalized
     }
 }

@@ -23,7 +23,7 @@ impl VectorReader<JsonSplitter> {
 }
 
 impl<S> VectorReader<S> {
-    pub fn decode_row(&mut self, _: &[u8], _: &mut RecordParser, _: impl FnOnce(&Record)) -> Option<usize> {
+    pub fn decode_row(&mut self, _: &[u8], _: &mut RecordParser, _: &mut dyn FnMut(&Record)) -> Option<usize> {
         match self.1 {}
     }
 
