@@ -23,6 +23,10 @@ pub struct FileOptions {
     pub until_ms: Option<u64>,
     /// A later start is probably mistyped. Its record is counted, but never advances the watermark.
     pub max_plausible_start_ms: Option<u64>,
+    /// Skips the pass that finds the start times. That saves a fifth of a CSV tap's CPU and half of any decompression
+    /// (journal/tap-speed.md). It is off because the watermark then advances only at the end, and because damage in an
+    /// archive is found only after rows are saved. Turn it on for input that takes seconds to send.
+    pub is_single_pass: bool,
     pub decode: DecodeOptions,
 }
 
@@ -30,24 +34,32 @@ struct ScannedFile {
     path: PathBuf,
     path_hash: u64,
     stored_length: u64,
-    start_index: StartIndex,
+    /// `None` in a single pass.
+    start_index: Option<StartIndex>,
     /// The part that was saved when the source last resumed.
     saved: Option<SavedFile>,
 }
 
 impl ScannedFile {
-    fn scan(path: &Path, options: &FileOptions) -> Result<Self> {
-        let stored_length = path.metadata()?.len();
-        if stored_length >= SLOW_SCAN_BYTES {
-            tracing::info!("reading the start times of {} ({} MiB)", path.display(), stored_length >> 20);
+    fn open(path: &Path, options: &FileOptions) -> Result<Self> {
+        let (stored_length, path_hash) =
+            (path.metadata()?.len(), xxh3_64(path.canonicalize()?.as_os_str().as_encoded_bytes()));
+        let mut file = Self { path: path.to_owned(), path_hash, stored_length, start_index: None, saved: None };
+        if !options.is_single_pass {
+            file.scan_start_times(options)?;
         }
-        Ok(Self {
-            path: path.to_owned(),
-            path_hash: xxh3_64(path.canonicalize()?.as_os_str().as_encoded_bytes()),
-            stored_length,
-            start_index: RecordFile::new(Input::open(path, false)?, &options.decode)?.scan_start_times()?,
-            saved: None,
-        })
+        Ok(file)
+    }
+
+    fn scan_start_times(&mut self, options: &FileOptions) -> Result<&StartIndex> {
+        if let Some(start_index) = self.start_index.take() {
+            return Ok(self.start_index.insert(start_index));
+        }
+        if self.stored_length >= SLOW_SCAN_BYTES {
+            tracing::info!("reading the start times of {} ({} MiB)", self.path.display(), self.stored_length >> 20);
+        }
+        let records = RecordFile::new(Input::open(&self.path, false)?, &options.decode)?;
+        Ok(self.start_index.insert(records.scan_start_times()?))
     }
 
     fn format_path(&self) -> String {
@@ -70,7 +82,12 @@ impl ScannedFile {
 
     /// Finds this file in `position`: by path, or else by content among `originals`, which recognises a file that was
     /// moved, copied or compressed.
-    fn restore_saved_part(&mut self, position: &Position, originals: &[SavedFile]) -> Result<()> {
+    fn restore_saved_part(
+        &mut self,
+        position: &Position,
+        originals: &[SavedFile],
+        options: &FileOptions,
+    ) -> Result<()> {
         self.saved = position.files.iter().find(|saved| saved.path_hash == self.path_hash).copied();
         if let Some(saved) = self.saved {
             ensure!(
@@ -89,7 +106,7 @@ impl ScannedFile {
         }
         ensure!(
             position.unidentified_start_ms == 0
-                || self.start_index.get_min_start_after(0) > position.unidentified_start_ms,
+                || self.scan_start_times(options)?.get_min_start_after(0) > position.unidentified_start_ms,
             "cannot tell whether this file was sent: a tap identifies its last {MAX_LISTED_FILE_COUNT} files, and any \
              other file must have only valid records that start after {}",
             format_time(position.unidentified_start_ms)
@@ -138,12 +155,12 @@ pub struct FileSource {
 }
 
 impl FileSource {
-    /// Scans the start times of all files.
+    /// Scans the start times of all files, unless `is_single_pass` is set.
     pub fn open(paths: impl IntoIterator<Item = impl AsRef<Path>>, options: FileOptions) -> Result<Self> {
         let (mut files, mut path_hashes) = (Vec::new(), BTreeSet::new());
         for path in paths {
             let path = path.as_ref();
-            let file = ScannedFile::scan(path, &options).with_context(|| path.display().to_string())?;
+            let file = ScannedFile::open(path, &options).with_context(|| path.display().to_string())?;
             ensure!(path_hashes.insert(file.path_hash), "{} is given twice", path.display());
             files.push(file);
         }
@@ -221,7 +238,7 @@ impl FileSource {
         let mut current_offset = self.open_file.as_ref().map(|file| file.records.input.consumed_length());
         let unread_minima = self.files[self.position.completed_count..].iter().map(|file| {
             let offset = current_offset.take().or(file.saved.map(|saved| saved.prefix.length));
-            file.start_index.get_min_start_after(offset.unwrap_or(0))
+            file.start_index.as_ref().map_or(0, |index| index.get_min_start_after(offset.unwrap_or(0)))
         });
         unread_minima.chain(self.options.until_ms).fold(self.position.latest_start_ms, u64::min)
     }
@@ -244,7 +261,7 @@ impl Source for FileSource {
         let originals = self.position.record_command_paths(&path_hashes);
         let unread_files = &mut self.files[self.position.completed_count..];
         for file in &mut *unread_files {
-            file.restore_saved_part(&self.position, &originals).with_context(|| file.format_path())?;
+            file.restore_saved_part(&self.position, &originals, &self.options).with_context(|| file.format_path())?;
         }
         unread_files.iter().filter_map(|file| file.saved).for_each(|saved| self.position.update_file(saved));
         Ok(())

@@ -120,6 +120,17 @@ fn the_watermark_is_the_earliest_unread_start_and_finally_the_latest_start() {
 }
 
 #[test]
+fn a_single_pass_resumes_and_sets_only_the_final_watermark() {
+    let mut fixture = Fixture::new(7);
+    fixture.options.is_single_pass = true;
+    let paths = [("a.csv", 50..100), ("b.csv", 0..50)].map(|(name, ids)| fixture.write_file(name, format_file(ids)));
+    while !fixture.run_batches(&paths, 3).unwrap() {}
+    fixture.assert_saved_once_on_time(0..100);
+    fixture.watermarks.dedup();
+    assert_eq!(fixture.watermarks, [0, HOUR_START_MS + 99_000]);
+}
+
+#[test]
 fn until_limits_and_sets_the_final_watermark() {
     for until_ms in [HOUR_START_MS + 2500, HOUR_START_MS + 9 * HOUR_MS] {
         let mut fixture = Fixture::new(1);
@@ -158,7 +169,10 @@ fn a_command_with_many_files_resumes_from_a_bounded_position_and_sends_nothing_t
         fixture.run_command(command);
     }
     assert!(fixture.position.len() < 4096);
-    fixture.assert_command_fails(&paths[5..6], "cannot tell whether this file was sent");
+    for is_single_pass in [false, true] {
+        fixture.options.is_single_pass = is_single_pass;
+        fixture.assert_command_fails(&paths[5..6], "cannot tell whether this file was sent");
+    }
     fixture.assert_saved_once_on_time(0..900);
 }
 

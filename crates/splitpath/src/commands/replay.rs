@@ -12,6 +12,8 @@ use std::path::PathBuf;
 
 /// The files are all the input there is, so the taps close every hour.
 const FINAL_WATERMARK: &str = "--until=2099-12-31T23:59:59Z";
+/// Input up to this size is sent in seconds, so the nodes need no watermark before its end to keep their logs small.
+const MAX_SINGLE_PASS_BYTES: u64 = 8 << 30;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -37,8 +39,12 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     let mut taps: BTreeMap<String, Vec<OsString>> = BTreeMap::new();
     let mut common_arguments = vec![OsString::from(FINAL_WATERMARK)];
     common_arguments.extend(arguments.decode.format_arguments()?.into_iter().map(OsString::from));
+    let get_length =
+        |path: &PathBuf| Ok(path.metadata().with_context(|| format!("cannot read {}", path.display()))?.len());
+    if arguments.files.iter().map(get_length).sum::<Result<u64>>()? <= MAX_SINGLE_PASS_BYTES {
+        common_arguments.push("--single-pass".into());
+    }
     for path in &arguments.files {
-        path.metadata().with_context(|| format!("cannot read {}", path.display()))?;
         let name = path.file_prefix().with_context(|| format!("{} has no file name", path.display()))?;
         let tap_arguments = taps.entry(name.to_string_lossy().into_owned());
         tap_arguments.or_insert_with(|| common_arguments.clone()).push(std::path::absolute(path)?.into());

@@ -28,6 +28,9 @@ pub struct Arguments {
     /// [default: the latest record start]
     #[arg(long, value_name = "TIME", value_parser = splitpath_source::parse_time)]
     until: Option<u64>,
+    /// Read each file once instead of twice. Saves CPU, but no hour is processed until all files are sent
+    #[arg(long, requires = "files")]
+    single_pass: bool,
     #[command(flatten)]
     decode: DecodeArguments,
     /// Flow records as CSV, JSON Lines, IPFIX or a binary trace, optionally compressed with gzip or zstd
@@ -43,8 +46,12 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     let config = TapConfig { records_per_second: arguments.rate, ..arguments.sender.build_config()? };
     let max_plausible_start_ms =
         arguments.until.is_none().then(|| environment.host.get_wall_time_ms() + MAX_CLOCK_LEAD_MS);
-    let options =
-        FileOptions { until_ms: arguments.until, max_plausible_start_ms, decode: arguments.decode.to_options() };
+    let options = FileOptions {
+        until_ms: arguments.until,
+        max_plausible_start_ms,
+        is_single_pass: arguments.single_pass,
+        decode: arguments.decode.to_options(),
+    };
     if arguments.live.has_input() {
         return run_live_tap(client, config, &arguments.live, &options).await;
     }
