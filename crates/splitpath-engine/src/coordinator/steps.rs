@@ -26,6 +26,8 @@ const LARGE_CHECKPOINT_BYTES: u64 = 256 << 20;
 const CHECKPOINT_LEADS_MS: [u64; 2] = [120_000, 0];
 /// Those checkpoints are skipped below `checkpoint_bytes` divided by this, which takes about 5 s to repeat.
 const CLOSING_CHECKPOINT_DIVISOR: u64 = 16;
+/// They are also skipped this soon after the last checkpoint or the planner's start, as in a replay of files.
+const MIN_CLOSING_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(15);
 
 pub(super) struct StepBuilder<'a> {
     coordinator: &'a Coordinator,
@@ -156,9 +158,10 @@ impl<'a> StepBuilder<'a> {
         let unstored_bytes = step.byte_count + list_unstored_steps(track).map(|step| step.byte_count).sum::<u64>();
         // During a backlog the hour has closed already, so its report gains nothing.
         let hour_end_ms = self.ready_until_ms.next_multiple_of(HOUR_MS);
-        let is_before_close = CHECKPOINT_LEADS_MS
-            .iter()
-            .any(|lead_ms| (track.planned_until_ms + 1..=step.end_ms).contains(&hour_end_ms.saturating_sub(*lead_ms)));
+        let is_before_close = self.checkpoint_planned_at.elapsed() >= MIN_CLOSING_CHECKPOINT_INTERVAL
+            && CHECKPOINT_LEADS_MS.iter().any(|lead_ms| {
+                (track.planned_until_ms + 1..=step.end_ms).contains(&hour_end_ms.saturating_sub(*lead_ms))
+            });
         let is_due = unstored_bytes >= self.get_checkpoint_bytes(track, owner_count, is_before_close) * owner_count
             || self.is_checkpoint_due();
         let has_room = self.has_checkpoint_room(state, track);
