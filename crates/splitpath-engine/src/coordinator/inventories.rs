@@ -32,6 +32,8 @@ pub(super) struct Inventories {
     /// Each tap's highest watermark in a report or a seal, and when this coordinator first saw it.
     pub advances: BTreeMap<TapId, (u64, Instant)>,
     capacities: BTreeMap<NodeId, CapacityHistory>,
+    /// Includes the nodes that have not reported yet.
+    up_node_count: usize,
 }
 
 #[derive(Clone, Copy)]
@@ -62,7 +64,10 @@ impl Inventories {
             }
             self.record_watermark(stream.tap, watermark_ms);
         }
-        self.capacities.entry(node).or_default().record_capacity(report.inventory.usage.capacity_bytes);
+        self.capacities
+            .entry(node)
+            .or_insert_with(CapacityHistory::new)
+            .record_capacity(report.inventory.usage.capacity_bytes);
         self.reports.insert(node, report);
     }
 
@@ -98,9 +103,13 @@ impl Inventories {
     /// Returns the disks that limit retention. The floor deletes on all nodes and cannot go back, so one node whose
     /// capacity has just dropped is left out, if the others can take its writes.
     pub fn list_disk_usages(&self) -> impl Iterator<Item = DiskUsage> {
-        let dropped = self.reports.iter().filter(|(node, _)| self.capacities[node].has_dropped());
+        let mut capacities: Vec<_> =
+            self.reports.values().map(|report| report.inventory.usage.capacity_bytes).collect();
+        capacities.sort_unstable();
+        let second_smallest_bytes = capacities.get(1).copied().unwrap_or(u64::MAX);
+        let dropped = self.reports.iter().filter(|(node, _)| self.capacities[node].has_dropped(second_smallest_bytes));
         let omitted = dropped.max_by_key(|(_, report)| report.inventory.usage.get_excess_bytes());
-        let omitted = omitted.map(|(node, _)| node).filter(|_| self.reports.len() > COPY_COUNT);
+        let omitted = omitted.map(|(node, _)| node).filter(|_| self.up_node_count > COPY_COUNT);
         self.reports.iter().filter(move |(node, _)| Some(*node) != omitted).map(|(_, report)| report.inventory.usage)
     }
 
@@ -149,6 +158,7 @@ impl Coordinator {
                 for (&tap_id, tap) in &state.streams.taps {
                     inventories.record_watermark(tap_id, tap.last_seal.watermark_ms);
                 }
+                inventories.up_node_count = state.membership.list_up_members().count();
                 false
             });
             state.membership.list_up_members().map(|(node, _)| node).collect()

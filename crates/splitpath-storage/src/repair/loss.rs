@@ -150,14 +150,14 @@ impl Storage {
             }
         }
         let time_ms = totals.time_ms.start.max(start_ms)..totals.time_ms.end.max(start_ms);
+        let period = format!(" between {} and {}", format_time(time_ms.start), format_time(time_ms.end));
         let text = format!(
-            "{} of batches {:?} of tap {:?} (stream {}) are lost, with {byte_count} bytes between {} and {}",
+            "{} of batches {:?} of tap {:?} (stream {}) are lost, with {byte_count} bytes{}",
             lost.len(),
             lost.get_bounds(),
             state.streams.taps[&stream.tap].name,
             stream.epoch,
-            format_time(time_ms.start),
-            format_time(time_ms.end),
+            if time_ms.is_empty() { "" } else { &period },
         );
         Ok(LossNote { time_ms, text })
     }
