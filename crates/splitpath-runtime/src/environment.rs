@@ -11,9 +11,9 @@ use tokio::sync::oneshot;
 pub enum WorkClass {
     /// Disk access and a tap's source. Starts at once, at normal priority.
     Io,
-    /// Scatter, join and classification. One thread per core, at reduced priority.
+    /// Scatter, join and classification. Up to two threads, at reduced priority.
     Compute,
-    /// Repair, scrubbing and corrections. One thread per core, at the lowest priority.
+    /// Repair, scrubbing and corrections. Up to two threads, at the lowest priority.
     Background,
 }
 

@@ -15,6 +15,10 @@ use tokio::sync::Semaphore;
 const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(8);
 const KEEPALIVE_TIME: Duration = Duration::from_secs(60);
 const READ_BUFFER_BYTES: usize = 64 << 10;
+/// A sender on the same host is fast enough to fill this between two reads.
+const LOCAL_READ_BUFFER_BYTES: usize = 256 << 10;
+/// Every kernel allows it, and unlike BBR it sets no pacing timers (journal/transport.md).
+const LOCAL_CONGESTION_CONTROL: &[u8] = b"reno";
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// All owners connect to a holder at the same moment.
 const LISTEN_BACKLOG: i32 = 4096;
@@ -57,5 +61,11 @@ pub(crate) fn configure_socket(socket: TcpStream) -> io::Result<BufReader<TcpStr
     let options = SockRef::from(&socket);
     options.set_tcp_user_timeout(Some(ACKNOWLEDGEMENT_TIMEOUT))?;
     options.set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE_TIME).with_interval(ACKNOWLEDGEMENT_TIMEOUT))?;
-    Ok(BufReader::with_capacity(READ_BUFFER_BYTES, socket))
+    if socket.local_addr()?.ip() != socket.peer_addr()?.ip() {
+        return Ok(BufReader::with_capacity(READ_BUFFER_BYTES, socket));
+    }
+    if let Err(error) = options.set_tcp_congestion(LOCAL_CONGESTION_CONTROL) {
+        tracing::debug!(%error, "cannot set the congestion control");
+    }
+    Ok(BufReader::with_capacity(LOCAL_READ_BUFFER_BYTES, socket))
 }

@@ -24,6 +24,8 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, client, server};
 pub(crate) const NODE_SERVER_NAME: &str = "node.splitpath.invalid";
 pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+/// The encrypted bytes that one system call can write. They are allocated only while they wait.
+const WRITE_BUFFER_BYTES: usize = 512 << 10;
 
 /// A process's own certificate and key, the authority that it trusts, and the certificates that it refuses.
 #[derive(Clone)]
@@ -68,7 +70,9 @@ impl Credential {
         address: &str,
     ) -> Result<(CertificateInfo, client::TlsStream<BufReader<TcpStream>>)> {
         let socket = configure_socket(timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??)?;
-        let stream = timeout(HANDSHAKE_TIMEOUT, self.connector.connect(NODE_SERVER_NAME.try_into()?, socket)).await??;
+        let handshake = self.connector.connect(NODE_SERVER_NAME.try_into()?, socket);
+        let mut stream = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
+        stream.get_mut().1.set_buffer_limit(Some(WRITE_BUFFER_BYTES));
         Ok((CertificateInfo::from_connection(stream.get_ref().1)?, stream))
     }
 
@@ -76,7 +80,8 @@ impl Credential {
         &self,
         socket: BufReader<TcpStream>,
     ) -> Result<(CertificateInfo, server::TlsStream<BufReader<TcpStream>>)> {
-        let stream = timeout(HANDSHAKE_TIMEOUT, self.acceptor.accept(socket)).await??;
+        let mut stream = timeout(HANDSHAKE_TIMEOUT, self.acceptor.accept(socket)).await??;
+        stream.get_mut().1.set_buffer_limit(Some(WRITE_BUFFER_BYTES));
         Ok((CertificateInfo::from_connection(stream.get_ref().1)?, stream))
     }
 }

@@ -47,7 +47,7 @@ pub struct NodeFile {
     pub pid_file: Option<PathBuf>,
     /// The addresses of the founding nodes, or of any running nodes for a node that is added later.
     pub seeds: Vec<String>,
-    /// Default: one per core.
+    /// Default: one per core. At most two are used.
     pub compute_threads: Option<std::num::NonZeroUsize>,
     /// Present on the founding nodes, and used only to create the cluster.
     pub bootstrap: Option<BootstrapSection>,

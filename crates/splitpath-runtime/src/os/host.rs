@@ -8,8 +8,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 const COMPUTE_NICENESS: i32 = 5;
 const BACKGROUND_NICENESS: i32 = 15;
-/// One thread joins while the other scatters, which is less work. Each further thread would keep about 50 MiB of free
-/// memory in its allocator heap (journal/node-memory.md).
+/// One thread joins while the other scatters, which is less work. Further threads would be idle.
 const MAX_POOL_THREAD_COUNT: usize = 2;
 
 #[derive(Default)]
