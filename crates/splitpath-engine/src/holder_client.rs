@@ -23,7 +23,18 @@ pub(crate) struct HolderHistory {
     penalty_deadlines: BTreeMap<NodeId, Instant>,
 }
 
+impl HolderHistory {
+    fn is_penalized(&self, node: NodeId) -> bool {
+        self.penalty_deadlines.get(&node).is_some_and(|deadline| *deadline > Instant::now())
+    }
+}
+
 impl Services {
+    /// Whether this node asks another holder before `holder`, although the other owners probably do not.
+    pub fn is_avoiding_holder(&self, holder: NodeId) -> bool {
+        self.holder_history.lock().is_penalized(holder) && self.control.get_state().membership.is_up(holder)
+    }
+
     /// Calls `node`, and gives up as soon as the failure detector marks it as down.
     pub async fn call_node<R: Rpc>(
         &self,
@@ -105,6 +116,6 @@ impl Services {
             .chain(eligible)
             .chain(state.membership.members.keys())
             .filter(|node| state.membership.is_up(**node) && !tried_nodes.contains(node));
-        candidates.clone().find(|node| !history.penalty_deadlines.contains_key(node)).or(candidates.next()).copied()
+        candidates.clone().find(|node| !history.is_penalized(**node)).or(candidates.next()).copied()
     }
 }

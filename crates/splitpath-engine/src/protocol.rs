@@ -106,7 +106,7 @@ pub(crate) struct FetchRecords {
     pub revision: Revision,
     pub selection: BlockSelection,
     pub partitions: PartitionSet,
-    /// The owner is repeating past work, so the other owners will not ask for this selection.
+    /// The owner is repeating past work or avoiding the step's holder, so the other owners will not ask for this selection.
     pub is_replay: bool,
 }
 

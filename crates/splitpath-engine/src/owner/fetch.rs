@@ -161,13 +161,15 @@ impl ReadSet {
         let (services, partitions) = (self.services.clone(), self.partitions.clone());
         let (revision, is_replay, StreamRead { stream, sequences, holder }) =
             (self.revision, self.is_replay, read.clone());
-        let create_request = move |sequences| {
-            let selection = BlockSelection { stream, sequences, time_ms: time_ms.clone() };
-            FetchRecords { revision, selection, partitions: partitions.clone(), is_replay }
-        };
         let (delay, pacing_end) = (self.get_pacing_delay(stream), self.pacing_end.clone());
         spawn_task(async move {
             _ = timeout(delay, pacing_end.cancelled()).await;
+            let create_request = |sequences| {
+                let selection = BlockSelection { stream, sequences, time_ms: time_ms.clone() };
+                // A chunk that the other owners never ask for must not be reserved: it would block the cache.
+                let is_replay = is_replay || services.is_avoiding_holder(holder);
+                FetchRecords { revision, selection, partitions: partitions.clone(), is_replay }
+            };
             services.fetch_pages(stream, sequences, holder, create_request).await
         })
     }
