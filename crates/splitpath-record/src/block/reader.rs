@@ -2,8 +2,8 @@
 
 use super::compression::decompress_names;
 use super::dictionary::read_values;
-use super::layout::{BlockHeader, Columns, ENTRY_PREFIX_WIDTH, FORMAT_VERSION};
-use super::segment_reader::Segment;
+use super::layout::{BlockHeader, ENTRY_PREFIX_WIDTH, FORMAT_VERSION};
+use super::segment_reader::SegmentReader;
 use super::{Attributes, BlockEntry, BlockRecord};
 use crate::Record;
 use crate::time::{INTERVAL_MS, MAX_TIME_MS, SLICE_MS};
@@ -95,36 +95,29 @@ impl<'a> BlockReader<'a> {
         self.name_ranges.iter().map(|range| &self.name_dictionary[range.start as usize..range.end as usize]).collect()
     }
 
-    /// Calls `visit_entry` with each entry, up to the first invalid one.
+    /// Calls `visit_entry` with each entry, in no particular order, up to the first invalid one.
     #[inline]
     pub fn for_each_entry(&self, mut visit_entry: impl FnMut(&BlockEntry)) -> Result<(), BlockError> {
-        let (mut input, mut columns) = (self.segments, Columns::allocate());
-        let mut entry_index = 0;
+        let (mut input, mut reader, mut entry_index) = (self.segments, SegmentReader::new(), 0);
         while entry_index < self.header.entry_count {
             let error = BlockError::InvalidSegment(entry_index);
-            let segment = Segment::unpack(&mut input, &mut columns).ok_or(error)?;
-            entry_index += segment.header.counts.entries as u32;
+            entry_index += reader.load_segment(&mut input).ok_or(error)? as u32;
             if entry_index > self.header.entry_count {
                 return Err(error);
             }
-            let mut reader = segment.create_reader();
-            for _ in 0..segment.header.counts.entries {
-                reader.visit_next(
-                    #[inline(always)]
-                    |mut entry| {
-                        let [first, second] = &entry.records;
-                        if !self.is_in_range(first) || entry.is_pair && !self.is_in_range(second) {
-                            return Err(error);
-                        }
-                        entry.protocol = self.attributes[first.attributes_index as usize].protocol;
-                        visit_entry(&entry);
-                        Ok(())
-                    },
-                )?;
-            }
-            if !reader.is_at_end(&segment.header) {
-                return Err(error);
-            }
+            let result = reader.visit_entries(
+                #[inline(always)]
+                |mut entry| {
+                    let [first, second] = &entry.records;
+                    if !self.is_in_range(first) || entry.is_pair && !self.is_in_range(second) {
+                        return None;
+                    }
+                    entry.protocol = self.attributes[first.attributes_index as usize].protocol;
+                    visit_entry(&entry);
+                    Some(())
+                },
+            );
+            result.ok_or(error)?;
         }
         Ok(())
     }
