@@ -10,24 +10,16 @@ use splitpath_report::{Counters, Totals};
 /// A tapped link and a direction on it.
 pub(crate) type Link = (TapId, Direction);
 
-/// Narrow sums, so that the matrix stays in cache. An addition that would overflow becomes a `Delta` instead.
-#[derive(Clone, Copy, Default)]
-struct Cell {
-    byte_count: u64,
-    packet_count: u32,
-    flow_count: u32,
-}
-
+/// The cells are emptied after at most this many additions. With the limits on a record, no sum can overflow before.
+const MAX_ADDITION_COUNT: usize = 1 << 23;
+const MAX_ADDED_BYTES: u64 = u64::MAX / MAX_ADDITION_COUNT as u64;
+const MAX_ADDED_PACKETS: u64 = MAX_ADDED_BYTES >> FLOW_COUNT_BITS;
+const FLOW_COUNT_BITS: u32 = MAX_ADDITION_COUNT.ilog2() + 1;
 /// Additions are applied in bursts of this length, after their cells have been prefetched.
 const ADDITION_BURST_LENGTH: usize = 64;
 
-#[derive(Clone, Copy)]
-struct Addition {
-    cell_index: usize,
-    byte_count: u64,
-    packet_count: u64,
-    is_first: bool,
-}
+/// Narrow sums, so that the matrix stays in cache: the bytes, and the packets above `FLOW_COUNT_BITS` bits of flows.
+type Cell = [u64; 2];
 
 struct Delta {
     time_ms: u64,
@@ -45,9 +37,10 @@ pub(crate) struct Accumulator {
     row_offsets: Vec<[Option<usize>; 3]>,
     links: Vec<Link>,
     cells: Vec<Cell>,
-    /// A bit for each cell that was added to since the last flush.
-    dirty_bits: Vec<u64>,
-    additions: Vec<Addition>,
+    /// The index of a cell and the value to add to it.
+    additions: Vec<(usize, Cell)>,
+    /// The additions that were applied since the cells were emptied.
+    applied_count: usize,
     deltas: Vec<Delta>,
     totals: Totals,
 }
@@ -74,7 +67,6 @@ impl Accumulator {
         *self.row_offsets[usize::from(link.0)][link.1 as usize].get_or_insert_with(|| {
             self.links.push(link);
             self.cells.resize(self.links.len() * self.label_count, Cell::default());
-            self.dirty_bits.resize(self.cells.len().div_ceil(64), 0);
             self.cells.len() - self.label_count
         })
     }
@@ -82,14 +74,16 @@ impl Accumulator {
     /// Counts a record of the current slice.
     #[inline(always)]
     pub fn add_record(&mut self, record: &Summary, label: Label, is_first: bool) {
-        let Summary { byte_count, packet_count, origin, .. } = *record;
-        prefetch_element(&self.cells, origin.row_offset + label.0 as usize);
-        self.additions.push(Addition {
-            cell_index: origin.row_offset + label.0 as usize,
-            byte_count,
-            packet_count,
-            is_first,
-        });
+        self.add_to_cell(record.origin.row_offset + label.0 as usize, record.byte_count, record.packet_count, is_first);
+    }
+
+    #[inline(always)]
+    fn add_to_cell(&mut self, cell_index: usize, byte_count: u64, packet_count: u64, is_first: bool) {
+        if byte_count > MAX_ADDED_BYTES || packet_count > MAX_ADDED_PACKETS {
+            return self.add_cell_delta(cell_index, byte_count, packet_count, is_first.into());
+        }
+        prefetch_element(&self.cells, cell_index);
+        self.additions.push((cell_index, [byte_count, packet_count << FLOW_COUNT_BITS | u64::from(is_first)]));
         if self.additions.len() == ADDITION_BURST_LENGTH {
             self.apply_additions();
         }
@@ -97,27 +91,15 @@ impl Accumulator {
 
     #[inline(never)]
     fn apply_additions(&mut self) {
-        let mut additions = std::mem::take(&mut self.additions);
-        additions.drain(..).for_each(|addition| self.apply_addition(addition));
-        self.additions = additions;
-    }
-
-    #[inline(always)]
-    fn apply_addition(&mut self, Addition { cell_index, byte_count, packet_count, is_first }: Addition) {
-        self.dirty_bits[cell_index / 64] |= 1 << (cell_index % 64);
-        let cell = &mut self.cells[cell_index];
-        if let Some(byte_count) = cell.byte_count.checked_add(byte_count)
-            && let Some(packet_count) =
-                u32::try_from(packet_count).ok().and_then(|count| count.checked_add(cell.packet_count))
-            && let Some(flow_count) = cell.flow_count.checked_add(is_first.into())
-        {
-            *cell = Cell { byte_count, packet_count, flow_count };
-        } else {
-            self.flush_cell(
-                cell_index,
-                Counters { bytes: byte_count.into(), packets: packet_count.into(), flows: is_first.into() },
-            );
+        if self.applied_count + self.additions.len() > MAX_ADDITION_COUNT {
+            self.empty_cells();
         }
+        self.applied_count += self.additions.len();
+        let cells = &mut self.cells[..];
+        for &(cell_index, addend) in &self.additions {
+            cells[cell_index] = std::array::from_fn(|index| cells[cell_index][index] + addend[index]);
+        }
+        self.additions.clear();
     }
 
     /// Adds signed `counters` to the interval that contains `time_ms`.
@@ -128,28 +110,30 @@ impl Accumulator {
     /// Returns the totals of everything added so far.
     pub fn flush_cells(&mut self, classes: &ClassTable) -> &mut Totals {
         self.apply_additions();
-        for word_index in 0..self.dirty_bits.len() {
-            let mut word = std::mem::take(&mut self.dirty_bits[word_index]);
-            while word != 0 {
-                self.flush_cell(word_index * 64 + word.trailing_zeros() as usize, Counters::default());
-                word &= word - 1;
-            }
-        }
+        self.empty_cells();
         self.flush_deltas(classes);
         &mut self.totals
     }
 
-    /// Resets a cell, and keeps its sums plus `counters` as a delta.
-    #[inline(never)]
-    fn flush_cell(&mut self, cell_index: usize, mut counters: Counters) {
-        let cell = std::mem::take(&mut self.cells[cell_index]);
-        counters += Counters {
-            bytes: cell.byte_count.into(),
-            packets: cell.packet_count.into(),
-            flows: cell.flow_count.into(),
-        };
-        let label = Label((cell_index % self.label_count) as u32);
-        self.add_delta(self.interval_start_ms, self.links[cell_index / self.label_count], label, counters);
+    /// Moves the sums of the cells to deltas.
+    fn empty_cells(&mut self) {
+        if std::mem::take(&mut self.applied_count) == 0 {
+            return;
+        }
+        for cell_index in 0..self.links.len() * self.label_count {
+            let cell @ [byte_count, packets_and_flows] = std::mem::take(&mut self.cells[cell_index]);
+            if cell != Cell::default() {
+                let flow_count = packets_and_flows % (1 << FLOW_COUNT_BITS);
+                self.add_cell_delta(cell_index, byte_count, packets_and_flows >> FLOW_COUNT_BITS, flow_count);
+            }
+        }
+    }
+
+    #[cold]
+    fn add_cell_delta(&mut self, cell_index: usize, byte_count: u64, packet_count: u64, flow_count: u64) {
+        let (link, label) = (self.links[cell_index / self.label_count], Label((cell_index % self.label_count) as u32));
+        let counters = Counters { bytes: byte_count.into(), packets: packet_count.into(), flows: flow_count.into() };
+        self.add_delta(self.interval_start_ms, link, label, counters);
     }
 
     fn flush_deltas(&mut self, classes: &ClassTable) {
@@ -166,5 +150,25 @@ impl Accumulator {
                 self.totals.add_outcome(time_ms, tap, outcome, counters);
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn largest_additions_never_overflow_a_cell() {
+        let (mut accumulator, classes) = (Accumulator::default(), ClassTable::default());
+        accumulator.start_slice(0, &classes);
+        let cell_index = accumulator.find_row((0, Direction::In));
+        let mut expected = Counters::default();
+        let largest = std::iter::repeat_n((MAX_ADDED_BYTES, MAX_ADDED_PACKETS), 2 * MAX_ADDITION_COUNT + 1);
+        for (byte_count, packet_count) in largest.chain([(MAX_ADDED_BYTES + 1, 0), (0, u64::MAX)]) {
+            accumulator.add_to_cell(cell_index, byte_count, packet_count, true);
+            expected += Counters { bytes: byte_count.into(), packets: packet_count.into(), flows: 1 };
+        }
+        let cells = accumulator.flush_cells(&classes).iter_traffic();
+        assert_eq!(cells.map(|(.., counters)| counters).collect::<Vec<_>>(), [expected]);
     }
 }

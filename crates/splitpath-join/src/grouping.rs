@@ -79,6 +79,8 @@ impl Grouper {
         self.filter.clear();
         self.filter.resize(bit_count / 64, FilterWord::default());
         let filter = &mut self.filter[..];
+        // This replaces a bounds check for each access.
+        assert!(!filter.is_empty(), "the filter has at least MIN_FILTER_BITS bits");
         let mut upcoming_columns = columns.iter().map(|column| prefetch_front(column.fingerprints));
         upcoming_columns.nth(1);
         for column in slice_columns {
@@ -112,12 +114,12 @@ impl Grouper {
                 }
             }
         }
-        let mut shared_count = 0;
+        let (candidates, mut shared_count) = (&mut self.candidates[..], 0);
         for column in slice_columns {
             for item in (0..column.fingerprints.len()).map(|index| column.get_item(index)) {
                 let (word, mask) = locate_bit(filter, item.fingerprint);
                 // An unconditional write avoids an unpredictable branch.
-                self.candidates[shared_count] = item;
+                candidates[shared_count] = item;
                 shared_count += usize::from(word.shared_bits & mask != 0);
             }
         }

@@ -60,11 +60,6 @@ impl Totals {
         }
     }
 
-    /// Whether every cell is zero.
-    pub fn is_empty(&self) -> bool {
-        self.iter_traffic().next().is_none() && self.iter_outcomes().next().is_none()
-    }
-
     /// The non-zero traffic cells, in unspecified order.
     pub fn iter_traffic(&self) -> impl Iterator<Item = (CellKey, &ClassName, Counters)> {
         self.runs.iter().flat_map(move |(&(interval, tap, direction), run)| {
