@@ -16,7 +16,8 @@ at 62,500 flows/s each in real time, and the leader killed 0.6 s before the clos
 | from the kill | 21.9 s | 8.3 s | |
 
 The first run had 15 other faults up to three minutes earlier, and the second binary also had unrelated speed work, so
-not all of the 11.4 s belongs to the checkpoint. Of the remaining 4.0 s, 2.3 s load the checkpoint.
+not all of the 11.4 s belongs to the checkpoint. Of the remaining 4.0 s, 2.3 s load the checkpoint. With a pause
+instead of the kill, a third run took 11.7 s, of which 7.0 s were that last part.
 
 The survivors each take a quarter of one node's partitions, but the holders must read and hash *all* records again to
 find them. More nodes therefore shorten the join of the repeat, and not its hashing.
@@ -50,6 +51,26 @@ disks are full or slow. The 24 s are most likely one read from the hung node run
 fault on another voter happened to cost 1.4 s. A hung disk also raised no alarm, because it returns no error. A write
 that takes 10 s now does.
 
+## No hedge during a recovery
+
+**Problem.** In that third run, two taps waited **1,137 ms** for a save, 7.5 s after the pause. They shared a node that
+did not respond for 1.1 s while the owners loaded their checkpoints; we did not find whether its disk or its network was
+the cause. Other taps hedged. These two could not, because the paused node was still their third: it counted as failed
+only at the 5 s request timeout, the check ran every 2 s, and the first request for the membership went to the paused
+leader for 3 s. So the spare was missing exactly when recovery made a stall likely. An earlier run had a worst case of
+432 ms, also after a change of owners.
+
+A node that alone is silent for 1 s is now replaced, and the check runs every 0.5 s. Reproduced on one machine, with five
+nodes: pause the leader, and 5 or 6 s later pause its neighbour for 1.1 s. The two builds ran side by side.
+
+| | worst save latency of six runs, ms |
+|---|---|
+| before | 1,049, 1,054, 1,057, 1,066, 1,092, 1,101 |
+| after | 157, 161, 162, 164, 267, 363 |
+
+This was not measured again on separate machines. A fourth eligible node would close the remaining gap of up to 5 s, but
+a restarted tap would then need three answers to seal its stream, and every tap would send a third more heartbeats.
+
 ## Other findings
 
 - **One full disk deleted the log everywhere.** Another program filled one of eight nodes for 20 s. The fullest node drove
@@ -64,8 +85,5 @@ that takes 10 s now does.
   was 78 s late, and 86,266 partitions moved in 21 minutes. Each change of owner restarts that share from the last
   checkpoint. Left as it is: the reports were exact, and flap damping bounds what a single node can cause. Five outages of
   one node in six moved 2,049 partitions during the test, against 6,830 without damping (calculated).
-- **Save latency under a partition** reached 432 ms, against 234 ms for a pause, although both turn to the third node
-  after 150 ms. The cause was not established. The margin to 500 ms is thin on machines whose network shares two cores
-  with the recovery.
 - **Two supervised processes under one tap name** fence each other in turn. An exit status that stops the restarts was
   rejected: an old host that reboots would then silence the tap that has the input, and advance its watermark.

@@ -13,8 +13,9 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
 const REFRESH_INTERVAL: Duration = Duration::from_secs(10);
-/// A node is replaced once its requests have failed for this long.
-const FAILURE_THRESHOLD: Duration = Duration::from_secs(2);
+const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// Limits the requests to the leader while a failing node has no replacement.
+const MIN_REFRESH_INTERVAL: Duration = Duration::from_secs(2);
 /// How long a replaced node is avoided. The cluster may consider it healthy while only this tap cannot reach it.
 const AVOIDANCE_DURATION: Duration = Duration::from_secs(20);
 
@@ -30,20 +31,17 @@ pub(crate) async fn maintain_eligible_set(
 ) -> Result<Infallible> {
     let mut eligible_version = 0;
     let mut avoided_until = BTreeMap::new();
-    let mut refresh_at = Instant::now() + REFRESH_INTERVAL;
+    let mut refreshed_at = Instant::now();
     loop {
-        sleep(FAILURE_THRESHOLD).await;
+        sleep(CHECK_INTERVAL).await;
         let now = Instant::now();
-        for (destination, series) in sender.window.lock().list_failures() {
-            if series.last_at >= series.first_at + FAILURE_THRESHOLD {
-                avoided_until.insert(destination.node, now + AVOIDANCE_DURATION);
-                refresh_at = now;
-            }
-        }
-        if now < refresh_at && eligible.len() == ELIGIBLE_COUNT {
+        let failing_nodes = sender.window.lock().list_failing_nodes(now);
+        avoided_until.extend(failing_nodes.iter().map(|&node| (node, now + AVOIDANCE_DURATION)));
+        let is_healthy = failing_nodes.is_empty() && eligible.len() == ELIGIBLE_COUNT;
+        if now < refreshed_at + if is_healthy { REFRESH_INTERVAL } else { MIN_REFRESH_INTERVAL } {
             continue;
         }
-        refresh_at = now + REFRESH_INTERVAL;
+        refreshed_at = now;
         avoided_until.retain(|_, deadline| *deadline > now);
         let state = retry_operation("read the membership", None, || client.fetch_state()).await?;
         let avoided_nodes = avoided_until.keys().copied().collect();

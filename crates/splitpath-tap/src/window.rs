@@ -19,6 +19,10 @@ const SMALL_REQUEST_BYTES: usize = 1 << 20;
 const SLOW_BYTES_PER_SECOND: f64 = 12e6;
 /// How long a slow or failed node stays behind the others. Each switch fragments the nodes' sequence ranges.
 const DEMOTION_DURATION: Duration = Duration::from_secs(3);
+/// A node is failing once its requests have failed for this long.
+const FAILURE_THRESHOLD: Duration = Duration::from_secs(2);
+/// The same for a node without any response. It is replaced before the recovery of its partitions loads the others.
+const SILENCE_THRESHOLD: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// The longest time without a request. It keeps every node a witness that knows the saved prefix.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
@@ -276,6 +280,20 @@ impl Window {
 
     pub fn list_failures(&self) -> impl Iterator<Item = (&Destination, &FailureSeries)> {
         self.replicas.iter().filter_map(|replica| Some((&replica.destination, replica.failures.as_ref()?)))
+    }
+
+    /// Returns the nodes that should leave the eligible set. Until they do, a second slow node has no hedge.
+    pub fn list_failing_nodes(&self, now: Instant) -> Vec<NodeId> {
+        let is_silent = |replica: &Replica| {
+            replica.in_flight.as_ref().is_some_and(|request| now >= request.sent_at + SILENCE_THRESHOLD)
+        };
+        // If several nodes are silent, the likely cause is this tap's own load or network.
+        let is_one_silent = self.replicas.iter().filter(|replica| is_silent(replica)).count() == 1;
+        let is_failing = |replica: &&Replica| {
+            (is_one_silent && is_silent(replica))
+                || replica.failures.as_ref().is_some_and(|series| series.last_at >= series.first_at + FAILURE_THRESHOLD)
+        };
+        self.replicas.iter().filter(is_failing).map(|replica| replica.destination.node).collect()
     }
 
     fn find_replica(&mut self, request_id: u64) -> Option<&mut Replica> {

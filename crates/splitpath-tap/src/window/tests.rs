@@ -57,6 +57,17 @@ fn hedges_to_the_third_node_after_the_delay() {
 }
 
 #[test]
+fn only_a_node_that_alone_stays_silent_is_failing() {
+    let now = Instant::now();
+    let mut window = create_window(now);
+    let requests = send_batch(&mut window, 0, now);
+    assert!(window.list_failing_nodes(now + SILENCE_THRESHOLD).is_empty());
+    window.record_acknowledgement(requests[1].request_id, INCARNATION, 1, now);
+    assert!(window.list_failing_nodes(now + SILENCE_THRESHOLD / 2).is_empty());
+    assert_eq!(window.list_failing_nodes(now + SILENCE_THRESHOLD), [1]);
+}
+
+#[test]
 fn hedges_a_large_request_later_but_within_half_a_second() {
     let now = Instant::now();
     let mut window = create_window(now);
