@@ -54,8 +54,8 @@ record behind its own tap's watermark but ahead of the slowest tap is then ordin
 that is already planned needs a correction.
 
 **Holders keep a chunk until every owner has it, and no longer.** Keeping hashed slices until the next checkpoint would
-spare a rescan at failover, but it needs more than the 1 GiB of log between checkpoints, on a node with 1.5 GiB. A
-plain LRU cache fails when a slice (1 GB at ten times the load) exceeds it: owners drift apart, and each causes its own
+spare a rescan at failover, but it needs more than the 1 GiB of log between checkpoints, on a node with 1.5 GiB
+(measured in `prefetch.md`). A plain LRU cache fails when a slice (1 GB at ten times the load) exceeds it: owners drift apart, and each causes its own
 hashing. So the request for a new chunk waits while the cache is full, which keeps owners within one cache size of
 each other. A chunk that a stalled owner leaves for 5 s is evicted, and hashed again for it later.
 

@@ -9,7 +9,8 @@ restart with an empty disk, or with an old one that looks healthy.
 ## Design
 
 - **Send.** A stream has three *eligible* nodes. The tap sends to the first two. It turns to the third at once after an
-  error, and after 150 ms without a response. Each request also carries the saved prefix, and owners read only that.
+  error, and after 150 ms without a response (later for a large request: `backlog.md`).
+  Each request also carries the saved prefix, and owners read only that.
 - **Seal.** A starting tap fences its previous stream, reads the tails from the eligible nodes, copies batches that
   have one holder, and commits the length with the source position. The tap's own disk holds no protocol state.
 - **Replace.** A failed or draining node is replaced in the eligible set in the background.

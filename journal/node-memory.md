@@ -1,0 +1,40 @@
+# Allocator settings and page faults
+
+## Problem
+
+A node allocates and frees the input of every slice. Page faults on fresh memory were a quarter of all CPU time. On the
+virtual machines used here a fault costs about 3 µs, and more for memory that the host has taken back.
+
+## Transparent huge pages
+
+They were meant to be off, but the binary named the allocator without the workspace's features. The profile showed it:
+zeroing huge pages was 8% of the CPU with 24 nodes and 42% with 240. Each thread and size class touches a little of its
+own 2 MiB pages. CPU-seconds of all processes, alternately, on a loaded machine:
+
+| run | huge pages | **small pages** |
+|---|---|---|
+| 40 nodes and taps, 15M flows | 33.9, 30.5 | 28.3, 22.8 |
+| 4 nodes and taps, 30M flows | 27.2, 25.0 | 21.3, 23.0 |
+| replay of 20M flows: user + system | 15.3 + 11.7, 16.2 + 10.9 | 16.1 + 5.8, 17.2 + 5.9 |
+
+Huge pages do save 5% of the user time. This kernel reports free huge pages to its host, which makes each first touch
+expensive, so the result may differ on physical machines. `MIMALLOC_ALLOW_THP=1` turns them on.
+
+## How long freed memory is kept
+
+Two nodes at 62,500 flows/s each, for 12 minutes of event time:
+
+| purge delay | node CPU (s) | peak memory (MiB) |
+|---|---|---|
+| 10 ms | 58.6 | 1,017 |
+| 250 ms | 53.5 | 1,013 |
+| **15 s, which the allocator multiplies by 4** | 49.4 | 1,072 |
+
+The next slice then reuses the memory of the last one. That saves 16% of the CPU for 5% more memory. Never purging, and
+never purging large blocks at once, changed nothing in a replay.
+
+## Wrong guess
+
+Compute pools were limited to two threads because each further thread seemed to keep 50 MiB in its heap. That did not
+reproduce: eight threads gave 1,084 MiB and 49.8 s in the run above. The limit stays because one owner has work for only
+two threads.
