@@ -113,8 +113,13 @@ impl StreamService {
         batches: Vec<(u64, Batch)>,
     ) -> Result<()> {
         let ready_until_ms = self.storage.control.get_state().processing.live.ready_until_ms;
-        let is_slowest_tap = saved_prefix.watermark_ms < ready_until_ms + SLICE_MS;
-        let priority = if is_slowest_tap { WritePriority::Required } else { WritePriority::Ordinary };
+        let is_awaited = |watermark_ms| watermark_ms < ready_until_ms + SLICE_MS;
+        // While the other holder refuses a tap, its saved watermark stays behind however much this node accepts.
+        let is_required = is_awaited(saved_prefix.watermark_ms)
+            && batches.first().is_some_and(|(sequence, batch)| {
+                *sequence <= saved_prefix.batch_count || is_awaited(batch.header.watermark_ms)
+            });
+        let priority = if is_required { WritePriority::Required } else { WritePriority::Ordinary };
         let started_at = Instant::now();
         let byte_count =
             self.storage.store_batches(Append { stream, saved_prefix: Some(saved_prefix), batches }, priority).await?;

@@ -22,6 +22,15 @@ async fn node_acknowledges_no_batch_behind_a_hole_or_after_a_failed_sync() {
 }
 
 #[tokio::test]
+async fn full_node_accepts_only_the_batches_that_processing_waits_for() {
+    let [node, _peer] = start_cluster(StorageConfig { disk_budget_bytes: Some(1 << 15), ..Default::default() }).await;
+    assert_eq!(node.append_batches(0, 0..500).await, Ok(Some(500)));
+    assert!(node.append_batches(0, 500..501).await.unwrap_err().to_string().contains("the disk is full"));
+    assert_eq!(node.append_batches(0, 0..501).await, Ok(Some(501)));
+    assert!(node.append_batches(501, 501..502).await.unwrap_err().to_string().contains("the disk is full"));
+}
+
+#[tokio::test]
 async fn fenced_stream_refuses_appends_but_its_tail_can_be_read_and_copied() {
     let [source, destination] = start_cluster(StorageConfig::default()).await;
     source.append_batches(0, 0..2).await.unwrap();
