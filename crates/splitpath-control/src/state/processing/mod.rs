@@ -210,7 +210,10 @@ fn extend_plan(state: &mut ClusterState, revision: Revision, mut plan: Plan) -> 
         }
     }
     let Some((step, counters)) = plan.step else { return Ok(()) };
-    processing.get_track_mut(revision)?.append_step(step, &counters, plan.wall_time_ms, &state.membership.assignment)
+    // A correction must not restart the retention period of the time that it repeats.
+    let original = processing.live.checkpoints.range(step.time_ms.end..).next();
+    let wall_time_ms = original.map_or(plan.wall_time_ms, |(_, checkpoint)| checkpoint.wall_time_ms);
+    processing.get_track_mut(revision)?.append_step(step, &counters, wall_time_ms, &state.membership.assignment)
 }
 
 fn change_track(state: &mut ClusterState, revision: Revision, change: TrackChange) -> Result<(), Rejection> {

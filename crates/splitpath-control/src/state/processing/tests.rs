@@ -43,7 +43,9 @@ impl Cluster {
             ..Step::default()
         };
         let step = Some((step, InputCounters::default()));
-        let plan = Plan { plan_index: track.plan_count, ready_until_ms: end_ms, step, ..Plan::default() };
+        // Each later revision plans a day later.
+        let wall_time_ms = end_ms + revision * 24 * HOUR_MS;
+        let plan = Plan { plan_index: track.plan_count, wall_time_ms, ready_until_ms: end_ms, step, ..Plan::default() };
         assert!(self.change_track(revision, TrackChange::Plan(plan.clone())));
         assert!(!self.change_track(revision, TrackChange::Plan(plan)));
     }
@@ -222,6 +224,16 @@ fn spare_checkpoints_exclude_the_start_of_the_correction_and_the_newest_of_each_
     assert_eq!(drop_spares(&mut cluster, 0, get_close_ms(3)), [0, 1, 4, 5]);
     assert_eq!(drop_spares(&mut cluster, 0, u64::MAX), [0, 1, 5]);
     assert_eq!(drop_spares(&mut cluster, 1, u64::MAX), [0, 1, 3]);
+}
+
+#[test]
+fn correction_keeps_the_age_of_the_time_that_it_repeats() {
+    let mut cluster = Cluster::new();
+    cluster.process_until(0, 2 * HOUR_MS);
+    assert!(cluster.change_track(0, TrackChange::StartCorrection { from_ms: 0 }));
+    (1..=3).for_each(|hour_count| cluster.process_until(1, hour_count * HOUR_MS));
+    let checkpoints = cluster.get_track(1).checkpoints.values();
+    assert_eq!(Vec::from_iter(checkpoints.map(|checkpoint| checkpoint.wall_time_ms / HOUR_MS)), [0, 2, 2, 27]);
 }
 
 #[test]

@@ -39,7 +39,7 @@ pub struct Span {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Checkpoint {
     pub position: Arc<LogPosition>,
-    /// When the checkpoint was planned.
+    /// When this event time was first planned, or somewhat later.
     pub wall_time_ms: u64,
     /// The stored size of the input of all earlier steps.
     pub planned_bytes: u64,
