@@ -2,9 +2,9 @@
 
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
+use splitpath_record::time::DAY_MS;
 use std::time::Duration;
 
-const DAY_MS: u64 = 86_400_000;
 /// Planned spans cannot be shed, so a span must take a fraction of the maximum lag.
 const MIN_SPANS_PER_LAG: u32 = 8;
 /// Limits a span while owners have not measured their rate yet.

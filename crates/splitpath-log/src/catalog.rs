@@ -46,7 +46,7 @@ impl Segment {
         streams.map(|(stream, summary)| (*stream, summary.held.clone())).collect()
     }
 
-    /// Forgets the batches in `removed`, and returns whether the segment had any.
+    /// Removes the batches in `removed`, and returns whether the segment had any.
     fn remove_batches(&mut self, removed: &BTreeMap<StreamId, SequenceSet>) -> bool {
         let mut is_changed = false;
         let mut shrink_summary = |stream: &StreamId, summary: &mut StreamSummary| {
@@ -154,7 +154,7 @@ impl Catalog {
         state.stored_prefix = state.stored_prefix.max(Some((prefix.batch_count, id)));
     }
 
-    /// Forgets the batches in `removed`, and the streams that it covers completely.
+    /// Removes the batches in `removed`, and the streams that it covers completely.
     pub fn remove_batches(&mut self, removed: &BTreeMap<StreamId, SequenceSet>) {
         let segments = self.segments.iter_mut();
         self.shrunk_segments
@@ -163,7 +163,7 @@ impl Catalog {
         self.streams.retain(|stream, _| removed.get(stream).is_none_or(|sequences| sequences.len() < u64::MAX));
     }
 
-    /// Forgets a segment whose batches are all expired or moved.
+    /// Removes a segment whose batches are all expired or moved.
     pub fn remove_segment(&mut self, id: SegmentId) {
         self.segments.remove(&id);
         self.shrunk_segments.remove(&id);

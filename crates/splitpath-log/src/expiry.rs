@@ -12,7 +12,7 @@ use std::path::Path;
 /// Batches are moved in writes of this size, so that appends never wait long.
 const MOVE_BYTES: u64 = 2 << 20;
 
-/// What the log may forget.
+/// What the log may delete.
 #[derive(Default)]
 pub struct Expiry {
     /// A stream whose set is `0..u64::MAX` also leaves the inventory.

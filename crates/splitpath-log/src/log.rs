@@ -175,7 +175,7 @@ impl Log {
         self.shared.reader.catalog.read().segments.values().map(Segment::get_disk_bytes).sum()
     }
 
-    /// Forgets the batches of `expiry`, and frees each segment that is at least half expired. Calls must not overlap.
+    /// Removes the batches of `expiry`, and frees each segment that is at least half expired. Calls must not overlap.
     pub async fn expire_batches(&self, expiry: Expiry) -> Result<()> {
         let has_work = {
             let catalog = self.shared.reader.catalog.read();

@@ -104,7 +104,7 @@ impl Collector {
         })
     }
 
-    /// Forgets the templates of an exporter that has closed its stream.
+    /// Removes the templates of an exporter that has closed its stream.
     pub fn close_exporter(&mut self, exporter: Exporter, output: &mut dyn Output) {
         self.remove_sessions(|key| key.exporter == exporter, output);
     }

@@ -25,7 +25,6 @@ pub trait Host: Send + Sync {
     fn get_thread_cpu_time(&self) -> Duration;
     /// Cryptographically secure, except in the simulator.
     fn generate_random(&self) -> u64;
-    fn get_core_count(&self) -> usize;
     fn spawn_blocking(&self, class: WorkClass, work: Box<dyn FnOnce() + Send>);
 }
 

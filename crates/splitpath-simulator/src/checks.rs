@@ -1,4 +1,4 @@
-//! Decides when a run has healed, and checks its result.
+//! Decides when a run has recovered, and checks its result.
 
 use crate::cluster::Cluster;
 use crate::operator::RELEASE_EVENT;
@@ -11,7 +11,7 @@ use splitpath_report::HourReport;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-/// Describes the first thing that has not recovered or finished. Sets `finished_at_ms` once no input is left.
+/// Describes the first component that has not recovered or finished. Sets `finished_at_ms` once no input is left.
 pub(crate) fn find_unfinished_work(cluster: &Cluster, finished_at_ms: &mut Option<u64>) -> Option<String> {
     if let Some(tap) = cluster.list_unfinished_taps().first() {
         return Some(format!("tap {tap} has not finished"));

@@ -263,7 +263,7 @@ impl Cluster {
         Environment {
             disk: Arc::new(disk.clone()),
             network: Arc::new(SimulatedNetwork { world: self.world.clone(), machine, peer, disk }),
-            host: Arc::new(SimulatedHost { world: self.world.clone(), machine, core_count: self.scenario.core_count }),
+            host: Arc::new(SimulatedHost { world: self.world.clone(), machine }),
         }
     }
 

@@ -13,7 +13,6 @@ thread_local! {
 pub(crate) struct SimulatedHost {
     pub world: SharedWorld,
     pub machine: MachineIndex,
-    pub core_count: usize,
 }
 
 impl Host for SimulatedHost {
@@ -31,10 +30,6 @@ impl Host for SimulatedHost {
 
     fn generate_random(&self) -> u64 {
         self.world.lock().random.u64(..)
-    }
-
-    fn get_core_count(&self) -> usize {
-        self.core_count
     }
 
     /// Runs `work` atomically after a random delay, so that concurrent work completes in varying order.

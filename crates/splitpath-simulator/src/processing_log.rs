@@ -1,4 +1,4 @@
-//! Follows the control state, which forgets what has left retention.
+//! Follows the control state, which drops what has left retention.
 
 use splitpath_control::ClusterState;
 use splitpath_control::state::processing::{BlockSelection, Cause};

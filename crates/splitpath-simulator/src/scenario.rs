@@ -23,8 +23,7 @@ pub(crate) struct Scenario {
     pub founder_count: usize,
     /// The nodes beyond `founder_count` join at random times.
     pub node_count: usize,
-    pub core_count: usize,
-    /// Faults start before this time, and the healing phase follows.
+    /// Faults start before this time, and the recovery phase follows.
     pub fault_duration_ms: u64,
     pub trace: Arc<Trace>,
     pub taps: Vec<TapConfig>,
@@ -107,8 +106,11 @@ impl Scenario {
             features,
             founder_count,
             node_count: founder_count + choose_value(random, &[0, 0, 0, 1, 2]),
-            core_count: random.usize(1..=2),
-            fault_duration_ms: random.u64(10_000..30_000),
+            fault_duration_ms: {
+                // Without this draw, every seed would select another scenario than in the recorded runs.
+                random.usize(1..=2);
+                random.u64(10_000..30_000)
+            },
             trace,
             taps: Vec::new(),
             lateness: Vec::new(),

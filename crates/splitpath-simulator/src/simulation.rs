@@ -1,4 +1,4 @@
-//! Runs one seed: a phase with faults, a healing phase in which every hour must close, and the checks.
+//! Runs one seed: a phase with faults, a recovery phase in which every hour must close, and the checks.
 
 use crate::checks::{count_versions, find_unfinished_work, list_violations};
 use crate::cluster::Cluster;
@@ -40,9 +40,9 @@ fn simulate_cluster(seed: u64) -> Outcome {
     );
     let mut injector = FaultInjector::new(random.fork(), &scenario);
     let mut cluster = Cluster::new(scenario.clone(), random);
-    let healing_result = run_until_healed(&mut cluster, &mut injector);
+    let recovery_result = run_until_recovered(&mut cluster, &mut injector);
     let mut world = cluster.world.lock();
-    let failures = healing_result.map_or_else(|failure| vec![failure], |()| list_violations(&world, &scenario));
+    let failures = recovery_result.map_or_else(|failure| vec![failure], |()| list_violations(&world, &scenario));
     let encoded_history = postcard::to_vec(&world.history).expect("the history is serializable");
     world.packet_hasher.update(&encoded_history);
     let totals = [("simulated seconds", world.now_ms / 1000), ("packets", world.packet_count)];
@@ -51,7 +51,7 @@ fn simulate_cluster(seed: u64) -> Outcome {
     Outcome { failures, history_hash: world.packet_hasher.digest(), statistics: std::mem::take(&mut world.statistics) }
 }
 
-fn run_until_healed(cluster: &mut Cluster, injector: &mut FaultInjector) -> Result<(), String> {
+fn run_until_recovered(cluster: &mut Cluster, injector: &mut FaultInjector) -> Result<(), String> {
     let fault_duration_ms = cluster.scenario.fault_duration_ms;
     let mut finished_at_ms = None;
     loop {

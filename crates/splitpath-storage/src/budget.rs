@@ -18,7 +18,7 @@ const REQUIRED_PERCENT: u64 = 95;
 const CHECKPOINT_RESERVE_PERCENT: u64 = 225;
 /// The live flows of a backlog are unknown until it is processed, so this share of the capacity is always reserved.
 const MIN_CHECKPOINT_RESERVE_PERCENT: u64 = 25;
-/// Limits that share. On a larger disk, the room above [`ORDINARY_PERCENT`] is enough.
+/// Limits that share. On a larger disk, the space above [`ORDINARY_PERCENT`] is enough.
 const MAX_UNMEASURED_RESERVE_BYTES: u64 = 4 << 30;
 /// A blob leaves this multiple of its size free, so that totals still fit once the large parts of a checkpoint do not.
 const BLOB_MARGIN_FACTOR: u64 = 8;
@@ -52,7 +52,7 @@ impl DiskUsage {
     }
 
     /// Returns the size of the log at which even the shortest retention exceeds its share of the capacity.
-    pub fn get_log_room_bytes(&self) -> u64 {
+    pub fn get_log_space_bytes(&self) -> u64 {
         take_percent(self.capacity_bytes, RETENTION_PERCENT).saturating_sub(self.get_checkpoint_reserve_bytes())
     }
 
@@ -127,15 +127,15 @@ impl Storage {
         Ok(())
     }
 
-    /// Fails if the node has no room for `byte_count` more bytes at `priority`.
+    /// Fails if the node has no space for `byte_count` more bytes at `priority`.
     pub(crate) fn admit_write(&self, priority: WritePriority, byte_count: u64) -> Result<()> {
         let usage = self.get_disk_usage();
         let (is_within_budget, reserve_bytes) = match priority {
             WritePriority::Ordinary => (!usage.is_full(), self.config.reserve_bytes),
             WritePriority::Required => {
-                let has_room = usage.get_committed_bytes() < take_percent(usage.capacity_bytes, REQUIRED_PERCENT);
+                let has_space = usage.get_committed_bytes() < take_percent(usage.capacity_bytes, REQUIRED_PERCENT);
                 // If the log holds only input that is not ready, a refusal would never end.
-                (has_room || self.control.get_state().processing.live.is_drained(), self.config.reserve_bytes)
+                (has_space || self.control.get_state().processing.live.is_drained(), self.config.reserve_bytes)
             }
             WritePriority::Blob => {
                 let reserve_bytes = self.config.reserve_bytes;
@@ -155,7 +155,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn log_leaves_room_for_the_next_checkpoint() {
+    fn log_leaves_space_for_the_next_checkpoint() {
         let usage = DiskUsage { log_bytes: 4000, blob_bytes: 2000, checkpoint_bytes: 2000, capacity_bytes: 10_000 };
         assert_eq!((usage.get_excess_bytes(), usage.is_full(), usage.list_alarms().count()), (1500, true, 2));
         let while_storing = DiskUsage { blob_bytes: 4000, ..usage };

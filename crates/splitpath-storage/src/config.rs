@@ -45,7 +45,7 @@ impl Default for StorageConfig {
 impl StorageConfig {
     pub(crate) fn check_limits(&self) -> Result<()> {
         const MAX_BYTES: u64 = 1 << 50;
-        const MAX_DURATION_MS: u64 = 30 * 86_400_000;
+        const MAX_DURATION_MS: u64 = 30 * splitpath_record::time::DAY_MS;
         for (name, value, range) in [
             ("disk_budget_bytes", self.disk_budget_bytes.unwrap_or(MAX_BYTES), 1 << 15..=MAX_BYTES),
             ("reserve_bytes", self.reserve_bytes, 0..=MAX_BYTES),

@@ -175,7 +175,7 @@ impl Storage {
         result
     }
 
-    /// Validates and syncs the batches of `append`, if there is room at `priority`. Returns their payload bytes.
+    /// Validates and syncs the batches of `append`, if there is space at `priority`. Returns their payload bytes.
     pub(crate) async fn store_batches(&self, append: Append, priority: WritePriority) -> Result<u64> {
         append.batches.iter().try_for_each(|(_, batch)| validate_batch(batch))?;
         let byte_count = append.batches.iter().map(|(_, batch)| batch.payload.len() as u64).sum();

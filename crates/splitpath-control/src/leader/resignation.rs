@@ -1,6 +1,6 @@
 //! Ends the term of a leader whose own disk is full, failing or hung.
 //!
-//! Raft commits without the leader's disk, so such a leader would stay in office, but it cannot publish a report.
+//! Raft commits without the leader's disk, so such a leader would keep the leadership, but it cannot publish a report.
 
 use super::voters::transfer_leadership;
 use crate::service::Service;

@@ -43,7 +43,7 @@ impl EncodedCommand {
         Ok(Self(content.into()))
     }
 
-    /// Returns the state machine's verdict. Fails if the command cannot be decoded, which must stop the node.
+    /// Returns the state machine's response. Fails if the command cannot be decoded, which must stop the node.
     pub fn apply_to(&self, state: &mut ClusterState) -> io::Result<Result<(), Rejection>> {
         if let Err(rejection) = state.apply_command(record::decode_exactly(&self.0)?) {
             return Ok(Err(rejection));

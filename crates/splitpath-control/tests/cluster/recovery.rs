@@ -56,7 +56,7 @@ async fn forgotten_acknowledgement_does_not_complete_a_lost_commit() {
         sleep(Duration::from_millis(100)).await;
     };
     let image = cluster.copy_disk(1);
-    // Only node 1 acknowledges the command. It then forgets it, and surveys the three voters that lack it.
+    // Only node 1 acknowledges the command. It then loses it, and surveys the three voters that lack it.
     cluster.refuse_connections(2);
     connect_only(&cluster, &[0, 1, 2]).await;
     let leader = cluster.nodes[&0].clone();

@@ -33,9 +33,6 @@ impl Host for SeededHost {
     fn generate_random(&self) -> u64 {
         BuildHasherDefault::<DefaultHasher>::new().hash_one(self.0.fetch_add(1, Ordering::Relaxed))
     }
-    fn get_core_count(&self) -> usize {
-        1
-    }
     fn spawn_blocking(&self, _: WorkClass, work: Box<dyn FnOnce() + Send>) {
         work();
     }

@@ -64,7 +64,7 @@ impl Coordinator {
         }
     }
 
-    /// A correction holds the floor back while both tracks add checkpoints, so these must make room for the log.
+    /// A correction holds the floor back while both tracks add checkpoints, so these must free space for the log.
     fn find_spare_checkpoints(&self, state: &ClusterState) -> Option<ProcessingCommand> {
         let (processing, inventories) = (&state.processing, self.inventories.borrow());
         let correction = processing.correction.as_ref().filter(|_| inventories.get_excess_bytes() > 0)?;
@@ -94,7 +94,7 @@ impl Maintainer<'_> {
 
     fn choose_change(&mut self, state: &ClusterState) -> Option<TrackChange> {
         let live = &state.processing.live;
-        // Only the next report's hour justifies a rewind, so that a trickle causes at most one for each hour.
+        // Only the next report's hour justifies a rewind, so that continual late records cause at most one for each hour.
         if let Some(withholding) = live.withholding
             && withholding.hour_ms <= state.archive.published_until_ms
             && withholding.hour_ms < get_closed_until_ms(live.ready_until_ms, &state.settings.join)

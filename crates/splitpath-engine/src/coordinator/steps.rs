@@ -17,12 +17,12 @@ const MAX_ENDED_SPAN_COUNT: usize = 2;
 const MAX_STEPS_PER_CHECKPOINT: usize = 256;
 /// The log is deleted from checkpoint to checkpoint, so a disk budget must hold several of those distances.
 const CHECKPOINTS_PER_DISK_BUDGET: u64 = 16;
-/// A checkpoint is complete before the log that follows the previous one has used its room on the disk.
+/// A checkpoint is complete before the log that follows the previous one has used its space on the disk.
 const MIN_CHECKPOINTS_PER_LOG_ROOM: u64 = 2;
 /// Above this size per owner, the distance between checkpoints grows with their size, which bounds their cost per flow.
 const LARGE_CHECKPOINT_BYTES: u64 = 256 << 20;
-/// Checkpoints this long before an hour's end leave little to repeat if an owner dies as the hour closes. The first
-/// covers a death before the second is stored. See `journal/failover.md`.
+/// Checkpoints this long before an hour's end leave little to repeat if an owner fails as the hour closes. The first
+/// covers a failure before the second is stored. See `journal/failover.md`.
 const CHECKPOINT_LEADS_MS: [u64; 2] = [120_000, 0];
 /// Those checkpoints are skipped below `checkpoint_bytes` divided by this, which takes about 5 s to repeat.
 const CLOSING_CHECKPOINT_DIVISOR: u64 = 16;
@@ -131,15 +131,15 @@ impl<'a> StepBuilder<'a> {
         let base_bytes = config.checkpoint_bytes.min(budget_bytes);
         let last_size = track.get_recovery_checkpoint().1.get_live_flow_bytes();
         let scaled_bytes = base_bytes * (last_size / owner_count / LARGE_CHECKPOINT_BYTES).max(1);
-        let room_bytes = disk.map_or(u64::MAX, |usage| usage.get_log_room_bytes()) / COPY_COUNT as u64;
-        let scaled_bytes = scaled_bytes.min(room_bytes / MIN_CHECKPOINTS_PER_LOG_ROOM).max(base_bytes);
+        let space_bytes = disk.map_or(u64::MAX, |usage| usage.get_log_space_bytes()) / COPY_COUNT as u64;
+        let scaled_bytes = scaled_bytes.min(space_bytes / MIN_CHECKPOINTS_PER_LOG_ROOM).max(base_bytes);
         scaled_bytes
             .min(if is_before_close { config.checkpoint_bytes / CLOSING_CHECKPOINT_DIVISOR } else { u64::MAX })
             .max(1)
     }
 
-    /// Disks keep room for one new checkpoint. Parts of two could fill it before either is complete.
-    fn has_checkpoint_room(&self, state: &ClusterState, track: &Track) -> bool {
+    /// Disks keep space for one new checkpoint. Parts of two could fill it before either is complete.
+    fn has_checkpoint_space(&self, state: &ClusterState, track: &Track) -> bool {
         let inventories = self.coordinator.inventories.borrow();
         let is_outgoing = state.processing.find_outgoing_track().is_some_and(|other| other.revision == track.revision);
         inventories.get_excess_bytes() == 0
@@ -164,8 +164,8 @@ impl<'a> StepBuilder<'a> {
             });
         let is_due = unstored_bytes >= self.get_checkpoint_bytes(track, owner_count, is_before_close) * owner_count
             || self.is_checkpoint_due();
-        let has_room = self.has_checkpoint_room(state, track);
-        if (is_due && has_room) || list_unstored_steps(track).count() + 1 >= MAX_STEPS_PER_CHECKPOINT {
+        let has_space = self.has_checkpoint_space(state, track);
+        if (is_due && has_space) || list_unstored_steps(track).count() + 1 >= MAX_STEPS_PER_CHECKPOINT {
             (self.commit_planned_at, self.checkpoint_planned_at) = (Instant::now(), Instant::now());
             return Boundary::Checkpoint;
         }

@@ -1,4 +1,4 @@
-//! Spaces the corrections for late records, so that a steady trickle makes few versions.
+//! Spaces the corrections for late records, so that a steady stream of them makes few versions.
 
 use std::time::Duration;
 use tokio::time::Instant;
@@ -42,7 +42,7 @@ mod tests {
     use super::*;
 
     #[tokio::test(start_paused = true)]
-    async fn trickle_slower_than_the_minimum_interval_is_throttled_too() {
+    async fn events_slower_than_the_minimum_interval_are_throttled_too() {
         let (mut throttle, started_at) = (Throttle::new(Duration::from_secs(10)), Instant::now());
         let mut event_count = 0;
         while started_at.elapsed() < 24 * MAX_INTERVAL {

@@ -13,7 +13,8 @@ const MAX_POOL_THREAD_COUNT: usize = 2;
 
 #[derive(Default)]
 pub struct OsHost {
-    core_count: OnceLock<usize>,
+    /// `None`: all available cores.
+    core_count: Option<usize>,
     compute_pool: OnceLock<ThreadPool>,
     background_pool: OnceLock<ThreadPool>,
 }
@@ -21,12 +22,13 @@ pub struct OsHost {
 impl OsHost {
     /// Returns a host that has `core_count` cores, instead of all available ones.
     pub fn with_core_count(core_count: usize) -> Self {
-        Self { core_count: core_count.into(), ..Self::default() }
+        Self { core_count: Some(core_count), ..Self::default() }
     }
 
     fn build_pool(&self, name: &'static str, niceness: i32) -> ThreadPool {
+        let core_count = self.core_count.unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from));
         ThreadPoolBuilder::new()
-            .num_threads(self.get_core_count().min(MAX_POOL_THREAD_COUNT))
+            .num_threads(core_count.min(MAX_POOL_THREAD_COUNT))
             .thread_name(move |_| name.to_owned())
             .start_handler(move |_| {
                 // On Linux, niceness is an attribute of the calling thread.
@@ -50,10 +52,6 @@ impl Host for OsHost {
 
     fn generate_random(&self) -> u64 {
         getrandom::u64().expect("the operating system has no random source")
-    }
-
-    fn get_core_count(&self) -> usize {
-        *self.core_count.get_or_init(|| std::thread::available_parallelism().map_or(1, usize::from))
     }
 
     fn spawn_blocking(&self, class: WorkClass, work: Box<dyn FnOnce() + Send>) {

@@ -30,6 +30,7 @@ enum Action {
     Run(Box<RunOptions>),
     /// Write workload.json and rules.toml for a test on separate machines, and print the tap names
     Prepare {
+        /// Receives the two files
         #[arg(long, value_name = "DIR")]
         output_dir: PathBuf,
         #[command(flatten)]
@@ -39,6 +40,7 @@ enum Action {
     Tap {
         #[command(flatten)]
         recording: Recording,
+        /// The registered name of this tap
         #[arg(long)]
         name: String,
         /// The node on this machine
@@ -49,13 +51,16 @@ enum Action {
     Read(Recording),
     /// Print the ground truth of a workload, in the format of `report --format json`
     Expected {
+        /// The workload.json that `prepare` wrote
         #[arg(long, value_name = "FILE")]
         workload: PathBuf,
     },
     /// Check the histories of all taps and readers, and print the measurements
     Check {
+        /// The workload.json that `prepare` wrote
         #[arg(long, value_name = "FILE")]
         workload: PathBuf,
+        /// The history files of all taps and readers
         #[arg(required = true, value_name = "HISTORY")]
         histories: Vec<PathBuf>,
     },

@@ -59,7 +59,9 @@ enum Action {
     ReplaceVoter {
         #[command(flatten)]
         cluster: ClusterArguments,
+        /// The name of the node that gives up its vote
         voter: String,
+        /// The name of the node that takes it
         successor: String,
         #[command(flatten)]
         wait: WaitOptions,

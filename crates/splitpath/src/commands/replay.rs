@@ -26,6 +26,7 @@ pub struct Arguments {
     /// Keeps the cluster's data here [default: a temporary directory]
     #[arg(long, value_name = "DIR")]
     data_dir: Option<PathBuf>,
+    /// The output format
     #[arg(long, default_value = "table")]
     format: Format,
     #[command(flatten)]

@@ -31,7 +31,10 @@ pub struct Arguments {
 #[derive(clap::Subcommand)]
 enum Action {
     /// Check a rules file without a cluster
-    Check { file: PathBuf },
+    Check {
+        /// The rules, as TOML
+        file: PathBuf,
+    },
     /// Print the built-in rules, or the newest rules of a cluster
     Export {
         /// The client.toml that `cluster up` or `provision` wrote

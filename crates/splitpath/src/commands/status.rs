@@ -11,6 +11,7 @@ use std::io::{self, Write};
 pub struct Arguments {
     #[command(flatten)]
     cluster: ClusterArguments,
+    /// The output format
     #[arg(long, value_enum, default_value_t)]
     format: SummaryFormat,
 }

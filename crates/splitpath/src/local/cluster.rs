@@ -136,7 +136,7 @@ fn write_configuration(layout: &Layout, plan: &ClusterPlan) -> Result<()> {
     );
     ensure!(
         base_port > 0 && base_port.checked_add(node_count * PORTS_PER_NODE - 1).is_some(),
-        "--base-port {base_port} leaves no room for {node_count} nodes in the ports 1 to 65535"
+        "--base-port {base_port} leaves too few ports for {node_count} nodes in 1 to 65535"
     );
     let format_address = |number: u16, port_offset: u16| {
         format!("127.0.0.1:{}", base_port + (number - 1) * PORTS_PER_NODE + port_offset)

@@ -13,7 +13,9 @@ const LOCK_FILE_NAME: &str = "lock";
 /// Locks `data_directory` until the returned file is closed.
 pub fn lock_directory(data_directory: &Path) -> Result<File> {
     create_directory(data_directory)?;
-    let mut file = File::options().create(true).append(true).mode(0o600).open(data_directory.join(LOCK_FILE_NAME))?;
+    let path = data_directory.join(LOCK_FILE_NAME);
+    let file = File::options().create(true).append(true).mode(0o600).open(&path);
+    let mut file = file.with_context(|| format!("cannot open {}", path.display()))?;
     file.try_lock().with_context(|| format!("another node is running in {}", data_directory.display()))?;
     file.set_len(0)?;
     file.write_all(std::process::id().to_string().as_bytes())?;

@@ -82,7 +82,7 @@ fn records_saved_before_their_hour_closes_are_in_version_1() {
 }
 
 #[test]
-fn trickle_of_late_records_neither_starves_publication_nor_floods_versions() {
+fn continual_late_records_neither_block_publication_nor_cause_many_versions() {
     const HOUR_COUNT: u64 = 3;
     const CORRECTION_INTERVAL_MS: u128 = 100;
     let trace = TestTrace::generate(&format!("--taps 2 --rate 5 --duration {HOUR_COUNT}h --split-share 0.9"));

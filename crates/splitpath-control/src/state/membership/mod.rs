@@ -18,7 +18,7 @@ pub struct NodeDescriptor {
     pub address: String,
 }
 
-/// The verdict of the leader's failure detector.
+/// The result of the leader's failure detector.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum MemberStatus {
     #[default]

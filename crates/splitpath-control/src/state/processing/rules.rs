@@ -79,7 +79,7 @@ impl ProcessingState {
         correction.and_then(|correction| correction.dry_run.as_ref()).map_or(&self.rules.schedule, |run| &run.schedule)
     }
 
-    /// Forgets the rules that ended an hour before the retention floor, and the texts that nothing refers to.
+    /// Removes the rules that ended an hour before the retention floor, and the texts that nothing refers to.
     pub(super) fn drop_unused_rules(&mut self) {
         let (schedule, oldest_ms) = (&mut self.rules.schedule, self.live.get_floor().0.saturating_sub(HOUR_MS));
         let oldest_rules = get_rules_at(schedule, oldest_ms);

@@ -31,6 +31,7 @@ pub struct Arguments {
     /// Send at the trace's own rate, instead of as fast as the nodes save
     #[arg(long)]
     real_time: bool,
+    /// The output format
     #[arg(long, value_enum, default_value_t)]
     format: SummaryFormat,
     #[command(flatten)]
@@ -41,6 +42,7 @@ pub struct Arguments {
 enum Step {
     /// Write workload.toml and rules.toml, and print the tap names
     Prepare {
+        /// Receives the two files
         #[arg(long, value_name = "DIR")]
         output_dir: PathBuf,
         #[command(flatten)]
@@ -52,8 +54,10 @@ enum Step {
     Summarize {
         #[command(flatten)]
         cluster: ClusterArguments,
+        /// The output format
         #[arg(long, value_enum, default_value_t)]
         format: SummaryFormat,
+        /// The files that `bench tap` wrote
         #[arg(required = true, value_name = "RESULT_FILE")]
         results: Vec<PathBuf>,
     },
