@@ -5,8 +5,11 @@ use crate::time::SLICE_MS;
 use crate::{AttributesKey, Batch, BatchHeader, Record, SavedPrefix, SourceProgress, SourceQuality, StreamTotals};
 use std::collections::BTreeMap;
 
-/// With the fixed-size fields of 65,536 records, a batch then stays below the 32 MiB that a node accepts.
+/// With the pieces of one more record, a batch then stays below the 32 MiB that a node accepts.
+const MAX_BATCH_BYTES: usize = 19 << 20;
 const MAX_VARIABLE_BYTES: usize = 12 << 20;
+/// An upper bound of a record's fields without their text.
+const MAX_FIXED_RECORD_BYTES: usize = 84;
 /// An upper bound of a block's headers and padding.
 const BLOCK_OVERHEAD_BYTES: usize = 512;
 const RECENT_BLOCK_COUNT: usize = 256;
@@ -57,11 +60,6 @@ impl BatchBuilder {
         }
     }
 
-    /// Returns the watermark of the previous batch.
-    pub fn watermark_ms(&self) -> u64 {
-        self.watermark_ms
-    }
-
     /// Returns the number of records in the current batch, after interval cuts.
     #[inline]
     pub fn record_count(&self) -> usize {
@@ -72,7 +70,9 @@ impl BatchBuilder {
     /// that a node accepts. A source then stops reading, and the batch must be finished.
     #[inline]
     pub fn is_full(&self, max_record_count: usize) -> bool {
-        self.record_count >= max_record_count || self.variable_bytes >= MAX_VARIABLE_BYTES
+        self.record_count >= max_record_count
+            || self.variable_bytes >= MAX_VARIABLE_BYTES
+            || self.variable_bytes + self.record_count * MAX_FIXED_RECORD_BYTES >= MAX_BATCH_BYTES
     }
 
     /// Adds a valid, normalised record. Only the first 255 bytes of each evidence field are kept.

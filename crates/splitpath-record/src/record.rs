@@ -1,12 +1,12 @@
 //! The normalised flow record and its cut at interval boundaries.
 
-use crate::time::{INTERVAL_MS, align_down};
+use crate::time::{DAY_MS, INTERVAL_MS, align_down};
 use serde::{Deserialize, Serialize};
 use std::cmp::Ordering;
 use std::net::{IpAddr, Ipv6Addr};
 
 /// The largest valid `end_ms - start_ms`: 31 days.
-pub const MAX_RECORD_DURATION_MS: u64 = 31 * 86_400_000;
+pub const MAX_RECORD_DURATION_MS: u64 = 31 * DAY_MS;
 /// A longer `server_name` is ignored.
 pub const MAX_SERVER_NAME_BYTES: usize = 255;
 

@@ -10,6 +10,8 @@ use std::path::Path;
 
 /// The number of bytes from which the format is detected.
 pub(crate) const HEAD_BYTES: usize = 512;
+/// Vector parsers leave the end of a window to the portable ones, so a shorter window is extended first.
+const MIN_RUN_BYTES: usize = 1024;
 
 pub(crate) struct RecordFile {
     pub input: Input,
@@ -33,6 +35,9 @@ impl RecordFile {
     /// Like `read_unit`, but may read more units until `sink` is full.
     #[inline]
     pub fn read_units(&mut self, sink: &mut RecordSink) -> Result<bool> {
+        if self.input.window().len() < MIN_RUN_BYTES && !self.input.is_at_end() {
+            self.input.extend_window()?;
+        }
         match self.decoder.decode_run(self.input.window(), sink) {
             0 => self.read_unit(&mut |record| sink.push_record(record, AttributesKey::pack_record(record))),
             length => self.input.consume_bytes(length).map(|()| true),

@@ -14,6 +14,8 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+/// Nothing waits for a batch of a single pass, and larger ones cost less CPU (journal/tap-speed.md).
+const SINGLE_PASS_BATCH_RECORD_COUNT: usize = 196_608;
 /// A watermark cannot be lowered, so without `--until` it stays within this time after the wall clock.
 const MAX_CLOCK_LEAD_MS: u64 = 31 * DAY_MS;
 
@@ -43,7 +45,10 @@ pub struct Arguments {
 pub async fn run_command(arguments: Arguments) -> Result<()> {
     let client = arguments.sender.cluster.connect()?;
     let environment = client.environment().clone();
-    let config = TapConfig { records_per_second: arguments.rate, ..arguments.sender.build_config()? };
+    let mut config = TapConfig { records_per_second: arguments.rate, ..arguments.sender.build_config()? };
+    if arguments.single_pass {
+        config.max_batch_records = SINGLE_PASS_BATCH_RECORD_COUNT;
+    }
     let max_plausible_start_ms =
         arguments.until.is_none().then(|| environment.host.get_wall_time_ms() + MAX_CLOCK_LEAD_MS);
     let options = FileOptions {
