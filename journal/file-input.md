@@ -6,7 +6,7 @@ Figures are ns per record from the example `measure_input`; block-format.md desc
 
 | option | cost | outcome |
 |---|---|---|
-| one watermark at the end | none | not built: no hour is published, and no log expires, until the last row |
+| one watermark at the end | none | no hour is published, and no log expires, until the last row |
 | external sort | disk as large as the input | not built |
 | **a first pass over `start`** | 38 for CSV, 69 for JSON Lines, 1 for a trace | at most 4,096 suffix minima per file |
 
@@ -17,6 +17,8 @@ so its first pass seeks from header to header.
 
 The first version let the watermark rise to the next unread start. A last row with a mistyped year would have closed
 every hour before the tap found it invalid. The watermark now never passes the latest validated start.
+
+`--single-pass` is the first option. tap-speed.md says when it pays.
 
 ## The position
 

@@ -34,19 +34,46 @@ after the parser's gain, and from 9.5 to 7.1 for the trace. The parser alone too
 JSON Lines: a line is compressed into its values, which are then parsed like a CSV row, and its skeleton of keys, which
 selects the column order. 557, 572, 582 became 401, 406, 410. A third of the rest is the kernel's two copies.
 
+**Attributes by spelling.** The seven columns of a row's attributes are gathered into one vector, which a hash table maps to
+the parsed values and a key for the builder. Together with parsing both IPv4 addresses in one vector, and all integers in
+another: 292, 285, 282 became 268, 260, 257 in a slower minute. We had expected three times that gain.
+
+**One pass.** The first pass exists so that the watermark advances while a file is sent. `replay` gains nothing from that
+unless its input is large. Whole replays, alternating, in CPU-seconds:
+
+| | with the first pass | without |
+|---|---|---|
+| CSV | 28.9, 28.9, 25.8 | 26.2, 25.5, 24.3 |
+| binary trace, whose first pass is free | 21.4, 21.8 | 20.7, 20.8 |
+
+The nodes then start when the taps have finished, and keep the whole input on disk, so `replay` does this only up to 8 GiB
+and `tap` only on request. Such a pass also uses larger batches. Four replays of the trace at once on 12 cores:
+
+| records per batch | 65,536 | 131,072 | 262,144 | 524,288 |
+|---|---|---|---|---|
+| CPU-seconds | 21.2, 21.8, 21.6 | 21.2, 21.5, 21.4 | 20.6, 21.3, 20.2 | 20.6, 21.1, 21.8 |
+
+We took 196,608, which stays below the nodes' size limit for any records.
+
 **Why AVX-512 only.** `vpcompressb` and `vpermi2b` do in one instruction what needs tables and loops in AVX2, and servers
 have had them since 2021. A second vector path would double the code that must agree with the portable one. The vector
 code only supplies parsed values to the common `RecordParser`; every unusual value and every error takes the portable
 path. Property tests and the `records` fuzz target compare the two. The first such test found an older bug: a row with
 a stray quote that arrived in parts was rejected twice.
 
-## Tried without gain
+## Tried without enough gain
+
+The patches in `experiments/tap-speed/` apply to "tap: add --single-pass, and use it in replays of up to 8 GiB".
 
 | variant | result |
 |---|---|
 | integers and addresses in separate loops | 1% slower |
 | read buffer of 32 KiB; of 256 KiB | 5% slower; equal |
 | attribute cache of 4,096 slots; a second cache for long attributes | equal |
+| a fast path into the builder without cold branches, with names left in the input (`keyed-runs.patch`) | 1% for CSV, 2% for the trace, for 300 more lines. The time moved to a chain of dependent loads: block, writer, attribute slot |
+| reusing payload buffers (`payload-pool.patch`) | 12% fewer page faults in the taps, under 0.1 CPU-seconds |
+| XXH3 with AVX2 from another crate | under 1% |
+| LZ4 on no block; on every block, whole replay | 21.6, 20.8; 21.8, 22.1; as built 21.9, 21.2 |
 | name table of half the size | 1% faster, but more blocks then need LZ4 |
 
 ## Wrong guesses
@@ -69,10 +96,10 @@ On the 8-core guest, ns per record in the system profile:
 | splitting and parsing, with the first pass | about 10 | about 80 | 10; 40 |
 | staging, pairing, names and packing | about 80 | about 80 | 40, at 250 instructions and 2 per cycle |
 
-So a tap is within about 1.6 times its floor. The next steps would be to stage and pack columns with vector instructions,
-which needs records in arrays from the parser on, and to drop the first pass for files that take only seconds to send.
-That saves 15% of a CSV tap and half of all decompression, but nodes could start only when the taps have finished, and a
-damaged archive would be found after its rows were saved.
+That profile predates the attribute cache and the single pass, which together save about 35 for CSV. So a tap is within about 1.5 times
+its floor, and its profile is flat. The next step would be to stage and pack columns with vector instructions, which needs
+records in arrays from the parser on. A trace of finished blocks would cut a tap to a third, but only by moving pairing and
+encoding out of the timed run, so it was not built.
 
 ## Other inputs
 

@@ -302,3 +302,46 @@ fn unusable_paths_and_oversized_rows_are_refused() {
     fixture.assert_command_fails(&[path.clone(), path.clone()], "is given twice");
     fixture.assert_command_fails(&[path], "exceeds 1048576 bytes");
 }
+
+/// A source identifies attributes by keys from a bounded cache, which `read_file_records` does not use.
+#[test]
+fn batches_hold_the_records_of_the_file_however_many_attributes_it_has() {
+    let mut random = fastrand::Rng::with_seed(1);
+    let mut text = HEADER.replace('\n', ",direction,tcp_flags,role,inspected,app_protocol,server_name,content_type\n");
+    for id in 0..30_000 {
+        let mut choose = |values: &[&'static str]| values[random.usize(..values.len())];
+        let (protocol, direction, role) =
+            (choose(&["6", "udp", "1"]), choose(&["in", "out", ""]), choose(&["", "server"]));
+        let (inspected, app_protocol) =
+            (choose(&["true", "0"]), choose(&["", "t", "tls", "TLS", "tlls", "bittorrent-utp"]));
+        let (name, content_type) = (choose(&["", "a.example", "A.example.:1"]), choose(&["", "", "text/html"]));
+        let (start_ms, flags) = (HOUR_START_MS + random.u64(..400_000), random.u8(..if id < 15_000 { 2 } else { 255 }));
+        text += &format!(
+            "{start_ms},{},{protocol},192.0.2.1,192.0.2.2,1,2,{id},{direction},{flags},{role},{inspected},{app_protocol},{name},{content_type}\n",
+            start_ms + 9000
+        );
+    }
+    for content in [convert_to_trace(text.as_bytes()), text.into_bytes()] {
+        let (fixture, mut expected, mut actual) = (Fixture::new(1), Vec::new(), Vec::new());
+        let path = fixture.write_file("link", content);
+        read_file_records(&path, &Default::default(), |record| {
+            record.cut_at_intervals(|piece| expected.push(format!("{piece:?}")));
+            Ok(())
+        })
+        .unwrap();
+        let (mut source, mut builder) =
+            (FileSource::open([path], FileOptions::default()).unwrap(), BatchBuilder::new(0));
+        while actual.len() < expected.len() {
+            let progress = source.read_records(&mut builder, 7000).unwrap();
+            assert!(progress.record_count > 0);
+            let mut batch = builder.finish(&progress);
+            for info in batch.header.blocks {
+                let block = batch.payload.split_to(info.length as usize);
+                decode_block(&block, |record| actual.push(format!("{record:?}"))).unwrap();
+            }
+        }
+        actual.sort();
+        expected.sort();
+        assert!(actual == expected);
+    }
+}
