@@ -10,7 +10,7 @@ use splitpath_report::range::parse_utc_time;
 
 use crate::arguments::{ClusterArguments, HourArguments, OutputArguments};
 
-/// A node reads its whole archive, which grows by about 30 GB a year.
+/// A node reads its whole archive, which can be hundreds of gigabytes.
 const VERIFICATION_TIMEOUT: Duration = Duration::from_hours(1);
 
 #[derive(clap::Args)]
