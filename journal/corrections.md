@@ -41,3 +41,9 @@ The memory looked like a leak of 70 MiB per correction. It is not: with `MIMALLO
 
 A steady trickle costs about three times the node CPU: each hour is processed live, again as it closes, and again by the
 next correction. Option 2 is the way to lower that.
+
+## Memory with a late tap
+The aim was to stay within 20% of a run without a late tap. Waiting meets it easily. Catching up runs the owners at full
+speed, and at 30,000 flows/s on three nodes that peaked at 578 MiB, against 371 MiB in real time: a miss. A 30-minute
+backlog peaked at 378 MiB with the defaults, at 357 MiB with a short release delay in the allocator, and at 446 MiB with a
+quarter of the scatter cache and of the span size. These single runs differ by no more than noise, so the cause is open.

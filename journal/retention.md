@@ -16,7 +16,11 @@ first request of each tap counted as that of the slowest. Together they passed 9
 nothing could be processed or freed. A month of traffic stopped for good after six hours.
 
 Raising the margin only moves the limit. The slowest tap is now also admitted when the live track has nothing left to
-commit and no checkpoint to drop. The excess is at most one request per tap: the same month on 200 MB peaked at 254 MB.
+commit and no checkpoint to drop. The excess should be one request per tap: the same month on 200 MB peaked at 254 MB.
+
+That bound was wrong, and showed when the taps' window grew to 48 MiB: the month used 550 MB of 300 MB. While one holder
+refuses a tap, its saved watermark stands still, so the other holder took the whole window as that of the slowest tap. A
+request now needs to start at the first unsaved batch, or before the awaited slice. The month then peaked at 263 MB.
 
 ## Stall 2: no room for the next checkpoint
 At 62,500 flows/s per node, a node's share of a checkpoint is 0.6 to 0.85 GB with copies, and the previous one stays until
