@@ -74,6 +74,8 @@ The patches in `experiments/tap-speed/` apply to "tap: add --single-pass, and us
 | reusing payload buffers (`payload-pool.patch`) | 12% fewer page faults in the taps, under 0.1 CPU-seconds |
 | XXH3 with AVX2 from another crate | under 1% |
 | LZ4 on no block; on every block, whole replay | 21.6, 20.8; 21.8, 22.1; as built 21.9, 21.2 |
+| queueing empty names too, to avoid a branch | 1% slower |
+| one cache line for an attribute key in all open blocks; groups of 2 KiB | 2% slower; 1% slower |
 | name table of half the size | 1% faster, but more blocks then need LZ4 |
 
 ## Wrong guesses

@@ -113,7 +113,7 @@ fn decode_trace_record(payload: &[u8], emit_record: impl FnOnce(&Record, Option<
 /// Writes a trace. Readers report it as truncated unless `finish` is called.
 pub struct TraceWriter<W> {
     output: W,
-    /// Room for the header, then the payload so far.
+    /// Space for the header, then the payload so far.
     frame: Vec<u8>,
     min_start_ms: u64,
 }

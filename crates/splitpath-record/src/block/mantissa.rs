@@ -30,7 +30,7 @@ fn get_shape(bit_length: u32) -> &'static NumberShape {
     &NUMBER_SHAPES[usize::from(bit_length as u8)]
 }
 
-/// Appends mantissas to a buffer that has room for them and for `PADDING_BYTES`.
+/// Appends mantissas to a buffer that has space for them and for `PADDING_BYTES`.
 pub(super) struct MantissaWriter<'a> {
     buffer: &'a mut [u8],
     byte_count: u32,

@@ -2,7 +2,6 @@
 
 use super::pairing::HASH_MULTIPLIER;
 use crate::prefetch::prefetch_element;
-use std::hint::select_unpredictable;
 
 /// Names are hashed, compared and copied in groups of this many bytes, so that most need no branch on their length.
 const GROUP_BYTES: usize = 48;
@@ -33,11 +32,9 @@ pub(super) struct PaddedName {
 impl PaddedName {
     pub const EMPTY: Self = Self { hash: 0, groups: [[0; _]; _] };
 
-    /// Copies the first 255 bytes of `name`, or arbitrary ones if it is empty. `block_id` separates the blocks that share
-    /// a `NameTable`.
+    /// Copies the first 255 bytes of `name`. `block_id` separates the blocks that share a `NameTable`.
     #[inline(always)]
     pub fn set_name(&mut self, name: &[u8], block_id: u64) {
-        let name = select_unpredictable(name.is_empty(), &[0; PART_BYTES][..], name);
         if !(PART_BYTES..GROUP_BYTES).contains(&name.len()) {
             return self.set_unusual_name(name, block_id);
         }

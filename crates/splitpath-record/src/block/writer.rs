@@ -54,7 +54,7 @@ pub(super) struct BlockWriter {
     /// The records before these indexes are counted and paired, and packed.
     paired_count: usize,
     packed_count: usize,
-    /// The `record_count` at which `make_room` must be called.
+    /// The `record_count` at which `free_ring_slots` must be called.
     record_limit: usize,
     entry_count: usize,
     packed_segments: Vec<u8>,
@@ -84,7 +84,7 @@ impl BlockWriter {
         self.record_count == self.record_limit
     }
 
-    /// Returns whether `make_room` would pack records, whose server names must be set by then.
+    /// Returns whether `free_ring_slots` would pack records, whose server names must be set by then.
     pub fn is_window_full(&self, caches: &WriterCaches) -> bool {
         self.record_count - self.packed_count >= caches.pairing.window_record_count
     }
@@ -111,7 +111,7 @@ impl BlockWriter {
     }
 
     /// Pairs the latest records, and grows the ring or packs its oldest records until it has a free slot.
-    pub fn make_room(&mut self, caches: &mut WriterCaches) {
+    pub fn free_ring_slots(&mut self, caches: &mut WriterCaches) {
         let window_record_count = caches.pairing.window_record_count;
         if self.record_count == 0 {
             self.records.set_capacity(self.records.capacity().clamp(MIN_RING_CAPACITY, window_record_count));

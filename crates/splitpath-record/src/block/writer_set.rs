@@ -54,25 +54,29 @@ impl WriterSet {
     #[inline(always)]
     pub fn push_record(&mut self, writer_index: usize, record: &Record, key: Option<AttributesKey>) {
         if self.writers[writer_index].is_full() {
-            self.make_room(writer_index);
+            self.free_ring_slots(writer_index);
         }
-        let (writer, queued) = (&mut self.writers[writer_index], &mut self.names[self.name_count % QUEUE_CAPACITY]);
-        (queued.record_index, queued.writer_index) = (writer.add_record(record, key, &mut self.caches), writer_index);
-        // An empty name is overwritten by the next one, which is cheaper than a mispredicted branch.
+        let writer = &mut self.writers[writer_index];
+        let record_index = writer.add_record(record, key, &mut self.caches);
+        if record.server_name.is_empty() {
+            return;
+        }
+        let queued = &mut self.names[self.name_count % QUEUE_CAPACITY];
+        (queued.record_index, queued.writer_index) = (record_index, writer_index);
         queued.name.set_name(record.server_name, writer.block_id);
         self.caches.names.prefetch_slot(&queued.name);
-        self.name_count += usize::from(!record.server_name.is_empty());
+        self.name_count += 1;
         if self.name_count == QUEUE_CAPACITY {
             self.drain_queue();
         }
     }
 
     #[cold]
-    fn make_room(&mut self, writer_index: usize) {
+    fn free_ring_slots(&mut self, writer_index: usize) {
         if self.writers[writer_index].is_window_full(&self.caches) {
             self.drain_queue();
         }
-        self.writers[writer_index].make_room(&mut self.caches);
+        self.writers[writer_index].free_ring_slots(&mut self.caches);
     }
 
     #[inline(never)]

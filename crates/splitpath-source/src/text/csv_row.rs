@@ -10,7 +10,7 @@ const CHUNK_BYTES: usize = 64;
 /// Delimiter offsets are extracted in groups of this size, which avoids a branch on their number.
 const EXTRACTION_GROUP_SIZE: usize = 12;
 const MAX_FIELD_COUNT: usize = 2048;
-/// Leaves room for the delimiters of one chunk after `MAX_FIELD_COUNT` is checked.
+/// Leaves space for the delimiters of one chunk after `MAX_FIELD_COUNT` is checked.
 const OFFSET_CAPACITY: usize = MAX_FIELD_COUNT + 2 * CHUNK_BYTES;
 
 /// One row. Its fields are separated by one byte each in `text`.
