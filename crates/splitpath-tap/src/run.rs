@@ -37,9 +37,8 @@ pub async fn run_tap(
     source: Box<dyn Source>,
     observer: TapObserver,
 ) -> Result<TapSummary> {
-    let activity = format!("start tap {:?}", config.name);
     let OpenedStream { stream, resume_point, destinations } =
-        retry_operation(&activity, config.startup_timeout, || open_stream(&client, &config)).await?;
+        retry_startup(&config, || open_stream(&client, &config)).await?;
     observer(TapEvent::StreamOpened { stream, resume_point: &resume_point });
 
     let (saved_position, position_receiver) = watch::channel(resume_point.source_position.clone());
