@@ -64,7 +64,7 @@ impl Default for Interner {
 }
 
 impl Interner {
-    pub fn has_room_for(&self, value_count: usize) -> bool {
+    pub fn has_capacity_for(&self, value_count: usize) -> bool {
         self.bounds.value_count() + value_count <= MAX_VALUE_COUNT
     }
 
@@ -76,7 +76,7 @@ impl Interner {
         DictionarySubset::new(&self.bounds, &self.buffer)
     }
 
-    /// Returns the index of `value`, and adds it if it is new. The caller has checked that there is room.
+    /// Returns the index of `value`, and adds it if it is new. The caller has checked that there is capacity.
     pub fn intern_value(&mut self, value: &[u8]) -> u16 {
         self.reserve_slots(1);
         self.intern_hashed(value, self.hasher.hash_one(value) as u32)

@@ -75,7 +75,7 @@ impl<'a> Entry<'a> {
         buffer: &'a mut [u8; MAX_ENTRY_BYTES],
         get_indexes: impl FnMut(&BlockRecord) -> DictionaryIndexes,
     ) -> Self {
-        let key_buffer = buffer[1..].first_chunk_mut().expect("the buffer has room for any key");
+        let key_buffer = buffer[1..].first_chunk_mut().expect("the buffer has space for any key");
         let is_ipv6 = FlowKey::encode(source.protocol, &source.endpoints, key_buffer).is_ipv6();
         let mut excess_bits = 0;
         source.for_each_record(|record| {

@@ -64,7 +64,7 @@ impl EntrySorter {
         if self.staged_bytes > PAGE_BYTES - MAX_ENTRY_BYTES {
             self.flush_staging();
         }
-        let buffer = self.staging[self.staged_bytes..].first_chunk_mut().expect("staging has room for an entry");
+        let buffer = self.staging[self.staged_bytes..].first_chunk_mut().expect("staging has space for an entry");
         self.staged_bytes += Entry::encode(source, buffer, get_indexes).as_bytes().len();
     }
 

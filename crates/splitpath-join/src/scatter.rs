@@ -64,13 +64,13 @@ impl Scatter {
         ScatteredChunk { slice_start_ms: self.slice_start_ms.unwrap_or_default(), segments: self.segments }
     }
 
-    /// Starts a new segment if the open one is full. Returns whether the dictionaries then have room for the counts.
+    /// Starts a new segment if the open one is full. Returns whether the dictionaries then have capacity for the counts.
     fn reserve_values(&mut self, attributes_count: usize, server_name_count: usize) -> bool {
-        let has_room = |segment: &OpenSegment| segment.has_room_for(attributes_count, server_name_count);
-        if !has_room(&self.open_segment) {
+        let has_capacity = |segment: &OpenSegment| segment.has_capacity_for(attributes_count, server_name_count);
+        if !has_capacity(&self.open_segment) {
             self.close_segment();
         }
-        has_room(&self.open_segment)
+        has_capacity(&self.open_segment)
     }
 
     fn close_segment(&mut self) {

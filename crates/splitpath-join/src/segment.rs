@@ -45,9 +45,9 @@ impl OpenSegment {
         self.entries.entry_bytes() == 0
     }
 
-    pub fn has_room_for(&self, attributes_count: usize, server_name_count: usize) -> bool {
-        self.dictionaries.attributes.has_room_for(attributes_count)
-            && self.dictionaries.server_names.has_room_for(server_name_count)
+    pub fn has_capacity_for(&self, attributes_count: usize, server_name_count: usize) -> bool {
+        self.dictionaries.attributes.has_capacity_for(attributes_count)
+            && self.dictionaries.server_names.has_capacity_for(server_name_count)
             && self.entries.entry_bytes() < MAX_ENTRY_BYTES_PER_SEGMENT
     }
 

@@ -1,0 +1,78 @@
+# The node's CPU time per flow
+
+## Problem
+
+15 times tuned Flink without parsing is at most 7 CPU-seconds for the 20M-flow binary trace on an idle machine: 350 ns
+per flow for all taps and nodes. The replay took about three times as long, and the nodes had two thirds of that.
+**The target is missed.** This entry has the node's profile, what was tried, and what is left.
+
+## Method
+
+AMD EPYC guests without hardware counters, on hosts with other tenants: the same run took 330 or 570 ns per flow within
+one minute. Variants of `join_cost` therefore took turns on one core (`join-design.md`), and instructions were counted
+with callgrind on two links of the trace. Builds use the `quick` profile. Every variant gave the same totals.
+
+## Profile
+
+`splitpath replay --nodes 4` on 8 vCPUs, at "join: add to cells without overflow checks ...". Three runs took 24.4,
+26.1 and 26.5 CPU-seconds, against 32.9, 30.4 and 32.9 before this work and that in `tap-speed.md`. Under `perf`:
+
+| part | ns per flow | roofline | the roofline's basis |
+|---|---|---|---|
+| decode blocks, hash, sort by partition | 106 | | |
+| write and validate frames | 64 | | |
+| find shared keys | 33 | | |
+| label and count unshared entries | 90 | | |
+| join shared keys | 88 | | |
+| match server names | 37 | | |
+| build runs, totals, copies and allocation | 104 | | |
+| **scatter and join** | **522** | 170 to 260 | a kernel that only pairs and expires (98 to 182), hashing (12), rules (60) |
+| network system calls, AES-GCM, buffer copies, checksums | 256 | 100 to 150 | 128 bytes on loopback and 76 on disk |
+| disk and other system calls | 57 | 15 to 27 | 76 bytes in large writes |
+| page faults | 57 | 0 | they amortise in a long run |
+| **nodes** | **892** | 285 to 440 | |
+| taps | 468 | | `tap-speed.md` |
+
+The roofline's parts were measured on an uncontended core. `join_cost` took 450 to 500 ns on this guest, and 310 on a
+less busy host. So scatter and join are within 1.2 to 1.8 times their roofline there, and no function of theirs exceeds 7% of the
+whole. **The roofline of the nodes alone is about the whole target**: this design cannot reach it by tuning.
+
+## What each change gains alone
+
+| change | gain per flow | kept |
+|---|---|---|
+| Software prefetch of all gathers and streams (`no-prefetch.patch` removes it) | 210, 336, 378 ns | yes |
+| Prefetch of the memory that frames and runs are appended to | 12 to 21 ns in six runs | yes |
+| Prefetch of six further streams, and of the next block segment | 0 | no |
+| Other prefetch distances, filter sizes and batch sizes | 0, or a loss | no |
+| Decoding specialised by shape, word-sized loads, precomputed attribute words, branch-free filter probes | 240 instructions; 24, 17, 46 ns with the next row | yes |
+| Prefetch of the attributes of shared keys | within the noise | yes |
+| A segment's entries decoded in passes and visited by shape | 1.5 mispredictions; about 10 ns | yes |
+| Cells that are emptied before they can overflow, instead of checked additions and dirty bits | 55 instructions | yes |
+| Adding to a cell at once, without a burst of prefetches (`direct-addition.patch`) | 70 instructions fewer, but 13, 22, 14 ns **slower** | no |
+| Labelling in windows grouped by shape, and branch-free frame copies (`fewer-mispredictions.patch`) | 2.5 mispredictions fewer and 120 instructions more: 11 to 56 ns **slower** | no |
+| A cache of name matches by digest (`name-cache.patch`) | about 60 instructions, 7 ns | no: a label would depend on a hash |
+| Finding dots in names with SIMD | 1.5 ns | no |
+| Joining 2, 3 or 5 large slices as one | join 10, 6, 13 ns less; page faults 6, 16, 25 ns more | no |
+| `-C target-cpu=x86-64-v3` | 3, 0, 2 ns | no |
+| Profile-guided optimization, trained on the generator | 7, 4, 7 ns | no |
+| Transparent huge pages, whole replay | user time 0.1 to 0.8 s less, system time 0.3, 7.3, 5.9 s more | no |
+
+`direct-addition.patch` applies to "join: spend fewer instructions per entry". `name-cache.patch` and
+`fewer-mispredictions.patch` apply to "join: add to cells without overflow checks ...".
+
+Wrong guesses:
+
+- *Mispredictions are the cost.* When the core's other hardware thread is busy, it fills those cycles. Instructions and
+  cache misses are what count, and a branch-free loop that adds instructions loses. An idle host may differ.
+- *The compiler keeps a small struct in registers.* A loop over `&records[..count]` kept the whole decoded entry on the
+  stack, and `array::from_fn` over a slice loaded a word byte by byte. Only the disassembly showed either.
+- *28 processes slow each other down.* Restricted to 1, 2, 4 and 8 cores, the replay took 28.9, 24.8, 30.5 and 28.3 s.
+
+## Next step
+
+Every flow is decoded, copied twice, encrypted, sent and parsed again only to learn that it matches nothing, as most do.
+A redesign could send just the 4-byte fingerprint of each entry to its owner, and let the holder
+label and count the entries that the owner reports as unshared. Only shared entries and flows that stay live would then
+travel: by estimate, half of the frame bytes. But totals would no longer be a function of a step and its
+partitions alone, so commits, recovery and rebalancing would all change. It was not built.

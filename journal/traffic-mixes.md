@@ -1,0 +1,54 @@
+# The cost of unusual traffic
+
+## Problem
+
+No realistic mix may cost more than twice as much per flow as the usual one.
+
+## Result
+
+`scripts/measure_mixes.py` at "join: add to cells without overflow checks ...", `quick` profile, on an 8-vCPU AMD EPYC
+guest. Each mix has 20M flows, 24 taps and 4 nodes. CPU is user and system time of all processes, without the generator.
+Every report equalled the ground truth.
+
+| mix | ns per flow, each run | median ratio | ns in nodes | records per flow | stored bytes | node MiB |
+|---|---|---|---|---|---|---|
+| default | 953, 1006, 1019 | 1.00 | 666 | 1.75 | 23.7 | 268 |
+| 5,000 rules, a fifth of name rules as patterns | 1492, 1466, 1395 | 1.46 | 1021 | 1.75 | 26.2 | 414 |
+| 90% one-way flows | 626, 600, 610 | 0.61 | 414 | 1.12 | 15.9 | 207 |
+| names that never repeat | 1181, 1103, 1183 | 1.17 | 769 | 1.75 | 31.7 | 268 |
+| 90% port reuse | 911, 947, 958 | 0.94 | 663 | 1.66 | 22.1 | 257 |
+| 4 keys with a fifth of all records | 1106, 1273, 1339 | 1.27 | 906 | 2.19 | 26.7 | 488 |
+| 90% split | 1145, 1235, 1207 | 1.20 | 838 | 1.75 | 30.4 | 324 |
+| 30-minute export timeout | 1283, 1205, 1197 | 1.20 | 845 | 1.65 | 25.4 | 325 |
+| **3 days at 77 flows/s** | 5802, 5753, 5483 | **5.72** | 4315 | 1.85 | 40.8 | 836 |
+
+## Sparse traces miss the target
+
+The cost follows the number of flows that one tap has in one slice. One run each, apart from the rows from above:
+
+| trace | flows per tap and slice | ns per flow | ratio |
+|---|---|---|---|
+| 33,000 flows/s | 41,000 | 1,006 | 1.0 |
+| 3,300 flows/s | 4,100 | 1,220 | 1.2 |
+| 770 flows/s | 960 | 1,890 | 1.9 |
+| 77 flows/s | 96 | 5,750 | 5.7 |
+| 30 days at up to 1 flow/s, 4 taps | 4 | 21,800 | 22 |
+
+So the target holds down to about 30 flows per second and tap. Below that the absolute cost is small: the month takes
+34 CPU-seconds. The profile at 77 flows/s is flat, with two causes:
+
+- Each tap and slice has its own block, dictionaries, index row and one frame per owner. Names and attributes hardly
+  repeat within them. The taps alone take 1,400 ns per flow.
+- The output is no longer small. Totals have a cell for each interval, link and application, and each cell passes
+  through several hash tables and encodings on its way into a version.
+
+Two changes cut the nodes' time for 36 hours of that trace from 51.4 and 51.8 s to 43.7 and 44.1 s, together with the
+general work in `join-speed.md`:
+
+| change | nodes, alone |
+|---|---|
+| Up to 48 KiB of entries are sorted in place, instead of in 64 buckets with 128 allocations | 44.1 to 38.7 s, with smaller totals tables, in runs on a loaded machine |
+| The slices of one interval that arrive together are joined as one | 22.7 to 19.6 s for 24 hours, side by side |
+
+The next step is a block that spans a whole interval when a tap has few records. It would divide the first cause by ten,
+but the log's index, the plan, the entry's 16-bit start offset and the watermark all assume one slice per block.
