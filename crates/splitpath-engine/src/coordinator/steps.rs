@@ -68,9 +68,10 @@ impl<'a> StepBuilder<'a> {
         let (start_ms, lookahead_ms) = (track.planned_until_ms, state.settings.join.get_lookahead_ms());
         let commit_time_ms = self.find_required_commit(state, track);
         let has_unstored_input = list_unstored_steps(track).any(|step| step.byte_count > 0);
+        // An empty step stores a checkpoint that had no space when the last input was planned.
         let is_due = commit_time_ms.is_some()
             || catalog.has_input_before(self.ready_until_ms)
-            || (start_ms < self.ready_until_ms && has_unstored_input && self.is_checkpoint_due());
+            || (start_ms < self.ready_until_ms && has_unstored_input && self.is_checkpoint_due(state, track, 0, false));
         if !is_due || !has_capacity(state, track) {
             return None;
         }
@@ -109,9 +110,14 @@ impl<'a> StepBuilder<'a> {
         times_ms.filter(|time_ms| (track.planned_until_ms + 1..=self.ready_until_ms).contains(time_ms)).min()
     }
 
-    fn is_checkpoint_due(&self) -> bool {
-        self.checkpoint_planned_at.elapsed()
-            >= Duration::from_millis(self.coordinator.services.config.checkpoint_interval_ms)
+    /// Whether a checkpoint is justified after a further step of `step_bytes`, and the disks have space for it.
+    fn is_checkpoint_due(&self, state: &ClusterState, track: &Track, step_bytes: u64, is_before_close: bool) -> bool {
+        let owner_count = state.membership.assignment.len() as u64;
+        let interval = Duration::from_millis(self.coordinator.services.config.checkpoint_interval_ms);
+        let unstored_bytes = step_bytes + list_unstored_steps(track).map(|step| step.byte_count).sum::<u64>();
+        let is_justified = self.checkpoint_planned_at.elapsed() >= interval
+            || unstored_bytes >= self.get_checkpoint_bytes(track, owner_count, is_before_close) * owner_count;
+        is_justified && self.has_checkpoint_space(state, track)
     }
 
     /// Returns the input of all owners that ends a span. With costly rules it is small, so that later input can be shed.
@@ -155,17 +161,15 @@ impl<'a> StepBuilder<'a> {
     ) -> Boundary {
         let owner_count = state.membership.assignment.len() as u64;
         let config = &self.coordinator.services.config;
-        let unstored_bytes = step.byte_count + list_unstored_steps(track).map(|step| step.byte_count).sum::<u64>();
         // During a backlog the hour has closed already, so its report gains nothing.
         let hour_end_ms = self.ready_until_ms.next_multiple_of(HOUR_MS);
         let is_before_close = self.checkpoint_planned_at.elapsed() >= MIN_CLOSING_CHECKPOINT_INTERVAL
             && CHECKPOINT_LEADS_MS.iter().any(|lead_ms| {
                 (track.planned_until_ms + 1..=step.end_ms).contains(&hour_end_ms.saturating_sub(*lead_ms))
             });
-        let is_due = unstored_bytes >= self.get_checkpoint_bytes(track, owner_count, is_before_close) * owner_count
-            || self.is_checkpoint_due();
-        let has_space = self.has_checkpoint_space(state, track);
-        if (is_due && has_space) || list_unstored_steps(track).count() + 1 >= MAX_STEPS_PER_CHECKPOINT {
+        if self.is_checkpoint_due(state, track, step.byte_count, is_before_close)
+            || list_unstored_steps(track).count() + 1 >= MAX_STEPS_PER_CHECKPOINT
+        {
             (self.commit_planned_at, self.checkpoint_planned_at) = (Instant::now(), Instant::now());
             return Boundary::Checkpoint;
         }
