@@ -48,7 +48,7 @@ general work in `join-speed.md`:
 | change | nodes, alone |
 |---|---|
 | Up to 48 KiB of entries are sorted in place, instead of in 64 buckets with 128 allocations | 44.1 to 38.7 s, with smaller totals tables, in runs on a loaded machine |
-| The slices of one interval that arrive together are joined as one | 22.7 to 19.6 s for 24 hours, side by side |
+| The slices of one interval that arrive together are joined as one | 16.8, 22.0, 22.1 to 15.5, 20.1, 19.8 s for 24 hours, side by side |
 
 The next step is a block that spans a whole interval when a tap has few records. It would divide the first cause by ten,
 but the log's index, the plan, the entry's 16-bit start offset and the watermark all assume one slice per block.
