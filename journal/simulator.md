@@ -42,6 +42,10 @@ a stream that expired before its hour, although flows of that stream continue in
 | A founder that was cut off at initialization became no member. | | Initialize only with all seeds |
 | A founder lost its disk between its votes and its first entry, and no cluster was created. | | See voter-recovery.md |
 
+Single 5 s stalls remain after faults have scattered a stream over several holders: owners can then choose different
+fallback holders, and a reservation waits for an owner that was served elsewhere. They need a full cache, which holds one
+chunk in half of the seeds and about 16 with the default settings.
+
 ## Losing every copy
 
 Corrupting random bytes of every node's log failed 15 of 150 seeds. Five were the missing notes above. The other ten
