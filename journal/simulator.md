@@ -30,6 +30,7 @@ a stream that expired before its hour, although flows of that stream continue in
 | bug | frequency | fix |
 |---|---|---|
 | **Wrong answer.** The coordinator chose a retention floor, a reclassification was committed first, and the floor then passed it. The command succeeded, and the hours kept their old labels. | 3 in 6,500 seeds | The state machine rejects that floor |
+| **Lost commit.** Four voters became five in one step, stored by only two of the four. One of those returned with an old disk, surveyed the other two, and helped to elect one. | 1 in about 60,000 | Always use a joint configuration; see voter-recovery.md |
 | A draining leader transferred leadership to a dead voter. The transfer ended its term, it won the next election, and the failure detector started again from zero, forever. | 2 in 10,000 | Choose a voter that has acknowledged an entry of this term |
 | `force-quorum` continued from a learner that the restarted voters had never heard of, so their surveys never sufficed. | 1 in 10,000 | Also survey the sender of the last refused message |
 | Only a learner had the last entry. It became the floor of the restarted voters, which none could reach, and `force-quorum` refuses while all voters answer. | 1 in 10,000 | Take the floor from voters and the last leader only |

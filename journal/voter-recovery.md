@@ -37,6 +37,9 @@ the surveyed voters.
 
 - The floor can be an uncommitted entry whose only holder then dies, which would block every election. A voter that
   is behind its floor and has no leader surveys again. Each survey is sufficient by itself, so it keeps the lowest floor.
+- The survey learns of a change of voters only if a majority of the *former* voters has stored it. openraft adds or
+  removes a single voter without a joint configuration. The simulator grew four voters to five with only two of the four,
+  restored the old disk of one of those, and lost a commit. Every change now passes through a joint configuration.
 - An old disk also has an old list of voters. The survey follows the list in the most advanced log that it has seen.
 - A first design for `has_joined` counted a stored vote. The simulator then wiped the founder between its votes and its
   first entry, and no cluster was ever created. Only a log entry or a cluster id counts now.

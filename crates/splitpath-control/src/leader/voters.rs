@@ -4,7 +4,7 @@ use crate::service::Service;
 use crate::{Member, MembershipState};
 use anyhow::{Context, Result};
 use openraft::async_runtime::WatchReceiver;
-use openraft::{BasicNode, ChangeMembers};
+use openraft::{BasicNode, ChangeMembers, EntryPayload, Membership, Precondition};
 use splitpath_record::NodeId;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -90,13 +90,23 @@ async fn update_voters(
     }
 
     let learners: BTreeMap<_, _> = voters.difference(current).filter_map(|&node| get_raft_node(node)).collect();
-    let log_id = raft.change_membership(ChangeMembers::AddNodes(learners.clone()), false).await?.log_id;
+    let addition = raft.change_membership(ChangeMembers::AddNodes(learners.clone()), false).await?;
+    let log_id = addition.log_id;
     let mut metrics = raft.metrics();
     let catch_up = metrics.wait_until(|metrics| {
         let is_current = |node: &NodeId| metrics.replication.as_ref().and_then(|all| *all.get(node)?) >= Some(log_id);
         learners.keys().all(is_current) && voters.iter().filter(|node| is_current(node)).count() > voters.len() / 2
     });
     timeout(CATCH_UP_TIMEOUT, catch_up).await.context("the new voters did not catch up")??;
+    // openraft would add or remove a single voter in one step, which a majority of the former voters need not store.
+    // A voter with an old disk relies on that majority to learn of the change (journal/voter-recovery.md).
+    if voters != *current {
+        let group = addition.membership.context("the addition of learners returned no membership")?;
+        let nodes: BTreeMap<_, _> = group.nodes().map(|(&id, node)| (id, node.clone())).collect();
+        let joint = Membership::new(vec![current.clone(), voters.clone()], nodes)?;
+        let precondition = Precondition::LastMembershipLogId { last_membership_log_id: Some(log_id) };
+        raft.append_membership(joint, EntryPayload::Blank, [precondition]).await?;
+    }
     let names: Vec<_> = voters.iter().map(|node| &membership.members[node].name).collect();
     raft.change_membership(ChangeMembers::ReplaceAllVoters(voters), false).await?;
     tracing::info!("the voters are now {names:?}");

@@ -78,6 +78,24 @@ async fn forgotten_acknowledgement_does_not_complete_a_lost_commit() {
     assert!(cluster.nodes[&2].fetch_state().await.unwrap().version >= 2);
 }
 
+/// Otherwise node 0, with an old disk, could survey nodes 1 and 2 and miss what nodes 0, 3 and 4 have committed.
+#[tokio::test(start_paused = true)]
+async fn adding_one_voter_needs_a_majority_of_the_former_voters() {
+    let mut cluster = Cluster::start(4).await;
+    cluster.start_nodes([4]).await;
+    cluster.seeds.push(get_name(4));
+    cluster.wait_until("node 4 is a member", || cluster.get_state().membership.members.len() == 5).await;
+    // Node 4 becomes a learner, and catches up only after nodes 1 and 2 are cut off.
+    cluster.refuse_connections(4);
+    sleep(Duration::from_millis(700)).await;
+    cluster.refuse_connections(1);
+    cluster.block_links(|source, target| [1, 2].contains(&source) || [1, 2].contains(&target));
+    sleep(Duration::from_secs(5)).await;
+    assert!(cluster.nodes[&0].propose(create_empty_command()).await.is_err());
+    cluster.block_links(|_, _| false);
+    assert!(cluster.nodes[&0].propose(create_empty_command()).await.is_ok());
+}
+
 #[tokio::test(start_paused = true)]
 async fn whole_cluster_restarts_with_an_old_disk_and_without_one_voter() {
     for node_count in [4, 5, 9] {
