@@ -38,7 +38,7 @@ a stream that expired before its hour, although flows of that stream continue in
 | A version for records past retention lacked the note that other late records were pending, just after a correction had replaced the live track. | once | Add the note until the new track has surveyed all planned batches |
 | A correction that began for shed labels also joined records that came later, but its versions gave only the first reason. | once | Add the causes that arise while it runs |
 | After one timeout an owner avoided a holder for 120 s. The other holder reserved its chunks for owners that never came, so each full cache stalled all owners for 5 s. | 5 in 15,000 | Do not reserve for such requests |
-| A release dropped the pending corrections of published hours, and no report said so. | 4 in 80 releases | A note in the first unpublished hour |
+| A release dropped the pending corrections of published hours, and no report said so. | 4 in 80 releases | A note in the first unpublished hour. Adding it only while a correction was pending failed once more: late records arrived between the description and the release. |
 | Nodes over their disk budget refused even the slowest tap, so nothing could expire. | once | Accept that tap once processing has drained |
 | A founder that was cut off at initialization became no member. | | Initialize only with all seeds |
 | A founder lost its disk between its votes and its first entry, and no cluster was created. | | See voter-recovery.md |

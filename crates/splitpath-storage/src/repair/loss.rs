@@ -90,13 +90,11 @@ fn describe_lost_blobs(state: &ClusterState, lost: &LostData, start_ms: u64, fir
 }
 
 /// A release freezes the published hours, so the first unpublished hour records what they can no longer receive.
-fn describe_dropped_corrections(state: &ClusterState, lost: &LostData, first_record_ms: u64) -> Option<LossNote> {
-    let (live, frozen_until_ms) = (&state.processing.live, state.archive.published_until_ms);
-    let is_outdated = !lost.batches.is_empty()
-        || live.republication.is_some()
-        || !state.processing.has_live_track_seen_all_batches()
-        || live.stale_times_ms.values().any(|times_ms| *times_ms.start() < frozen_until_ms);
-    (is_outdated && first_record_ms < frozen_until_ms).then(|| LossNote {
+///
+/// The note does not depend on the pending corrections, because more can arise before the operator confirms.
+fn describe_dropped_corrections(state: &ClusterState, first_record_ms: u64) -> Option<LossNote> {
+    let frozen_until_ms = state.archive.published_until_ms;
+    (first_record_ms < frozen_until_ms).then(|| LossNote {
         time_ms: frozen_until_ms..frozen_until_ms + HOUR_MS,
         text: format!(
             "any late records or new labels that the hours before {} have not received yet are lost",
@@ -121,7 +119,7 @@ impl Storage {
         let times_ms = state.streams.streams.keys().map(|&stream| find_saved_totals(state, surveys, stream).1.time_ms);
         let first_record_ms = times_ms.filter(|time_ms| !time_ms.is_empty()).map(|time_ms| time_ms.start).min();
         notes.extend(describe_lost_blobs(state, &lost, start_ms, first_record_ms.unwrap_or(start_ms)));
-        notes.extend(describe_dropped_corrections(state, &lost, first_record_ms.unwrap_or(start_ms)));
+        notes.extend(describe_dropped_corrections(state, first_record_ms.unwrap_or(start_ms)));
         Ok(Some(BlockingLoss { lost, start_ms, notes }))
     }
 
@@ -177,14 +175,12 @@ impl Storage {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use splitpath_control::state::processing::Cause;
 
     #[test]
     fn first_unpublished_hour_records_the_corrections_that_a_release_drops() {
-        let (mut state, lost) = (ClusterState::default(), LostData::default());
+        let mut state = ClusterState::default();
         state.archive.published_until_ms = 2 * HOUR_MS;
-        assert_eq!(describe_dropped_corrections(&state, &lost, 0), None);
-        state.processing.live.stale_times_ms.insert(Cause::LateRecords, HOUR_MS..=HOUR_MS);
-        assert_eq!(describe_dropped_corrections(&state, &lost, 0).unwrap().time_ms, 2 * HOUR_MS..3 * HOUR_MS);
+        assert_eq!(describe_dropped_corrections(&state, 2 * HOUR_MS), None);
+        assert_eq!(describe_dropped_corrections(&state, 0).unwrap().time_ms, 2 * HOUR_MS..3 * HOUR_MS);
     }
 }
