@@ -5,6 +5,7 @@
 //! injects faults. `runner` does all of it on one machine.
 
 mod checker;
+mod expired_hours;
 mod faults;
 mod history_file;
 mod measurements;
