@@ -32,7 +32,7 @@ run at the lowest priority, so such a machine delays them most.
 | run | result |
 |---|---|
 | `late-halves --rate 500 --duration 4h`: 147,828 late records, 7.2M flows repeated | version 2 after 28.7 s and 19.7 s (12.5 and 8.4 CPU-seconds) |
-| `trickle --rate 300 --duration 4h`, at 60 times real time | versions per hour: 3, 2, 2, 4; 4, 3, 2, 2; 4, 2, 2, 2 |
+| `late-stream --rate 300 --duration 4h`, at 60 times real time | versions per hour: 3, 2, 2, 4; 4, 3, 2, 2; 4, 2, 2, 2 |
 | its CPU time, against 23 s without late records | 83 s, 111 s (without the allocator's release delay), 63 s |
 | its peak memory, against 215 MiB | 980, 369 (without the release delay), 874 MiB |
 

@@ -260,7 +260,7 @@ def run_late_halves(cluster: Cluster) -> None:
     )
 
 
-def run_trickle(cluster: Cluster) -> None:
+def run_late_stream(cluster: Cluster) -> None:
     """Sends one tap's records a minute at a time. One in `--late-period` is held back for `--late-delay-s`."""
     rows = cluster.send_other_taps()
     options, executor, publications = cluster.options, ThreadPoolExecutor(), []
@@ -324,7 +324,12 @@ def run_overload(cluster: Cluster) -> None:
 
 
 def main() -> None:
-    scenarios = {"load": run_load, "late-halves": run_late_halves, "trickle": run_trickle, "overload": run_overload}
+    scenarios = {
+        "load": run_load,
+        "late-halves": run_late_halves,
+        "late-stream": run_late_stream,
+        "overload": run_overload,
+    }
     parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
     parser.add_argument("scenario", choices=scenarios)
     parser.add_argument("directory", type=Path, help="a new directory")
@@ -336,9 +341,9 @@ def main() -> None:
     parser.add_argument("--real-time", action="store_true", help="load, overload: send at the trace's own rate")
     parser.add_argument("--tap-delay-s", type=int, default=0, help="load: start the first tap this much later")
     parser.add_argument("--reclassify-after-s", type=int, default=0, help="load: counted from the start of that tap")
-    parser.add_argument("--speed", type=float, default=60, help="trickle: event time per wall time")
-    parser.add_argument("--late-period", type=int, default=1000, help="trickle: 0 for no late records")
-    parser.add_argument("--late-delay-s", type=int, default=1800, help="trickle: in event time")
+    parser.add_argument("--speed", type=float, default=60, help="late-stream: event time per wall time")
+    parser.add_argument("--late-period", type=int, default=1000, help="late-stream: 0 for no late records")
+    parser.add_argument("--late-delay-s", type=int, default=1800, help="late-stream: in event time")
     parser.add_argument("--pattern-count", type=int, default=100, help="overload: the number of costly rules")
     options, trace_options = parser.parse_known_args()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
