@@ -60,12 +60,22 @@ Committing the source position with every plan would remove the second case. It 
 to 1 MiB, and the case needs two lost disks and a tap restart at once. The fault now selects only batches that a later
 batch has declared saved, so the simulator does not cover these two cases.
 
+## Determinism
+
+500 seeds repeated exactly, and then 1 of 1,000 did not, although separate processes agreed. tokio drops a killed
+runtime's tasks in an order that depends on a process-wide task counter. Sent responses were already sorted, but after a
+power loss they were dropped at once, and each drop woke its caller. A paused node then ran its tasks in that order.
+Wrong guesses: the global random state of `futures::select!`, which nothing here uses, and hash map order.
+
 ## Planted bugs
 
 At first any failing seed counted as a catch. "Let an old disk vote" was then caught by a stalled cluster, which an
 unrelated bug could also cause. Each bug must now show its own symptom.
 
 ## Cost
+
+10,000 seeds take about 60 CPU-minutes. A temporary generator with only joins, old disks, restarts and partitions ran for
+a further 90 CPU-minutes after the joint configuration fix, without a failure.
 
 Raft snapshots begin after 1,024 entries, which no seed reached. Filling the log with an empty `MarkDown` took about a third
 of all CPU time, because each one recomputes the assignment. Discarding an unknown dry run is as effective and nearly free.

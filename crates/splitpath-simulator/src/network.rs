@@ -92,7 +92,8 @@ impl World {
 
     /// Returns the next packet that arrives now, and its number. A blocked one is lost, or retransmitted later.
     pub fn receive_packet(&mut self) -> Option<(u64, Packet)> {
-        std::mem::take(&mut self.responses).into_values().for_each(|packet| self.send_packet(packet));
+        let responses = std::mem::take(&mut self.responses).into_values();
+        responses.filter(|(_, is_sent)| *is_sent).for_each(|(packet, _)| self.send_packet(packet));
         loop {
             let ((_, number), packet) =
                 self.packets.first_entry().filter(|entry| entry.key().0 <= self.now_ms)?.remove_entry();
@@ -119,8 +120,9 @@ impl Drop for Responder {
     fn drop(&mut self) {
         let mut world = self.world.lock();
         let is_powered = |packet: &Packet| !world.machines[packet.source].is_powered_off.get_value(world.now_ms);
-        if let Some(packet) = self.packet.take().filter(is_powered) {
-            world.responses.insert(self.request_number, packet);
+        if let Some(packet) = self.packet.take() {
+            let is_sent = is_powered(&packet);
+            world.responses.insert(self.request_number, (packet, is_sent));
         }
     }
 }

@@ -49,9 +49,9 @@ pub(crate) struct World {
     pub blocked_until_ms: BTreeMap<(MachineIndex, MachineIndex), u64>,
     /// By delivery time and order of sending.
     pub packets: BTreeMap<(u64, u64), Packet>,
-    /// The responses of the current tick, by the number of their request. A killed runtime drops its tasks in an
-    /// order that depends on other threads, so they are not sent as they arise.
-    pub responses: BTreeMap<u64, Packet>,
+    /// The responses of the current tick, by the number of their request, and whether each is sent. A killed runtime
+    /// drops its tasks in an order that depends on other threads, and even dropping a response wakes its caller.
+    pub responses: BTreeMap<u64, (Packet, bool)>,
     pub packet_count: u64,
     /// Covers every packet, so that two runs that differ anywhere differ here.
     pub packet_hasher: Xxh3,
