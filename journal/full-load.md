@@ -1,0 +1,54 @@
+# Proving the full load, and ten times it
+
+## Problem
+
+Short local runs looked fine. The targets are for an hour on 24 small machines with a failure, and for ten times that load.
+`docs/performance.md` has the final figures. This entry has the runs before them, and what each one found. All were exact.
+
+## 1.5M flows/s on 24 machines of 2 cores
+
+| build | length | save p99; worst | report | node memory |
+|---|---|---|---|---|
+| `a93ef2f` | 20 min | 89 ms; 356 ms | 4.2 s | 4,165 MiB |
+| `fe96043` | 61 min | 29 ms; 325 ms | 2.0 s | 1,063 MiB |
+
+The first run missed three targets that no local run had shown:
+
+- Every 30 s all owners fetched a whole slice at once, and saves queued behind it (`prefetch.md`).
+- The same fetch came after the last watermark, and was most of the report delay.
+- The added node took seven partitions from each of 23 owners, and kept each one's whole lookahead while it restored them.
+  Only adding a node at a steady-state size shows this.
+
+The worst save of the second run came when the node was added, not when one was killed.
+
+## 15M flows/s
+
+| machines | build | kept up for | report | node memory |
+|---|---|---|---|---|
+| 24 of 4 cores | `a93ef2f` | 9.5 min | 42 s | 10,229 MiB |
+| 24 of 4 cores | `fe96043` | 12 min | 32 s | 8,763 MiB |
+| 48 of 2 cores | `728892a` | all 13 min | 18 s | 4,482 MiB |
+
+A checkpoint is about 3 GB per owner on 24 nodes, in two copies, so a disk of 24 GB holds fewer than the six that retention
+needs. Both runs filled their disks, and taps waited about two minutes for a checkpoint and the next floor. We first took that
+for a deadlock. It was not, but looking for one found two real ones (`retention.md`).
+
+The report target of 10 s is missed, and that delay was not profiled. The likely cause is that the checkpoint before the hour's
+close and the last slices are five times as large per core as at 1.5M flows/s, on the same two compute threads. Next: profile it,
+then try shorter final slices and more threads per owner.
+
+## The backlog
+
+Four minutes of traffic cleared at 15.7M to 16.6M flows/s with a fixed 48 MiB tap window (`backlog.md`). The final build,
+whose window grows, cleared eight minutes on other machines at 13.2M, 11.8M and 13.4M. Trace length, machines and window all
+changed, so the cause of the difference is open. In each run one tap set the time: most finished within 30 s, and the last
+after 51 to 58 s. Next: repeat with both windows on the same machines, and send a busy tap's copies to idle nodes.
+
+## Wrong guess: the peer's figure
+
+We tuned against Flink's 260 to 310 CPU-seconds, which we had measured ourselves, and took 8 times as met. On an idle guest
+Flink took 143. The difference is mostly system time for its 20 GiB heap: 86 s where the host takes free pages back, and 10 s
+where it does not. We learnt that with an hour of tuning left, which took the CSV replay from 36.0 to 28.4 CPU-seconds on that
+guest. Much of that hour went into an AVX-512 parser that its processor cannot run. Next: an AVX2 parser, which could
+recover up to 6 of the 9.5 s between CSV and the binary trace there, and the redesign in `join-speed.md`. Time the peer on
+the quiet machine first.
