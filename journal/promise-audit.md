@@ -1,0 +1,118 @@
+# Promise audit
+
+## Problem
+The simulator and the fault harness share one checker, and the same authors wrote it and the product. A mistake in
+their reading of a promise would pass both. This audit was made by a model reviewer that wrote none of that code, with
+its own checker ([audit/](../audit/README.md)).
+
+## Result
+The last audit, run 5 on `e353cb0`, found no violation of the five promises: all 12 versions that readers saw were
+exact, or differed only by the bytes that they declared shed. Run 4, in real time on the same commit, gave exact reports
+but lost part of its history, so it is not a complete audit. One way to count a file twice remains (finding 3).
+
+## The five promises
+The results are those of run 5. Every check ran under all of its faults; "faults" names those aimed at the promise.
+
+| promise | check | faults | load | commit | result |
+|---|---|---|---|---|---|
+| 1. A batch is saved on two nodes before the tap drops it, and anything else is resent | Two distinct nodes acknowledged each dropped batch. A tap that can reach only one node drops nothing. Each restart resumes at the end of a sent batch, not before a dropped one. The saved batches sum to the input | Power loss of all machines, a disk lost with its node and taps, an old disk, isolation, killed taps | peak | `e353cb0` | held: 30,571 batches in 50 streams |
+| 2. Every saved byte is in exactly one row, and totals equal the tap counters | In every version, rows, tap counters and total agree. The counters equal the input and the batches that the version names. The last version has all late records | The same, a node added and one removed | peak | `e353cb0` | held: 12 versions of 5 hours |
+| 3. A flow gets one label and is counted once | Bytes, packets and flows of every row of every unshed version equal the expected values, given the late records that it includes | Failed and paused owners and leaders, partitions, rebalancing, late server halves | peak | `e353cb0` | held: 240,006,678 flows |
+| 4. No hour precedes a watermark. Late data delays or corrects, and no version is edited | No version is read before the last closing watermark. Version 1 has the late records saved before that. One content per version on all nodes, consecutive numbers, chained digests. No response is older than an earlier one | A tap silent for 80 s across a close, six late deliveries, reads from both sides of each partition, leader killed and paused as an hour closes | peak | `e353cb0` | held: over 30,000 reads |
+| 5. Overload skips classification, says so, and never skips counting | In a shed version, the overload row is the bypassed plus the shed bytes, no other row grows, one-sided bytes and the flow count are exact. The last version has no shed bytes | CPU saturation of every node while a backlog becomes ready | peak | `e353cb0` | held: 3 versions shed, all restored |
+
+*Peak* is 62,500 new flows per second of wall time and founding node: 500,000 flows/s from 16 bulk taps, whose loads differ
+by 8 times, on the nodes' own machines. With the outages, run 5 averaged 482,000. Four keys have 10% or 20% of the records,
+and 20% or 50% of two-way flows are split. Runs 2 and 5 compress event time to close five hours, so they have far fewer
+live flows than the runs in real time.
+
+## What else the README and the manual promise
+| claim | check | result |
+|---|---|---|
+| Any node answers with everything published before the request, or fails | The read order check, on all nodes and `splitpath report` | held |
+| Counters are exact at any size | Probe bytes make each hour exceed 2^64. In run 2, `traffic` summed to the reports' total | held |
+| The same `tap` command resumes after a crash, also on another machine, and repeats nothing | 60 to 120 commands killed per run. In runs 1, 3 and 4, the file tap of the destroyed machine repeated all its commands | held |
+| A second process under a tap's name stops the first; a watched directory, a spool and an old copy of it repeat nothing | Local: a campus trace through these inputs, with kills and eight competing processes, against its known report | held |
+| Arrival order, node count and faults never change a flow. Corrections and `rules reclassify` give what a first pass would | Local, 130 seeds, 21 of them on `e353cb0`: dense random records at every timeout and boundary, out of order, with kills and old or empty disks, against an independent single-process implementation of [rules.md](../docs/rules.md) | held |
+| Past retention, late bytes are still counted | The same with a retention of 1 to 300 ms. Totals and tap counters only | held |
+| A file that was sent is not sent again | Copies, extended copies and compressed copies | **violated**, see 1 to 3 |
+| A version states its reason; `status` shows how long a watermark has stood | Read from the runs | **wrong**, see 5 and 6 |
+| Time lost to a fault does not count as lag | Run 2 | holds for waiting only, see 7 |
+
+## Runs
+Each used ten virtual machines with 2 cores and 8 GiB: eight founding nodes, one added node, and one machine for the
+readers. All settings were defaults except `max_classification_lag_ms`, since 10 minutes cannot be reached in such a run.
+
+| run | commit | traffic | lag limit | versions, of them shed | violations |
+|---|---|---|---|---|---|
+| 1 | `775e895` | 449,800,046 flows, 15 min in real time; 10% hot keys, 20% split | 15 s | 4, 0 | 0 |
+| 2 | `17a2312` | 300,009,825 flows, 4 hours in 10 min; 20% hot keys, 50% split | 5 s | 13, 4 | 0 |
+| 3 | `56c0d55` | 449,800,092 flows, as run 1 | 10 s | 5, 1 | 0 |
+| 4 | `e353cb0` | 449,800,046 flows, as run 1 | 10 s | 2, 0 | 0 in the reports; incomplete history, see below |
+| 5 | `e353cb0` | 240,006,678 flows, 4 hours in 8 min; keys as run 2 | 8 s | 12, 3 | 0 |
+
+Runs 1, 3 and 4 had these faults, in this order: leader killed; all bulk taps killed; a machine paused; a machine
+isolated; a node back with an old disk; leader paused; a one-way partition; power loss; a node added; a partition of
+three against six; a machine destroyed and replaced; a node removed; power loss of all nine machines; a silent tap; CPU
+saturation; leader killed; power loss; isolation; a pause; leader killed near the last watermark. Run 2 had no destroyed
+machine and no total power loss. It had a fault at each of its five hour closes, a slow disk with 10% packet loss, and
+power loss of two neighbours at once. Run 5 had the faults of the first table, and one-way and
+three-against-six partitions. A restarted bulk tap sent up to twice as fast, to end on schedule.
+
+In run 4 a second machine disappeared unplanned after 441 s, with two bulk taps and their histories. The cause is
+unknown: the other nodes used 1.0 to 1.3 GiB then, and it answered normally until its last second. Both hours waited for
+those taps, so the planned overload and the faults at the closes had no report to affect. The machine was replaced 11
+minutes later, and both hours were then exact as version 1. The checker still prints 26 violations for this run. All say that
+batches of those two taps are missing from the history, so promise 1 is shown for them only by their exact totals.
+
+### Latency under single faults
+One sample each, on `e353cb0`. Save latencies are from run 4, and leave out the taps of a machine that failed as a whole.
+
+| fault | p99 save latency | worst |
+|---|---|---|
+| none | 27 ms | 52 ms |
+| leader killed; leader paused | 30 ms; 35 ms | 39 ms; 163 ms |
+| machine paused; cut off; without power | 153 ms; 88 ms; 170 ms | 187 ms; 188 ms; 250 ms |
+
+Run 3, on an earlier commit, had 382 ms for the paused machine. In run 5, a leader that was killed just after an hour's
+last watermark, and restarted after 1 s, delayed the report to 2.7 s. A leader that was paused for 15 s at that moment
+delayed it to **22.6 s**, against a target of 15 s for a dead owner. Of that, the closing tap command waited 3.1 s for the
+election. Two owners then made no progress for about 10 s, probably until a request to the paused node timed out.
+
+## Findings
+| | found on | finding | outcome |
+|---|---|---|---|
+| 1 | `44f2864` | A file was counted twice if it was sent again after an extended copy of it | fixed in `dd46a27`, retested |
+| 2 | `44f2864` | A sent file was counted twice if a command named both it and a copy, as `gzip -k` and a glob do | fixed in `dd46a27`, retested |
+| 3 | `44f2864` | A file is counted twice if it is both named in a command and put into a watched directory | **not fixed**; the manual now says so |
+| 4 | `44f2864` | One record dated 2072 moved a file tap's watermark there for good, so no hour waited for that tap again (promise 4) | fixed in `dd46a27`, retested. A start up to 31 days ahead still moves it |
+| 5 | `17a2312` | A version that only restored shed labels had the reason `late records` | fixed in `b11a982`. A version now names all causes of its correction, also those of other hours |
+| 6 | `775e895` | `status` showed a watermark as unchanged for minutes while short commands advanced it | fixed in `6c26e67` |
+| 7 | `17a2312` | Work repeated after a power loss counts as lag, so with a limit of 5 s a fault caused shedding without other load | the manual now says so. The default limit is 10 min |
+| 8 | `775e895` | A change to the fault harness skipped the rows of all hours if one hour had expired data | narrowed in `42edc75`, reviewed. Its retention test still compares no rows |
+| 9 | `775e895` | Failovers and corrections took a node's memory to 3.7 GiB, against about 1.5 GiB planned | reduced, still above: 2.4 GiB in run 3, and 2.0 GiB in run 4 |
+
+Findings 1 to 4 came from reading the file source, which the simulator does not run. The faults found no wrong counter.
+
+## Method, and what went wrong
+- **Expected values.** Bulk traffic uses the generator's ground truth, and the probes' totals follow from their
+  construction. Both together equalled the independent implementation on two samples of about 550,000 records.
+- **Every version, not only the last.** Each late delivery has random 56-bit counters, so the late tap's counter tells
+  which deliveries a version includes, and with them its exact rows.
+- **Acknowledgements are the tap's own word.** The isolation check and the power losses do not depend on it.
+- **Run 1 shed nothing.** Sixteen busy loops per machine left enough CPU for a backlog of 30 s, so its promise 5 checks
+  were empty. The checker prints what a run exercised for this reason. Later runs held a watermark back for minutes, and
+  gave each loop its own scheduler group.
+- **Four local runs timed out** after 90 s with a correction still running, on a machine with a load average above 200.
+  With a longer timeout the same seeds gave the exact report, after 77 to 87 s.
+- **Run 5 was first collected too early**, while `status` showed a running correction, so three last versions were
+  not final yet and failed. The reader's history from two minutes later, of the same run, passed.
+- The local scripts are not in the repository, because the independent implementation is not.
+
+## Not checked
+- On `e353cb0`, shedding and corrections of published hours with the live flows of real time. Run 3 had both.
+- IPFIX and NetFlow input, rule changes, retiring taps and a full disk at peak load; clock steps and corrupt files.
+- `force-quorum`, `release-lost-data`, restoring a backup, and two disks lost at once.
+- More than nine nodes, the default lag limit, and runs long enough for retention by age.
+- Statements, xlsx, the dashboard, security, and the latency and speed targets.
+- That `fdatasync` reaches a physical medium: the power losses were those of virtual disks.
