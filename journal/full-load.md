@@ -33,9 +33,15 @@ A checkpoint is about 3 GB per owner on 24 nodes, in two copies, so a disk of 24
 needs. Both runs filled their disks, and taps waited about two minutes for a checkpoint and the next floor. We first took that
 for a deadlock. It was not, but looking for one found two real ones (`retention.md`).
 
-The report target of 10 s is missed, and that delay was not profiled. The likely cause is that the checkpoint before the hour's
-close and the last slices are five times as large per core as at 1.5M flows/s, on the same two compute threads. Next: profile it,
-then try shorter final slices and more threads per owner.
+The report target of 10 s is missed. We profiled an hour's close at the same load per node as on the 48 machines, but on one
+machine: four nodes on 8 vCPUs, 1.25M flows/s, five minutes. The report took 3.3 s. The fetch was 0.08 s of that, and the join of
+the closing slice 3.0 s on one thread, twice an ordinary slice. The profile is flat, with 86% of the samples in the compute threads
+and no function above 10%. The roofline for joining those 9.4M flows is 0.9 to 1.7 s on one core (`join-speed.md`), and half that on two.
+
+So the join alone would fit, and **about 15 s on the virtual machines are not explained**. That run differed in three ways: the slowest
+of 48 machines counts, its live flows had reached their steady size, and the checkpoint at the hour's end, about 1.5 GB per
+owner, crossed a tunnel on the same two cores. The same bursts are the likely cause of the save latency there. Prefetching and
+pacing (`prefetch.md`) are the redesigns tried. Next: step timings from those machines, then two joiners per owner.
 
 ## The backlog
 
