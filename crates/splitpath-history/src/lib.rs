@@ -6,9 +6,11 @@ mod batches;
 mod coverage;
 mod event;
 mod reports;
+mod rows;
 mod version;
 
 pub use event::{Event, HourCounters, ResumePoint, SentBatch, TimedEvent};
+pub use rows::find_row_excess;
 pub use version::{has_pending_records, is_shed, is_unjoined, name_version};
 
 use std::fmt;

@@ -3,6 +3,7 @@
 use crate::batches::SavedBatches;
 use crate::coverage::check_named_batches;
 use crate::{Event, Expectation, Promise, SentBatch, TimedEvent, Violations, name_version};
+use splitpath_classify::OVERLOAD_LABEL;
 use splitpath_generator::compare_reports;
 use splitpath_record::TapCounters;
 use splitpath_record::time::{HOUR_MS, format_time};
@@ -10,7 +11,6 @@ use splitpath_report::HourReport;
 use std::collections::BTreeMap;
 
 const RESTORATION_REASON: &str = "shed labels restored";
-const OVERLOAD_LABEL: &str = "unclassified-overload";
 
 /// The versions of one hour by number, each with the time of its first read.
 type Versions<'a> = BTreeMap<u32, (u64, &'a HourReport)>;

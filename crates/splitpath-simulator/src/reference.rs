@@ -5,7 +5,7 @@
 use crate::scenario::strip_variant;
 use crate::world::World;
 use splitpath_classify::{ONE_SIDED_LABEL, OVERLOAD_LABEL, RuleSet};
-use splitpath_history::{Event, has_pending_records, is_shed, name_version};
+use splitpath_history::{Event, find_row_excess, has_pending_records, name_version};
 use splitpath_join::reference_model::compute_scheduled_totals;
 use splitpath_record::time::{HOUR_MS, align_down, format_time};
 use splitpath_record::{BlockInfo, Record, StreamId, TapId, decode_block};
@@ -162,26 +162,10 @@ fn decode_records(block: &[u8]) -> Vec<(Record<'static>, [Vec<u8>; 3])> {
 
 /// The rows must be equal, except that the shed bytes have moved from the rules' labels to the overload row.
 fn compare_rows(report: &HourReport, expected: Rows, normalize_label: fn(&str) -> &str) -> Vec<String> {
-    let mut excess = BTreeMap::<&str, Counters>::new();
-    for (label, counters) in &expected {
-        let row = excess.entry(normalize_label(label)).or_default();
-        *row = *row - *counters;
-    }
-    for row in &report.rows {
-        *excess.entry(normalize_label(&row.label)).or_default() +=
-            Counters { bytes: row.bytes, packets: row.packets, flows: row.flows };
-    }
-    let shed_bytes: i128 = report.taps.iter().map(|tap| tap.outcomes.shed_bytes).sum();
-    excess.entry(OVERLOAD_LABEL).or_default();
-    excess.insert("total", excess.values().copied().sum());
-    excess.retain(|label, counters| match *label {
-        OVERLOAD_LABEL if is_shed(report) => counters.bytes != shed_bytes || counters.is_negative(),
-        label if is_shed(report) && label != ONE_SIDED_LABEL && label != "total" => {
-            (Counters::default() - *counters).is_negative()
-        }
-        _ => *counters != Counters::default(),
-    });
-    let describe_row = |(label, counters)| {
+    let expected = expected.iter().map(|(label, counters)| (label.as_str(), *counters));
+    let excess = find_row_excess(report, expected, normalize_label);
+    let describe_row = |(label, counters): (Option<&str>, _)| {
+        let label = label.unwrap_or("total");
         format!("row {label} of {} exceeds the reference model by {counters:?}", name_version(report))
     };
     excess.into_iter().map(describe_row).collect()

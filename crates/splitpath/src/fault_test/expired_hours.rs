@@ -1,8 +1,7 @@
 //! Checks the hours whose rows cannot equal the ground truth, because the log expired before their correction.
 
-use splitpath_classify::{ONE_SIDED_LABEL, OVERLOAD_LABEL};
 use splitpath_generator::{GroundTruth, HourTruth};
-use splitpath_history::{Event, Promise, TimedEvent, Violation, is_shed, is_unjoined, name_version};
+use splitpath_history::{Event, Promise, TimedEvent, Violation, find_row_excess, is_shed, is_unjoined, name_version};
 use splitpath_record::time::{HOUR_MS, format_time};
 use splitpath_report::{Counters, HourReport};
 use std::collections::BTreeMap;
@@ -67,38 +66,23 @@ impl fmt::Display for ExpiredHours<'_> {
 
 /// Describes each difference from `truth` other than a transfer of the shed bytes from the rules' labels to overload.
 fn compare_shed_rows(report: &HourReport, truth: &HourTruth) -> Vec<String> {
-    let mut excess_by_label = BTreeMap::from([(OVERLOAD_LABEL, Counters::default())]);
-    for row in &report.rows {
-        *excess_by_label.entry(&row.label).or_default() +=
-            Counters { bytes: row.bytes, packets: row.packets, flows: row.flows };
-    }
-    for (label, row) in &truth.rows {
-        let [bytes, packets, flows] = [row.bytes, row.packets, row.flows.into()].map(|count| -count.cast_signed());
-        *excess_by_label.entry(label).or_default() += Counters { bytes, packets, flows };
-    }
+    let expected = truth.rows.iter().map(|(label, row)| {
+        let [bytes, packets, flows] = [row.bytes, row.packets, row.flows.into()].map(u128::cast_signed);
+        (label.as_str(), Counters { bytes, packets, flows })
+    });
     let shed_bytes: i128 = report.taps.iter().map(|tap| tap.outcomes.shed_bytes).sum();
     let name = format!("{} with {shed_bytes} shed bytes", name_version(report));
-    let mut descriptions = Vec::new();
-    for (&label, excess) in &excess_by_label {
-        let is_valid = match label {
-            OVERLOAD_LABEL => excess.bytes == shed_bytes && !excess.is_negative(),
-            ONE_SIDED_LABEL => excess.is_zero(),
-            _ => excess.bytes <= 0 && excess.packets <= 0 && excess.flows <= 0,
-        };
-        if !is_valid {
-            descriptions.push(format!("row {label} of {name} exceeds the ground truth by {excess:?}"));
-        }
-    }
-    let total_excess: Counters = excess_by_label.into_values().sum();
-    if !total_excess.is_zero() {
-        descriptions.push(format!("the sum of the rows of {name} exceeds the ground truth by {total_excess:?}"));
-    }
-    descriptions
+    let describe_excess = |(label, excess)| match label {
+        Some(label) => format!("row {label} of {name} exceeds the ground truth by {excess:?}"),
+        None => format!("the sum of the rows of {name} exceeds the ground truth by {excess:?}"),
+    };
+    find_row_excess(report, expected, |label| label).into_iter().map(describe_excess).collect()
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use splitpath_classify::OVERLOAD_LABEL;
     use splitpath_generator::TruthCounters;
     use splitpath_history::{Expectation, check_history};
     use splitpath_record::time::MIN_TIME_MS;
