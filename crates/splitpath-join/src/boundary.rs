@@ -11,15 +11,20 @@ pub(crate) const MAX_REQUEST_DURATION_MS: u64 = 1000;
 const IS_PRESENT: u8 = 2;
 /// Side flag: a record of the side is past the handshake.
 pub(crate) const IS_PAST_HANDSHAKE: u8 = 8;
+/// Side flag: a record of the side has FIN, SYN, RST or PSH, so flags and not server names show port reuse.
+pub(crate) const HAS_TCP_FLAGS: u8 = 16;
 
-/// Returns the side flags that a record with `attributes` sets. They fit in 4 bits.
+/// Returns the side flags that a record with `attributes` sets.
 pub(crate) fn compute_side_flags(attributes: &Attributes, has_server_name: bool) -> u8 {
     let is_past_handshake = attributes.protocol != protocol::TCP
         || attributes.tcp_flags & (PSH | FIN | RST) != 0
         || has_server_name
         || !attributes.app_protocol.is_empty()
         || !attributes.content_type.is_empty();
-    IS_PRESENT | attributes.tcp_flags & (FIN | RST) | (u8::from(is_past_handshake) * IS_PAST_HANDSHAKE)
+    IS_PRESENT
+        | attributes.tcp_flags & (FIN | RST)
+        | (u8::from(is_past_handshake) * IS_PAST_HANDSHAKE)
+        | (u8::from(attributes.tcp_flags & (FIN | SYN | RST | PSH) != 0) * HAS_TCP_FLAGS)
 }
 
 /// What decides whether a later record continues a flow. The arrays are indexed by side.
@@ -29,7 +34,7 @@ pub(crate) struct Boundary {
     pub start_ms: u64,
     pub side_end_ms: [u64; 2],
     pub side_flags: [u8; 2],
-    /// The `Summary::get_name_digest` of each side's earliest server name, or 0 if it has none.
+    /// The `Summary::get_name_digest` of each side's earliest server name, or 0 if it has none or `HAS_TCP_FLAGS`.
     pub name_digests: [u64; 2],
 }
 
@@ -47,7 +52,8 @@ impl Boundary {
             start_ms: first.start_ms.min(second.start_ms),
             side_end_ms: [first.end_ms, second.end_ms],
             side_flags: [first.side_flags, second.side_flags],
-            name_digests: if is_tcp { [0; 2] } else { [first.get_name_digest(), second.get_name_digest()] },
+            name_digests: [first, second]
+                .map(|half| if half.side_flags & HAS_TCP_FLAGS != 0 { 0 } else { half.get_name_digest() }),
         }
     }
 
@@ -57,7 +63,9 @@ impl Boundary {
         let side = record.side();
         self.side_end_ms[side] = self.side_end_ms[side].max(record.end_ms);
         self.side_flags[side] |= record.side_flags;
-        if !self.is_tcp && self.name_digests[side] == 0 {
+        if self.side_flags[side] & HAS_TCP_FLAGS != 0 {
+            self.name_digests[side] = 0;
+        } else if self.name_digests[side] == 0 {
             self.name_digests[side] = record.get_name_digest();
         }
     }
@@ -93,7 +101,7 @@ impl Boundary {
     fn is_port_reuse(&self, record: &Summary) -> bool {
         let side = record.side();
         let has_ended = self.end_ms() < record.start_ms;
-        if !self.is_tcp {
+        if record.side_flags & HAS_TCP_FLAGS == 0 {
             let name_digest = self.name_digests[side];
             return has_ended
                 && name_digest != 0

@@ -4,7 +4,7 @@
 //! name digests and, for a flow that still waits for its second side, a postcard `PendingJoin`.
 
 use crate::accumulator::Link;
-use crate::boundary::{Boundary, MAX_REQUEST_DURATION_MS};
+use crate::boundary::{Boundary, HAS_TCP_FLAGS, MAX_REQUEST_DURATION_MS};
 use crate::head::Head;
 use crate::key::{FlowKey, IPV6_KEY_BYTES};
 use crate::label::Label;
@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use splitpath_record::time::{HOUR_MS, INTERVAL_MS, MAX_TIME_MS, align_down};
 use splitpath_report::Counters;
 
-/// Layout bits 0 and 1 say whether each side has a name digest.
+/// Layout bits 0 and 1 say whether each side has a name digest, and bits 4 and 5 whether it lacks `HAS_TCP_FLAGS`.
 const IS_IPV6: u8 = 4;
 const HAS_PENDING_JOIN: u8 = 8;
 /// The longest encoding without a `PendingJoin`.
@@ -77,7 +77,9 @@ impl<'a> Flow<'a> {
         let layout = u8::from(name_digests[0] != 0)
             | u8::from(name_digests[1] != 0) << 1
             | (u8::from(key.is_ipv6()) * IS_IPV6)
-            | (u8::from(self.pending_join.is_some()) * HAS_PENDING_JOIN);
+            | (u8::from(self.pending_join.is_some()) * HAS_PENDING_JOIN)
+            | !side_flags[0] & HAS_TCP_FLAGS
+            | (!side_flags[1] & HAS_TCP_FLAGS) << 1;
         // One resize replaces a capacity check for each field and a branch for each digest.
         let flow_offset = output.len();
         output.extend_from_slice(&[0; MAX_FIXED_BYTES]);
@@ -89,7 +91,7 @@ impl<'a> Flow<'a> {
         write_field(&[layout], true);
         write_field(key.as_bytes(), true);
         write_field(&offsets.to_le_bytes(), true);
-        write_field(&[side_flags[0] | side_flags[1] << 4], true);
+        write_field(&[side_flags[0] & 15 | side_flags[1] << 4], true);
         write_field(&self.label.0.to_le_bytes(), true);
         write_field(&name_digests[0].to_le_bytes(), name_digests[0] != 0);
         write_field(&name_digests[1].to_le_bytes(), name_digests[1] != 0);
@@ -124,7 +126,8 @@ impl<'a> Flow<'a> {
             0 => None,
             _ => Some(Box::new(take_value(&mut input).filter(PendingJoin::is_valid)?)),
         };
-        let side_flags = [flags & 15, flags >> 4];
+        let tcp_flag_bits = if key.is_tcp() { !layout } else { 0 };
+        let side_flags = [flags & 15 | tcp_flag_bits & HAS_TCP_FLAGS, flags >> 4 | tcp_flag_bits >> 1 & HAS_TCP_FLAGS];
         let boundary = Boundary { is_tcp: key.is_tcp(), start_ms, side_end_ms, side_flags, name_digests };
         Some((key, Self { boundary, label: Label(u32::from_le_bytes(label)), pending_join }))
     }

@@ -109,7 +109,7 @@ fn begins_new_flow(
     };
     let has_ended = record.start_ms > flow_end_ms;
     let is_port_reuse = sides.get(&record.source).is_some_and(|side| {
-        if record.protocol == TCP {
+        if (record.tcp_flags | side.tcp_flags) & (FIN | SYN | RST | PSH) != 0 {
             let is_side_restarted = record.start_ms > side.end_ms && side.is_past_handshake;
             record.tcp_flags & SYN != 0 && (is_side_restarted || has_ended && count_sides_with(FIN | RST) > 0)
         } else {

@@ -6,7 +6,8 @@ use crate::harness::{
 };
 use crate::strategies::parse_endpoint;
 use splitpath_join::{Joiner, SlicePolicy};
-use splitpath_record::protocol::UDP;
+use splitpath_record::protocol::{TCP, UDP};
+use splitpath_record::tcp_flags::PSH;
 use splitpath_record::{Endpoint, PARTITION_COUNT, Record};
 use splitpath_report::Totals;
 use std::collections::BTreeMap;
@@ -38,6 +39,19 @@ fn late_join_relabels_its_own_hour_only() {
     let [_, reply] = create_halves(HOUR_BOUNDARY_MS + 400_000, 0);
     let expected = [(START_MS, "unclassified-one-sided", 100, 1), (HOUR_BOUNDARY_MS, "web", 1100, 0)];
     assert_eq!(get_rows(&join_records(&[earlier_hour, same_hour, reply])), expected);
+}
+
+#[test]
+fn server_name_separates_tcp_connections_only_without_flags() {
+    for (tcp_flags, expected_flow_count) in [([0, 0], 2), ([PSH, 0], 1), ([0, PSH], 1)] {
+        let mut connections = [create_halves(START_MS, 1000), create_halves(START_MS + 200_000, 1000)];
+        connections[1][0].1.server_name = b"b.test";
+        for (halves, tcp_flags) in connections.iter_mut().zip(tcp_flags) {
+            *halves = halves.map(|(tap, half)| (tap, Record { protocol: TCP, tcp_flags, ..half }));
+        }
+        let totals = join_records(connections.as_flattened());
+        assert_eq!(get_rows(&totals).iter().map(|row| row.3).sum::<i128>(), expected_flow_count);
+    }
 }
 
 #[test]
