@@ -5,6 +5,7 @@
 
 use jiff::tz::TimeZone;
 use splitpath_fuzz::assert_valid_record;
+use splitpath_record::Record;
 use splitpath_source::{DecodeOptions, create_decoder, encode_trace_record};
 
 const PART_BYTES: usize = 100;
@@ -18,7 +19,7 @@ fn decode_in_parts(input: &[u8], part_length: usize, is_scan: bool) -> Vec<u8> {
             let result = if is_scan {
                 decoder.scan_unit(window, end == input.len(), &mut 0)
             } else {
-                decoder.decode_unit(window, end == input.len(), &mut |record| {
+                decoder.decode_unit(window, end == input.len(), &mut |record: &Record| {
                     assert_valid_record(record);
                     encode_trace_record(&mut records, record);
                 })

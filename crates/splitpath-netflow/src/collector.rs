@@ -5,7 +5,7 @@ use crate::flow::FlowConverter;
 use crate::interim::InterimTable;
 use crate::message::Message;
 use crate::session::Session;
-use crate::{CollectorSettings, Defect, DefectKind, Output};
+use crate::{CollectorSettings, Defect, DefectKind, Observation, Output};
 use serde::{Deserialize, Serialize};
 use splitpath_record::Address;
 use std::collections::BTreeMap;
@@ -43,7 +43,7 @@ struct SessionKey {
 }
 
 /// The decoding state of any number of exporters.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Collector {
     /// A changed field mapping applies to a template when the exporter next sends it.
     pub settings: CollectorSettings,
@@ -56,6 +56,30 @@ pub struct Collector {
 impl Collector {
     pub fn new(settings: CollectorSettings) -> Self {
         Self { settings, ..Self::default() }
+    }
+
+    /// Returns the replacement of a lost collector, which may have counted flows that began by `time_ms`.
+    pub fn without_history(time_ms: u64) -> Self {
+        let mut collector = Self::default();
+        collector.interim_table.mark_incomplete(time_ms);
+        collector
+    }
+
+    /// Returns whether no input has left any state.
+    pub fn is_empty(&self) -> bool {
+        self.sessions.is_empty()
+    }
+
+    /// Returns the stored form of the whole state.
+    pub fn encode(&self) -> Vec<u8> {
+        let mut encoded = Vec::new();
+        postcard::to_extend(self, &mut encoded).expect("a collector is serializable");
+        encoded
+    }
+
+    /// Inverts `encode`, of this or an earlier release.
+    pub fn decode(encoded: &[u8]) -> anyhow::Result<Self> {
+        Ok(postcard::from_bytes(encoded)?)
     }
 
     /// Decodes one whole message, and any earlier data that waited for it.
@@ -158,6 +182,11 @@ impl Collector {
             interim_table: &mut self.interim_table,
             evidence: &mut self.evidence,
             exporter_hash: xxh3_64_with_seed(&address.0, key.domain.into()),
+            origin: Observation {
+                exporter: (key.exporter != Exporter::Local).then_some(address),
+                domain: key.domain,
+                ..Observation::default()
+            },
             output,
         };
         (self.sessions.entry(key).or_default(), converter)

@@ -80,10 +80,14 @@ pub(crate) enum Target {
     /// The well-known port of the detected protocol.
     #[value(skip)] ApplicationPort,
     Ignore,
+    #[value(skip)] EgressInterface,
+    #[value(skip)] IngressVlan,
+    #[value(skip)] EgressVlan,
+    #[value(skip)] MeteringPoint,
 }
 
 impl Target {
-    pub const COUNT: usize = Self::Ignore as usize + 1;
+    pub const COUNT: usize = Self::MeteringPoint as usize + 1;
     pub const BYTE_STRING_COUNT: usize = Self::TaggedServerName as usize + 1;
 
     /// Returns whether a field of `length` bytes can hold this value. Any other field is skipped.
@@ -136,6 +140,10 @@ impl Element {
             (0, 136) => EndReason,
             (0, 239) => BiflowDirection,
             (0, 10) => IngressInterface,
+            (0, 14) => EgressInterface,
+            (0, 58 | 243) => IngressVlan,
+            (0, 59 | 254) => EgressVlan,
+            (0, 61) => MeteringPoint,
             (0, 48 | 302) => SamplerId,
             (0, 34 | 50) => SamplingInterval,
             (0, 305 | 309) => SampledPackets,

@@ -15,7 +15,7 @@ pub(crate) fn trim_text(field: &[u8]) -> &[u8] {
 }
 
 /// Holds one record's evidence in lower case.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct EvidenceBuffer(Vec<u8>);
 
 impl EvidenceBuffer {

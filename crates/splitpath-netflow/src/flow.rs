@@ -7,7 +7,7 @@ use crate::interim::{Continuity, InterimTable};
 use crate::message::ExportTime;
 use crate::metadata::{Metadata, Sampling};
 use crate::template::{Template, Values};
-use crate::{Defect, DefectKind, ExporterOptions, Output};
+use crate::{Defect, DefectKind, ExporterOptions, MeteringPoint, Observation, Output};
 use anyhow::{Context, Result, bail, ensure};
 use splitpath_record::time::{MAX_TIME_MS, MIN_TIME_MS};
 use splitpath_record::{Direction, Endpoint, MAX_RECORD_DURATION_MS, Record, Role, protocol};
@@ -32,6 +32,7 @@ pub(crate) struct FlowConverter<'a> {
     pub interim_table: &'a mut InterimTable,
     pub evidence: &'a mut EvidenceBuffer,
     pub exporter_hash: u64,
+    pub origin: Observation,
     pub output: &'a mut dyn Output,
 }
 
@@ -103,6 +104,18 @@ impl FlowConverter<'_> {
             has_running_totals: self.options.has_running_totals || counter_targets == TOTALS,
         };
         let evidence = self.evidence.read_evidence(values, metadata);
+        let observation = Observation {
+            ingress_interface: values.get_integer(Target::IngressInterface).map(|index| index as u32),
+            egress_interface: values.get_integer(Target::EgressInterface).map(|index| index as u32),
+            ingress_vlan: values.get_integer(Target::IngressVlan).map(|id| id as u16),
+            egress_vlan: values.get_integer(Target::EgressVlan).map(|id| id as u16),
+            metering_point: match values.get_integer(Target::MeteringPoint) {
+                Some(0) => Some(MeteringPoint::Ingress),
+                Some(1) => Some(MeteringPoint::Egress),
+                _ => None,
+            },
+            ..self.origin
+        };
         let is_two_way = values.template.has_target(counter_targets[1][0]);
         for (half, flags_target) in [Target::TcpFlags, Target::ReverseTcpFlags].into_iter().enumerate() {
             let has_half = if is_two_way { counters[half] != [0; 2] } else { half == 0 };
@@ -127,7 +140,7 @@ impl FlowConverter<'_> {
             self.interim_table.convert_to_delta(&mut record, &continuity);
             record.byte_count = scale.scale_count(record.byte_count) as u64;
             record.packet_count = scale.scale_count(record.packet_count) as u64;
-            self.output.emit_record(&record);
+            self.output.emit_records(&[record], &[if half == 0 { observation } else { observation.to_reverse() }]);
         }
         Ok(())
     }

@@ -39,7 +39,7 @@ struct OpenHalf {
 }
 
 /// The halves that may have another record, by a 128-bit hash of the exporter and the directed flow key.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct InterimTable {
     generations: [HashMap<[u64; 2], OpenHalf>; 2],
     rotated_at_ms: u64,

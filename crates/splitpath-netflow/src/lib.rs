@@ -21,4 +21,4 @@ pub mod testing;
 pub use collector::{Collector, Exporter};
 pub use message::{IpfixFrame, is_ipfix, read_ipfix_frame};
 pub use options::{CollectorSettings, ExporterOptions, FieldMapping};
-pub use output::{Defect, DefectKind, Output};
+pub use output::{Defect, DefectKind, MeteringPoint, Observation, Output, RecordOutput};

@@ -52,7 +52,7 @@ impl Sampling {
     }
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Metadata {
     pub boot_ms: Option<u64>,
     /// Applies to records that name no sampler and whose interface has no entry.

@@ -1,11 +1,65 @@
 //! What a collector produces.
 
-use splitpath_record::{Record, SourceQuality};
+use serde::{Deserialize, Serialize};
+use splitpath_record::{Address, Record, SourceQuality};
 
-/// Receives records and defects, in input order.
-pub trait Output {
-    /// `record` is valid and normalised.
-    fn emit_record(&mut self, record: &Record);
+/// Where a router metered packets (element 61): as they entered it, or as they left it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum MeteringPoint {
+    Ingress,
+    Egress,
+}
+
+/// Where the packets of one record were seen. A field is `None` if the input does not state it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Observation {
+    pub exporter: Option<Address>,
+    pub domain: u32,
+    pub ingress_interface: Option<u32>,
+    pub egress_interface: Option<u32>,
+    pub ingress_vlan: Option<u16>,
+    pub egress_vlan: Option<u16>,
+    pub metering_point: Option<MeteringPoint>,
+}
+
+impl Observation {
+    /// Returns the observation of the reverse half of a two-way record, which was metered at the same interface.
+    pub(crate) fn to_reverse(self) -> Self {
+        Self {
+            ingress_interface: self.egress_interface,
+            egress_interface: self.ingress_interface,
+            ingress_vlan: self.egress_vlan,
+            egress_vlan: self.ingress_vlan,
+            metering_point: self.metering_point.map(|point| match point {
+                MeteringPoint::Ingress => MeteringPoint::Egress,
+                MeteringPoint::Egress => MeteringPoint::Ingress,
+            }),
+            ..self
+        }
+    }
+}
+
+/// Receives runs of valid, normalised records, in input order.
+pub trait RecordOutput {
+    /// `observations` has one element for each of `records`, or none if the format has no such fields.
+    fn emit_records(&mut self, records: &[Record], observations: &[Observation]);
+
+    /// Receives one record of a format that has no observations.
+    #[inline]
+    fn emit_record(&mut self, record: &Record) {
+        self.emit_records(std::slice::from_ref(record), &[]);
+    }
+}
+
+impl<F: FnMut(&Record)> RecordOutput for F {
+    #[inline]
+    fn emit_records(&mut self, records: &[Record], _observations: &[Observation]) {
+        records.iter().for_each(self);
+    }
+}
+
+/// Receives records and defects.
+pub trait Output: RecordOutput {
     fn report_defect(&mut self, defect: &Defect);
 }
 

@@ -13,7 +13,7 @@ pub(crate) struct RecordCounts {
     pub is_incomplete: bool,
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct SequenceTracker {
     previous: Option<(u32, RecordCounts)>,
     recent_hashes: [u64; 16],

@@ -17,7 +17,7 @@ const MAX_TEMPLATE_COUNT: usize = 256;
 const OPTIONS_TIMEOUT_MS: u64 = 10_000;
 
 /// Data that waits for its template or its sampling interval.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 struct PendingSet {
     template_id: u16,
     content: Bytes,
@@ -31,7 +31,7 @@ impl PendingSet {
     }
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Session {
     pub sequence: SequenceTracker,
     pub last_received_ms: u64,

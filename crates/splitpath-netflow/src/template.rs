@@ -42,7 +42,8 @@ impl Template {
         use Target::*;
         #[rustfmt::skip]
         let layout = [
-            (SourceAddress, 4), (DestinationAddress, 4), (Ignore, 8), (Packets, 4), (Bytes, 4), (StartUptime, 4),
+            (SourceAddress, 4), (DestinationAddress, 4), (Ignore, 4), (IngressInterface, 2), (EgressInterface, 2),
+            (Packets, 4), (Bytes, 4), (StartUptime, 4),
             (EndUptime, 4), (SourcePort, 2), (DestinationPort, 2), (Ignore, 1), (TcpFlags, 1), (Protocol, 1), (Ignore, 9),
         ];
         Self::new(layout.map(|(target, length)| Field { target, length }).into(), false)

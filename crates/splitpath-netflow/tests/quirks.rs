@@ -1,7 +1,7 @@
 //! One test for each behaviour of real exporters, on messages built here.
 
 use splitpath_netflow::testing::{FieldSpecifier, INSPECTED_MAPPING, TestExporter, encode_set};
-use splitpath_netflow::{Collector, Defect, Exporter, FieldMapping, Output};
+use splitpath_netflow::{Collector, Defect, Exporter, FieldMapping, Observation, Output, RecordOutput};
 use splitpath_record::time::{MAX_TIME_MS, MIN_TIME_MS};
 use splitpath_record::{Direction, Endpoint, Record, Role, SourceQuality};
 use std::net::{IpAddr, SocketAddr};
@@ -37,15 +37,19 @@ struct Results {
     quality: SourceQuality,
 }
 
-impl Output for Results {
-    fn emit_record(&mut self, record: &Record) {
-        assert!(MIN_TIME_MS <= record.start_ms && record.start_ms <= record.end_ms && record.end_ms < MAX_TIME_MS);
-        assert!(i64::try_from(record.byte_count).is_ok());
-        let [app_protocol, server_name, content_type] =
-            [record.app_protocol, record.server_name, record.content_type].map(|value| &*value.to_vec().leak());
-        self.records.push(Record { app_protocol, server_name, content_type, ..*record });
+impl RecordOutput for Results {
+    fn emit_records(&mut self, records: &[Record], _observations: &[Observation]) {
+        for record in records {
+            assert!(MIN_TIME_MS <= record.start_ms && record.start_ms <= record.end_ms && record.end_ms < MAX_TIME_MS);
+            assert!(i64::try_from(record.byte_count).is_ok());
+            let [app_protocol, server_name, content_type] =
+                [record.app_protocol, record.server_name, record.content_type].map(|value| &*value.to_vec().leak());
+            self.records.push(Record { app_protocol, server_name, content_type, ..*record });
+        }
     }
+}
 
+impl Output for Results {
     fn report_defect(&mut self, defect: &Defect) {
         self.quality += defect.to_quality();
     }

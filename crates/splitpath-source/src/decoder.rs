@@ -6,7 +6,7 @@ use crate::sink::RecordSink;
 use crate::text::{CsvDecoder, JsonDecoder};
 use crate::trace::{TRACE_MAGIC, TraceDecoder};
 use jiff::tz::TimeZone;
-use splitpath_netflow::{ExporterOptions, is_ipfix};
+use splitpath_netflow::{Collector, ExporterOptions, RecordOutput, is_ipfix};
 use splitpath_record::Record;
 
 /// The largest row, object or frame. A reader refuses input if a decoder needs more bytes than this to continue.
@@ -30,11 +30,11 @@ pub type DecodeResult = Result<usize, Box<InvalidRecord>>;
 
 /// Decodes one input stream, one unit at a time. A unit is a row, an object or a message, with any number of records.
 pub trait Decoder: Send {
-    /// Decodes the unit at the front of `input`, and passes its valid, normalised records to `emit_record`.
+    /// Decodes the unit at the front of `input`, and passes its valid, normalised records to `output`.
     ///
     /// `is_last` says that no bytes follow `input`, so that an incomplete unit is an error. A call that returns 0 or an
     /// error emits no record.
-    fn decode_unit(&mut self, input: &[u8], is_last: bool, emit_record: &mut dyn FnMut(&Record)) -> DecodeResult;
+    fn decode_unit(&mut self, input: &[u8], is_last: bool, output: &mut dyn RecordOutput) -> DecodeResult;
 
     /// A faster `decode_unit` for many units. Decodes leading valid units until `sink` is full or one needs
     /// `decode_unit`, and returns their length.
@@ -45,8 +45,12 @@ pub trait Decoder: Send {
     /// Like `decode_unit`, but only lowers `min_start_ms` to the records' earliest start. It may skip validation and
     /// cover several units, even beyond `input`. A decoder is used either for scanning or for decoding.
     fn scan_unit(&mut self, input: &[u8], is_last: bool, min_start_ms: &mut u64) -> DecodeResult {
-        self.decode_unit(input, is_last, &mut |record| *min_start_ms = record.start_ms.min(*min_start_ms))
+        self.decode_unit(input, is_last, &mut |record: &Record| *min_start_ms = record.start_ms.min(*min_start_ms))
     }
+
+    /// Exchanges the decoder's exporter state with `collector`: before the first unit, to continue the tap's earlier
+    /// files, and after the last, to take the state back. Formats without such state leave `collector` as it is.
+    fn swap_collector(&mut self, _collector: &mut Collector) {}
 
     /// Returns the defects since the last call that did not make their unit invalid.
     fn take_defects(&mut self) -> Defects {

@@ -3,7 +3,7 @@
 use crate::InvalidRecord;
 use bytes::Bytes;
 use serde::Serialize;
-use splitpath_netflow::{Defect, DefectKind, Output};
+use splitpath_netflow::{Defect, DefectKind, Observation, Output, RecordOutput};
 use splitpath_record::{Record, SourceQuality};
 
 /// Later defects are only counted.
@@ -53,18 +53,20 @@ impl Defects {
     }
 }
 
-/// Passes a collector's records to a function, and its defects to [`Defects`].
+/// Passes a collector's records to a [`RecordOutput`], and its defects to [`Defects`].
 pub(crate) struct CollectorOutput<'a> {
-    pub emit_record: &'a mut dyn FnMut(&Record),
+    pub records: &'a mut dyn RecordOutput,
     pub defects: &'a mut Defects,
     pub source: &'a dyn std::fmt::Display,
 }
 
-impl Output for CollectorOutput<'_> {
-    fn emit_record(&mut self, record: &Record) {
-        (self.emit_record)(record);
+impl RecordOutput for CollectorOutput<'_> {
+    fn emit_records(&mut self, records: &[Record], observations: &[Observation]) {
+        self.records.emit_records(records, observations);
     }
+}
 
+impl Output for CollectorOutput<'_> {
     fn report_defect(&mut self, defect: &Defect) {
         self.defects.add_defect(self.source, defect);
     }

@@ -8,7 +8,7 @@ use crate::sink::RecordSink;
 use crate::start_index::StartIndex;
 use anyhow::{Context, Result, ensure};
 use splitpath_record::time::format_time;
-use splitpath_record::{BatchBuilder, Source, SourceProgress};
+use splitpath_record::{BatchBuilder, Record, Source, SourceProgress};
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use xxhash_rust::xxh3::xxh3_64;
@@ -131,7 +131,7 @@ impl OpenFile {
         let mut record_count = 0;
         let saved_length = file.saved.map_or(0, |saved| saved.prefix.length);
         while (record_count < saved_count || records.input.consumed_length() < saved_length)
-            && records.read_unit(&mut |_| record_count += 1)?
+            && records.read_unit(&mut |_: &Record| record_count += 1)?
         {}
         records.take_defects();
         ensure!(record_count == saved_count, "{saved_count} records are saved, but that part now has {record_count}");

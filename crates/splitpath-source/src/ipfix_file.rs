@@ -5,8 +5,7 @@
 
 use crate::defects::CollectorOutput;
 use crate::{DecodeResult, Decoder, Defects, InvalidRecord};
-use splitpath_netflow::{Collector, CollectorSettings, Exporter, ExporterOptions, read_ipfix_frame};
-use splitpath_record::Record;
+use splitpath_netflow::{Collector, CollectorSettings, Exporter, ExporterOptions, RecordOutput, read_ipfix_frame};
 
 pub(crate) struct IpfixDecoder {
     collector: Collector,
@@ -22,7 +21,7 @@ impl IpfixDecoder {
 }
 
 impl Decoder for IpfixDecoder {
-    fn decode_unit(&mut self, input: &[u8], is_last: bool, emit_record: &mut dyn FnMut(&Record)) -> DecodeResult {
+    fn decode_unit(&mut self, input: &[u8], is_last: bool, records: &mut dyn RecordOutput) -> DecodeResult {
         let offset = self.offset;
         let location = format_args!("byte {offset}");
         let reject_rest = |cause| {
@@ -36,12 +35,17 @@ impl Decoder for IpfixDecoder {
             }
             _ => return Ok(0),
         };
-        let output = &mut CollectorOutput { emit_record, defects: &mut self.defects, source: &location };
+        let output = &mut CollectorOutput { records, defects: &mut self.defects, source: &location };
         self.collector.decode_message(Exporter::Local, frame.message, frame.export_ms, output);
         self.collector
             .expire_pending_sets(if frame.message.len() == input.len() { u64::MAX } else { frame.export_ms }, output);
         self.offset += frame.message.len() as u64;
         Ok(frame.message.len())
+    }
+
+    fn swap_collector(&mut self, collector: &mut Collector) {
+        collector.settings = self.collector.settings.clone();
+        std::mem::swap(&mut self.collector, collector);
     }
 
     fn take_defects(&mut self) -> Defects {

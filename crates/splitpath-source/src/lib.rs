@@ -5,6 +5,7 @@
 
 mod decoder;
 mod defects;
+mod exporter_state;
 mod file_source;
 mod input;
 mod ipfix_file;
@@ -19,6 +20,7 @@ mod trace;
 
 pub use decoder::{DecodeOptions, DecodeResult, Decoder, InvalidRecord, MAX_UNIT_BYTES, create_decoder};
 pub use defects::Defects;
+pub use exporter_state::ExporterStateStore;
 pub use file_source::{FileOptions, FileSource};
 pub use record_file::read_file_records;
 pub use shared_position::{SharedPositionSource, SourceKind};

@@ -5,6 +5,7 @@ use crate::sink::RecordSink;
 use crate::start_index::{StartIndex, StartIndexBuilder};
 use crate::{DecodeOptions, DecodeResult, Decoder, Defects, create_decoder};
 use anyhow::{Context, Result};
+use splitpath_netflow::RecordOutput;
 use splitpath_record::{AttributesKey, Record};
 use std::path::Path;
 
@@ -28,8 +29,8 @@ impl RecordFile {
 
     /// Decodes and consumes the next unit. Returns false at the end of the file. An invalid unit is not consumed.
     #[inline]
-    pub fn read_unit(&mut self, emit_record: &mut dyn FnMut(&Record)) -> Result<bool> {
-        self.consume_unit(|decoder, input| decoder.decode_unit(input.window(), input.is_at_end(), emit_record))
+    pub fn read_unit(&mut self, output: &mut dyn RecordOutput) -> Result<bool> {
+        self.consume_unit(|decoder, input| decoder.decode_unit(input.window(), input.is_at_end(), output))
     }
 
     /// Like `read_unit`, but may read more units until `sink` is full.
@@ -39,7 +40,7 @@ impl RecordFile {
             self.input.extend_window()?;
         }
         match self.decoder.decode_run(self.input.window(), sink) {
-            0 => self.read_unit(&mut |record| sink.push_record(record, AttributesKey::pack_record(record))),
+            0 => self.read_unit(&mut |record: &Record| sink.push_record(record, AttributesKey::pack_record(record))),
             length => self.input.consume_bytes(length).map(|()| true),
         }
     }

@@ -2,6 +2,7 @@
 
 use crate::sink::RecordSink;
 use crate::{DecodeResult, Decoder, InvalidRecord, MAX_UNIT_BYTES};
+use splitpath_netflow::RecordOutput;
 use splitpath_record::time::{MAX_TIME_MS, MIN_TIME_MS};
 use splitpath_record::{Address, Attributes, AttributesKey, Endpoint, MAX_RECORD_DURATION_MS, Record};
 use std::io::{self, Write};
@@ -228,13 +229,13 @@ impl TraceDecoder {
 }
 
 impl Decoder for TraceDecoder {
-    fn decode_unit(&mut self, input: &[u8], is_last: bool, emit_record: &mut dyn FnMut(&Record)) -> DecodeResult {
+    fn decode_unit(&mut self, input: &[u8], is_last: bool, output: &mut dyn RecordOutput) -> DecodeResult {
         if self.remaining_length == 0 {
             return self.read_header(input, is_last, None);
         }
         let Some(length) = input
             .get(..self.remaining_length)
-            .and_then(|payload| decode_trace_record(payload, |record, _| emit_record(record)))
+            .and_then(|payload| decode_trace_record(payload, |record, _| output.emit_record(record)))
         else {
             return self
                 .reject_input("the record is truncated, or a time or counter is out of range".to_owned(), input.len());

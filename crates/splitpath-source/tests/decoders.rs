@@ -67,9 +67,9 @@ fn decode_in_parts(input: &[u8], part_length: usize) -> Outcomes {
     let (mut outcomes, mut start, mut end) = (Vec::new(), 0, 0);
     loop {
         let is_last = end == input.len();
-        match decoder
-            .decode_unit(&input[start..end], is_last, &mut |record| outcomes.extend(format_records(&[*record])))
-        {
+        match decoder.decode_unit(&input[start..end], is_last, &mut |record: &Record| {
+            outcomes.extend(format_records(&[*record]))
+        }) {
             Ok(0) if is_last => return outcomes,
             Ok(0) => end = input.len().min(end + part_length),
             Ok(length) => start += length,

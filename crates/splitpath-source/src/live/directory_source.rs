@@ -13,7 +13,7 @@ use crate::shared_position::{decode_position, encode_position};
 use crate::{Defects, InvalidRecord};
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
-use splitpath_netflow::Defect;
+use splitpath_netflow::{Defect, RecordOutput};
 use splitpath_record::{BatchBuilder, Record, Source, SourceProgress};
 use std::collections::VecDeque;
 use std::fs::{self, File};
@@ -63,8 +63,8 @@ struct OpenFile {
 
 impl OpenFile {
     /// Returns false at the end of the file, or if the rest of it is unreadable.
-    fn read_unit(&mut self, emit_record: &mut dyn FnMut(&Record), defects: &mut Defects) -> Result<bool> {
-        self.records.read_unit(emit_record).or_else(|error| {
+    fn read_unit(&mut self, output: &mut dyn RecordOutput, defects: &mut Defects) -> Result<bool> {
+        self.records.read_unit(output).or_else(|error| {
             let Some(invalid) = error.downcast_ref::<Box<InvalidRecord>>() else {
                 return reject_file_content(error, &self.version.path, defects).map(|()| false);
             };
@@ -185,7 +185,7 @@ impl DirectorySource {
     ) -> Result<()> {
         let (mut has_more, mut defects) = (true, Defects::default());
         while has_more && file.records.input.consumed_length() < file.known_length {
-            has_more = file.read_unit(&mut |_| {}, &mut Defects::default())?;
+            has_more = file.read_unit(&mut |_: &Record| {}, &mut Defects::default())?;
             file.records.take_defects();
         }
         for _ in 0..MAX_READ_UNIT_COUNT {

@@ -157,7 +157,7 @@ impl Cursor {
                 }
             };
             let defects = if is_new { &mut defects } else { &mut Defects::default() };
-            let mut output = CollectorOutput { emit_record: &mut emit_record, defects, source: &"spool" };
+            let mut output = CollectorOutput { records: &mut emit_record, defects, source: &"spool" };
             if let Some(&reset_ms) = self.position.state_resets.get(&frame.end) {
                 self.collector.mark_history_incomplete(reset_ms, &mut output);
             }
@@ -223,18 +223,18 @@ fn decode_frame(
             collector.settings = settings;
         }
         Some(Entry::Message { exporter, received_ms }) => {
-            let CollectorOutput { emit_record, defects, .. } = output;
+            let CollectorOutput { records, defects, .. } = output;
             collector.decode_message(
                 exporter,
                 payload,
                 received_ms,
-                &mut CollectorOutput { emit_record, defects, source: &exporter },
+                &mut CollectorOutput { records, defects, source: &exporter },
             );
         }
         Some(Entry::Closed(closed)) => collector.close_exporter(closed, &mut output),
         Some(Entry::Records) => {
             let mut decoder = TraceDecoder::default();
-            while let length @ 1.. = decoder.decode_unit(payload, true, output.emit_record)? {
+            while let length @ 1.. = decoder.decode_unit(payload, true, output.records)? {
                 payload = &payload[length..];
             }
         }

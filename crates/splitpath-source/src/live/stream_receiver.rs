@@ -7,7 +7,7 @@ use crate::{Decoder, Defects, InvalidRecord, MAX_UNIT_BYTES, TraceWriter, create
 use anyhow::{Context, Result, ensure};
 use rustix::net::sockopt::{set_socket_keepalive, set_tcp_keepidle};
 use splitpath_netflow::{Defect, Exporter, is_ipfix, read_ipfix_frame};
-use splitpath_record::SourceQuality;
+use splitpath_record::{Record, SourceQuality};
 use std::fs::File;
 use std::io::Read;
 use std::net::{SocketAddr, TcpListener, TcpStream};
@@ -152,8 +152,9 @@ impl<'a, R: Read + AsFd> Stream<'a, R> {
 fn spool_units(intake: &Intake, decoder: &mut dyn Decoder, input: &[u8], is_last: bool) -> Result<usize> {
     let (mut writer, mut defects, mut rest) = (TraceWriter::new(Vec::new())?, Defects::default(), input);
     loop {
-        let result = decoder
-            .decode_unit(rest, is_last, &mut |record| writer.write_record(record).expect("a Vec accepts all writes"));
+        let result = decoder.decode_unit(rest, is_last, &mut |record: &Record| {
+            writer.write_record(record).expect("a Vec accepts all writes")
+        });
         let result = match result {
             Ok(0) if rest.len() > MAX_UNIT_BYTES => Err(Box::new(InvalidRecord {
                 location: "the current row".to_owned(),

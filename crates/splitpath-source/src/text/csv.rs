@@ -12,7 +12,7 @@ use crate::sink::RecordSink;
 use crate::{DecodeResult, Decoder, InvalidRecord, MAX_UNIT_BYTES};
 use jiff::tz::TimeZone;
 use memchr::{memchr, memchr2};
-use splitpath_record::Record;
+use splitpath_netflow::RecordOutput;
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
 
@@ -69,8 +69,8 @@ impl CsvDecoder {
     }
 
     #[inline(never)]
-    fn decode_portably(&mut self, input: &[u8], is_last: bool, emit_record: &mut dyn FnMut(&Record)) -> DecodeResult {
-        self.read_row(input, is_last, |parser, fields| parser.parse_records(fields.header.dialect, fields, emit_record))
+    fn decode_portably(&mut self, input: &[u8], is_last: bool, output: &mut dyn RecordOutput) -> DecodeResult {
+        self.read_row(input, is_last, |parser, fields| parser.parse_records(fields.header.dialect, fields, output))
     }
 
     /// Passes the next row to `parse_row` if it has the header's fields.
@@ -202,14 +202,14 @@ fn build_line_error(line_number: usize, cause: String, length: usize) -> Box<Inv
 }
 
 impl Decoder for CsvDecoder {
-    fn decode_unit(&mut self, input: &[u8], is_last: bool, emit_record: &mut dyn FnMut(&Record)) -> DecodeResult {
+    fn decode_unit(&mut self, input: &[u8], is_last: bool, output: &mut dyn RecordOutput) -> DecodeResult {
         if let Some(reader) = &mut self.vector_reader
-            && let Some(length) = reader.decode_row(input, &mut self.parser, emit_record)
+            && let Some(length) = reader.decode_row(input, &mut self.parser, &mut |record| output.emit_record(record))
         {
             self.line_number += 1;
             return Ok(length);
         }
-        self.decode_portably(input, is_last, emit_record)
+        self.decode_portably(input, is_last, output)
     }
 
     fn decode_run(&mut self, input: &[u8], sink: &mut RecordSink) -> usize {

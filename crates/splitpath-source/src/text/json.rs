@@ -8,7 +8,7 @@ use super::record_parser::{FieldError, RecordParser};
 use crate::{DecodeResult, Decoder, InvalidRecord, RecordSink};
 use jiff::tz::TimeZone;
 use memchr::memchr;
-use splitpath_record::Record;
+use splitpath_netflow::RecordOutput;
 
 pub(crate) struct JsonDecoder {
     splitter: ObjectSplitter,
@@ -118,15 +118,15 @@ impl JsonDecoder {
 }
 
 impl Decoder for JsonDecoder {
-    fn decode_unit(&mut self, input: &[u8], is_last: bool, emit_record: &mut dyn FnMut(&Record)) -> DecodeResult {
+    fn decode_unit(&mut self, input: &[u8], is_last: bool, output: &mut dyn RecordOutput) -> DecodeResult {
         if let Some(reader) = &mut self.vector_reader
-            && let Some(length) = reader.decode_row(input, &mut self.parser, emit_record)
+            && let Some(length) = reader.decode_row(input, &mut self.parser, &mut |record| output.emit_record(record))
         {
             self.line_number += 1;
             return Ok(length);
         }
         self.read_object::<false>(input, is_last, |parser, object| {
-            parser.parse_records(object.dialect(), object, emit_record)
+            parser.parse_records(object.dialect(), object, output)
         })
     }
 

@@ -5,6 +5,7 @@ use super::field::Field;
 use super::integer::parse_integer;
 use super::record_parser::{FieldError, RecordParser, parse_counter};
 use super::time::split_fraction;
+use splitpath_netflow::RecordOutput;
 use splitpath_record::time::MAX_TIME_MS;
 use splitpath_record::{MAX_RECORD_DURATION_MS, Record, protocol};
 
@@ -66,7 +67,7 @@ impl<'a, F: Fields<'a>> Fields<'a> for StandardFields<'_, F> {
 pub(super) fn parse_nfdump_record<'a>(
     parser: &mut RecordParser,
     fields: &impl Fields<'a>,
-    emit_record: &mut dyn FnMut(&Record),
+    output: &mut dyn RecordOutput,
 ) -> Result<(), FieldError> {
     let start_ms = parser.parse_time(fields, Column::Start)?;
     let duration_ms = parse_duration(fields.get_field(Column::Duration))
@@ -90,7 +91,7 @@ pub(super) fn parse_nfdump_record<'a>(
         [forward, reverse]
             .iter()
             .filter(|half| half.byte_count > 0 || half.packet_count > 0)
-            .for_each(&mut *emit_record);
+            .for_each(|half| output.emit_record(half));
     })
 }
 

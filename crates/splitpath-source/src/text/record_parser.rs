@@ -8,6 +8,7 @@ use super::nfdump::parse_nfdump_record;
 use super::time::{TimeParser, convert_unix_time};
 use crate::InvalidRecord;
 use jiff::tz::TimeZone;
+use splitpath_netflow::RecordOutput;
 use splitpath_record::{
     Attributes, Direction, Endpoint, MAX_RECORD_DURATION_MS, MAX_SERVER_NAME_BYTES, Record, Role, protocol,
     trim_server_name,
@@ -73,17 +74,17 @@ impl RecordParser {
         Self { times: TimeParser::new(time_zone), evidence_buffers: Default::default() }
     }
 
-    /// Passes the records that `fields` describe to `emit_record`.
+    /// Passes the records that `fields` describe to `output`.
     #[inline(always)]
     pub fn parse_records<'a>(
         &mut self,
         dialect: Dialect,
         fields: &impl Fields<'a>,
-        emit_record: &mut dyn FnMut(&Record),
+        output: &mut dyn RecordOutput,
     ) -> Result<(), FieldError> {
         match dialect {
-            Dialect::Standard => self.parse_standard_record(fields, emit_record),
-            Dialect::Nfdump => parse_nfdump_record(self, fields, emit_record),
+            Dialect::Standard => self.parse_standard_record(fields, |record| output.emit_record(record)),
+            Dialect::Nfdump => parse_nfdump_record(self, fields, output),
         }
     }
 
