@@ -9,12 +9,11 @@ use crate::live_flows::FlowRun;
 use crate::{JoinError, Joiner, append_value, check_version, take_array, take_value};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use splitpath_limits::get_limits;
 use splitpath_record::PartitionSet;
 use std::collections::VecDeque;
 
 const FORMAT_VERSION: u8 = 1;
-/// A part takes no further section once it has this size.
-const TARGET_PART_BYTES: usize = 8 << 20;
 
 #[derive(Serialize, Deserialize)]
 enum SectionKind {
@@ -73,7 +72,9 @@ impl Iterator for CheckpointParts {
 
     fn next(&mut self) -> Option<Self::Item> {
         let (mut sections, mut part_bytes) = (Vec::new(), 0);
-        while let Some((partitions, content)) = self.sections.pop_front_if(|_| part_bytes < TARGET_PART_BYTES) {
+        while let Some((partitions, content)) =
+            self.sections.pop_front_if(|_| part_bytes < get_limits().target_page_bytes)
+        {
             part_bytes += content.estimate_bytes(&partitions);
             sections.push((partitions, content));
         }

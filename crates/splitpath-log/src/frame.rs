@@ -5,12 +5,11 @@
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 use splitpath_record::{Batch, BatchHeader, SavedPrefix, StreamId};
+use splitpath_runtime::{PermanentError, get_limits};
 
 pub(crate) const MARKER_BYTES: usize = 8;
 /// The size of the length and checksum before a value written by [`encode_checked`].
 pub(crate) const CHECK_BYTES: usize = 8;
-/// The largest payload of a batch.
-pub const MAX_PAYLOAD_BYTES: usize = 32 << 20;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Entry {
@@ -28,8 +27,11 @@ pub(crate) struct FrameBounds {
 
 /// Fails unless the payload of `batch` has the block lengths and checksums in its header.
 pub fn validate_batch(batch: &Batch) -> Result<()> {
-    let length = batch.payload.len();
-    ensure!(length <= MAX_PAYLOAD_BYTES, "a batch of {length} bytes exceeds the limit of {MAX_PAYLOAD_BYTES}");
+    let (length, max_length) = (batch.payload.len(), get_limits().max_batch_bytes);
+    if length > max_length {
+        let cause = format!("a batch of {length} bytes exceeds the limit of {max_length}");
+        return Err(PermanentError { cause, remedy: "run the same release on the tap and the nodes" }.into());
+    }
     ensure!(
         verify_blocks(&batch.header, &batch.payload) == Some(length),
         "a payload of {length} bytes does not match the block lengths and checksums in its header"

@@ -17,7 +17,7 @@ mod writer;
 
 pub use blob_store::BlobStore;
 pub use expiry::Expiry;
-pub use frame::{MAX_PAYLOAD_BYTES, validate_batch};
+pub use frame::validate_batch;
 pub use inventory::StreamInventory;
 pub use log::{Append, Log, LogOptions};
 pub use reader::StoredBlock;

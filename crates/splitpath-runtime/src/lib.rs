@@ -6,10 +6,13 @@ mod disk;
 mod environment;
 pub mod memory;
 pub mod os;
+mod retry;
 mod router;
 mod rpc;
 
 pub use disk::{DIRECT_IO_ALIGNMENT, Disk, File, OpenMode};
 pub use environment::{Environment, Host, WorkClass};
+pub use retry::{Backoff, PermanentError, RetryPolicy, is_permanent};
 pub use router::{AuditSink, Request, Router};
-pub use rpc::{Access, Lane, MAX_BODY_BYTES, MAX_HEADER_BYTES, Message, Network, Peer, Rpc, RpcError};
+pub use rpc::{Access, Lane, Message, Network, Peer, Rpc, RpcError};
+pub use splitpath_limits::{Limits, get_limits, set_thread_limits};

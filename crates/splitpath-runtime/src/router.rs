@@ -1,6 +1,6 @@
 //! Dispatches incoming requests to their handlers.
 
-use crate::{Access, Message, Peer, Rpc, RpcError};
+use crate::{Access, Message, Peer, PermanentError, Rpc, RpcError};
 use bytes::Bytes;
 use futures::future::{self, BoxFuture};
 use futures::{FutureExt, TryFutureExt};
@@ -64,6 +64,7 @@ impl Router {
                 Ok((response, body)) => Message::encode_value(&response, body),
                 Err(error) => Err(match error.downcast_ref() {
                     Some(RpcError::Denied(cause)) => RpcError::Denied(cause.clone()),
+                    _ if error.is::<PermanentError>() => RpcError::Permanent(format!("{error:#}")),
                     _ => RpcError::Failed(format!("{error:#}")),
                 }),
             });

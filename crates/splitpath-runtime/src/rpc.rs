@@ -4,12 +4,8 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use splitpath_limits::{Limits, get_limits};
 use std::fmt;
-
-/// The largest serialized request or response.
-pub const MAX_HEADER_BYTES: usize = 16 << 20;
-/// The largest body of a request or response.
-pub const MAX_BODY_BYTES: usize = 64 << 20;
 
 /// A request type. It may be delivered more than once, or after its caller has timed out.
 pub trait Rpc: Serialize + DeserializeOwned + Send + Sync + 'static {
@@ -121,10 +117,11 @@ impl Message {
     }
 
     pub fn check_lengths(header_length: usize, body_length: usize) -> Result<(), RpcError> {
-        if header_length > MAX_HEADER_BYTES || body_length > MAX_BODY_BYTES {
+        let Limits { max_header_bytes, max_body_bytes, .. } = get_limits();
+        if header_length > max_header_bytes || body_length > max_body_bytes {
             return Err(RpcError::Malformed(format!(
                 "header of {header_length} bytes or body of {body_length} bytes exceeds its limit \
-                 ({MAX_HEADER_BYTES} and {MAX_BODY_BYTES})"
+                 ({max_header_bytes} and {max_body_bytes})"
             )));
         }
         Ok(())
@@ -144,6 +141,16 @@ pub enum RpcError {
     Denied(String),
     #[error("malformed message: {0}")]
     Malformed(String),
+    /// The handler returned a [`PermanentError`](crate::PermanentError).
+    #[error("{0}")]
+    Permanent(String),
+}
+
+impl RpcError {
+    /// Returns whether the same request to the same node fails again, until an operator acts.
+    pub fn is_permanent(&self) -> bool {
+        !matches!(self, Self::Unreachable(_) | Self::Failed(_))
+    }
 }
 
 /// Delivers requests to the [`Router`](crate::Router) at an address (`host:port`), the caller's own included.

@@ -10,9 +10,6 @@ use splitpath_log::Append;
 use splitpath_record::{BatchHeader, NodeId, SequenceSet, StreamId};
 use splitpath_runtime::{Access, Lane, Request, Router, Rpc};
 
-/// A response ends with the batch that reaches this size. Its sync delays the appends of taps by a few milliseconds.
-const RESPONSE_BYTES: u64 = 2 << 20;
-
 /// Returns the headers of the first batches of `sequences`, and their payloads as the body.
 #[derive(Serialize, Deserialize)]
 struct FetchBatches {
@@ -37,7 +34,9 @@ impl Storage {
     async fn serve_batches(self, request: Request<FetchBatches>) -> Result<(Vec<BatchHeader>, Vec<Bytes>)> {
         let FetchBatches { node, stream, sequences } = request.header;
         self.check_identity(node)?;
-        let batches = self.log.read_batches(stream, sequences, RESPONSE_BYTES).await?;
+        // The sync of a response delays the appends of taps, so it has half the size of their requests.
+        let response_bytes = splitpath_runtime::get_limits().target_transfer_bytes as u64 / 2;
+        let batches = self.log.read_batches(stream, sequences, response_bytes).await?;
         Ok(batches.into_iter().map(|(_, batch)| (batch.header, batch.payload)).unzip())
     }
 

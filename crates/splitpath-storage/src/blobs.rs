@@ -11,7 +11,7 @@ use splitpath_control::Member;
 use splitpath_control::state::processing::BlobPurpose;
 use splitpath_control::state::streams::COPY_COUNT;
 use splitpath_record::{BlobRef, Digest, NodeId};
-use splitpath_runtime::{Access, Lane, MAX_BODY_BYTES, Request, Router, Rpc, WorkClass};
+use splitpath_runtime::{Access, Lane, Message, Request, Router, Rpc, WorkClass};
 use std::time::Duration;
 
 /// A transfer that takes longer than this, plus its length at [`SLOW_BYTES_PER_SECOND`], is also sent to another node.
@@ -59,7 +59,7 @@ impl Storage {
     /// They keep it while `purpose` may be committed, and then while the control state refers to it.
     pub async fn put_blob(&self, content: Bytes, purpose: BlobPurpose) -> Result<BlobRef> {
         let length = content.len() as u64;
-        ensure!(content.len() <= MAX_BODY_BYTES, "a blob of {length} bytes exceeds the limit of {MAX_BODY_BYTES}");
+        Message::check_lengths(0, content.len())?;
         let digest = self.compute_digest(content.clone()).await;
         let own_id = self.control.node_id();
         let candidates =

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use splitpath_control::state::streams::COPY_COUNT;
 use splitpath_record::time::SLICE_MS;
 use splitpath_record::{Batch, NodeId, StreamId};
+use splitpath_runtime::{RetryPolicy, get_limits};
 use splitpath_storage::protocol::{AppendBatches, SavedPrefix};
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -23,10 +24,8 @@ const DEMOTION_DURATION: Duration = Duration::from_secs(3);
 const FAILURE_THRESHOLD: Duration = Duration::from_secs(2);
 /// The same for a node without any response. It is replaced before the recovery of its partitions loads the others.
 const SILENCE_THRESHOLD: Duration = Duration::from_secs(1);
-const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// The longest time without a request. It keeps every node a witness that knows the saved prefix.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
-const MAX_REQUEST_BYTES: usize = 4 << 20;
 /// Lets the source of a backlog continue while the owners' fetches occupy the network (journal/backlog.md).
 const MAX_WINDOW_BYTES: usize = 48 << 20;
 /// The window grows from this size with the saved bytes, so that a short run does not pay for the page faults.
@@ -210,7 +209,7 @@ impl Window {
         let (mut headers, mut body, mut body_length) = (Vec::new(), Vec::new(), 0);
         for PendingBatch { batch, .. } in self.batches.iter().skip(held_count) {
             body_length += batch.payload.len();
-            if body_length > MAX_REQUEST_BYTES && !headers.is_empty() {
+            if body_length > get_limits().target_transfer_bytes && !headers.is_empty() {
                 break;
             }
             headers.push(batch.header.clone());
@@ -274,7 +273,7 @@ impl Window {
         let failing_since = replica.failures.as_ref().map_or(sent_at, |series| series.first_at);
         replica.failures = Some(FailureSeries { first_at: failing_since, last_at: now, cause });
         replica.has_last_request_failed = true;
-        replica.next_request_at = now + ((now - failing_since) / 4).clamp(RETRY_DELAY, HEARTBEAT_INTERVAL / 4);
+        replica.next_request_at = now + RetryPolicy::URGENT.get_delay(now - failing_since);
         replica.demoted_until = now + DEMOTION_DURATION;
     }
 

@@ -5,7 +5,7 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 use serde::{Deserialize, Serialize};
-use splitpath_runtime::{Access, Lane, MAX_BODY_BYTES, Message, Request, Rpc, RpcError};
+use splitpath_runtime::{Access, Lane, Message, Request, Rpc, RpcError, get_limits};
 use splitpath_transport::frame::{Frame, read_frame, write_frame};
 use splitpath_transport::testing::start_endpoint;
 use std::time::Duration;
@@ -38,7 +38,7 @@ async fn concurrent_calls_get_their_own_responses() {
     futures::future::join_all((1..50).map(|index| check_call(index * 2))).await;
 
     assert_eq!(client.call(&address, &Echo(0), TIMEOUT).await, Err(RpcError::Failed("index is 0".to_owned())));
-    let oversized = vec![Bytes::from(vec![0; MAX_BODY_BYTES + 1])];
+    let oversized = vec![Bytes::from(vec![0; get_limits().max_body_bytes + 1])];
     assert!(matches!(client.call_with_body(&address, &Echo(1), oversized, TIMEOUT).await, Err(RpcError::Malformed(_))));
 }
 

@@ -15,15 +15,15 @@ use splitpath_control::state::processing::{Boundary, Output, OutputKind, Revisio
 use splitpath_join::SlicePolicy;
 use splitpath_record::Digest;
 use splitpath_record::time::format_time;
-use splitpath_runtime::WorkClass;
+use splitpath_runtime::{WorkClass, get_limits};
 use std::sync::Arc;
 use task::Task;
 use tokio::sync::watch;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
-/// Keeps a part of the totals below the size limit of a blob, whatever its counters are.
-const MAX_PART_CELL_COUNT: usize = 1 << 19;
+/// An upper bound of an encoded cell of totals, whatever its counters are.
+const MAX_CELL_BYTES: usize = 128;
 
 type StateReceiver = watch::Receiver<Arc<ClusterState>>;
 
@@ -125,11 +125,12 @@ impl Worker {
         let mut joiner = self.shards.take_earliest(task).joiner;
         let (end_ms, is_span_end) = (step.time_ms.end, step.boundary != Boundary::None);
         let is_committed = task.get_output() == Output { time_ms: end_ms, kind: OutputKind::Totals };
+        let max_cell_count = get_limits().max_body_bytes / MAX_CELL_BYTES;
         let process = move || -> Result<_> {
             joiner.process_slices(input, &policy)?;
             joiner.advance_to(end_ms, &policy);
             let totals = is_span_end.then(|| joiner.take_totals());
-            Ok((joiner, totals.filter(|_| is_committed).map(|totals| totals.encode_parts(MAX_PART_CELL_COUNT))))
+            Ok((joiner, totals.filter(|_| is_committed).map(|totals| totals.encode_parts(max_cell_count))))
         };
         let work_class = self.services.get_work_class(self.revision);
         let started_at = Instant::now();

@@ -71,7 +71,7 @@ fn only_a_node_that_alone_stays_silent_is_failing() {
 fn hedges_a_large_request_later_but_within_half_a_second() {
     let now = Instant::now();
     let mut window = create_window(now);
-    let batch = Batch { payload: vec![0; MAX_REQUEST_BYTES].into(), ..Batch::default() };
+    let batch = Batch { payload: vec![0; get_limits().target_transfer_bytes].into(), ..Batch::default() };
     window.push_batch(PendingBatch { batch, record_count: 0, completed_fraction: None, scheduled_at: now });
     let requests = window.take_requests(now);
     window.record_acknowledgement(requests[1].request_id, INCARNATION, 1, now);
@@ -147,7 +147,9 @@ fn an_accepted_heartbeat_does_not_end_a_series_of_failures() {
     let mut window = create_window(now);
     let request_id = send_batch(&mut window, 0, now)[0].request_id;
     window.record_failure(request_id, "the disk is full".into(), now);
-    for (time, expected_count) in [(now + RETRY_DELAY, 1), (now + DEMOTION_DURATION, 0)] {
+    for (time, expected_count) in
+        [(now + RetryPolicy::URGENT.get_delay(Duration::ZERO), 1), (now + DEMOTION_DURATION, 0)]
+    {
         let request = window.take_requests(time).into_iter().find(|request| request.header.node == 1).unwrap();
         window.record_acknowledgement(request.request_id, INCARNATION, 0, time);
         assert_eq!(window.list_failures().count(), expected_count);

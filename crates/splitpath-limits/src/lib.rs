@@ -1,0 +1,83 @@
+//! The size limits that taps and nodes must agree on.
+//!
+//! Together they guarantee that whatever a tap accepts can be saved, and that whatever is saved can be processed. A
+//! `max_` limit is enforced by the receiver. A producer ends its unit at the first item that reaches a `target_` size,
+//! and the distance between the two is larger than any item.
+
+use std::cell::Cell;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Limits {
+    /// The serialized request or response of a remote procedure call.
+    pub max_header_bytes: usize,
+    /// The body of a request or response, and therefore a blob.
+    pub max_body_bytes: usize,
+    /// The payload of a batch.
+    pub max_batch_bytes: usize,
+    /// The decoded records of a batch, which are larger than their encoding.
+    pub target_batch_bytes: usize,
+    /// The part of `target_batch_bytes` that is evidence or block headers.
+    pub target_batch_text_bytes: usize,
+    /// The payloads in one request or response that carries batches.
+    pub target_transfer_bytes: usize,
+    /// A page of decoded records, or a part of a checkpoint, of totals or of sums.
+    pub target_page_bytes: usize,
+    /// The decoded records that a holder hashes at once.
+    pub target_chunk_bytes: usize,
+}
+
+impl Limits {
+    pub const DEFAULT: Self = Self {
+        max_header_bytes: 16 << 20,
+        max_body_bytes: 64 << 20,
+        max_batch_bytes: 32 << 20,
+        target_batch_bytes: 19 << 20,
+        target_batch_text_bytes: 12 << 20,
+        target_transfer_bytes: 4 << 20,
+        target_page_bytes: 8 << 20,
+        target_chunk_bytes: 32 << 20,
+    };
+
+    /// The largest divisor at which a record and a block's headers still fit between a target and its limit.
+    pub const MAX_DIVISOR: usize = 1024;
+
+    /// Returns these limits divided by `divisor`, so that a small test reaches them. Headers keep their limit, because
+    /// their size depends on the cluster and not on the traffic.
+    pub const fn scale_down(self, divisor: usize) -> Self {
+        assert!(divisor <= Self::MAX_DIVISOR, "divisor exceeds Limits::MAX_DIVISOR");
+        Self {
+            max_header_bytes: self.max_header_bytes,
+            max_body_bytes: self.max_body_bytes / divisor,
+            max_batch_bytes: self.max_batch_bytes / divisor,
+            target_batch_bytes: self.target_batch_bytes / divisor,
+            target_batch_text_bytes: self.target_batch_text_bytes / divisor,
+            target_transfer_bytes: self.target_transfer_bytes / divisor,
+            target_page_bytes: self.target_page_bytes / divisor,
+            target_chunk_bytes: self.target_chunk_bytes / divisor,
+        }
+    }
+
+    const fn is_consistent(self) -> bool {
+        self.target_batch_text_bytes < self.target_batch_bytes
+            && self.target_batch_bytes < self.max_batch_bytes
+            && self.target_transfer_bytes + self.max_batch_bytes <= self.max_body_bytes
+            && 4 * self.target_page_bytes <= self.max_body_bytes
+    }
+}
+
+const _: () = assert!(Limits::DEFAULT.is_consistent());
+
+thread_local! {
+    static LIMITS: Cell<Limits> = const { Cell::new(Limits::DEFAULT) };
+}
+
+/// Returns [`Limits::DEFAULT`], unless the calling thread has replaced it.
+#[inline]
+pub fn get_limits() -> Limits {
+    LIMITS.get()
+}
+
+/// Replaces the limits of the calling thread. This is for tests and the simulator, which runs a cluster on one thread.
+pub fn set_thread_limits(limits: Limits) {
+    LIMITS.set(limits);
+}
