@@ -72,7 +72,9 @@ pub(crate) struct SliceExtent {
 impl SliceExtent {
     pub fn add_counters_to(&self, counters: &mut InputCounters, slice_start_ms: u64, tap: TapId) {
         let key = (align_down(slice_start_ms, INTERVAL_MS), tap);
-        *counters.traffic.entry(key).or_default() += self.counters;
+        if self.byte_count > 0 {
+            *counters.traffic.entry(key).or_default() += self.counters;
+        }
         if let Some(quality) = &self.quality {
             *counters.quality.entry(key).or_default() += **quality;
         }

@@ -7,7 +7,7 @@ use crate::frame::{CHECK_BYTES, Entry, FrameBounds, decode_checked, encode_check
 use anyhow::{Context, Result, ensure};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use splitpath_record::{BatchHeader, BlockInfo, SavedPrefix, SequenceSet, SourceQuality, StreamId};
+use splitpath_record::{BatchHeader, BlockInfo, DatedQuality, SavedPrefix, SequenceSet, StreamId};
 use splitpath_runtime::{Disk, File, OpenMode};
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -24,7 +24,7 @@ const MAX_SECTION_COUNT: usize = 1 << 14;
 pub(crate) enum Section {
     /// [`FrameRow`], for every batch.
     Frames,
-    /// [`QualityRow`], for each batch whose source had defects.
+    /// [`QualityRow`], for each time range in which a batch reports defects.
     Quality,
     /// [`BlockRow`], for each block of the slice that starts at this time.
     Slice(u64),
@@ -32,8 +32,7 @@ pub(crate) enum Section {
 
 /// The offset and length of a frame.
 pub(crate) type FrameRow = (u64, u64);
-/// The watermark and quality counters of a batch.
-pub(crate) type QualityRow = (u64, SourceQuality);
+pub(crate) type QualityRow = DatedQuality;
 /// The offset and description of a block.
 pub(crate) type BlockRow = (u64, BlockInfo);
 
@@ -107,9 +106,8 @@ impl SegmentIndex {
 
     fn add_batch(&mut self, stream: StreamId, sequence: u64, header: &BatchHeader, bounds: FrameBounds) {
         let summary = self.summary.streams.entry(stream).or_default();
-        let has_defects = header.quality != SourceQuality::default();
         summary.held.insert_range(sequence..sequence + 1);
-        summary.has_quality_rows |= has_defects;
+        summary.has_quality_rows |= !header.quality.is_empty();
         for info in &header.blocks {
             let (first_ms, last_ms) = summary.slice_bounds_ms.unwrap_or((u64::MAX, 0));
             summary.slice_bounds_ms = Some((first_ms.min(info.slice_start_ms), last_ms.max(info.slice_start_ms)));
@@ -125,8 +123,8 @@ impl SegmentIndex {
         indexed.insert_range(sequence..sequence + 1);
         summary.block_count += header.blocks.len() as u64;
         self.add_row::<FrameRow>((stream, Section::Frames), sequence, (bounds.start, bounds.end - bounds.start));
-        if has_defects {
-            self.add_row::<QualityRow>((stream, Section::Quality), sequence, (header.watermark_ms, header.quality));
+        for dated in &header.quality {
+            self.add_row::<&QualityRow>((stream, Section::Quality), sequence, dated);
         }
         let mut offset = bounds.payload_start;
         for info in &header.blocks {

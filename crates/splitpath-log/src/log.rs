@@ -10,7 +10,7 @@ use crate::writer::Writer;
 use anyhow::{Context, Result, anyhow};
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
-use splitpath_record::{Batch, SavedPrefix, SequenceSet, SourceQuality, StreamId};
+use splitpath_record::{Batch, DatedQuality, SavedPrefix, SequenceSet, StreamId};
 use splitpath_runtime::{Environment, OpenMode, WorkClass};
 use std::collections::BTreeMap;
 use std::io;
@@ -230,13 +230,9 @@ impl Log {
         self.run_query(move |reader| reader.list_blocks(stream, &sequences, &time_ms)).await
     }
 
-    /// Returns the sequence, watermark and quality counters of each batch of `sequences` whose source had defects.
+    /// Returns the defects that the batches of `sequences` report, each with its sequence number.
     /// Reads only the index. Fails unless all of `sequences` are held.
-    pub async fn list_quality(
-        &self,
-        stream: StreamId,
-        sequences: &SequenceSet,
-    ) -> Result<Vec<(u64, (u64, SourceQuality))>> {
+    pub async fn list_quality(&self, stream: StreamId, sequences: &SequenceSet) -> Result<Vec<(u64, DatedQuality)>> {
         let sequences = sequences.clone();
         self.run_query(move |reader| reader.list_quality(stream, &sequences)).await
     }

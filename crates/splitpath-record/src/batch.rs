@@ -1,7 +1,7 @@
 //! The batch: the immutable unit that a tap saves on two nodes.
 
-use crate::SourceQuality;
 use crate::time::SLICE_MS;
+use crate::{DatedQuality, SourceQuality};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
@@ -20,8 +20,8 @@ pub struct BatchHeader {
     pub watermark_ms: u64,
     /// Where the source resumes after this batch.
     pub source_position: Bytes,
-    /// The defects found since the previous batch. They are reported in the hour of `watermark_ms`.
-    pub quality: SourceQuality,
+    /// The defects found since the previous batch.
+    pub quality: Vec<DatedQuality>,
     /// The sum over all batches of the tap up to this one, with the estimated bytes of their blocks.
     pub cumulative_quality: SourceQuality,
     /// Covers all batches of the stream up to this one.

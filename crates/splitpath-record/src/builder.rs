@@ -1,9 +1,11 @@
 //! Turns records into batches: cuts them at intervals, marks late ones, and groups them by slice.
 
 use crate::block::WriterSet;
+use crate::quality::{BatchQuality, MIN_IMPOSSIBLE_BYTES};
 use crate::time::SLICE_MS;
 use crate::{AttributesKey, Batch, BatchHeader, Record, SavedPrefix, SourceProgress, SourceQuality, StreamTotals};
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 /// With the pieces of one more record, a batch then stays below the 32 MiB that a node accepts.
 const MAX_BATCH_BYTES: usize = 19 << 20;
@@ -22,8 +24,7 @@ type BlockKey = u64;
 pub struct BatchBuilder {
     watermark_ms: u64,
     cumulative_quality: SourceQuality,
-    /// Defects wait for a batch with a watermark or a record, which gives them an hour.
-    undated_quality: SourceQuality,
+    quality: BatchQuality,
     totals: StreamTotals,
     record_count: usize,
     /// An upper bound of the text and the block overhead of the current batch.
@@ -41,7 +42,7 @@ impl BatchBuilder {
         Self {
             watermark_ms,
             cumulative_quality: SourceQuality::default(),
-            undated_quality: SourceQuality::default(),
+            quality: BatchQuality::default(),
             totals: StreamTotals::default(),
             record_count: 0,
             variable_bytes: 0,
@@ -75,6 +76,12 @@ impl BatchBuilder {
             || self.variable_bytes + self.record_count * MAX_FIXED_RECORD_BYTES >= MAX_BATCH_BYTES
     }
 
+    /// Reports input that was lost, rejected or filtered, and whose bytes can belong to `time_ms`. An empty range stands
+    /// for its start. A loss marks every interval of the range as partial.
+    pub fn add_quality(&mut self, time_ms: Range<u64>, quality: SourceQuality) {
+        self.quality.add_dated(time_ms, quality);
+    }
+
     /// Adds a valid, normalised record. Only the first 255 bytes of each evidence field are kept.
     #[inline(always)]
     pub fn push(&mut self, record: &Record) {
@@ -84,6 +91,9 @@ impl BatchBuilder {
     /// A faster `push` for a source that already has a key of the record's attributes.
     #[inline(always)]
     pub fn push_with_key(&mut self, record: &Record, key: Option<AttributesKey>) {
+        if record.byte_count >= MIN_IMPOSSIBLE_BYTES {
+            self.quality.check_record(*record);
+        }
         if record.is_in_one_interval() { self.push_piece(record, key) } else { self.push_pieces(*record) }
     }
 
@@ -123,14 +133,14 @@ impl BatchBuilder {
         (self.record_count, self.variable_bytes) = (0, 0);
         self.watermark_ms = self.watermark_ms.max(progress.watermark_ms);
         blocks.iter().for_each(|block| self.totals.add_block(block));
-        self.cumulative_quality += progress.quality;
+        self.quality.undated += progress.quality;
+        let quality = self.quality.finish_batch(&blocks, self.watermark_ms);
+        self.cumulative_quality += quality.iter().map(|dated| dated.quality).sum();
         self.cumulative_quality.estimated_bytes += blocks.iter().map(|block| block.estimated_bytes).sum::<u128>();
-        self.undated_quality += progress.quality;
-        let has_time = self.watermark_ms > 0 || !blocks.is_empty();
         let header = BatchHeader {
             watermark_ms: self.watermark_ms,
             source_position: progress.position.clone(),
-            quality: if has_time { std::mem::take(&mut self.undated_quality) } else { SourceQuality::default() },
+            quality,
             cumulative_quality: self.cumulative_quality,
             totals: self.totals.clone(),
             blocks,

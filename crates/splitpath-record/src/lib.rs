@@ -1,29 +1,35 @@
 //! Flow records, event time, partitions and the batch format.
 
+mod alarm;
 mod batch;
 mod block;
 mod builder;
+mod diagnostics;
 mod identifiers;
 mod links;
 mod partition;
 mod prefetch;
+mod quality;
 mod record;
 mod sequence_set;
 mod settings;
 mod source;
 pub mod time;
 
+pub use alarm::AlarmKind;
 pub use batch::{Batch, BatchHeader, BlockInfo, SavedPrefix, StreamTotals, TapCounters};
 pub use block::{Attributes, AttributesKey, BlockEntry, BlockError, BlockReader, BlockRecord, decode_block};
 pub use builder::BatchBuilder;
+pub use diagnostics::{ExporterActivity, InterfaceActivity, TapDiagnostics};
 pub use identifiers::{BlobRef, Digest, NodeId, StreamId, TapId};
 pub use links::LinkSettings;
 pub use partition::{PARTITION_COUNT, PartitionSet};
 pub use prefetch::prefetch_element;
+pub use quality::{DatedQuality, SourceQuality};
 pub use record::{
     Address, Direction, Endpoint, MAX_RECORD_DURATION_MS, MAX_SERVER_NAME_BYTES, Record, Role, protocol, tcp_flags,
     trim_server_name,
 };
 pub use sequence_set::SequenceSet;
 pub use settings::JoinSettings;
-pub use source::{Source, SourceProgress, SourceQuality};
+pub use source::{Source, SourceProgress};

@@ -1,9 +1,8 @@
 //! The interface between a tap's sender and its input.
 
-use crate::BatchBuilder;
+use crate::{BatchBuilder, SourceQuality, TapDiagnostics};
 use anyhow::Result;
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 
 /// A resumable sequence of records. Its methods may block, so the sender calls them on a blocking thread.
 pub trait Source: Send {
@@ -18,6 +17,11 @@ pub trait Source: Send {
     fn release_saved(&mut self, _position: &[u8]) -> Result<()> {
         Ok(())
     }
+
+    /// Returns what `status` shows about the input. Called about once per second, and after the last read.
+    fn get_diagnostics(&self) -> TapDiagnostics {
+        TapDiagnostics::default()
+    }
 }
 
 /// The state of a source after a read.
@@ -29,36 +33,10 @@ pub struct SourceProgress {
     pub watermark_ms: u64,
     /// Identifies the next unread record. Opaque to everything but the source.
     pub position: Bytes,
-    /// The defects that this read found.
+    /// The defects that this read found, and whose time is unknown. They get the time range of the batch's records.
+    /// Those with a known time go to [`BatchBuilder::add_quality`] instead.
     pub quality: SourceQuality,
     /// The fraction of a finite source that has been read, from 0 to 1.
     pub completed_fraction: Option<f64>,
     pub is_finished: bool,
-}
-
-/// Counters of input that a tap could not count exactly. Of two cumulative values, the greater is the later one.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, utoipa::ToSchema)]
-pub struct SourceQuality {
-    pub rejected_records: u64,
-    /// The `bytes` values of the rejected records, where readable.
-    pub rejected_bytes: u128,
-    pub sequence_gaps: u64,
-    pub undecodable_sets: u64,
-    pub socket_drops: u64,
-    /// Steps of the tap's clock. Each holds the watermark until the clock returns or the tap restarts.
-    pub clock_steps: u64,
-    /// Counted bytes that are not exact. A source leaves this 0 and sets `Record::is_estimate`.
-    pub estimated_bytes: u128,
-}
-
-impl std::ops::AddAssign for SourceQuality {
-    fn add_assign(&mut self, other: Self) {
-        self.rejected_records += other.rejected_records;
-        self.rejected_bytes += other.rejected_bytes;
-        self.sequence_gaps += other.sequence_gaps;
-        self.undecodable_sets += other.undecodable_sets;
-        self.socket_drops += other.socket_drops;
-        self.clock_steps += other.clock_steps;
-        self.estimated_bytes += other.estimated_bytes;
-    }
 }

@@ -226,7 +226,13 @@ fn defects_wait_for_a_batch_that_has_a_time() {
     let quality = splitpath_record::SourceQuality { sequence_gaps: 1, ..Default::default() };
     let mut builder = BatchBuilder::new(0);
     let gap_counts = [0, 0, 1000, 2000].map(|watermark_ms| {
-        builder.finish(&SourceProgress { watermark_ms, quality, ..Default::default() }).header.quality.sequence_gaps
+        builder
+            .finish(&SourceProgress { watermark_ms, quality, ..Default::default() })
+            .header
+            .quality
+            .iter()
+            .map(|dated| dated.quality.sequence_gaps)
+            .sum::<u64>()
     });
     assert_eq!(gap_counts, [0, 0, 3, 1]);
 }

@@ -24,9 +24,12 @@ pub struct HourContent {
     pub totals: Totals,
     /// Must name every tap that the other fields refer to. Other entries are not stored.
     pub tap_names: BTreeMap<TapId, String>,
-    /// The taps' own counters for the batches in `batches`. Never derived from `totals`.
+    /// The taps' own counters for the batches in `batches`. Never derived from `totals`. An interval has an entry, even
+    /// one of zeros, if and only if it has records that are not withdrawn.
     pub tap_counters: BTreeMap<(Interval, TapId), TapCounters>,
-    pub source_quality: BTreeMap<TapId, SourceQuality>,
+    pub source_quality: BTreeMap<(Interval, TapId), SourceQuality>,
+    /// What the taps saved and an operator took back. It is in neither `tap_counters` nor `totals`.
+    pub withdrawn: BTreeMap<(Interval, TapId), TapCounters>,
     /// The rule sets that were in force, oldest first. A difference here alone makes no new version.
     pub rules_digests: Vec<Digest>,
     /// A difference here alone makes no new version.
@@ -102,13 +105,14 @@ impl HourContent {
         }
     }
 
-    /// The taps with a non-zero cell, counter or quality counter.
+    /// The taps with records, withdrawn records or a non-zero quality counter.
     pub(crate) fn list_active_taps(&self) -> BTreeSet<TapId> {
         let mut taps = BTreeSet::new();
         taps.extend(self.totals.iter_traffic().map(|(key, ..)| key.tap));
         taps.extend(self.totals.iter_outcomes().map(|(key, _)| key.tap));
-        taps.extend(drop_defaults(&self.tap_counters).keys().map(|(_, tap)| tap));
-        taps.extend(drop_defaults(&self.source_quality).keys());
+        taps.extend(self.tap_counters.keys().map(|(_, tap)| tap));
+        taps.extend(drop_defaults(&self.source_quality).keys().map(|(_, tap)| tap));
+        taps.extend(drop_defaults(&self.withdrawn).keys().map(|(_, tap)| tap));
         taps
     }
 

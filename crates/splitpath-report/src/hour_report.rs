@@ -60,6 +60,9 @@ pub struct TapRow {
     pub row_packets: i128,
     pub outcomes: OutcomeBytes,
     pub source_quality: SourceQuality,
+    /// Saved by the tap and then withdrawn. Not part of `bytes`.
+    pub withdrawn_bytes: i128,
+    pub withdrawn_packets: i128,
 }
 
 /// Bytes by what the join did with their flows.
@@ -133,6 +136,14 @@ impl HourSummary {
             row.bytes += counters.bytes.cast_signed();
             row.packets += counters.packets.cast_signed();
         }
+        for ((_, tap), counters) in &content.withdrawn {
+            let row = taps.entry(*tap).or_default();
+            row.withdrawn_bytes += counters.bytes.cast_signed();
+            row.withdrawn_packets += counters.packets.cast_signed();
+        }
+        for ((_, tap), quality) in &content.source_quality {
+            taps.entry(*tap).or_default().source_quality += *quality;
+        }
         for (key, counters) in content.totals.iter_outcomes() {
             taps.entry(key.tap).or_default().outcomes.add_bytes(key.outcome, counters.bytes);
         }
@@ -140,11 +151,8 @@ impl HourSummary {
         for (class, counters) in table.classes.iter().zip(class_sums) {
             *rows.entry(class.label.clone()).or_default() += counters;
         }
-        let complete_row = |(tap, name): (_, &String)| TapRow {
-            tap: name.clone(),
-            source_quality: content.source_quality.get(tap).copied().unwrap_or_default(),
-            ..taps.remove(tap).unwrap_or_default()
-        };
+        let complete_row =
+            |(tap, name): (_, &String)| TapRow { tap: name.clone(), ..taps.remove(tap).unwrap_or_default() };
         let mut taps: Vec<_> = active_taps.iter().map(complete_row).collect();
         taps.sort_by(|left, right| left.tap.cmp(&right.tap));
         let batches = content.batches.iter().map(|range| (content.tap_names[&range.stream.tap].clone(), range.clone()));

@@ -18,7 +18,10 @@ use crate::{
 pub(crate) type TapNames = BTreeMap<TapId, String>;
 pub(crate) type CellSection = (TapNames, PackedTable);
 pub(crate) type OutcomeSection = (TapNames, Vec<(OutcomeKey, Counters)>);
-type TapCounterSection = (BTreeMap<(Interval, TapId), TapCounters>, BTreeMap<TapId, SourceQuality>);
+type ByTapInterval<T> = BTreeMap<(Interval, TapId), T>;
+/// `tap_counters`, `source_quality` and `withdrawn` of an [`HourContent`].
+pub(crate) type TapCounterSection =
+    (ByTapInterval<TapCounters>, ByTapInterval<SourceQuality>, ByTapInterval<TapCounters>);
 
 /// What a section holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -119,7 +122,8 @@ pub trait SectionReader {
     /// Reads everything that the version was made from.
     fn read_content(&self) -> Result<HourContent, Self::Error> {
         let summary: HourSummary = decode_section(self, SectionKind::Summary)?;
-        let (tap_counters, source_quality): TapCounterSection = decode_section(self, SectionKind::TapCounters)?;
+        let (tap_counters, source_quality, withdrawn): TapCounterSection =
+            decode_section(self, SectionKind::TapCounters)?;
         let (_, outcomes): OutcomeSection = decode_section(self, SectionKind::Outcomes)?;
         let (mut tap_names, table): CellSection = decode_section(self, SectionKind::Cells(Dimensions::ALL))?;
         tap_names.extend(summary.batches.iter().map(|(name, range)| (range.stream.tap, name.clone())));
@@ -130,6 +134,7 @@ pub trait SectionReader {
             tap_names,
             tap_counters,
             source_quality,
+            withdrawn,
             rules_digests: header.rules_digests.clone(),
             batches: summary.batches.into_iter().map(|(_, range)| range).collect(),
             notes: header.notes.clone(),
@@ -158,8 +163,7 @@ impl ReportVersion {
     /// Checks `content` against its tap counters and encodes it as version 1.
     pub fn new(content: &HourContent, reason: &str, published_at_ms: Option<u64>) -> Result<Self, CheckError> {
         content.check_tap_counters()?;
-        let mut source_quality = SourceQuality::default();
-        content.source_quality.values().for_each(|quality| source_quality += *quality);
+        let source_quality = content.source_quality.values().copied().sum();
         let header = VersionHeader {
             hour_start_ms: content.hour_start_ms,
             version: 1,
@@ -177,7 +181,7 @@ impl ReportVersion {
         let full_table = content.totals.to_cell_table();
         version.append_section(SectionKind::Summary, &HourSummary::new(content, &tap_names, &full_table));
         let tap_counters: TapCounterSection =
-            (drop_defaults(&content.tap_counters), drop_defaults(&content.source_quality));
+            (content.tap_counters.clone(), drop_defaults(&content.source_quality), drop_defaults(&content.withdrawn));
         version.append_section(SectionKind::TapCounters, &tap_counters);
         version.append_section(SectionKind::Outcomes, &(&tap_names, content.totals.to_outcome_table()));
         for (dimensions, table) in build_rollups(full_table).into_iter().rev() {

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use splitpath_control::state::processing::BlobPurpose;
 use splitpath_control::{ClusterState, Control};
 use splitpath_log::{Append, BlobStore, Log, StoredBlock, StreamInventory, validate_batch};
-use splitpath_record::{Digest, NodeId, SequenceSet, SourceQuality, StreamId};
+use splitpath_record::{DatedQuality, Digest, NodeId, SequenceSet, StreamId};
 use splitpath_runtime::{Environment, Router, Rpc};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Deref, Range};
@@ -220,11 +220,7 @@ impl Storage {
     }
 
     /// See [`Log::list_quality`].
-    pub async fn list_quality(
-        &self,
-        stream: StreamId,
-        sequences: &SequenceSet,
-    ) -> Result<Vec<(u64, (u64, SourceQuality))>> {
+    pub async fn list_quality(&self, stream: StreamId, sequences: &SequenceSet) -> Result<Vec<(u64, DatedQuality)>> {
         self.log.list_quality(stream, sequences).await
     }
 

@@ -4,7 +4,7 @@ use crate::TapConfig;
 use crate::window::PendingBatch;
 use anyhow::Result;
 use bytes::Bytes;
-use splitpath_record::{Batch, BatchBuilder, Source, SourceProgress, SourceQuality};
+use splitpath_record::{Batch, BatchBuilder, Source, SourceProgress};
 use splitpath_runtime::{Environment, WorkClass};
 use splitpath_storage::protocol::SavedPrefix;
 use std::sync::Arc;
@@ -88,7 +88,7 @@ impl Reader {
                 sleep_until(scheduled_at).await;
             }
             let end = (batch.header.watermark_ms, batch.header.source_position.clone());
-            if !batch.header.blocks.is_empty() || end != self.end || progress.quality != SourceQuality::default() {
+            if !batch.header.blocks.is_empty() || end != self.end || !batch.header.quality.is_empty() {
                 self.end = end;
                 let SourceProgress { record_count, completed_fraction, .. } = progress;
                 output.send(PendingBatch { batch, record_count, completed_fraction, scheduled_at }).await?;

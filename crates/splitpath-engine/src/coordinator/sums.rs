@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use splitpath_control::state::processing::{BlobPurpose, InputCounters, LogPosition, StoredSums};
 use splitpath_record::time::{HOUR_MS, align_down};
 use splitpath_record::{BlobRef, Digest};
-use splitpath_report::{BatchRange, HourContent, Totals, decode_versioned, encode_versioned};
+use splitpath_report::{BatchRange, HourContent, Interval, Totals, decode_versioned, encode_versioned};
 use splitpath_runtime::WorkClass;
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -51,7 +51,8 @@ impl HourSums {
             self.get_hour_mut(time_ms).add_tap_counters(time_ms, tap, traffic);
         }
         for (&(time_ms, tap), &quality) in &counters.quality {
-            *self.get_hour_mut(time_ms).source_quality.entry(tap).or_default() += quality;
+            *self.get_hour_mut(time_ms).source_quality.entry((Interval::from_time_ms(time_ms), tap)).or_default() +=
+                quality;
         }
     }
 
@@ -63,8 +64,11 @@ impl HourSums {
             for (key, counters) in &added.tap_counters {
                 *hour.tap_counters.entry(*key).or_default() += *counters;
             }
-            for (tap, quality) in &added.source_quality {
-                *hour.source_quality.entry(*tap).or_default() += *quality;
+            for (key, quality) in &added.source_quality {
+                *hour.source_quality.entry(*key).or_default() += *quality;
+            }
+            for (key, counters) in &added.withdrawn {
+                *hour.withdrawn.entry(*key).or_default() += *counters;
             }
             added.batches.iter().for_each(|range| cover_batches(hour, range.clone()));
             added.notes.iter().for_each(|note| push_unique(&mut hour.notes, note));

@@ -5,7 +5,7 @@ use crate::protocol::{BUCKET_MS, Page, SliceExtent, Survey, SurveyBatches};
 use anyhow::Result;
 use splitpath_control::state::processing::BlockSelection;
 use splitpath_record::SourceQuality;
-use splitpath_record::time::{SLICE_MS, align_down};
+use splitpath_record::time::align_down;
 use std::sync::Arc;
 
 const MAX_PAGE_BATCH_COUNT: u64 = 1 << 14;
@@ -43,28 +43,14 @@ impl Holder {
             }
         }
         let qualities = storage.list_quality(stream, &held.intersection(&(0..end_sequence).into())).await?;
-        let defective = qualities.iter().map(|&(sequence, _)| sequence..sequence + 1).collect();
-        let mut blocks = if qualities.is_empty() {
-            Vec::new()
-        } else {
-            storage.list_blocks(stream, &defective, 0..u64::MAX).await?
-        };
-        blocks.sort_by_key(|block| block.sequence);
-        for (sequence, (watermark_ms, quality)) in qualities {
-            // A final watermark can be years after its batch's records, in an hour that nobody looks at.
-            let batch = blocks[blocks.partition_point(|block| block.sequence < sequence)..].iter();
-            let slices_ms = batch.take_while(|block| block.sequence == sequence).map(|block| block.info.slice_start_ms);
-            let watermark_slice_ms = (watermark_ms > 0).then(|| align_down(watermark_ms, SLICE_MS));
-            let slice_start_ms = slices_ms.max().into_iter().chain(watermark_slice_ms).min().unwrap_or(0);
-            if !time_ms.contains(&slice_start_ms) {
-                continue;
+        for (sequence, dated) in qualities {
+            for (slice_ms, quality) in dated.iter_slices().filter(|(slice_ms, _)| time_ms.contains(slice_ms)) {
+                survey.entry(get_key_ms(slice_ms)).or_default().merge(SliceExtent {
+                    sequences: sequence..sequence + 1,
+                    quality: Some(Box::new(quality)),
+                    ..SliceExtent::default()
+                });
             }
-            let (sequences, quality) = (sequence..sequence + 1, Some(Box::new(quality)));
-            survey.entry(get_key_ms(slice_start_ms)).or_default().merge(SliceExtent {
-                sequences,
-                quality,
-                ..SliceExtent::default()
-            });
         }
         Ok(Page { end_sequence, content: survey })
     }

@@ -2,7 +2,9 @@
 
 use splitpath_log::{Append, Log, LogOptions};
 use splitpath_record::time::SLICE_MS;
-use splitpath_record::{Batch, BatchHeader, BlockInfo, SavedPrefix, SequenceSet, SourceQuality, StreamId};
+use splitpath_record::{
+    Batch, BatchHeader, BlockInfo, DatedQuality, SavedPrefix, SequenceSet, SourceQuality, StreamId,
+};
 use splitpath_runtime::memory::MemoryDisk;
 use splitpath_runtime::{Disk, Environment, Lane, Message, Network, RpcError, os};
 use std::ops::Range;
@@ -55,7 +57,10 @@ pub fn create_batch(stream: StreamId, sequence: u64) -> Batch {
     let mut header = BatchHeader {
         watermark_ms: sequence * SLICE_MS / 4,
         source_position: sequence.to_string().into(),
-        quality: SourceQuality { socket_drops: random.u64(..8) / 7, ..SourceQuality::default() },
+        quality: Vec::from_iter((random.u64(..8) == 7).then(|| DatedQuality {
+            time_ms: 0..SLICE_MS,
+            quality: SourceQuality { socket_drops: sequence + 1, ..SourceQuality::default() },
+        })),
         ..BatchHeader::default()
     };
     let mut payload = Vec::new();
@@ -97,8 +102,7 @@ pub async fn check_content(log: &Log, time_ms: Range<u64>) {
         let (mut expected_blocks, mut expected_quality) = (Vec::new(), Vec::new());
         for (sequence, Batch { header, mut payload }) in batches {
             assert_eq!(inventory.late.contains(sequence), header.blocks.iter().any(|info| info.is_late));
-            expected_quality
-                .extend((header.quality.socket_drops > 0).then_some((sequence, (header.watermark_ms, header.quality))));
+            expected_quality.extend(header.quality.iter().map(|dated| (sequence, dated.clone())));
             expected_blocks
                 .extend(header.blocks.iter().map(|info| (sequence, *info, payload.split_to(info.length as usize))));
         }

@@ -54,7 +54,10 @@ fn check_refuses_each_inconsistency() {
 fn version_preserves_its_content() {
     let mut content = create_hour(START_MS, 100);
     content.totals.add_outcome(START_MS, 0, FlowOutcome::Shed, Counters { bytes: 100, packets: 0, flows: 1 });
-    content.source_quality.insert(0, SourceQuality { sequence_gaps: 3, ..SourceQuality::default() });
+    content.source_quality.insert(
+        (splitpath_report::Interval::from_time_ms(content.hour_start_ms), 0),
+        SourceQuality { sequence_gaps: 3, ..SourceQuality::default() },
+    );
     content.tap_names.insert(1, "idle".to_owned());
     content.batches.push(BatchRange { stream: StreamId { tap: 1, epoch: 2 }, sequences: 3..9 });
     content.notes.push("a note".to_owned());
@@ -66,7 +69,10 @@ fn table_has_the_planners_headline_and_the_source_quality() {
     let rows =
         [("conferencing", 9), ("video-streaming", 85), ("unclassified-overload", 2), ("unclassified-one-sided", 4)];
     let mut content = create_labelled_hour(&rows);
-    content.source_quality.insert(0, SourceQuality { estimated_bytes: 50, socket_drops: 7, ..Default::default() });
+    content.source_quality.insert(
+        (splitpath_report::Interval::from_time_ms(content.hour_start_ms), 0),
+        SourceQuality { estimated_bytes: 50, socket_drops: 7, ..Default::default() },
+    );
     let text = render_hour(&content, Format::Table);
     assert_eq!(text.lines().nth(1), Some("video-streaming 85%, conferencing 9%, unclassified 6%"));
     assert!(text.contains("link0: 50 bytes are an ESTIMATE scaled up from samples, 7 socket drops."), "{text}");

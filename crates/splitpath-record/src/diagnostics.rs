@@ -1,0 +1,35 @@
+//! What a running tap tells operators about its input. It is not stored, and has no effect on reports.
+
+use crate::AlarmKind;
+use serde::{Deserialize, Serialize};
+
+/// The current view of one tap process. Counters start with the process.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TapDiagnostics {
+    pub exporters: Vec<ExporterActivity>,
+    /// The conditions that hold now, each with a sentence that gives the cause and the remedy.
+    pub alarms: Vec<(AlarmKind, String)>,
+    /// The process receives and spools, and sends no batches.
+    pub is_standby: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ExporterActivity {
+    /// As `--interface` names it. Empty if the input does not identify exporters.
+    pub exporter: String,
+    pub bytes: u128,
+    /// The wall time since its last message. `None` unless the input is live.
+    pub quiet_seconds: Option<u64>,
+    pub interfaces: Vec<InterfaceActivity>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InterfaceActivity {
+    /// `INDEX` or `INDEX.VLAN`.
+    pub interface: String,
+    /// The link that `--interface` maps it to.
+    pub link: Option<String>,
+    /// Bytes that entered the router by this interface.
+    pub in_bytes: u128,
+    pub out_bytes: u128,
+}

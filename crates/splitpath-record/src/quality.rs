@@ -1,0 +1,186 @@
+//! What a tap could not count exactly, and the event times that it concerns.
+
+use crate::time::{DAY_MS, INTERVAL_MS, MAX_TIME_MS, MIN_TIME_MS, SLICE_MS, align_down};
+use crate::{BlockInfo, Record};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+/// A loss marks the intervals within this distance of either end of its range, which bounds the work per loss.
+const MAX_MARKED_DISTANCE_MS: u64 = 31 * DAY_MS;
+/// Further ranges of one batch are merged with the last one.
+const MAX_BATCH_RANGE_COUNT: usize = 1 << 14;
+/// Smaller records are not checked, so that the check costs one comparison per record.
+pub(crate) const MIN_IMPOSSIBLE_BYTES: u64 = 1 << 24;
+/// Twice the largest packet that segmentation offload presents to a probe (Linux BIG TCP).
+const MAX_PACKET_BYTES: u128 = 1 << 20;
+/// 10 Tbit/s, several times the fastest Ethernet port.
+const MAX_FLOW_BYTES_PER_MS: u128 = 1_250_000_000;
+
+/// Counters of input that a tap could not count exactly. Of two cumulative values, the greater is the later one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, utoipa::ToSchema)]
+pub struct SourceQuality {
+    pub rejected_records: u64,
+    /// The `bytes` values of the rejected records, where readable.
+    pub rejected_bytes: u128,
+    pub sequence_gaps: u64,
+    pub undecodable_sets: u64,
+    pub socket_drops: u64,
+    /// Steps of the tap's clock. Each holds the watermark until the clock returns or the tap restarts.
+    pub clock_steps: u64,
+    /// Counted bytes that are not exact. A source leaves this 0 and sets `Record::is_estimate`.
+    pub estimated_bytes: u128,
+    /// Periods in which no tap listened, without proof that the exporters sent nothing.
+    pub listening_gaps: u64,
+    /// The size of the sequence gaps, where sequence numbers count messages (NetFlow v9).
+    pub lost_messages: u64,
+    /// The size of the sequence gaps, where they count records, plus the records that exporters report as not sent.
+    pub lost_records: u64,
+    /// Packets that exporters report as not metered or not sent.
+    pub lost_packets: u128,
+    /// Bytes that exporters report as not metered or not sent.
+    pub lost_bytes: u128,
+    /// Bytes of records on no mapped interface. They are not saved, and are no loss.
+    pub filtered_bytes: u128,
+    /// Counted records whose size or rate cannot be real. A source leaves this 0.
+    pub impossible_records: u64,
+    /// The bytes of those records.
+    pub impossible_bytes: u128,
+    /// Each loss adds 1 in every interval that the lost input can belong to. A source leaves this 0.
+    pub loss_marks: u64,
+}
+
+impl SourceQuality {
+    /// Whether input was lost or rejected.
+    pub fn has_loss(&self) -> bool {
+        let Self { clock_steps, estimated_bytes, filtered_bytes, impossible_records, impossible_bytes, .. } = *self;
+        *self
+            != Self {
+                clock_steps,
+                estimated_bytes,
+                filtered_bytes,
+                impossible_records,
+                impossible_bytes,
+                ..Self::default()
+            }
+    }
+}
+
+impl std::ops::AddAssign for SourceQuality {
+    fn add_assign(&mut self, other: Self) {
+        self.rejected_records += other.rejected_records;
+        self.rejected_bytes += other.rejected_bytes;
+        self.sequence_gaps += other.sequence_gaps;
+        self.undecodable_sets += other.undecodable_sets;
+        self.socket_drops += other.socket_drops;
+        self.clock_steps += other.clock_steps;
+        self.estimated_bytes += other.estimated_bytes;
+        self.listening_gaps += other.listening_gaps;
+        self.lost_messages += other.lost_messages;
+        // An exporter can report any 64-bit value.
+        self.lost_records = self.lost_records.saturating_add(other.lost_records);
+        self.lost_packets += other.lost_packets;
+        self.lost_bytes += other.lost_bytes;
+        self.filtered_bytes += other.filtered_bytes;
+        self.impossible_records += other.impossible_records;
+        self.impossible_bytes += other.impossible_bytes;
+        self.loss_marks += other.loss_marks;
+    }
+}
+
+impl std::iter::Sum for SourceQuality {
+    fn sum<I: Iterator<Item = Self>>(qualities: I) -> Self {
+        let mut total = Self::default();
+        qualities.for_each(|quality| total += quality);
+        total
+    }
+}
+
+/// Quality counters with the event times that the input concerned can belong to.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DatedQuality {
+    /// One or more whole slices.
+    pub time_ms: Range<u64>,
+    pub quality: SourceQuality,
+}
+
+impl DatedQuality {
+    /// Returns what this adds to each slice. The last slice of `time_ms` gets the counters, and a loss marks the last
+    /// slice in each interval, which is the one least likely to be processed already.
+    pub fn iter_slices(&self) -> impl Iterator<Item = (u64, SourceQuality)> {
+        let (start_ms, end_ms) = (align_down(self.time_ms.start, INTERVAL_MS), self.time_ms.end);
+        let head_end_ms = end_ms.min(start_ms + MAX_MARKED_DISTANCE_MS);
+        let tail_start_ms = align_down(end_ms.saturating_sub(MAX_MARKED_DISTANCE_MS), INTERVAL_MS).max(head_end_ms);
+        let mark = SourceQuality { loss_marks: 1, ..SourceQuality::default() };
+        [start_ms..head_end_ms, tail_start_ms..end_ms]
+            .into_iter()
+            .filter(|_| self.quality.has_loss())
+            .flat_map(|time_ms| time_ms.step_by(INTERVAL_MS as usize))
+            .map(move |interval_ms| (end_ms.min(interval_ms + INTERVAL_MS) - SLICE_MS, mark))
+            .chain([(end_ms - SLICE_MS, self.quality)])
+    }
+}
+
+/// The quality counters of the batch under construction.
+#[derive(Default)]
+pub(crate) struct BatchQuality {
+    /// By (start, end) of the time range.
+    dated: BTreeMap<(u64, u64), SourceQuality>,
+    /// Waits for a batch with a watermark or a record, which gives it a time.
+    pub undated: SourceQuality,
+}
+
+impl BatchQuality {
+    pub fn add_dated(&mut self, time_ms: Range<u64>, mut quality: SourceQuality) {
+        if quality == SourceQuality::default() {
+            return;
+        }
+        let start_ms = align_down(time_ms.start.clamp(MIN_TIME_MS, MAX_TIME_MS - 1), SLICE_MS);
+        let mut key = (start_ms, time_ms.end.clamp(start_ms + 1, MAX_TIME_MS).next_multiple_of(SLICE_MS));
+        if self.dated.len() >= MAX_BATCH_RANGE_COUNT
+            && !self.dated.contains_key(&key)
+            && let Some((last_key, last_quality)) = self.dated.pop_last()
+        {
+            key = (key.0.min(last_key.0), key.1.max(last_key.1));
+            quality += last_quality;
+        }
+        *self.dated.entry(key).or_default() += quality;
+    }
+
+    /// Counts `record` in each of its intervals if it cannot be real. Takes a copy, so that the caller's record can
+    /// stay in registers.
+    #[cold]
+    #[inline(never)]
+    pub fn check_record(&mut self, record: Record) {
+        // Exporters round times to whole seconds.
+        let duration_ms = u128::from(record.end_ms - record.start_ms) + 1000;
+        let (byte_count, packet_count) = (u128::from(record.byte_count), u128::from(record.packet_count));
+        if byte_count > duration_ms * MAX_FLOW_BYTES_PER_MS
+            || (packet_count > 0 && byte_count > packet_count * MAX_PACKET_BYTES)
+        {
+            record.cut_at_intervals(|piece| {
+                let quality = SourceQuality {
+                    impossible_records: 1,
+                    impossible_bytes: piece.byte_count.into(),
+                    ..SourceQuality::default()
+                };
+                self.add_dated(piece.start_ms..piece.start_ms, quality);
+            });
+        }
+    }
+
+    /// Returns the counters of the batch that has `blocks` and `watermark_ms`.
+    pub fn finish_batch(&mut self, blocks: &[BlockInfo], watermark_ms: u64) -> Vec<DatedQuality> {
+        // Input without a time belongs near its neighbours. A final watermark can be years after them.
+        let time_ms = match (blocks.first(), blocks.last()) {
+            (Some(first), Some(last)) => first.slice_start_ms..last.slice_start_ms + SLICE_MS,
+            _ => watermark_ms..watermark_ms,
+        };
+        if time_ms.start > 0 {
+            let quality = std::mem::take(&mut self.undated);
+            self.add_dated(time_ms, quality);
+        }
+        let create_entry = |((start_ms, end_ms), quality)| DatedQuality { time_ms: start_ms..end_ms, quality };
+        std::mem::take(&mut self.dated).into_iter().map(create_entry).collect()
+    }
+}
