@@ -1,5 +1,7 @@
 //! Access to the control state for taps and the command line.
 
+pub(crate) mod clock;
+
 use crate::locator::{Locator, REQUEST_TIMEOUT};
 use crate::protocol::{ListVoters, Propose, ReadState, VoterList};
 use crate::{ClusterState, Command, ControlError};
@@ -64,12 +66,22 @@ impl ControlClient {
         request: &R,
         timeout: Duration,
     ) -> Result<(R::Response, Bytes), RpcError> {
+        self.send_body_to_any(request, Vec::new(), timeout).await
+    }
+
+    /// Like `call_any_with_body`, for a request that has a `body`.
+    pub async fn send_body_to_any<R: Rpc>(
+        &self,
+        request: &R,
+        body: Vec<Bytes>,
+        timeout: Duration,
+    ) -> Result<(R::Response, Bytes), RpcError> {
         let preferred_address = self.preferred_address.lock().clone();
         let mut addresses = self.list_addresses();
         addresses.sort_by_key(|address| *address != preferred_address);
         let mut failure = RpcError::Unreachable("no node address is configured".into());
         for address in addresses {
-            match self.environment().call_with_body(&address, request, Vec::new(), timeout).await {
+            match self.environment().call_with_body(&address, request, body.clone(), timeout).await {
                 Ok(response) => {
                     *self.preferred_address.lock() = address;
                     return Ok(response);

@@ -32,6 +32,7 @@ declare_rpcs! {
     104, Node, ReadVersion => LeaderResult<u64>;
     105, Read, ReadState => LeaderResult<Option<ClusterState>>;
     106, Read, ListVoters => LeaderResult<VoterList>;
+    130, Read, ReadWallClock => u64;
 }
 
 /// The node is not the leader, or cannot confirm that it is.
@@ -93,6 +94,10 @@ pub struct ReadVersion;
 
 #[derive(Serialize, Deserialize)]
 pub struct ListVoters;
+
+/// Any node responds with its own time, in milliseconds since the Unix epoch.
+#[derive(Serialize, Deserialize)]
+pub struct ReadWallClock;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct VoterList {

@@ -13,7 +13,7 @@ pub async fn find_drain_blocker(client: &ControlClient, nodes: &BTreeSet<NodeId>
     // Copies are counted only after the last tap has stopped writing to the nodes.
     let state = client.fetch_state().await?;
     for (&tap_id, tap) in &state.streams.taps {
-        if state.streams.find_unsealed_stream(tap_id).is_some_and(|(_, stream)| !stream.eligible.is_disjoint(nodes)) {
+        if state.streams.list_unsealed_streams(tap_id).any(|(_, stream)| !stream.eligible.is_disjoint(nodes)) {
             return Ok(Some(format!(
                 "tap {:?} still writes to a draining node; restart it if it has crashed",
                 tap.name

@@ -6,6 +6,7 @@ mod block;
 mod builder;
 mod diagnostics;
 mod identifiers;
+mod ledger;
 mod links;
 mod partition;
 mod prefetch;
@@ -22,6 +23,7 @@ pub use block::{Attributes, AttributesKey, BlockEntry, BlockError, BlockReader, 
 pub use builder::BatchBuilder;
 pub use diagnostics::{ExporterActivity, InterfaceActivity, TapDiagnostics};
 pub use identifiers::{BlobRef, Digest, NodeId, StreamId, TapId};
+pub use ledger::{Ledger, LedgerContent, LedgerPage, LedgerStore, LedgerValue};
 pub use links::LinkSettings;
 pub use partition::{PARTITION_COUNT, PartitionSet};
 pub use prefetch::prefetch_element;

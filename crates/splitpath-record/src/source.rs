@@ -1,11 +1,14 @@
 //! The interface between a tap's sender and its input.
 
-use crate::{BatchBuilder, SourceQuality, TapDiagnostics};
+use crate::{BatchBuilder, LedgerStore, SourceQuality, TapDiagnostics};
 use anyhow::Result;
 use bytes::Bytes;
 
 /// A resumable sequence of records. Its methods may block, so the sender calls them on a blocking thread.
 pub trait Source: Send {
+    /// Called once, before `resume_from`. Only sources of files use the ledger.
+    fn attach_ledger(&mut self, _store: Box<dyn LedgerStore>) {}
+
     /// Continues after the last saved batch, which had `position` and `watermark_ms`. Called before the first read,
     /// and again if unsaved batches are discarded. `position` is empty and `watermark_ms` is 0 for a new tap.
     fn resume_from(&mut self, position: &[u8], watermark_ms: u64) -> Result<()>;
@@ -15,6 +18,11 @@ pub trait Source: Send {
 
     /// Reports that all records up to `position` are saved, so that a spool can delete them.
     fn release_saved(&mut self, _position: &[u8]) -> Result<()> {
+        Ok(())
+    }
+
+    /// Called after the last read, once all its records are saved, unless a method has failed.
+    fn finish_run(&mut self) -> Result<()> {
         Ok(())
     }
 

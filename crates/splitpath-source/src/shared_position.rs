@@ -3,7 +3,7 @@
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use splitpath_record::{BatchBuilder, Source, SourceProgress};
+use splitpath_record::{BatchBuilder, LedgerStore, Source, SourceProgress};
 use std::collections::BTreeMap;
 
 const POSITION_TAG: &[u8] = b"S\x01";
@@ -46,6 +46,14 @@ impl SharedPositionSource {
 }
 
 impl Source for SharedPositionSource {
+    fn attach_ledger(&mut self, store: Box<dyn LedgerStore>) {
+        self.source.attach_ledger(store);
+    }
+
+    fn finish_run(&mut self) -> Result<()> {
+        self.source.finish_run()
+    }
+
     fn resume_from(&mut self, position: &[u8], watermark_ms: u64) -> Result<()> {
         self.positions = decode_position(POSITION_TAG, position)?;
         self.source.resume_from(self.positions.entry(self.kind).or_default(), watermark_ms)

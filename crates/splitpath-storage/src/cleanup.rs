@@ -22,7 +22,7 @@ impl Storage {
         self.control.wait_until_ready().await;
         let mut states = self.control.subscribe();
         // Any writer of a blob that was on disk at the start had a state that is not newer than this one.
-        let open_purposes = self.control.get_state().processing.list_open_purposes();
+        let open_purposes = self.control.get_state().list_open_purposes();
         for (digest, _) in self.blob_store.list_blobs() {
             self.blob_purposes.lock().entry(digest).or_default().extend(&open_purposes);
         }
@@ -54,13 +54,13 @@ impl Storage {
     async fn delete_unused_blobs(&self, state: &ClusterState) -> Result<()> {
         let mut unused: BTreeSet<_> = self.blob_store.list_blobs().into_iter().map(|(digest, _)| digest).collect();
         self.blob_purposes.lock().retain(|digest, purposes| {
-            purposes.retain(|&purpose| state.processing.may_commit_blob(purpose));
+            purposes.retain(|&purpose| state.may_commit_blob(purpose));
             if !purposes.is_empty() {
                 unused.remove(digest);
             }
             !purposes.is_empty()
         });
-        for blob in state.processing.list_blobs() {
+        for blob in state.list_blobs() {
             unused.remove(&blob.digest);
         }
         if unused.is_empty() {

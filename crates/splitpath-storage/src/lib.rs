@@ -5,6 +5,7 @@ mod blobs;
 mod budget;
 mod cleanup;
 mod config;
+mod ledger_service;
 pub mod protocol;
 mod repair;
 mod scrub;

@@ -9,9 +9,13 @@ use anyhow::{Result, ensure};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 pub use splitpath_control::state::streams::SavedPrefix;
-use splitpath_record::{Batch, BatchHeader, NodeId, StreamId};
+use splitpath_record::{Batch, BatchHeader, BlobRef, Digest, NodeId, StreamId, TapId};
 use splitpath_runtime::{Access, Lane, Rpc};
 use std::ops::Range;
+use std::time::Duration;
+
+/// Three heartbeats of an idle writer.
+pub const APPEND_WAIT_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Tells a node the saved prefix, and stores zero or more consecutive batches. The body is their payloads.
 ///
@@ -101,6 +105,49 @@ pub struct CopyBatches {
 impl Rpc for CopyBatches {
     const METHOD: u16 = 202;
     const LANE: Lane = Lane::Save;
+    const ACCESS: Access = Access::Tap;
+    type Response = ();
+}
+
+/// Responds with the saved watermark at the next [`AppendBatches`] of `stream`, or `None` after [`APPEND_WAIT_TIMEOUT`].
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct WaitForAppend {
+    pub node: NodeId,
+    pub stream: StreamId,
+}
+
+impl Rpc for WaitForAppend {
+    const METHOD: u16 = 203;
+    const LANE: Lane = Lane::Control;
+    const ACCESS: Access = Access::Tap;
+    type Response = Option<u64>;
+}
+
+/// Stores the body on two nodes, for the commit of the locked `version` of the tap's ledger.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct WriteLedgerBlob {
+    pub tap: TapId,
+    pub version: u64,
+}
+
+impl Rpc for WriteLedgerBlob {
+    const METHOD: u16 = 204;
+    const LANE: Lane = Lane::Bulk;
+    const ACCESS: Access = Access::Tap;
+    type Response = BlobRef;
+}
+
+/// Returns a blob of the locked `version` of the tap's ledger as the body.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ReadLedgerBlob {
+    pub tap: TapId,
+    pub version: u64,
+    pub digest: Digest,
+}
+
+impl Rpc for ReadLedgerBlob {
+    const METHOD: u16 = 205;
+    const LANE: Lane = Lane::Bulk;
     const ACCESS: Access = Access::Tap;
     type Response = ();
 }

@@ -2,7 +2,9 @@
 
 use crate::Storage;
 use crate::budget::WritePriority;
-use crate::protocol::{AppendBatches, AppendResponse, CopyBatches, ReadStreamTail, StreamTail};
+use crate::protocol::{
+    APPEND_WAIT_TIMEOUT, AppendBatches, AppendResponse, CopyBatches, ReadStreamTail, StreamTail, WaitForAppend,
+};
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use splitpath_control::state::streams::StreamStatus;
@@ -12,7 +14,7 @@ use splitpath_record::{Batch, NodeId, SavedPrefix, SequenceSet, StreamId, TapId}
 use splitpath_runtime::{Peer, Request, Router};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use tokio::sync::SetOnce;
+use tokio::sync::{SetOnce, watch};
 use tokio::time::Instant;
 
 /// The size of each read of a stream's tail.
@@ -25,6 +27,8 @@ struct StreamService {
     first_new_epochs: SetOnce<BTreeMap<TapId, u32>>,
     /// The older streams whose tap has named this incarnation.
     confirmed_streams: Mutex<BTreeSet<StreamId>>,
+    /// The streams that a `WaitForAppend` waits for, and the saved watermark of their latest append.
+    awaited_streams: Mutex<BTreeMap<StreamId, watch::Sender<u64>>>,
 }
 
 pub(crate) fn register_handlers(storage: &Storage, router: &Router) {
@@ -33,8 +37,11 @@ pub(crate) fn register_handlers(storage: &Storage, router: &Router) {
         incarnation: storage.environment.host.generate_random(),
         first_new_epochs: SetOnce::new(),
         confirmed_streams: Mutex::default(),
+        awaited_streams: Mutex::default(),
     });
-    let [append_service, tail_service, copy_service] = [(); 3].map(|()| service.clone());
+    crate::ledger_service::register_handlers(storage, router);
+    let [append_service, tail_service, copy_service, wait_service] = [(); 4].map(|()| service.clone());
+    router.register_handler(move |request| wait_service.clone().wait_for_append(request));
     router.register_handler(move |request| append_service.clone().append_batches(request));
     router.register_handler(move |request| tail_service.clone().read_stream_tail(request));
     router.register_handler(move |request| copy_service.clone().copy_batches(request));
@@ -90,6 +97,9 @@ impl StreamService {
         let end_sequence = first_sequence.checked_add(batches.len() as u64).context("the sequence number overflows")?;
 
         self.storage.log.extend_saved_prefix(stream, &saved_prefix);
+        if let Some(watermark_ms) = self.awaited_streams.lock().get(&stream) {
+            watermark_ms.send_replace(saved_prefix.watermark_ms);
+        }
         if known_incarnation == Some(self.incarnation) && !self.is_opened_after_start(stream) {
             self.confirmed_streams.lock().insert(stream);
         }
@@ -104,6 +114,15 @@ impl StreamService {
             return Ok(AppendResponse::Fenced);
         }
         Ok(AppendResponse::Acknowledged { incarnation: self.incarnation, synced_until })
+    }
+
+    async fn wait_for_append(self: Arc<Self>, request: Request<WaitForAppend>) -> Result<Option<u64>> {
+        let WaitForAppend { node, stream } = request.header;
+        self.admit_request(&request.peer, node, stream, |_| true).await?;
+        self.awaited_streams.lock().retain(|_, sender| !sender.is_closed());
+        let mut watermark_ms = self.awaited_streams.lock().entry(stream).or_default().subscribe();
+        let result = tokio::time::timeout(APPEND_WAIT_TIMEOUT, watermark_ms.changed()).await;
+        Ok(result.ok().map(|_| *watermark_ms.borrow()))
     }
 
     async fn store_batches(

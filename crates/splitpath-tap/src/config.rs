@@ -1,5 +1,6 @@
 //! The settings of one tap process.
 
+use crate::watermark::WatermarkOptions;
 use std::num::NonZeroU64;
 use std::ops::Range;
 use std::time::Duration;
@@ -11,6 +12,9 @@ pub const DEFAULT_BATCH_INTERVAL_MS: u64 = 250;
 #[derive(Clone, Debug)]
 pub struct TapConfig {
     pub name: String,
+    /// A tap that is not live leaves a running live tap of the same name alone, and sends beside it.
+    pub is_live: bool,
+    pub watermark: WatermarkOptions,
     /// The name of the node on the tap's own machine, which gets the first copy.
     pub home_node: Option<String>,
     /// Paces the source. `None` sends as fast as the nodes save.
@@ -32,6 +36,8 @@ impl TapConfig {
     pub fn new(name: impl Into<String>) -> Self {
         Self {
             name: name.into(),
+            is_live: false,
+            watermark: WatermarkOptions::default(),
             home_node: None,
             records_per_second: None,
             event_time_schedule: None,

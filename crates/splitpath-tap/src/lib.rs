@@ -3,8 +3,10 @@
 //! A run seals the tap's previous stream, resumes the source from that seal, opens a new stream, sends batches until
 //! the source ends, and seals its own stream. It keeps no state on the tap's disk, which may be old or empty.
 
+mod activity;
 mod config;
 mod eligible;
+mod ledger;
 mod observer;
 mod placement;
 mod reader;
@@ -13,10 +15,13 @@ mod retry;
 mod run;
 mod seal;
 mod sender;
+mod watermark;
 mod window;
 
 pub use config::{DEFAULT_BATCH_INTERVAL_MS, EventTimeSchedule, TapConfig};
+pub use ledger::wait_for_ledger;
 pub use observer::{TapEvent, TapObserver, TapSummary};
 pub use registry::{change_tap, retire_tap_now};
-pub use run::{fetch_join_settings, run_tap};
+pub use run::{fetch_clock, fetch_join_settings, run_tap};
 pub use sender::FencedError;
+pub use watermark::{WatermarkOptions, check_final_watermark};

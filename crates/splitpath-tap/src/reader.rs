@@ -1,9 +1,12 @@
 //! Reads the source into batches, and releases each at its scheduled time.
 
 use crate::TapConfig;
+use crate::watermark::{WatermarkBound, check_final_watermark};
 use crate::window::PendingBatch;
 use anyhow::Result;
 use bytes::Bytes;
+use splitpath_control::state::ClusterClock;
+use splitpath_control::state::streams::StreamKind;
 use splitpath_record::{Batch, BatchBuilder, Source, SourceProgress};
 use splitpath_runtime::{Environment, WorkClass};
 use splitpath_storage::protocol::SavedPrefix;
@@ -26,6 +29,7 @@ struct BatchLimits {
     max_record_count: u64,
     is_interval_over: bool,
     is_idle_interval_over: bool,
+    watermark_bound: WatermarkBound,
 }
 
 impl Input {
@@ -40,7 +44,8 @@ impl Input {
             || self.builder.is_full(limits.max_record_count as usize)
             || (progress.record_count > 0 && limits.is_interval_over)
             || limits.is_idle_interval_over;
-        let batch = is_complete.then(|| self.builder.finish(&progress));
+        let watermark_ms = limits.watermark_bound.limit_watermark(progress.watermark_ms);
+        let batch = is_complete.then(|| self.builder.finish(&SourceProgress { watermark_ms, ..progress.clone() }));
         Ok((progress, batch))
     }
 }
@@ -50,33 +55,46 @@ pub(crate) struct Reader {
     input: Arc<parking_lot::Mutex<Input>>,
     /// The watermark and source position after the last batch.
     end: (u64, Bytes),
-    saved_position: watch::Receiver<Bytes>,
+    sent_batch_count: u64,
+    kind: StreamKind,
+    saved_prefix: watch::Receiver<SavedPrefix>,
+    /// `None` if the cluster's clock does not bound the watermark.
+    clock: watch::Receiver<Option<ClusterClock>>,
 }
 
 impl Reader {
-    pub async fn resume_source(
+    /// `saved_prefix` starts at the point from which the stream resumes.
+    pub fn new(
         environment: Environment,
         source: Box<dyn Source>,
-        resume_point: &SavedPrefix,
-        saved_position: watch::Receiver<Bytes>,
-    ) -> Result<Self> {
-        let (watermark_ms, position) = (resume_point.watermark_ms, resume_point.source_position.clone());
-        let input = Arc::new(Input { source, builder: BatchBuilder::resume_after(resume_point) }.into());
-        let reader = Self { environment, input, end: (watermark_ms, position.clone()), saved_position };
-        reader.access_input(move |input| input.source.resume_from(&position, watermark_ms)).await?;
-        Ok(reader)
+        kind: StreamKind,
+        saved_prefix: watch::Receiver<SavedPrefix>,
+        clock: watch::Receiver<Option<ClusterClock>>,
+    ) -> Self {
+        let resume_point = saved_prefix.borrow().clone();
+        let input = Arc::new(Input { source, builder: BatchBuilder::resume_after(&resume_point) }.into());
+        let end = (resume_point.watermark_ms, resume_point.source_position);
+        Self { environment, input, end, sent_batch_count: 0, kind, saved_prefix, clock }
     }
 
     /// Sends batches to `output` until the source ends or fails, or `config.shutdown` is cancelled.
     pub async fn read_batches(&mut self, config: &TapConfig, output: mpsc::Sender<PendingBatch>) -> Result<()> {
+        let (watermark_ms, position) = self.end.clone();
+        self.access_input(move |input| input.source.resume_from(&position, watermark_ms)).await?;
+        self.read_until_end(config, &output).await?;
+        self.saved_prefix.clone().wait_for(|prefix| prefix.batch_count == self.sent_batch_count).await?;
+        self.release_saved().await?;
+        self.access_input(|input| input.source.finish_run()).await
+    }
+
+    async fn read_until_end(&mut self, config: &TapConfig, output: &mpsc::Sender<PendingBatch>) -> Result<()> {
         let rate = config.records_per_second.map(|rate| rate.get() as f64);
         let paced_count = rate.map_or(u64::MAX, |rate| (rate * config.batch_interval.as_secs_f64()) as u64);
         let max_record_count = paced_count.min(config.max_batch_records as u64).max(1);
         let mut schedule_start = None;
         let mut total_record_count = 0;
         while !config.shutdown.is_cancelled() {
-            self.release_saved().await?;
-            let (progress, batch) = self.read_batch(max_record_count, config.batch_interval).await?;
+            let (progress, batch) = self.read_batch(max_record_count, config).await?;
             total_record_count += progress.record_count;
             let mut scheduled_at = Instant::now();
             if let Some(schedule) = &config.event_time_schedule {
@@ -92,32 +110,46 @@ impl Reader {
                 self.end = end;
                 let SourceProgress { record_count, completed_fraction, .. } = progress;
                 output.send(PendingBatch { batch, record_count, completed_fraction, scheduled_at }).await?;
+                self.sent_batch_count += 1;
             }
             if progress.is_finished {
-                break;
+                if Some(progress.watermark_ms) != config.watermark.until_ms || progress.watermark_ms <= self.end.0 {
+                    break;
+                }
+                tokio::time::sleep(check_final_watermark(progress.watermark_ms, self.get_clock_ms())?).await;
             }
         }
         Ok(())
     }
 
+    fn get_clock_ms(&self) -> u64 {
+        self.clock.borrow().map_or(u64::MAX, |clock| clock.get_time_ms())
+    }
+
     /// Tells the source how far it is saved, if that has changed.
-    pub async fn release_saved(&mut self) -> Result<()> {
-        if !self.saved_position.has_changed()? {
+    async fn release_saved(&mut self) -> Result<()> {
+        if !self.saved_prefix.has_changed()? {
             return Ok(());
         }
-        let position = self.saved_position.borrow_and_update().clone();
+        let position = self.saved_prefix.borrow_and_update().source_position.clone();
         self.access_input(move |input| input.source.release_saved(&position)).await
     }
 
-    async fn read_batch(&self, max_record_count: u64, batch_interval: Duration) -> Result<(SourceProgress, Batch)> {
+    async fn read_batch(&mut self, max_record_count: u64, config: &TapConfig) -> Result<(SourceProgress, Batch)> {
         let started_at = Instant::now();
         let mut previous = SourceProgress::default();
         loop {
+            self.release_saved().await?;
             let elapsed = started_at.elapsed();
             let limits = BatchLimits {
                 max_record_count,
-                is_interval_over: elapsed >= batch_interval,
-                is_idle_interval_over: elapsed >= IDLE_BATCH_INTERVAL.max(batch_interval),
+                is_interval_over: elapsed >= config.batch_interval,
+                is_idle_interval_over: elapsed >= IDLE_BATCH_INTERVAL.max(config.batch_interval),
+                watermark_bound: WatermarkBound {
+                    options: config.watermark,
+                    clock_ms: self.get_clock_ms(),
+                    is_supplement: self.kind == StreamKind::Supplement,
+                },
             };
             match self.access_input(move |input| input.read_once(&previous, limits)).await? {
                 (progress, Some(batch)) => return Ok((progress, batch)),

@@ -1,9 +1,9 @@
 //! The operator's changes to the tap registry.
 
 use crate::retry::retry_operation;
-use crate::seal::seal_previous_stream;
+use crate::seal::seal_previous_streams;
 use anyhow::Result;
-use splitpath_control::state::streams::{StreamsCommand, Tap};
+use splitpath_control::state::streams::{StreamKind, StreamsCommand, Tap};
 use splitpath_control::state::tap_changes::{TapChange, TapChangeKind};
 use splitpath_control::{Command, ControlClient};
 use std::time::Duration;
@@ -22,7 +22,8 @@ pub async fn change_tap(client: &ControlClient, name: &str, change: TapChange) -
 /// It first seals the tap's stream, because only the tap knew that its last batches were saved.
 pub async fn retire_tap_now(client: &ControlClient, name: &str) -> Result<TapChange> {
     let tap_id = client.fetch_state().await?.streams.require_tap(name)?;
-    let seal_stream = || async { seal_previous_stream(client, client.fetch_state().await?, tap_id).await };
+    let seal_stream =
+        || async { seal_previous_streams(client, client.fetch_state().await?, tap_id, StreamKind::Finite).await };
     let state = retry_operation("seal the tap's stream", Some(SEAL_TIMEOUT), seal_stream).await?;
     let tap = &state.streams.taps[&tap_id];
     let time_ms = tap.get_awaited_from_ms(tap.last_seal.watermark_ms).or(tap.get_retirement_ms()).unwrap_or_default();

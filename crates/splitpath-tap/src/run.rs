@@ -1,27 +1,35 @@
 //! One run of a tap, from the seal of the previous stream to the seal of its own.
 
+use crate::activity::wait_for_writer;
 use crate::eligible::maintain_eligible_set;
+use crate::ledger::ClusterLedgerStore;
 use crate::placement::{choose_destinations, collect_nodes};
 use crate::reader::Reader;
 use crate::retry::retry_operation;
-use crate::seal::seal_previous_stream;
-use crate::sender::Sender;
+use crate::seal::seal_previous_streams;
+use crate::sender::{FencedError, Sender};
 use crate::window::{Destination, Window};
 use crate::{TapConfig, TapEvent, TapObserver, TapSummary};
 use anyhow::{Result, anyhow, ensure};
 use futures::FutureExt;
-use splitpath_control::state::streams::{COPY_COUNT, StreamsCommand};
+use splitpath_control::state::ClusterClock;
+use splitpath_control::state::streams::{COPY_COUNT, StreamKind, StreamsCommand};
 use splitpath_control::{ClusterState, Command, ControlClient, ControlError};
 use splitpath_record::{JoinSettings, Source, StreamId, TapId};
 use splitpath_runtime::Environment;
 use splitpath_storage::protocol::SavedPrefix;
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::time::Instant;
 
+const CLOCK_REFRESH_INTERVAL: Duration = Duration::from_secs(60);
+const FENCE_REPORT_TIMEOUT: Duration = Duration::from_secs(2);
+
 struct OpenedStream {
     stream: StreamId,
+    kind: StreamKind,
     resume_point: SavedPrefix,
     destinations: Vec<Destination>,
 }
@@ -34,19 +42,23 @@ pub async fn run_tap(
     environment: Environment,
     client: ControlClient,
     config: TapConfig,
-    source: Box<dyn Source>,
+    mut source: Box<dyn Source>,
     observer: TapObserver,
 ) -> Result<TapSummary> {
-    let OpenedStream { stream, resume_point, destinations } =
+    let clock = if config.watermark.is_bounded_by_clock { Some(fetch_clock(&client, &config).await?) } else { None };
+    let (clock, clock_receiver) = watch::channel(clock);
+    let OpenedStream { stream, kind, resume_point, destinations } =
         retry_startup(&config, || open_stream(&client, &config)).await?;
     observer(TapEvent::StreamOpened { stream, resume_point: &resume_point });
 
-    let (saved_position, position_receiver) = watch::channel(resume_point.source_position.clone());
-    let mut reader = Reader::resume_source(environment.clone(), source, &resume_point, position_receiver).await?;
+    let (saved_prefix, prefix_receiver) = watch::channel(resume_point.clone());
+    let (ledger_store, ledger_requests) = ClusterLedgerStore::new(client.clone(), stream, prefix_receiver.clone());
+    source.attach_ledger(Box::new(ledger_store));
+    let mut reader = Reader::new(environment.clone(), source, kind, prefix_receiver, clock_receiver);
     let mut window = Window::new(stream, resume_point);
     window.set_destinations(&destinations, Instant::now());
     let (window, destinations_changed) = (window.into(), Notify::new());
-    let sender = Sender { environment, stream, window, destinations_changed, saved_position, observer };
+    let sender = Sender { environment, stream, window, destinations_changed, saved_prefix, observer };
 
     let (batch_sender, batch_receiver) = mpsc::channel(1);
     let transfer = futures::future::try_join(
@@ -55,17 +67,45 @@ pub async fn run_tap(
     );
     let maintenance =
         maintain_eligible_set(&client, &sender, config.home_node.as_deref(), collect_nodes(&destinations));
-    let (read_result, summary) = tokio::select! {
+    let result = tokio::select! {
         biased;
-        result = transfer => result?,
-        Err(error) = maintenance => return Err(error),
+        result = transfer => result,
+        Err(error) = maintenance => Err(error),
+        (never, _) = futures::future::join(ledger_requests, refresh_clock(&client, clock)) => match never {},
     };
+    if result.as_ref().is_err_and(|error| error.is::<FencedError>()) {
+        // The report only raises an alarm, so it does not delay the exit for long.
+        _ = tokio::time::timeout(FENCE_REPORT_TIMEOUT, report_fence(&client, stream)).await;
+    }
+    let (read_result, summary) = result?;
 
     let command = StreamsCommand::Seal { stream, saved_prefix: sender.window.lock().saved_prefix().clone() };
     retry_operation("seal the stream", None, || client.propose(Command::Streams(command.clone()))).await?;
-    read_result?;
-    reader.release_saved().await?;
-    Ok(summary)
+    read_result.map(|()| summary)
+}
+
+async fn report_fence(client: &ControlClient, stream: StreamId) -> Result<(), ControlError> {
+    let time_ms = client.fetch_clock().await?.get_time_ms();
+    client.propose(Command::Streams(StreamsCommand::ReportFence { stream, time_ms })).await
+}
+
+/// Saving never waits for this: after a failure, the monotonic clock advances the previous reading.
+async fn refresh_clock(client: &ControlClient, clock: watch::Sender<Option<ClusterClock>>) {
+    while clock.borrow().is_some() {
+        tokio::time::sleep(CLOCK_REFRESH_INTERVAL).await;
+        if let Ok(reading) = client.fetch_clock().await {
+            clock.send_replace(Some(reading));
+        }
+    }
+}
+
+/// Reads the cluster's clock. Retries and fails like the start of [`run_tap`].
+pub async fn fetch_clock(client: &ControlClient, config: &TapConfig) -> Result<ClusterClock> {
+    retry_startup(config, || async {
+        find_tap(client, &config.name).await?;
+        Ok(client.fetch_clock().await?)
+    })
+    .await
 }
 
 /// Returns the cluster's join settings, which a source may need. Retries and fails like the start of [`run_tap`].
@@ -91,7 +131,18 @@ async fn find_tap(client: &ControlClient, name: &str) -> Result<(Arc<ClusterStat
 
 async fn open_stream(client: &ControlClient, config: &TapConfig) -> Result<OpenedStream> {
     let (state, tap) = find_tap(client, &config.name).await?;
-    let state = seal_previous_stream(client, state, tap).await?;
+    let live_watermark_ms = match state.streams.find_unsealed_stream(tap) {
+        Some((id, stream)) if stream.kind == StreamKind::Live && !config.is_live => {
+            wait_for_writer(client, &state, id).await
+        }
+        _ => None,
+    };
+    let kind = match live_watermark_ms {
+        Some(_) => StreamKind::Supplement,
+        None if config.is_live => StreamKind::Live,
+        None => StreamKind::Finite,
+    };
+    let state = seal_previous_streams(client, state, tap, kind).await?;
     let destinations = choose_destinations(&state.membership, tap, config.home_node.as_deref(), &BTreeSet::new());
     ensure!(
         destinations.len() >= COPY_COUNT,
@@ -102,7 +153,16 @@ async fn open_stream(client: &ControlClient, config: &TapConfig) -> Result<Opene
     let stream = StreamId { tap, epoch: registration.next_epoch };
     let writer_id = client.environment().host.generate_random();
     client
-        .propose(Command::Streams(StreamsCommand::Open { stream, writer_id, eligible: collect_nodes(&destinations) }))
+        .propose(Command::Streams(StreamsCommand::Open {
+            stream,
+            kind,
+            writer_id,
+            eligible: collect_nodes(&destinations),
+        }))
         .await?;
-    Ok(OpenedStream { stream, resume_point: registration.get_resume_point(), destinations })
+    let resume_point = match live_watermark_ms {
+        Some(watermark_ms) => SavedPrefix { watermark_ms, ..SavedPrefix::default() },
+        None => registration.get_resume_point(),
+    };
+    Ok(OpenedStream { stream, kind, resume_point, destinations })
 }

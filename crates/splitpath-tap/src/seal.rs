@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, bail};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use splitpath_control::state::streams::{COPY_COUNT, Stream, StreamStatus, StreamsCommand};
+use splitpath_control::state::streams::{COPY_COUNT, Stream, StreamKind, StreamStatus, StreamsCommand};
 use splitpath_control::{ClusterState, Command, ControlClient};
 use splitpath_record::{NodeId, StreamId, TapId};
 use splitpath_storage::protocol::{CopyBatches, ReadStreamTail, SavedPrefix, StreamTail};
@@ -16,13 +16,31 @@ const COPY_TIMEOUT: Duration = Duration::from_secs(10);
 
 type Tails = BTreeMap<NodeId, StreamTail>;
 
-/// Seals the unsealed stream of `tap`, if it has one. Returns a state, not older than `state`, in which it has none.
-pub(crate) async fn seal_previous_stream(
+/// Seals the streams of `tap` that conflict with `kind`. Returns a state, not older than `state`, in which it has none.
+pub(crate) async fn seal_previous_streams(
     client: &ControlClient,
     mut state: Arc<ClusterState>,
     tap: TapId,
+    kind: StreamKind,
 ) -> Result<Arc<ClusterState>> {
-    while let Some((stream_id, stream)) = state.streams.find_unsealed_stream(tap) {
+    let find_conflict = |state: &ClusterState| {
+        Some(state.streams.list_unsealed_streams(tap).find(|(_, stream)| kind.conflicts_with(stream.kind))?.0)
+    };
+    while let Some(stream_id) = find_conflict(&state) {
+        state = seal_stream(client, state, stream_id).await?;
+    }
+    Ok(state)
+}
+
+/// Returns a state, not older than `state`, in which `stream_id` is sealed.
+pub(crate) async fn seal_stream(
+    client: &ControlClient,
+    mut state: Arc<ClusterState>,
+    stream_id: StreamId,
+) -> Result<Arc<ClusterState>> {
+    while let Some(stream) =
+        state.streams.streams.get(&stream_id).filter(|stream| stream.status != StreamStatus::Sealed)
+    {
         // The eligible set is read after the fence, because the writer can change it until then.
         let command = if stream.status == StreamStatus::Open {
             StreamsCommand::Fence { stream: stream_id }

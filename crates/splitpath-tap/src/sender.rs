@@ -3,11 +3,10 @@
 use crate::window::{OutgoingRequest, PendingBatch, Window};
 use crate::{TapEvent, TapObserver, TapSummary};
 use anyhow::Result;
-use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use splitpath_record::StreamId;
+use splitpath_record::{SavedPrefix, StreamId};
 use splitpath_runtime::{Environment, RpcError};
 use splitpath_storage::protocol::AppendResponse;
 use std::time::Duration;
@@ -28,7 +27,7 @@ pub(crate) struct Sender {
     pub stream: StreamId,
     pub window: Mutex<Window>,
     pub destinations_changed: Notify,
-    pub saved_position: watch::Sender<Bytes>,
+    pub saved_prefix: watch::Sender<SavedPrefix>,
     pub observer: TapObserver,
 }
 
@@ -116,7 +115,7 @@ impl Sender {
                 latency,
                 completed_fraction,
             });
-            self.saved_position.send_replace(batch.header.source_position);
+            self.saved_prefix.send_replace(window.saved_prefix().clone());
         }
     }
 

@@ -2,7 +2,7 @@
 
 use crate::protocol::{
     Follow, FollowResponse, LeaderResult, ListVoters, NotLeader, POLL_DURATION, Propose, ReadState, ReadVersion,
-    Update, VoterList,
+    ReadWallClock, Update, VoterList,
 };
 use crate::raft::state_machine::AppliedState;
 use crate::raft::{EncodedCommand, Outcome};
@@ -17,6 +17,9 @@ use tokio::time::timeout;
 const MAX_AUDIT_CHARACTERS: usize = 400;
 
 pub fn register_handlers(service: &Arc<Service>, router: &Router) {
+    service.register_handler(router, async |service, _: Request<ReadWallClock>| {
+        Ok(service.environment.host.get_wall_time_ms())
+    });
     service.register_handler(router, async |service, request: Request<Follow>| {
         Ok(serve_poll(&service, request.header).await)
     });

@@ -1,10 +1,11 @@
 //! The tap registry and the life cycle of streams: open, fenced, sealed.
 
+use super::file_ledger::LedgerState;
 use super::tap_changes::{TapChange, change_tap};
 use super::{ClusterState, Rejection};
 use serde::{Deserialize, Serialize};
 pub use splitpath_record::SavedPrefix;
-use splitpath_record::{NodeId, StreamId, TapId};
+use splitpath_record::{LedgerContent, NodeId, SourceQuality, StreamId, TapId};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// The number of nodes that must sync a batch before it is saved.
@@ -12,22 +13,51 @@ pub const COPY_COUNT: usize = 2;
 const MAX_ELIGIBLE_COUNT: usize = 8;
 const MAX_TAP_NAME_BYTES: usize = 128;
 const MAX_POSITION_BYTES: usize = 1 << 20;
+const MAX_FENCE_COUNT: usize = 8;
+const RECENT_FENCE_MS: u64 = 600_000;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tap {
     pub name: String,
     /// The epoch of the tap's next stream.
     pub next_epoch: u32,
-    /// The end of the tap's last sealed stream.
+    /// The end of the tap's last sealed stream that was no supplement, with the highest watermark of all its seals.
     pub last_seal: SavedPrefix,
     /// Oldest first. Empty for a tap that has been active since the cluster was created.
     pub changes: Vec<TapChange>,
+    pub ledger: LedgerState,
+    /// The sum over the sealed supplements, which `last_seal` leaves out.
+    pub supplement_quality: SourceQuality,
+    /// The cluster's clock when the latest running processes found their stream fenced, by epoch.
+    pub fence_times_ms: BTreeMap<u32, u64>,
 }
 
 impl Tap {
     /// Returns the empty prefix with which the tap's next stream starts.
     pub fn get_resume_point(&self) -> SavedPrefix {
         SavedPrefix { batch_count: 0, totals: Default::default(), ..self.last_seal.clone() }
+    }
+
+    /// Counts the running processes that were fenced in the 10 minutes before `now_ms`.
+    pub fn count_recent_fences(&self, now_ms: u64) -> usize {
+        self.fence_times_ms.values().filter(|time_ms| now_ms.abs_diff(**time_ms) < RECENT_FENCE_MS).count()
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum StreamKind {
+    /// Input that ends, such as a list of files.
+    #[default]
+    Finite,
+    Live,
+    /// Files that are sent while the tap's live stream is open. It neither continues nor changes that stream's position.
+    Supplement,
+}
+
+impl StreamKind {
+    /// Returns whether a stream of the kind `other` must be sealed before one of this kind opens.
+    pub fn conflicts_with(self, other: Self) -> bool {
+        !matches!((self, other), (Self::Live, Self::Supplement) | (Self::Supplement, Self::Live))
     }
 }
 
@@ -42,6 +72,7 @@ pub enum StreamStatus {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stream {
+    pub kind: StreamKind,
     pub status: StreamStatus,
     /// A random number that identifies the tap process that opened the stream.
     pub writer_id: u64,
@@ -56,15 +87,17 @@ pub struct Stream {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StreamsState {
     pub taps: BTreeMap<TapId, Tap>,
-    /// Only a tap's newest stream can be unsealed. A stream that is sealed without batches is removed.
+    /// A tap has one unsealed stream at most, or a live one and a supplement.
+    /// A stream that is sealed without batches is removed.
     pub streams: BTreeMap<StreamId, Stream>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum StreamsCommand {
-    /// Opens the tap's next stream. The previous one must be sealed.
+    /// Opens the tap's next stream. Those that conflict with its `kind` must be sealed.
     Open {
         stream: StreamId,
+        kind: StreamKind,
         writer_id: u64,
         eligible: BTreeSet<NodeId>,
     },
@@ -89,6 +122,23 @@ pub enum StreamsCommand {
         change_index: usize,
         change: TapChange,
     },
+    /// Has no effect unless the tap's ledger is unlocked and has `version`.
+    LockLedger {
+        stream: StreamId,
+        version: u64,
+    },
+    /// Replaces the ledger's content and releases its lock. `saved_prefix` covers all files that `content` lists.
+    CommitLedger {
+        stream: StreamId,
+        version: u64,
+        content: LedgerContent,
+        saved_prefix: SavedPrefix,
+    },
+    /// States that the writer of `stream` was still running when it was fenced.
+    ReportFence {
+        stream: StreamId,
+        time_ms: u64,
+    },
 }
 
 impl StreamsCommand {
@@ -98,6 +148,9 @@ impl StreamsCommand {
             Self::Open { stream, .. }
             | Self::SetEligible { stream, .. }
             | Self::Fence { stream }
+            | Self::LockLedger { stream, .. }
+            | Self::CommitLedger { stream, .. }
+            | Self::ReportFence { stream, .. }
             | Self::Seal { stream, .. } => Some(stream.tap),
             Self::ChangeTap { .. } => None,
         }
@@ -124,8 +177,13 @@ impl StreamsState {
         self.streams.range(range).map(|(stream_id, stream)| (*stream_id, stream))
     }
 
+    pub fn list_unsealed_streams(&self, tap: TapId) -> impl DoubleEndedIterator<Item = (StreamId, &Stream)> {
+        self.list_streams(tap).filter(|(_, stream)| stream.status != StreamStatus::Sealed)
+    }
+
+    /// Returns the unsealed stream of `tap` that is no supplement.
     pub fn find_unsealed_stream(&self, tap: TapId) -> Option<(StreamId, &Stream)> {
-        self.list_streams(tap).next_back().filter(|(_, stream)| stream.status != StreamStatus::Sealed)
+        self.list_unsealed_streams(tap).rfind(|(_, stream)| stream.kind != StreamKind::Supplement)
     }
 
     /// Returns `None` if `stream` has not been opened yet. A removed stream is sealed.
@@ -160,11 +218,23 @@ impl StreamsState {
         Ok(self.streams.get_mut(&stream).filter(|stream| stream.status != StreamStatus::Sealed))
     }
 
-    fn open_stream(&mut self, stream: StreamId, writer_id: u64, eligible: BTreeSet<NodeId>) -> Result<(), Rejection> {
+    fn get_open_mut(&mut self, stream: StreamId) -> Result<&mut Stream, Rejection> {
+        let open = self.get_unsealed_mut(stream)?.filter(|stream| stream.status == StreamStatus::Open);
+        open.ok_or_else(|| Rejection(format!("stream {stream} is no longer open")))
+    }
+
+    fn open_stream(
+        &mut self,
+        stream: StreamId,
+        kind: StreamKind,
+        writer_id: u64,
+        eligible: BTreeSet<NodeId>,
+    ) -> Result<(), Rejection> {
         if self.streams.get(&stream).is_some_and(|existing| existing.writer_id == writer_id) {
             return Ok(());
         }
-        let has_unsealed_stream = self.find_unsealed_stream(stream.tap).is_some();
+        let has_unsealed_stream =
+            self.list_unsealed_streams(stream.tap).any(|(_, other)| kind.conflicts_with(other.kind));
         let tap = self.get_tap_mut(stream.tap)?;
         if has_unsealed_stream || stream.epoch != tap.next_epoch {
             return Err(Rejection(format!("another process has opened a stream of tap {:?}", tap.name)));
@@ -172,7 +242,7 @@ impl StreamsState {
         tap.next_epoch += 1;
         let saved_prefix = tap.get_resume_point();
         let status = StreamStatus::Open;
-        self.streams.insert(stream, Stream { status, writer_id, eligible, eligible_version: 0, saved_prefix });
+        self.streams.insert(stream, Stream { kind, status, writer_id, eligible, eligible_version: 0, saved_prefix });
         Ok(())
     }
 }
@@ -205,27 +275,31 @@ fn seal_stream(state: &mut ClusterState, stream_id: StreamId, saved_prefix: Save
     }
     stream.status = StreamStatus::Sealed;
     stream.saved_prefix.extend_to(&saved_prefix);
+    let kind = stream.kind;
+    let tap = state.streams.get_tap_mut(stream_id.tap)?;
+    tap.ledger.release_sealed_holder(stream_id, &saved_prefix);
+    let watermark_ms = tap.last_seal.watermark_ms.max(saved_prefix.watermark_ms);
     if saved_prefix.batch_count == 0 {
         state.streams.streams.remove(&stream_id);
+    } else if kind == StreamKind::Supplement {
+        tap.supplement_quality += saved_prefix.cumulative_quality;
+        tap.last_seal.watermark_ms = watermark_ms;
     } else {
-        state.streams.get_tap_mut(stream_id.tap)?.last_seal = saved_prefix;
+        tap.last_seal = SavedPrefix { watermark_ms, ..saved_prefix };
     }
     Ok(())
 }
 
 pub(crate) fn apply(state: &mut ClusterState, command: StreamsCommand) -> Result<(), Rejection> {
     match command {
-        StreamsCommand::Open { stream, writer_id, eligible } => {
+        StreamsCommand::Open { stream, kind, writer_id, eligible } => {
             check_eligible(&eligible)?;
-            state.streams.open_stream(stream, writer_id, eligible)?;
+            state.streams.open_stream(stream, kind, writer_id, eligible)?;
         }
         StreamsCommand::SetEligible { stream: stream_id, eligible_version, eligible, saved_prefix } => {
             check_eligible(&eligible)?;
             check_position(&saved_prefix)?;
-            let stream = state.streams.get_unsealed_mut(stream_id)?;
-            let stream = stream
-                .filter(|stream| stream.status == StreamStatus::Open)
-                .ok_or_else(|| Rejection(format!("stream {stream_id} is no longer open")))?;
+            let stream = state.streams.get_open_mut(stream_id)?;
             if eligible_version > stream.eligible_version {
                 stream.eligible_version = eligible_version;
                 stream.eligible = eligible;
@@ -240,6 +314,23 @@ pub(crate) fn apply(state: &mut ClusterState, command: StreamsCommand) -> Result
         StreamsCommand::Seal { stream, saved_prefix } => seal_stream(state, stream, saved_prefix)?,
         StreamsCommand::ChangeTap { name, change_index, change } => {
             change_tap(&mut state.streams, &name, change_index, change)?
+        }
+        StreamsCommand::LockLedger { stream, version } => {
+            state.streams.get_open_mut(stream)?;
+            let tap = state.streams.get_tap_mut(stream.tap)?;
+            tap.ledger.acquire_lock(stream, version, &tap.last_seal.source_position);
+        }
+        StreamsCommand::CommitLedger { stream, version, content, saved_prefix } => {
+            check_position(&saved_prefix)?;
+            state.streams.get_open_mut(stream)?.saved_prefix.extend_to(&saved_prefix);
+            state.streams.get_tap_mut(stream.tap)?.ledger.commit_content(stream, version, content);
+        }
+        StreamsCommand::ReportFence { stream, time_ms } => {
+            let times_ms = &mut state.streams.get_tap_mut(stream.tap)?.fence_times_ms;
+            times_ms.insert(stream.epoch, time_ms);
+            if times_ms.len() > MAX_FENCE_COUNT {
+                times_ms.pop_first();
+            }
         }
     }
     Ok(())

@@ -6,7 +6,7 @@ use super::overload::BusyTimes;
 use crate::protocol::{NodeReport, PollNode};
 use futures::future::join_all;
 use splitpath_control::ClusterState;
-use splitpath_control::state::streams::{COPY_COUNT, StreamStatus};
+use splitpath_control::state::streams::{COPY_COUNT, StreamKind, StreamStatus};
 use splitpath_record::time::{HOUR_MS, MAX_TIME_MS, SLICE_MS, align_down};
 use splitpath_record::{NodeId, SequenceSet, SourceQuality, StreamId, TapId};
 use splitpath_storage::DiskUsage;
@@ -27,8 +27,8 @@ const REFRESH_TIMEOUT: Duration = Duration::from_millis(500);
 #[derive(Default)]
 pub(super) struct Inventories {
     pub reports: BTreeMap<NodeId, NodeReport>,
-    /// The longest saved prefix reported for each tap's newest stream.
-    pub taps: BTreeMap<TapId, ReportedPrefix>,
+    /// The longest saved prefix reported for each stream that is not known to be sealed.
+    streams: BTreeMap<StreamId, ReportedPrefix>,
     /// Each tap's highest watermark in a report or a seal, and when this coordinator first saw it.
     pub advances: BTreeMap<TapId, (u64, Instant)>,
     capacities: BTreeMap<NodeId, CapacityHistory>,
@@ -37,11 +37,10 @@ pub(super) struct Inventories {
 }
 
 #[derive(Clone, Copy)]
-pub(super) struct ReportedPrefix {
-    epoch: u32,
+struct ReportedPrefix {
     batch_count: u64,
     watermark_ms: u64,
-    pub quality: SourceQuality,
+    quality: SourceQuality,
 }
 
 /// Saved prefixes of all streams, and the watermarks at their ends.
@@ -55,11 +54,10 @@ pub(super) struct SavedInput {
 impl Inventories {
     fn insert_report(&mut self, node: NodeId, report: NodeReport) {
         for (stream, inventory) in &report.inventory.streams {
-            let (epoch, batch_count, watermark_ms) =
-                (stream.epoch, inventory.saved_count, inventory.saved_watermark_ms);
-            let reported = ReportedPrefix { epoch, batch_count, watermark_ms, quality: inventory.saved_quality };
-            let known = self.taps.entry(stream.tap).or_insert(reported);
-            if (epoch, batch_count) > (known.epoch, known.batch_count) {
+            let (batch_count, watermark_ms) = (inventory.saved_count, inventory.saved_watermark_ms);
+            let reported = ReportedPrefix { batch_count, watermark_ms, quality: inventory.saved_quality };
+            let known = self.streams.entry(*stream).or_insert(reported);
+            if batch_count > known.batch_count {
                 *known = reported;
             }
             self.record_watermark(stream.tap, watermark_ms);
@@ -83,9 +81,9 @@ impl Inventories {
             state.streams.taps.iter().map(|(&tap_id, tap)| (tap_id, tap.last_seal.watermark_ms)).collect();
         for (&stream_id, stream) in &state.streams.streams {
             let reported = self
-                .taps
-                .get(&stream_id.tap)
-                .filter(|reported| reported.epoch == stream_id.epoch && stream.status != StreamStatus::Sealed)
+                .streams
+                .get(&stream_id)
+                .filter(|_| stream.status != StreamStatus::Sealed)
                 .map_or((0, 0), |reported| (reported.batch_count, reported.watermark_ms));
             let (batch_count, watermark_ms) =
                 reported.max((stream.saved_prefix.batch_count, stream.saved_prefix.watermark_ms));
@@ -94,6 +92,21 @@ impl Inventories {
         }
         let watermark_ms = combine_watermarks(state, &watermarks_ms).min(MAX_TIME_MS + HOUR_MS);
         SavedInput { batch_counts, watermarks_ms, ready_until_ms: align_down(watermark_ms, SLICE_MS) }
+    }
+
+    /// Returns the sum over all saved batches of `tap_id`.
+    pub fn get_source_quality(&self, state: &ClusterState, tap_id: TapId) -> SourceQuality {
+        let tap = &state.streams.taps[&tap_id];
+        let (mut quality, mut supplement_quality) = (tap.last_seal.cumulative_quality, tap.supplement_quality);
+        for (stream_id, stream) in state.streams.list_unsealed_streams(tap_id) {
+            let reported = self.streams.get(&stream_id).map(|reported| reported.quality).unwrap_or_default();
+            match stream.kind {
+                StreamKind::Supplement => supplement_quality += reported,
+                StreamKind::Finite | StreamKind::Live => quality = quality.max(reported),
+            }
+        }
+        quality += supplement_quality;
+        quality
     }
 
     pub fn get_busy_times(&self) -> BusyTimes {
@@ -155,6 +168,7 @@ impl Coordinator {
         let list_nodes = |state: &ClusterState| {
             self.inventories.send_if_modified(|inventories| {
                 inventories.reports.retain(|&node, _| state.membership.is_up(node));
+                inventories.streams.retain(|&stream, _| state.streams.get_status(stream) != Some(StreamStatus::Sealed));
                 for (&tap_id, tap) in &state.streams.taps {
                     inventories.record_watermark(tap_id, tap.last_seal.watermark_ms);
                 }

@@ -32,10 +32,7 @@ impl Coordinator {
         let taps = state.streams.taps.iter().map(|(tap_id, tap)| TapStatus {
             name: tap.name.clone(),
             watermark_ms: saved.watermarks_ms[tap_id],
-            source_quality: tap
-                .last_seal
-                .cumulative_quality
-                .max(inventories.taps.get(tap_id).map(|tap| tap.quality).unwrap_or_default()),
+            source_quality: inventories.get_source_quality(&state, *tap_id),
             awaited_from_ms: tap.get_awaited_from_ms(saved.watermarks_ms[tap_id]),
             clock_offset_ms: offsets.iter().find(|offset| offset.tap == *tap_id).map(|offset| offset.offset_ms),
             last_change: tap.changes.last().map(ToString::to_string),

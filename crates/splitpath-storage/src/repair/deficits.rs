@@ -30,10 +30,7 @@ impl SavedData {
                 batch_counts.entry(*stream_id).and_modify(|count| *count = inventory.saved_count.max(*count));
             }
         }
-        Self {
-            batch_counts,
-            blobs: state.processing.list_blobs().map(|blob| (blob.digest, blob.holders.clone())).collect(),
-        }
+        Self { batch_counts, blobs: state.list_blobs().map(|blob| (blob.digest, blob.holders.clone())).collect() }
     }
 }
 
@@ -103,7 +100,7 @@ fn find_blob_deficits(state: &ClusterState, saved: &SavedData, surveys: &Surveys
     let urgent: BTreeSet<_> = state.processing.list_recovery_blobs().map(|blob| blob.digest).collect();
     let mut visited = BTreeSet::new();
     let mut deficits = Vec::new();
-    for blob in state.processing.list_blobs() {
+    for blob in state.list_blobs() {
         if !saved.blobs.contains(&(blob.digest, blob.holders.clone())) || !visited.insert(blob.digest) {
             continue;
         }

@@ -55,7 +55,7 @@ impl Storage {
         let is_readable = BTreeMap::from_iter(self.blob_store.list_blobs());
         let mut survey =
             NodeSurvey { inventory: self.get_inventory(), alarms: self.list_alarms(), ..NodeSurvey::default() };
-        for blob in state.processing.list_blobs() {
+        for blob in state.list_blobs() {
             match (blob.holders.contains(&node), is_readable.get(&blob.digest) == Some(&true)) {
                 (true, false) => survey.missing_blobs.insert(blob.digest),
                 (false, true) => survey.additional_blobs.insert(blob.digest),

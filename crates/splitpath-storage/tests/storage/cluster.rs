@@ -36,7 +36,9 @@ pub async fn start_cluster<const N: usize>(config: StorageConfig) -> [TestNode; 
     let seeds = Vec::from_iter(endpoints.iter().map(|endpoint| endpoint.2.clone()));
     let nodes = join_all(endpoints.into_iter().map(|endpoint| start_node(endpoint, &seeds, &config))).await;
     let eligible = nodes.iter().map(|node| node.id).collect();
-    nodes[0].change_streams(StreamsCommand::Open { stream: STREAM, writer_id: 1, eligible }).await;
+    nodes[0]
+        .change_streams(StreamsCommand::Open { stream: STREAM, kind: Default::default(), writer_id: 1, eligible })
+        .await;
     nodes.try_into().ok().unwrap()
 }
 

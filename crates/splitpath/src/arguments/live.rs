@@ -37,7 +37,7 @@ pub struct LiveArguments {
     spool_limit_mib: u32,
     /// The longest time from a record's start to its arrival: above the active timeout, plus any rotation period
     #[arg(long = "max-delay", value_name = "DURATION", default_value = "10m", value_parser = parse_duration_ms)]
-    max_delay_ms: u64,
+    pub max_delay_ms: u64,
     /// How long data waits for its template or sampling interval. The watermark waits with it
     #[arg(long = "template-timeout", value_name = "DURATION", default_value = "30m", value_parser = parse_duration_ms)]
     template_timeout_ms: u64,

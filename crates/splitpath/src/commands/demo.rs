@@ -90,8 +90,9 @@ async fn send_traffic(cluster: &mut LocalCluster<'_>, trace: &Arc<Trace>) -> Res
     };
     let (files, late_path) = tokio::task::spawn_blocking(write_files).await??;
     let until = format!("--until={}", trace.get_final_watermark_ms());
-    let describe_tap =
-        |(index, path): (usize, &PathBuf)| (trace.tap_names()[index].clone(), vec![until.clone().into(), path.into()]);
+    let describe_tap = |(index, path): (usize, &PathBuf)| {
+        (trace.tap_names()[index].clone(), vec![until.clone().into(), "--allow-future".into(), path.into()])
+    };
     for taps in [
         files.tap_paths.iter().enumerate().map(describe_tap).collect(),
         vec![describe_tap((LATE_TAP_INDEX, &late_path))],

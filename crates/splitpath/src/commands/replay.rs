@@ -38,7 +38,7 @@ pub struct Arguments {
 
 pub async fn run_command(arguments: Arguments) -> Result<()> {
     let mut taps: BTreeMap<String, Vec<OsString>> = BTreeMap::new();
-    let mut common_arguments = vec![OsString::from(FINAL_WATERMARK)];
+    let mut common_arguments = vec![OsString::from(FINAL_WATERMARK), "--allow-future".into()];
     common_arguments.extend(arguments.decode.format_arguments()?.into_iter().map(OsString::from));
     let get_length =
         |path: &PathBuf| Ok(path.metadata().with_context(|| format!("cannot read {}", path.display()))?.len());

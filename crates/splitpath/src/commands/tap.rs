@@ -4,10 +4,12 @@ use crate::arguments::{DecodeArguments, LiveArguments, LiveInput, SenderArgument
 use crate::signals::{run_interruptible, wait_for_termination};
 use anyhow::Result;
 use splitpath_control::ControlClient;
-use splitpath_record::time::{DAY_MS, HOUR_MS, align_down, format_time};
+use splitpath_record::time::{HOUR_MS, align_down, format_time};
 use splitpath_runtime::WorkClass;
 use splitpath_source::{FileOptions, FileSource, SharedPositionSource, SourceKind};
-use splitpath_tap::{TapConfig, TapSummary, fetch_join_settings, run_tap};
+use splitpath_tap::{
+    TapConfig, TapSummary, WatermarkOptions, check_final_watermark, fetch_clock, fetch_join_settings, run_tap,
+};
 use std::num::NonZeroU64;
 use std::path::PathBuf;
 use std::pin::pin;
@@ -16,8 +18,6 @@ use std::time::Duration;
 
 /// Nothing waits for a batch of a single pass, and larger ones cost less CPU (journal/tap-speed.md).
 const SINGLE_PASS_BATCH_RECORD_COUNT: usize = 196_608;
-/// A watermark cannot be lowered, so without `--until` it stays within this time after the wall clock.
-const MAX_CLOCK_LEAD_MS: u64 = 31 * DAY_MS;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -30,6 +30,9 @@ pub struct Arguments {
     /// [default: the latest record start]
     #[arg(long, value_name = "TIME", value_parser = splitpath_source::parse_time)]
     until: Option<u64>,
+    /// Let the watermark pass the cluster's clock. Only for synthetic traces, since a watermark never decreases
+    #[arg(long)]
+    allow_future: bool,
     /// Read each file once instead of twice. Saves CPU, but no hour is processed until all files are sent
     #[arg(long, requires = "files")]
     single_pass: bool,
@@ -49,18 +52,27 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     if arguments.single_pass {
         config.max_batch_records = SINGLE_PASS_BATCH_RECORD_COUNT;
     }
-    let max_plausible_start_ms =
-        arguments.until.is_none().then(|| environment.host.get_wall_time_ms() + MAX_CLOCK_LEAD_MS);
-    let options = FileOptions {
+    config.is_live = arguments.live.has_input();
+    config.watermark = WatermarkOptions {
         until_ms: arguments.until,
-        max_plausible_start_ms,
+        max_delay_ms: arguments.live.max_delay_ms,
+        is_bounded_by_clock: !arguments.allow_future,
+    };
+    let mut options = FileOptions {
+        until_ms: arguments.until,
+        max_plausible_start_ms: None,
         is_single_pass: arguments.single_pass,
         decode: arguments.decode.to_options(),
     };
-    if arguments.live.has_input() {
+    if config.is_live {
         return run_live_tap(client, config, &arguments.live, &options).await;
     }
     let join_window_ms = fetch_join_settings(&client, &config).await?.join_window_ms;
+    if !arguments.allow_future {
+        let clock_ms = fetch_clock(&client, &config).await?.get_time_ms();
+        check_final_watermark(arguments.until.unwrap_or(0), clock_ms)?;
+        options.max_plausible_start_ms = Some(clock_ms);
+    }
     let summary = run_interruptible(async {
         let source =
             environment.run_blocking(WorkClass::Io, move || FileSource::open(&arguments.files, options)).await?;

@@ -149,7 +149,7 @@ fn provisioned_hosts_form_a_cluster_that_serves_https() {
     let get_path = |index: usize, name: &str| directory.path().join("hosts").join(&hosts[index]).join(name);
     let _nodes = [0, 1].map(|index| Process::spawn(build_command("node --config").arg(get_path(index, "node.toml"))));
     for (index, tap) in trace.taps.iter().enumerate() {
-        let arguments = format!("tap --name {tap} --until {FINAL_WATERMARK}");
+        let arguments = format!("tap --name {tap} --allow-future --until {FINAL_WATERMARK}");
         let config = get_path(index, &format!("tap-{tap}.toml"));
         expect_success(build_client_command(&config, &arguments).arg(trace.get_tap_path(tap)));
     }

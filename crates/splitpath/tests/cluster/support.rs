@@ -157,7 +157,7 @@ impl TestCluster {
     }
 
     pub fn build_tap_command(&self, tap: &str, options: &str) -> Command {
-        let mut command = self.build_command(&format!("tap --name {tap} {options}"));
+        let mut command = self.build_command(&format!("tap --name {tap} --allow-future {options}"));
         command.arg("--spool-dir").arg(self.directory.path().join(format!("spool-{tap}")));
         command
     }

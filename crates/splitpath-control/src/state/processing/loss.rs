@@ -113,6 +113,7 @@ fn discard_history(state: &mut ClusterState, lost: &LostData, floor_ms: u64) -> 
         return Err(Rejection("processing has restarted since the loss was found".into()));
     }
     state.processing.correction = None;
+    state.streams.taps.values_mut().for_each(|tap| tap.ledger.remove_lost_blobs(&lost.blobs));
     if floor_ms > state.processing.live.get_floor().0 { advance_floor(state, floor_ms) } else { Ok(()) }
 }
 

@@ -50,8 +50,7 @@ impl Track {
 }
 
 impl ProcessingState {
-    /// Returns every blob that this state refers to. A blob can occur more than once.
-    pub fn list_blobs(&self) -> impl Iterator<Item = &BlobRef> {
+    pub(crate) fn list_blobs(&self) -> impl Iterator<Item = &BlobRef> {
         self.list_blobs_from(|_| 0)
     }
 
@@ -70,8 +69,7 @@ impl ProcessingState {
             .chain(&self.unjoined.sums)
     }
 
-    /// Returns false once no later state can gain a reference to a blob that was written for `purpose`.
-    pub fn may_commit_blob(&self, purpose: BlobPurpose) -> bool {
+    pub(crate) fn may_commit_blob(&self, purpose: BlobPurpose) -> bool {
         let Some(track) = self.find_track(purpose.revision) else {
             let is_outdated_count = purpose.revision == Revision::MAX && purpose.time_ms < self.unjoined.version;
             return purpose.revision > self.last_revision && !is_outdated_count;
@@ -80,8 +78,7 @@ impl ProcessingState {
             || track.checkpoints.range(..=purpose.time_ms).any(|(_, checkpoint)| !checkpoint.live_flows.is_complete())
     }
 
-    /// Returns purposes that stay open for as long as any purpose of a writer with this or an earlier state does.
-    pub fn list_open_purposes(&self) -> Vec<BlobPurpose> {
+    pub(crate) fn list_open_purposes(&self) -> Vec<BlobPurpose> {
         self.list_tracks()
             .map(|track| BlobPurpose { revision: track.revision, time_ms: track.planned_until_ms })
             .chain(self.unjoined.pending.first().map(|_| self.unjoined.get_blob_purpose()))

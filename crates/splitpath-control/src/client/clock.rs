@@ -1,0 +1,50 @@
+//! The cluster's clock: the median of the nodes' wall clocks, which one wrong host cannot advance.
+
+use crate::protocol::ReadWallClock;
+use crate::{ControlClient, ControlError};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use std::time::Duration;
+use tokio::time::Instant;
+
+const MAX_SAMPLE_COUNT: usize = 5;
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+/// Two clocks that differ by at most this confirm each other, and the other nodes are not waited for.
+const AGREEMENT_MS: u64 = 500;
+
+/// A reading of the cluster's clock, advanced by the local monotonic clock.
+#[derive(Clone, Copy, Debug)]
+pub struct ClusterClock {
+    time_ms: u64,
+    read_at: Instant,
+}
+
+impl ClusterClock {
+    pub fn get_time_ms(&self) -> u64 {
+        self.time_ms + self.read_at.elapsed().as_millis() as u64
+    }
+}
+
+impl ControlClient {
+    /// Needs responses from two nodes. Of an even number of clocks, the earlier median counts.
+    pub async fn fetch_clock(&self) -> Result<ClusterClock, ControlError> {
+        let state = self.fetch_state().await?;
+        let mut responses = FuturesUnordered::new();
+        for (_, member) in state.membership.list_up_members().take(MAX_SAMPLE_COUNT) {
+            responses.push(self.environment().call(&member.address, &ReadWallClock, REQUEST_TIMEOUT));
+        }
+        let mut clocks = Vec::new();
+        while let Some(response) = responses.next().await {
+            clocks.extend(response.map(|time_ms| ClusterClock { time_ms, read_at: Instant::now() }));
+            if matches!(clocks[..], [first, second] if first.get_time_ms().abs_diff(second.get_time_ms()) <= AGREEMENT_MS)
+            {
+                break;
+            }
+        }
+        if clocks.len() < 2 {
+            return Err(ControlError::Unavailable("fewer than two nodes report their clock".into()));
+        }
+        clocks.sort_by_cached_key(ClusterClock::get_time_ms);
+        Ok(clocks[(clocks.len() - 1) / 2])
+    }
+}

@@ -1,0 +1,85 @@
+//! The ledger of a tap: its record of the files that it has sent, by any route.
+//!
+//! The content is in blobs that only taps decode. A stream locks the ledger, sends files, and commits their entries
+//! once they are saved. If it is sealed before that, its source position describes what it saved, and the next holder
+//! turns that position into entries. So the holder of the lock knows of every saved file.
+
+use super::Rejection;
+use super::processing::{BlobPurpose, Revision};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use splitpath_record::{Digest, Ledger, LedgerContent, SavedPrefix, StreamId, TapId};
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::sync::Arc;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LedgerState {
+    /// The number of times that the lock was acquired or released.
+    pub version: u64,
+    pub lock_holder: Option<StreamId>,
+    pub value: Arc<Ledger>,
+}
+
+impl LedgerState {
+    fn set_lock_holder(&mut self, lock_holder: Option<StreamId>) {
+        self.lock_holder = lock_holder;
+        self.version += 1;
+    }
+
+    fn add_uncommitted_position(&mut self, position: Bytes) {
+        if !position.is_empty() {
+            Arc::make_mut(&mut self.value).uncommitted_positions.push((self.version, position));
+        }
+    }
+
+    /// Releases the lock if `stream`, which was sealed at `saved_prefix`, holds it.
+    pub(super) fn release_sealed_holder(&mut self, stream: StreamId, saved_prefix: &SavedPrefix) {
+        if self.lock_holder == Some(stream) {
+            if saved_prefix.batch_count > 0 {
+                self.add_uncommitted_position(saved_prefix.source_position.clone());
+            }
+            self.set_lock_holder(None);
+        }
+    }
+
+    /// `sealed_position` may list files that the tap sent before it had a ledger.
+    pub(super) fn acquire_lock(&mut self, stream: StreamId, version: u64, sealed_position: &Bytes) {
+        if (self.version, self.lock_holder) == (version, None) {
+            if version == 0 {
+                self.add_uncommitted_position(sealed_position.clone());
+            }
+            self.set_lock_holder(Some(stream));
+        }
+    }
+
+    /// A repeated command has an earlier `version`, and no effect.
+    pub(super) fn commit_content(&mut self, stream: StreamId, version: u64, content: LedgerContent) {
+        if (self.version, self.lock_holder) == (version, Some(stream)) {
+            let ledger = Arc::make_mut(&mut self.value);
+            (ledger.content, ledger.uncommitted_positions) = (content, Vec::new());
+            self.set_lock_holder(None);
+        }
+    }
+
+    /// Lets the records in `time_ms` be sent again. The withdrawal must cover all batches that were saved at `version`.
+    pub fn record_withdrawal(&mut self, version: u64, time_ms: Range<u64>) -> Result<(), Rejection> {
+        if (self.version, self.lock_holder) != (version, None) {
+            return Err(Rejection("the tap has sent files since the withdrawal was prepared".into()));
+        }
+        Arc::make_mut(&mut self.value).withdrawals_ms.push(time_ms);
+        Ok(())
+    }
+
+    /// Drops the references to blobs that have no copy left.
+    pub fn remove_lost_blobs(&mut self, lost: &BTreeSet<Digest>) {
+        for stored in Arc::make_mut(&mut self.value).content.list_values_mut() {
+            stored.take_if(|blobs| blobs.iter().any(|blob| lost.contains(&blob.digest)));
+        }
+    }
+
+    /// Returns the purpose of the blobs that the holder of the lock writes. Each tap has a revision that no track reaches.
+    pub fn get_blob_purpose(&self, tap: TapId) -> BlobPurpose {
+        BlobPurpose { revision: Revision::MAX - 1 - Revision::from(tap), time_ms: self.version }
+    }
+}

@@ -1,0 +1,68 @@
+//! The interface to a tap's ledger, in which the cluster records the files that the tap has sent.
+
+use crate::{BlobRef, SequenceSet};
+use anyhow::Result;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use std::ops::Range;
+use std::sync::Arc;
+
+/// The blobs whose concatenation is one value, or `None` if one of them is lost.
+pub type LedgerValue = Option<Vec<BlobRef>>;
+
+/// The encoded entries of some files.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LedgerPage {
+    /// Includes the index of every interval in which the files have records.
+    pub intervals: SequenceSet,
+    pub file_count: u64,
+    pub entries: LedgerValue,
+}
+
+/// What the holder of the lock replaces.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LedgerContent {
+    /// In the order of sending.
+    pub pages: Vec<LedgerPage>,
+    /// The templates and running totals with which the next file is decoded.
+    pub exporter_state: LedgerValue,
+}
+
+impl Default for LedgerContent {
+    fn default() -> Self {
+        Self { pages: Vec::new(), exporter_state: Some(Vec::new()) }
+    }
+}
+
+impl LedgerContent {
+    pub fn list_blobs(&self) -> impl Iterator<Item = &BlobRef> {
+        self.pages.iter().map(|page| &page.entries).chain([&self.exporter_state]).flatten().flatten()
+    }
+
+    pub fn list_values_mut(&mut self) -> impl Iterator<Item = &mut LedgerValue> {
+        self.pages.iter_mut().map(|page| &mut page.entries).chain([&mut self.exporter_state])
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ledger {
+    pub content: LedgerContent,
+    /// The source positions of streams that ended without a commit, each with the ledger's version at that time.
+    pub uncommitted_positions: Vec<(u64, Bytes)>,
+    /// The ranges of all withdrawals of the tap's records, oldest first.
+    pub withdrawals_ms: Vec<Range<u64>>,
+}
+
+/// A stream's access to the ledger of its tap. The methods block, and retry transient failures.
+pub trait LedgerStore: Send {
+    /// Waits until no other process of the tap is sending files. Returns the ledger's version and the ledger.
+    fn lock_ledger(&mut self) -> Result<(u64, Arc<Ledger>)>;
+
+    fn read_value(&mut self, blobs: &[BlobRef]) -> Result<Bytes>;
+
+    /// Requires the lock.
+    fn write_value(&mut self, value: Bytes) -> Result<Vec<BlobRef>>;
+
+    /// Replaces the content, clears the uncommitted positions and releases the lock.
+    fn commit_ledger(&mut self, content: LedgerContent) -> Result<()>;
+}

@@ -1,0 +1,44 @@
+//! Lets a tap read and write the blobs of its own ledger.
+
+use crate::Storage;
+use crate::protocol::{ReadLedgerBlob, WriteLedgerBlob};
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use splitpath_control::state::file_ledger::LedgerState;
+use splitpath_record::{BlobRef, TapId};
+use splitpath_runtime::{Peer, Request, Router};
+
+pub(crate) fn register_handlers(storage: &Storage, router: &Router) {
+    let (write_storage, read_storage) = (storage.clone(), storage.clone());
+    router.register_handler(move |request| write_storage.clone().write_ledger_blob(request));
+    router.register_body_handler(move |request| read_storage.clone().read_ledger_blob(request));
+}
+
+impl Storage {
+    /// Authorizes `peer`, and returns the ledger of `tap` once the local control state has reached its `version`.
+    async fn get_ledger(&self, peer: &Peer, tap: TapId, version: u64) -> Result<LedgerState> {
+        let state = self
+            .wait_for_state(|state| state.streams.taps.get(&tap).is_some_and(|tap| tap.ledger.version >= version))
+            .await?;
+        let tap = &state.streams.taps[&tap];
+        peer.authorize_tap(&tap.name)?;
+        Ok(tap.ledger.clone())
+    }
+
+    async fn write_ledger_blob(self, request: Request<WriteLedgerBlob>) -> Result<BlobRef> {
+        let WriteLedgerBlob { tap, version } = request.header;
+        let ledger = self.get_ledger(&request.peer, tap, version).await?;
+        ensure!(
+            ledger.version == version && ledger.lock_holder.is_some(),
+            "version {version} of the ledger is not locked"
+        );
+        self.put_blob(request.body, ledger.get_blob_purpose(tap)).await
+    }
+
+    async fn read_ledger_blob(self, request: Request<ReadLedgerBlob>) -> Result<((), Vec<Bytes>)> {
+        let ReadLedgerBlob { tap, version, digest } = request.header;
+        let ledger = self.get_ledger(&request.peer, tap, version).await?;
+        let blob = ledger.value.content.list_blobs().find(|blob| blob.digest == digest);
+        Ok(((), vec![self.get_blob(blob.with_context(|| format!("the ledger has no blob {digest}"))?).await?]))
+    }
+}
