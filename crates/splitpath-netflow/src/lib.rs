@@ -9,6 +9,7 @@ mod evidence;
 mod flow;
 mod flow_time;
 mod interim;
+mod link;
 mod message;
 mod metadata;
 mod options;
@@ -19,6 +20,7 @@ mod template;
 pub mod testing;
 
 pub use collector::{Collector, Exporter};
+pub use link::{InterfaceMapping, LinkFindings, LinkOptions, LinkSelector};
 pub use message::{IpfixFrame, is_ipfix, read_ipfix_frame};
 pub use options::{CollectorSettings, ExporterOptions, FieldMapping};
 pub use output::{Defect, DefectKind, MeteringPoint, Observation, Output, RecordOutput};

@@ -4,12 +4,10 @@ use crate::block::WriterSet;
 use crate::quality::{BatchQuality, MIN_IMPOSSIBLE_BYTES};
 use crate::time::SLICE_MS;
 use crate::{AttributesKey, Batch, BatchHeader, Record, SavedPrefix, SourceProgress, SourceQuality, StreamTotals};
+use splitpath_limits::{Limits, get_limits};
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-/// With the pieces of one more record, a batch then stays below the 32 MiB that a node accepts.
-const MAX_BATCH_BYTES: usize = 19 << 20;
-const MAX_VARIABLE_BYTES: usize = 12 << 20;
 /// An upper bound of a record's fields without their text.
 const MAX_FIXED_RECORD_BYTES: usize = 84;
 /// An upper bound of a block's headers and padding.
@@ -22,6 +20,7 @@ type BlockKey = u64;
 
 /// Builds consecutive batches of one tap.
 pub struct BatchBuilder {
+    limits: Limits,
     watermark_ms: u64,
     cumulative_quality: SourceQuality,
     quality: BatchQuality,
@@ -40,6 +39,7 @@ impl BatchBuilder {
     /// `watermark_ms` is that of the tap's previous batch. Records that start before it are marked as late.
     pub fn new(watermark_ms: u64) -> Self {
         Self {
+            limits: get_limits(),
             watermark_ms,
             cumulative_quality: SourceQuality::default(),
             quality: BatchQuality::default(),
@@ -72,8 +72,8 @@ impl BatchBuilder {
     #[inline]
     pub fn is_full(&self, max_record_count: usize) -> bool {
         self.record_count >= max_record_count
-            || self.variable_bytes >= MAX_VARIABLE_BYTES
-            || self.variable_bytes + self.record_count * MAX_FIXED_RECORD_BYTES >= MAX_BATCH_BYTES
+            || self.variable_bytes >= self.limits.target_batch_text_bytes
+            || self.variable_bytes + self.record_count * MAX_FIXED_RECORD_BYTES >= self.limits.target_batch_bytes
     }
 
     /// Reports input that was lost, rejected or filtered, and whose bytes can belong to `time_ms`. An empty range stands

@@ -47,13 +47,29 @@ pub enum Peer {
     Tap(String),
     Admin(String),
     Reader(String),
+    /// A tap process that feeds several links, with their names separated by commas.
+    Taps(String),
 }
 
 impl Peer {
     pub fn from_role_and_name(role: &str, name: &str) -> anyhow::Result<Self> {
-        let peers = [Self::Node, Self::Tap, Self::Admin, Self::Reader].map(|create_peer| create_peer(name.to_owned()));
+        let constructors = [Self::Node, Self::Tap, Self::Admin, Self::Reader, Self::Taps];
+        let peers = constructors.map(|create_peer| create_peer(name.to_owned()));
         let peer = peers.into_iter().find(|peer| peer.to_role_and_name().0 == role);
         peer.ok_or_else(|| anyhow::anyhow!("unknown role {role:?}"))
+    }
+
+    /// Returns the identity of the tap `name`, which also feeds `extra_links`.
+    pub fn from_tap_links(name: &str, extra_links: &[String]) -> anyhow::Result<Self> {
+        if extra_links.is_empty() {
+            return Ok(Self::Tap(name.to_owned()));
+        }
+        let names = [&[name.to_owned()], extra_links].concat();
+        anyhow::ensure!(
+            names.iter().all(|name| !name.is_empty() && !name.contains(',')),
+            "the names of links that share a credential must not be empty or contain a comma, got {names:?}"
+        );
+        Ok(Self::Taps(names.join(",")))
     }
 
     pub fn to_role_and_name(&self) -> (&'static str, &str) {
@@ -62,6 +78,7 @@ impl Peer {
             Self::Tap(name) => ("tap", name),
             Self::Admin(name) => ("admin", name),
             Self::Reader(name) => ("reader", name),
+            Self::Taps(names) => ("taps", names),
         }
     }
 
@@ -69,19 +86,20 @@ impl Peer {
     pub fn authorize_access(&self, access: Access) -> Result<(), RpcError> {
         match (self, access) {
             (Self::Node(_), _) | (_, Access::Read) => Ok(()),
-            (Self::Admin(_), Access::Admin | Access::Tap) | (Self::Tap(_), Access::Tap) => Ok(()),
+            (Self::Admin(_), Access::Admin | Access::Tap) | (Self::Tap(_) | Self::Taps(_), Access::Tap) => Ok(()),
             _ => Err(RpcError::Denied(format!("the credential of {self} does not grant {access:?} access"))),
         }
     }
 
     /// Fails unless this peer may act as the tap `tap_name`.
     pub fn authorize_tap(&self, tap_name: &str) -> Result<(), RpcError> {
-        match self {
-            Self::Tap(name) if name != tap_name => {
-                Err(RpcError::Denied(format!("the credential of {self} is not valid for tap {tap_name:?}")))
-            }
-            _ => self.authorize_access(Access::Tap),
-        }
+        let is_covered = match self {
+            Self::Tap(name) => name == tap_name,
+            Self::Taps(names) => names.split(',').any(|name| name == tap_name),
+            _ => return self.authorize_access(Access::Tap),
+        };
+        let create_error = || RpcError::Denied(format!("the credential of {self} is not valid for tap {tap_name:?}"));
+        is_covered.then_some(()).ok_or_else(create_error)
     }
 }
 

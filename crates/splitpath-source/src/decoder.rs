@@ -1,12 +1,13 @@
 //! The interface of input formats, and their detection.
 
-use crate::Defects;
 use crate::ipfix_file::IpfixDecoder;
+use crate::link_decoder::LinkDecoder;
 use crate::sink::RecordSink;
 use crate::text::{CsvDecoder, JsonDecoder};
 use crate::trace::{TRACE_MAGIC, TraceDecoder};
+use crate::{Defects, SubscriberPrefixes};
 use jiff::tz::TimeZone;
-use splitpath_netflow::{Collector, ExporterOptions, RecordOutput, is_ipfix};
+use splitpath_netflow::{Collector, ExporterOptions, LinkOptions, RecordOutput, is_ipfix};
 use splitpath_record::Record;
 
 /// The largest row, object or frame. A reader refuses input if a decoder needs more bytes than this to continue.
@@ -64,10 +65,18 @@ pub struct DecodeOptions {
     /// The zone of times that have no UTC offset. Without it they are invalid.
     pub time_zone: Option<TimeZone>,
     pub exporter: ExporterOptions,
+    pub link: LinkOptions,
+    /// Applies only if `link` has no mappings, which give every selected record a direction.
+    pub subscriber_prefixes: Option<SubscriberPrefixes>,
 }
 
 /// Returns the decoder for a stream that begins with `head`, which holds at least its first non-blank line.
 pub fn create_decoder(head: &[u8], options: &DecodeOptions) -> Box<dyn Decoder> {
+    Box::new(LinkDecoder::new(create_format_decoder(head, options), options))
+}
+
+/// Like [`create_decoder`], but the decoder emits the records of all links, as they are in the input.
+pub(crate) fn create_format_decoder(head: &[u8], options: &DecodeOptions) -> Box<dyn Decoder> {
     let time_zone = options.time_zone.clone();
     match head.trim_ascii_start() {
         _ if is_ipfix(head) => Box::new(IpfixDecoder::new(options.exporter.clone())),

@@ -4,7 +4,7 @@ use crate::InvalidRecord;
 use bytes::Bytes;
 use serde::Serialize;
 use splitpath_netflow::{Defect, DefectKind, Observation, Output, RecordOutput};
-use splitpath_record::{Record, SourceQuality};
+use splitpath_record::{DatedQuality, Record, SourceQuality};
 
 /// Later defects are only counted.
 const MAX_DESCRIPTION_COUNT: usize = 10_000;
@@ -23,6 +23,8 @@ pub(crate) struct DefectDescription {
 #[derive(Debug, Default)]
 pub struct Defects {
     pub quality: SourceQuality,
+    /// The counters whose event time is known. They are not part of `quality`.
+    pub dated_quality: Vec<DatedQuality>,
     pub(crate) descriptions: Vec<DefectDescription>,
 }
 

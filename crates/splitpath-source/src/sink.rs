@@ -1,5 +1,6 @@
 //! The destination of a file's records.
 
+use crate::SubscriberPrefixes;
 use splitpath_record::{AttributesKey, BatchBuilder, Record};
 
 /// Pushes records into a batch, and keeps the range of their starts.
@@ -14,6 +15,8 @@ pub struct RecordSink<'a> {
     pub(crate) max_start_ms: u64,
     max_plausible_start_ms: u64,
     pub(crate) implausible_count: u64,
+    /// Set by the decoder for the duration of a `decode_run`.
+    pub(crate) subscriber_prefixes: Option<SubscriberPrefixes>,
 }
 
 impl<'a> RecordSink<'a> {
@@ -27,6 +30,7 @@ impl<'a> RecordSink<'a> {
             max_start_ms: 0,
             max_plausible_start_ms: max_plausible_start_ms.unwrap_or(u64::MAX),
             implausible_count: 0,
+            subscriber_prefixes: None,
         }
     }
 
@@ -44,6 +48,15 @@ impl<'a> RecordSink<'a> {
         } else {
             self.implausible_count += 1;
         }
-        self.builder.push_with_key(record, key);
+        match &self.subscriber_prefixes {
+            None => self.builder.push_with_key(record, key),
+            Some(prefixes) => push_with_direction(self.builder, prefixes, *record),
+        }
     }
+}
+
+/// Takes a copy, so that the caller's record can stay in registers.
+#[inline(never)]
+fn push_with_direction(builder: &mut BatchBuilder, prefixes: &SubscriberPrefixes, record: Record) {
+    builder.push(&prefixes.assign_direction(record));
 }

@@ -60,10 +60,10 @@ pub fn register_handlers(service: &Arc<Service>, router: &Router) {
 
 fn authorize_command(peer: &Peer, command: &Command, state: &ClusterState) -> Result<(), RpcError> {
     match (peer, command) {
-        (Peer::Tap(name), Command::Streams(command))
-            if state.streams.find_tap(name).is_some_and(|tap| command.get_authorized_tap() == Some(tap)) =>
+        (Peer::Tap(_) | Peer::Taps(_), Command::Streams(command))
+            if let Some(tap) = command.get_authorized_tap().and_then(|tap| state.streams.taps.get(&tap)) =>
         {
-            Ok(())
+            peer.authorize_tap(&tap.name)
         }
         _ => peer.authorize_access(Access::Admin),
     }

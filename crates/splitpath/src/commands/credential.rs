@@ -2,7 +2,7 @@
 
 use crate::arguments::ClusterArguments;
 use crate::security::authority::{AUTHORITY_DIRECTORY_NAME, AuthorityDirectory};
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use splitpath_control::Command;
 use splitpath_control::state::credentials::CredentialsCommand;
 use splitpath_record::Digest;
@@ -26,12 +26,15 @@ enum Action {
     Issue {
         #[command(flatten)]
         registry: RegistryArguments,
-        /// What the holder may do. A `tap` saves records only under its own name
+        /// What the holder may do. A `tap` saves records only under its own name and --extra-links
         #[arg(long, value_parser = ["node", "tap", "admin", "reader"])]
         role: String,
         /// The name of the node, tap or person
         #[arg(long)]
         name: String,
+        /// The other links that the tap feeds with `--interface INDEX=LINK`
+        #[arg(long, value_delimiter = ',', value_name = "LINK,...")]
+        extra_links: Vec<String>,
         /// The host names at which a node serves HTTPS
         #[arg(long, value_delimiter = ',')]
         hosts: Vec<String>,
@@ -113,10 +116,14 @@ fn format_short_id(id: Digest) -> String {
 
 pub async fn run_command(arguments: Arguments) -> Result<()> {
     match arguments.action {
-        Action::Issue { registry, role, name, hosts, valid_days, output } => {
-            let (authority, peer) = (registry.get_authority_path(), Peer::from_role_and_name(&role, &name)?);
-            let certificate =
-                AuthorityDirectory::open(&authority)?.write_credential(&peer, &hosts, valid_days, &output)?;
+        Action::Issue { registry, role, name, extra_links, hosts, valid_days, output } => {
+            let peer = match Peer::from_role_and_name(&role, &name)? {
+                Peer::Tap(name) => Peer::from_tap_links(&name, &extra_links)?,
+                peer if extra_links.is_empty() => peer,
+                _ => bail!("--extra-links needs --role tap, got --role {role}"),
+            };
+            let authority = AuthorityDirectory::open(&registry.get_authority_path())?;
+            let certificate = authority.write_credential(&peer, &hosts, valid_days, &output)?;
             println!("{}", format_short_id(certificate.id));
         }
         Action::Token { cluster, role, name } => {

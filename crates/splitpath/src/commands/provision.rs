@@ -2,8 +2,10 @@
 
 use crate::config::{self, BootstrapSection, CLIENT_FILE_NAME, ClientFile, NodeFile, RULES_FILE_NAME};
 use crate::security::authority::{AUTHORITY_DIRECTORY_NAME, AuthorityDirectory};
+use crate::security::read_credential;
 use anyhow::{Context, Result, ensure};
 use splitpath_runtime::Peer;
+use splitpath_transport::DEFAULT_VALID_DAYS;
 use std::collections::BTreeSet;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::PathBuf;
@@ -15,9 +17,15 @@ pub struct Arguments {
     /// The host of each node. RPC uses PORT (default 7400), and HTTPS the next port
     #[arg(long, required = true, value_delimiter = ',', value_name = "HOST[:PORT],...", value_parser = parse_host)]
     hosts: Vec<Host>,
-    /// One tap per link. A new tap without a host goes to the next host in turn
+    /// The tap processes, each named after its link. A new tap without a host goes to the next host in turn
     #[arg(long, required = true, value_delimiter = ',', value_name = "NAME[@HOST],...")]
     taps: Vec<String>,
+    /// Further links that a tap feeds with `--interface INDEX=LINK`. Its credential covers them
+    #[arg(long, value_delimiter = ',', value_name = "LINK@TAP,...", value_parser = parse_assignment)]
+    extra_links: Vec<(String, String)>,
+    /// A second host for a tap, which runs it with --standby
+    #[arg(long, value_delimiter = ',', value_name = "TAP@HOST,...", value_parser = parse_assignment)]
+    standbys: Vec<(String, String)>,
     /// Gets one subdirectory per host. Running again with more hosts or taps adds only their files
     #[arg(long, value_name = "DIR")]
     output_dir: PathBuf,
@@ -42,6 +50,21 @@ fn parse_host(text: &str) -> Result<Host> {
     let port = if text == authority.host() { Some(DEFAULT_PORT) } else { authority.port_u16() };
     let port = port.filter(|port| (1..u16::MAX).contains(port)).context("the port must be from 1 to 65534")?;
     Ok(Host { name: text.to_owned(), authority, port })
+}
+
+fn parse_assignment(text: &str) -> Result<(String, String)> {
+    let (name, target) = text.split_once('@').context("expected two names separated by @")?;
+    Ok((name.to_owned(), target.to_owned()))
+}
+
+impl Arguments {
+    fn list_extra_links(&self, tap_name: &str) -> Vec<String> {
+        self.extra_links.iter().filter(|(_, tap)| tap == tap_name).map(|(link, _)| link.clone()).collect()
+    }
+
+    fn has_standby(&self, tap_name: &str, host: &Host) -> bool {
+        self.standbys.iter().any(|(tap, host_name)| tap == tap_name && *host_name == host.name)
+    }
 }
 
 impl Host {
@@ -71,8 +94,16 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     ensure!(BTreeSet::from_iter(&addresses).len() == hosts.len(), "--hosts names a host twice");
     let get_directory = |host: &Host| output_dir.join("hosts").join(&host.name);
     let get_tap_path = |name: &str, host: &Host| get_directory(host).join(format!("tap-{name}.toml"));
-    let taps = assign_taps(&arguments.taps, hosts, |name, host| get_tap_path(name, host).exists())?;
-    let bootstrap = BootstrapSection::from_taps(taps.iter().map(|(name, _)| name.to_string()).collect())?;
+    let is_provisioned =
+        |name: &str, host: &Host| get_tap_path(name, host).exists() && !arguments.has_standby(name, host);
+    let taps = assign_taps(&arguments.taps, hosts, is_provisioned)?;
+    let standbys = assign_standbys(&arguments.standbys, &taps, hosts)?;
+    let mut link_names: Vec<String> = taps.iter().map(|(name, _)| name.to_string()).collect();
+    for (link, tap) in &arguments.extra_links {
+        ensure!(taps.iter().any(|(name, _)| name == tap), "tap {tap:?} of --extra-links is not in --taps");
+        link_names.push(link.clone());
+    }
+    let bootstrap = BootstrapSection::from_taps(link_names)?;
     let rules_text = config::read_rules(arguments.rules.as_deref())?;
 
     let client_path = output_dir.join(CLIENT_FILE_NAME);
@@ -97,12 +128,16 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         authority.write_node_files(&directory.join("node.toml"), node, host.get_host_name())?;
         println!("{}", directory.join("node.toml").display());
     }
-    for (name, host) in taps {
-        let path = get_tap_path(name, host);
+    for (name, host) in [taps, standbys].concat() {
+        let (path, peer) = (get_tap_path(name, host), Peer::from_tap_links(name, &arguments.list_extra_links(name))?);
+        let credential_path = path.with_extension("pem");
         if !path.exists() {
             let client = ClientFile { nodes: addresses.clone(), home_node: Some(host.name.clone()), ..<_>::default() };
-            authority.write_client_files(&path, client, &Peer::Tap(name.to_owned()))?;
+            authority.write_client_files(&path, client, &peer)?;
             println!("{}", path.display());
+        } else if matches!(peer, Peer::Taps(_)) && read_credential(&credential_path)?.certificate.peer != peer {
+            authority.write_credential(&peer, &[], DEFAULT_VALID_DAYS, &credential_path)?;
+            println!("{}", credential_path.display());
         }
     }
     authority.write_admin_files(&client_path, addresses)?;
@@ -128,4 +163,19 @@ fn assign_taps<'a>(
         Ok((name, host.with_context(|| format!("the host of tap {tap:?} is not in --hosts"))?))
     };
     taps.iter().zip(hosts.iter().cycle()).map(assign_tap).collect()
+}
+
+fn assign_standbys<'a>(
+    standbys: &'a [(String, String)],
+    taps: &[(&str, &Host)],
+    hosts: &'a [Host],
+) -> Result<Vec<(&'a str, &'a Host)>> {
+    let assign_standby = |(tap, host_name): &'a (String, String)| {
+        let assignment = taps.iter().find(|(name, _)| name == tap);
+        let (_, first_host) = assignment.with_context(|| format!("tap {tap:?} of --standbys is not in --taps"))?;
+        ensure!(first_host.name != *host_name, "tap {tap:?} and its standby are both on host {host_name:?}");
+        let host = hosts.iter().find(|host| host.name == *host_name);
+        Ok((tap.as_str(), host.with_context(|| format!("host {host_name:?} of --standbys is not in --hosts"))?))
+    };
+    standbys.iter().map(assign_standby).collect()
 }

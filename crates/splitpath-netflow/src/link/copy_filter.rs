@@ -1,0 +1,105 @@
+//! Counts packets once although a router meters them both as they enter and as they leave.
+//!
+//! All packets between one pair of interfaces pass the same meters. So for each pair, the metering point that reports
+//! first is counted, and the records of the other are copies. That is exact whichever interfaces have meters.
+
+use crate::{MeteringPoint, Observation};
+use serde::{Deserialize, Serialize};
+use splitpath_record::Record;
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+/// Beyond this, the pairs that have been idle longest are forgotten.
+const MAX_PAIR_COUNT: usize = 1 << 16;
+/// Two meters can stamp the same packet with times that differ by this much.
+const MAX_TIME_DIFFERENCE_MS: u64 = 2000;
+/// The counted meter was removed if only the other one reports for this long. It exceeds a usable active timeout.
+const METER_TIMEOUT_MS: u64 = 10 * 60_000;
+/// Two meters sample independently, so one of them can report a few records in a row by chance.
+const MIN_UNMATCHED_COUNT: u64 = 32;
+
+/// The interfaces, their VLANs and the exporter.
+type PairKey = ([Option<u32>; 2], [Option<u16>; 2], Option<[u8; 16]>);
+
+/// Records that were dropped as copies, and are later than every counted record of their pair.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct UnmatchedCopies {
+    pub time_ms: Range<u64>,
+    pub record_count: u64,
+    pub byte_count: u128,
+    first_end_ms: u64,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct PairState {
+    counted_point: MeteringPoint,
+    latest_end_ms: u64,
+    /// The longest counted record, which is how far the counted meter can lag.
+    max_duration_ms: u64,
+    unmatched: Option<UnmatchedCopies>,
+}
+
+pub(super) enum CopyStatus {
+    Original,
+    Copy,
+    /// An original, whose meter replaces one that no longer reports. The given records were not copies after all.
+    FirstOfNewMeter(UnmatchedCopies),
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct CopyFilter(BTreeMap<PairKey, PairState>);
+
+impl CopyFilter {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    #[inline]
+    pub fn classify_record(&mut self, record: &Record, observation: &Observation) -> CopyStatus {
+        let Some(point) = observation.metering_point else { return CopyStatus::Original };
+        if self.0.len() >= MAX_PAIR_COUNT {
+            self.evict_idle_pairs();
+        }
+        let key = (
+            [observation.ingress_interface, observation.egress_interface],
+            [observation.ingress_vlan, observation.egress_vlan],
+            observation.exporter.map(|address| address.0),
+        );
+        let new_state = PairState { counted_point: point, latest_end_ms: 0, max_duration_ms: 0, unmatched: None };
+        let state = self.0.entry(key).or_insert(new_state);
+        let status = if point == state.counted_point { CopyStatus::Original } else { state.add_copy(record) };
+        if !matches!(status, CopyStatus::Copy) {
+            (state.counted_point, state.unmatched) = (point, None);
+            state.latest_end_ms = state.latest_end_ms.max(record.end_ms);
+            state.max_duration_ms = state.max_duration_ms.max(record.end_ms - record.start_ms);
+        }
+        status
+    }
+
+    #[cold]
+    fn evict_idle_pairs(&mut self) {
+        let mut pairs = Vec::from_iter(std::mem::take(&mut self.0));
+        pairs.sort_by_key(|(_, state)| state.latest_end_ms);
+        self.0.extend(pairs.drain(MAX_PAIR_COUNT / 2..));
+    }
+}
+
+impl PairState {
+    fn add_copy(&mut self, record: &Record) -> CopyStatus {
+        let Record { start_ms, end_ms, byte_count, .. } = *record;
+        if end_ms <= self.latest_end_ms + MAX_TIME_DIFFERENCE_MS {
+            return CopyStatus::Copy;
+        }
+        let none = UnmatchedCopies { time_ms: start_ms..end_ms, record_count: 0, byte_count: 0, first_end_ms: end_ms };
+        let copies = self.unmatched.get_or_insert(none.clone());
+        if copies.record_count >= MIN_UNMATCHED_COUNT
+            && end_ms > copies.first_end_ms + METER_TIMEOUT_MS + self.max_duration_ms
+        {
+            return CopyStatus::FirstOfNewMeter(std::mem::replace(copies, none));
+        }
+        copies.time_ms = copies.time_ms.start.min(start_ms)..copies.time_ms.end.max(end_ms);
+        copies.record_count += 1;
+        copies.byte_count += u128::from(byte_count);
+        CopyStatus::Copy
+    }
+}

@@ -1,0 +1,168 @@
+//! Which interfaces belong to which link.
+
+use crate::Observation;
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+use splitpath_record::Address;
+use std::fmt;
+use std::net::IpAddr;
+use std::str::FromStr;
+
+const MAX_VLAN_ID: u16 = 4095;
+
+/// One interface, as a record states it.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(super) struct Interface {
+    pub exporter: Option<Address>,
+    pub index: u32,
+    pub vlan: Option<u16>,
+}
+
+impl Interface {
+    /// Returns the interfaces by which the packets entered and left the router.
+    #[inline]
+    pub fn from_observation(observation: &Observation) -> [Option<Self>; 2] {
+        let Observation { exporter, ingress_interface, egress_interface, ingress_vlan, egress_vlan, .. } = *observation;
+        // A record with one VLAN id comes from a device that does not change it.
+        [(ingress_interface, ingress_vlan.or(egress_vlan)), (egress_interface, egress_vlan.or(ingress_vlan))]
+            .map(|(index, vlan)| Some(Self { exporter, index: index?, vlan }))
+    }
+}
+
+/// One `--interface` option: `[EXPORTER/]INDEX[.VLAN][=LINK]`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InterfaceMapping {
+    exporter: Option<IpAddr>,
+    index: u32,
+    vlan: Option<u16>,
+    /// `None` is the link that has the tap's name.
+    link: Option<String>,
+}
+
+impl InterfaceMapping {
+    pub fn exporter(&self) -> Option<IpAddr> {
+        self.exporter
+    }
+
+    fn get_key(&self) -> (Option<IpAddr>, u32, Option<u16>) {
+        (self.exporter, self.index, self.vlan)
+    }
+}
+
+impl FromStr for InterfaceMapping {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let (text, link) = text.split_once('=').map_or((text, None), |(text, link)| (text, Some(link.to_owned())));
+        ensure!(link.as_deref() != Some(""), "expected a link name after =");
+        let (exporter, text) = text.split_once('/').map_or((None, text), |(exporter, text)| (Some(exporter), text));
+        let (index, vlan) = text.split_once('.').map_or((text, None), |(index, vlan)| (index, Some(vlan)));
+        let parse_exporter = |text: &str| {
+            let address = text.trim_matches(['[', ']']).parse().map(|address: IpAddr| address.to_canonical());
+            address.with_context(|| format!("expected the exporter's IP address before /, got {text:?}"))
+        };
+        let parse_vlan = |text: &str| {
+            let id = text.parse().ok().filter(|&id| id <= MAX_VLAN_ID);
+            id.with_context(|| format!("expected a VLAN id from 0 to {MAX_VLAN_ID}, got {text:?}"))
+        };
+        Ok(Self {
+            exporter: exporter.map(parse_exporter).transpose()?,
+            index: index.parse().with_context(|| format!("expected an interface's SNMP index, got {index:?}"))?,
+            vlan: vlan.map(parse_vlan).transpose()?,
+            link,
+        })
+    }
+}
+
+impl fmt::Display for InterfaceMapping {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        self.exporter.iter().try_for_each(|exporter| write!(formatter, "{exporter}/"))?;
+        write!(formatter, "{}", self.index)?;
+        self.vlan.iter().try_for_each(|vlan| write!(formatter, ".{vlan}"))?;
+        self.link.iter().try_for_each(|link| write!(formatter, "={link}"))
+    }
+}
+
+/// The mappings of a tap process, and the link whose records are selected. The default selects all records.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct LinkOptions {
+    /// The most specific mapping comes first.
+    mappings: Vec<InterfaceMapping>,
+    /// `None` is the link that has the tap's name.
+    selected_link: Option<String>,
+}
+
+impl LinkOptions {
+    /// Returns the options that select the link `tap_name`.
+    pub fn new(tap_name: &str, mappings: &[InterfaceMapping]) -> Result<Self> {
+        let mut mappings = mappings.to_vec();
+        mappings.iter_mut().for_each(|mapping| drop(mapping.link.take_if(|link| link == tap_name)));
+        mappings.sort_by_key(|mapping| (mapping.exporter.is_none(), mapping.vlan.is_none(), mapping.get_key()));
+        mappings.dedup();
+        for [first, second] in mappings.array_windows() {
+            ensure!(first.get_key() != second.get_key(), "--interface {first} conflicts with --interface {second}");
+        }
+        ensure!(
+            mappings.is_empty() || mappings.iter().any(|mapping| mapping.link.is_none()),
+            "no --interface belongs to link {tap_name:?}; pass one of the mapped links as --name"
+        );
+        Ok(Self { mappings, selected_link: None })
+    }
+
+    /// Returns the options of each link that the mappings name. The link that has the tap's name comes first.
+    pub fn split_by_link(&self) -> Vec<Self> {
+        let mut links: Vec<_> = self.mappings.iter().map(|mapping| mapping.link.clone()).chain([None]).collect();
+        links.sort();
+        links.dedup();
+        links.into_iter().map(|selected_link| Self { mappings: self.mappings.clone(), selected_link }).collect()
+    }
+
+    pub fn mappings(&self) -> &[InterfaceMapping] {
+        &self.mappings
+    }
+
+    /// Replaces the mappings with the `mappings` of other options.
+    pub fn set_mappings(&mut self, mappings: Vec<InterfaceMapping>) {
+        self.mappings = mappings;
+    }
+
+    /// Returns the name of the selected link, unless it is the tap's own name.
+    pub fn extra_link_name(&self) -> Option<&str> {
+        self.selected_link.as_deref()
+    }
+
+    /// Returns whether the selected link can get any record.
+    pub fn has_input(&self) -> bool {
+        self.selected_link.is_none() || self.mappings.iter().any(|mapping| self.is_selected(mapping))
+    }
+
+    #[inline]
+    pub(super) fn is_selected(&self, mapping: &InterfaceMapping) -> bool {
+        mapping.link == self.selected_link
+    }
+
+    /// Returns the most specific mapping of `interface`, or the cause why the record's fields cannot decide it.
+    #[inline]
+    pub(super) fn find_mapping(&self, interface: &Interface) -> Result<Option<&InterfaceMapping>, &'static str> {
+        for mapping in self.mappings.iter().filter(|mapping| mapping.index == interface.index) {
+            let (exporters, vlans) = (mapping.exporter.zip(interface.exporter), mapping.vlan.zip(interface.vlan));
+            if exporters.is_some_and(|(mapped, stated)| Address::from(mapped) != stated)
+                || vlans.is_some_and(|(mapped, stated)| mapped != stated)
+            {
+                continue;
+            }
+            return if mapping.exporter.is_some() && exporters.is_none() {
+                Err("--interface names an exporter, but the records do not state their exporter's address")
+            } else if mapping.vlan.is_some() && vlans.is_none() {
+                Err("--interface names a VLAN, but the records have no VLAN field")
+            } else {
+                Ok(Some(mapping))
+            };
+        }
+        Ok(None)
+    }
+
+    pub(super) fn find_link_name<'a>(&'a self, interface: &Interface, tap_name: &'a str) -> Option<&'a str> {
+        Some(self.find_mapping(interface).ok()??.link.as_deref().unwrap_or(tap_name))
+    }
+}

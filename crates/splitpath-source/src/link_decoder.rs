@@ -1,0 +1,123 @@
+//! The last step of every format: selects the records of one link, and gives them a direction.
+
+use crate::record_buffer::RecordBuffer;
+use crate::{DecodeOptions, DecodeResult, Decoder, Defects, InvalidRecord, RecordSink, SubscriberPrefixes};
+use splitpath_netflow::{Collector, LinkFindings, LinkOptions, LinkSelector, Observation, RecordOutput};
+use splitpath_record::Record;
+
+/// The counters of a unit are added to those of the same time range among this many recent ones.
+const RECENT_RANGE_COUNT: usize = 128;
+
+/// The link options of a tap, with their state.
+pub(crate) struct LinkFilter {
+    pub options: LinkOptions,
+    pub subscriber_prefixes: Option<SubscriberPrefixes>,
+    pub selector: LinkSelector,
+    pub findings: LinkFindings,
+}
+
+impl LinkFilter {
+    pub fn new(options: &DecodeOptions) -> Self {
+        Self {
+            options: options.link.clone(),
+            subscriber_prefixes: options.subscriber_prefixes.clone(),
+            selector: LinkSelector::default(),
+            findings: LinkFindings::default(),
+        }
+    }
+}
+
+/// Passes the records that `filter` selects to `records`.
+pub(crate) struct LinkOutput<'a> {
+    pub filter: &'a mut LinkFilter,
+    pub records: &'a mut dyn RecordOutput,
+}
+
+impl RecordOutput for LinkOutput<'_> {
+    #[inline]
+    fn emit_records(&mut self, records: &[Record], observations: &[Observation]) {
+        let LinkFilter { options, subscriber_prefixes, selector, findings } = &mut *self.filter;
+        selector.count_activity(options, records, observations);
+        if !options.mappings().is_empty() {
+            let emit_record = |record: &Record| self.records.emit_record(record);
+            selector.select_records(options, records, observations, findings, emit_record);
+        } else if let Some(prefixes) = subscriber_prefixes {
+            records.iter().for_each(|&record| self.records.emit_record(&prefixes.assign_direction(record)));
+        } else {
+            self.records.emit_records(records, observations);
+        }
+    }
+}
+
+/// Applies a [`LinkFilter`] to a format's decoder. A unit to which `--interface` cannot apply is invalid.
+pub(crate) struct LinkDecoder {
+    decoder: Box<dyn Decoder>,
+    filter: LinkFilter,
+    /// Holds a unit's records until the whole unit is known to be valid.
+    unit_records: RecordBuffer,
+    dated_quality: Vec<splitpath_record::DatedQuality>,
+    offset: u64,
+}
+
+impl LinkDecoder {
+    pub fn new(decoder: Box<dyn Decoder>, options: &DecodeOptions) -> Self {
+        let filter = LinkFilter::new(options);
+        Self { decoder, filter, unit_records: RecordBuffer::default(), dated_quality: Vec::new(), offset: 0 }
+    }
+}
+
+impl Decoder for LinkDecoder {
+    fn decode_unit(&mut self, input: &[u8], is_last: bool, records: &mut dyn RecordOutput) -> DecodeResult {
+        let filter = &mut self.filter;
+        if filter.options.mappings().is_empty() {
+            return self.decoder.decode_unit(input, is_last, &mut LinkOutput { filter, records });
+        }
+        let output = &mut LinkOutput { filter, records: &mut self.unit_records };
+        let length = self.decoder.decode_unit(input, is_last, output)?;
+        let (qualities, offset) = (filter.findings.take_qualities(), self.offset);
+        self.offset += length as u64;
+        if let Some(cause) = filter.findings.rejection_cause.take() {
+            let mut byte_count: u128 = qualities.map(|dated| dated.quality.rejected_bytes).sum();
+            while let Some(record) = self.unit_records.pop_record() {
+                byte_count += u128::from(record.byte_count);
+            }
+            let (location, byte_count) = (format!("byte {offset}"), byte_count.try_into().ok());
+            return Err(Box::new(InvalidRecord { location, cause: cause.to_owned(), length, byte_count }));
+        }
+        for dated in qualities {
+            match self.dated_quality.iter_mut().rev().take(RECENT_RANGE_COUNT).find(|sum| sum.time_ms == dated.time_ms)
+            {
+                Some(sum) => sum.quality += dated.quality,
+                None => self.dated_quality.push(dated),
+            }
+        }
+        while let Some(record) = self.unit_records.pop_record() {
+            records.emit_record(&record);
+        }
+        Ok(length)
+    }
+
+    fn decode_run(&mut self, input: &[u8], sink: &mut RecordSink) -> usize {
+        if !self.filter.options.mappings().is_empty() {
+            return 0;
+        }
+        std::mem::swap(&mut sink.subscriber_prefixes, &mut self.filter.subscriber_prefixes);
+        let length = self.decoder.decode_run(input, sink);
+        std::mem::swap(&mut sink.subscriber_prefixes, &mut self.filter.subscriber_prefixes);
+        length
+    }
+
+    fn scan_unit(&mut self, input: &[u8], is_last: bool, min_start_ms: &mut u64) -> DecodeResult {
+        self.decoder.scan_unit(input, is_last, min_start_ms)
+    }
+
+    fn swap_collector(&mut self, collector: &mut Collector) {
+        self.decoder.swap_collector(collector);
+    }
+
+    fn take_defects(&mut self) -> Defects {
+        let mut defects = self.decoder.take_defects();
+        defects.dated_quality.append(&mut self.dated_quality);
+        defects
+    }
+}

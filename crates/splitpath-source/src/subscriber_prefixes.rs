@@ -1,0 +1,75 @@
+//! `--subscriber-prefix`: the direction of a record that has none, from its addresses.
+
+use ipnet::IpNet;
+use splitpath_record::{Address, Direction, Record};
+use std::sync::Arc;
+
+/// A set of addresses. Cloning it is cheap.
+#[derive(Clone, Debug)]
+pub struct SubscriberPrefixes {
+    /// Sorted, disjoint (first, last) addresses: those of IPv6, then of IPv4. Separate, so that `::/0` has no IPv4.
+    ranges: Arc<[Vec<(u128, u128)>; 2]>,
+}
+
+impl SubscriberPrefixes {
+    /// Returns `None` if `prefixes` is empty.
+    pub fn new(prefixes: &[IpNet]) -> Option<Self> {
+        let mut ranges: [Vec<(u128, u128)>; 2] = Default::default();
+        for prefix in prefixes {
+            let [first, last] = [prefix.network(), prefix.broadcast()].map(Address::from);
+            ranges[usize::from(first.is_ipv4())].push((u128::from_be_bytes(first.0), u128::from_be_bytes(last.0)));
+        }
+        for ranges in &mut ranges {
+            // Two prefixes are disjoint or nested, and the outer one sorts first.
+            ranges.sort_by_key(|&(first, last)| (first, std::cmp::Reverse(last)));
+            ranges.dedup_by(|inner, outer| inner.1 <= outer.1);
+        }
+        (!prefixes.is_empty()).then(|| Self { ranges: Arc::new(ranges) })
+    }
+
+    #[inline]
+    fn contains(&self, address: Address) -> bool {
+        let (ranges, number) = (&self.ranges[usize::from(address.is_ipv4())], u128::from_be_bytes(address.0));
+        ranges.get(ranges.partition_point(|&(_, last)| last < number)).is_some_and(|&(first, _)| first <= number)
+    }
+
+    /// Returns `record` with its own direction, or else the one that its addresses give.
+    #[inline]
+    pub(crate) fn assign_direction<'a>(&self, record: Record<'a>) -> Record<'a> {
+        if record.direction != Direction::Unknown {
+            return record;
+        }
+        let direction = match (self.contains(record.source.address), self.contains(record.destination.address)) {
+            (false, true) => Direction::In,
+            (true, false) => Direction::Out,
+            _ => Direction::Unknown,
+        };
+        Record { direction, ..record }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use splitpath_record::Endpoint;
+    use std::net::IpAddr;
+
+    #[test]
+    fn direction_needs_exactly_one_subscriber_address() {
+        let prefixes = ["10.1.0.0/16", "10.0.0.7/8", "10.0.0.0/24", "192.0.2.0/24", "::/0"];
+        let prefixes = SubscriberPrefixes::new(&prefixes.map(|text| text.parse().unwrap())).unwrap();
+        for (addresses, direction, expected) in [
+            (["11.0.0.0", "10.255.255.255"], Direction::Unknown, Direction::In),
+            (["10.0.0.0", "9.255.255.255"], Direction::Unknown, Direction::Out),
+            (["10.0.0.0", "9.255.255.255"], Direction::In, Direction::In),
+            (["10.2.0.0", "192.0.2.1"], Direction::Unknown, Direction::Unknown),
+            (["8.8.8.8", "192.0.3.1"], Direction::Unknown, Direction::Unknown),
+            (["8.8.8.8", "2001:db8::1"], Direction::Unknown, Direction::In),
+        ] {
+            let [source, destination] =
+                addresses.map(|text| Endpoint { address: text.parse::<IpAddr>().unwrap().into(), port: 0 });
+            let record = Record { source, destination, direction, ..Record::default() };
+            assert_eq!(prefixes.assign_direction(record).direction, expected, "{addresses:?}");
+        }
+    }
+}
