@@ -146,7 +146,6 @@ class Recorder:
         self.run_command("links set-capacity 100G link01,link02")
         self.run_command("credential token --name planning")
         revoked_id = self.run_command("credential issue --role reader --name former --output former.pem")
-        self.run_command(f"credential revoke {revoked_id}")
         self.run_command(f"taps add link04 --from {START_MS}")
         self.run_command(f"tap --name link04 --until {START_MS + 30 * MINUTE_MS}")
         self.run_command("taps retire link04")
@@ -162,7 +161,7 @@ class Recorder:
         with self.run_live_tap(self.udp_tap, UPGRADE_MS) as udp_tap:
             wait_until("two hours are published", lambda: json.loads(self.run_command("report --format json"))[1:])
             with ThreadPoolExecutor(4) as executor:
-                command = f"taps retire link04 --at {START_MS + 30 * MINUTE_MS} --log error"
+                command = f"credential revoke {revoked_id}"
                 list(executor.map(self.run_command, [command] * SNAPSHOT_ENTRY_COUNT))
             # node-3 misses the last commands, a correction and its publication.
             os.kill(int(Path("cluster/node-3.pid").read_text()), signal.SIGKILL)
