@@ -4,18 +4,19 @@
 
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
-use splitpath_record::{Batch, BatchHeader, SavedPrefix, StreamId};
+use splitpath_record::{Batch, BatchHeader, SavedPrefix, StreamId, framing};
 use splitpath_runtime::{PermanentError, get_limits};
 
 pub(crate) const MARKER_BYTES: usize = 8;
-/// The size of the length and checksum before a value written by [`encode_checked`].
-pub(crate) const CHECK_BYTES: usize = 8;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Entry {
     Batch { stream: StreamId, sequence: u64, header: BatchHeader },
     SavedPrefix { stream: StreamId, prefix: SavedPrefix },
 }
+
+/// Like [`decode_checked`], for the entries of one format version.
+pub(crate) type EntryDecoder = fn(&[u8]) -> Option<(Entry, usize)>;
 
 /// The offsets of a frame in its segment.
 #[derive(Clone, Copy, Debug)]
@@ -54,27 +55,13 @@ pub(crate) fn encode_value(value: &impl Serialize, output: &mut Vec<u8>) {
 
 /// Appends the length, the CRC-32 and the postcard encoding of `value` to `output`.
 pub(crate) fn encode_checked(value: &impl Serialize, output: &mut Vec<u8>) {
-    let start = output.len();
-    output.extend([0; CHECK_BYTES]);
-    encode_value(value, output);
-    let (check, encoded) = output[start..].split_at_mut(CHECK_BYTES);
-    check[..4].copy_from_slice(&(encoded.len() as u32).to_le_bytes());
-    check[4..].copy_from_slice(&crc32fast::hash(encoded).to_le_bytes());
-}
-
-/// Returns the unverified total length of the value that [`encode_checked`] wrote at the start of `content`.
-pub(crate) fn get_checked_length(content: &[u8]) -> Option<usize> {
-    Some(CHECK_BYTES + u32::from_le_bytes(*content.first_chunk()?) as usize)
+    framing::append_frame(output, 0, |output| encode_value(value, output));
 }
 
 /// Decodes the value that [`encode_checked`] wrote at the start of `content`, and returns its total length.
 pub(crate) fn decode_checked<'a, T: Deserialize<'a>>(content: &'a [u8]) -> Option<(T, usize)> {
-    let length = get_checked_length(content)?;
-    let encoded = content.get(CHECK_BYTES..length)?;
-    if content[4..CHECK_BYTES] != crc32fast::hash(encoded).to_le_bytes() {
-        return None;
-    }
-    Some((postcard::from_bytes(encoded).ok()?, length))
+    let (encoded, rest) = framing::split_frame(content, 0)?;
+    Some((postcard::from_bytes(encoded).ok()?, content.len() - rest.len()))
 }
 
 /// Returns the bytes of a frame that precede its payload.
@@ -86,8 +73,13 @@ pub(crate) fn encode_frame_head(marker: u64, entry: &Entry) -> Vec<u8> {
 }
 
 /// Decodes the frame at offset `start` of `content`. Returns `None` unless it is complete and intact.
-pub(crate) fn decode_frame(marker: u64, content: &[u8], start: usize) -> Option<(Entry, FrameBounds)> {
-    let (entry, entry_length) = decode_checked(content[start..].strip_prefix(&marker.to_le_bytes())?)?;
+pub(crate) fn decode_frame(
+    marker: u64,
+    decode_entry: EntryDecoder,
+    content: &[u8],
+    start: usize,
+) -> Option<(Entry, FrameBounds)> {
+    let (entry, entry_length) = decode_entry(content[start..].strip_prefix(&marker.to_le_bytes())?)?;
     let payload_start = start + MARKER_BYTES + entry_length;
     let end = match &entry {
         Entry::Batch { header, .. } => payload_start + verify_blocks(header, &content[payload_start..])?,
@@ -97,12 +89,16 @@ pub(crate) fn decode_frame(marker: u64, content: &[u8], start: usize) -> Option<
 }
 
 /// Returns the intact frames of a segment. Damage loses only the frames that it touches.
-pub(crate) fn scan_frames(marker: u64, content: &[u8]) -> impl Iterator<Item = (Entry, FrameBounds)> {
+pub(crate) fn scan_frames(
+    marker: u64,
+    decode_entry: EntryDecoder,
+    content: &[u8],
+) -> impl Iterator<Item = (Entry, FrameBounds)> {
     let mut offset = 0;
     std::iter::from_fn(move || {
         loop {
             offset += memchr::memmem::find(&content[offset..], &marker.to_le_bytes())?;
-            if let Some((entry, bounds)) = decode_frame(marker, content, offset) {
+            if let Some((entry, bounds)) = decode_frame(marker, decode_entry, content, offset) {
                 offset = bounds.end as usize;
                 return Some((entry, bounds));
             }

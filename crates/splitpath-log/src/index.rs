@@ -3,11 +3,11 @@
 //! Rows have the same encoding in memory and on disk, and a query decodes only the sections that it asks for. An
 //! index file is derived data: it is checksummed but not synced, and is rebuilt from its segment if it is damaged.
 
-use crate::frame::{CHECK_BYTES, Entry, FrameBounds, decode_checked, encode_checked, encode_value, get_checked_length};
+use crate::frame::{Entry, FrameBounds, decode_checked, encode_checked, encode_value};
 use anyhow::{Context, Result, ensure};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use splitpath_record::{BatchHeader, BlockInfo, DatedQuality, SavedPrefix, SequenceSet, StreamId};
+use splitpath_record::{BatchHeader, BlockInfo, DatedQuality, SavedPrefix, SequenceSet, StreamId, framing};
 use splitpath_runtime::{Disk, File, OpenMode};
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -182,7 +182,8 @@ impl IndexFile {
     pub fn open(disk: &dyn Disk, path: &Path) -> Result<Self> {
         let file = disk.open_file(path, OpenMode::Existing)?;
         let length = file.get_length()?;
-        let head_length = get_checked_length(&file.read_at(0, CHECK_BYTES)?).unwrap_or(0).min(length as usize);
+        let head_length =
+            framing::get_frame_length(&file.read_at(0, framing::PREFIX_BYTES)?).unwrap_or(0).min(length as usize);
         let ((summary, table), _): ((_, Vec<SectionInfo>), _) =
             decode_checked(&file.read_at(0, head_length)?).context("the index head fails its checksum")?;
         let expected_length = (head_length + sum_lengths(&table)) as u64;

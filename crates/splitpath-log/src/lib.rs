@@ -9,6 +9,7 @@ mod expiry;
 mod frame;
 mod index;
 mod inventory;
+mod legacy;
 mod log;
 mod reader;
 mod recovery;

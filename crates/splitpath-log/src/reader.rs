@@ -3,6 +3,7 @@
 use crate::catalog::{Catalog, Segment};
 use crate::frame::{Entry, decode_frame};
 use crate::index::{BlockRow, FrameRow, IndexFile, QualityRow, Section, decode_rows};
+use crate::legacy::get_entry_decoder;
 use crate::segment::{SegmentDirectory, SegmentId};
 use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
@@ -147,7 +148,12 @@ impl Reader {
         });
         let extents =
             rows.iter().map(|&Row { segment, value: (offset, length), .. }| (segment, offset..offset + length));
-        let decode_batch = |(row, frame): (&Row<_>, Bytes)| match decode_frame(row.segment.marker, &frame, 0) {
+        let decode_batch = |(row, frame): (&Row<_>, Bytes)| match decode_frame(
+            row.segment.marker,
+            get_entry_decoder(row.segment),
+            &frame,
+            0,
+        ) {
             Some((Entry::Batch { stream: found_stream, sequence, header }, bounds))
                 if (found_stream, sequence) == (stream, row.sequence) =>
             {

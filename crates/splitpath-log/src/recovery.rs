@@ -3,6 +3,7 @@
 use crate::catalog::{Catalog, Segment};
 use crate::frame::scan_frames;
 use crate::index::{IndexFile, SegmentIndex};
+use crate::legacy::{convert_index, get_entry_decoder};
 use crate::segment::{SegmentDirectory, SegmentId};
 use anyhow::{Context, Result};
 use splitpath_runtime::{DIRECT_IO_ALIGNMENT, File, OpenMode};
@@ -12,7 +13,6 @@ const SCAN_READ_BYTES: u64 = 256 << 10;
 
 /// Reads the summary of each segment, and scans those without a valid index file.
 pub(crate) fn load_catalog(directory: &SegmentDirectory) -> Result<Catalog> {
-    directory.remove_orphaned_indexes()?;
     let mut catalog = Catalog::default();
     for id in directory.list_segments()? {
         let file = directory.open_segment(id, OpenMode::Existing)?;
@@ -24,7 +24,10 @@ pub(crate) fn load_catalog(directory: &SegmentDirectory) -> Result<Catalog> {
             _ => {
                 // After a process crash, the page cache can hold frames that never reached the disk.
                 file.sync_data().with_context(|| format!("cannot sync segment {id}"))?;
-                let scan = scan_segment(id, &*file, file_length);
+                let scan = match convert_index(directory, id) {
+                    Some(index) if index.summary.length <= file_length => Scan { index, has_read_errors: false },
+                    _ => scan_segment(id, &*file, file_length),
+                };
                 catalog.unreadable_segments.extend(scan.has_read_errors.then_some(id));
                 (scan.index.summary.saved_prefixes.clone(), scan.store_index(directory, id))
             }
@@ -32,6 +35,7 @@ pub(crate) fn load_catalog(directory: &SegmentDirectory) -> Result<Catalog> {
         saved_prefixes.iter().for_each(|(stream, prefix)| catalog.add_stored_prefix(id, *stream, prefix));
         catalog.segments.insert(id, segment);
     }
+    directory.remove_unused_indexes()?;
     catalog.recompute_streams();
     Ok(catalog)
 }
@@ -56,7 +60,7 @@ pub(crate) fn scan_segment(id: SegmentId, file: &dyn File, length: u64) -> Scan 
         }));
     }
     let mut skipped_bytes = 0;
-    for (entry, bounds) in scan_frames(id.marker, &content) {
+    for (entry, bounds) in scan_frames(id.marker, get_entry_decoder(id), &content) {
         let gap = &content[scan.index.summary.length as usize..bounds.start as usize];
         let is_padding = gap.len() < DIRECT_IO_ALIGNMENT as usize && gap.iter().all(|&byte| byte == 0);
         skipped_bytes += if is_padding { 0 } else { gap.len() };

@@ -3,12 +3,14 @@
 use crate::LogOptions;
 use anyhow::{Context, Result};
 use splitpath_runtime::{Disk, File, OpenMode};
+use std::collections::BTreeSet;
 use std::fmt;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 /// The version of the frame and index formats. It is part of each file name, where damage cannot alter it.
-const FORMAT_VERSION: &str = "v1";
+pub(crate) const FORMAT_VERSION: u8 = 2;
+pub(crate) const LEGACY_FORMAT_VERSION: u8 = 1;
 const SEGMENT_EXTENSION: &str = "segment";
 const INDEX_EXTENSION: &str = "index";
 
@@ -19,18 +21,22 @@ pub(crate) struct SegmentId {
     /// A random value that starts each frame of this segment and of no other, so that neither a payload nor the
     /// earlier content of a reused disk block can pass for a frame.
     pub marker: u64,
+    pub format_version: u8,
 }
 
 impl SegmentId {
     fn parse_stem(stem: &str) -> Option<Self> {
-        let (number, marker) = stem.strip_suffix(FORMAT_VERSION)?.strip_suffix('.')?.split_once('-')?;
-        Some(Self { number: number.parse().ok()?, marker: u64::from_str_radix(marker, 16).ok()? })
+        let (number, rest) = stem.split_once('-')?;
+        let (marker, version) = rest.split_once(".v")?;
+        let format_version =
+            version.parse().ok().filter(|version| (LEGACY_FORMAT_VERSION..=FORMAT_VERSION).contains(version))?;
+        Some(Self { number: number.parse().ok()?, marker: u64::from_str_radix(marker, 16).ok()?, format_version })
     }
 }
 
 impl fmt::Display for SegmentId {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        write!(formatter, "{:010}-{:016x}.{FORMAT_VERSION}", self.number, self.marker)
+        write!(formatter, "{:010}-{:016x}.v{}", self.number, self.marker, self.format_version)
     }
 }
 
@@ -47,7 +53,11 @@ impl SegmentDirectory {
     }
 
     pub fn get_index_path(&self, segment: SegmentId) -> PathBuf {
-        self.path.join(format!("{segment}.{INDEX_EXTENSION}"))
+        self.get_versioned_index_path(segment, FORMAT_VERSION)
+    }
+
+    pub fn get_versioned_index_path(&self, segment: SegmentId, format_version: u8) -> PathBuf {
+        self.path.join(format!("{}.{INDEX_EXTENSION}", SegmentId { format_version, ..segment }))
     }
 
     pub fn open_segment(&self, segment: SegmentId, mode: OpenMode) -> Result<Arc<dyn File>> {
@@ -59,19 +69,18 @@ impl SegmentDirectory {
         self.disk.sync_directory(&self.path).with_context(|| format!("cannot sync {}", self.path.display()))
     }
 
-    /// Removes the index files whose segment is gone, which an interrupted deletion can leave.
-    pub fn remove_orphaned_indexes(&self) -> Result<()> {
-        let names = self.disk.list_directory(&self.path)?;
-        for name in &names {
-            let segment_name = name.strip_suffix(INDEX_EXTENSION).map(|stem| format!("{stem}{SEGMENT_EXTENSION}"));
-            if segment_name.is_some_and(|segment_name| names.binary_search(&segment_name).is_err()) {
+    /// Removes the index files of older formats, and those that an interrupted deletion left without their segment.
+    pub fn remove_unused_indexes(&self) -> Result<()> {
+        let used_paths = BTreeSet::from_iter(self.list_segments()?.into_iter().map(|id| self.get_index_path(id)));
+        for name in self.disk.list_directory(&self.path)? {
+            if name.ends_with(INDEX_EXTENSION) && !used_paths.contains(&self.path.join(&name)) {
                 self.disk.remove_file(&self.path.join(name))?;
             }
         }
         Ok(())
     }
 
-    /// Returns the segments in ascending order. Fails if one has another format version.
+    /// Returns the segments in ascending order. Fails if one has an unknown format version.
     pub fn list_segments(&self) -> Result<Vec<SegmentId>> {
         let names = self.disk.list_directory(&self.path)?;
         names
@@ -79,7 +88,7 @@ impl SegmentDirectory {
             .filter_map(|name| name.strip_suffix(SEGMENT_EXTENSION)?.strip_suffix('.'))
             .map(|stem| {
                 SegmentId::parse_stem(stem)
-                    .with_context(|| format!("{stem}.{SEGMENT_EXTENSION} is not a segment of format {FORMAT_VERSION}"))
+                    .with_context(|| format!("{stem}.{SEGMENT_EXTENSION} is not a segment of format v{LEGACY_FORMAT_VERSION} to v{FORMAT_VERSION}"))
             })
             .collect()
     }

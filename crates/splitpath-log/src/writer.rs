@@ -4,7 +4,7 @@ use crate::catalog::{Catalog, Segment};
 use crate::frame::{Entry, FrameBounds, encode_frame_head};
 use crate::log::Append;
 use crate::recovery::write_index;
-use crate::segment::{SegmentDirectory, SegmentId};
+use crate::segment::{FORMAT_VERSION, SegmentDirectory, SegmentId};
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use parking_lot::RwLock;
@@ -107,7 +107,8 @@ impl Writer {
     }
 
     fn create_segment(&mut self) -> Result<ActiveSegment> {
-        let id = SegmentId { number: self.next_number, marker: self.host.generate_random() };
+        let id =
+            SegmentId { number: self.next_number, marker: self.host.generate_random(), format_version: FORMAT_VERSION };
         self.next_number += 1;
         Ok(ActiveSegment { id, file: self.directory.open_segment(id, OpenMode::Create)?, synced_length: 0 })
     }

@@ -9,6 +9,7 @@ pub mod os;
 mod retry;
 mod router;
 mod rpc;
+mod version;
 
 pub use disk::{DIRECT_IO_ALIGNMENT, Disk, File, OpenMode};
 pub use environment::{Environment, Host, WorkClass};
@@ -16,3 +17,4 @@ pub use retry::{Backoff, PermanentError, RetryPolicy, is_permanent};
 pub use router::{AuditSink, Request, Router};
 pub use rpc::{Access, Lane, Message, Network, Peer, Rpc, RpcError};
 pub use splitpath_limits::{Limits, get_limits, set_thread_limits};
+pub use version::{ClusterVersion, SUPPORTED_CLUSTER_VERSIONS, check_cluster_version};

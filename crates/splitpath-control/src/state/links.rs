@@ -13,7 +13,7 @@ const RETAINED_VERSION_COUNT: usize = 512;
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct LinksState {
     /// Oldest first. Version 0, which is empty, is implicit.
-    history: Arc<VecDeque<Arc<LinkSettings>>>,
+    pub(crate) history: Arc<VecDeque<Arc<LinkSettings>>>,
 }
 
 impl LinksState {

@@ -2,6 +2,7 @@
 
 pub mod archive;
 pub mod credentials;
+pub mod encoding;
 pub mod file_ledger;
 pub mod links;
 pub mod membership;
@@ -15,6 +16,7 @@ pub use crate::client::clock::ClusterClock;
 use processing::BlobPurpose;
 use serde::{Deserialize, Serialize};
 use splitpath_record::BlobRef;
+use splitpath_runtime::{ClusterVersion, SUPPORTED_CLUSTER_VERSIONS};
 
 /// All replicated metadata. Every node holds a copy in memory.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -23,6 +25,8 @@ pub struct ClusterState {
     pub version: u64,
     /// The CRC-32 of those commands, which detects a copy that has diverged. Clients see 0.
     pub history_checksum: u32,
+    /// Decides which commands exist and what they do. It only rises.
+    pub cluster_version: ClusterVersion,
     pub settings: settings::ClusterSettings,
     pub membership: membership::MembershipState,
     pub streams: streams::StreamsState,
@@ -36,12 +40,22 @@ pub struct ClusterState {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Command {
     Initialize(settings::Initialization),
+    /// Initializes the cluster with the snapshot of a converted state.
+    InstallState(bytes::Bytes),
+    RaiseClusterVersion(ClusterVersion),
     Membership(membership::MembershipCommand),
     Streams(streams::StreamsCommand),
     Processing(processing::ProcessingCommand),
     Archive(archive::ArchiveCommand),
     Credentials(credentials::CredentialsCommand),
     SetLinks(splitpath_record::LinkSettings),
+}
+
+impl Command {
+    /// Returns the cluster version from which the command is accepted. A new or changed command names its own here.
+    pub fn get_required_version(&self) -> ClusterVersion {
+        *SUPPORTED_CLUSTER_VERSIONS.start()
+    }
 }
 
 /// The reason why the state machine refused a command.
@@ -79,11 +93,29 @@ impl ClusterState {
         locked.chain(self.processing.list_open_purposes()).collect()
     }
 
+    pub fn encode_snapshot(&self) -> bytes::Bytes {
+        encoding::encode_with_version(self.cluster_version, self)
+    }
+
+    pub fn decode_snapshot(snapshot: &[u8]) -> std::io::Result<Self> {
+        encoding::decode_with_version(snapshot)
+    }
+
     /// Applies `command`. Raft calls this on a copy that it discards after a rejection, so commands are atomic.
     pub fn apply_command(&mut self, command: Command) -> Result<(), Rejection> {
         match command {
             Command::Initialize(initialization) => settings::apply(self, initialization),
+            Command::InstallState(_) if self.is_initialized() => {
+                Err(Rejection("the state is already installed".into()))
+            }
+            Command::InstallState(snapshot) => Self::decode_snapshot(&snapshot)
+                .map(|state| *self = state)
+                .map_err(|error| Rejection(error.to_string())),
             _ if !self.is_initialized() => Err(Rejection("the cluster is not initialized".into())),
+            Command::RaiseClusterVersion(version) => {
+                self.cluster_version = self.cluster_version.max(version);
+                Ok(())
+            }
             Command::Membership(command) => {
                 membership::apply(self, command).map(|()| processing::reassign_pending(self))
             }

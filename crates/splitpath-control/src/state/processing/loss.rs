@@ -35,8 +35,8 @@ pub struct LossNote {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ReleasedLosses {
     /// Tracks skip these batches.
-    batches: BTreeMap<StreamId, SequenceSet>,
-    notes: Vec<LossNote>,
+    pub(crate) batches: BTreeMap<StreamId, SequenceSet>,
+    pub(crate) notes: Vec<LossNote>,
     /// Lost checkpoint parts held records of these times, which were counted but not yet labelled.
     pub unlabelled_times_ms: Vec<Range<u64>>,
     /// The hours before this time were published before a release. No track republishes them, as it has less data.

@@ -1,0 +1,135 @@
+//! Frozen types of cluster version 1 (commit a523f5e), and their conversions. Only the conversions may change.
+
+use crate::time::{SLICE_MS, align_down};
+use crate::{BatchHeader, BlockInfo, DatedQuality, SavedPrefix, SourceQuality, StreamTotals, TapCounters};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use std::ops::Range;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SourceQualityV1 {
+    pub rejected_records: u64,
+    pub rejected_bytes: u128,
+    pub sequence_gaps: u64,
+    pub undecodable_sets: u64,
+    pub socket_drops: u64,
+    pub clock_steps: u64,
+    pub estimated_bytes: u128,
+}
+
+#[derive(Default, Deserialize)]
+pub struct BatchHeaderV1 {
+    pub watermark_ms: u64,
+    pub source_position: Bytes,
+    pub quality: SourceQualityV1,
+    pub cumulative_quality: SourceQualityV1,
+    pub totals: StreamTotalsV1,
+    pub blocks: Vec<BlockInfoV1>,
+}
+
+#[derive(Deserialize)]
+pub struct BlockInfoV1 {
+    slice_start_ms: u64,
+    is_late: bool,
+    length: u32,
+    checksum: u32,
+    record_count: u32,
+    counters: TapCounters,
+    estimated_bytes: u128,
+}
+
+#[derive(Clone, Default, PartialEq, Deserialize)]
+pub struct StreamTotalsV1 {
+    byte_count: u128,
+    time_ms: Range<u64>,
+}
+
+#[derive(Clone, Default, PartialEq, Deserialize)]
+pub struct SavedPrefixV1 {
+    pub batch_count: u64,
+    pub watermark_ms: u64,
+    pub source_position: Bytes,
+    pub cumulative_quality: SourceQualityV1,
+    pub totals: StreamTotalsV1,
+}
+
+impl std::ops::AddAssign for SourceQualityV1 {
+    fn add_assign(&mut self, other: Self) {
+        *self = Self::from_shared_counters([*self, other].into_iter().map(SourceQuality::from).sum());
+    }
+}
+
+impl SourceQualityV1 {
+    /// Returns those counters of `quality` that version 1 has too.
+    pub fn from_shared_counters(quality: SourceQuality) -> Self {
+        let SourceQuality { rejected_records, rejected_bytes, sequence_gaps, undecodable_sets, .. } = quality;
+        let SourceQuality { socket_drops, clock_steps, estimated_bytes, .. } = quality;
+        Self {
+            rejected_records,
+            rejected_bytes,
+            sequence_gaps,
+            undecodable_sets,
+            socket_drops,
+            clock_steps,
+            estimated_bytes,
+        }
+    }
+}
+
+impl From<SourceQualityV1> for SourceQuality {
+    fn from(old: SourceQualityV1) -> Self {
+        Self {
+            rejected_records: old.rejected_records,
+            rejected_bytes: old.rejected_bytes,
+            sequence_gaps: old.sequence_gaps,
+            undecodable_sets: old.undecodable_sets,
+            socket_drops: old.socket_drops,
+            clock_steps: old.clock_steps,
+            estimated_bytes: old.estimated_bytes,
+            ..Self::default()
+        }
+    }
+}
+
+impl From<BatchHeaderV1> for BatchHeader {
+    fn from(old: BatchHeaderV1) -> Self {
+        // Stored plans expect the defects in exactly this slice: another one could count them twice, or never.
+        let last_slice_ms = old.blocks.iter().map(|block| block.slice_start_ms).max();
+        let watermark_slice_ms = (old.watermark_ms > 0).then(|| align_down(old.watermark_ms, SLICE_MS));
+        let slice_ms = last_slice_ms.into_iter().chain(watermark_slice_ms).min().unwrap_or(0);
+        let dated = DatedQuality { time_ms: slice_ms..slice_ms + SLICE_MS, quality: old.quality.into() };
+        Self {
+            watermark_ms: old.watermark_ms,
+            source_position: old.source_position,
+            quality: Vec::from_iter((old.quality != SourceQualityV1::default()).then_some(dated)),
+            cumulative_quality: old.cumulative_quality.into(),
+            totals: old.totals.into(),
+            blocks: old.blocks.into_iter().map(Into::into).collect(),
+        }
+    }
+}
+
+impl From<BlockInfoV1> for BlockInfo {
+    fn from(old: BlockInfoV1) -> Self {
+        let BlockInfoV1 { slice_start_ms, is_late, length, checksum, record_count, counters, estimated_bytes } = old;
+        Self { slice_start_ms, is_late, length, checksum, record_count, counters, estimated_bytes }
+    }
+}
+
+impl From<StreamTotalsV1> for StreamTotals {
+    fn from(StreamTotalsV1 { byte_count, time_ms }: StreamTotalsV1) -> Self {
+        Self { byte_count, time_ms }
+    }
+}
+
+impl From<SavedPrefixV1> for SavedPrefix {
+    fn from(old: SavedPrefixV1) -> Self {
+        Self {
+            batch_count: old.batch_count,
+            watermark_ms: old.watermark_ms,
+            source_position: old.source_position,
+            cumulative_quality: old.cumulative_quality.into(),
+            totals: old.totals.into(),
+        }
+    }
+}
