@@ -27,3 +27,4 @@ pub use history::{DiffQuery, Verification, VerifyArchive, VersionListQuery};
 pub use hours::{HourQuery, ReportPage, VersionSelection};
 pub use publish::PublicationDraft;
 pub use query::ArchiveQuery;
+pub use transfer::copy_publications;

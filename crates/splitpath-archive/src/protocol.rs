@@ -64,8 +64,8 @@ macro_rules! define_rpc {
     };
 }
 
-define_rpc!(ReadManifest => (), 400, Node);
-define_rpc!(ReadRange => (), 401, Node);
+define_rpc!(ReadManifest => (), 400, Read);
+define_rpc!(ReadRange => (), 401, Read);
 define_rpc!(CopyPublication => NodeId, 402, Node);
 define_rpc!(CheckCopies => (), 403, Admin);
 define_rpc!(CatchUp => (), 405, Read);

@@ -59,7 +59,9 @@ impl Store {
     pub fn remove_superseded(&self, chain: &[PublicationId]) -> Result<()> {
         for name in self.disk.list_directory(&self.directory)? {
             let sequence = name.split_once('-').and_then(|(sequence, _)| sequence.parse::<usize>().ok());
-            if sequence.and_then(|sequence| chain.get(sequence)).is_some_and(|id| !name.starts_with(&format_name(*id)))
+            if sequence
+                .and_then(|sequence| chain.get(sequence))
+                .is_some_and(|id| !name.starts_with(&format_file_name(*id)))
             {
                 self.disk.remove_file(&self.directory.join(name))?;
             }
@@ -68,10 +70,10 @@ impl Store {
     }
 
     fn get_path(&self, id: PublicationId) -> PathBuf {
-        self.directory.join(format_name(id))
+        self.directory.join(format_file_name(id))
     }
 }
 
-fn format_name(id: PublicationId) -> String {
+pub fn format_file_name(id: PublicationId) -> String {
     format!("{:010}-{}.publication", id.sequence, id.digest)
 }

@@ -3,14 +3,16 @@
 use std::pin::pin;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use futures::{Stream, StreamExt, stream};
-use splitpath_control::PublicationId;
+use splitpath_control::{ControlClient, PublicationId};
 use splitpath_record::NodeId;
+use splitpath_runtime::Environment;
 
 use crate::Archive;
 use crate::protocol::{CopyPublication, MAX_RANGE_LENGTH, ReadManifest, ReadRange};
-use crate::publication::Manifest;
+use crate::publication::{Manifest, verify_publication};
+use crate::store::format_file_name;
 
 const READ_TIMEOUT: Duration = Duration::from_secs(5);
 /// Peers are asked concurrently, so that one paused peer delays nothing.
@@ -31,7 +33,7 @@ impl Archive {
     pub(crate) async fn accept_copy(&self, CopyPublication { id, source }: CopyPublication) -> Result<NodeId> {
         let state = self.control.get_state();
         let member = state.membership.members.get(&source).with_context(|| format!("node {source} is not a member"))?;
-        let manifest = self.request_manifest(&member.address, id).await?;
+        let manifest = request_manifest(&self.environment, &member.address, id).await?;
         self.download_file(&member.address, id, &manifest).await?;
         Ok(self.control.node_id())
     }
@@ -70,26 +72,65 @@ impl Archive {
 
     fn request_manifests(&self, id: PublicationId) -> impl Stream<Item = Result<(String, Manifest)>> + Send {
         let request_from = move |address: String| async move {
-            let manifest = self.request_manifest(&address, id).await?;
+            let manifest = request_manifest(&self.environment, &address, id).await?;
             Ok((address, manifest))
         };
         stream::iter(self.list_peer_addresses()).map(request_from).buffer_unordered(CONCURRENT_PEER_COUNT)
     }
 
-    async fn request_manifest(&self, address: &str, id: PublicationId) -> Result<Manifest> {
-        let ((), encoded) =
-            self.environment.call_with_body(address, &ReadManifest(id), Vec::new(), READ_TIMEOUT).await?;
-        Manifest::decode(id, &encoded)
-    }
-
     async fn download_file(&self, address: &str, id: PublicationId, manifest: &Manifest) -> Result<()> {
-        let file_length = manifest.get_file_length() as usize;
-        let mut content = Vec::with_capacity(file_length);
-        for offset in (0..file_length).step_by(MAX_RANGE_LENGTH) {
-            let request = ReadRange { id, offset: offset as u64, length: MAX_RANGE_LENGTH.min(file_length - offset) };
-            let ((), range) = self.environment.call_with_body(address, &request, Vec::new(), READ_TIMEOUT).await?;
-            content.extend_from_slice(&range);
-        }
+        let content = request_file(&self.environment, address, id, manifest).await?;
         self.access_store(move |store| store.write_publication(id, &content)).await
     }
+}
+
+async fn request_manifest(environment: &Environment, address: &str, id: PublicationId) -> Result<Manifest> {
+    let ((), encoded) = environment.call_with_body(address, &ReadManifest(id), Vec::new(), READ_TIMEOUT).await?;
+    Manifest::decode(id, &encoded)
+}
+
+/// Returns the unverified file of `id`.
+async fn request_file(
+    environment: &Environment,
+    address: &str,
+    id: PublicationId,
+    manifest: &Manifest,
+) -> Result<Vec<u8>> {
+    let file_length = manifest.get_file_length() as usize;
+    let mut content = Vec::with_capacity(file_length);
+    for offset in (0..file_length).step_by(MAX_RANGE_LENGTH) {
+        let request = ReadRange { id, offset: offset as u64, length: MAX_RANGE_LENGTH.min(file_length - offset) };
+        let ((), range) = environment.call_with_body(address, &request, Vec::new(), READ_TIMEOUT).await?;
+        content.extend_from_slice(&range);
+    }
+    Ok(content)
+}
+
+/// Calls `write_file` with the name and verified content of each committed publication, newest first.
+pub async fn copy_publications(
+    client: &ControlClient,
+    mut write_file: impl FnMut(&str, &[u8]) -> Result<()>,
+) -> Result<()> {
+    let state = client.fetch_state().await?;
+    let mut addresses: Vec<_> = state.membership.list_up_members().map(|(_, member)| member.address.clone()).collect();
+    let (mut next_id, mut failure_count) = (state.archive.head, 0);
+    while let Some(id) = next_id {
+        let download = async {
+            let manifest = request_manifest(client.environment(), &addresses[0], id).await?;
+            let content = request_file(client.environment(), &addresses[0], id, &manifest).await?;
+            verify_publication(id, &content).map(|()| (manifest.previous, content))
+        };
+        match download.await {
+            Ok((previous, content)) => {
+                write_file(&format_file_name(id), &content)?;
+                (next_id, failure_count) = (previous, 0);
+            }
+            Err(error) => {
+                failure_count += 1;
+                ensure!(failure_count < addresses.len(), "no node serves publication {}: {error:#}", id.sequence);
+                addresses.rotate_left(1);
+            }
+        }
+    }
+    Ok(())
 }

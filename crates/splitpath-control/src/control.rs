@@ -65,8 +65,7 @@ impl Control {
             identity.write_file(&environment, &config.directory).await?;
         }
 
-        // The file is named after the node id, so that a new identity never inherits a log.
-        let store = Store::open(environment.clone(), config.directory.join(format!("raft-{:016x}", node.id))).await?;
+        let store = Store::open(environment.clone(), config.directory.join(identity.format_raft_file_name())).await?;
         let writer_task = tokio::spawn(store.clone().run_writer()).abort_handle();
         let state_machine = StateMachine::new(store.clone());
         let applied = state_machine.subscribe();
@@ -74,7 +73,7 @@ impl Control {
         let clients =
             ClientFactory { environment: environment.clone(), gate: gate.clone(), own_address: node.address.clone() };
         let raft_config = openraft::Config { enable_elect: !gate.is_recovering(), ..raft::create_config() };
-        let raft = Raft::new(node.id, Arc::new(raft_config), clients, store, state_machine);
+        let raft = Raft::new(node.id, Arc::new(raft_config), clients, store.clone(), state_machine);
         let raft = SeededRuntime::scope(environment.host.generate_random(), raft).await.context("cannot start Raft")?;
 
         let service = Arc::new(Service {
@@ -84,6 +83,7 @@ impl Control {
             node,
             identity: identity.into(),
             raft,
+            store,
             gate,
             applied,
             audit_sink: router.get_audit_sink(),
@@ -196,6 +196,7 @@ async fn run_tasks(service: Arc<Service>) {
     let result = futures::try_join!(
         bootstrap::create_raft_group(&service),
         recovery::run_recovery(&service),
+        recovery::force::complete_restore(&service),
         leader::run_leader_tasks(&service),
         follower::follow_leader(&service),
     );

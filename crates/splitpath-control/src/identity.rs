@@ -7,7 +7,7 @@ use splitpath_runtime::{Environment, WorkClass};
 use std::io::ErrorKind;
 use std::path::Path;
 
-const FILE_NAME: &str = "identity";
+pub const IDENTITY_FILE_NAME: &str = "identity";
 /// Starts the file, and is followed by a CRC-32 and the content. The last byte is the format version.
 const MAGIC: &[u8; 8] = b"SPNODE\0\x01";
 
@@ -25,23 +25,33 @@ impl Identity {
 
     /// Returns `None` if `directory` has no identity yet.
     pub async fn read_file(environment: &Environment, directory: &Path) -> Result<Option<Self>> {
-        let (disk, path) = (environment.disk.clone(), directory.join(FILE_NAME));
+        let (disk, path) = (environment.disk.clone(), directory.join(IDENTITY_FILE_NAME));
         match environment.run_blocking(WorkClass::Io, move || disk.read_file(&path)).await {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
             Err(error) => Err(error.into()),
             Ok(file) => Self::decode_file(&file).map(Some),
         }
-        .with_context(|| format!("cannot read {}", directory.join(FILE_NAME).display()))
+        .with_context(|| format!("cannot read {}", directory.join(IDENTITY_FILE_NAME).display()))
     }
 
     pub async fn write_file(self, environment: &Environment, directory: &Path) -> Result<()> {
-        let content = postcard::to_vec(&self)?;
-        let file = [&MAGIC[..], &crc32fast::hash(&content).to_le_bytes(), &content].concat();
+        let file = self.encode_file()?;
         let (disk, parent) = (environment.disk.clone(), directory.to_owned());
-        let write =
-            move || disk.create_directory(&parent).and_then(|()| disk.replace_file(&parent.join(FILE_NAME), &file));
+        let write = move || {
+            disk.create_directory(&parent).and_then(|()| disk.replace_file(&parent.join(IDENTITY_FILE_NAME), &file))
+        };
         let result = environment.run_blocking(WorkClass::Io, write).await;
-        result.with_context(|| format!("cannot write {}", directory.join(FILE_NAME).display()))
+        result.with_context(|| format!("cannot write {}", directory.join(IDENTITY_FILE_NAME).display()))
+    }
+
+    /// The Raft file is named after the node id, so that a new identity never inherits a log.
+    pub fn format_raft_file_name(self) -> String {
+        format!("raft-{:016x}", self.node_id)
+    }
+
+    pub fn encode_file(self) -> Result<Vec<u8>> {
+        let content = postcard::to_vec(&self)?;
+        Ok([&MAGIC[..], &crc32fast::hash(&content).to_le_bytes(), &content].concat())
     }
 
     fn decode_file(file: &[u8]) -> Result<Self> {

@@ -15,8 +15,11 @@ pub mod state;
 
 pub use client::ControlClient;
 pub use control::{Control, ControlConfig, ControlError};
+pub use identity::IDENTITY_FILE_NAME;
+pub use leader::voters::choose_voters;
 pub use protocol::VoterList;
 pub use recovery::force::QuorumDiagnosis;
+pub use recovery::restore::RestoreMode;
 pub use state::archive::{ArchiveCommand, ArchiveState, PublicationId};
 pub use state::membership::{Member, MemberStatus, MembershipCommand, MembershipState, NodeDescriptor};
 pub use state::settings::{BootstrapConfig, ClusterSettings, Initialization};

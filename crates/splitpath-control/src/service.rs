@@ -4,6 +4,7 @@ use crate::identity::Identity;
 use crate::leader::detector::HeartbeatTable;
 use crate::locator::Locator;
 use crate::raft::state_machine::AppliedState;
+use crate::raft::store::Store;
 use crate::raft::{Raft, SeededRuntime};
 use crate::recovery::gate::RecoveryGate;
 use crate::{ClusterState, ControlConfig, NodeDescriptor};
@@ -26,6 +27,7 @@ pub struct Service {
     pub identity: Mutex<Identity>,
     /// Idle unless this node is, or is about to become, a voter.
     pub raft: Raft,
+    pub store: Store,
     pub gate: Arc<RecoveryGate>,
     /// The state of the local Raft state machine. Only the leader reads it.
     pub applied: watch::Receiver<AppliedState>,

@@ -1,14 +1,16 @@
 //! Wires the services of one node together.
 
+pub mod backup;
 pub mod drain;
 pub mod status;
 
 use anyhow::{Context, Result};
+use backup::{CONTROL_DIRECTORY, REPORTS_DIRECTORY, STORAGE_DIRECTORY, detect_unpacked_backup};
 use serde::{Deserialize, Serialize};
 use splitpath_archive::Archive;
 use splitpath_control::{BootstrapConfig, Control, ControlConfig};
 use splitpath_engine::{Engine, EngineConfig};
-use splitpath_runtime::{Access, Environment, Lane, Request, Router, Rpc};
+use splitpath_runtime::{Access, Environment, Lane, Request, Router, Rpc, WorkClass};
 use splitpath_storage::{Storage, StorageConfig};
 use std::path::PathBuf;
 use std::time::Duration;
@@ -49,11 +51,19 @@ impl Node {
     /// Opens the data directory and registers all handlers on `router`. Does not wait for other nodes.
     pub async fn start(environment: Environment, config: NodeConfig, router: &Router) -> Result<Self> {
         let NodeConfig { name, address, directory, seeds, bootstrap, storage, engine } = config;
-        let control_config = ControlConfig { name, address, directory: directory.join("control"), seeds, bootstrap };
+        let (disk, data_directory) = (environment.disk.clone(), directory.clone());
+        environment
+            .run_blocking(WorkClass::Io, move || detect_unpacked_backup(&*disk, &data_directory))
+            .await
+            .with_context(|| format!("cannot open {}", directory.display()))?;
+        let control_config =
+            ControlConfig { name, address, directory: directory.join(CONTROL_DIRECTORY), seeds, bootstrap };
         let control = Control::start(environment.clone(), control_config, router).await?;
         let storage =
-            Storage::start(environment.clone(), directory.join("storage"), storage, control.clone(), router).await?;
-        let archive = Archive::start(environment.clone(), directory.join("reports"), control.clone(), router).await?;
+            Storage::start(environment.clone(), directory.join(STORAGE_DIRECTORY), storage, control.clone(), router)
+                .await?;
+        let archive =
+            Archive::start(environment.clone(), directory.join(REPORTS_DIRECTORY), control.clone(), router).await?;
         let engine = Engine::start(environment, engine, control.clone(), storage.clone(), archive.clone(), router)?;
         let node = Self { control: control.clone(), storage, archive, engine };
         router.register_handler(move |_: Request<WaitUntilReady>| {

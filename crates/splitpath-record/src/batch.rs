@@ -69,6 +69,9 @@ pub struct StreamTotals {
     pub byte_count: u128,
     /// From the start of the earliest slice with a record to the end of the latest.
     pub time_ms: Range<u64>,
+    pub late_block_count: u64,
+    /// The longest distance from the start of a late block's slice to `time_ms.end` at that block.
+    pub max_lateness_ms: u64,
 }
 
 impl StreamTotals {
@@ -76,6 +79,10 @@ impl StreamTotals {
         let start_ms = if self.time_ms.is_empty() { block.slice_start_ms } else { self.time_ms.start };
         self.time_ms = start_ms.min(block.slice_start_ms)..self.time_ms.end.max(block.slice_start_ms + SLICE_MS);
         self.byte_count += block.counters.bytes;
+        if block.is_late {
+            self.late_block_count += 1;
+            self.max_lateness_ms = self.max_lateness_ms.max(self.time_ms.end - block.slice_start_ms);
+        }
     }
 }
 

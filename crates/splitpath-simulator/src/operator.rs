@@ -155,7 +155,7 @@ impl Operator {
         retry_until_success(|| async {
             // The node has a new identity if its disk was replaced meanwhile.
             let node = self.client.fetch_state().await?.membership.find_node(&name).context("the node is no member")?;
-            self.propose_change(MembershipCommand::SetDraining { nodes: vec![node], is_draining: true }).await?;
+            self.propose_change(MembershipCommand::PrepareRemoval(vec![node])).await?;
             find_drain_blocker(&self.client, &[node].into()).await?.map_or(Ok(()), |blocker| bail!(blocker))
         })
         .await;

@@ -1,6 +1,7 @@
 //! Chooses the Raft voters among the members, and replaces those that are gone.
 
 use crate::service::Service;
+use crate::state::membership::VoterPriority;
 use crate::{Member, MembershipState};
 use anyhow::{Context, Result};
 use openraft::async_runtime::WatchReceiver;
@@ -32,19 +33,32 @@ pub async fn maintain_voters(service: &Service) {
     }
 }
 
-/// Prefers stable nodes, then the operator's choice, then the current voters. A failed voter stays if there is no spare.
-fn choose_voters(
+/// Returns the voters that should follow `current`.
+///
+/// Prefers stable nodes, then the operator's choice, then the current voters. A failed voter stays if there is no
+/// spare. So does a draining one, unless the others alone survive as many failures.
+pub fn choose_voters(
     membership: &MembershipState,
     current: &BTreeSet<NodeId>,
     has_failed: impl Fn(NodeId) -> bool,
 ) -> BTreeSet<NodeId> {
-    let is_eligible =
-        |(node, member): &(&NodeId, &Member)| member.is_active() || !member.is_draining && current.contains(node);
-    let mut candidates: Vec<_> = membership.members.iter().filter(is_eligible).collect();
-    candidates.sort_by_key(|&(&node, member)| {
-        (has_failed(node), member.is_suppressed, member.voter_priority, !current.contains(&node))
+    let is_eligible = |(node, member): &(&NodeId, &Member)| {
+        member.voter_priority != VoterPriority::Excluded && (member.is_up() || current.contains(node))
+    };
+    let mut voters: Vec<_> = membership.members.iter().filter(is_eligible).collect();
+    voters.sort_by_key(|&(&node, member)| {
+        (has_failed(node), member.is_draining, member.is_suppressed, member.voter_priority, !current.contains(&node))
     });
-    candidates.into_iter().take(MAX_VOTER_COUNT).map(|(&node, _)| node).collect()
+    voters.truncate(MAX_VOTER_COUNT);
+    // An even number of voters survives no more failures than one fewer. Two failed voters survive fewer than none.
+    while let Some(index) = voters.iter().rposition(|(_, member)| member.is_draining) {
+        let failed_count = voters.iter().filter(|(node, member)| member.is_draining && has_failed(**node)).count();
+        if voters.len() % 2 == 1 && failed_count < 2 {
+            break;
+        }
+        voters.remove(index);
+    }
+    voters.into_iter().map(|(&node, _)| node).collect()
 }
 
 /// Starts a transfer to the one of `candidates` that has acknowledged the most in this term, and returns it.

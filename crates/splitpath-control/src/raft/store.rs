@@ -109,6 +109,13 @@ impl Store {
         }
     }
 
+    /// Returns a whole file with the entries before `end_index`.
+    pub fn encode_prefix(&self, end_index: u64) -> Vec<u8> {
+        let mut file = self.content.lock().encode_file();
+        encode_record(&Record::Truncate(end_index), &mut file);
+        file
+    }
+
     pub fn get_snapshot(&self) -> Option<Snapshot> {
         self.content.lock().snapshot.clone()
     }

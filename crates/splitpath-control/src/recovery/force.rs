@@ -1,26 +1,48 @@
 //! Explains why a cluster has no leader, and lets the operator continue without voters that are lost for good.
 
-use super::survey::Survey;
-use super::{FENCE_TERM_STEP, NO_CANDIDATE, read_voter_state};
+use super::voter_states::VoterStates;
+use super::{FENCE_TERM_STEP, NO_CANDIDATE, read_voter_state, restore};
 use crate::ControlClient;
 use crate::locator::REQUEST_TIMEOUT;
 use crate::raft::{Entry, LogId, Vote};
 use crate::service::Service;
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use openraft::raft::AppendEntriesRequest;
 use openraft::{BasicNode, EntryPayload};
 use serde::{Deserialize, Serialize};
 use splitpath_record::NodeId;
 use std::collections::BTreeMap;
 use std::fmt;
+use std::time::Duration;
+use tokio::time::timeout;
+
+const RESTORE_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Appends a configuration to one node's log, without a quorum.
 #[derive(Serialize, Deserialize)]
 pub struct ForceVoters {
     voters: BTreeMap<NodeId, BasicNode>,
     term: u64,
-    /// The request is refused if the log has changed since the survey.
+    /// The request is refused if the log has changed since the diagnosis.
     last_log_id: LogId,
+}
+
+impl ForceVoters {
+    /// Returns the request that keeps the voters in `states`, and the address of the node with the most advanced log.
+    pub(super) fn from_states(states: &VoterStates) -> Result<(&str, Self)> {
+        ensure!(states.0.values().all(|state| !state.has_leader), "the cluster has a leader, and needs no override");
+        let source = states.find_most_advanced().context("no node with a Raft log answers")?;
+        ensure!(!states.list_missing_addresses().is_empty(), "all voters answer, so the cluster needs no override");
+        let mut voters = states.list_voters();
+        voters.retain(|id, _| states.0.contains_key(id));
+        voters.insert(source.node.id, source.node.address.clone());
+        let request = Self {
+            voters: voters.into_iter().map(|(id, address)| (id, BasicNode::new(address))).collect(),
+            term: states.find_highest_vote().leader_id.term + FENCE_TERM_STEP,
+            last_log_id: source.last_log_id.context("the most advanced log is empty")?,
+        };
+        Ok((&source.node.address, request))
+    }
 }
 
 pub(super) async fn append_configuration(service: &Service, request: ForceVoters) -> Result<()> {
@@ -33,35 +55,51 @@ pub(super) async fn append_configuration(service: &Service, request: ForceVoters
         voters.values().map(|node| &node.addr).collect::<Vec<_>>()
     );
     let vote = Vote::new_committed(term, NO_CANDIDATE);
-    let log_id = LogId::new(vote.leader_id, last_log_id.index + 1);
-    let entries = vec![Entry { log_id, payload: EntryPayload::Membership(voters.into()) }];
+    // The restore is recorded first, so that no leader serves a tap from the old state.
+    let restore = restore::create_command(service).await?.map(EntryPayload::Normal);
+    let payloads = restore.into_iter().chain([EntryPayload::Membership(voters.into())]);
+    let create_entry = |(payload, index)| Entry { log_id: LogId::new(vote.leader_id, index), payload };
+    let entries = payloads.zip(last_log_id.index + 1..).map(create_entry).collect();
     let request = AppendEntriesRequest { vote, prev_log_id: Some(last_log_id), entries, leader_commit: None };
     service.raft.append_entries(request).await?.map(drop).map_err(|error| anyhow!("{error}"))
 }
 
+/// Forces the quorum for `splitpath restore`, and removes the restore marker once this node has a leader.
+pub async fn complete_restore(service: &Service) -> Result<()> {
+    let Some(mode) = restore::read_marker(service).await? else { return Ok(()) };
+    let (mut is_ready, mut must_force) = (service.is_ready.subscribe(), mode == restore::RestoreMode::ForceQuorum);
+    while timeout(RESTORE_CHECK_INTERVAL, is_ready.wait_for(|&is_ready| is_ready)).await.is_err() {
+        if must_force {
+            let result = force_sole_voter(service).await;
+            must_force = result.inspect_err(|error| tracing::warn!("the backup is not used: {error:#}")).is_err();
+        }
+    }
+    restore::remove_marker(service).await
+}
+
+/// Fails if another voter answers, because its state is newer than a backup.
+async fn force_sole_voter(service: &Service) -> Result<()> {
+    let local = read_voter_state(service).await?;
+    let addresses = service.config.seeds.iter().cloned().chain([local.node.address]).collect();
+    let states = VoterStates::collect(&service.environment, addresses, local.cluster_id).await;
+    if let Some(other) = states.0.values().find(|state| state.node.id != local.node.id && state.last_log_id.is_some()) {
+        bail!("node {:?} still has the control state", other.node.name);
+    }
+    append_configuration(service, ForceVoters::from_states(&states)?.1).await
+}
+
 /// What the reachable nodes say about the voters. Displays as an explanation for the operator.
-pub struct QuorumDiagnosis(Survey);
+pub struct QuorumDiagnosis(VoterStates);
 
 impl QuorumDiagnosis {
     pub async fn fetch(client: &ControlClient) -> Self {
-        Self(Survey::collect(client.environment(), client.list_addresses().into_iter().collect(), None).await)
+        Self(VoterStates::collect(client.environment(), client.list_addresses().into_iter().collect(), None).await)
     }
 
     /// Makes the voters that answered the only voters. Commands that only the others had stored are lost.
     pub async fn force_voters(&self, client: &ControlClient) -> Result<()> {
-        let survey = &self.0;
-        ensure!(survey.0.values().all(|state| !state.has_leader), "the cluster has a leader, and needs no override");
-        let source = survey.find_most_advanced().context("no node with a Raft log answers")?;
-        ensure!(!survey.list_missing_addresses().is_empty(), "all voters answer, so the cluster needs no override");
-        let mut voters = survey.list_voters();
-        voters.retain(|id, _| survey.0.contains_key(id));
-        voters.insert(source.node.id, source.node.address.clone());
-        let request = ForceVoters {
-            voters: voters.into_iter().map(|(id, address)| (id, BasicNode::new(address))).collect(),
-            term: survey.find_highest_vote().leader_id.term + FENCE_TERM_STEP,
-            last_log_id: source.last_log_id.context("the most advanced log is empty")?,
-        };
-        Ok(client.environment().call(&source.node.address, &request, REQUEST_TIMEOUT).await?)
+        let (address, request) = ForceVoters::from_states(&self.0)?;
+        Ok(client.environment().call(address, &request, REQUEST_TIMEOUT).await?)
     }
 }
 

@@ -50,7 +50,7 @@ impl RecoveryGate {
         matches!(*self.phase.lock(), Phase::Recovered { floor } if last_log_id >= floor)
     }
 
-    /// Ends the recovery. Every survey gives a sufficient floor, so the lowest one is kept.
+    /// Ends the recovery. Every query of the voters gives a sufficient floor, so the lowest one is kept.
     pub(super) fn lower_floor(&self, floor: Option<LogId>) {
         let mut phase = self.phase.lock();
         *phase = match *phase {

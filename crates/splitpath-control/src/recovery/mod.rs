@@ -1,15 +1,17 @@
 //! Makes a restarted voter safe although its disk may be an old copy. See journal/voter-recovery.md.
 //!
-//! Before it votes or accepts entries, the voter surveys enough other voters to intersect every majority. It adopts
+//! Before it votes or accepts entries, the voter queries enough other voters to intersect every majority. It adopts
 //! their highest vote, and supports no candidate whose log is behind their most advanced one.
 //!
 //! A leader or candidate that did not answer may still hold an acknowledgement or a vote that this node has
-//! forgotten, and could complete a majority with it later. So unless all voters answer, the survey is repeated as a
+//! forgotten, and could complete a majority with it later. So unless all voters answer, the query is repeated as a
 //! *fence*: each voter first adopts a higher term, after which that majority can no longer form.
 
+pub mod backup;
 pub mod force;
 pub mod gate;
-pub mod survey;
+pub mod restore;
+pub mod voter_states;
 
 use crate::leader::voters::MAX_VOTER_COUNT;
 use crate::raft::{LogId, Vote};
@@ -23,8 +25,8 @@ use splitpath_runtime::{Request, Router};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
-use survey::{ReadVoterState, Survey, VoterState};
 use tokio::time::{Instant, sleep};
+use voter_states::{ReadVoterState, VoterState, VoterStates};
 
 /// The candidate of a vote that only raises the term. No node has this id.
 const NO_CANDIDATE: NodeId = 0;
@@ -48,6 +50,7 @@ crate::protocol::declare_rpcs! {
     120, Read, ReadVoterState => VoterState;
     121, Node, Fence => VoterState;
     122, Admin, force::ForceVoters => ();
+    123, Admin, backup::BackUpControlState => backup::ControlFiles;
 }
 
 pub fn register_handlers(service: &Arc<Service>, router: &Router) {
@@ -59,6 +62,9 @@ pub fn register_handlers(service: &Arc<Service>, router: &Router) {
     });
     service.register_handler(router, async |service, request: Request<force::ForceVoters>| {
         force::append_configuration(&service, request.header).await
+    });
+    service.register_handler(router, async |service, _: Request<backup::BackUpControlState>| {
+        backup::encode_control_files(&service).await
     });
 }
 
@@ -122,13 +128,13 @@ struct Recovery<'a> {
 impl Recovery<'_> {
     async fn establish_floor(&mut self) -> Result<Option<LogId>> {
         let (service, start) = (self.service, Instant::now());
-        let survey = loop {
-            if let Some(survey) = self.collect_sufficient_survey(start).await? {
-                break survey;
+        let states = loop {
+            if let Some(states) = self.collect_sufficient_states(start).await? {
+                break states;
             }
             sleep((start.elapsed() / 10).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY)).await;
         };
-        let highest = survey.find_highest_vote().leader_id;
+        let highest = states.find_highest_vote().leader_id;
         if highest > read_voter_state(service).await?.vote.leader_id {
             // A forgotten campaign or term of this node's own is skipped, not resumed.
             let is_own = highest.node_id == service.node.id;
@@ -136,13 +142,13 @@ impl Recovery<'_> {
                 if is_own { (highest.term + 1, NO_CANDIDATE) } else { (highest.term, highest.node_id) };
             adopt_vote(service, Vote::new(term, candidate)).await?;
         }
-        let floor = survey.find_floor();
+        let floor = states.find_floor();
         service.gate.lower_floor(floor);
         Ok(floor)
     }
 
     /// Returns `None` if too few voters answer.
-    async fn collect_sufficient_survey(&mut self, start: Instant) -> Result<Option<Survey>> {
+    async fn collect_sufficient_states(&mut self, start: Instant) -> Result<Option<VoterStates>> {
         let (service, own_id) = (self.service, self.service.node.id);
         let local = read_voter_state(service).await?;
         let mut addresses: BTreeSet<_> = local.group.nodes().map(|(_, node)| node.addr.clone()).collect();
@@ -152,38 +158,38 @@ impl Recovery<'_> {
         if start.elapsed() >= FENCE_DELAY {
             addresses.extend(service.config.seeds.iter().cloned());
         }
-        let survey = Survey::collect(&service.environment, addresses, local.cluster_id).await;
+        let states = VoterStates::collect(&service.environment, addresses, local.cluster_id).await;
 
-        if survey.find_most_advanced().is_none() {
+        if states.find_most_advanced().is_none() {
             let is_unused = |seed: &String| {
-                survey.0.values().any(|state| state.node.address == *seed && state.cluster_id.is_none())
+                states.0.values().any(|state| state.node.address == *seed && state.cluster_id.is_none())
             };
-            return Ok(service.config.seeds.iter().all(is_unused).then_some(survey));
+            return Ok(service.config.seeds.iter().all(is_unused).then_some(states));
         }
-        let missing_addresses = survey.list_missing_addresses();
-        if !survey.intersects_every_majority(own_id) {
+        let missing_addresses = states.list_missing_addresses();
+        if !states.intersects_every_majority(own_id) {
             if start.elapsed() >= FENCE_DELAY {
                 tracing::warn!("this node cannot vote until more of the voters at {missing_addresses:?} answer");
             }
             return Ok(None);
         }
         // A leader that is removing itself from the voters still counts acknowledgements.
-        let highest = survey.find_highest_vote().leader_id;
-        let has_leader_answered = highest.node_id == NO_CANDIDATE || survey.0.contains_key(&highest.node_id);
-        let voters = survey.list_voters();
+        let highest = states.find_highest_vote().leader_id;
+        let has_leader_answered = highest.node_id == NO_CANDIDATE || states.0.contains_key(&highest.node_id);
+        let voters = states.list_voters();
         if missing_addresses.is_empty() && has_leader_answered || self.has_fenced || !voters.contains_key(&own_id) {
-            return Ok(Some(survey));
+            return Ok(Some(states));
         }
         if start.elapsed() < FENCE_DELAY {
             return Ok(None);
         }
 
         tracing::info!("starting a new term, because the voters at {missing_addresses:?} do not answer");
-        let (voters, addresses): (_, Vec<_>) = voters.into_iter().filter(|(id, _)| survey.0.contains_key(id)).unzip();
+        let (voters, addresses): (_, Vec<_>) = voters.into_iter().filter(|(id, _)| states.0.contains_key(id)).unzip();
         let fence = Fence { voters, term: highest.term + FENCE_TERM_STEP };
         let states = service.broadcast_request(&addresses, &fence, FENCE_TIMEOUT).await;
-        let survey = Survey(states.into_iter().map(|state| (state.node.id, state)).collect());
-        self.has_fenced = survey.intersects_every_majority(own_id);
-        Ok(self.has_fenced.then_some(survey))
+        let states = VoterStates(states.into_iter().map(|state| (state.node.id, state)).collect());
+        self.has_fenced = states.intersects_every_majority(own_id);
+        Ok(self.has_fenced.then_some(states))
     }
 }

@@ -21,12 +21,27 @@ async fn leader_is_drained_and_removed_but_two_nodes_must_remain() {
 
     propose_change(&cluster, MembershipCommand::SetDraining { nodes: vec![node], is_draining: true }).await.unwrap();
     assert!(!cluster.get_state().membership.assignment.contains_key(&node));
+    assert!(cluster.create_admin_client().fetch_voters().await.unwrap().voters.contains(&node));
+    propose_change(&cluster, MembershipCommand::PrepareRemoval(vec![node])).await.unwrap();
     assert!(!cluster.create_admin_client().fetch_voters().await.unwrap().voters.contains(&node));
     propose_change(&cluster, MembershipCommand::Remove(vec![node])).await.unwrap();
     assert!(cluster.nodes[&0].wait_for_failure().await.to_string().contains("removed"));
 
     let command = MembershipCommand::SetDraining { nodes: vec![cluster.nodes[&1].node_id()], is_draining: true };
     assert!(propose_change(&cluster, command).await.unwrap_err().to_string().contains("needs 2 nodes"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn drain_does_not_reduce_the_failures_that_the_voters_survive() {
+    for (node_count, drained_count, expected_voter_count) in [(3, 1, 3), (4, 1, 3), (4, 2, 3), (5, 2, 5), (6, 1, 5)] {
+        let mut cluster = Cluster::start(node_count).await;
+        let nodes = (0..drained_count).map(|index| cluster.nodes[&index].node_id()).collect();
+        propose_change(&cluster, MembershipCommand::SetDraining { nodes, is_draining: true }).await.unwrap();
+        assert_eq!(cluster.create_admin_client().fetch_voters().await.unwrap().voters.len(), expected_voter_count);
+        cluster.kill_nodes(drained_count..drained_count + expected_voter_count / 2).await;
+        sleep(Duration::from_secs(8)).await;
+        assert!(cluster.find_leader().is_some(), "{drained_count} of {node_count} nodes are drained");
+    }
 }
 
 #[tokio::test(start_paused = true)]

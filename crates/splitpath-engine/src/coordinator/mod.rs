@@ -3,6 +3,7 @@
 mod capacity;
 mod catalog;
 mod inventories;
+mod losses;
 mod maintenance;
 mod overload;
 mod planner;
@@ -17,7 +18,7 @@ mod unjoined;
 
 use crate::services::Services;
 use crate::status::GetStatus;
-use futures::future::{join, join4};
+use futures::future::{join, join5};
 use inventories::Inventories;
 use splitpath_runtime::{Request, Router};
 use std::sync::Arc;
@@ -53,6 +54,13 @@ impl Coordinator {
                 join(coordinator.plan_track(revision), coordinator.publish_track(revision)).await;
             }
         });
-        join4(self.poll_nodes(), tracks, self.maintain_live_track(), self.add_unjoined_records()).await;
+        join5(
+            self.poll_nodes(),
+            tracks,
+            self.maintain_live_track(),
+            self.add_unjoined_records(),
+            self.publish_losses(),
+        )
+        .await;
     }
 }

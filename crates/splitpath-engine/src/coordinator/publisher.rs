@@ -1,6 +1,7 @@
 //! Sums the commits of complete spans, and publishes the hours that they close.
 
 use super::Coordinator;
+use super::losses::mark_losses;
 use super::reduction::sum_totals;
 use super::sums::{HourSums, SUM_WORK_CLASS, push_unique};
 use super::unjoined::delays_publication;
@@ -131,6 +132,7 @@ pub(super) fn describe_hour(state: &ClusterState, is_incomplete: bool, mut hour:
     for note in state.streams.taps.values().flat_map(|tap| tap.list_hour_notes(hour.hour_start_ms)) {
         push_unique(&mut hour.notes, &note);
     }
+    mark_losses(state, &mut hour);
     HourContent {
         tap_names: state.streams.taps.iter().map(|(&tap_id, tap)| (tap_id, tap.name.clone())).collect(),
         ..hour
@@ -162,6 +164,9 @@ pub(crate) async fn load_closed_hours(
             hour.add_unlabelled_traffic(time_ms, splitpath_classify::ONE_SIDED_LABEL);
         }
         hour.notes.push(format!("Released by the operator after data loss: {note}."));
+    }
+    for hour_start_ms in state.processing.losses.list_noted_hours(hours_ms.clone()) {
+        hours.get_hour_mut(hour_start_ms);
     }
     hours.merge_hours(&HourSums::load_blobs(services, &state.processing.unjoined.sums).await?, hours_ms);
     let is_incomplete = |hour_start_ms| {

@@ -1,5 +1,6 @@
 //! The subcommands.
 
+mod backup;
 mod bench;
 mod cluster;
 mod convert;
@@ -57,6 +58,10 @@ pub enum Command {
     Nodes(nodes::Arguments),
     /// Measure throughput, CPU, latency and memory under synthetic load, and check the reports
     Bench(Box<bench::Arguments>),
+    /// Copy the reports and the control state of a running cluster to a file
+    Backup(backup::BackupArguments),
+    /// Unpack a backup for the first node of a cluster whose disks are lost
+    Restore(backup::RestoreArguments),
     /// Let reports continue without data whose copies are all destroyed
     ReleaseLostData(release::Arguments),
     /// Write a synthetic trace with its rules and ground truth
@@ -84,6 +89,8 @@ pub async fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Statement(arguments) => range::print_statement(arguments).await,
         Command::Versions(arguments) => versions::run_command(arguments).await,
         Command::Links(arguments) => links::run_command(arguments).await,
+        Command::Backup(arguments) => backup::write_backup(arguments).await,
+        Command::Restore(arguments) => backup::restore_backup(arguments),
         Command::ReleaseLostData(arguments) => release::run_command(arguments).await,
         Command::Status(arguments) => status::run_command(arguments).await,
         Command::Convert(arguments) => convert::run_command(arguments).await,

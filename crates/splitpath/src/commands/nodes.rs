@@ -36,7 +36,7 @@ struct WaitOptions {
 
 #[derive(clap::Subcommand)]
 enum Action {
-    /// Move partitions, votes and stored data to other nodes, and wait until that is done
+    /// Move partitions and stored data to other nodes, and votes to spare nodes, and wait until that is done
     Drain {
         #[command(flatten)]
         selection: Selection,
@@ -80,7 +80,8 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     match arguments.action {
         Action::Drain { selection, wait } => {
             let (client, nodes) = resolve_selection(selection).await?;
-            drain_nodes(&client, &nodes, &wait).await
+            propose_change(&client, MembershipCommand::SetDraining { nodes: nodes.clone(), is_draining: true }).await?;
+            wait_until_drained(&client, &nodes, &wait).await
         }
         Action::Undrain(selection) => {
             let (client, nodes) = resolve_selection(selection).await?;
@@ -89,9 +90,15 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         Action::Remove { selection, wait, force } => {
             let (client, nodes) = resolve_selection(selection).await?;
             if !force {
-                drain_nodes(&client, &nodes, &wait).await?;
+                propose_change(&client, MembershipCommand::PrepareRemoval(nodes.clone())).await?;
+                wait_until_drained(&client, &nodes, &wait).await?;
             }
-            propose_change(&client, MembershipCommand::Remove(nodes)).await
+            propose_change(&client, MembershipCommand::Remove(nodes.clone())).await?;
+            wait_until_unblocked(&wait, async || {
+                let voters = client.fetch_voters().await?.voters;
+                Ok(nodes.iter().any(|node| voters.contains(node)).then(|| "the voters have not changed yet".into()))
+            })
+            .await
         }
         Action::ReplaceVoter { cluster, voter, successor, wait } => {
             let (client, nodes) =
@@ -132,8 +139,7 @@ async fn propose_change(client: &ControlClient, command: MembershipCommand) -> R
     Ok(client.propose(Command::Membership(command)).await?)
 }
 
-async fn drain_nodes(client: &ControlClient, nodes: &[NodeId], wait: &WaitOptions) -> Result<()> {
-    propose_change(client, MembershipCommand::SetDraining { nodes: nodes.to_vec(), is_draining: true }).await?;
+async fn wait_until_drained(client: &ControlClient, nodes: &[NodeId], wait: &WaitOptions) -> Result<()> {
     let nodes = nodes.iter().copied().collect();
     wait_until_unblocked(wait, async || find_drain_blocker(client, &nodes).await).await
 }

@@ -33,6 +33,8 @@ pub enum VoterPriority {
     #[default]
     Normal,
     Avoided,
+    /// The node is about to be removed, and must not vote.
+    Excluded,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,7 +43,7 @@ pub struct Member {
     /// After a disk is replaced, a node with another id answers at this address.
     pub address: String,
     pub status: MemberStatus,
-    /// The operator is about to remove this node: it serves what it holds, but takes no partitions or new data.
+    /// The node serves what it holds, but takes no partitions or new data.
     pub is_draining: bool,
     /// How often the node was marked as down since it was last stable.
     pub recent_failure_count: u8,
@@ -68,11 +70,11 @@ pub struct MembershipState {
     /// Covers every partition exactly once. All owners are up.
     pub assignment: BTreeMap<NodeId, PartitionSet>,
     /// The assignment while all members are up. A node that returns takes these partitions back.
-    home_assignment: BTreeMap<NodeId, PartitionSet>,
+    pub(crate) home_assignment: BTreeMap<NodeId, PartitionSet>,
     /// How often a partition has changed its owner since the cluster was created.
     pub moved_partition_count: u64,
     /// The ids that an operator has removed. They cannot join again.
-    removed_nodes: BTreeSet<NodeId>,
+    pub(crate) removed_nodes: BTreeSet<NodeId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -92,6 +94,8 @@ pub enum MembershipCommand {
         former: NodeId,
         successor: NodeId,
     },
+    /// Drains nodes, and also takes their votes where no other node can replace them.
+    PrepareRemoval(Vec<NodeId>),
 }
 
 impl MembershipState {
@@ -166,7 +170,11 @@ impl MembershipState {
 
     fn set_draining(&mut self, nodes: Vec<NodeId>, is_draining: bool) -> Result<(), Rejection> {
         for node in nodes {
-            self.get_member_mut(node)?.is_draining = is_draining;
+            let member = self.get_member_mut(node)?;
+            member.is_draining = is_draining;
+            if !is_draining && member.voter_priority == VoterPriority::Excluded {
+                member.voter_priority = VoterPriority::Normal;
+            }
         }
         let active_count = self.select_nodes(Member::is_active).count();
         if is_draining && active_count < 2 {
@@ -221,11 +229,19 @@ pub(crate) fn apply(state: &mut ClusterState, command: MembershipCommand) -> Res
         MembershipCommand::EndSuppression(node) => membership.get_member_mut(node)?.is_suppressed = false,
         MembershipCommand::ResetFailureCount(node) => membership.get_member_mut(node)?.recent_failure_count = 0,
         MembershipCommand::SetDraining { nodes, is_draining } => membership.set_draining(nodes, is_draining)?,
+        MembershipCommand::PrepareRemoval(nodes) => {
+            for &node in &nodes {
+                membership.get_member_mut(node)?.voter_priority = VoterPriority::Excluded;
+            }
+            membership.set_draining(nodes, true)?;
+        }
         MembershipCommand::Remove(nodes) => nodes.into_iter().try_for_each(|node| membership.remove_node(node))?,
         MembershipCommand::ReplaceVoter { former, successor } => {
             // Only the latest former voter is avoided, so that it is the one that the successor displaces.
             for member in membership.members.values_mut() {
-                member.voter_priority = member.voter_priority.min(VoterPriority::Normal);
+                if member.voter_priority == VoterPriority::Avoided {
+                    member.voter_priority = VoterPriority::Normal;
+                }
             }
             membership.get_member_mut(former)?.voter_priority = VoterPriority::Avoided;
             let member = membership.get_member_mut(successor)?;

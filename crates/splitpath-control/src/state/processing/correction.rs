@@ -134,6 +134,8 @@ impl Track {
             }
         }
         republication.causes.extend(self.list_causes_from(start_ms));
+        track.skipped = self.skipped.clone();
+        track.skipped.retain_times(|until_ms| until_ms <= start_ms);
         Self {
             ready_until_ms: self.ready_until_ms,
             closed_hours: self.closed_hours.iter().filter(|hours| hours.until_ms <= closed_until_ms).cloned().collect(),

@@ -7,8 +7,10 @@ mod correction;
 mod coverage;
 mod loss;
 mod plan;
+mod reported_losses;
 mod retention;
 mod rules;
+mod skipped;
 mod stored_data;
 #[cfg(test)]
 mod tests;
@@ -20,8 +22,10 @@ pub use loss::{LossNote, LostData, ReleasedLosses, Remedy};
 pub use plan::{
     BlockSelection, Boundary, InputCounters, LogPosition, Plan, Prefetch, Step, StreamPosition, StreamRead,
 };
+pub use reported_losses::{ReportedLoss, ReportedLosses, get_known_watermark_ms};
 pub use retention::{Unjoined, UnjoinedCount, get_recomputable_from_ms};
 pub use rules::{RuleChange, RuleChangeMode, RuleSchedule, RulesState, get_reclassifiable_from_ms, get_rules_at};
+pub use skipped::SkippedBlocks;
 pub use stored_data::BlobPurpose;
 pub use track::{
     Checkpoint, ClosedHours, Output, OutputKind, Revision, Span, SpanSum, StoredSums, Track, get_closed_until_ms,
@@ -42,9 +46,12 @@ pub struct ProcessingState {
     pub rules: RulesState,
     pub unjoined: Unjoined,
     pub released: ReleasedLosses,
-    last_revision: Revision,
+    pub losses: ReportedLosses,
+    /// The blocks that the latest versions of the published hours lack.
+    pub unpublished: SkippedBlocks,
+    pub(crate) last_revision: Revision,
     /// For each stream, the longest saved prefix that any plan has taken into account.
-    planned_batch_counts: BTreeMap<StreamId, u64>,
+    pub(crate) planned_batch_counts: BTreeMap<StreamId, u64>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -66,6 +73,15 @@ pub enum ProcessingCommand {
         lost: LostData,
         start_ms: u64,
         notes: Vec<LossNote>,
+    },
+    /// The first command after the state was restored from a backup.
+    RecordRestore {
+        wall_time_ms: u64,
+    },
+    /// Adds the first `entry_count` reported losses to the hours that were published without them.
+    PublishLosses {
+        entry_count: usize,
+        publication: ArchiveCommand,
     },
 }
 
@@ -191,6 +207,9 @@ fn extend_plan(state: &mut ClusterState, revision: Revision, mut plan: Plan) -> 
         return Err(Rejection(format!("plan_index is {}, expected {}", plan.plan_index, track.plan_count)));
     }
     track.plan_count += 1;
+    if plan.late_slices_ms.as_ref().is_some_and(|slices_ms| *slices_ms.start() < first_open_hour_ms) {
+        track.skipped.record_position(first_open_hour_ms.min(track.planned_until_ms), &track.position);
+    }
     track.position = plan.position;
     track.prefetch = plan.prefetch.or(track.prefetch.take()).filter(|_| plan.step.is_none());
     let late_slices_ms = plan.late_slices_ms.map(|slices_ms| floor_ms.max(*slices_ms.start())..=*slices_ms.end());
@@ -268,6 +287,8 @@ fn publish_hours(state: &mut ClusterState, revision: Revision, publication: Arch
     if !state.processing.live.has_summed_published_hours(state) {
         return Err(Rejection("the track has not recomputed all published hours".into()));
     }
+    state.processing.unpublished = state.processing.live.skipped.clone();
+    state.processing.unpublished.record_position(u64::MAX, &state.processing.live.position);
     state.processing.live.republication = None;
     state.processing.live.closed_hours.retain(|hours| hours.until_ms > until_ms);
     archive::apply(state, publication)
@@ -296,6 +317,13 @@ pub(crate) fn apply(state: &mut ClusterState, command: ProcessingCommand) -> Res
         ProcessingCommand::RecomputeLostData(lost) => loss::recompute_lost_data(state, &lost),
         ProcessingCommand::ReleaseLostData { lost, start_ms, notes } => {
             loss::release_lost_data(state, &lost, start_ms, notes)
+        }
+        ProcessingCommand::RecordRestore { wall_time_ms } => {
+            reported_losses::record_restore(state, wall_time_ms);
+            Ok(())
+        }
+        ProcessingCommand::PublishLosses { entry_count, publication } => {
+            reported_losses::publish_notes(state, entry_count, publication)
         }
         ProcessingCommand::CountUnjoined(count) => retention::count_unjoined(state, count),
     }

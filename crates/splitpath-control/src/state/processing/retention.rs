@@ -46,7 +46,7 @@ impl Unjoined {
         pending.map(|pending| &mut pending.sequences)
     }
 
-    fn add_pending(&mut self, stream: StreamId, sequences: Range<u64>, time_ms: Range<u64>) {
+    pub(super) fn add_pending(&mut self, stream: StreamId, sequences: Range<u64>, time_ms: Range<u64>) {
         match self.find_pending(stream, &time_ms) {
             _ if sequences.is_empty() || time_ms.is_empty() => {}
             Some(pending) => pending.insert_range(sequences),
@@ -81,6 +81,7 @@ impl Track {
 
     fn drop_before(&mut self, floor_ms: u64) {
         self.checkpoints = self.checkpoints.split_off(&floor_ms);
+        self.skipped.retain_times(|until_ms| until_ms > floor_ms);
         self.stale_times_ms.retain(|_, times_ms| {
             *times_ms = floor_ms.max(*times_ms.start())..=*times_ms.end();
             times_ms.start() <= times_ms.end()
@@ -130,7 +131,7 @@ impl ProcessingState {
     }
 
     /// Returns the time before which late records are added without a join.
-    pub(super) fn get_joinable_from_ms(&self) -> u64 {
+    pub fn get_joinable_from_ms(&self) -> u64 {
         self.live.get_floor().0.max(self.released.frozen_until_ms)
     }
 

@@ -3,6 +3,7 @@
 use super::correction::{Cause, Republication, Withholding};
 use super::coverage::Coverage;
 use super::plan::{Boundary, InputCounters, LogPosition, Prefetch, Step};
+use super::skipped::SkippedBlocks;
 use crate::Rejection;
 use serde::{Deserialize, Serialize};
 use splitpath_record::time::{HOUR_MS, align_down};
@@ -81,6 +82,8 @@ pub struct Track {
     pub closed_hours: VecDeque<ClosedHours>,
     /// For each cause, the bounds of the planned times whose steps must be repeated.
     pub stale_times_ms: BTreeMap<Cause, RangeInclusive<u64>>,
+    /// Covers the closed hours. The open ones are withheld instead.
+    pub skipped: SkippedBlocks,
     pub withholding: Option<Withholding>,
     pub republication: Option<Republication>,
 }
@@ -109,6 +112,7 @@ impl Track {
             closed_hours: VecDeque::new(),
             planned_bytes: checkpoint.planned_bytes,
             stale_times_ms: BTreeMap::new(),
+            skipped: SkippedBlocks::default(),
             withholding: None,
             republication: None,
             checkpoints,

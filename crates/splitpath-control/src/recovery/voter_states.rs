@@ -9,7 +9,7 @@ use splitpath_runtime::Environment;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-const SURVEY_TIMEOUT: Duration = Duration::from_millis(1500);
+const QUERY_TIMEOUT: Duration = Duration::from_millis(1500);
 
 #[derive(Serialize, Deserialize)]
 pub struct ReadVoterState;
@@ -22,35 +22,35 @@ pub struct VoterState {
     pub last_log_id: Option<LogId>,
     /// The latest configuration in the node's log.
     pub group: Membership<NodeId, BasicNode>,
-    /// The node has not finished its survey, or lacks entries that it may have acknowledged before its restart.
+    /// The node has not heard from enough voters, or lacks entries that it may have acknowledged before its restart.
     pub is_recovering: bool,
     pub has_leader: bool,
 }
 
 /// The responses of the nodes that answered.
 #[derive(Default)]
-pub struct Survey(pub BTreeMap<NodeId, VoterState>);
+pub struct VoterStates(pub BTreeMap<NodeId, VoterState>);
 
-impl Survey {
+impl VoterStates {
     /// Asks `addresses`, and then the voters that the most advanced log names. Ignores nodes of other clusters.
     pub async fn collect(
         environment: &Environment,
         mut addresses: BTreeSet<String>,
         mut cluster_id: Option<u64>,
     ) -> Self {
-        let (mut survey, mut asked) = (Self::default(), BTreeSet::new());
+        let (mut states, mut asked) = (Self::default(), BTreeSet::new());
         while !addresses.is_empty() {
-            let calls = addresses.iter().map(|address| environment.call(address, &ReadVoterState, SURVEY_TIMEOUT));
+            let calls = addresses.iter().map(|address| environment.call(address, &ReadVoterState, QUERY_TIMEOUT));
             for state in futures::future::join_all(calls).await.into_iter().flatten() {
                 cluster_id = cluster_id.or(state.cluster_id);
                 if state.cluster_id.is_none() || state.cluster_id == cluster_id {
-                    survey.0.insert(state.node.id, state);
+                    states.0.insert(state.node.id, state);
                 }
             }
             asked.append(&mut addresses);
-            addresses.extend(survey.list_voters().into_values().filter(|address| !asked.contains(address)));
+            addresses.extend(states.list_voters().into_values().filter(|address| !asked.contains(address)));
         }
-        survey
+        states
     }
 
     pub fn find_most_advanced(&self) -> Option<&VoterState> {

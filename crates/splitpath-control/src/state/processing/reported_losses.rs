@@ -1,0 +1,98 @@
+//! What the reports say about data that the cluster has lost.
+
+use super::{ClusterState, Rejection};
+use crate::state::archive::{self, ArchiveCommand};
+use crate::state::streams::StreamStatus;
+use serde::{Deserialize, Serialize};
+use splitpath_record::TapId;
+use splitpath_record::time::{DAY_MS, HOUR_MS, align_down, format_time};
+use std::ops::Range;
+
+/// More streams than a tap opens between two backups. A restore skips their names, which nodes may still have on disk.
+const RESTORE_EPOCH_STEP: u32 = 1 << 20;
+/// A longer loss does not give versions to hours without records.
+const MAX_EMPTY_HOURS_MS: u64 = 31 * DAY_MS;
+
+/// A note in the reports of the hours that overlap `time_ms`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReportedLoss {
+    /// The intervals of these taps in `time_ms` may lack records. Empty if only labels are affected.
+    pub taps: Vec<TapId>,
+    pub time_ms: Range<u64>,
+    pub text: String,
+}
+
+impl ReportedLoss {
+    /// Returns the start of each hour in `hours_ms` that this loss overlaps.
+    pub fn list_hours(&self, hours_ms: &Range<u64>) -> impl Iterator<Item = u64> + use<> {
+        let end_ms = if self.time_ms.is_empty() { 0 } else { self.time_ms.end.min(hours_ms.end) };
+        (align_down(self.time_ms.start, HOUR_MS).max(hours_ms.start)..end_ms).step_by(HOUR_MS as usize)
+    }
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ReportedLosses {
+    pub entries: Vec<ReportedLoss>,
+    /// The hours that were already published have the notes of this many entries.
+    pub published_count: usize,
+}
+
+impl ReportedLosses {
+    pub fn list_unpublished(&self) -> &[ReportedLoss] {
+        &self.entries[self.published_count..]
+    }
+
+    /// Returns the hours in `hours_ms` that need a version for a note, even if they have no records.
+    pub fn list_noted_hours(&self, hours_ms: Range<u64>) -> impl Iterator<Item = u64> {
+        let is_short = |loss: &&ReportedLoss| loss.time_ms.end.saturating_sub(loss.time_ms.start) <= MAX_EMPTY_HOURS_MS;
+        self.entries.iter().filter(is_short).flat_map(move |loss| loss.list_hours(&hours_ms))
+    }
+}
+
+pub(crate) fn report_loss(state: &mut ClusterState, loss: ReportedLoss) {
+    let processing = &mut state.processing;
+    if !loss.time_ms.is_empty() && !processing.losses.entries.contains(&loss) {
+        processing.losses.entries.push(loss);
+        // Rejects the publications that were prepared without the note.
+        processing.unjoined.version += 1;
+    }
+}
+
+/// Returns the event time before which `tap` has no on-time record beyond the batches that the control state knows.
+pub fn get_known_watermark_ms(state: &ClusterState, tap: TapId) -> u64 {
+    let registration = &state.streams.taps[&tap];
+    let watermarks_ms = state.streams.list_streams(tap).map(|(_, stream)| stream.saved_prefix.watermark_ms);
+    let watermark_ms = watermarks_ms.fold(registration.last_seal.watermark_ms, u64::max);
+    let ready_until_ms = state.processing.live.ready_until_ms.min(registration.get_retirement_ms().unwrap_or(u64::MAX));
+    registration.get_awaited_from_ms(watermark_ms).map_or(watermark_ms, |time_ms| time_ms.max(ready_until_ms))
+}
+
+/// Takes into account that the taps may have saved more, and opened more streams, than a restored state knows.
+pub(super) fn record_restore(state: &mut ClusterState, wall_time_ms: u64) {
+    for tap in Vec::from_iter(state.streams.taps.keys().copied()) {
+        let end_ms = wall_time_ms.min(state.streams.taps[&tap].get_retirement_ms().unwrap_or(u64::MAX));
+        let text = format!(
+            "the cluster was restored from a backup at {}, and what the taps had saved after that backup is lost",
+            format_time(wall_time_ms)
+        );
+        report_loss(state, ReportedLoss { taps: vec![tap], time_ms: get_known_watermark_ms(state, tap)..end_ms, text });
+    }
+    for tap in state.streams.taps.values_mut() {
+        tap.next_epoch = tap.next_epoch.saturating_add(RESTORE_EPOCH_STEP);
+    }
+    // A tap that is still running restarts, and sends again whatever its source still has.
+    for stream in state.streams.streams.values_mut().filter(|stream| stream.status == StreamStatus::Open) {
+        stream.status = StreamStatus::Fenced;
+    }
+}
+
+pub(super) fn publish_notes(
+    state: &mut ClusterState,
+    entry_count: usize,
+    publication: ArchiveCommand,
+) -> Result<(), Rejection> {
+    super::check_archive(state, &publication)?;
+    let losses = &mut state.processing.losses;
+    losses.published_count = entry_count.clamp(losses.published_count, losses.entries.len());
+    archive::apply(state, publication)
+}

@@ -1,0 +1,55 @@
+//! Records the data that the cluster has lost in the hours that lack it.
+
+use super::Coordinator;
+use super::sums::push_unique;
+use anyhow::{Result, ensure};
+use splitpath_control::ClusterState;
+use splitpath_control::state::processing::ProcessingCommand;
+use splitpath_record::time::{HOUR_MS, INTERVAL_MS, align_down};
+use splitpath_report::{HourContent, Interval};
+use std::collections::BTreeSet;
+
+/// Adds the notes of the reported losses to `hour`, and marks their intervals. A second call changes nothing.
+pub(super) fn mark_losses(state: &ClusterState, hour: &mut HourContent) {
+    for loss in &state.processing.losses.entries {
+        let start_ms = align_down(loss.time_ms.start, INTERVAL_MS).max(hour.hour_start_ms);
+        for interval_ms in (start_ms..loss.time_ms.end.min(hour.hour_start_ms + HOUR_MS)).step_by(INTERVAL_MS as usize)
+        {
+            push_unique(&mut hour.notes, &format!("Data loss: {}.", loss.text));
+            for &tap in &loss.taps {
+                let quality = hour.source_quality.entry((Interval::from_time_ms(interval_ms), tap)).or_default();
+                quality.loss_marks = quality.loss_marks.max(1);
+                hour.tap_names.entry(tap).or_insert_with(|| state.streams.taps[&tap].name.clone());
+            }
+        }
+    }
+}
+
+impl Coordinator {
+    /// Gives a new version to each published hour for which late records may have been lost.
+    pub(super) async fn publish_losses(&self) {
+        let mut states = self.services.control.subscribe();
+        while states.wait_for(|state| !state.processing.losses.list_unpublished().is_empty()).await.is_ok() {
+            self.services.retry_until_success("publishing a loss".to_owned(), || self.mark_published_hours()).await;
+        }
+    }
+
+    async fn mark_published_hours(&self) -> Result<()> {
+        let _publication_guard = self.publication_lock.lock().await;
+        let (state, archive) = (self.services.control.get_state(), &self.services.archive);
+        let (losses, published_ms) = (&state.processing.losses, 0..state.archive.published_until_ms);
+        let mut draft = archive.begin_publication(&state, "data loss", published_ms.end).await?;
+        let hours_ms: BTreeSet<_> =
+            losses.list_unpublished().iter().flat_map(|loss| loss.list_hours(&published_ms)).collect();
+        for hour_start_ms in hours_ms {
+            if let Some(mut hour) = archive.read_latest_content(hour_start_ms).await? {
+                mark_losses(&state, &mut hour);
+                draft.add_hours(vec![hour]).await?;
+            }
+        }
+        let (entry_count, publication) = (losses.entries.len(), draft.finish().await?);
+        let command = ProcessingCommand::PublishLosses { entry_count, publication };
+        ensure!(self.services.propose_command(command).await?, "the publication was rejected");
+        Ok(())
+    }
+}
