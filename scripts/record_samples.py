@@ -12,7 +12,7 @@ import struct
 import subprocess
 import tempfile
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
@@ -87,7 +87,7 @@ class Recorder:
             finally:
                 process.terminate()
 
-    def send_messages(self, sequences: range, start_ms: int, spacing_ms: int) -> None:
+    def send_messages(self, sequences: Iterable[int], start_ms: int, spacing_ms: int) -> None:
         for index, sequence in enumerate(sequences):
             self.exporter.sendto(encode_message(sequence, start_ms + index * spacing_ms), self.collector_address)
         time.sleep(1)
@@ -155,8 +155,11 @@ class Recorder:
         with self.run_live_tap("--name link02 --spool-dir watch-spool --watch watched", START_MS - 10 * MINUTE_MS):
             wait_until("the watched file is sent", Path("watched/sent/link02-sent.csv").exists)
         self.run_command(f"tap --name link02 --until {UPGRADE_MS}")
-        with self.run_live_tap(self.udp_tap, START_MS - 10 * MINUTE_MS):
-            self.send_messages(range(14), START_MS, 10 * MINUTE_MS)
+        with self.run_live_tap(self.udp_tap, START_MS):
+            self.send_messages([*range(7), *range(8, 15)], START_MS + MINUTE_MS, 10 * MINUTE_MS)
+        # A restart writes the index of each node's segment.
+        self.stop_cluster()
+        self.start_cluster()
         # The second run deletes the first one's segment, so the template is only in a snapshot.
         with self.run_live_tap(self.udp_tap, UPGRADE_MS) as udp_tap:
             wait_until("two hours are published", lambda: json.loads(self.run_command("report --format json"))[1:])
@@ -172,11 +175,12 @@ class Recorder:
             self.wait_for_label(0, "corrected", 51_000)
             self.save_output("report.json", "report --format json")
             self.save_output("report-version-1.json", "report --format json --version 1")
+            self.save_output("empty-hour.json", "report --format json --hour 2027-01-03T12:00")
             self.save_output("versions.json", "versions list --format json")
             self.save_output("links.json", "links list --format json")
             self.save_output("statement.json", "statement --format json --from 2027-01-04 --to 2027-01-04T02:00")
             self.stop_cluster()
-            self.send_messages(range(14, 20), UPGRADE_MS + 10 * MINUTE_MS, MINUTE_MS)
+            self.send_messages(range(15, 21), UPGRADE_MS + 10 * MINUTE_MS, MINUTE_MS)
             udp_tap.kill()
         self.save_archive("cluster", "cluster", "node-1", "node-2", "node-3")
         self.save_archive("taps", ".", "input", "spool", "watched")
