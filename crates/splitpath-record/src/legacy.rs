@@ -118,7 +118,8 @@ impl From<BlockInfoV1> for BlockInfo {
 
 impl From<StreamTotalsV1> for StreamTotals {
     fn from(StreamTotalsV1 { byte_count, time_ms }: StreamTotalsV1) -> Self {
-        Self { byte_count, time_ms }
+        // Lateness was not recorded, so every batch with bytes may have had a late block of any earlier time.
+        Self { late_block_count: byte_count as u64, max_lateness_ms: time_ms.end - time_ms.start, byte_count, time_ms }
     }
 }
 
