@@ -45,6 +45,12 @@ impl Services {
 
     /// Proposes `command` and returns whether it was accepted.
     pub async fn propose_command(&self, command: ProcessingCommand) -> Result<bool> {
+        // These results outlive the batches that they count.
+        if let ProcessingCommand::Track { change: TrackChange::Sum(_), .. } | ProcessingCommand::CountUnjoined(_) =
+            command
+        {
+            self.storage.commit_saved_prefixes().await?;
+        }
         match self.control.propose(Command::Processing(command)).await {
             Ok(()) => Ok(true),
             Err(ControlError::Rejected(rejection)) => {

@@ -1,8 +1,10 @@
-//! A backup is the part of a data directory that outlives the log: the control state and the reports.
+//! A backup is the part of a data directory that outlives the log: the control state, the reports and the ledgers.
 
 use anyhow::{Context, Result, ensure};
 use splitpath_control::{ControlClient, IDENTITY_FILE_NAME, RestoreMode};
 use splitpath_runtime::Disk;
+use splitpath_storage::copy_ledger_blobs;
+use std::collections::BTreeSet;
 use std::io::ErrorKind;
 use std::path::{Component, Path, PathBuf};
 
@@ -15,9 +17,13 @@ pub async fn copy_backup_files(
     client: &ControlClient,
     mut write_file: impl FnMut(&Path, &[u8]) -> Result<()>,
 ) -> Result<()> {
+    // The ledgers change while the control state is copied, so it refers to those before or after that.
+    let (mut copied_blobs, storage_path) = (BTreeSet::new(), Path::new(STORAGE_DIRECTORY));
+    copy_ledger_blobs(client, &mut copied_blobs, |path, content| write_file(&storage_path.join(path), content)).await?;
     for (name, content) in client.fetch_control_files().await? {
         write_file(&Path::new(CONTROL_DIRECTORY).join(name), &content)?;
     }
+    copy_ledger_blobs(client, &mut copied_blobs, |path, content| write_file(&storage_path.join(path), content)).await?;
     // The chain only grows, so it includes every publication that the control files name.
     splitpath_archive::copy_publications(client, |name, content| {
         write_file(&Path::new(REPORTS_DIRECTORY).join(name), content)

@@ -1,17 +1,18 @@
 //! Decides when draining nodes hold nothing that the cluster still needs.
 
 use anyhow::Result;
-use splitpath_control::ControlClient;
+use splitpath_control::{ControlClient, choose_voters};
 use splitpath_record::NodeId;
 use std::collections::BTreeSet;
 
 /// Describes the first reason why `nodes`, which are draining, cannot be removed yet. `None`: they can.
 pub async fn find_drain_blocker(client: &ControlClient, nodes: &BTreeSet<NodeId>) -> Result<Option<String>> {
-    if !client.fetch_voters().await?.voters.is_disjoint(nodes) {
+    let (voters, state) = (client.fetch_voters().await?.voters, client.fetch_state().await?);
+    let next_voters = choose_voters(&state.membership, &voters, |node| !state.membership.is_up(node));
+    if voters.difference(&next_voters).any(|node| nodes.contains(node)) {
         return Ok(Some("the voters have not changed yet".into()));
     }
     // Copies are counted only after the last tap has stopped writing to the nodes.
-    let state = client.fetch_state().await?;
     for (&tap_id, tap) in &state.streams.taps {
         if state.streams.list_unsealed_streams(tap_id).any(|(_, stream)| !stream.eligible.is_disjoint(nodes)) {
             return Ok(Some(format!(

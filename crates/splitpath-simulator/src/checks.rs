@@ -77,14 +77,11 @@ pub(crate) fn list_violations(world: &World, scenario: &Scenario) -> Vec<String>
 }
 
 /// Flows that lose records can get any label. No hour may gain bytes, and one may lack bytes only if its last version
-/// has a note, or if the release has declared it final.
+/// has a note.
 fn list_violations_after_release(world: &World, scenario: &Scenario) -> Vec<String> {
     let mut violations = check_history(&world.history, &scenario.expectation);
     violations.retain(|violation| !matches!(violation.promise, Promise::Counting | Promise::Joining));
     let mut descriptions: Vec<_> = violations.iter().map(ToString::to_string).collect();
-    let notes = world.processing.state.processing.released.list_notes(0..u64::MAX);
-    let final_until_ms =
-        notes.filter(|(_, text)| text.starts_with("any late records")).map(|(hour_ms, _)| hour_ms).max();
     let mut true_bytes = BTreeMap::<u64, i128>::new();
     for tap_index in 0..scenario.taps.len() {
         scenario.trace.generate_records(tap_index, 0..scenario.trace.settings().duration_ms, |record| {
@@ -96,9 +93,9 @@ fn list_violations_after_release(world: &World, scenario: &Scenario) -> Vec<Stri
     for (hour_ms, expected) in true_bytes {
         let hour = format_time(hour_ms);
         let report = get_last_reports(&world.history).iter().rfind(|report| report.hour == hour);
-        let has_note = report.iter().flat_map(|report| &report.notes).any(|note| note.starts_with("Released by"));
+        let has_note = report.iter().flat_map(|report| &report.notes).any(|note| note.starts_with("Data loss"));
         let actual = report.map_or(0, |report| report.total_bytes);
-        if actual > expected || (actual < expected && !has_note && Some(hour_ms) >= final_until_ms) {
+        if actual > expected || (actual < expected && !has_note) {
             descriptions.push(format!("after a release, {hour} has {actual} bytes, expected {expected}"));
         }
     }

@@ -4,9 +4,15 @@ use crate::Storage;
 use crate::protocol::{ReadLedgerBlob, WriteLedgerBlob};
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
+use splitpath_control::ControlClient;
 use splitpath_control::state::file_ledger::LedgerState;
-use splitpath_record::{BlobRef, TapId};
+use splitpath_record::{BlobRef, Digest, TapId};
 use splitpath_runtime::{Peer, Request, Router};
+use std::collections::BTreeSet;
+use std::path::Path;
+use std::time::Duration;
+
+const READ_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub(crate) fn register_handlers(storage: &Storage, router: &Router) {
     let (write_storage, read_storage) = (storage.clone(), storage.clone());
@@ -41,4 +47,27 @@ impl Storage {
         let blob = ledger.value.content.list_blobs().find(|blob| blob.digest == digest);
         Ok(((), vec![self.get_blob(blob.with_context(|| format!("the ledger has no blob {digest}"))?).await?]))
     }
+}
+
+/// Adds the blobs of all ledgers to `copied`. Calls `write_file` with each new one and its path in a storage directory.
+pub async fn copy_ledger_blobs(
+    client: &ControlClient,
+    copied: &mut BTreeSet<Digest>,
+    mut write_file: impl FnMut(&Path, &[u8]) -> Result<()>,
+) -> Result<()> {
+    for (&tap, registration) in &client.fetch_state().await?.streams.taps {
+        let LedgerState { version, value, .. } = &registration.ledger;
+        for digest in &value.content.list_blobs().map(|blob| blob.digest).collect::<BTreeSet<_>>() - copied {
+            match client.call_any_with_body(&ReadLedgerBlob { tap, version: *version, digest }, READ_TIMEOUT).await {
+                Ok(((), content)) => write_file(&Path::new("blobs").join(digest.to_string()), &content)?,
+                Err(error) => {
+                    let has_changed = client.fetch_state().await?.streams.taps[&tap].ledger.version != *version;
+                    ensure!(has_changed, "cannot read the ledger of tap {:?}: {error}", registration.name);
+                    continue;
+                }
+            }
+            copied.insert(digest);
+        }
+    }
+    Ok(())
 }

@@ -8,6 +8,7 @@ mod config;
 mod ledger_service;
 pub mod protocol;
 mod repair;
+mod saved_prefixes;
 mod scrub;
 mod status;
 mod storage;
@@ -15,7 +16,9 @@ mod stream_service;
 
 pub use budget::DiskUsage;
 pub use config::StorageConfig;
+pub use ledger_service::copy_ledger_blobs;
 pub use repair::loss::BlockingLoss;
+pub use saved_prefixes::fetch_saved_prefix;
 pub use splitpath_log::{StoredBlock, StreamInventory};
 pub use status::{ReplicationStatus, fetch_replication_status, fetch_storage_status};
 pub use storage::{Inventory, Storage, StorageCounters};

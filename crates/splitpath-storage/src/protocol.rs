@@ -29,7 +29,7 @@ pub struct AppendBatches {
     pub stream: StreamId,
     pub saved_prefix: SavedPrefix,
     /// The `incarnation` of this node's latest response. Beyond `saved_prefix`, the tap relies on no acknowledgement
-    /// from another incarnation. If it is the current one, the node becomes a witness of the stream.
+    /// from another incarnation. If it is the current one, the node becomes authoritative for the stream.
     pub known_incarnation: Option<u64>,
     pub first_sequence: u64,
     pub headers: Vec<BatchHeader>,
@@ -65,8 +65,8 @@ impl Rpc for AppendBatches {
 }
 
 /// Reads the end of a fenced stream. The node waits (briefly) until its control state shows that the stream is no
-/// longer open, so the response covers every batch that it will ever acknowledge. A node that is no witness fails the
-/// request while part of its log cannot be read.
+/// longer open, so the response covers every batch that it will ever acknowledge. A node that is not authoritative
+/// fails the request while part of its log cannot be read.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadStreamTail {
     pub node: NodeId,
@@ -82,7 +82,7 @@ pub struct StreamTail {
     /// Proves that the node has lost no batch that the tap relies on. True if the stream was opened after this process
     /// caught up, or an append named this incarnation; and if the node has found no damage to the stream since.
     /// It is kept in memory only, because a restarted node cannot tell whether its disk is old.
-    pub is_witness: bool,
+    pub is_authoritative: bool,
 }
 
 impl Rpc for ReadStreamTail {
@@ -150,4 +150,20 @@ impl Rpc for ReadLedgerBlob {
     const LANE: Lane = Lane::Bulk;
     const ACCESS: Access = Access::Tap;
     type Response = ();
+}
+
+/// Returns a saved prefix of at least `batch_count` batches, which the caller knows to be saved.
+/// Fails unless the node knows one, or holds the last of those batches.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ReadSavedPrefix {
+    pub node: NodeId,
+    pub stream: StreamId,
+    pub batch_count: u64,
+}
+
+impl Rpc for ReadSavedPrefix {
+    const METHOD: u16 = 208;
+    const LANE: Lane = Lane::Control;
+    const ACCESS: Access = Access::Tap;
+    type Response = SavedPrefix;
 }

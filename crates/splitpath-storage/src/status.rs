@@ -1,8 +1,8 @@
 //! What has fewer than two copies, and how full the disks are.
 
 use crate::repair::deficits::{Deficit, SavedData, StoredData, find_deficits};
-use crate::repair::loss::{BlockingLoss, find_lost_data};
-use crate::repair::survey::{Surveys, survey_nodes};
+use crate::repair::inventories::{NodeInventories, fetch_inventories};
+use crate::repair::loss::BlockingLoss;
 use crate::{DiskUsage, Storage};
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::time::Duration;
 
-/// Covers two surveys that each wait for an unresponsive node.
+/// Covers two rounds of inventory requests that each wait for an unresponsive node.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(8);
 
 #[derive(Serialize, Deserialize)]
@@ -44,15 +44,15 @@ pub struct ReplicationStatus {
 }
 
 impl ReplicationStatus {
-    pub(crate) fn new(state: &ClusterState, surveys: &Surveys, deficits: &[Deficit]) -> Self {
+    pub(crate) fn new(state: &ClusterState, inventories: &NodeInventories, deficits: &[Deficit]) -> Self {
         let mut status = Self::default();
         for (node, member) in &state.membership.members {
-            let Some(survey) = surveys.get(node) else {
+            let Some(inventory) = inventories.get(node) else {
                 status.unreachable_nodes.push(member.name.clone());
                 continue;
             };
-            status.disks.insert(member.name.clone(), survey.inventory.usage);
-            status.alarms.extend(survey.alarms.iter().map(|alarm| format!("node {:?}: {alarm}", member.name)));
+            status.disks.insert(member.name.clone(), inventory.log.usage);
+            status.alarms.extend(inventory.alarms.iter().map(|alarm| format!("node {:?}: {alarm}", member.name)));
         }
         for deficit in deficits {
             let unavailable_factor = u64::from(deficit.holders.is_empty());
@@ -100,13 +100,15 @@ impl Storage {
         _: Request<GetStorageStatus>,
     ) -> Result<(ReplicationStatus, Option<BlockingLoss>)> {
         let state = self.control.fetch_state().await?;
-        let saved = SavedData::new(&state, &survey_nodes(&self.environment, &state).await);
-        let surveys = survey_nodes(&self.environment, &state).await;
+        let saved = SavedData::new(&state, &fetch_inventories(&self.environment, &state).await);
+        let inventories = fetch_inventories(&self.environment, &state).await;
         let state = self.control.fetch_state().await?;
-        let deficits = find_deficits(&state, &saved, &surveys);
-        let mut status = ReplicationStatus::new(&state, &surveys, &deficits);
-        let Some(lost) = find_lost_data(&state, &surveys, &deficits) else { return Ok((status, None)) };
-        let loss = self.describe_loss(&state, &surveys, lost).await?;
+        let deficits = find_deficits(&state, &saved, &inventories);
+        let mut status = ReplicationStatus::new(&state, &inventories, &deficits);
+        let Some(lost) = self.find_lost_data(&state, &saved, &inventories, &deficits).await? else {
+            return Ok((status, None));
+        };
+        let loss = self.describe_loss(&state, &inventories, lost).await?;
         status.alarms.extend(loss.iter().flat_map(|loss| &loss.notes).map(|note| {
             format!("{}; restore a disk that has a copy, or run `splitpath release-lost-data`", note.text)
         }));
@@ -114,7 +116,7 @@ impl Storage {
     }
 }
 
-/// Makes a node survey all nodes now. The result covers everything that they knew to be saved when the call began.
+/// Makes a node collect all inventories now. The result covers everything that they knew to be saved when the call began.
 pub async fn fetch_storage_status(client: &ControlClient) -> Result<(ReplicationStatus, Option<BlockingLoss>)> {
     Ok(client.call_any(&GetStorageStatus, STATUS_TIMEOUT).await?)
 }

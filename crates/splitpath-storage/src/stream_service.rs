@@ -3,7 +3,8 @@
 use crate::Storage;
 use crate::budget::WritePriority;
 use crate::protocol::{
-    APPEND_WAIT_TIMEOUT, AppendBatches, AppendResponse, CopyBatches, ReadStreamTail, StreamTail, WaitForAppend,
+    APPEND_WAIT_TIMEOUT, AppendBatches, AppendResponse, CopyBatches, ReadSavedPrefix, ReadStreamTail, StreamTail,
+    WaitForAppend,
 };
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
@@ -45,6 +46,8 @@ pub(crate) fn register_handlers(storage: &Storage, router: &Router) {
     router.register_handler(move |request| append_service.clone().append_batches(request));
     router.register_handler(move |request| tail_service.clone().read_stream_tail(request));
     router.register_handler(move |request| copy_service.clone().copy_batches(request));
+    let prefix_service = service.clone();
+    router.register_handler(move |request| prefix_service.clone().read_saved_prefix(request));
     tokio::spawn(async move {
         service.storage.control.wait_until_ready().await;
         let state = service.storage.control.get_state();
@@ -161,14 +164,24 @@ impl StreamService {
         loop {
             let unread = log.find_held(stream, &(held.last().unwrap_or(&saved_prefix).batch_count..u64::MAX).into());
             if unread.is_empty() {
-                let is_witness = is_confirmed && !log.is_tail_damaged(stream);
-                let is_complete = is_witness || (was_readable && !log.has_unreadable_segments());
+                let is_authoritative = is_confirmed && !log.is_tail_damaged(stream);
+                let is_complete = is_authoritative || (was_readable && !log.has_unreadable_segments());
                 ensure!(is_complete, "part of the log has read errors, and may hold batches of stream {stream}");
-                return Ok(StreamTail { saved_prefix, held, is_witness });
+                return Ok(StreamTail { saved_prefix, held, is_authoritative });
             }
             let batches = log.read_batches(stream, unread, TAIL_READ_BYTES).await?;
             held.extend(batches.iter().map(|(sequence, batch)| SavedPrefix::from_last_batch(*sequence, &batch.header)));
         }
+    }
+
+    async fn read_saved_prefix(self: Arc<Self>, request: Request<ReadSavedPrefix>) -> Result<SavedPrefix> {
+        let ReadSavedPrefix { node, stream, batch_count } = request.header;
+        self.admit_request(&request.peer, node, stream, |_| true).await?;
+        let prefix = self.storage.log.get_saved_prefix(stream);
+        if prefix.batch_count >= batch_count {
+            return Ok(prefix);
+        }
+        Ok(SavedPrefix::from_last_batch(batch_count - 1, &self.storage.read_header(stream, batch_count - 1).await?))
     }
 
     async fn copy_batches(self: Arc<Self>, request: Request<CopyBatches>) -> Result<()> {

@@ -6,6 +6,7 @@ use futures::stream::FuturesUnordered;
 use splitpath_control::state::streams::{COPY_COUNT, Stream, StreamKind, StreamStatus, StreamsCommand};
 use splitpath_control::{ClusterState, Command, ControlClient};
 use splitpath_record::{NodeId, StreamId, TapId};
+use splitpath_storage::fetch_saved_prefix;
 use splitpath_storage::protocol::{CopyBatches, ReadStreamTail, SavedPrefix, StreamTail};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -47,7 +48,13 @@ pub(crate) async fn seal_stream(
         } else {
             let tails = read_tails(client, &state, stream_id, stream).await?;
             let saved_prefix = replicate_tail(client, &state, stream_id, stream, &tails).await?;
-            StreamsCommand::Seal { stream: stream_id, saved_prefix }
+            let removed_nodes = stream.eligible.iter().filter(|node| !state.membership.members.contains_key(node));
+            if removed_nodes.count() < COPY_COUNT {
+                StreamsCommand::Seal { stream: stream_id, saved_prefix }
+            } else {
+                let wall_time_ms = client.fetch_clock().await?.get_time_ms();
+                StreamsCommand::SealAfterLoss { stream: stream_id, saved_prefix, wall_time_ms }
+            }
         };
         client.propose(Command::Streams(command)).await?;
         state = client.fetch_state().await?;
@@ -91,14 +98,15 @@ async fn read_tails(
 
 /// Returns whether `tails` include every saved batch that still exists, whichever two nodes acknowledged it.
 ///
-/// A witness covers each pair that it is part of. A restarted node may have an old disk, so its response counts only
-/// together with that of the other node, unless the other node was removed from the cluster.
+/// An authoritative node covers each pair that it is part of. A restarted node may have an old disk, so its response
+/// counts only together with that of the other node, unless the other node was removed from the cluster.
 fn covers_saved_batches(eligible: &BTreeSet<NodeId>, removed_nodes: &BTreeSet<NodeId>, tails: &Tails) -> bool {
-    let is_witness = |node| tails.get(node).is_some_and(|tail| tail.is_witness);
+    let is_authoritative = |node| tails.get(node).is_some_and(|tail| tail.is_authoritative);
     let is_known = |node| tails.contains_key(node) || removed_nodes.contains(node);
     eligible.iter().all(|first| {
         let mut seconds = eligible.range(..first);
-        seconds.all(|second| is_witness(first) || is_witness(second) || (is_known(first) && is_known(second)))
+        seconds
+            .all(|second| is_authoritative(first) || is_authoritative(second) || (is_known(first) && is_known(second)))
     })
 }
 
@@ -113,6 +121,16 @@ async fn replicate_tail(
 ) -> Result<SavedPrefix> {
     let mut saved_prefix = stream.saved_prefix.clone();
     tails.values().for_each(|tail| saved_prefix.extend_to(&tail.saved_prefix));
+    let planned_count = state.processing.get_planned_batch_count(stream_id);
+    if saved_prefix.batch_count < planned_count {
+        saved_prefix = fetch_saved_prefix(client.environment(), state, stream_id, planned_count).await.with_context(|| {
+            format!(
+                "no node that is up has batch {} of stream {stream_id}; start its nodes or, if their disks are lost, \
+                 run `splitpath release-lost-data`",
+                planned_count - 1
+            )
+        })?;
+    }
     let mut destinations: Vec<_> = state.membership.list_up_members().collect();
     destinations.sort_by_key(|(node, member)| (!tails.contains_key(node), !member.is_active()));
     loop {
@@ -141,15 +159,16 @@ async fn replicate_tail(
 mod tests {
     use super::*;
 
-    fn is_covered(witnesses: &[NodeId], restarted_nodes: &[NodeId], removed_nodes: &[NodeId]) -> bool {
-        let create_tail =
-            |node: &NodeId| (*node, StreamTail { is_witness: witnesses.contains(node), ..<_>::default() });
-        let tails = witnesses.iter().chain(restarted_nodes).map(create_tail).collect();
+    fn is_covered(authoritative_nodes: &[NodeId], restarted_nodes: &[NodeId], removed_nodes: &[NodeId]) -> bool {
+        let create_tail = |node: &NodeId| {
+            (*node, StreamTail { is_authoritative: authoritative_nodes.contains(node), ..<_>::default() })
+        };
+        let tails = authoritative_nodes.iter().chain(restarted_nodes).map(create_tail).collect();
         covers_saved_batches(&[1, 2, 3].into(), &removed_nodes.iter().copied().collect(), &tails)
     }
 
     #[test]
-    fn needs_all_witnesses_but_one() {
+    fn needs_an_authoritative_response_from_all_nodes_but_one() {
         assert!(is_covered(&[1, 3], &[], &[]));
         assert!(!is_covered(&[1], &[], &[]));
     }

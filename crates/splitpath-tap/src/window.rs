@@ -24,7 +24,7 @@ const DEMOTION_DURATION: Duration = Duration::from_secs(3);
 const FAILURE_THRESHOLD: Duration = Duration::from_secs(2);
 /// The same for a node without any response. It is replaced before the recovery of its partitions loads the others.
 const SILENCE_THRESHOLD: Duration = Duration::from_secs(1);
-/// The longest time without a request. It keeps every node a witness that knows the saved prefix.
+/// The longest time without a request. It keeps every node authoritative, and tells it the saved prefix.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 /// Lets the source of a backlog continue while the owners' fetches occupy the network (journal/backlog.md).
 const MAX_WINDOW_BYTES: usize = 48 << 20;
@@ -257,9 +257,9 @@ impl Window {
         if replica.is_slow(now) {
             replica.demoted_until = now + DEMOTION_DURATION;
         }
-        // A new incarnation becomes a witness through the next request, so that one is due at once.
-        let is_witness = replica.incarnation.replace(incarnation) == Some(incarnation);
-        replica.next_request_at = if is_witness { now + HEARTBEAT_INTERVAL } else { now };
+        // A new incarnation becomes authoritative through the next request, so that one is due at once.
+        let is_authoritative = replica.incarnation.replace(incarnation) == Some(incarnation);
+        replica.next_request_at = if is_authoritative { now + HEARTBEAT_INTERVAL } else { now };
         replica.in_flight = None;
         replica.has_last_request_failed = false;
         replica.failures.take_if(|series| now >= series.last_at + DEMOTION_DURATION);

@@ -139,6 +139,14 @@ pub enum StreamsCommand {
         stream: StreamId,
         time_ms: u64,
     },
+    /// Records where the source continues after batches that are about to be counted, in case their nodes are lost.
+    ExtendSavedPrefixes(BTreeMap<StreamId, SavedPrefix>),
+    /// Like `Seal`, where later batches may have been saved on two nodes that are gone.
+    SealAfterLoss {
+        stream: StreamId,
+        saved_prefix: SavedPrefix,
+        wall_time_ms: u64,
+    },
 }
 
 impl StreamsCommand {
@@ -151,8 +159,9 @@ impl StreamsCommand {
             | Self::LockLedger { stream, .. }
             | Self::CommitLedger { stream, .. }
             | Self::ReportFence { stream, .. }
+            | Self::SealAfterLoss { stream, .. }
             | Self::Seal { stream, .. } => Some(stream.tap),
-            Self::ChangeTap { .. } => None,
+            Self::ChangeTap { .. } | Self::ExtendSavedPrefixes(_) => None,
         }
     }
 }
@@ -216,6 +225,15 @@ impl StreamsState {
     fn get_unsealed_mut(&mut self, stream: StreamId) -> Result<Option<&mut Stream>, Rejection> {
         self.get_status(stream).ok_or_else(|| Rejection(format!("stream {stream} has not been opened")))?;
         Ok(self.streams.get_mut(&stream).filter(|stream| stream.status != StreamStatus::Sealed))
+    }
+
+    /// Has no effect on a sealed stream.
+    pub(super) fn extend_saved_prefix(&mut self, stream: StreamId, prefix: &SavedPrefix) -> Result<(), Rejection> {
+        check_position(prefix)?;
+        if let Some(stream) = self.get_unsealed_mut(stream)? {
+            stream.saved_prefix.extend_to(prefix);
+        }
+        Ok(())
     }
 
     fn get_open_mut(&mut self, stream: StreamId) -> Result<&mut Stream, Rejection> {
@@ -312,6 +330,17 @@ pub(crate) fn apply(state: &mut ClusterState, command: StreamsCommand) -> Result
             }
         }
         StreamsCommand::Seal { stream, saved_prefix } => seal_stream(state, stream, saved_prefix)?,
+        StreamsCommand::SealAfterLoss { stream, saved_prefix, wall_time_ms } => {
+            let kind = state.streams.get_unsealed_mut(stream)?.map(|stream| stream.kind);
+            seal_stream(state, stream, saved_prefix)?;
+            // Files are read again from the position of the seal.
+            if kind == Some(StreamKind::Live) {
+                state.report_lost_end(stream.tap, wall_time_ms);
+            }
+        }
+        StreamsCommand::ExtendSavedPrefixes(prefixes) => {
+            prefixes.iter().try_for_each(|(&stream, prefix)| state.streams.extend_saved_prefix(stream, prefix))?;
+        }
         StreamsCommand::ChangeTap { name, change_index, change } => {
             change_tap(&mut state.streams, &name, change_index, change)?
         }

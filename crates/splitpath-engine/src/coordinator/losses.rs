@@ -11,6 +11,9 @@ use std::collections::BTreeSet;
 
 /// Adds the notes of the reported losses to `hour`, and marks their intervals. A second call changes nothing.
 pub(super) fn mark_losses(state: &ClusterState, hour: &mut HourContent) {
+    for time_ms in &state.processing.released.unlabelled_times_ms {
+        hour.add_unlabelled_traffic(time_ms, splitpath_classify::ONE_SIDED_LABEL);
+    }
     for loss in &state.processing.losses.entries {
         let start_ms = align_down(loss.time_ms.start, INTERVAL_MS).max(hour.hour_start_ms);
         for interval_ms in (start_ms..loss.time_ms.end.min(hour.hour_start_ms + HOUR_MS)).step_by(INTERVAL_MS as usize)

@@ -1,13 +1,13 @@
 //! Finds the retained data that has fewer than two copies on active nodes.
 
-use super::survey::Surveys;
+use super::inventories::NodeInventories;
 use serde::{Deserialize, Serialize};
 use splitpath_control::state::streams::{COPY_COUNT, StreamStatus};
 use splitpath_control::{ClusterState, Member};
 use splitpath_record::{BlobRef, Digest, NodeId, SequenceSet, StreamId};
 use std::collections::{BTreeMap, BTreeSet};
 
-/// The data that had been saved before a survey began. Nodes respond at different times, so newer data may seem to
+/// The data that had been saved before the inventories were requested. Nodes respond at different times, so newer data may seem to
 /// have too few copies.
 #[derive(Default)]
 pub(crate) struct SavedData {
@@ -16,7 +16,7 @@ pub(crate) struct SavedData {
 }
 
 impl SavedData {
-    pub fn new(state: &ClusterState, earlier_surveys: &Surveys) -> Self {
+    pub fn new(state: &ClusterState, earlier_inventories: &NodeInventories) -> Self {
         let streams = &state.streams.streams;
         let mut batch_counts = BTreeMap::new();
         for (&stream_id, stream) in streams {
@@ -25,7 +25,7 @@ impl SavedData {
                 stream.saved_prefix.batch_count.max(state.processing.get_planned_batch_count(stream_id)),
             );
         }
-        for (stream_id, inventory) in earlier_surveys.values().flat_map(|survey| &survey.inventory.streams) {
+        for (stream_id, inventory) in earlier_inventories.values().flat_map(|inventory| &inventory.log.streams) {
             if streams.get(stream_id).is_some_and(|stream| stream.status != StreamStatus::Sealed) {
                 batch_counts.entry(*stream_id).and_modify(|count| *count = inventory.saved_count.max(*count));
             }
@@ -44,20 +44,20 @@ pub(crate) enum StoredData {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Deficit {
     pub data: StoredData,
-    /// The surveyed nodes, draining ones included, that hold all of `data`. No other holds any of it.
+    /// The responding nodes, draining ones included, that hold all of `data`. No other holds any of it.
     pub holders: Vec<NodeId>,
     /// The next report, or the recovery of an owner, needs `data`.
     pub is_urgent: bool,
 }
 
-/// Returns the deficits of `saved`, urgent ones first. `state` must not be older than that of any surveyed node, which
+/// Returns the deficits of `saved`, urgent ones first. `state` must not be older than that of any inventoryed node, which
 /// may have deleted what has expired since.
-pub(crate) fn find_deficits(state: &ClusterState, saved: &SavedData, surveys: &Surveys) -> Vec<Deficit> {
-    let mut deficits = find_blob_deficits(state, saved, surveys);
+pub(crate) fn find_deficits(state: &ClusterState, saved: &SavedData, inventories: &NodeInventories) -> Vec<Deficit> {
+    let mut deficits = find_blob_deficits(state, saved, inventories);
     let mut copies: BTreeMap<StreamId, Vec<(NodeId, &SequenceSet)>> = BTreeMap::new();
-    for (&node, survey) in surveys {
-        survey
-            .inventory
+    for (&node, inventory) in inventories {
+        inventory
+            .log
             .streams
             .iter()
             .for_each(|(stream, inventory)| copies.entry(*stream).or_default().push((node, &inventory.held)));
@@ -92,10 +92,10 @@ pub(crate) fn find_deficits(state: &ClusterState, saved: &SavedData, surveys: &S
     deficits
 }
 
-fn find_blob_deficits(state: &ClusterState, saved: &SavedData, surveys: &Surveys) -> Vec<Deficit> {
+fn find_blob_deficits(state: &ClusterState, saved: &SavedData, inventories: &NodeInventories) -> Vec<Deficit> {
     let mut additional_holders: BTreeMap<Digest, Vec<NodeId>> = BTreeMap::new();
-    for (&node, survey) in surveys {
-        survey.additional_blobs.iter().for_each(|digest| additional_holders.entry(*digest).or_default().push(node));
+    for (&node, inventory) in inventories {
+        inventory.additional_blobs.iter().for_each(|digest| additional_holders.entry(*digest).or_default().push(node));
     }
     let urgent: BTreeSet<_> = state.processing.list_recovery_blobs().map(|blob| blob.digest).collect();
     let mut visited = BTreeSet::new();
@@ -104,8 +104,9 @@ fn find_blob_deficits(state: &ClusterState, saved: &SavedData, surveys: &Surveys
         if !saved.blobs.contains(&(blob.digest, blob.holders.clone())) || !visited.insert(blob.digest) {
             continue;
         }
-        let has_copy =
-            |node: &&NodeId| surveys.get(node).is_some_and(|survey| !survey.missing_blobs.contains(&blob.digest));
+        let has_copy = |node: &&NodeId| {
+            inventories.get(node).is_some_and(|inventory| !inventory.missing_blobs.contains(&blob.digest))
+        };
         let holders =
             blob.holders.iter().filter(has_copy).chain(additional_holders.get(&blob.digest).into_iter().flatten());
         let holders = Vec::from_iter(holders.copied().collect::<BTreeSet<_>>());

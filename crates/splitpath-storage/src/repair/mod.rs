@@ -1,44 +1,45 @@
-//! Restores two copies of all retained batches and blobs. The Raft leader surveys the nodes and assigns the copies.
+//! Restores two copies of all retained batches and blobs. The Raft leader collects the inventories of the nodes and assigns the copies.
 //!
 //! Repair only adds copies and keeps no durable state, so two leaders can at worst make a third copy.
 
 pub(crate) mod deficits;
+pub(crate) mod inventories;
 pub(crate) mod loss;
-pub(crate) mod survey;
+mod lost_batches;
 mod transfer;
 
 use crate::{ReplicationStatus, Storage};
 use anyhow::Result;
 use deficits::{Deficit, SavedData, find_deficits};
 use futures::future::join_all;
+use inventories::{NodeInventories, fetch_inventories};
 use splitpath_control::state::processing::{ProcessingCommand, Remedy};
 use splitpath_control::{ClusterState, Command, Member};
 use splitpath_record::NodeId;
 use splitpath_runtime::Router;
 use std::collections::BTreeMap;
 use std::time::Duration;
-use survey::{Surveys, survey_nodes};
 use tokio::time::Instant;
 use transfer::plan_transfers;
 
-const SURVEY_INTERVAL: Duration = Duration::from_secs(3);
+const ROUND_INTERVAL: Duration = Duration::from_secs(3);
 /// A loss must last this long before work is repeated for it, since read errors can be transient.
 const RECOMPUTATION_DELAY: Duration = Duration::from_secs(5);
 /// The pause after a round whose transfers all succeeded.
-const BUSY_SURVEY_INTERVAL: Duration = Duration::from_millis(100);
+const BUSY_ROUND_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(crate) fn register_handlers(storage: &Storage, router: &Router) {
-    let [survey_storage, repair_storage, count_storage, status_storage] = [(); 4].map(|()| storage.clone());
-    router.register_handler(move |request| count_storage.clone().serve_byte_count(request));
+    let [inventory_storage, repair_storage, status_storage] = [(); 3].map(|()| storage.clone());
+    lost_batches::register_handlers(storage, router);
     router.register_handler(move |request| status_storage.clone().serve_status(request));
-    router.register_handler(move |request| survey_storage.clone().serve_survey(request));
+    router.register_handler(move |request| inventory_storage.clone().serve_inventory(request));
     router.register_handler(move |request| repair_storage.clone().serve_repair(request));
 }
 
 /// What the leader remembers between rounds.
 #[derive(Default)]
 struct Repair {
-    surveys: Surveys,
+    inventories: NodeInventories,
     under_replicated_since: Option<Instant>,
     lost_since: Option<Instant>,
     /// When a transfer to each node last failed.
@@ -52,8 +53,7 @@ impl Storage {
             let mut repair = Repair::default();
             loop {
                 let result = repair.run_round(&self).await.inspect_err(|error| tracing::info!("repair: {error:#}"));
-                tokio::time::sleep(if matches!(result, Ok(true)) { BUSY_SURVEY_INTERVAL } else { SURVEY_INTERVAL })
-                    .await;
+                tokio::time::sleep(if matches!(result, Ok(true)) { BUSY_ROUND_INTERVAL } else { ROUND_INTERVAL }).await;
             }
         };
         self.control.run_while_leader(run_rounds).await;
@@ -64,14 +64,14 @@ impl Repair {
     /// Returns whether it changed anything.
     async fn run_round(&mut self, storage: &Storage) -> Result<bool> {
         let state = storage.control.get_state();
-        let saved = SavedData::new(&state, &self.surveys);
-        self.surveys = survey_nodes(&storage.environment, &state).await;
+        let saved = SavedData::new(&state, &self.inventories);
+        self.inventories = fetch_inventories(&storage.environment, &state).await;
         let state = storage.control.fetch_state().await?;
-        let deficits = find_deficits(&state, &saved, &self.surveys);
-        let status = ReplicationStatus::new(&state, &self.surveys, &deficits);
-        let is_every_node_surveyed = status.unreachable_nodes.is_empty();
+        let deficits = find_deficits(&state, &saved, &self.inventories);
+        let status = ReplicationStatus::new(&state, &self.inventories, &deficits);
+        let has_every_inventory = status.unreachable_nodes.is_empty();
         *storage.replication_status.lock() = Some(status);
-        let lost = loss::find_lost_data(&state, &self.surveys, &deficits);
+        let lost = storage.find_lost_data(&state, &saved, &self.inventories, &deficits).await?;
         self.lost_since = lost.as_ref().map(|_| self.lost_since.unwrap_or_else(Instant::now));
         if let Some(lost) = lost
             && self.lost_since.is_some_and(|since| since.elapsed() >= RECOMPUTATION_DELAY)
@@ -87,7 +87,7 @@ impl Repair {
             return Ok(false);
         }
         let duration = self.under_replicated_since.get_or_insert_with(Instant::now).elapsed();
-        let is_due = is_every_node_surveyed || duration >= Duration::from_millis(storage.config.repair_delay_ms);
+        let is_due = has_every_inventory || duration >= Duration::from_millis(storage.config.repair_delay_ms);
         self.run_transfers(storage, &state, deficits.iter().filter(|deficit| is_due || deficit.is_urgent).collect())
             .await
     }
@@ -98,7 +98,7 @@ impl Repair {
         state: &ClusterState,
         deficits: Vec<&Deficit>,
     ) -> Result<bool> {
-        let get_usage = |node: &NodeId| self.surveys.get(node).map(|survey| survey.inventory.usage);
+        let get_usage = |node: &NodeId| self.inventories.get(node).map(|inventory| inventory.log.usage);
         let mut destinations: Vec<_> = state.membership.select_nodes(Member::is_active).collect();
         destinations.retain(|node| get_usage(node).is_some_and(|usage| !usage.is_full()));
         destinations

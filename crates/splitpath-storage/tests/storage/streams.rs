@@ -41,7 +41,7 @@ async fn fenced_stream_refuses_appends_but_its_tail_can_be_read_and_copied() {
     destination.send_request(&copy).await.unwrap();
     assert!(destination.send_request(&CopyBatches { sequences: 0..3, ..copy }).await.is_err());
     let expected =
-        StreamTail { saved_prefix: create_prefix(0), held: [1, 2].map(create_prefix).into(), is_witness: true };
+        StreamTail { saved_prefix: create_prefix(0), held: [1, 2].map(create_prefix).into(), is_authoritative: true };
     for node in [&source, &destination] {
         assert_eq!(node.send_request(&ReadStreamTail { node: node.id, stream: STREAM }).await.unwrap(), expected);
     }

@@ -6,7 +6,7 @@ fn list_destinations(nodes: &[NodeId]) -> Vec<Destination> {
     nodes.iter().map(|&node| Destination { node, address: format!("node-{node}") }).collect()
 }
 
-/// Returns a window whose nodes 1, 2 and 3 are idle witnesses.
+/// Returns a window whose nodes 1, 2 and 3 are idle and authoritative.
 fn create_window(now: Instant) -> Window {
     let mut window = Window::new(StreamId { tap: 0, epoch: 0 }, SavedPrefix::default());
     window.set_destinations(&list_destinations(&[1, 2, 3]), now);

@@ -1,7 +1,7 @@
 //! `splitpath release-lost-data`: lets reports continue without data whose copies are all destroyed.
 
 use crate::arguments::ClusterArguments;
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use splitpath_control::Command;
 use splitpath_control::state::processing::ProcessingCommand;
 use splitpath_storage::{BlockingLoss, fetch_storage_status};
@@ -24,7 +24,9 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         "nodes {:?} may still have the data; restart them, or use `splitpath nodes remove --force`",
         status.unreachable_nodes
     );
-    let BlockingLoss { lost, start_ms, notes } = loss.context("no report waits for lost data")?;
+    let Some(BlockingLoss { lost, start_ms, notes }) = loss else {
+        return Ok(writeln!(io::stdout(), "Nothing to release: no report waits for lost data.")?);
+    };
     notes.iter().try_for_each(|note| writeln!(io::stdout(), "{}", note.text))?;
     ensure!(arguments.confirm, "nothing was released; add --confirm to publish reports without this data");
     client.propose(Command::Processing(ProcessingCommand::ReleaseLostData { lost, start_ms, notes })).await?;

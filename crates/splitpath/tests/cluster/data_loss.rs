@@ -68,7 +68,7 @@ fn lost_checkpoints_and_totals_are_recomputed_from_the_log() {
     damage_files(&cluster, "blobs", |path| fs::remove_file(path).unwrap());
     close_all_hours(&trace, &cluster);
     assert_eq!(cluster.wait_for_truth(&trace), [1; 3]);
-    expect_failure(&mut cluster.build_command("release-lost-data --confirm"), &["no report waits for lost data"]);
+    assert!(expect_success(&mut cluster.build_command("release-lost-data --confirm")).contains("Nothing to release"));
 }
 
 #[test]

@@ -5,12 +5,13 @@
 
 use super::ProcessingState;
 use super::correction::{Cause, rewind_live_track};
+use super::reported_losses::{ReportedLoss, report_loss};
 use super::retention::advance_floor;
 use super::track::{Checkpoint, Revision, get_closed_until_ms};
 use crate::{ClusterState, Rejection};
 use serde::{Deserialize, Serialize};
 use splitpath_record::time::{HOUR_MS, align_down};
-use splitpath_record::{BlobRef, Digest, SequenceSet, StreamId};
+use splitpath_record::{BlobRef, Digest, SavedPrefix, SequenceSet, StreamId};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
@@ -22,14 +23,12 @@ pub struct LostData {
     pub revision: Revision,
     pub blobs: BTreeSet<Digest>,
     pub batches: BTreeMap<StreamId, SequenceSet>,
+    /// For each unsealed stream whose last planned batches are lost, a prefix that includes them, with the source
+    /// position before them. They are in no sum, so the tap can send their records again.
+    pub stream_ends: BTreeMap<StreamId, SavedPrefix>,
 }
 
-/// What the reports of the hours that overlap `time_ms` say about a released loss.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct LossNote {
-    pub time_ms: Range<u64>,
-    pub text: String,
-}
+pub type LossNote = ReportedLoss;
 
 /// The losses that the operator has released.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -50,7 +49,7 @@ impl ReleasedLosses {
 
     /// Returns each note with the start of each hour in `hours_ms` that it applies to.
     pub fn list_notes(&self, hours_ms: Range<u64>) -> impl Iterator<Item = (u64, &String)> {
-        self.notes.iter().flat_map(move |LossNote { time_ms, text }| {
+        self.notes.iter().flat_map(move |LossNote { time_ms, text, .. }| {
             let noted_ms = align_down(time_ms.start, HOUR_MS).max(hours_ms.start)..time_ms.end.min(hours_ms.end);
             noted_ms.step_by(HOUR_MS as usize).map(move |hour_start_ms| (hour_start_ms, text))
         })
@@ -73,8 +72,38 @@ impl LostData {
 
     /// Whether `checkpoint` and all input after it remain.
     fn is_intact(&self, checkpoint: &Checkpoint) -> bool {
-        !self.contains_any(checkpoint.list_blobs())
-            && self.batches.iter().all(|(&stream, lost)| lost.is_disjoint(&checkpoint.get_needed_sequences(stream)))
+        !self.contains_any(checkpoint.list_blobs()) && !self.has_read_batches(checkpoint, |_| u64::MAX)
+    }
+
+    /// Whether a replay from `checkpoint` would lack one of the first `get_read_count` batches of a stream.
+    fn has_read_batches(&self, checkpoint: &Checkpoint, get_read_count: impl Fn(StreamId) -> u64) -> bool {
+        self.batches.iter().any(|(&stream, lost)| {
+            !lost.is_disjoint(&checkpoint.get_needed_sequences(stream).take_before(get_read_count(stream)))
+        })
+    }
+
+    /// Whether a replay from `checkpoint_ms` would give a published hour less data than its latest version has.
+    pub fn affects_published_hours(&self, state: &ClusterState, checkpoint_ms: u64) -> bool {
+        let (processing, published_until_ms) = (&state.processing, state.archive.published_until_ms);
+        let checkpoint = &processing.live.checkpoints[&checkpoint_ms];
+        let sums = processing.live.closed_hours.iter().flat_map(|hours| &hours.sums).chain(&processing.unjoined.sums);
+        let get_read_count = |stream| processing.unpublished.find_read_count(stream, u64::MAX).unwrap_or(u64::MAX);
+        self.contains_any(sums)
+            || get_closed_until_ms(checkpoint_ms, &state.settings.join) < published_until_ms
+                && (self.contains_any(checkpoint.list_blobs()) || self.has_read_batches(checkpoint, get_read_count))
+    }
+
+    /// Returns the oldest checkpoint from which a correction would keep all that the one at `start_ms` has counted.
+    fn find_floor_ms(&self, state: &ClusterState, start_ms: u64) -> u64 {
+        let (processing, start) = (&state.processing, &state.processing.live.checkpoints[&start_ms]);
+        let get_read_count = |stream| start.position.get(&stream).map_or(0, |position| position.batch_count);
+        let mut floors = std::iter::once(processing.live.get_floor()).chain(processing.list_floor_candidates());
+        let floor = floors.find(|&(time_ms, checkpoint)| {
+            !self.contains_any(checkpoint.list_blobs().chain(start.list_blobs()))
+                && !self.has_read_batches(checkpoint, get_read_count)
+                && !self.affects_published_hours(state, time_ms)
+        });
+        floor.map_or(start_ms, |(time_ms, _)| time_ms.min(start_ms))
     }
 
     fn affects_unjoined_records(&self, processing: &ProcessingState) -> bool {
@@ -97,6 +126,7 @@ impl LostData {
         };
         let mut starts = live.list_usable_checkpoints().filter(|&(time_ms, _)| recomputes_lost_hours(time_ms));
         if !self.affects_unjoined_records(processing)
+            && self.stream_ends.is_empty()
             && let Some((floor_ms, _)) = list_floors().find(|(_, checkpoint)| self.is_intact(checkpoint))
             && let Some((start_ms, _)) = starts.rfind(|(_, checkpoint)| self.is_intact(checkpoint))
         {
@@ -113,6 +143,7 @@ fn discard_history(state: &mut ClusterState, lost: &LostData, floor_ms: u64) -> 
         return Err(Rejection("processing has restarted since the loss was found".into()));
     }
     state.processing.correction = None;
+    state.streams.taps.values_mut().for_each(|tap| tap.ledger.remove_lost_blobs(&lost.blobs));
     state.streams.taps.values_mut().for_each(|tap| tap.ledger.remove_lost_blobs(&lost.blobs));
     if floor_ms > state.processing.live.get_floor().0 { advance_floor(state, floor_ms) } else { Ok(()) }
 }
@@ -140,7 +171,11 @@ pub(super) fn release_lost_data(
     if lost.find_remedy(state) != (Remedy::Release { start_ms }) {
         return Err(Rejection("the effect of the loss has changed since it was described".into()));
     }
-    discard_history(state, lost, start_ms)?;
+    let floor_ms = lost.find_floor_ms(state, start_ms);
+    if lost.affects_published_hours(state, floor_ms) {
+        freeze_published_hours(state);
+    }
+    discard_history(state, lost, floor_ms)?;
     let ProcessingState { live, unjoined, released, .. } = &mut state.processing;
     let checkpoint = Arc::make_mut(live.checkpoints.get_mut(&start_ms).expect("the floor is a checkpoint"));
     if lost.contains_any(checkpoint.list_blobs()) {
@@ -159,8 +194,23 @@ pub(super) fn release_lost_data(
     for (&stream, sequences) in &lost.batches {
         released.batches.insert(stream, released.get_sequences(stream).union(sequences));
     }
-    released.notes.extend(notes);
-    released.frozen_until_ms = state.archive.published_until_ms;
+    live.checkpoints.retain(|_, checkpoint| !lost.contains_any(checkpoint.list_blobs()));
+    for (&stream, prefix) in &lost.stream_ends {
+        state.streams.extend_saved_prefix(stream, prefix)?;
+    }
+    notes.into_iter().for_each(|loss| report_loss(state, loss));
     rewind_live_track(state, start_ms, Cause::DataLoss);
     Ok(())
+}
+
+/// Ends the recomputation of the published hours, and queues the late records that they still lack.
+fn freeze_published_hours(state: &mut ClusterState) {
+    let processing = &mut state.processing;
+    let time_ms = processing.get_joinable_from_ms()..state.archive.published_until_ms;
+    for (&stream, &batch_count) in &processing.planned_batch_counts {
+        for blocks in processing.unpublished.select_blocks(stream, batch_count, time_ms.clone()) {
+            processing.unjoined.add_pending(stream, blocks.sequences.get_bounds(), blocks.time_ms);
+        }
+    }
+    processing.released.frozen_until_ms = time_ms.end;
 }

@@ -49,7 +49,7 @@ impl ReportedLosses {
     }
 }
 
-pub(crate) fn report_loss(state: &mut ClusterState, loss: ReportedLoss) {
+pub(super) fn report_loss(state: &mut ClusterState, loss: ReportedLoss) {
     let processing = &mut state.processing;
     if !loss.time_ms.is_empty() && !processing.losses.entries.contains(&loss) {
         processing.losses.entries.push(loss);
@@ -65,6 +65,18 @@ pub fn get_known_watermark_ms(state: &ClusterState, tap: TapId) -> u64 {
     let watermark_ms = watermarks_ms.fold(registration.last_seal.watermark_ms, u64::max);
     let ready_until_ms = state.processing.live.ready_until_ms.min(registration.get_retirement_ms().unwrap_or(u64::MAX));
     registration.get_awaited_from_ms(watermark_ms).map_or(watermark_ms, |time_ms| time_ms.max(ready_until_ms))
+}
+
+impl ClusterState {
+    /// Reports that both copies of the last batches of a live stream of `tap` may be lost.
+    pub(crate) fn report_lost_end(&mut self, tap: TapId, wall_time_ms: u64) {
+        let (name, watermark_ms) = (&self.streams.taps[&tap].name, get_known_watermark_ms(self, tap));
+        let text = format!(
+            "the last batches that tap {name:?} saved before {} were lost with their nodes",
+            format_time(wall_time_ms)
+        );
+        report_loss(self, ReportedLoss { taps: vec![tap], time_ms: watermark_ms..wall_time_ms, text });
+    }
 }
 
 /// Takes into account that the taps may have saved more, and opened more streams, than a restored state knows.

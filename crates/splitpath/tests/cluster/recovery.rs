@@ -1,0 +1,182 @@
+//! The procedures of the manual for destroyed nodes and for backups.
+
+use crate::support::*;
+use rustix::process::Signal;
+use serde_json::Value;
+use std::fs;
+use std::io::Write;
+use std::process::{Command, Stdio};
+use std::time::SystemTime;
+
+/// 2024-01-01T00:00:00Z. All times are in seconds.
+const START: u64 = 1_704_067_200;
+const HOUR: u64 = 3600;
+
+fn start_cluster(node_count: usize) -> TestCluster {
+    let rules = tempfile::NamedTempFile::new().unwrap();
+    fs::write(&rules, "[[rule]]\nlabel = \"web\"\nserver_port = [443]\n").unwrap();
+    TestCluster::start(node_count, &["east".to_owned(), "west".to_owned()], rules.path())
+}
+
+/// Returns one record of `byte_count` bytes at each of `offsets` from `START`.
+fn encode_records(offsets: impl IntoIterator<Item = u64>, byte_count: u64) -> String {
+    let encode_record = |offset| format!("{0},{0},udp,10.0.0.1,{offset},192.0.2.1,443,in,{byte_count}\n", START + offset);
+    let header = "start,end,protocol,src_ip,src_port,dst_ip,dst_port,direction,bytes\n".to_owned();
+    header + &offsets.into_iter().map(encode_record).collect::<String>()
+}
+
+/// Sends `records` as a file, and closes the first `hour_count` hours.
+fn send_file(cluster: &TestCluster, tap: &str, records: &str, hour_count: u64, options: &str) {
+    let path = cluster.directory.path().join("records.csv");
+    fs::write(&path, records).unwrap();
+    let options = format!("--until {} {options}", START + hour_count * HOUR + 30);
+    expect_success(cluster.build_tap_command(tap, &options).arg(path));
+}
+
+/// Starts a live tap whose watermark is at `watermark_offset`, and waits until the cluster has saved `records`.
+fn start_live_tap(cluster: &TestCluster, records: &str, watermark_offset: u64, options: &str) -> Process {
+    let max_delay = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() - START - watermark_offset;
+    let mut command = cluster.build_tap_command("west", &format!("--stdin --max-delay {max_delay}s {options}"));
+    let mut tap = Process::spawn(command.stdin(Stdio::piped()));
+    tap.0.stdin.as_mut().unwrap().write_all(records.as_bytes()).unwrap();
+    let expected = splitpath_record::time::format_time((START + watermark_offset + 3) * 1000);
+    wait_for_status(cluster, |status| status["taps"][1]["watermark"].as_str() > Some(&expected));
+    tap
+}
+
+fn wait_for_status(cluster: &TestCluster, is_expected: impl Fn(&Value) -> bool) {
+    wait_until(|| {
+        let output = cluster.build_command("status --format json").output().unwrap();
+        let status = serde_json::from_slice(&output.stdout).map_err(|_| format!("{output:?}"))?;
+        is_expected(&status).then_some(()).ok_or(status.to_string())
+    });
+}
+
+fn retry_command(cluster: &TestCluster, arguments: &str) {
+    wait_until(|| {
+        let output = cluster.build_command(arguments).output().unwrap();
+        output.status.success().then_some(()).ok_or(format!("{output:?}"))
+    });
+}
+
+fn destroy_nodes(cluster: &TestCluster, numbers: &[usize]) {
+    numbers.iter().for_each(|&number| cluster.signal_node(number, Signal::STOP));
+    for &number in numbers {
+        cluster.kill_node(number);
+        fs::remove_dir_all(cluster.directory.path().join(format!("node-{number}"))).unwrap();
+    }
+}
+
+/// Destroys three of seven nodes, which are all that the tap with the home node `node-5` writes to.
+fn destroy_site(cluster: &TestCluster) {
+    destroy_nodes(cluster, &[5, 6, 7]);
+    retry_command(cluster, "nodes remove --force node-5 node-6 node-7");
+}
+
+/// Returns the latest version of the hour `hour_index` once it has `expected_bytes`.
+fn wait_for_hour(cluster: &TestCluster, hour_index: u64, expected_bytes: u64) -> Value {
+    let hour = splitpath_record::time::format_time((START + hour_index * HOUR) * 1000);
+    wait_until(|| {
+        let reports: Vec<Value> = serde_json::from_str(&cluster.fetch_report()).unwrap();
+        let report = reports.iter().find(|report| report["hour"] == hour && report["total_bytes"] == expected_bytes);
+        report.cloned().ok_or_else(|| format!("{reports:?}"))
+    })
+}
+
+fn has_loss_note(report: &Value) -> bool {
+    report["notes"].to_string().contains("Data loss")
+}
+
+#[test]
+fn release_keeps_published_bytes_and_the_late_records_of_published_hours() {
+    let cluster = start_cluster(7);
+    send_file(&cluster, "east", &encode_records([600], 100), 1, "--home-node node-1");
+    send_file(&cluster, "west", &encode_records([700], 2000), 1, "--home-node node-5");
+    wait_for_hour(&cluster, 0, 2100);
+    destroy_site(&cluster);
+    send_file(&cluster, "east", &encode_records([800], 30_000), 1, "--home-node node-1");
+    retry_command(&cluster, "release-lost-data --confirm");
+    assert!(!has_loss_note(&wait_for_hour(&cluster, 0, 32_100)));
+}
+
+#[test]
+fn live_tap_that_is_lost_with_its_nodes_continues_under_its_name() {
+    let cluster = start_cluster(7);
+    send_file(&cluster, "east", &encode_records([1, HOUR + 1], 100), 2, "--home-node node-1");
+    let tap = start_live_tap(&cluster, &encode_records([2, HOUR + 1200], 2000), HOUR + 600, "--home-node node-5");
+    wait_for_hour(&cluster, 0, 2100);
+    drop(tap);
+    fs::remove_dir_all(cluster.directory.path().join("spool-west")).unwrap();
+    destroy_site(&cluster);
+    retry_command(&cluster, "release-lost-data --confirm");
+    send_file(&cluster, "west", &encode_records([HOUR + 1800], 30_000), 2, "");
+    assert!(has_loss_note(&wait_for_hour(&cluster, 1, 30_100)));
+    assert!(!has_loss_note(&wait_for_hour(&cluster, 0, 2100)));
+}
+
+#[test]
+fn spool_that_outlives_its_nodes_repeats_no_counted_record() {
+    let cluster = start_cluster(7);
+    send_file(&cluster, "east", &encode_records([1, HOUR + 1], 100), 2, "--home-node node-1");
+    let tap = start_live_tap(&cluster, &encode_records([2], 2000), HOUR + 600, "--home-node node-5");
+    wait_for_hour(&cluster, 0, 2100);
+    drop(tap);
+    destroy_site(&cluster);
+    retry_command(&cluster, "release-lost-data --confirm");
+    let _tap = start_live_tap(&cluster, &encode_records([HOUR + 1800], 30_000), 2 * HOUR + 600, "");
+    wait_for_hour(&cluster, 1, 30_100);
+    wait_for_status(&cluster, |status| status["is_caught_up"] == true);
+    wait_for_hour(&cluster, 0, 2100);
+}
+
+/// Takes a backup beside a live tap, publishes another hour, destroys all disks, and calls `restore_backup`.
+fn check_restore(restore_backup: impl Fn(&TestCluster, &std::path::Path)) {
+    let cluster = start_cluster(3);
+    let path = cluster.directory.path().join("backup.tar.gz");
+    send_file(&cluster, "east", &encode_records([1], 100), 1, "");
+    let tap = start_live_tap(&cluster, &encode_records([2], 2000), HOUR + 600, "");
+    let first_hour = wait_for_hour(&cluster, 0, 2100);
+    expect_success(cluster.build_command("backup").arg(&path));
+    drop(tap);
+    send_file(&cluster, "west", &encode_records([HOUR + 1200], 50), 2, "");
+    send_file(&cluster, "east", &encode_records([HOUR + 1200], 50), 2, "");
+    wait_for_hour(&cluster, 1, 100);
+    destroy_nodes(&cluster, &[1, 2, 3]);
+
+    restore_backup(&cluster, &path);
+    retry_command(&cluster, "release-lost-data --confirm");
+    expect_success(&mut cluster.build_command("versions verify"));
+    send_file(&cluster, "west", &encode_records([HOUR + 1201], 7), 2, "");
+    send_file(&cluster, "east", &encode_records([HOUR + 1201], 7), 2, "");
+    assert!(has_loss_note(&wait_for_hour(&cluster, 1, 14)));
+    assert_eq!(wait_for_hour(&cluster, 0, 2100), first_hour);
+}
+
+#[test]
+fn restore_command_recovers_the_backup_of_a_running_cluster() {
+    check_restore(|cluster, path| {
+        let build_restore_command = |path| {
+            let mut command = build_command("restore --config");
+            command.arg(cluster.directory.path().join("node-2.toml")).arg(path);
+            command
+        };
+        let (content, truncated_path) = (fs::read(path).unwrap(), path.with_file_name("truncated.tar.gz"));
+        fs::write(&truncated_path, &content[..content.len() - 4]).unwrap();
+        expect_failure(&mut build_restore_command(&*truncated_path), &["cannot restore"]);
+        expect_success(&mut build_restore_command(path));
+        expect_failure(&mut build_restore_command(path), &["already holds the data of a node"]);
+        expect_success(&mut cluster.build_up_command(3));
+    });
+}
+
+#[test]
+fn backup_that_is_unpacked_by_hand_needs_a_forced_quorum() {
+    check_restore(|cluster, path| {
+        let directory = cluster.directory.path().join("node-1");
+        fs::create_dir(&directory).unwrap();
+        expect_success(Command::new("tar").arg("-xzf").arg(path).arg("-C").arg(directory).args(["control", "reports"]));
+        let mut startup = Process::spawn(&mut cluster.build_up_command(3));
+        retry_command(cluster, "nodes force-quorum --accept-data-loss");
+        startup.wait_for_success();
+    });
+}
