@@ -91,6 +91,12 @@ impl Archive {
         Ok(ReportPage { reports, next_from_ms: rest.first().map(|version| version.get_header().hour_start_ms) })
     }
 
+    /// Returns the starts of the hours in `hours_ms` that have a stored version.
+    pub async fn list_stored_hours(&self, hours_ms: std::ops::Range<u64>) -> Result<Vec<u64>> {
+        self.synchronize_catalog().await?;
+        Ok(self.catalog.read().iter_hours(hours_ms).map(|versions| versions[0].get_header().hour_start_ms).collect())
+    }
+
     /// Returns the content of the latest version of an hour, or `None` if the hour is not published.
     pub async fn read_latest_content(&self, hour_start_ms: u64) -> Result<Option<HourContent>> {
         let versions = self.select_versions(HourQuery::for_hour(hour_start_ms, VersionSelection::Latest)).await?;

@@ -60,12 +60,20 @@ impl Services {
         preferred_holder: NodeId,
         create_request: impl Fn(SequenceSet) -> R,
     ) -> Vec<(T, Bytes)> {
-        sequences = sequences.difference(&self.control.get_state().processing.released.get_sequences(stream));
-        let mut pages = Vec::new();
-        while !sequences.is_empty() {
+        let get_skipped = |state: &splitpath_control::ClusterState| state.processing.get_skipped_sequences(stream);
+        let (mut pages, mut states) = (Vec::new(), self.control.subscribe());
+        loop {
+            sequences = sequences.difference(&get_skipped(&self.control.get_state()));
+            if sequences.is_empty() {
+                break;
+            }
             let (request, first_sequence) = (create_request(sequences.clone()), sequences.get_bounds().start);
             let attempt = || self.call_any_holder(stream, first_sequence, preferred_holder, &request);
-            let (page, body) = self.retry_until_success(format!("reading stream {stream}"), attempt).await;
+            let (page, body) = tokio::select! {
+                biased;
+                response = self.retry_until_success(format!("reading stream {stream}"), attempt) => response,
+                true = async { states.wait_for(|state| get_skipped(state).contains(first_sequence)).await.is_ok() } => continue,
+            };
             sequences = sequences.difference(&(0..page.end_sequence).into());
             pages.push((page.content, body));
         }

@@ -17,6 +17,7 @@ mod services;
 mod status;
 
 pub use config::EngineConfig;
+pub use coordinator::withdrawal::{PreviewWithdrawal, WithdrawRecords};
 pub use rules::{ChangeRules, DryRunResult, GetDryRun, GetRules};
 pub use status::{CorrectionStatus, EngineStatus, GetStatus, TapStatus, fetch_status};
 

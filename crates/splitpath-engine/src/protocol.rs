@@ -5,7 +5,6 @@ use serde::{Deserialize, Serialize};
 use splitpath_control::state::processing::{BlockSelection, InputCounters, Revision};
 use splitpath_record::time::{HOUR_MS, INTERVAL_MS, align_down};
 use splitpath_record::{NodeId, PartitionSet, SourceQuality, TapCounters, TapId};
-use splitpath_report::Totals;
 use splitpath_runtime::{Access, Lane, Rpc};
 use splitpath_storage::Inventory;
 use std::collections::BTreeMap;
@@ -67,13 +66,23 @@ pub(crate) struct SliceExtent {
     pub byte_count: u64,
     pub counters: TapCounters,
     pub quality: Option<Box<SourceQuality>>,
+    /// Set by the coordinator, for blocks that no other field but `sequences` includes.
+    #[serde(skip)]
+    pub withdrawn: Option<Box<TapCounters>>,
 }
 
 impl SliceExtent {
+    pub fn into_withdrawn(self) -> Self {
+        Self { sequences: self.sequences, withdrawn: Some(self.counters.into()), ..Self::default() }
+    }
+
     pub fn add_counters_to(&self, counters: &mut InputCounters, slice_start_ms: u64, tap: TapId) {
         let key = (align_down(slice_start_ms, INTERVAL_MS), tap);
         if self.byte_count > 0 {
             *counters.traffic.entry(key).or_default() += self.counters;
+        }
+        if let Some(withdrawn) = &self.withdrawn {
+            *counters.withdrawn.entry(key).or_default() += **withdrawn;
         }
         if let Some(quality) = &self.quality {
             *counters.quality.entry(key).or_default() += **quality;
@@ -89,6 +98,9 @@ impl SliceExtent {
         }
         self.byte_count += other.byte_count;
         self.counters += other.counters;
+        if let Some(withdrawn) = other.withdrawn {
+            **self.withdrawn.get_or_insert_default() += *withdrawn;
+        }
         if let Some(quality) = other.quality {
             **self.quality.get_or_insert_default() += *quality;
         }
@@ -124,15 +136,4 @@ impl Rpc for FetchRecords {
     const LANE: Lane = Lane::Bulk;
     const ACCESS: Access = Access::Node;
     type Response = Page<Vec<SliceInput>>;
-}
-
-/// Returns the totals of the selected blocks, with no record joined.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct CountUnjoined(pub BlockSelection);
-
-impl Rpc for CountUnjoined {
-    const METHOD: u16 = 304;
-    const LANE: Lane = Lane::Bulk;
-    const ACCESS: Access = Access::Node;
-    type Response = Page<Totals>;
 }

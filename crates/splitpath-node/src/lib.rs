@@ -3,6 +3,7 @@
 pub mod backup;
 pub mod drain;
 pub mod status;
+pub mod withdrawal;
 
 use anyhow::{Context, Result};
 use backup::{CONTROL_DIRECTORY, REPORTS_DIRECTORY, STORAGE_DIRECTORY, detect_unpacked_backup};

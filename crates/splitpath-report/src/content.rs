@@ -65,6 +65,17 @@ impl HourContent {
         *self.tap_counters.entry((Interval::from_time_ms(time_ms), tap)).or_default() += counters;
     }
 
+    /// Removes the cells and defects of `tap` in the intervals that start in `time_ms`, and moves its counters there to
+    /// `withdrawn`.
+    pub fn withdraw_records(&mut self, tap: TapId, time_ms: &Range<u64>) {
+        let is_withdrawn = |key: &(Interval, TapId)| key.1 == tap && time_ms.contains(&key.0.start_ms());
+        self.totals.remove_cells(is_withdrawn);
+        self.source_quality.retain(|key, _| !is_withdrawn(key));
+        for (key, counters) in self.tap_counters.extract_if(.., |key, _| is_withdrawn(key)) {
+            *self.withdrawn.entry(key).or_default() += counters;
+        }
+    }
+
     /// Checks that, for each tap and interval, the rows are non-negative and sum to the tap's own counters.
     pub fn check_tap_counters(&self) -> Result<(), CheckError> {
         if let Some(tap) = self.list_referenced_taps().into_iter().find(|tap| !self.tap_names.contains_key(tap)) {

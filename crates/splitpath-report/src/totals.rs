@@ -60,6 +60,12 @@ impl Totals {
         }
     }
 
+    /// Removes the cells of each interval and tap for which `is_removed` holds.
+    pub fn remove_cells(&mut self, is_removed: impl Fn(&(Interval, TapId)) -> bool) {
+        self.runs.retain(|&(interval, tap, _), _| !is_removed(&(interval, tap)));
+        self.outcomes.retain(|key, _| !is_removed(&(key.interval, key.tap)));
+    }
+
     /// The non-zero traffic cells, in unspecified order.
     pub fn iter_traffic(&self) -> impl Iterator<Item = (CellKey, &ClassName, Counters)> {
         self.runs.iter().flat_map(move |(&(interval, tap, direction), run)| {

@@ -135,7 +135,7 @@ impl Storage {
             WritePriority::Required => {
                 let has_space = usage.get_committed_bytes() < take_percent(usage.capacity_bytes, REQUIRED_PERCENT);
                 // If the log holds only input that is not ready, a refusal would never end.
-                (has_space || self.control.get_state().processing.live.is_drained(), self.config.reserve_bytes)
+                (has_space || self.control.get_state().processing.is_drained(), self.config.reserve_bytes)
             }
             WritePriority::Blob => {
                 let reserve_bytes = self.config.reserve_bytes;

@@ -137,7 +137,8 @@ impl Catalog {
             streams.entry(stream).or_default().merge(extent);
         }
         for (stream, extent) in streams {
-            self.position.entry(stream).or_default().consumed_bytes += extent.counters.bytes;
+            self.position.entry(stream).or_default().consumed_bytes +=
+                extent.counters.bytes + extent.withdrawn.as_ref().map_or(0, |withdrawn| withdrawn.bytes);
             step.streams.push(self.get_stream_input(stream, &extent));
         }
         self.planned_until_ms = step.end_ms;

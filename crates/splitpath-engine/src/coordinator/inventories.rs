@@ -64,7 +64,7 @@ impl Inventories {
         }
         self.capacities
             .entry(node)
-            .or_insert_with(CapacityHistory::new)
+            .or_insert_with(|| CapacityHistory::new(&report.inventory.usage))
             .record_capacity(report.inventory.usage.capacity_bytes);
         self.reports.insert(node, report);
     }
@@ -133,6 +133,15 @@ impl Inventories {
     /// Returns how much the fullest node needs to delete.
     pub fn get_excess_bytes(&self) -> u64 {
         self.list_disk_usages().map(|usage| usage.get_excess_bytes()).max().unwrap_or(0)
+    }
+
+    /// Like `get_excess_bytes`, but without space that another program has taken only for a moment.
+    pub fn get_sustained_excess_bytes(&self) -> u64 {
+        let usages = self.reports.iter().map(|(node, report)| DiskUsage {
+            capacity_bytes: self.capacities[node].get_sustained_bytes(),
+            ..report.inventory.usage
+        });
+        usages.map(|usage| usage.get_excess_bytes()).max().unwrap_or(0).min(self.get_excess_bytes())
     }
 
     /// Returns the node that is up and holds most of `sequences`. Among equals, it has the smallest entry in `loads`.

@@ -80,6 +80,12 @@ impl Coordinator {
     }
 }
 
+/// Returns the first time that an operator's command has made stale.
+fn find_requested_from_ms(state: &ClusterState) -> Option<u64> {
+    let causes = [Cause::ChangedRules, Cause::Withdrawal].into_iter();
+    causes.filter_map(|cause| state.processing.live.get_stale_from_ms(cause)).min()
+}
+
 impl Maintainer<'_> {
     /// Returns a dry run that has timed out, or that keeps a reclassification from starting.
     fn find_abandoned_dry_run(&mut self, state: &ClusterState) -> Option<u64> {
@@ -87,7 +93,7 @@ impl Maintainer<'_> {
         if !dry_run.is_some_and(|dry_run| dry_run.is_caught_up(state)) {
             self.dry_run_unfinished_at = Instant::now();
         }
-        let is_blocking = state.processing.live.get_stale_from_ms(Cause::ChangedRules).is_some();
+        let is_blocking = find_requested_from_ms(state).is_some();
         Some(dry_run?.dry_run.as_ref()?.id)
             .filter(|_| is_blocking || self.dry_run_unfinished_at.elapsed() > DRY_RUN_TIMEOUT)
     }
@@ -108,10 +114,12 @@ impl Maintainer<'_> {
         let target_ms = self.find_expired_until_ms(state).max(self.find_excess_until_ms(state));
         let late_from_ms = live.get_stale_from_ms(Cause::LateRecords);
         let expiring_from_ms = late_from_ms.filter(|&from_ms| from_ms < target_ms && !self.has_floor_waited);
-        let changed_from_ms = live.get_stale_from_ms(Cause::ChangedRules);
+        let changed_from_ms = find_requested_from_ms(state);
         let shed_from_ms =
             live.get_stale_from_ms(Cause::ShedLabels).filter(|_| self.busy_at.elapsed() >= IDLE_DURATION);
-        let due_from_ms = late_from_ms.filter(|_| Instant::now() >= self.late_throttle.get_deadline());
+        let due_from_ms = late_from_ms.filter(|_| {
+            Instant::now() >= self.late_throttle.get_deadline() || self.coordinator.inventories.borrow().has_full_disk()
+        });
         let from_ms = [expiring_from_ms, changed_from_ms, shed_from_ms].into_iter().flatten().min();
 
         let limit_ms = from_ms.unwrap_or(u64::MAX).min(target_ms);
@@ -154,7 +162,7 @@ impl Maintainer<'_> {
         let is_deleting = self.last_advance.is_some_and(|(advanced_at, checkpoint_ms)| {
             advanced_at.elapsed() < DELETION_DURATION && checkpoint_ms == recovery_ms
         });
-        let excess_bytes = self.coordinator.inventories.borrow().get_excess_bytes();
+        let excess_bytes = self.coordinator.inventories.borrow().get_sustained_excess_bytes();
         if excess_bytes == 0 || is_deleting {
             return 0;
         }

@@ -15,6 +15,7 @@ mod steps;
 mod sums;
 mod throttle;
 mod unjoined;
+pub(crate) mod withdrawal;
 
 use crate::services::Services;
 use crate::status::GetStatus;
@@ -36,6 +37,7 @@ pub(crate) fn start_coordinator(services: Arc<Services>, router: &Router) -> imp
     let coordinator =
         Arc::new(Coordinator { services, inventories: watch::Sender::default(), publication_lock: Mutex::new(()) });
     reduction::register_handler(coordinator.services.clone(), router);
+    withdrawal::register_handlers(&coordinator, router);
     let handle = coordinator.clone();
     router.register_handler(move |request: Request<GetStatus>| handle.clone().serve_status(request.header));
     async move {

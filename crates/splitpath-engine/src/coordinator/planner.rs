@@ -10,7 +10,9 @@ use crate::services::Retry;
 use anyhow::{Context, Result};
 use futures::future::join_all;
 use splitpath_control::ClusterState;
-use splitpath_control::state::processing::{BlockSelection, Plan, Revision, Track, TrackChange, get_closed_until_ms};
+use splitpath_control::state::processing::{
+    BlockSelection, BlockStatus, Plan, Revision, Track, TrackChange, get_closed_until_ms,
+};
 use splitpath_control::state::streams::StreamStatus;
 use splitpath_record::time::SLICE_MS;
 use splitpath_record::{SequenceSet, StreamId};
@@ -75,11 +77,36 @@ impl Coordinator {
             selection: BlockSelection { stream, sequences, time_ms: time_ms.clone() },
             horizon_ms,
         });
-        let mut survey = Survey::new();
-        for (slice_start_ms, extent) in pages.await.into_iter().flat_map(|(page, _)| page) {
+        let (mut survey, mut states) = (Survey::new(), self.services.control.subscribe());
+        let pages = tokio::select! {
+            biased;
+            _ = states.wait_for(|state| !state.streams.streams.contains_key(&stream)) => Vec::new(),
+            pages = pages => pages,
+        };
+        for (slice_start_ms, extent) in pages.into_iter().flat_map(|(page, _)| page) {
             survey.entry(slice_start_ms).or_default().merge(extent);
         }
         (stream, survey)
+    }
+
+    /// Describes `selection` as a track sees it after the withdrawals.
+    pub(super) async fn survey_input(&self, selection: BlockSelection, horizon_ms: u64) -> (StreamId, Survey) {
+        let (stream, mut input) = (selection.stream, Survey::new());
+        let withdrawals = self.services.control.get_state().processing.withdrawals.clone();
+        for part in withdrawals.divide_sequences(stream) {
+            let sequences = selection.sequences.intersection(&part.clone().into());
+            let (_, survey) = self.survey_blocks(BlockSelection { sequences, ..selection.clone() }, horizon_ms).await;
+            for (slice_ms, extent) in survey {
+                let (slice_ms, extent) = match withdrawals.get_block_status(stream, part.start, slice_ms) {
+                    BlockStatus::Withdrawn if slice_ms < horizon_ms => (slice_ms, extent.into_withdrawn()),
+                    // As a block before the floor, it is queued for the count past retention.
+                    BlockStatus::Masked if slice_ms < horizon_ms => (0, extent),
+                    _ => (slice_ms, extent),
+                };
+                input.entry(slice_ms).or_default().merge(extent);
+            }
+        }
+        (stream, input)
     }
 
     pub(super) fn get_saved_input(&self) -> (Arc<ClusterState>, SavedInput) {
@@ -95,7 +122,7 @@ impl<'a> Planner<'a> {
         let track = state.processing.find_track(revision).context("the revision has been replaced")?;
         let mut catalog = Catalog::new(track.planned_until_ms, (*track.position).clone());
         let surveys = track.position.iter().map(|(&stream, position)| {
-            coordinator.survey_blocks(select_batches(stream, position.remaining.clone()), catalog.get_horizon_ms())
+            coordinator.survey_input(select_batches(stream, position.remaining.clone()), catalog.get_horizon_ms())
         });
         for (stream, survey) in join_all(surveys).await {
             catalog.add_remaining_batches(stream, survey);
@@ -145,7 +172,7 @@ impl<'a> Planner<'a> {
             saved.batch_counts.iter().map(|(&stream, &count)| (stream, self.catalog.get_batch_count(stream)..count));
         let added: Vec<_> = added.filter(|(_, sequences)| !sequences.is_empty()).collect();
         let surveys = added.into_iter().map(|(stream, sequences)| {
-            self.coordinator.survey_blocks(select_batches(stream, sequences.into()), self.catalog.get_horizon_ms())
+            self.coordinator.survey_input(select_batches(stream, sequences.into()), self.catalog.get_horizon_ms())
         });
         for (stream, survey) in join_all(surveys).await {
             self.catalog.add_new_batches(stream, saved.batch_counts[&stream], survey);
@@ -157,7 +184,7 @@ impl<'a> Planner<'a> {
     /// Makes sure that the catalog describes the first input by slice, if it is ready or is the next to be.
     async fn survey_next_bucket(&mut self) {
         while let Some(selections) = self.catalog.take_first_bucket(self.steps.get_ready_until_ms() + SLICE_MS) {
-            let surveys = selections.into_iter().map(|selection| self.coordinator.survey_blocks(selection, u64::MAX));
+            let surveys = selections.into_iter().map(|selection| self.coordinator.survey_input(selection, u64::MAX));
             for (stream, survey) in join_all(surveys).await {
                 self.catalog.add_remaining_batches(stream, survey);
             }

@@ -116,7 +116,7 @@ fn find_publication(state: &ClusterState, track: &Track) -> Option<(Range<u64>, 
         _ => track.has_summed_published_hours(state),
     };
 
-    is_ready.then(|| (republication.get_hours_ms(state), republication.format_reason()))
+    is_ready.then(|| (republication.get_hours_ms(state), republication.format_reason(state)))
 }
 
 /// Whether `track` may have skipped late records of the hour at `hour_start_ms`.
@@ -133,6 +133,7 @@ pub(super) fn describe_hour(state: &ClusterState, is_incomplete: bool, mut hour:
         push_unique(&mut hour.notes, &note);
     }
     mark_losses(state, &mut hour);
+    super::withdrawal::add_withdrawal_notes(state, &mut hour);
     HourContent {
         tap_names: state.streams.taps.iter().map(|(&tap_id, tap)| (tap_id, tap.name.clone())).collect(),
         ..hour
@@ -168,6 +169,7 @@ pub(crate) async fn load_closed_hours(
     for hour_start_ms in state.processing.losses.list_noted_hours(hours_ms.clone()) {
         hours.get_hour_mut(hour_start_ms);
     }
+    hours.apply_masks(&state.processing.withdrawals.entries);
     hours.merge_hours(&HourSums::load_blobs(services, &state.processing.unjoined.sums).await?, hours_ms);
     let is_incomplete = |hour_start_ms| {
         has_skipped_records(track, hour_start_ms)

@@ -5,7 +5,7 @@ use super::planner::has_batches_beyond;
 use crate::status::{CorrectionStatus, EngineStatus, GetStatus, STATUS_TIMEOUT, TapStatus};
 use anyhow::{Context, Result};
 use splitpath_control::ClusterState;
-use splitpath_control::state::processing::{Cause, Republication, get_closed_until_ms};
+use splitpath_control::state::processing::{Cause, get_closed_until_ms};
 
 use splitpath_join::ClockOffset;
 use splitpath_record::time::{HOUR_MS, format_time};
@@ -47,7 +47,7 @@ impl Coordinator {
         });
         let correction = state.processing.correction.as_ref().map(|correction| CorrectionStatus {
             reason: (correction.track.republication.as_ref().filter(|_| correction.dry_run.is_none()))
-                .map_or_else(|| "dry run".to_owned(), Republication::format_reason),
+                .map_or_else(|| "dry run".to_owned(), |hours| hours.format_reason(&state)),
             completed_fraction: correction.get_completed_fraction(live),
             processed_until_ms: correction.track.summed_until_ms,
             target_ms: correction.target_ms,
@@ -62,7 +62,7 @@ impl Coordinator {
             is_caught_up: state.archive.published_until_ms >= get_closed_until_ms(ready_until_ms, &state.settings.join)
                 && live.stale_times_ms.is_empty()
                 && live.republication.is_none()
-                && state.processing.unjoined.pending.is_empty()
+                && !state.processing.has_unjoined_changes()
                 && correction.is_none()
                 && !has_batches_beyond(&state, |stream| live.get_batch_count(stream)),
             waiting_for: describe_wait(&state, ready_until_ms, &taps),

@@ -5,7 +5,9 @@ use super::catalog::{Catalog, MAX_COUNTER_COUNT, StepContent};
 use super::overload::LagMeter;
 use super::reads::ReadPlanner;
 use splitpath_control::ClusterState;
-use splitpath_control::state::processing::{Boundary, InputCounters, Step, Track, get_closed_until_ms, get_rules_at};
+use splitpath_control::state::processing::{
+    BlockStatus, Boundary, InputCounters, Step, Track, get_closed_until_ms, get_rules_at,
+};
 use splitpath_control::state::streams::COPY_COUNT;
 use splitpath_record::time::HOUR_MS;
 use std::time::Duration;
@@ -80,6 +82,8 @@ impl<'a> StepBuilder<'a> {
         let rules_end_ms = schedule.range(labelled_from_ms + 1..).next().map(|(time_ms, _)| time_ms + lookahead_ms);
         let limit_ms = commit_time_ms.unwrap_or(self.ready_until_ms).min(rules_end_ms.unwrap_or(u64::MAX));
         let limit_ms = track.prefetch.as_ref().map_or(limit_ms, |prefetch| limit_ms.min(prefetch.time_ms.end));
+        let withdrawals = &state.processing.withdrawals;
+        let limit_ms = limit_ms.min(withdrawals.find_next_boundary(start_ms).unwrap_or(u64::MAX));
         // A repeated hour that is already published must not lose labels.
         let is_shed = track.revision == state.processing.live.revision
             && labelled_from_ms >= state.archive.published_until_ms
@@ -88,7 +92,13 @@ impl<'a> StepBuilder<'a> {
             });
         let owner_count = state.membership.assignment.len() as u64;
         let step_bytes = self.coordinator.services.config.step_bytes * owner_count;
-        let content = catalog.take_step(limit_ms, step_bytes.min(self.get_span_bytes(owner_count)));
+        let mut content = catalog.take_step(limit_ms, step_bytes.min(self.get_span_bytes(owner_count)));
+        content.streams.retain_mut(|(stream, sequences, _)| {
+            let mut parts = withdrawals.divide_sequences(*stream);
+            parts.retain(|part| withdrawals.get_block_status(*stream, part.start, start_ms) == BlockStatus::Joined);
+            *sequences = sequences.intersection(&parts.into());
+            !sequences.is_empty()
+        });
         let step = Step {
             time_ms: start_ms..content.end_ms,
             byte_count: content.byte_count,

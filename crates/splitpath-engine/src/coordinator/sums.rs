@@ -5,7 +5,7 @@ use anyhow::Result;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
-use splitpath_control::state::processing::{BlobPurpose, InputCounters, LogPosition, StoredSums};
+use splitpath_control::state::processing::{BlobPurpose, InputCounters, LogPosition, StoredSums, Withdrawal};
 use splitpath_record::time::{HOUR_MS, align_down};
 use splitpath_record::{BlobRef, Digest};
 use splitpath_report::{BatchRange, HourContent, Interval, Totals, decode_versioned, encode_versioned};
@@ -50,9 +50,22 @@ impl HourSums {
         for (&(time_ms, tap), &traffic) in &counters.traffic {
             self.get_hour_mut(time_ms).add_tap_counters(time_ms, tap, traffic);
         }
+        for (&(time_ms, tap), &withdrawn) in &counters.withdrawn {
+            *self.get_hour_mut(time_ms).withdrawn.entry((Interval::from_time_ms(time_ms), tap)).or_default() +=
+                withdrawn;
+        }
         for (&(time_ms, tap), &quality) in &counters.quality {
             *self.get_hour_mut(time_ms).source_quality.entry((Interval::from_time_ms(time_ms), tap)).or_default() +=
                 quality;
+        }
+    }
+
+    pub fn apply_masks<'a>(&mut self, withdrawals: impl IntoIterator<Item = &'a Withdrawal>) {
+        for withdrawal in withdrawals {
+            let mask_ms = withdrawal.get_mask_ms();
+            for (_, hour) in self.0.range_mut(align_down(mask_ms.start, HOUR_MS)..mask_ms.end) {
+                hour.withdraw_records(withdrawal.request.tap, &mask_ms);
+            }
         }
     }
 

@@ -3,9 +3,8 @@
 mod cache;
 mod scatter;
 mod survey;
-mod unjoined;
 
-use crate::protocol::{CountUnjoined, FetchRecords, NodeReport, POLL_DURATION, PollNode, SurveyBatches};
+use crate::protocol::{FetchRecords, NodeReport, POLL_DURATION, PollNode, SurveyBatches};
 use crate::services::Services;
 use anyhow::{Result, ensure};
 use cache::ChunkCache;
@@ -28,8 +27,6 @@ pub(crate) fn start_holder(services: Arc<Services>, router: &Router) -> impl Fut
     router.register_handler(move |request: Request<SurveyBatches>| handle.clone().survey_batches(request.header));
     let handle = holder.clone();
     router.register_body_handler(move |request: Request<FetchRecords>| handle.clone().serve_records(request.header));
-    let handle = holder.clone();
-    router.register_handler(move |request: Request<CountUnjoined>| handle.clone().count_unjoined(request.header));
     async move {
         futures::future::join(holder.count_inventory_changes(), holder.cache.evict_idle_entries()).await;
     }

@@ -37,6 +37,7 @@ impl Holder {
                     sequences: block.sequence..block.sequence + 1,
                     byte_count: block.info.length.into(),
                     counters: block.info.counters,
+                    withdrawn: None,
                     quality: (estimated_bytes > 0)
                         .then(|| SourceQuality { estimated_bytes, ..Default::default() }.into()),
                 });

@@ -5,6 +5,7 @@ mod hours;
 mod parameters;
 mod ranges;
 mod response;
+mod withdrawals;
 
 use std::sync::Arc;
 
@@ -44,6 +45,7 @@ pub fn build_routes() -> Router<HttpState> {
         .routes(routes!(ranges::get_statement))
         .routes(routes!(cluster::get_links, cluster::put_links))
         .routes(routes!(cluster::get_status))
+        .routes(routes!(withdrawals::post_withdrawal))
         .split_for_parts();
     response::describe_shared_responses(&mut description);
     let description = Arc::new(description);

@@ -13,6 +13,7 @@ mod node;
 mod nodes;
 mod provision;
 mod range;
+mod records;
 mod release;
 mod replay;
 mod report;
@@ -40,6 +41,8 @@ pub enum Command {
     Tap(tap::Arguments),
     /// Add, retire or restore a tap
     Taps(taps::Arguments),
+    /// Withdraw saved records
+    Records(records::Arguments),
     /// Check, export, activate or reapply classification rules
     Rules(rules::Arguments),
     /// Print published reports
@@ -81,6 +84,7 @@ pub async fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Credential(arguments) => credential::run_command(arguments).await,
         Command::Node(arguments) => node::run_command(arguments).await,
         Command::Tap(arguments) => tap::run_command(arguments).await,
+        Command::Records(arguments) => records::run_command(arguments).await,
         Command::Rules(arguments) => rules::run_command(arguments).await,
         Command::Taps(arguments) => taps::run_command(arguments).await,
         Command::Report(arguments) => report::run_command(arguments).await,

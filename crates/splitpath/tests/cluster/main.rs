@@ -18,3 +18,4 @@ mod rules;
 mod security;
 mod support;
 mod taps;
+mod withdrawal;

@@ -16,16 +16,18 @@ pub enum Cause {
     ChangedRules,
     ShedLabels,
     DataLoss,
+    Withdrawal,
 }
 
 impl Cause {
-    /// Returns the reason that a report version states.
-    fn get_reason(self) -> &'static str {
+    /// Returns the reason that a report version states. Each withdrawal has its own.
+    fn get_reason(self) -> Option<&'static str> {
         match self {
-            Self::LateRecords => "late records",
-            Self::ChangedRules => "reclassification",
-            Self::ShedLabels => "shed labels restored",
-            Self::DataLoss => "recomputed after data loss",
+            Self::LateRecords => Some("late records"),
+            Self::ChangedRules => Some("reclassification"),
+            Self::ShedLabels => Some("shed labels restored"),
+            Self::DataLoss => Some("recomputed after data loss"),
+            Self::Withdrawal => None,
         }
     }
 }
@@ -52,8 +54,10 @@ impl Republication {
         from_ms.min(state.archive.published_until_ms)..state.archive.published_until_ms
     }
 
-    pub fn format_reason(&self) -> String {
-        Vec::from_iter(self.causes.iter().map(|cause| cause.get_reason())).join(", ")
+    pub fn format_reason(&self, state: &ClusterState) -> String {
+        let withdrawals = state.processing.withdrawals.entries.iter().filter(|entry| entry.is_correction_pending);
+        let reasons = self.causes.iter().filter_map(|cause| cause.get_reason()).map(str::to_owned);
+        Vec::from_iter(reasons.chain(withdrawals.map(|entry| entry.format_reason()))).join(", ")
     }
 }
 

@@ -15,6 +15,7 @@ mod stored_data;
 #[cfg(test)]
 mod tests;
 mod track;
+mod withdrawal;
 
 pub use correction::{Cause, Correction, DryRun, Republication, Withholding};
 pub use coverage::{Coverage, Part};
@@ -30,6 +31,7 @@ pub use stored_data::BlobPurpose;
 pub use track::{
     Checkpoint, ClosedHours, Output, OutputKind, Revision, Span, SpanSum, StoredSums, Track, get_closed_until_ms,
 };
+pub use withdrawal::{BlockStatus, Withdrawal, WithdrawalCommand, WithdrawalRequest, Withdrawals};
 
 use super::archive::{self, ArchiveCommand};
 use super::streams::StreamStatus;
@@ -46,6 +48,7 @@ pub struct ProcessingState {
     pub rules: RulesState,
     pub unjoined: Unjoined,
     pub released: ReleasedLosses,
+    pub withdrawals: Withdrawals,
     pub losses: ReportedLosses,
     /// The blocks that the latest versions of the published hours lack.
     pub unpublished: SkippedBlocks,
@@ -66,6 +69,7 @@ pub enum ProcessingCommand {
         id: u64,
     },
     CountUnjoined(UnjoinedCount),
+    Withdraw(WithdrawalCommand),
     /// Repeats the work whose stored results are lost.
     RecomputeLostData(LostData),
     /// Continues from the checkpoint at `start_ms` without data that cannot be recomputed.
@@ -289,7 +293,11 @@ fn publish_hours(state: &mut ClusterState, revision: Revision, publication: Arch
     }
     state.processing.unpublished = state.processing.live.skipped.clone();
     state.processing.unpublished.record_position(u64::MAX, &state.processing.live.position);
-    state.processing.live.republication = None;
+    if state.processing.live.republication.take().is_some()
+        && state.processing.live.get_stale_from_ms(Cause::Withdrawal).is_none()
+    {
+        state.processing.withdrawals.entries.iter_mut().for_each(|entry| entry.is_correction_pending = false);
+    }
     state.processing.live.closed_hours.retain(|hours| hours.until_ms > until_ms);
     archive::apply(state, publication)
 }
@@ -316,7 +324,7 @@ pub(crate) fn apply(state: &mut ClusterState, command: ProcessingCommand) -> Res
         }
         ProcessingCommand::RecomputeLostData(lost) => loss::recompute_lost_data(state, &lost),
         ProcessingCommand::ReleaseLostData { lost, start_ms, notes } => {
-            loss::release_lost_data(state, &lost, start_ms, notes)
+            loss::release_lost_data(state, &lost, start_ms, notes).map(|()| state.processing.extend_masks())
         }
         ProcessingCommand::RecordRestore { wall_time_ms } => {
             reported_losses::record_restore(state, wall_time_ms);
@@ -325,6 +333,7 @@ pub(crate) fn apply(state: &mut ClusterState, command: ProcessingCommand) -> Res
         ProcessingCommand::PublishLosses { entry_count, publication } => {
             reported_losses::publish_notes(state, entry_count, publication)
         }
+        ProcessingCommand::Withdraw(command) => withdrawal::withdraw_records(state, command),
         ProcessingCommand::CountUnjoined(count) => retention::count_unjoined(state, count),
     }
 }

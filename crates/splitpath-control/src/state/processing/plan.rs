@@ -73,16 +73,20 @@ pub enum Boundary {
 pub struct InputCounters {
     pub traffic: BTreeMap<(u64, TapId), TapCounters>,
     pub quality: BTreeMap<(u64, TapId), SourceQuality>,
+    pub withdrawn: BTreeMap<(u64, TapId), TapCounters>,
 }
 
 impl InputCounters {
     pub fn count_entries(&self) -> usize {
-        self.traffic.len() + self.quality.len()
+        self.traffic.len() + self.quality.len() + self.withdrawn.len()
     }
 
     pub fn merge(&mut self, other: &Self) {
         for (key, counters) in &other.traffic {
             *self.traffic.entry(*key).or_default() += *counters;
+        }
+        for (key, counters) in &other.withdrawn {
+            *self.withdrawn.entry(*key).or_default() += *counters;
         }
         for (key, quality) in &other.quality {
             *self.quality.entry(*key).or_default() += *quality;

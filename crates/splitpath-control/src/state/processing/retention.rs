@@ -1,7 +1,7 @@
 //! The retention floor, below which the log is deleted, and the late records that arrive below it.
 //!
 //! The floor is the oldest checkpoint. No track can start before it, so a block of an earlier slice that its position
-//! does not cover is never joined. Such blocks are queued exactly once, and added to their hours as they are.
+//! does not cover never meets the log. Such blocks are queued exactly once, and joined only with each other.
 
 use super::ProcessingState;
 use super::correction::Cause;
@@ -12,6 +12,7 @@ use crate::state::streams::StreamStatus;
 use crate::{ClusterState, Rejection};
 use serde::{Deserialize, Serialize};
 use splitpath_record::{SequenceSet, StreamId};
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -19,6 +20,8 @@ use std::sync::Arc;
 const MAX_CHECKPOINT_COUNT: usize = 32;
 /// This many of the newest checkpoints are always kept, since most late records are recent.
 const RECENT_CHECKPOINT_COUNT: usize = 8;
+/// Bounds the Raft state. Further consumed batches of a stream stay on disk until the floor passes them.
+const MAX_CONSUMED_RANGE_COUNT: usize = 64;
 
 /// The records that arrived after their event time had left retention.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -27,8 +30,11 @@ pub struct Unjoined {
     pub pending: Vec<BlockSelection>,
     /// The counted blocks, for the hours that a track may still publish. Tracks add them to their own sums.
     pub sums: StoredSums,
-    /// The number of changes to `sums`.
+    /// The number of changes to `sums` and to the withdrawals.
     pub version: u64,
+    /// Counted batches without a block after the floor. They are deleted at once, since the floor may not advance
+    /// while late records fill the disks. Readers skip them.
+    pub consumed: BTreeMap<StreamId, SequenceSet>,
 }
 
 /// Moves pending blocks into the sums and into their published hours.
@@ -36,6 +42,7 @@ pub struct Unjoined {
 pub struct UnjoinedCount {
     pub expected_version: u64,
     pub counted: Vec<BlockSelection>,
+    pub consumed: Vec<(StreamId, SequenceSet)>,
     pub sums: StoredSums,
     pub publication: ArchiveCommand,
 }
@@ -60,11 +67,6 @@ impl Track {
     pub fn get_floor(&self) -> (u64, &Arc<Checkpoint>) {
         let (&time_ms, checkpoint) = self.checkpoints.first_key_value().expect("a track has a checkpoint");
         (time_ms, checkpoint)
-    }
-
-    /// Whether no commit is outstanding and the floor is the newest checkpoint, so that only new input can free space.
-    pub fn is_drained(&self) -> bool {
-        self.checkpoints.len() == 1 && self.spans.iter().all(|span| !span.is_ended)
     }
 
     /// Drops old checkpoints so that the remaining ones are evenly spaced in wall time.
@@ -93,6 +95,19 @@ impl Track {
 }
 
 impl ProcessingState {
+    /// Whether no work is outstanding and the floor is the newest checkpoint, so that only new input can free space.
+    pub fn is_drained(&self) -> bool {
+        self.live.checkpoints.len() == 1
+            && self.live.spans.iter().all(|span| !span.is_ended)
+            && self.live.get_stale_from_ms(Cause::LateRecords).is_none()
+            && self.unjoined.pending.is_empty()
+    }
+
+    /// Whether blocks or withdrawals past retention are waiting to be counted.
+    pub fn has_unjoined_changes(&self) -> bool {
+        !self.unjoined.pending.is_empty() || self.withdrawals.entries.iter().any(|entry| entry.is_mask_pending)
+    }
+
     /// False from the end of a correction or a rewind until the new live track has surveyed what the old one had.
     pub fn has_live_track_seen_all_batches(&self) -> bool {
         self.planned_batch_counts.iter().all(|(&stream, &count)| self.live.get_batch_count(stream) >= count)
@@ -106,7 +121,11 @@ impl ProcessingState {
             let is_shared = self.correction.as_ref().is_none_or(|correction| {
                 time_ms <= correction.start_ms && correction.track.checkpoints.contains_key(&time_ms)
             });
-            time_ms > self.live.get_floor().0 && has_seen_all_batches && is_shared && checkpoint.has_all_records
+            time_ms > self.live.get_floor().0
+                && has_seen_all_batches
+                && is_shared
+                && checkpoint.has_all_records
+                && self.live.get_stale_from_ms(Cause::Withdrawal).is_none_or(|from_ms| time_ms <= from_ms)
         })
     }
 
@@ -139,7 +158,27 @@ impl ProcessingState {
     pub(super) fn queue_expired_blocks(&mut self, position: &LogPosition) {
         for (&stream, position) in position {
             let sequences = self.get_planned_batch_count(stream)..position.batch_count;
-            self.unjoined.add_pending(stream, sequences, 0..self.get_joinable_from_ms());
+            self.queue_blocks(stream, sequences, 0..self.get_joinable_from_ms());
+        }
+    }
+
+    /// Queues the blocks between two floors. For the batches that a mask applies to, a floor inside it is at its end.
+    fn queue_blocks(&mut self, stream: StreamId, sequences: Range<u64>, floors_ms: Range<u64>) {
+        for part in self.withdrawals.divide_sequences(stream) {
+            let masks =
+                self.withdrawals.list_for_tap(stream.tap).filter(|entry| entry.get_batch_count(stream) <= part.start);
+            let masks_ms: Vec<_> = masks.map(|entry| entry.get_mask_ms()).collect();
+            let [from_ms, until_ms] = [floors_ms.start, floors_ms.end].map(|floor_ms| {
+                masks_ms
+                    .iter()
+                    .filter(|mask_ms| mask_ms.start < floor_ms)
+                    .fold(floor_ms, |end_ms, mask_ms| end_ms.max(mask_ms.end))
+            });
+            self.unjoined.add_pending(
+                stream,
+                sequences.start.max(part.start)..sequences.end.min(part.end),
+                from_ms..until_ms,
+            );
         }
     }
 }
@@ -158,9 +197,9 @@ pub(super) fn advance_floor(state: &mut ClusterState, floor_ms: u64) -> Result<(
     let (_, floor) = candidate.ok_or_else(|| Rejection(format!("time {floor_ms} cannot be the retention floor")))?;
     let position = floor.position.clone();
     if processing.live.get_stale_from_ms(Cause::LateRecords).is_some_and(|from_ms| from_ms < floor_ms) {
-        for (&stream, &planned_count) in &processing.planned_batch_counts {
+        for (stream, planned_count) in processing.planned_batch_counts.clone() {
             let sequences = position.get(&stream).map_or(0, |position| position.batch_count)..planned_count;
-            processing.unjoined.add_pending(stream, sequences, processing.get_joinable_from_ms()..floor_ms);
+            processing.queue_blocks(stream, sequences, processing.get_joinable_from_ms()..floor_ms);
         }
     }
     processing.list_tracks_mut().for_each(|track| track.drop_before(floor_ms));
@@ -180,8 +219,16 @@ pub(super) fn count_unjoined(state: &mut ClusterState, count: UnjoinedCount) -> 
         }
     }
     unjoined.pending.retain(|pending| !pending.sequences.is_empty());
+    for (stream, sequences) in count.consumed {
+        let known = unjoined.consumed.entry(stream).or_default();
+        let union = known.union(&sequences);
+        if union.ranges().len() <= MAX_CONSUMED_RANGE_COUNT {
+            *known = union;
+        }
+    }
     unjoined.sums = count.sums;
     unjoined.version += 1;
+    state.processing.withdrawals.entries.iter_mut().for_each(|withdrawal| withdrawal.is_mask_pending = false);
     remove_expired_streams(state);
     super::check_archive(state, &count.publication)?;
     archive::apply(state, count.publication)
@@ -194,4 +241,9 @@ fn remove_expired_streams(state: &mut ClusterState) {
             || processing.get_expired_sequences(stream_id).find_first_missing(0) < stream.saved_prefix.batch_count
     });
     processing.planned_batch_counts.retain(|stream, _| streams.contains_key(stream));
+    let (_, floor) = processing.live.get_floor();
+    processing.unjoined.consumed.retain(|stream, sequences| {
+        *sequences = sequences.intersection(&floor.get_needed_sequences(*stream));
+        streams.contains_key(stream) && !sequences.is_empty()
+    });
 }

@@ -81,7 +81,7 @@ impl ProcessingState {
     pub(crate) fn list_open_purposes(&self) -> Vec<BlobPurpose> {
         self.list_tracks()
             .map(|track| BlobPurpose { revision: track.revision, time_ms: track.planned_until_ms })
-            .chain(self.unjoined.pending.first().map(|_| self.unjoined.get_blob_purpose()))
+            .chain(self.has_unjoined_changes().then(|| self.unjoined.get_blob_purpose()))
             .collect()
     }
 
@@ -96,6 +96,11 @@ impl ProcessingState {
         let retained = self.live.get_floor().1.get_needed_sequences(stream);
         SequenceSet::from(0..u64::MAX)
             .difference(&pending.fold(retained, |needed, pending| needed.union(&pending.sequences)))
-            .union(&self.released.get_sequences(stream))
+            .union(&self.get_skipped_sequences(stream))
+    }
+
+    /// Returns the batches of `stream` that a plan may still name, although they are gone.
+    pub fn get_skipped_sequences(&self, stream: StreamId) -> SequenceSet {
+        self.unjoined.consumed.get(&stream).cloned().unwrap_or_default().union(&self.released.get_sequences(stream))
     }
 }

@@ -195,7 +195,7 @@ fn correction_states_a_cause_that_arises_while_it_runs() {
     cluster.process_until(0, get_close_ms(1));
     assert!(cluster.change_track(0, TrackChange::StartCorrection { from_ms: 0 }));
     cluster.add_late_slice(0, SLICE_MS);
-    assert_eq!(cluster.get_track(1).republication.as_ref().unwrap().format_reason(), "late records");
+    assert_eq!(cluster.get_track(1).republication.as_ref().unwrap().format_reason(&cluster.0), "late records");
 }
 
 #[test]

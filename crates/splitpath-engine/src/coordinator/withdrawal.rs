@@ -1,0 +1,169 @@
+//! The requests with which an operator withdraws records. Any node serves them.
+
+use super::Coordinator;
+use super::sums::{HourSums, push_unique};
+use crate::protocol::PollNode;
+use anyhow::{Result, ensure};
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+use splitpath_control::state::processing::{BlockSelection, ProcessingCommand, WithdrawalCommand, WithdrawalRequest};
+use splitpath_control::state::streams::{COPY_COUNT, StreamStatus};
+use splitpath_control::{ClusterState, Command, ControlError, Rejection};
+use splitpath_record::time::{HOUR_MS, INTERVAL_MS, align_down, format_time};
+use splitpath_record::{StreamId, TapCounters, TapId};
+use splitpath_report::HourContent;
+use splitpath_runtime::{Access, Lane, Request, Router, Rpc};
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+/// One publication holds the new versions of all hours in memory. A record of 31 days is within this limit.
+const MAX_HOUR_COUNT: usize = 800;
+const INVENTORY_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Returns what a withdrawal would remove now, by the start of the hour.
+#[derive(Serialize, Deserialize)]
+pub struct PreviewWithdrawal(pub WithdrawalRequest);
+
+impl Rpc for PreviewWithdrawal {
+    const METHOD: u16 = 320;
+    const LANE: Lane = Lane::Bulk;
+    const ACCESS: Access = Access::Read;
+    type Response = Result<BTreeMap<u64, TapCounters>, Rejection>;
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct WithdrawRecords {
+    pub request: WithdrawalRequest,
+    /// The name of `request.tap`, for the audit log.
+    pub tap_name: String,
+    pub ledger_version: u64,
+}
+
+impl Rpc for WithdrawRecords {
+    const METHOD: u16 = 321;
+    const LANE: Lane = Lane::Control;
+    const ACCESS: Access = Access::Admin;
+    type Response = Result<(), Rejection>;
+
+    fn describe_action(&self) -> String {
+        let (WithdrawalRequest { time_ms, reason, .. }, tap) = (&self.request, &self.tap_name);
+        let [from, to] = [time_ms.start, time_ms.end].map(format_time);
+        format!("WithdrawRecords {{ tap: {tap:?}, from: {from}, to: {to}, reason: {reason:?} }}")
+    }
+}
+
+pub(super) fn register_handlers(coordinator: &Arc<Coordinator>, router: &Router) {
+    let handle = coordinator.clone();
+    router.register_handler(move |request: Request<PreviewWithdrawal>| {
+        handle.clone().preview_withdrawal(request.header.0)
+    });
+    let handle = coordinator.clone();
+    router.register_handler(move |request: Request<WithdrawRecords>| handle.clone().withdraw_records(request.header));
+}
+
+impl Coordinator {
+    async fn preview_withdrawal(
+        self: Arc<Self>,
+        request: WithdrawalRequest,
+    ) -> Result<<PreviewWithdrawal as Rpc>::Response> {
+        if let Err(rejection) = request.check_fields() {
+            return Ok(Err(rejection));
+        }
+        let (state, Range { start, end }) = (self.services.control.fetch_state().await?, request.time_ms);
+        let published_hours_ms = self.services.archive.list_stored_hours(align_down(start, HOUR_MS)..end).await?;
+        if published_hours_ms.len() > MAX_HOUR_COUNT {
+            return Ok(Err(Rejection(format!(
+                "the range has {} published hours, and the limit is {MAX_HOUR_COUNT}; withdraw up to {} first",
+                published_hours_ms.len(),
+                format_time(published_hours_ms[MAX_HOUR_COUNT])
+            ))));
+        }
+        let (floor_ms, floor) = state.processing.live.get_floor();
+        let retained_from_ms = floor_ms.next_multiple_of(INTERVAL_MS).clamp(start, end);
+        let mut hours = BTreeMap::<u64, TapCounters>::new();
+        let mut add_counters = |time_ms, counters| *hours.entry(align_down(time_ms, HOUR_MS)).or_default() += counters;
+        let mut add_expired = |hour: &HourContent| {
+            for (&(interval, tap), &counters) in &hour.tap_counters {
+                if tap == request.tap && (start..retained_from_ms).contains(&interval.start_ms()) {
+                    add_counters(interval.start_ms(), counters);
+                }
+            }
+        };
+        let expired_until_ms = retained_from_ms.min(state.archive.published_until_ms);
+        for hour_start_ms in published_hours_ms.into_iter().filter(|&hour_start_ms| hour_start_ms < expired_until_ms) {
+            self.services.archive.read_latest_content(hour_start_ms).await?.iter().for_each(&mut add_expired);
+        }
+        if start < retained_from_ms {
+            self.load_unpublished_hours(&state).await?.0.values().for_each(add_expired);
+        }
+        for (stream, batch_count) in self.count_held_batches(&state, request.tap).await? {
+            let sequences = floor.get_needed_sequences(stream).intersection(&(0..batch_count).into());
+            let selection = BlockSelection { stream, sequences, time_ms: retained_from_ms..end };
+            let (_, survey) = self.survey_input(selection, u64::MAX).await;
+            for (&slice_ms, extent) in survey.range(retained_from_ms..).filter(|(_, extent)| extent.byte_count > 0) {
+                add_counters(slice_ms, extent.counters);
+            }
+        }
+        Ok(Ok(hours))
+    }
+
+    async fn load_unpublished_hours(&self, state: &ClusterState) -> Result<HourSums> {
+        let (processing, hours_ms) = (&state.processing, state.archive.published_until_ms..u64::MAX);
+        let mut hours = HourSums::default();
+        for sums in processing.live.closed_hours.iter().map(|closed| &closed.sums).chain([&processing.live.open_hours])
+        {
+            hours.merge_hours(&HourSums::load_blobs(&self.services, sums).await?, hours_ms.clone());
+        }
+        hours.apply_masks(&processing.withdrawals.entries);
+        hours.merge_hours(&HourSums::load_blobs(&self.services, &processing.unjoined.sums).await?, hours_ms);
+        Ok(hours)
+    }
+
+    /// Returns the end of each stream of `tap`. Nodes learn only from a later request that a batch is saved, which a
+    /// killed tap never sends, so every batch that a node holds counts.
+    async fn count_held_batches(&self, state: &ClusterState, tap: TapId) -> Result<BTreeMap<StreamId, u64>> {
+        let mut batch_counts = BTreeMap::new();
+        for (stream_id, stream) in state.streams.list_streams(tap) {
+            let nodes = stream.eligible.iter().filter(|_| stream.status != StreamStatus::Sealed);
+            let polls = nodes.map(async |&node| {
+                let request = PollNode { node, known_version: None };
+                let (report, _) = self.services.call_node(node, &request, INVENTORY_TIMEOUT).await.ok()?;
+                let inventory = report.inventory.streams.get(&stream_id).cloned().unwrap_or_default();
+                Some(inventory.held.find_first_missing(inventory.saved_count))
+            });
+            let counts = join_all(polls).await;
+            let missing_count = counts.iter().filter(|count| count.is_none()).count();
+            ensure!(missing_count < COPY_COUNT, "{missing_count} nodes that store stream {stream_id} do not respond");
+            batch_counts
+                .insert(stream_id, counts.into_iter().flatten().fold(stream.saved_prefix.batch_count, u64::max));
+        }
+        Ok(batch_counts)
+    }
+
+    async fn withdraw_records(self: Arc<Self>, withdrawal: WithdrawRecords) -> Result<Result<(), Rejection>> {
+        let WithdrawRecords { request, tap_name, ledger_version } = withdrawal;
+        let state = self.services.control.fetch_state().await?;
+        ensure!(state.streams.require_tap(&tap_name)? == request.tap, "tap {} is not named {tap_name:?}", request.tap);
+        let batch_counts = self.count_held_batches(&state, request.tap).await?;
+        let withdrawal_index = state.processing.withdrawals.total_count;
+        let command = WithdrawalCommand { request, withdrawal_index, ledger_version, batch_counts };
+        match self.services.control.propose(Command::Processing(ProcessingCommand::Withdraw(command))).await {
+            Err(ControlError::Rejected(rejection)) => Ok(Err(rejection)),
+            result => Ok(Ok(result?)),
+        }
+    }
+}
+
+/// Adds a note for each withdrawal that has removed records from `hour`.
+pub(super) fn add_withdrawal_notes(state: &ClusterState, hour: &mut HourContent) {
+    for withdrawal in &state.processing.withdrawals.entries {
+        let WithdrawalRequest { tap, time_ms, reason, .. } = &withdrawal.request;
+        if hour.withdrawn.keys().any(|(interval, other)| other == tap && time_ms.contains(&interval.start_ms())) {
+            let (name, [from, to]) = (&state.streams.taps[tap].name, [time_ms.start, time_ms.end].map(format_time));
+            let note = format!("Records of tap {name} from {from} to {to} were withdrawn: {reason}");
+            push_unique(&mut hour.notes, &note);
+        }
+    }
+}

@@ -1,0 +1,65 @@
+//! The client's side of a withdrawal, for the command line and the HTTP API.
+
+use anyhow::Result;
+use serde::Serialize;
+use splitpath_control::ControlClient;
+use splitpath_control::state::processing::WithdrawalRequest;
+use splitpath_engine::{PreviewWithdrawal, WithdrawRecords};
+use splitpath_record::time::format_time;
+use std::ops::Range;
+use std::time::Duration;
+
+/// Covers reading the tap counters of a month of hours.
+const PREVIEW_TIMEOUT: Duration = Duration::from_secs(30);
+const COMMIT_TIMEOUT: Duration = Duration::from_secs(15);
+
+/// What a withdrawal removes. A running tap can save further records of the range before it takes effect.
+#[derive(Debug, Serialize)]
+pub struct WithdrawalSummary {
+    /// False for a preview.
+    pub is_withdrawn: bool,
+    pub total_bytes: u128,
+    pub hours: Vec<WithdrawnHour>,
+    /// Set if the range starts before this time, up to which other links keep their labels.
+    pub retained_from: Option<String>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct WithdrawnHour {
+    pub hour: String,
+    pub bytes: u128,
+    pub packets: u128,
+    /// A published hour gets a higher version.
+    pub is_published: bool,
+}
+
+/// Describes what `tap_name` has saved for `time_ms`, and withdraws it if `is_confirmed`.
+///
+/// A request that the cluster refuses fails with a [`Rejection`](splitpath_control::Rejection).
+pub async fn withdraw_records(
+    client: &ControlClient,
+    tap_name: String,
+    time_ms: Range<u64>,
+    reason: String,
+    is_confirmed: bool,
+) -> Result<WithdrawalSummary> {
+    let state = client.fetch_state().await?;
+    let (tap, (floor_ms, _)) = (state.streams.require_tap(&tap_name)?, state.processing.live.get_floor());
+    let retained_from = (time_ms.start < floor_ms).then(|| format_time(floor_ms));
+    let request = WithdrawalRequest { id: client.environment().host.generate_random(), tap, time_ms, reason };
+    request.check_fields()?;
+    let ledger_version = if is_confirmed { Some(splitpath_tap::wait_for_ledger(client, tap).await?) } else { None };
+    let hours = client.call_any(&PreviewWithdrawal(request.clone()), PREVIEW_TIMEOUT).await??;
+    if let Some(ledger_version) = ledger_version {
+        client.call_any(&WithdrawRecords { request, tap_name, ledger_version }, COMMIT_TIMEOUT).await??;
+    }
+    let hours = hours.into_iter().map(|(start_ms, counters)| WithdrawnHour {
+        hour: format_time(start_ms),
+        bytes: counters.bytes,
+        packets: counters.packets,
+        is_published: start_ms < state.archive.published_until_ms,
+    });
+    let hours: Vec<_> = hours.collect();
+    let total_bytes = hours.iter().map(|hour| hour.bytes).sum();
+    Ok(WithdrawalSummary { is_withdrawn: is_confirmed, total_bytes, hours, retained_from })
+}
