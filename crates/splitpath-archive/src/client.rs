@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use splitpath_control::ControlClient;
-use splitpath_report::{HourReport, decode_versioned};
+use splitpath_report::HourReport;
 
 use crate::protocol::{CatchUp, GetRepairAlarm, RunQuery};
 use crate::{ArchiveQuery, HourQuery};
@@ -22,7 +22,7 @@ pub async fn fetch_result<Q: ArchiveQuery>(client: &ControlClient, query: Q) -> 
     }
     let (validity, body) = client.call_any_with_body(&RunQuery(query), Q::TIMEOUT).await?;
     validity?;
-    Ok(decode_versioned(&body)?)
+    Ok(postcard::from_bytes_exact(&body)?)
 }
 
 /// Returns one node's repair alarm. Every node verifies the whole archive, so a lost publication raises it on all.

@@ -5,7 +5,6 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use splitpath_control::PublicationId;
 use splitpath_record::NodeId;
-use splitpath_report::encode_versioned;
 use splitpath_report::range::{QueryError, StatementQuery, TrafficQuery};
 use splitpath_runtime::{Access, Lane, Request, Router, Rpc};
 
@@ -104,7 +103,7 @@ fn register_query<Q: ArchiveQuery>(archive: &Archive, router: &Router) {
         let archive = archive.clone();
         async move {
             match archive.run_query(request.header.0).await {
-                Ok(output) => Ok((Ok(()), vec![Bytes::from(encode_versioned(&output))])),
+                Ok(output) => Ok((Ok(()), vec![Bytes::from(postcard::to_vec(&output)?)])),
                 Err(error) => Ok((Err(error.downcast::<QueryError>()?), Vec::new())),
             }
         }

@@ -1,23 +1,48 @@
 //! The publication file format: magic, manifest length, manifest, and the body of each version.
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use splitpath_control::PublicationId;
 use splitpath_record::Digest;
-use splitpath_report::{ReportVersion, Section, VersionHeader, decode_versioned, encode_versioned};
+use splitpath_report::{ReportVersion, Section, VersionHeader, encode_versioned, take_legacy_header};
 
 const MAGIC: &[u8; 4] = b"SPAR";
 /// The magic and the little-endian `u32` length of the manifest.
 pub const PREFIX_LENGTH: usize = 8;
 
-/// The index of a publication. The publication's digest is that of the encoded manifest.
-#[derive(Serialize, Deserialize)]
+/// The first byte of a manifest. Headers and sections have their own versions.
+pub const FORMAT_VERSION: u8 = 3;
+/// Has the headers inline, without their own length and format version.
+const LEGACY_FORMAT_VERSION: u8 = 2;
+
+/// The index of a publication. The publication's digest is that of the stored manifest.
 pub struct Manifest {
     pub previous: Option<PublicationId>,
     pub headers: Vec<VersionHeader>,
     /// The file offset of the first version's body.
-    #[serde(skip)]
     pub body_offset: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct StoredManifest {
+    previous: Option<PublicationId>,
+    /// The bytes that each version's digest covers.
+    headers: Vec<Bytes>,
+}
+
+impl StoredManifest {
+    fn decode(encoded: &[u8]) -> Result<Self> {
+        match encoded.split_first().context("the manifest is empty")? {
+            (&FORMAT_VERSION, body) => Ok(postcard::from_bytes_exact(body)?),
+            (&LEGACY_FORMAT_VERSION, body) => {
+                let ((previous, header_count), mut rest) = postcard::take_from_bytes::<(_, usize)>(body)?;
+                let headers = (0..header_count).map(|_| take_legacy_header(&mut rest).map(Bytes::from));
+                Ok(Self { previous, headers: headers.collect::<Result<_, _>>()? })
+            }
+            (version, _) => bail!("the publication has format version {version}, which this release does not know"),
+        }
+    }
 }
 
 impl Manifest {
@@ -25,7 +50,9 @@ impl Manifest {
     pub fn decode(id: PublicationId, encoded: &[u8]) -> Result<Self> {
         let digest = Digest::from_content(encoded);
         ensure!(digest == id.digest, "the manifest has digest {digest}, expected {}", id.digest);
-        Ok(Self { body_offset: (PREFIX_LENGTH + encoded.len()) as u64, ..decode_versioned(encoded)? })
+        let StoredManifest { previous, headers } = StoredManifest::decode(encoded)?;
+        let headers = headers.iter().map(|header| VersionHeader::decode(header)).collect::<Result<_, _>>()?;
+        Ok(Self { previous, headers, body_offset: (PREFIX_LENGTH + encoded.len()) as u64 })
     }
 
     pub fn get_file_length(&self) -> u64 {
@@ -44,8 +71,10 @@ impl Manifest {
 
 /// Returns the identifier and file content of the publication of `versions` that follows `previous`.
 pub fn encode_publication(previous: Option<PublicationId>, versions: Vec<ReportVersion>) -> (PublicationId, Vec<u8>) {
-    let (headers, bodies): (_, Vec<_>) = versions.into_iter().map(|version| (version.header, version.body)).unzip();
-    let manifest = encode_versioned(&Manifest { previous, headers, body_offset: 0 });
+    let (headers, bodies): (_, Vec<_>) =
+        versions.into_iter().map(|version| (Bytes::from(encode_versioned(&version.header)), version.body)).unzip();
+    let manifest =
+        postcard::to_vec(&(FORMAT_VERSION, StoredManifest { previous, headers })).expect("a manifest is serializable");
     let sequence = previous.map_or(0, |previous| previous.sequence + 1);
     let mut content = [MAGIC, &(manifest.len() as u32).to_le_bytes(), &manifest[..]].concat();
     bodies.iter().for_each(|body| content.extend_from_slice(body));

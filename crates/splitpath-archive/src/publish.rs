@@ -160,11 +160,13 @@ fn build_versions(
         let is_needed = match previous {
             Some(previous) => {
                 version.header.link_after(previous.get_header());
-                !version.header.has_same_counters(previous.get_header())
+                !version.has_same_counters(&content, previous.get_header())
             }
             None => {
                 let empty = ReportVersion::new_empty(content.hour_start_ms);
-                !content.notes.is_empty() || !version.header.has_same_counters(&empty.header)
+                !content.notes.is_empty()
+                    || !content.tap_counters.is_empty()
+                    || !version.has_same_counters(&content, &empty.header)
             }
         };
         if is_needed {

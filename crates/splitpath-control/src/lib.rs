@@ -6,6 +6,7 @@ mod control;
 mod follower;
 mod identity;
 mod leader;
+mod legacy;
 mod locator;
 mod protocol;
 mod raft;

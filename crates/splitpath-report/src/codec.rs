@@ -1,31 +1,44 @@
-//! Versioned binary encoding of everything that this crate stores.
+//! Versioned binary encoding of everything that this crate stores: a format version byte, then postcard.
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-const FORMAT_VERSION: u8 = 2;
-
 /// Stored report data cannot be decoded.
 #[derive(Debug, thiserror::Error)]
 pub enum DecodeError {
-    #[error("report data has format version {0}, expected {FORMAT_VERSION}")]
+    #[error("report data has format version {0}, which this release does not know")]
     UnsupportedVersion(u8),
     #[error("report data is malformed: {0}")]
     Malformed(String),
 }
 
-/// Encodes `value` as a format version byte followed by its postcard encoding.
-pub fn encode_versioned<T: Serialize>(value: &T) -> Vec<u8> {
-    postcard::to_vec(&(FORMAT_VERSION, value)).expect("report types serialize to memory without errors")
+/// A stored type. Each has its own format version, which a change of its encoding must raise.
+pub trait Versioned: Serialize + DeserializeOwned {
+    const FORMAT_VERSION: u8;
+
+    /// Decodes and converts `body`, whose format `version` differs from the current one.
+    fn decode_legacy(version: u8, _body: &[u8]) -> Result<Self, DecodeError> {
+        Err(DecodeError::UnsupportedVersion(version))
+    }
 }
 
-/// Inverse of [`encode_versioned`].
-pub fn decode_versioned<T: DeserializeOwned>(encoded: &[u8]) -> Result<T, DecodeError> {
+pub fn encode_versioned<T: Versioned>(value: &T) -> Vec<u8> {
+    encode_with_version(T::FORMAT_VERSION, value)
+}
+
+/// Decodes what [`encode_versioned`] returned in this release or an earlier one.
+pub fn decode_versioned<T: Versioned>(encoded: &[u8]) -> Result<T, DecodeError> {
     match encoded.split_first() {
-        Some((&FORMAT_VERSION, body)) => {
-            postcard::from_bytes_exact(body).map_err(|error| DecodeError::Malformed(error.to_string()))
-        }
-        Some((&version, _)) => Err(DecodeError::UnsupportedVersion(version)),
+        Some((&version, body)) if version == T::FORMAT_VERSION => decode_body(body),
+        Some((&version, body)) => T::decode_legacy(version, body),
         None => Err(DecodeError::Malformed("the input is empty".to_owned())),
     }
+}
+
+pub(crate) fn encode_with_version(version: u8, value: &impl Serialize) -> Vec<u8> {
+    postcard::to_vec(&(version, value)).expect("report types serialize to memory without errors")
+}
+
+pub(crate) fn decode_body<T: DeserializeOwned>(body: &[u8]) -> Result<T, DecodeError> {
+    postcard::from_bytes_exact(body).map_err(|error| DecodeError::Malformed(error.to_string()))
 }

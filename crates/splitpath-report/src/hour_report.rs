@@ -3,11 +3,10 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use splitpath_record::SourceQuality;
+use splitpath_record::{SourceQuality, TapId};
 use utoipa::ToSchema;
 
 use crate::table::CellTable;
-use crate::version::TapNames;
 use crate::{BatchRange, Counters, FlowOutcome, HourContent, VersionHeader, VersionInfo};
 
 /// One version of one hour.
@@ -115,14 +114,14 @@ pub struct CoveredBatches {
 /// The stored part of an [`HourReport`] that is not in the version's header.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct HourSummary {
-    rows: BTreeMap<String, Counters>,
-    taps: Vec<TapRow>,
+    pub rows: BTreeMap<String, Counters>,
+    pub taps: Vec<TapRow>,
     /// With the name of each stream's tap.
     pub batches: Vec<(String, BatchRange)>,
 }
 
 impl HourSummary {
-    pub fn new(content: &HourContent, active_taps: &TapNames, table: &CellTable) -> Self {
+    pub fn new(content: &HourContent, active_taps: &BTreeMap<TapId, String>, table: &CellTable) -> Self {
         let mut taps: BTreeMap<_, TapRow> = BTreeMap::new();
         let mut class_sums = vec![Counters::default(); table.classes.len()];
         for (key, counters) in &table.cells {

@@ -2,17 +2,17 @@
 
 use std::collections::BTreeMap;
 
-use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
-use splitpath_record::{Digest, SourceQuality, TapCounters, TapId};
+use splitpath_record::{SourceQuality, TapCounters, TapId};
 
+use crate::codec::decode_body;
 use crate::content::drop_defaults;
 use crate::hour_report::HourSummary;
+use crate::legacy::{LEGACY_FORMAT_VERSION, TapCounterSectionV2, compute_legacy_counter_digest, encode_empty_version};
 use crate::rollup::build_rollups;
 use crate::table::PackedTable;
 use crate::{
-    CheckError, Counters, DecodeError, Dimensions, HourContent, HourReport, Interval, OutcomeKey, Totals,
-    decode_versioned, encode_versioned,
+    CheckError, Counters, DecodeError, Dimensions, HourContent, HourReport, Interval, OutcomeKey, Section, SectionKind,
+    Totals, VersionHeader, Versioned, decode_versioned, encode_versioned,
 };
 
 pub(crate) type TapNames = BTreeMap<TapId, String>;
@@ -22,88 +22,6 @@ type ByTapInterval<T> = BTreeMap<(Interval, TapId), T>;
 /// `tap_counters`, `source_quality` and `withdrawn` of an [`HourContent`].
 pub(crate) type TapCounterSection =
     (ByTapInterval<TapCounters>, ByTapInterval<SourceQuality>, ByTapInterval<TapCounters>);
-
-/// What a section holds.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum SectionKind {
-    /// The rows, taps and batches of the hourly report.
-    Summary,
-    /// The taps' own counters per interval, and their source quality.
-    TapCounters,
-    Outcomes,
-    Cells(Dimensions),
-}
-
-/// A byte range of a version's body.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Section {
-    pub kind: SectionKind,
-    pub offset: u64,
-    pub length: u64,
-    pub digest: Digest,
-}
-
-/// Identifies a version and, through the digests of its sections, all of its content.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct VersionHeader {
-    pub hour_start_ms: u64,
-    pub version: u32,
-    pub reason: String,
-    /// Wall time. `None` for an hour that closed without records.
-    pub published_at_ms: Option<u64>,
-    /// Digest of the header of the same hour's previous version.
-    pub previous_digest: Option<Digest>,
-    pub rules_digests: Vec<Digest>,
-    pub notes: Vec<String>,
-    /// Sum over all taps.
-    pub source_quality: SourceQuality,
-    pub sections: Vec<Section>,
-}
-
-impl VersionHeader {
-    pub fn compute_digest(&self) -> Digest {
-        Digest::from_content(&encode_versioned(self))
-    }
-
-    /// Whether some bytes were scaled up from a sampled source.
-    pub fn is_estimate(&self) -> bool {
-        self.source_quality.estimated_bytes > 0
-    }
-
-    pub fn get_body_length(&self) -> u64 {
-        self.sections.iter().map(|section| section.length).sum()
-    }
-
-    /// Whether both versions have equal cells, outcomes, tap counters and source quality.
-    pub fn has_same_counters(&self, other: &Self) -> bool {
-        self.iter_counter_digests().eq(other.iter_counter_digests())
-    }
-
-    /// Makes this the version that follows `previous`.
-    pub fn link_after(&mut self, previous: &Self) {
-        self.version = previous.version + 1;
-        self.previous_digest = Some(previous.compute_digest());
-    }
-
-    fn iter_counter_digests(&self) -> impl Iterator<Item = Digest> {
-        let is_primary = |section: &&Section| {
-            matches!(
-                section.kind,
-                SectionKind::TapCounters | SectionKind::Outcomes | SectionKind::Cells(Dimensions::ALL)
-            )
-        };
-        self.sections.iter().filter(is_primary).map(|section| section.digest)
-    }
-
-    /// The smallest section that holds what `required` describes.
-    pub fn find_section(&self, required: SectionKind) -> Option<&Section> {
-        let is_sufficient = |section: &&Section| match (section.kind, required) {
-            (SectionKind::Cells(stored), SectionKind::Cells(required)) => stored.covers(required),
-            (stored, required) => stored == required,
-        };
-        self.sections.iter().filter(is_sufficient).min_by_key(|section| section.length)
-    }
-}
 
 /// A version whose sections can be read one at a time.
 pub trait SectionReader {
@@ -122,8 +40,7 @@ pub trait SectionReader {
     /// Reads everything that the version was made from.
     fn read_content(&self) -> Result<HourContent, Self::Error> {
         let summary: HourSummary = decode_section(self, SectionKind::Summary)?;
-        let (tap_counters, source_quality, withdrawn): TapCounterSection =
-            decode_section(self, SectionKind::TapCounters)?;
+        let (tap_counters, source_quality, withdrawn) = read_tap_counters(self)?;
         let (_, outcomes): OutcomeSection = decode_section(self, SectionKind::Outcomes)?;
         let (mut tap_names, table): CellSection = decode_section(self, SectionKind::Cells(Dimensions::ALL))?;
         tap_names.extend(summary.batches.iter().map(|(name, range)| (range.stream.tap, name.clone())));
@@ -142,14 +59,24 @@ pub trait SectionReader {
     }
 }
 
-/// Reads and decodes the smallest section of `reader` that holds `kind`.
-pub(crate) fn decode_section<T: DeserializeOwned, R: SectionReader + ?Sized>(
+fn read_smallest_section<R: SectionReader + ?Sized>(reader: &R, kind: SectionKind) -> Result<Vec<u8>, R::Error> {
+    let section = reader.get_header().find_section(kind);
+    reader.read_section(section.ok_or_else(|| DecodeError::Malformed(format!("the version has no {kind:?} section")))?)
+}
+
+/// Reads and decodes the smallest section of `reader` that holds `kind`. For tap counters, use [`read_tap_counters`].
+pub(crate) fn decode_section<T: Versioned, R: SectionReader + ?Sized>(
     reader: &R,
     kind: SectionKind,
 ) -> Result<T, R::Error> {
-    let section = reader.get_header().find_section(kind);
-    let section = section.ok_or_else(|| DecodeError::Malformed(format!("the version has no {kind:?} section")))?;
-    Ok(decode_versioned(&reader.read_section(section)?)?)
+    Ok(decode_versioned(&read_smallest_section(reader, kind)?)?)
+}
+
+pub(crate) fn read_tap_counters<R: SectionReader + ?Sized>(reader: &R) -> Result<TapCounterSection, R::Error> {
+    let encoded = read_smallest_section(reader, SectionKind::TapCounters)?;
+    let [LEGACY_FORMAT_VERSION, body @ ..] = &encoded[..] else { return Ok(decode_versioned(&encoded)?) };
+    let content = decode_body::<TapCounterSectionV2>(body)?.into_content(reader.get_header().hour_start_ms);
+    Ok((content.tap_counters, content.source_quality, content.withdrawn))
 }
 
 /// A complete version in memory.
@@ -174,6 +101,7 @@ impl ReportVersion {
             notes: content.notes.clone(),
             source_quality,
             sections: Vec::new(),
+            stored_digest: None,
         };
         let mut version = Self { header, body: Vec::new() };
         let tap_names: TapNames =
@@ -183,24 +111,31 @@ impl ReportVersion {
         let tap_counters: TapCounterSection =
             (content.tap_counters.clone(), drop_defaults(&content.source_quality), drop_defaults(&content.withdrawn));
         version.append_section(SectionKind::TapCounters, &tap_counters);
-        version.append_section(SectionKind::Outcomes, &(&tap_names, content.totals.to_outcome_table()));
+        version.append_section(SectionKind::Outcomes, &(tap_names.clone(), content.totals.to_outcome_table()));
         for (dimensions, table) in build_rollups(full_table).into_iter().rev() {
-            version.append_section(SectionKind::Cells(dimensions), &(&tap_names, table.into_packed()));
+            version.append_section(SectionKind::Cells(dimensions), &(tap_names.clone(), table.into_packed()));
         }
         Ok(version)
     }
 
     /// Version 1 of an hour that closed without records. It depends only on the hour, so it is never stored.
     pub fn new_empty(hour_start_ms: u64) -> Self {
-        Self::new(&HourContent::new(hour_start_ms), "closed without records", None)
-            .expect("an empty hour is consistent")
+        let (header, body) = encode_empty_version(hour_start_ms);
+        Self { header: VersionHeader::decode(&header).expect("the header was just encoded"), body }
     }
 
-    fn append_section(&mut self, kind: SectionKind, value: &impl Serialize) {
-        let encoded = encode_versioned(value);
-        let (offset, length) = (self.body.len() as u64, encoded.len() as u64);
-        self.header.sections.push(Section { kind, offset, length, digest: Digest::from_content(&encoded) });
-        self.body.extend(encoded);
+    /// Whether this version, which was made from `content`, has the cells, outcomes and tap counters of `other`.
+    pub fn has_same_counters(&self, content: &HourContent, other: &VersionHeader) -> bool {
+        let find_digest = |header: &VersionHeader, kind| header.find_section(kind).map(|section| section.digest);
+        let is_equal = |kind| find_digest(&self.header, kind) == find_digest(other, kind);
+        is_equal(SectionKind::Cells(Dimensions::ALL))
+            && is_equal(SectionKind::Outcomes)
+            && (is_equal(SectionKind::TapCounters)
+                || compute_legacy_counter_digest(content) == find_digest(other, SectionKind::TapCounters))
+    }
+
+    fn append_section(&mut self, kind: SectionKind, value: &impl Versioned) {
+        self.header.sections.push(Section::append_to(&mut self.body, kind, &encode_versioned(value)));
     }
 }
 

@@ -10,6 +10,7 @@ use crate::service::Service;
 use crate::{Command, bootstrap};
 use openraft::async_runtime::WatchReceiver;
 use openraft::{ReadPolicy, ServerState};
+use splitpath_runtime::WorkClass;
 use std::time::Duration;
 use tokio::time::sleep;
 
@@ -37,7 +38,7 @@ async fn lead_term(service: &Service, term: u64) {
     }
     tracing::info!(term, "this node is the leader");
     while !service.get_applied_state().is_initialized() {
-        if let Err(error) = bootstrap::initialize_state(service).await {
+        if let Err(error) = initialize_state(service).await {
             tracing::warn!("cannot initialize the cluster: {error:#}");
             sleep(RETRY_DELAY).await;
         }
@@ -47,6 +48,17 @@ async fn lead_term(service: &Service, term: u64) {
         voters::maintain_voters(service),
         resignation::resign_on_disk_failure(service)
     );
+}
+
+/// Commits the converted state of cluster version 1, or else the first state of a new cluster.
+async fn initialize_state(service: &Service) -> anyhow::Result<()> {
+    let legacy_log = service.applied.borrow().legacy_log.clone();
+    if !legacy_log.is_empty() {
+        let state = service.environment.run_blocking(WorkClass::Io, move || legacy_log.convert_state()).await?;
+        tracing::info!("converting the control state of cluster version 1");
+        return commit_command(service, Command::InstallState(state.encode_snapshot())).await;
+    }
+    bootstrap::initialize_state(service).await
 }
 
 /// Commits `command` through the local Raft instance.

@@ -7,6 +7,7 @@ pub mod store;
 #[cfg(test)]
 mod tests;
 
+use crate::state::encoding::{decode_with_version, encode_with_version};
 use crate::{ClusterState, Command, Rejection};
 use bytes::Bytes;
 use openraft::type_config::alias;
@@ -35,19 +36,27 @@ pub struct EncodedCommand(Bytes);
 
 impl EncodedCommand {
     pub fn from_command(command: &Command) -> Result<Self, Rejection> {
-        let content =
-            postcard::to_vec(command).map_err(|error| Rejection(format!("cannot encode command: {error}")))?;
-        if content.len() > MAX_COMMAND_BYTES {
+        let content = encode_with_version(command.get_required_version(), command);
+        if content.len() > MAX_COMMAND_BYTES && !matches!(command, Command::InstallState(_)) {
             return Err(Rejection(format!("command of {} bytes exceeds {MAX_COMMAND_BYTES}", content.len())));
         }
-        Ok(Self(content.into()))
+        Ok(Self(content))
     }
 
     /// Returns the state machine's response. Fails if the command cannot be decoded, which must stop the node.
     pub fn apply_to(&self, state: &mut ClusterState) -> io::Result<Result<(), Rejection>> {
-        if let Err(rejection) = state.apply_command(record::decode_exactly(&self.0)?) {
+        // This precedes decoding, so a release that does not know the command rejects it like one that does.
+        let (required, current) = (self.0.first().copied().unwrap_or(0), state.cluster_version);
+        if state.is_initialized() && required > current {
+            return Ok(Err(Rejection(format!(
+                "the command needs cluster version {required}, but the cluster is at {current}; upgrade all nodes first"
+            ))));
+        }
+        if let Err(rejection) = state.apply_command(decode_with_version(&self.0)?) {
             return Ok(Err(rejection));
         }
+        state.cluster_version = state.cluster_version.max(required);
+        splitpath_runtime::check_cluster_version(state.cluster_version).map_err(io::Error::other)?;
         let mut hasher = crc32fast::Hasher::new_with_initial(state.history_checksum);
         hasher.update(&self.0);
         state.history_checksum = hasher.finalize();

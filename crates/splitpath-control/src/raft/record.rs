@@ -1,13 +1,17 @@
 //! The file format of the Raft store: a magic number, then records framed by length and CRC-32.
 
 use super::{Entry, LogId, SnapshotMeta, Vote};
+use crate::legacy::{LEGACY_CLUSTER_VERSION, LegacyLog};
+use crate::state::encoding::decode_exactly;
 use bytes::Bytes;
-use serde::de::DeserializeOwned;
+use openraft::EntryPayload;
 use serde::{Deserialize, Serialize};
-use std::io;
+use splitpath_record::framing;
 
-/// Starts the file. The last byte is the format version, which also covers `Command` and `ClusterState`.
-pub const MAGIC: &[u8; 8] = b"SPRAFT\0\x02";
+/// Starts the file. The last byte is the format version. Commands and snapshots start with their own cluster version.
+pub const MAGIC: &[u8; 8] = b"SPRAFT\0\x03";
+/// In such a file, all commands and snapshots are those of cluster version 1, without that first byte.
+const LEGACY_MAGIC: &[u8; 8] = b"SPRAFT\0\x02";
 
 /// One change of the store.
 #[derive(Serialize, Deserialize)]
@@ -22,29 +26,32 @@ pub enum Record {
 }
 
 pub fn encode_record(record: &Record, output: &mut Vec<u8>) {
-    let content = postcard::to_vec(record).expect("records are serializable");
-    output.extend((content.len() as u32).to_le_bytes());
-    output.extend(crc32fast::hash(&content).to_le_bytes());
-    output.extend(content);
+    framing::append_frame(output, 0, |output| postcard::to_extend(record, output).expect("records are serializable"));
 }
 
-/// Removes the first record from `input` and returns its content. Returns `None` at a torn or corrupt record.
-pub fn take_record<'a>(input: &mut &'a [u8]) -> Option<&'a [u8]> {
-    let (length, rest) = input.split_first_chunk()?;
-    let (checksum, rest) = rest.split_first_chunk()?;
-    let (content, rest) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)?;
+/// Returns the records of `file` in the current format, and the number of torn or corrupt bytes after them.
+pub fn decode_file(file: &[u8]) -> anyhow::Result<(Vec<Record>, usize)> {
+    let is_legacy = file.starts_with(LEGACY_MAGIC);
+    anyhow::ensure!(is_legacy || file.starts_with(MAGIC) || MAGIC.starts_with(file), "unknown file format or version");
+    let (mut records, mut input) = (Vec::new(), file.get(MAGIC.len()..).unwrap_or_default());
     // Zeros, which a power loss can leave, are an empty record with a valid checksum.
-    if content.is_empty() || crc32fast::hash(content) != u32::from_le_bytes(*checksum) {
-        return None;
+    while let Some((content @ [_, ..], rest)) = framing::split_frame(input, 0) {
+        let record = decode_exactly(content)?;
+        records.push(if is_legacy { convert_legacy_record(record) } else { record });
+        input = rest;
     }
-    *input = rest;
-    Some(content)
+    Ok((records, input.len()))
 }
 
-/// Decodes all of `content`, which is intact. Skipping it instead would silently drop committed changes.
-pub fn decode_exactly<T: DeserializeOwned>(content: &[u8]) -> io::Result<T> {
-    match postcard::take_from_bytes(content) {
-        Ok((value, [])) => Ok(value),
-        _ => Err(io::Error::other("the Raft data was written by an incompatible version of this program")),
+fn convert_legacy_record(mut record: Record) -> Record {
+    match &mut record {
+        Record::Entry(Entry { payload: EntryPayload::Normal(command), .. }) => {
+            command.0 = [&[LEGACY_CLUSTER_VERSION], &command.0[..]].concat().into();
+        }
+        Record::Snapshot(_, snapshot) => {
+            *snapshot = LegacyLog { snapshot: Some(snapshot.clone()), commands: Vec::new() }.encode_snapshot();
+        }
+        _ => {}
     }
+    record
 }

@@ -1,8 +1,10 @@
 //! Applies committed entries on a voter, and keeps the recent commands for the nodes that follow it.
 
-use super::record::{Record, decode_exactly};
+use super::record::Record;
 use super::store::Store;
 use super::{EncodedCommand, LogId, MAX_COMMAND_BYTES, Outcome, Snapshot, SnapshotMeta, Types};
+use crate::legacy::{LEGACY_CLUSTER_VERSION, LegacyLog};
+use crate::state::encoding::decode_exactly;
 use crate::{ClusterState, Rejection};
 use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
@@ -20,6 +22,8 @@ const MAX_RECENT_COMMAND_COUNT: usize = 2048;
 #[derive(Default)]
 pub struct AppliedState {
     pub state: Arc<ClusterState>,
+    /// The committed data of cluster version 1. `state` is uninitialized until a leader has converted it.
+    pub legacy_log: LegacyLog,
     /// Each with the history checksum before it.
     recent_commands: VecDeque<(u32, EncodedCommand)>,
     recent_bytes: usize,
@@ -43,10 +47,15 @@ impl AppliedState {
     }
 
     fn apply_command(&mut self, command: EncodedCommand) -> io::Result<Result<(), Rejection>> {
+        if command.0.starts_with(&[LEGACY_CLUSTER_VERSION]) {
+            self.legacy_log.commands.push(command.0.slice(1..));
+            return Ok(Ok(()));
+        }
         let mut state = ClusterState::clone(&self.state);
         if let Err(rejection) = command.apply_to(&mut state)? {
             return Ok(Err(rejection));
         }
+        self.legacy_log = LegacyLog::default();
         self.recent_bytes += command.0.len();
         self.recent_commands.push_back((self.state.history_checksum, command));
         self.state = Arc::new(state);
@@ -110,20 +119,26 @@ impl RaftStateMachine<Types> for StateMachine {
     }
 
     async fn get_snapshot_builder(&mut self) -> SnapshotBuilder {
+        let applied = self.applied.borrow();
         SnapshotBuilder {
             store: self.store.clone(),
             meta: self.meta.clone(),
-            state: self.applied.borrow().state.clone(),
+            state: applied.state.clone(),
+            legacy_log: applied.legacy_log.clone(),
         }
     }
 
     async fn install_snapshot(&mut self, meta: &SnapshotMeta, snapshot: Bytes) -> io::Result<()> {
-        let state = decode_exactly(&snapshot)?;
+        let mut applied = AppliedState::default();
+        match &snapshot[..] {
+            [LEGACY_CLUSTER_VERSION, content @ ..] => applied.legacy_log = decode_exactly(content)?,
+            _ => applied.state = ClusterState::decode_snapshot(&snapshot)?.into(),
+        }
         if self.store.get_snapshot().is_none_or(|stored| stored.meta != *meta) {
             self.store.write_record(Record::Snapshot(meta.clone(), snapshot)).await?;
         }
         self.meta = meta.clone();
-        self.applied.send_replace(AppliedState { state, ..AppliedState::default() });
+        self.applied.send_replace(applied);
         Ok(())
     }
 
@@ -136,13 +151,15 @@ pub struct SnapshotBuilder {
     store: Store,
     meta: SnapshotMeta,
     state: Arc<ClusterState>,
+    legacy_log: LegacyLog,
 }
 
 impl RaftSnapshotBuilder<Types> for SnapshotBuilder {
     type SnapshotData = Bytes;
 
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
-        let snapshot = Bytes::from(postcard::to_vec(&self.state).map_err(io::Error::other)?);
+        let snapshot =
+            if self.legacy_log.is_empty() { self.state.encode_snapshot() } else { self.legacy_log.encode_snapshot() };
         self.store.write_record(Record::Snapshot(self.meta.clone(), snapshot.clone())).await?;
         Ok(Snapshot { meta: self.meta.clone(), snapshot })
     }

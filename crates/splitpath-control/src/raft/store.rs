@@ -2,9 +2,9 @@
 //!
 //! Every prefix of the file is a consistent store that lacks only later changes: damage is no worse than an old disk.
 
-use super::record::{MAGIC, Record, decode_exactly, encode_record, take_record};
+use super::record::{MAGIC, Record, decode_file, encode_record};
 use super::{Entry, LogId, MAX_COMMAND_BYTES, Snapshot, Types, Vote};
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{EntryPayload, LogIdOptionExt, LogState, RaftLogReader};
 use parking_lot::Mutex;
@@ -144,14 +144,12 @@ fn load_content(disk: &dyn Disk, path: &Path) -> anyhow::Result<Content> {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(content),
         file => file?,
     };
-    ensure!(MAGIC.iter().zip(&file).all(|(expected, actual)| expected == actual), "unknown file format or version");
-    let mut input = file.get(MAGIC.len()..).unwrap_or_default();
-    while let Some(record) = take_record(&mut input) {
-        content.apply_record(decode_exactly(record)?);
+    let (records, torn_bytes) = decode_file(&file)?;
+    records.into_iter().for_each(|record| content.apply_record(record));
+    if torn_bytes > 0 {
+        tracing::warn!("discarding {torn_bytes} torn or corrupt bytes at the end of {}", path.display());
     }
-    if !input.is_empty() {
-        tracing::warn!("discarding {} torn or corrupt bytes at the end of {}", input.len(), path.display());
-    }
+    // This also converts a file of an older format, atomically.
     // What was read may be only in the page cache, if the previous process died before or during a sync.
     disk.replace_file(path, &content.encode_file())?;
     Ok(content)
@@ -183,7 +181,8 @@ impl RaftLogReader<Types> for Store {
             if let EntryPayload::Normal(command) = &entry.payload {
                 total_bytes += command.0.len();
             }
-            total_bytes <= MAX_COMMAND_BYTES
+            // A converted state can exceed the limit by itself.
+            total_bytes <= MAX_COMMAND_BYTES || entry.log_id.index == start
         });
         Ok(entries)
     }

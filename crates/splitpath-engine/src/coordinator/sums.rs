@@ -4,7 +4,6 @@ use crate::services::Services;
 use anyhow::Result;
 use bytes::Bytes;
 use futures::future::try_join_all;
-use serde::{Deserialize, Serialize};
 use splitpath_control::state::processing::{BlobPurpose, InputCounters, LogPosition, StoredSums, Withdrawal};
 use splitpath_record::time::{HOUR_MS, align_down};
 use splitpath_record::{BlobRef, Digest};
@@ -17,7 +16,7 @@ use std::ops::Range;
 pub(super) const SUM_WORK_CLASS: WorkClass = WorkClass::Io;
 const MAX_PIECE_BYTES: usize = 8 << 20;
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default)]
 pub(super) struct HourSums(pub BTreeMap<u64, HourContent>);
 
 impl HourSums {
@@ -27,7 +26,10 @@ impl HourSums {
             return Ok(Self::default());
         }
         let pieces = try_join_all(blobs.iter().map(|blob| services.storage.get_blob(blob))).await?;
-        Ok(services.environment.run_blocking(SUM_WORK_CLASS, move || decode_versioned(&pieces.concat())).await?)
+        Ok(services
+            .environment
+            .run_blocking(SUM_WORK_CLASS, move || decode_versioned(&pieces.concat()).map(Self))
+            .await?)
     }
 
     pub async fn store_blobs(self, services: &Services, purpose: BlobPurpose) -> Result<StoredSums> {
@@ -35,7 +37,7 @@ impl HourSums {
             return Ok(Vec::new());
         }
         let content =
-            Bytes::from(services.environment.run_blocking(SUM_WORK_CLASS, move || encode_versioned(&self)).await);
+            Bytes::from(services.environment.run_blocking(SUM_WORK_CLASS, move || encode_versioned(&self.0)).await);
         let pieces = content.chunks(MAX_PIECE_BYTES).map(|piece| content.slice_ref(piece));
         try_join_all(pieces.map(|piece| services.storage.put_blob(piece, purpose))).await
     }

@@ -1,0 +1,29 @@
+//! Converts the frozen state to the runtime state. A change of a runtime type updates its conversion here.
+
+mod collections;
+mod membership;
+mod processing;
+mod released_losses;
+mod settings;
+mod streams;
+
+use super::state::ClusterStateV1;
+use crate::{ClusterSettings, ClusterState};
+use splitpath_runtime::SUPPORTED_CLUSTER_VERSIONS;
+
+impl From<ClusterStateV1> for ClusterState {
+    fn from(old: ClusterStateV1) -> Self {
+        Self {
+            version: old.version,
+            history_checksum: old.history_checksum,
+            cluster_version: *SUPPORTED_CLUSTER_VERSIONS.start(),
+            settings: ClusterSettings { cluster_id: old.cluster_id, hash_seed: old.hash_seed, join: old.join },
+            membership: old.membership.into(),
+            streams: old.streams.into(),
+            processing: old.processing.into(),
+            archive: old.archive.into(),
+            credentials: settings::convert_credentials(old.revoked_ids, old.tokens),
+            links: settings::convert_links(old.links),
+        }
+    }
+}

@@ -1,0 +1,40 @@
+//! Converts the link settings, the credentials and the head of the archive.
+
+use super::collections::convert_values;
+use crate::legacy::state::{ArchiveStateV1, LinkSettingsV1, PeerV1};
+use crate::state::credentials::CredentialsState;
+use crate::state::links::LinksState;
+use crate::{ArchiveState, PublicationId};
+use splitpath_record::{Digest, LinkSettings};
+use splitpath_runtime::Peer;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+pub fn convert_links(history: VecDeque<Arc<LinkSettingsV1>>) -> LinksState {
+    let convert_settings = |old| {
+        let LinkSettingsV1 { version, capacities, groups } = Arc::unwrap_or_clone(old);
+        Arc::new(LinkSettings { version, capacities, groups })
+    };
+    LinksState { history: Arc::new(history.into_iter().map(convert_settings).collect()) }
+}
+
+pub fn convert_credentials(revoked_ids: BTreeSet<Digest>, tokens: BTreeMap<Digest, PeerV1>) -> CredentialsState {
+    CredentialsState { revoked_ids: revoked_ids.into(), tokens: Arc::new(convert_values(tokens)) }
+}
+
+impl From<PeerV1> for Peer {
+    fn from(old: PeerV1) -> Self {
+        match old {
+            PeerV1::Node(name) => Self::Node(name),
+            PeerV1::Tap(name) => Self::Tap(name),
+            PeerV1::Admin(name) => Self::Admin(name),
+            PeerV1::Reader(name) => Self::Reader(name),
+        }
+    }
+}
+
+impl From<ArchiveStateV1> for ArchiveState {
+    fn from(ArchiveStateV1 { head, holders, published_until_ms }: ArchiveStateV1) -> Self {
+        Self { head: head.map(|(sequence, digest)| PublicationId { sequence, digest }), holders, published_until_ms }
+    }
+}

@@ -1,0 +1,91 @@
+//! The header of a version, which identifies all its content.
+
+use serde::{Deserialize, Serialize};
+use splitpath_record::{Digest, SourceQuality};
+
+use crate::{DecodeError, Dimensions, decode_versioned, encode_versioned};
+
+/// What a section holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SectionKind {
+    /// The rows, taps and batches of the hourly report.
+    Summary,
+    /// The taps' own counters per interval, and their source quality.
+    TapCounters,
+    Outcomes,
+    Cells(Dimensions),
+}
+
+/// A byte range of a version's body.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Section {
+    pub kind: SectionKind,
+    pub offset: u64,
+    pub length: u64,
+    pub digest: Digest,
+}
+
+impl Section {
+    /// Appends `encoded` to `body`, and returns its section.
+    pub(crate) fn append_to(body: &mut Vec<u8>, kind: SectionKind, encoded: &[u8]) -> Self {
+        let offset = body.len() as u64;
+        body.extend_from_slice(encoded);
+        Self { kind, offset, length: encoded.len() as u64, digest: Digest::from_content(encoded) }
+    }
+}
+
+/// Identifies a version and, through the digests of its sections, all of its content.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VersionHeader {
+    pub hour_start_ms: u64,
+    pub version: u32,
+    pub reason: String,
+    /// Wall time. `None` for an hour that closed without records.
+    pub published_at_ms: Option<u64>,
+    /// Digest of the header of the same hour's previous version.
+    pub previous_digest: Option<Digest>,
+    pub rules_digests: Vec<Digest>,
+    pub notes: Vec<String>,
+    /// Sum over all taps.
+    pub source_quality: SourceQuality,
+    pub sections: Vec<Section>,
+    /// The digest of the bytes that this header was decoded from, which can have an older format.
+    #[serde(skip)]
+    pub(crate) stored_digest: Option<Digest>,
+}
+
+impl VersionHeader {
+    pub fn decode(stored: &[u8]) -> Result<Self, DecodeError> {
+        Ok(Self { stored_digest: Some(Digest::from_content(stored)), ..decode_versioned(stored)? })
+    }
+
+    /// Returns the digest of the stored bytes or, before the header is stored, of those that will be.
+    pub fn compute_digest(&self) -> Digest {
+        self.stored_digest.unwrap_or_else(|| Digest::from_content(&encode_versioned(self)))
+    }
+
+    /// Whether some bytes were scaled up from a sampled source.
+    pub fn is_estimate(&self) -> bool {
+        self.source_quality.estimated_bytes > 0
+    }
+
+    pub fn get_body_length(&self) -> u64 {
+        self.sections.iter().map(|section| section.length).sum()
+    }
+
+    /// Makes this the version that follows `previous`.
+    pub fn link_after(&mut self, previous: &Self) {
+        self.version = previous.version + 1;
+        self.stored_digest = None;
+        self.previous_digest = Some(previous.compute_digest());
+    }
+
+    /// The smallest section that holds what `required` describes.
+    pub fn find_section(&self, required: SectionKind) -> Option<&Section> {
+        let is_sufficient = |section: &&Section| match (section.kind, required) {
+            (SectionKind::Cells(stored), SectionKind::Cells(required)) => stored.covers(required),
+            (stored, required) => stored == required,
+        };
+        self.sections.iter().filter(is_sufficient).min_by_key(|section| section.length)
+    }
+}
