@@ -18,4 +18,6 @@ pub enum AlarmKind {
     ImpossibleRecord,
     /// An activity keeps failing, or has failed permanently.
     FailingActivity,
+    /// A standby tap lacks an export that the active tap receives.
+    QuietStandby,
 }

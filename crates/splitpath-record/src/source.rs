@@ -21,6 +21,11 @@ pub trait Source: Send {
         Ok(())
     }
 
+    /// Tells a standby's source, which is never read, that another process has saved its own input up to `position`.
+    fn follow_position(&mut self, _position: &[u8]) -> Result<()> {
+        Ok(())
+    }
+
     /// Called after the last read, once all its records are saved, unless a method has failed.
     fn finish_run(&mut self) -> Result<()> {
         Ok(())

@@ -109,7 +109,7 @@ impl Rpc for CopyBatches {
     type Response = ();
 }
 
-/// Responds with the saved watermark at the next [`AppendBatches`] of `stream`, or `None` after [`APPEND_WAIT_TIMEOUT`].
+/// Responds with the saved prefix at the next [`AppendBatches`] of `stream`, or `None` after [`APPEND_WAIT_TIMEOUT`].
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct WaitForAppend {
     pub node: NodeId,
@@ -120,7 +120,7 @@ impl Rpc for WaitForAppend {
     const METHOD: u16 = 203;
     const LANE: Lane = Lane::Control;
     const ACCESS: Access = Access::Tap;
-    type Response = Option<u64>;
+    type Response = Option<SavedPrefix>;
 }
 
 /// Stores the body on two nodes, for the commit of the locked `version` of the tap's ledger.

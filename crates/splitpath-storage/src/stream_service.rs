@@ -28,8 +28,8 @@ struct StreamService {
     first_new_epochs: SetOnce<BTreeMap<TapId, u32>>,
     /// The older streams whose tap has named this incarnation.
     confirmed_streams: Mutex<BTreeSet<StreamId>>,
-    /// The streams that a `WaitForAppend` waits for, and the saved watermark of their latest append.
-    awaited_streams: Mutex<BTreeMap<StreamId, watch::Sender<u64>>>,
+    /// The streams that a `WaitForAppend` waits for.
+    awaited_streams: Mutex<BTreeMap<StreamId, watch::Sender<()>>>,
 }
 
 pub(crate) fn register_handlers(storage: &Storage, router: &Router) {
@@ -100,8 +100,8 @@ impl StreamService {
         let end_sequence = first_sequence.checked_add(batches.len() as u64).context("the sequence number overflows")?;
 
         self.storage.log.extend_saved_prefix(stream, &saved_prefix);
-        if let Some(watermark_ms) = self.awaited_streams.lock().get(&stream) {
-            watermark_ms.send_replace(saved_prefix.watermark_ms);
+        if let Some(appends) = self.awaited_streams.lock().get(&stream) {
+            appends.send_replace(());
         }
         if known_incarnation == Some(self.incarnation) && !self.is_opened_after_start(stream) {
             self.confirmed_streams.lock().insert(stream);
@@ -119,13 +119,13 @@ impl StreamService {
         Ok(AppendResponse::Acknowledged { incarnation: self.incarnation, synced_until })
     }
 
-    async fn wait_for_append(self: Arc<Self>, request: Request<WaitForAppend>) -> Result<Option<u64>> {
+    async fn wait_for_append(self: Arc<Self>, request: Request<WaitForAppend>) -> Result<Option<SavedPrefix>> {
         let WaitForAppend { node, stream } = request.header;
         self.admit_request(&request.peer, node, stream, |_| true).await?;
         self.awaited_streams.lock().retain(|_, sender| !sender.is_closed());
-        let mut watermark_ms = self.awaited_streams.lock().entry(stream).or_default().subscribe();
-        let result = tokio::time::timeout(APPEND_WAIT_TIMEOUT, watermark_ms.changed()).await;
-        Ok(result.ok().map(|_| *watermark_ms.borrow()))
+        let mut appends = self.awaited_streams.lock().entry(stream).or_default().subscribe();
+        let result = tokio::time::timeout(APPEND_WAIT_TIMEOUT, appends.changed()).await;
+        Ok(result.ok().map(|_| self.storage.log.get_saved_prefix(stream)))
     }
 
     async fn store_batches(

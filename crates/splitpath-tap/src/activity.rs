@@ -4,24 +4,37 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use splitpath_control::state::streams::StreamStatus;
 use splitpath_control::{ClusterState, ControlClient};
-use splitpath_record::StreamId;
+use splitpath_record::{SavedPrefix, StreamId};
 use splitpath_storage::protocol::{APPEND_WAIT_TIMEOUT, WaitForAppend};
 
-/// Waits for the writer's next request to an eligible node, and returns the stream's saved watermark. `None` means
-/// that the writer has stopped, hangs or is cut off. A wrong `None` is safe, because a seal fences the writer.
-pub(crate) async fn wait_for_writer(client: &ControlClient, state: &ClusterState, stream: StreamId) -> Option<u64> {
-    let eligible = &state.streams.streams.get(&stream).filter(|stream| stream.status == StreamStatus::Open)?.eligible;
+pub(crate) enum WriterStatus {
+    Running(Box<SavedPrefix>),
+    /// The writer has stopped, hangs or is cut off. A wrong `Silent` is safe, because a seal fences the writer.
+    Silent,
+    /// Eligible nodes are up, and none of them responds to this process.
+    Unknown,
+}
+
+/// Waits for the writer's next request to an eligible node.
+pub(crate) async fn wait_for_writer(client: &ControlClient, state: &ClusterState, stream: StreamId) -> WriterStatus {
+    let Some(entry) = state.streams.streams.get(&stream).filter(|entry| entry.status == StreamStatus::Open) else {
+        return WriterStatus::Silent;
+    };
     let mut responses = FuturesUnordered::new();
-    for &node in eligible {
+    for &node in &entry.eligible {
         responses.push(async move {
             let (address, request) = (state.membership.get_address(node)?, WaitForAppend { node, stream });
-            client.environment().call(address, &request, 2 * APPEND_WAIT_TIMEOUT).await.ok()?
+            client.environment().call(address, &request, 2 * APPEND_WAIT_TIMEOUT).await.ok()
         });
     }
+    let has_up_node = state.membership.list_up_members().any(|(node, _)| entry.eligible.contains(&node));
+    let mut status = if has_up_node { WriterStatus::Unknown } else { WriterStatus::Silent };
     while let Some(response) = responses.next().await {
-        if response.is_some() {
-            return response;
+        match response {
+            Some(Some(saved_prefix)) => return WriterStatus::Running(Box::new(saved_prefix)),
+            Some(None) => status = WriterStatus::Silent,
+            None => {}
         }
     }
-    None
+    status
 }

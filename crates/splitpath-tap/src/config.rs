@@ -14,6 +14,8 @@ pub struct TapConfig {
     pub name: String,
     /// A tap that is not live leaves a running live tap of the same name alone, and sends beside it.
     pub is_live: bool,
+    /// Set by a standby that takes over. The run fences no stream from this epoch on, and fails as fenced instead.
+    pub takeover_epoch: Option<u32>,
     pub watermark: WatermarkOptions,
     /// The name of the node on the tap's own machine, which gets the first copy.
     pub home_node: Option<String>,
@@ -37,6 +39,7 @@ impl TapConfig {
         Self {
             name: name.into(),
             is_live: false,
+            takeover_epoch: None,
             watermark: WatermarkOptions::default(),
             home_node: None,
             records_per_second: None,

@@ -1,6 +1,6 @@
 //! Gives a source access to its tap's ledger in the cluster.
 
-use crate::activity::wait_for_writer;
+use crate::activity::{WriterStatus, wait_for_writer};
 use crate::retry::retry_operation;
 use crate::seal::seal_stream;
 use crate::sender::FencedError;
@@ -39,7 +39,8 @@ pub async fn wait_for_ledger(client: &ControlClient, tap: TapId) -> Result<u64> 
             }
             anyhow::Ok(())
         };
-        let wait_for_silence = async { while wait_for_writer(client, &state, holder).await.is_some() {} };
+        let wait_for_silence =
+            async { while let WriterStatus::Running(_) = wait_for_writer(client, &state, holder).await {} };
         tokio::select! {
             biased;
             result = wait_for_release => result?,

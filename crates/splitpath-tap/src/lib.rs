@@ -15,6 +15,7 @@ mod retry;
 mod run;
 mod seal;
 mod sender;
+mod standby;
 mod watermark;
 mod window;
 
@@ -24,4 +25,5 @@ pub use observer::{TapEvent, TapObserver, TapSummary};
 pub use registry::{change_tap, retire_tap_now};
 pub use run::{fetch_clock, fetch_join_settings, run_tap};
 pub use sender::FencedError;
+pub use standby::run_standby_tap;
 pub use watermark::{WatermarkOptions, check_final_watermark};

@@ -1,12 +1,12 @@
 //! One run of a tap, from the seal of the previous stream to the seal of its own.
 
-use crate::activity::wait_for_writer;
+use crate::activity::{WriterStatus, wait_for_writer};
 use crate::eligible::maintain_eligible_set;
 use crate::ledger::ClusterLedgerStore;
 use crate::placement::{choose_destinations, collect_nodes};
 use crate::reader::Reader;
 use crate::retry::retry_operation;
-use crate::seal::seal_previous_streams;
+use crate::seal::{find_conflicting_stream, seal_previous_streams, seal_stream};
 use crate::sender::{FencedError, Sender};
 use crate::window::{Destination, Window};
 use crate::{TapConfig, TapEvent, TapObserver, TapSummary};
@@ -48,7 +48,7 @@ pub async fn run_tap(
     let clock = if config.watermark.is_bounded_by_clock { Some(fetch_clock(&client, &config).await?) } else { None };
     let (clock, clock_receiver) = watch::channel(clock);
     let OpenedStream { stream, kind, resume_point, destinations } =
-        retry_startup(&config, || open_stream(&client, &config)).await?;
+        retry_startup(&config, || open_stream(&client, &config)).await??;
     observer(TapEvent::StreamOpened { stream, resume_point: &resume_point });
 
     let (saved_prefix, prefix_receiver) = watch::channel(resume_point.clone());
@@ -120,7 +120,7 @@ async fn retry_startup<T, F: Future<Output = Result<T>>>(
     retry_operation(&format!("start tap {:?}", config.name), config.startup_timeout, operation).await
 }
 
-async fn find_tap(client: &ControlClient, name: &str) -> Result<(Arc<ClusterState>, TapId)> {
+pub(crate) async fn find_tap(client: &ControlClient, name: &str) -> Result<(Arc<ClusterState>, TapId)> {
     let state = client.fetch_state().await.map_err(|error| match error {
         ControlError::Unavailable(_) => anyhow!("fewer than two nodes, or no majority of the voters, respond: {error}"),
         _ => error.into(),
@@ -129,11 +129,15 @@ async fn find_tap(client: &ControlClient, name: &str) -> Result<(Arc<ClusterStat
     Ok((state, tap))
 }
 
-async fn open_stream(client: &ControlClient, config: &TapConfig) -> Result<OpenedStream> {
-    let (state, tap) = find_tap(client, &config.name).await?;
+/// The inner error says that another process has completed the takeover first.
+async fn open_stream(client: &ControlClient, config: &TapConfig) -> Result<Result<OpenedStream, FencedError>> {
+    let (mut state, tap) = find_tap(client, &config.name).await?;
     let live_watermark_ms = match state.streams.find_unsealed_stream(tap) {
         Some((id, stream)) if stream.kind == StreamKind::Live && !config.is_live => {
-            wait_for_writer(client, &state, id).await
+            match wait_for_writer(client, &state, id).await {
+                WriterStatus::Running(saved_prefix) => Some(saved_prefix.watermark_ms),
+                WriterStatus::Silent | WriterStatus::Unknown => None,
+            }
         }
         _ => None,
     };
@@ -142,6 +146,14 @@ async fn open_stream(client: &ControlClient, config: &TapConfig) -> Result<Opene
         None if config.is_live => StreamKind::Live,
         None => StreamKind::Finite,
     };
+    if let Some(epoch) = config.takeover_epoch {
+        while let Some(stream) = find_conflicting_stream(&state, tap, kind) {
+            if stream.epoch >= epoch {
+                return Ok(Err(FencedError(stream)));
+            }
+            state = seal_stream(client, state, stream).await?;
+        }
+    }
     let state = seal_previous_streams(client, state, tap, kind).await?;
     let destinations = choose_destinations(&state.membership, tap, config.home_node.as_deref(), &BTreeSet::new());
     ensure!(
@@ -164,5 +176,5 @@ async fn open_stream(client: &ControlClient, config: &TapConfig) -> Result<Opene
         Some(watermark_ms) => SavedPrefix { watermark_ms, ..SavedPrefix::default() },
         None => registration.get_resume_point(),
     };
-    Ok(OpenedStream { stream, kind, resume_point, destinations })
+    Ok(Ok(OpenedStream { stream, kind, resume_point, destinations }))
 }

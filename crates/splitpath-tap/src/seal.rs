@@ -17,6 +17,10 @@ const COPY_TIMEOUT: Duration = Duration::from_secs(10);
 
 type Tails = BTreeMap<NodeId, StreamTail>;
 
+pub(crate) fn find_conflicting_stream(state: &ClusterState, tap: TapId, kind: StreamKind) -> Option<StreamId> {
+    Some(state.streams.list_unsealed_streams(tap).find(|(_, stream)| kind.conflicts_with(stream.kind))?.0)
+}
+
 /// Seals the streams of `tap` that conflict with `kind`. Returns a state, not older than `state`, in which it has none.
 pub(crate) async fn seal_previous_streams(
     client: &ControlClient,
@@ -24,10 +28,7 @@ pub(crate) async fn seal_previous_streams(
     tap: TapId,
     kind: StreamKind,
 ) -> Result<Arc<ClusterState>> {
-    let find_conflict = |state: &ClusterState| {
-        Some(state.streams.list_unsealed_streams(tap).find(|(_, stream)| kind.conflicts_with(stream.kind))?.0)
-    };
-    while let Some(stream_id) = find_conflict(&state) {
+    while let Some(stream_id) = find_conflicting_stream(&state, tap, kind) {
         state = seal_stream(client, state, stream_id).await?;
     }
     Ok(state)

@@ -1,0 +1,84 @@
+//! A live tap that saves only while no other process of its name does.
+
+use crate::activity::{WriterStatus, wait_for_writer};
+use crate::retry::retry_operation;
+use crate::run::find_tap;
+use crate::{FencedError, TapConfig, TapObserver, TapSummary, run_tap};
+use anyhow::Result;
+use splitpath_control::ControlClient;
+use splitpath_control::state::streams::StreamKind;
+use splitpath_record::Source;
+use splitpath_runtime::{Environment, WorkClass};
+use std::time::Duration;
+use tokio::time::{Instant, sleep_until};
+use tokio_util::sync::CancellationToken;
+
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// A live tap saves a batch every second. It is replaced after this time without one, if it is also silent.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
+/// The same for a tap that still sends requests, such as one whose disk hangs.
+const STALL_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// Like [`run_tap`], but first waits until no other live tap of that name is saving, and waits again whenever one takes
+/// over. Each call of `create_source` returns a new reader of the same input. `stop_waiting` ends the wait, but no run.
+pub async fn run_standby_tap(
+    environment: Environment,
+    client: ControlClient,
+    config: TapConfig,
+    create_source: impl Fn() -> Box<dyn Source>,
+    observer: TapObserver,
+    stop_waiting: CancellationToken,
+) -> Result<TapSummary> {
+    loop {
+        let wait = follow_active_tap(&environment, &client, &config, create_source());
+        let Some(epoch) = stop_waiting.run_until_cancelled(wait).await.transpose()? else {
+            return Ok(TapSummary::default());
+        };
+        tracing::info!("no other process saves tap {:?}, so this one takes over", config.name);
+        let config = TapConfig { takeover_epoch: Some(epoch), ..config.clone() };
+        match run_tap(environment.clone(), client.clone(), config, create_source(), observer.clone()).await {
+            Err(error) if error.is::<FencedError>() => tracing::warn!("{error:#}; this process is a standby again"),
+            result => return result,
+        }
+    }
+}
+
+/// Passes the active tap's positions to `source` until that tap stops saving. Returns the tap's next epoch at that time.
+async fn follow_active_tap(
+    environment: &Environment,
+    client: &ControlClient,
+    config: &TapConfig,
+    mut source: Box<dyn Source>,
+) -> Result<u32> {
+    let activity = format!("watch the active tap {:?}", config.name);
+    // Only the time during which nodes report on the active tap counts, so an outage of the cluster causes no takeover.
+    let (mut last_progress, mut unchanged_duration) = (None, Duration::ZERO);
+    loop {
+        let (state, tap) = retry_operation(&activity, None, || find_tap(client, &config.name)).await?;
+        let (next_epoch, polled_at) = (state.streams.taps[&tap].next_epoch, Instant::now());
+        let live_stream = state.streams.list_unsealed_streams(tap).find(|(_, stream)| stream.kind == StreamKind::Live);
+        let Some((stream, _)) = live_stream else { return Ok(next_epoch) };
+        let mut progress = last_progress.max(Some((stream, 0)));
+        let timeout = match wait_for_writer(client, &state, stream).await {
+            WriterStatus::Running(saved_prefix) => {
+                progress = progress.max(Some((stream, saved_prefix.batch_count)));
+                let follow_position = move || source.follow_position(&saved_prefix.source_position).map(|()| source);
+                source = environment.run_blocking(WorkClass::Io, follow_position).await?;
+                Some(STALL_TIMEOUT)
+            }
+            WriterStatus::Silent => Some(SILENCE_TIMEOUT),
+            WriterStatus::Unknown => None,
+        };
+        if std::mem::replace(&mut last_progress, progress) == progress
+            && let Some(timeout) = timeout
+        {
+            unchanged_duration += polled_at.elapsed().clamp(POLL_INTERVAL, SILENCE_TIMEOUT);
+            if unchanged_duration >= timeout {
+                return Ok(next_epoch);
+            }
+        } else {
+            unchanged_duration = Duration::ZERO;
+        }
+        sleep_until(polled_at + POLL_INTERVAL).await;
+    }
+}
