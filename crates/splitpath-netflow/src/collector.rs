@@ -1,56 +1,41 @@
-//! Keeps the sessions of all exporters apart, and bounds their memory.
+//! The decoding state of all exporters of a tap, in bounded memory.
 
-use crate::evidence::EvidenceBuffer;
-use crate::flow::FlowConverter;
+use crate::exporter::Exporter;
+use crate::flow::FlowDestination;
 use crate::interim::InterimTable;
-use crate::message::Message;
-use crate::session::Session;
-use crate::{CollectorSettings, Defect, DefectKind, Observation, Output};
+use crate::message::{IpfixFrame, Message};
+use crate::row::CollectedRow;
+use crate::sequence::Discontinuity;
+use crate::session::{Session, SessionContext};
+use crate::session_table::{SessionKey, SessionTable};
+use crate::{CollectorSettings, Defect, LinkSelector, Output, legacy};
+use anyhow::{Result, bail};
 use serde::{Deserialize, Serialize};
-use splitpath_record::Address;
-use std::collections::BTreeMap;
-use std::net::SocketAddr;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use splitpath_record::AlarmKind;
+use std::collections::BTreeSet;
 
 const MAX_SESSION_COUNT: usize = 512;
 /// The limit on data that waits for a template or a sampling interval.
 const MAX_PENDING_BYTES: usize = 256 << 20;
-
-/// A transport session. Templates apply only within the session that sent them.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Exporter {
-    /// A file or standard input.
-    Local,
-    Udp(SocketAddr),
-    Tcp(SocketAddr),
-}
-
-impl std::fmt::Display for Exporter {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
-        match self {
-            Self::Local => formatter.write_str("local input"),
-            Self::Udp(address) => write!(formatter, "UDP {address}"),
-            Self::Tcp(address) => write!(formatter, "TCP {address}"),
-        }
-    }
-}
-
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-struct SessionKey {
-    exporter: Exporter,
-    version: u16,
-    domain: u32,
-}
+/// After a longer silence with missing messages, UDP templates have expired (RFC 3954 section 9).
+const TEMPLATE_LIFETIME_MS: u64 = 30 * 60_000;
+/// A file has no arrival times, so a gap in it stays open until this many later messages are read.
+const FILE_REORDER_MESSAGE_COUNT: u64 = 16;
+/// Precedes the version. State format 1 has no header, and begins with a varint that is never this long.
+const STATE_MAGIC: &[u8] = b"\xff\xff\xff\xffSPC";
+const STATE_VERSION: u8 = 2;
 
 /// The decoding state of any number of exporters.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Collector {
     /// A changed field mapping applies to a template when the exporter next sends it.
     pub settings: CollectorSettings,
-    sessions: BTreeMap<SessionKey, Session>,
+    /// Stored with the collector, and applied by the caller to its output.
+    pub link_selector: LinkSelector,
+    sessions: SessionTable,
     interim_table: InterimTable,
-    #[serde(skip)]
-    evidence: EvidenceBuffer,
+    /// The latest end of a row from another collector.
+    latest_row_ms: u64,
 }
 
 impl Collector {
@@ -67,19 +52,32 @@ impl Collector {
 
     /// Returns whether no input has left any state.
     pub fn is_empty(&self) -> bool {
-        self.sessions.is_empty()
+        self.sessions.entries.is_empty() && self.link_selector.is_empty() && self.interim_table.evicted_until_ms == 0
+    }
+
+    /// Exchanges everything but the settings with `other`.
+    pub fn swap_state(&mut self, other: &mut Self) {
+        std::mem::swap(self, other);
+        std::mem::swap(&mut self.settings, &mut other.settings);
     }
 
     /// Returns the stored form of the whole state.
     pub fn encode(&self) -> Vec<u8> {
-        let mut encoded = Vec::new();
+        let mut encoded = [STATE_MAGIC, &[STATE_VERSION]].concat();
         postcard::to_extend(self, &mut encoded).expect("a collector is serializable");
         encoded
     }
 
     /// Inverts `encode`, of this or an earlier release.
-    pub fn decode(encoded: &[u8]) -> anyhow::Result<Self> {
-        Ok(postcard::from_bytes(encoded)?)
+    pub fn decode(encoded: &[u8]) -> Result<Self> {
+        match encoded.strip_prefix(STATE_MAGIC) {
+            Some([STATE_VERSION, content @ ..]) => Ok(postcard::from_bytes(content)?),
+            Some(content) => bail!("expected exporter state version {STATE_VERSION}, got {:?}", content.first()),
+            None => {
+                let (settings, sessions, interim_table) = legacy::decode_state(encoded)?;
+                Ok(Self { sessions, interim_table, ..Self::new(settings) })
+            }
+        }
     }
 
     /// Decodes one whole message, and any earlier data that waited for it.
@@ -90,80 +88,146 @@ impl Collector {
                 return output.report_defect(&Defect::from_undecodable(&format!("invalid header: {error}"), bytes));
             }
         };
-        let Message { version, domain, sequence, .. } = message;
-        let key = SessionKey { exporter, version, domain };
-        if self.sessions.len() >= MAX_SESSION_COUNT && !self.sessions.contains_key(&key) {
-            let sessions = self.sessions.iter();
-            let evicted = sessions.min_by_key(|(_, session)| (session.has_templates(), session.last_received_ms));
-            let evicted_key = evicted.map(|(key, _)| *key);
-            self.remove_sessions(|key| Some(*key) == evicted_key, output);
-        }
+        let key = self.select_session(exporter, &message, output);
         self.interim_table.evict_old_entries(received_ms);
-        let (session, mut converter) = self.open_session(key, output);
-        session.last_received_ms = received_ms;
-        if matches!(exporter, Exporter::Udp(_)) && !session.sequence.insert_message(bytes) {
+        let (session, mut context) = self.open_session(key, output);
+        session.profile.last_received_ms = received_ms;
+        if matches!(exporter, Exporter::Udp(_)) && !session.insert_datagram(bytes, message.sequence) {
             return;
         }
-        let counts = session.decode_message(message, &mut converter);
-        let has_pending_sets = session.pending_bytes > 0;
-        if let Some(previous_sequence) = session.sequence.find_gap(version, sequence, counts) {
-            let cause = format!("sequence number {sequence} follows {previous_sequence} in domain {domain}");
-            output.report_defect(&Defect { kind: DefectKind::SequenceGap, cause: &cause, content: &[] });
-        }
-        if has_pending_sets {
+        session.decode_message(message, &mut context);
+        if session.pending_bytes > 0 {
             self.limit_pending_bytes(output);
         }
     }
 
-    /// Stops waiting for templates that are overdue at `now_ms`; `u64::MAX` ends all waiting. Returns the time before
-    /// which all received messages are now completely decoded.
+    /// Decodes one message of a file, where export times replace the clock. `close_exporter` must follow the last one.
+    pub fn decode_file_message(&mut self, frame: &IpfixFrame, output: &mut dyn Output) {
+        self.decode_message(Exporter::Local, frame.message, frame.export_ms, output);
+        self.expire_waits(frame.export_ms, FILE_REORDER_MESSAGE_COUNT, output);
+    }
+
+    /// Emits the records of `row`, or returns why it is invalid.
+    pub fn decode_row(&mut self, row: &mut CollectedRow, output: &mut dyn Output) -> Result<()> {
+        let key = SessionKey { address: row.exporter.map(Into::into), version: 0, domain: 0, process_id: 0 };
+        if !self.sessions.entries.contains_key(&key) {
+            self.limit_session_count(output);
+            self.open_session(key, output).0.profile.complete_since_ms = row.end_ms;
+        }
+        // Rows come in any order, so their clock only moves forward.
+        self.latest_row_ms = self.latest_row_ms.max(row.end_ms);
+        let now_ms = self.latest_row_ms;
+        self.interim_table.evict_old_entries(now_ms);
+        let (session, mut context) = self.open_session(key, output);
+        session.profile.last_received_ms = now_ms;
+        row.emit_records(&mut context.destination, &mut session.profile)
+    }
+
+    /// Stops waiting for templates and reordered messages that are overdue at `now_ms`; `u64::MAX` ends all waiting.
+    /// Returns the time before which all received messages are now completely decoded, and their gaps reported.
     pub fn expire_pending_sets(&mut self, now_ms: u64, output: &mut dyn Output) -> u64 {
+        self.expire_waits(now_ms, 0, output)
+    }
+
+    fn expire_waits(&mut self, now_ms: u64, min_later_count: u64, output: &mut dyn Output) -> u64 {
         let timeout_ms = self.settings.template_timeout_ms;
-        let waiting = self.sessions.iter().filter(|(_, session)| session.pending_bytes > 0);
-        let keys: Vec<SessionKey> = waiting.map(|(key, _)| *key).collect();
+        let keys = self.sessions.list_keys(|entry| entry.session.get_oldest_pending_ms().is_some());
         keys.into_iter().fold(now_ms, |decoded_until_ms, key| {
-            let (session, mut converter) = self.open_session(key, output);
-            session.expire_sets(now_ms, timeout_ms, &mut converter);
+            let (session, mut context) = self.open_session(key, output);
+            session.expire_sets(now_ms, timeout_ms, &mut context);
+            session.report_gaps(now_ms, min_later_count, &mut context.destination);
             decoded_until_ms.min(session.get_oldest_pending_ms().unwrap_or(u64::MAX))
         })
     }
 
-    /// Removes the templates of an exporter that has closed its stream.
+    /// Ends all waiting for an exporter that has closed its connection or file. A later one may continue its sessions.
     pub fn close_exporter(&mut self, exporter: Exporter, output: &mut dyn Output) {
-        self.remove_sessions(|key| key.exporter == exporter, output);
+        for key in self.sessions.list_keys(|entry| entry.transport == Some(exporter)) {
+            self.end_waits(key, output);
+            self.sessions.entries.entry(key).or_default().transport = None;
+        }
     }
 
     /// Closes the streams that were open when the previous process ended. Sequence numbers start again in a new stream,
-    /// so they cannot show what was lost in between. Each stream therefore counts as one gap.
+    /// so they cannot show what was lost in between. Each session therefore counts as one gap.
     pub fn close_interrupted_streams(&mut self, output: &mut dyn Output) {
-        while let Some(key) = self.sessions.keys().find(|key| !matches!(key.exporter, Exporter::Udp(_))) {
-            let cause = format!("the tap stopped while {} was open", key.exporter);
-            output.report_defect(&Defect { kind: DefectKind::SequenceGap, cause: &cause, content: &[] });
-            self.close_exporter(key.exporter, output);
+        let mut exporters = BTreeSet::new();
+        for entry in self.sessions.entries.values() {
+            if let Some(exporter @ (Exporter::Local | Exporter::Tcp(_))) = entry.transport {
+                entry.session.report_interruption(&format!("the tap stopped while {exporter} was open"), output);
+                exporters.insert(exporter);
+            }
         }
+        exporters.into_iter().for_each(|exporter| self.close_exporter(exporter, output));
     }
 
     /// Declares that another collector may have counted messages before `time_ms` that this one has not seen. Running
     /// totals of the flows that began by then are marked as estimates, and waiting data is discarded.
     pub fn mark_history_incomplete(&mut self, time_ms: u64, output: &mut dyn Output) {
         self.interim_table.mark_incomplete(time_ms);
-        self.sessions.values_mut().for_each(|session| session.discard_pending_sets(output));
+        self.sessions.entries.values_mut().for_each(|entry| entry.session.discard_pending_sets(output));
     }
 
-    fn remove_sessions(&mut self, is_removed: impl Fn(&SessionKey) -> bool, output: &mut dyn Output) {
-        for key in self.sessions.keys().copied().filter(is_removed).collect::<Vec<_>>() {
-            let (session, mut converter) = self.open_session(key, output);
-            session.expire_sets(u64::MAX, 0, &mut converter);
-            self.sessions.remove(&key);
+    /// Returns the conditions that the last hour of input has shown, each with its cause and remedy.
+    pub fn list_alarms(&self) -> Vec<(AlarmKind, String)> {
+        let profiles = self.sessions.entries.iter().map(|(key, entry)| (key.address, &entry.session.profile));
+        let now_ms = profiles.clone().map(|(_, profile)| profile.last_received_ms).max().unwrap_or(0);
+        let warnings = profiles
+            .flat_map(|(address, profile)| profile.iter_active_warnings(now_ms).map(move |warning| (address, warning)));
+        (BTreeSet::from_iter(warnings).into_iter())
+            .map(|(address, warning)| {
+                let subject = address.map(|address| format!("exporter {address}: ")).unwrap_or_default();
+                (warning.get_alarm_kind(), subject + warning.get_description())
+            })
+            .collect()
+    }
+
+    /// Returns the session that `message` continues or begins.
+    fn select_session(&mut self, exporter: Exporter, message: &Message, output: &mut dyn Output) -> SessionKey {
+        let Some(key) = self.sessions.find_session(exporter, message) else {
+            self.limit_session_count(output);
+            return self.sessions.begin_session(exporter, message, None);
+        };
+        let entry = self.sessions.entries.entry(key).or_default();
+        entry.transport = Some(exporter);
+        match entry.session.sequence.find_discontinuity(message, TEMPLATE_LIFETIME_MS) {
+            Some(Discontinuity::Restart) => {
+                entry.session.report_interruption(&format!("domain {} has restarted", key.domain), output);
+                self.end_waits(key, output);
+                return self.sessions.begin_session(exporter, message, Some(key));
+            }
+            Some(Discontinuity::LongSilence) if exporter != Exporter::Local => {
+                entry.session.mark_templates_unconfirmed()
+            }
+            _ => {}
+        }
+        key
+    }
+
+    fn end_waits(&mut self, key: SessionKey, output: &mut dyn Output) {
+        let (session, mut context) = self.open_session(key, output);
+        session.expire_sets(u64::MAX, 0, &mut context);
+        session.report_gaps(u64::MAX, 0, &mut context.destination);
+    }
+
+    /// Makes space for one more session.
+    fn limit_session_count(&mut self, output: &mut dyn Output) {
+        if self.sessions.entries.len() >= MAX_SESSION_COUNT
+            && let Some((&key, _)) = self.sessions.entries.iter().min_by_key(|(_, entry)| {
+                (!entry.session.templates.is_empty(), entry.transport.is_some(), entry.session.profile.last_received_ms)
+            })
+        {
+            self.end_waits(key, output);
+            self.sessions.remove_session(key);
         }
     }
 
     fn limit_pending_bytes(&mut self, output: &mut dyn Output) {
-        while self.sessions.values().map(|session| session.pending_bytes).sum::<usize>() > MAX_PENDING_BYTES
-            && let Some((&key, _)) = self.sessions.iter().max_by_key(|(_, session)| session.pending_bytes)
+        while self.sessions.entries.values().map(|entry| entry.session.pending_bytes).sum::<usize>() > MAX_PENDING_BYTES
+            && let Some((&key, _)) = self.sessions.entries.iter().max_by_key(|(_, entry)| entry.session.pending_bytes)
         {
-            let (session, mut converter) = self.open_session(key, output);
-            session.expire_sets(session.get_oldest_pending_ms().unwrap_or(u64::MAX), 0, &mut converter);
+            let (session, mut context) = self.open_session(key, output);
+            session.expire_oldest_set(&mut context);
         }
     }
 
@@ -171,24 +235,15 @@ impl Collector {
         &'a mut self,
         key: SessionKey,
         output: &'a mut dyn Output,
-    ) -> (&'a mut Session, FlowConverter<'a>) {
-        // A flow's records continue when its exporter reconnects from another port.
-        let address = match key.exporter {
-            Exporter::Local => Address::default(),
-            Exporter::Udp(address) | Exporter::Tcp(address) => address.ip().into(),
-        };
-        let converter = FlowConverter {
+    ) -> (&'a mut Session, SessionContext<'a>) {
+        let destination = FlowDestination {
             options: &self.settings.options,
             interim_table: &mut self.interim_table,
-            evidence: &mut self.evidence,
-            exporter_hash: xxh3_64_with_seed(&address.0, key.domain.into()),
-            origin: Observation {
-                exporter: (key.exporter != Exporter::Local).then_some(address),
-                domain: key.domain,
-                ..Observation::default()
-            },
+            exporter: key.address.map(Into::into),
+            domain: key.domain,
             output,
         };
-        (self.sessions.entry(key).or_default(), converter)
+        let process = self.sessions.processes.entry(key.process_id).or_default();
+        (&mut self.sessions.entries.entry(key).or_default().session, SessionContext { process, destination })
     }
 }

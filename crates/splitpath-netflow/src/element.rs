@@ -23,6 +23,8 @@ pub(crate) struct Element {
 }
 
 /// The meaning of a field. The variants that are not skipped can be assigned with `--field`.
+///
+/// Stored templates and settings hold the variant indexes, so new variants go last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ValueEnum)]
 #[value(rename_all = "snake_case")]
 #[rustfmt::skip]
@@ -32,7 +34,7 @@ pub(crate) enum Target {
     AppProtocol,
     #[value(name = "src_ip")] SourceAddress,
     #[value(name = "dst_ip")] DestinationAddress,
-    /// An HTTP host after a 6-byte tag. The last target whose value is bytes; the others are integers.
+    /// Cisco's extracted field: a 6-byte tag that says what the value is, then the value.
     #[value(skip)] TaggedServerName,
     #[value(name = "src_port")] SourcePort,
     #[value(name = "dst_port")] DestinationPort,
@@ -84,11 +86,47 @@ pub(crate) enum Target {
     #[value(skip)] IngressVlan,
     #[value(skip)] EgressVlan,
     #[value(skip)] MeteringPoint,
+    /// Counters of a connection's two sides. The bytes are transport payload only.
+    #[value(skip)] InitiatorBytes,
+    #[value(skip)] InitiatorPackets,
+    #[value(skip)] ResponderBytes,
+    #[value(skip)] ResponderPackets,
+    /// Includes the link-layer headers.
+    #[value(skip)] FrameBytes,
+    /// The flags of the first packet, which `TcpFlags` then leaves out.
+    #[value(skip)] InitialTcpFlags,
+    #[value(skip)] FirewallEvent,
+    #[value(skip)] NatEvent,
+    #[value(skip)] EventTime,
+    #[value(skip)] TranslatedSourceAddress,
+    #[value(skip)] TranslatedDestinationAddress,
+    #[value(skip)] TranslatedDestinationPort,
+    /// Any other field that separates an exporter's flows with equal addresses and ports.
+    #[value(skip)] OtherKey,
+    #[value(skip)] ActiveTimeoutSeconds,
+    #[value(skip)] SamplingAlgorithm,
+    #[value(skip)] SamplingSize,
+    #[value(skip)] SamplingProbability,
+    #[value(skip)] SampledTime,
+    #[value(skip)] SkippedTime,
+    /// In an options record: it applies to the whole exporting process.
+    #[value(skip)] ProcessScope,
+    /// In an options record: it applies to one line card or cache.
+    #[value(skip)] MeterScope,
+    #[value(skip)] ExporterAddress,
+    #[value(skip)] DomainScope,
+    #[value(skip)] TemplateScope,
+    /// Totals of what the exporter has lost.
+    #[value(skip)] DroppedPackets,
+    #[value(skip)] IgnoredPackets,
+    #[value(skip)] IgnoredBytes,
+    #[value(skip)] UnsentRecords,
+    #[value(skip)] UnsentPackets,
+    #[value(skip)] UnsentBytes,
 }
 
 impl Target {
-    pub const COUNT: usize = Self::MeteringPoint as usize + 1;
-    pub const BYTE_STRING_COUNT: usize = Self::TaggedServerName as usize + 1;
+    pub const COUNT: usize = Self::UnsentBytes as usize + 1;
 
     /// Returns whether a field of `length` bytes can hold this value. Any other field is skipped.
     pub fn accepts_length(self, length: u16) -> bool {
@@ -96,7 +134,13 @@ impl Target {
             Self::ServerName | Self::ContentType | Self::AppProtocol | Self::TaggedServerName | Self::ApplicationId => {
                 true
             }
-            Self::SourceAddress | Self::DestinationAddress => matches!(length, 4 | 16),
+            Self::ProcessScope | Self::MeterScope => true,
+            Self::SourceAddress
+            | Self::DestinationAddress
+            | Self::ExporterAddress
+            | Self::TranslatedSourceAddress
+            | Self::TranslatedDestinationAddress => matches!(length, 4 | 16),
+            Self::SamplingProbability => matches!(length, 4 | 8),
             Self::StartNtp | Self::EndNtp => length == 8,
             _ => matches!(length, 1..=8),
         }
@@ -104,8 +148,27 @@ impl Target {
 }
 
 impl Element {
-    /// Element 61 (flowDirection) has no default target, because few exporters set it to the link's direction.
-    pub fn get_default_target(self) -> Target {
+    pub const fn from_standard_id(id: u16) -> Self {
+        Self { enterprise: 0, id }
+    }
+
+    /// Returns the meaning of this element in a template with `elements`, whose private ones can identify the vendor.
+    pub fn find_target(self, elements: &[(Self, u16)]) -> Target {
+        let has_element = |is_match: fn(Self) -> bool| elements.iter().any(|&(element, _)| is_match(element));
+        let is_nprobe_reply = || {
+            has_element(|element| matches!((element.enterprise, element.id), (NPROBE, _) | (0, 57472..59000)))
+                && has_element(|element| element.get_default_target() == Target::Bytes)
+        };
+        match self.get_default_target() {
+            Target::PostBytes if is_nprobe_reply() => Target::ReverseBytes,
+            Target::PostPackets if is_nprobe_reply() => Target::ReversePackets,
+            // YAF counts frames that are not IP here.
+            Target::IgnoredPackets if has_element(|element| element.enterprise == YAF) => Target::Ignore,
+            target => target,
+        }
+    }
+
+    fn get_default_target(self) -> Target {
         use Target::*;
         match (self.enterprise, self.id) {
             (0, 8 | 27) => SourceAddress,
@@ -113,17 +176,23 @@ impl Element {
             (0, 7 | 180 | 182) => SourcePort,
             (0, 11 | 181 | 183) => DestinationPort,
             (0, 4) => Protocol,
-            (0, 1 | 231) | (PROCERA, 3) => Bytes,
-            (0, 2 | 298) => Packets,
-            (REVERSE, 1) | (0, 232) | (PROCERA, 4) => ReverseBytes,
-            (REVERSE, 2) | (0, 299) => ReversePackets,
+            (0, 1) | (PROCERA, 3) => Bytes,
+            (0, 2) => Packets,
+            (REVERSE, 1) | (PROCERA, 4) => ReverseBytes,
+            (REVERSE, 2) => ReversePackets,
+            (0, 231) => InitiatorBytes,
+            (0, 298) => InitiatorPackets,
+            (0, 232) => ResponderBytes,
+            (0, 299) => ResponderPackets,
+            (0, 352) => FrameBytes,
             (0, 23) => PostBytes,
             (0, 24) => PostPackets,
             (0, 85) => TotalBytes,
             (0, 86) => TotalPackets,
             (REVERSE, 85) => ReverseTotalBytes,
             (REVERSE, 86) => ReverseTotalPackets,
-            (0, 6) | (YAF, 14 | 15) => TcpFlags,
+            (0, 6) | (YAF, 15) => TcpFlags,
+            (YAF, 14) => InitialTcpFlags,
             (REVERSE, 6) | (YAF, 16398 | 16399) => ReverseTcpFlags,
             (0, 150) => StartSeconds,
             (0, 151) => EndSeconds,
@@ -146,9 +215,34 @@ impl Element {
             (0, 61) => MeteringPoint,
             (0, 48 | 302) => SamplerId,
             (0, 34 | 50) => SamplingInterval,
-            (0, 305 | 309) => SampledPackets,
+            (0, 304) => SamplingAlgorithm,
+            (0, 305) => SampledPackets,
             (0, 306) => SkippedPackets,
+            (0, 307) => SampledTime,
+            (0, 308) => SkippedTime,
+            (0, 309) => SamplingSize,
             (0, 310) => SamplingPopulation,
+            (0, 311) => SamplingProbability,
+            (0, 233 | 40005) => FirewallEvent,
+            (0, 230) => NatEvent,
+            (0, 323) => EventTime,
+            (0, 225 | 281) => TranslatedSourceAddress,
+            (0, 226 | 282) => TranslatedDestinationAddress,
+            (0, 228) => TranslatedDestinationPort,
+            // ICMP type and code; observation point, flow id, VRF, inner VLAN, GRE key and overlay segment.
+            (0, 32 | 139 | 176..=179) | (0, 138 | 148 | 234 | 245 | 296 | 351) => OtherKey,
+            (0, 36) => ActiveTimeoutSeconds,
+            (0, 130 | 131) => ExporterAddress,
+            (0, 144) => ProcessScope,
+            (0, 141 | 143) => MeterScope,
+            (0, 149) => DomainScope,
+            (0, 145) => TemplateScope,
+            (0, 135) => DroppedPackets,
+            (0, 164) => IgnoredPackets,
+            (0, 165) => IgnoredBytes,
+            (0, 166) => UnsentRecords,
+            (0, 167) => UnsentPackets,
+            (0, 168) => UnsentBytes,
             (0, 95) => ApplicationId,
             (0, 96) | (PROCERA, 1) => AppProtocol,
             (YAF, 33) => ApplicationPort,

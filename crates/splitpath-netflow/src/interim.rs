@@ -1,4 +1,4 @@
-//! Turns cumulative interim records into the deltas that the join expects.
+//! Remembers the previous record of each half that may have another.
 //!
 //! Exporters may repeat a flow's first start, its SYN flag or its counters in every record. A repeated SYN would look
 //! like port reuse, and repeated counters would be counted twice.
@@ -6,116 +6,108 @@
 use hashbrown::HashMap;
 use serde::{Deserialize, Serialize};
 use splitpath_record::Record;
-use splitpath_record::tcp_flags::{FIN, RST, SYN};
+use splitpath_record::time::HOUR_MS;
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
-/// An entry is kept for at least this long, which exceeds the longest usual active timeout.
-const GENERATION_MS: u64 = 35 * 60_000;
-/// Just below the size at which a table of 2^20 buckets would grow. Both generations take at most 140 MB.
+/// An entry for deltas is kept for at least this long, which exceeds the longest active timeout of routers.
+const DELTA_GENERATION_MS: u64 = HOUR_MS + 300_000;
+/// A firewall sends its last total when a connection times out, by default after an idle hour.
+const TOTAL_GENERATION_MS: u64 = 3 * HOUR_MS;
+/// Just below the size at which a table of 2^20 buckets would grow. All generations take at most 230 MB.
 const MAX_GENERATION_ENTRY_COUNT: usize = 900_000;
-/// A record that starts later than this after an interim record does not continue it.
-const MAX_CONTINUATION_GAP_MS: u64 = 60_000;
-/// A shorter record without an end reason was not cut by an active timeout.
-const MIN_ACTIVE_TIMEOUT_MS: u64 = 1000;
-/// Values of element 136 (flowEndReason).
-const ACTIVE_TIMEOUT_REASON: u64 = 2;
-const END_OF_FLOW_REASON: u64 = 3;
 
-/// What the exporter says about a record, besides its columns.
-pub(crate) struct Continuity {
-    /// Separates the flows of different exporters.
-    pub exporter_hash: u64,
-    pub stated_start: Option<u64>,
-    pub end_reason: Option<u64>,
-    pub has_running_totals: bool,
-}
-
-/// The previous record of one half, as it was exported.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-struct OpenHalf {
-    stated_start: Option<u64>,
-    end_ms: u64,
-    totals: Option<[u64; 2]>,
-}
-
-/// The halves that may have another record, by a 128-bit hash of the exporter and the directed flow key.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub(crate) struct InterimTable {
-    generations: [HashMap<[u64; 2], OpenHalf>; 2],
-    rotated_at_ms: u64,
-    /// The latest end of a record whose totals were evicted.
-    evicted_until_ms: u64,
-}
-
-impl InterimTable {
-    pub fn evict_old_entries(&mut self, now_ms: u64) {
-        if now_ms.abs_diff(self.rotated_at_ms) < GENERATION_MS && self.generations[0].len() < MAX_GENERATION_ENTRY_COUNT
-        {
-            return;
-        }
-        self.generations.swap(0, 1);
-        let evicted = std::mem::take(&mut self.generations[0]).into_values().filter(|half| half.totals.is_some());
-        self.evicted_until_ms =
-            evicted.fold(self.evicted_until_ms, |until_ms, half| until_ms.max(half.end_ms.min(now_ms)));
-        self.rotated_at_ms = now_ms;
-    }
-
-    /// Declares that earlier totals of flows that began before `time_ms` may have been counted but are not known.
-    pub fn mark_incomplete(&mut self, time_ms: u64) {
-        self.generations.iter_mut().for_each(HashMap::clear);
-        self.evicted_until_ms = self.evicted_until_ms.max(time_ms);
-    }
-
-    /// Removes from `record` what an earlier record of its half already stated.
-    #[inline]
-    pub fn convert_to_delta(&mut self, record: &mut Record, continuity: &Continuity) {
-        let Continuity { exporter_hash, stated_start, end_reason, has_running_totals } = *continuity;
-        let key = hash_half(record, exporter_hash);
-        let previous = self.generations.iter_mut().find_map(|generation| generation.remove(&key));
-        let repeats_start = previous.is_some_and(|previous| previous.stated_start == stated_start);
-        let may_continue = match end_reason {
-            _ if has_running_totals => end_reason != Some(END_OF_FLOW_REASON),
-            Some(reason @ 1..) => reason == ACTIVE_TIMEOUT_REASON,
-            _ => record.tcp_flags & (FIN | RST) == 0 && record.end_ms - record.start_ms >= MIN_ACTIVE_TIMEOUT_MS,
-        };
-        let mut totals = [record.byte_count, record.packet_count];
-        match previous.and_then(|previous| previous.totals).filter(|_| repeats_start) {
-            _ if !has_running_totals => {}
-            // Without a start, only smaller totals show that a new flow has begun.
-            Some(counted) if stated_start.is_none() && totals[0] < counted[0] => {}
-            Some(counted) => {
-                // Smaller totals are those of a reordered record.
-                totals = [totals[0].max(counted[0]), totals[1].max(counted[1])];
-                [record.byte_count, record.packet_count] = [totals[0] - counted[0], totals[1] - counted[1]];
-            }
-            None => record.is_estimate |= record.start_ms <= self.evicted_until_ms,
-        }
-        if let Some(previous) = previous {
-            if repeats_start
-                || record.start_ms <= previous.end_ms + MAX_CONTINUATION_GAP_MS && previous.totals.is_none()
-            {
-                record.tcp_flags &= !SYN;
-            }
-            if repeats_start {
-                record.start_ms = previous.end_ms.clamp(record.start_ms, record.end_ms);
-            }
-        }
-        if may_continue {
-            self.generations[0].insert(
-                key,
-                OpenHalf { stated_start, end_ms: record.end_ms, totals: has_running_totals.then_some(totals) },
-            );
-        }
-    }
-}
+/// A 128-bit hash of the exporter, the ingress interface and the directed flow key.
+pub(crate) type HalfKey = [u64; 2];
 
 #[inline]
-fn hash_half(record: &Record, exporter_hash: u64) -> [u64; 2] {
+pub(crate) fn hash_half(record: &Record, seed: u64) -> HalfKey {
     let mut bytes = [record.protocol; 37];
     for (endpoint, bytes) in [record.source, record.destination].iter().zip(bytes.chunks_exact_mut(18)) {
         bytes[..16].copy_from_slice(&endpoint.address.0);
         bytes[16..].copy_from_slice(&endpoint.port.to_be_bytes());
     }
-    let hash = xxh3_128_with_seed(&bytes, exporter_hash);
+    let hash = xxh3_128_with_seed(&bytes, seed);
     [hash as u64, (hash >> 64) as u64]
+}
+
+/// The previous records of one half. `T` is what the kind of counter needs besides their times.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct OpenHalf<T> {
+    pub stated_start: Option<u64>,
+    pub end_ms: u64,
+    pub state: T,
+}
+
+/// The state of a half with delta counters.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct DeltaState {
+    /// The exporter named the active timeout as the reason for the record's end.
+    pub is_cut: bool,
+}
+
+/// The state of a half with running totals.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct TotalState {
+    /// The bytes and packets that are counted, before scaling.
+    pub counted: [u64; 2],
+    /// `counted` is the connection's final total, which includes any delta that arrives later.
+    pub is_final: bool,
+}
+
+/// A map that drops its older half when the newer one is old or full.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Generations<T> {
+    pub maps: [HashMap<HalfKey, OpenHalf<T>>; 2],
+    pub rotated_at_ms: u64,
+}
+
+impl<T> Generations<T> {
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.maps.iter().all(HashMap::is_empty)
+    }
+
+    #[inline]
+    pub fn remove_half(&mut self, key: HalfKey) -> Option<OpenHalf<T>> {
+        self.maps.iter_mut().find_map(|map| map.remove(&key))
+    }
+
+    #[inline]
+    pub fn insert_half(&mut self, key: HalfKey, half: OpenHalf<T>) {
+        self.maps[0].insert(key, half);
+    }
+
+    /// Returns the latest end among the evicted entries, or 0.
+    fn evict_old_entries(&mut self, now_ms: u64, generation_ms: u64) -> u64 {
+        if now_ms.abs_diff(self.rotated_at_ms) < generation_ms && self.maps[0].len() < MAX_GENERATION_ENTRY_COUNT {
+            return 0;
+        }
+        self.maps.swap(0, 1);
+        self.rotated_at_ms = now_ms;
+        std::mem::take(&mut self.maps[0]).into_values().map(|half| half.end_ms.min(now_ms)).max().unwrap_or(0)
+    }
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct InterimTable {
+    pub deltas: Generations<DeltaState>,
+    pub totals: Generations<TotalState>,
+    /// Totals from state format 1, whose keys cover no field beyond `hash_half`. Each moves to `totals` when it is used.
+    pub converted_totals: Generations<TotalState>,
+    /// A flow that began by this time may have had records that are no longer known.
+    pub evicted_until_ms: u64,
+}
+
+impl InterimTable {
+    pub fn evict_old_entries(&mut self, now_ms: u64) {
+        self.deltas.evict_old_entries(now_ms, DELTA_GENERATION_MS);
+        for totals in [&mut self.totals, &mut self.converted_totals] {
+            self.evicted_until_ms = self.evicted_until_ms.max(totals.evict_old_entries(now_ms, TOTAL_GENERATION_MS));
+        }
+    }
+
+    /// Declares that earlier totals of flows that began before `time_ms` may have been counted but are not known.
+    pub fn mark_incomplete(&mut self, time_ms: u64) {
+        *self = Self { evicted_until_ms: self.evicted_until_ms.max(time_ms), ..Self::default() };
+    }
 }

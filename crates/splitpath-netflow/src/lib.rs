@@ -4,23 +4,34 @@
 //! and times that it is given, so a tap can decode its spool again after a crash and get the same records.
 
 mod collector;
+mod continuation;
+mod counters;
 mod element;
 mod evidence;
+mod exporter;
 mod flow;
+mod flow_set;
 mod flow_time;
 mod interim;
+pub mod legacy;
 mod link;
 mod message;
 mod metadata;
 mod options;
 mod output;
+mod profile;
+mod row;
+mod sampling;
 mod sequence;
 mod session;
+mod session_table;
 mod template;
 pub mod testing;
 
-pub use collector::{Collector, Exporter};
+pub use collector::Collector;
+pub use exporter::Exporter;
 pub use link::{InterfaceMapping, LinkFindings, LinkOptions, LinkSelector};
 pub use message::{IpfixFrame, is_ipfix, read_ipfix_frame};
 pub use options::{CollectorSettings, ExporterOptions, FieldMapping};
 pub use output::{Defect, DefectKind, MeteringPoint, Observation, Output, RecordOutput};
+pub use row::CollectedRow;

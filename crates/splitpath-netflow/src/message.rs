@@ -9,6 +9,8 @@ pub(crate) const FIRST_DATA_SET_ID: u16 = 256;
 const IPFIX_HEADER_BYTES: usize = 16;
 const SET_HEADER_BYTES: usize = 4;
 const V5_RECORD_BYTES: usize = 48;
+/// Both clocks of a header may be truncated to seconds.
+const BOOT_TOLERANCE_MS: u32 = 3000;
 
 /// The exporter's clocks when it sent a message.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -16,6 +18,15 @@ pub(crate) struct ExportTime {
     pub unix_ms: u64,
     /// IPFIX has none.
     pub uptime_ms: Option<u32>,
+}
+
+impl ExportTime {
+    /// Returns false if the uptimes show that the two messages come from different boots.
+    pub fn may_share_boot(self, other: Self) -> bool {
+        let get_boot_ms = |time: Self| Some((time.unix_ms as u32).wrapping_sub(time.uptime_ms?));
+        (get_boot_ms(self).zip(get_boot_ms(other)))
+            .is_none_or(|(left, right)| left.wrapping_sub(right).cast_signed().unsigned_abs() <= BOOT_TOLERANCE_MS)
+    }
 }
 
 pub(crate) struct Message<'a> {
@@ -51,6 +62,11 @@ impl<'a> Message<'a> {
             format!("the header states {length_or_count} records, and the message has {} bytes", message.len())
         })?;
         Ok(Self { version, time, sequence, domain, sampling_interval, body })
+    }
+
+    /// Returns whether the first set defines templates, as the first message of a new exporting process does.
+    pub fn begins_with_templates(&self) -> bool {
+        self.version != 5 && matches!(self.body, [0, 0..=3, ..])
     }
 
     /// Removes the next set from the body, and returns its id and content. Trailing zeros are padding.

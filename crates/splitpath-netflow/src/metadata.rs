@@ -1,120 +1,211 @@
-//! What options records say about an exporter: boot time, sampling and application names.
+//! What options records say about an exporter: clocks, sampling, application names and its own losses.
 
 use crate::element::Target;
-use crate::evidence::trim_text;
+use crate::evidence::{ApplicationNames, hash_application_id, trim_text};
+use crate::sampling::{Sampling, SamplingQuery, SamplingScope, SamplingTable};
 use crate::template::{Template, Values};
 use serde::{Deserialize, Serialize};
+use splitpath_record::SourceQuality;
 use std::collections::BTreeMap;
+use std::net::IpAddr;
 
-/// The limit on each table. A record that needs a missing sampler is marked as an estimate.
-const MAX_TABLE_ENTRY_COUNT: usize = 4096;
+const MAX_APPLICATION_COUNT: usize = 16_384;
 const MAX_APPLICATION_NAME_BYTES: usize = 64;
+const MAX_LOSS_SCOPE_COUNT: usize = 256;
+const LOSS_TARGETS: [Target; 6] = [
+    Target::DroppedPackets,
+    Target::IgnoredPackets,
+    Target::UnsentPackets,
+    Target::IgnoredBytes,
+    Target::UnsentBytes,
+    Target::UnsentRecords,
+];
 
-/// The exporter counts `sampled` of every `population` packets. Both are at least 1.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Sampling {
-    sampled: u32,
-    population: u32,
+/// The options that an exporting process sends in one observation domain and uses in all of them.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct ProcessMetadata {
+    pub sampling: SamplingTable,
+    pub address: Option<IpAddr>,
+    pub application_names: ApplicationNames,
+    boot_ms: Option<u64>,
+    active_timeout_ms: Option<u64>,
 }
 
-impl Sampling {
-    pub fn from_interval(interval: u32) -> Self {
-        Self { sampled: 1, population: interval.max(1) }
-    }
-
-    #[inline]
-    fn from_values(values: &Values) -> Option<Self> {
-        let get_count = |target| values.get_integer(target).map(|count| u32::try_from(count).unwrap_or(u32::MAX));
-        if let Some(interval) = get_count(Target::SamplingInterval) {
-            return Some(Self::from_interval(interval));
-        }
-        let sampled = get_count(Target::SampledPackets)?.max(1);
-        let cycle = get_count(Target::SkippedPackets).map(|skipped| skipped.saturating_add(sampled));
-        Some(match cycle.or(get_count(Target::SamplingPopulation)) {
-            Some(population) => Self { sampled, population: population.max(sampled) },
-            // Alone, element 305 is used like element 34.
-            None => Self::from_interval(sampled),
-        })
-    }
-
-    #[inline]
-    pub fn is_exact(self) -> bool {
-        self.sampled == self.population
-    }
-
-    #[inline]
-    pub fn scale_count(self, count: u64) -> u128 {
-        if self.is_exact() {
-            count.into()
-        } else {
-            u128::from(count) * u128::from(self.population) / u128::from(self.sampled)
-        }
-    }
+/// The sampling of an exporter before it restarted, reconnected or began a file with new sequence numbers.
+#[derive(Clone, Serialize, Deserialize)]
+struct PreviousSampling {
+    table: SamplingTable,
+    /// Records with one of these layouts are presumed to be sampled still, until `expiry_ms`.
+    template_digests: Vec<u64>,
+    expiry_ms: u64,
 }
 
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct LossTotals {
+    export_ms: u64,
+    totals: [u64; LOSS_TARGETS.len()],
+}
+
+/// The options of one observation domain.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Metadata {
+    pub sampling: SamplingTable,
     pub boot_ms: Option<u64>,
-    /// Applies to records that name no sampler and whose interface has no entry.
-    pub latest_sampling: Option<Sampling>,
-    sampling_by_sampler: BTreeMap<u64, Sampling>,
-    sampling_by_interface: BTreeMap<u64, Sampling>,
+    active_timeout_ms: Option<u64>,
     /// An options template has sampling fields, so the exporter may sample even if no such record has come.
-    is_sampling_announced: bool,
-    application_names: BTreeMap<u64, Vec<u8>>,
-}
-
-fn insert_bounded<T>(table: &mut BTreeMap<u64, T>, key: u64, value: T) {
-    if table.len() < MAX_TABLE_ENTRY_COUNT || table.contains_key(&key) {
-        table.insert(key, value);
-    }
+    pub is_sampling_announced: bool,
+    pub is_boot_time_announced: bool,
+    previous_sampling: Option<PreviousSampling>,
+    /// By template id and scope values.
+    loss_totals: BTreeMap<[u64; 4], LossTotals>,
+    /// The export time of the exporter's very first message, if that was seen. Its loss totals count from then.
+    pub first_export_ms: Option<u64>,
 }
 
 impl Metadata {
-    pub fn add_template(&mut self, template: &Template) {
-        let has_sampling = template.has_target(Target::SamplingInterval) || template.has_target(Target::SampledPackets);
-        self.is_sampling_announced |= template.is_options && has_sampling;
+    /// Returns the metadata with which the same exporter begins anew.
+    pub fn create_successor(&self, process: &ProcessMetadata, template_digests: Vec<u64>, expiry_ms: u64) -> Self {
+        let mut table = process.sampling.clone();
+        table.0.extend(&self.sampling.0);
+        if let Some(previous) = self.previous_sampling.as_ref().filter(|_| table.0.is_empty()) {
+            table = previous.table.clone();
+        }
+        let is_sampled = table.0.values().any(|sampling| !sampling.is_exact());
+        Self {
+            loss_totals: if template_digests.is_empty() { BTreeMap::new() } else { self.loss_totals.clone() },
+            previous_sampling: is_sampled.then_some(PreviousSampling { table, template_digests, expiry_ms }),
+            ..Self::default()
+        }
     }
 
-    pub fn add_options_record(&mut self, values: &Values) {
-        self.boot_ms = values.get_integer(Target::BootTime).filter(|&boot_ms| boot_ms > 0).or(self.boot_ms);
-        if let Some(sampling) = Sampling::from_values(values) {
-            self.latest_sampling = Some(sampling);
-            if let Some(sampler) = values.get_integer(Target::SamplerId) {
-                insert_bounded(&mut self.sampling_by_sampler, sampler, sampling);
-            } else if let Some(interface) = values.get_integer(Target::IngressInterface) {
-                insert_bounded(&mut self.sampling_by_interface, interface, sampling);
+    pub fn add_template(&mut self, template: &Template) {
+        if template.is_options() {
+            self.is_sampling_announced |= Sampling::TARGETS.iter().any(|&target| template.has_target(target));
+            self.is_boot_time_announced |= template.has_target(Target::BootTime);
+        }
+    }
+
+    pub fn add_options_record(&mut self, values: &Values, domain: u32, process: &mut ProcessMetadata) {
+        let get_positive = |target| values.get_integer(target).filter(|&value| value > 0);
+        let scope_domain = values.get_integer(Target::DomainScope).map(|id| id as u32);
+        let is_confined = scope_domain.is_some() || values.template.has_scope(Target::MeterScope);
+        let is_process_wide = !is_confined && values.template.has_scope(Target::ProcessScope);
+
+        let boot_ms = get_positive(Target::BootTime);
+        let active_timeout_ms =
+            get_positive(Target::ActiveTimeoutSeconds).map(|seconds| u64::from(seconds as u32) * 1000);
+        process.address =
+            values.get_address(Target::ExporterAddress).filter(|address| !address.is_unspecified()).or(process.address);
+        self.boot_ms = boot_ms.or(self.boot_ms);
+        self.active_timeout_ms = active_timeout_ms.or(self.active_timeout_ms);
+        if is_process_wide {
+            process.boot_ms = boot_ms.or(process.boot_ms);
+            process.active_timeout_ms = active_timeout_ms.or(process.active_timeout_ms);
+        }
+
+        if Sampling::TARGETS.iter().any(|&target| values.template.has_target(target)) {
+            let sampling = Sampling::from_values(values).unwrap_or(Sampling::NONE);
+            let create_template_scope =
+                |id| SamplingScope::Template { domain: scope_domain.unwrap_or(domain), template_id: id as u16 };
+            let narrow_scope = (values.get_integer(Target::SamplerId).map(SamplingScope::Sampler))
+                .or(get_positive(Target::TemplateScope).map(create_template_scope))
+                .or(get_positive(Target::IngressInterface).map(SamplingScope::Interface));
+            let scope = narrow_scope.or(scope_domain.map(SamplingScope::Domain)).unwrap_or(SamplingScope::All);
+            self.sampling.insert_rate(scope, sampling);
+            if is_process_wide || narrow_scope.is_some() && !is_confined || scope_domain.is_some_and(|id| id != domain)
+            {
+                process.sampling.insert_rate(scope, sampling);
             }
         }
-        let name = trim_text(values.get_bytes(Target::AppProtocol));
-        if let (Some(id), 1..=MAX_APPLICATION_NAME_BYTES) = (values.get_integer(Target::ApplicationId), name.len()) {
-            insert_bounded(&mut self.application_names, id, name.to_vec());
+
+        let (name, names) = (trim_text(values.get_bytes(Target::AppProtocol)), &mut process.application_names);
+        if let (Some(id), 1..=MAX_APPLICATION_NAME_BYTES) = (hash_application_id(values), name.len())
+            && (names.len() < MAX_APPLICATION_COUNT || names.contains_key(&id))
+        {
+            names.insert(id, name.to_ascii_lowercase());
         }
     }
 
-    /// Returns a number that grows whenever `find_sampling` can answer for more records.
-    pub fn count_samplers(&self) -> usize {
-        self.sampling_by_sampler.len() + usize::from(self.latest_sampling.is_some())
+    /// If the loss totals of the options record `values` have grown, returns the growth and the export time of the
+    /// totals that it is measured from.
+    pub fn update_loss_totals(
+        &mut self,
+        values: &Values,
+        template_id: u16,
+        export_ms: u64,
+    ) -> Option<(SourceQuality, u64)> {
+        let get_value = |target| values.get_integer(target).unwrap_or(0);
+        let meter = xxhash_rust::xxh3::xxh3_64(values.get_bytes(Target::MeterScope));
+        let key = [template_id.into(), meter, get_value(Target::DomainScope), get_value(Target::IngressInterface)];
+        let previous = self.loss_totals.get(&key).copied();
+        let is_storable =
+            previous.map_or(self.loss_totals.len() < MAX_LOSS_SCOPE_COUNT, |previous| previous.export_ms <= export_ms);
+        if !is_storable || !LOSS_TARGETS.iter().any(|&target| values.template.has_target(target)) {
+            return None;
+        }
+        let totals = LOSS_TARGETS.map(get_value);
+        self.loss_totals.insert(key, LossTotals { export_ms, totals });
+        let previous = previous.or(self.first_export_ms.map(|export_ms| LossTotals { export_ms, totals: [0; _] }))?;
+        // A smaller total has restarted from 0.
+        let [dropped_packets, ignored_packets, unsent_packets, ignored_bytes, unsent_bytes, unsent_records] =
+            std::array::from_fn(|index| {
+                u128::from(totals[index].checked_sub(previous.totals[index]).unwrap_or(totals[index]))
+            });
+        let quality = SourceQuality {
+            lost_packets: dropped_packets + ignored_packets + unsent_packets,
+            lost_bytes: ignored_bytes + unsent_bytes,
+            lost_records: unsent_records as u64,
+            ..SourceQuality::default()
+        };
+        quality.has_loss().then_some((quality, previous.export_ms))
     }
 
-    /// Returns `None` if the flow record may be sampled at an interval that has not come.
-    #[inline]
-    pub fn find_sampling(&self, values: &Values) -> Option<Sampling> {
-        let unsampled = Sampling::from_interval(1);
-        let find_by_scope = || {
-            let interface = values.get_integer(Target::IngressInterface);
-            let by_interface = interface.and_then(|interface| self.sampling_by_interface.get(&interface));
-            by_interface.copied().or(self.latest_sampling).or((!self.is_sampling_announced).then_some(unsampled))
-        };
-        Sampling::from_values(values).or_else(|| match values.get_integer(Target::SamplerId) {
-            None => find_by_scope(),
-            Some(0) if self.sampling_by_sampler.is_empty() => find_by_scope(),
-            // Unless it is listed, sampler 0 means that no sampler applies.
-            Some(sampler) => self.sampling_by_sampler.get(&sampler).copied().or((sampler == 0).then_some(unsampled)),
+    pub fn get_boot_ms(&self, process: &ProcessMetadata) -> Option<u64> {
+        self.boot_ms.or(process.boot_ms.filter(|_| !self.is_boot_time_announced))
+    }
+
+    pub fn get_active_timeout_ms(&self, process: &ProcessMetadata) -> Option<u64> {
+        self.active_timeout_ms.or(process.active_timeout_ms)
+    }
+
+    /// Returns a number that changes whenever waiting records may have become decodable.
+    pub fn count_options(&self, process: &ProcessMetadata) -> usize {
+        self.sampling.0.len() + process.sampling.0.len() + usize::from(self.get_boot_ms(process).is_some())
+    }
+
+    /// Returns whether the sampling of a record can depend on its interface.
+    pub fn has_interface_rates(&self, process: &ProcessMetadata) -> bool {
+        let previous_table = self.previous_sampling.as_ref().map(|previous| &previous.table);
+        [&self.sampling, &process.sampling].into_iter().chain(previous_table).any(SamplingTable::has_interface_rates)
+    }
+
+    /// Returns `None` if the flow record may be sampled at a rate that has not come.
+    pub fn find_sampling(
+        &self,
+        query: SamplingQuery,
+        template: &Template,
+        export_ms: u64,
+        process: &ProcessMetadata,
+    ) -> Option<Sampling> {
+        // A domain that announces its own sampling never takes the rate of another, such as another line card's.
+        if self.is_sampling_announced {
+            return self.sampling.infer_rate(query);
+        }
+        process.sampling.infer_rate(query).or_else(|| {
+            let was_sampled = self.previous_sampling.as_ref().is_some_and(|previous| {
+                export_ms < previous.expiry_ms && previous.template_digests.contains(&template.digest)
+            });
+            let may_be_sampled = was_sampled
+                || query.sampler.is_some_and(|sampler| sampler > 0)
+                || process.sampling.iter_possible_rates(query).next().is_some();
+            (!may_be_sampled).then_some(Sampling::NONE)
         })
     }
 
-    pub fn find_application_name(&self, id: u64) -> Option<&[u8]> {
-        self.application_names.get(&id).map(Vec::as_slice)
+    /// Returns the most probable rate of a record for which `find_sampling` has none.
+    pub fn estimate_sampling(&self, query: SamplingQuery) -> Sampling {
+        (self.previous_sampling.as_ref().and_then(|previous| previous.table.infer_rate(query)))
+            .or_else(|| self.sampling.find_rate(SamplingQuery { sampler: None, ..query }))
+            .unwrap_or(Sampling::NONE)
     }
 }

@@ -29,9 +29,18 @@ impl ExporterOptions {
         fields.chain(sampling).chain(self.has_running_totals.then(|| "--running-totals".to_owned())).collect()
     }
 
-    pub(crate) fn find_target(&self, element: Element) -> Target {
-        let mapping = self.field_mappings.iter().rfind(|mapping| mapping.element == element);
-        mapping.map_or_else(|| element.get_default_target(), |mapping| mapping.target)
+    /// Returns a mapping that cannot take effect on input that has only the standard elements `ids`.
+    pub fn find_unusable_mapping(&self, ids: &[u16]) -> Option<FieldMapping> {
+        let is_usable = |mapping: &FieldMapping| ids.iter().any(|&id| mapping.element == Element::from_standard_id(id));
+        self.field_mappings.iter().copied().find(|mapping| !is_usable(mapping))
+    }
+
+    pub(crate) fn find_mapped_target(&self, element: Element) -> Option<Target> {
+        self.field_mappings.iter().rfind(|mapping| mapping.element == element).map(|mapping| mapping.target)
+    }
+
+    pub(crate) fn get_sampling_interval(&self) -> Option<u32> {
+        self.sampling_interval.map(NonZeroU32::get)
     }
 }
 

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use splitpath_record::{Address, Record, SourceQuality};
+use std::ops::Range;
 
 /// Where a router metered packets (element 61): as they entered it, or as they left it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -64,27 +65,32 @@ pub trait Output: RecordOutput {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum DefectKind {
+pub enum DefectKind<'a> {
     RejectedRecord {
         byte_count: Option<u128>,
     },
     /// A set or message with an unknown number of records.
     UndecodableSet,
-    SequenceGap,
+    /// Records that never arrived.
+    Loss(&'a SourceQuality),
+    /// Nothing is lost, but the cause has a remedy that the operator should apply.
+    Warning,
 }
 
 /// Input that could not be counted.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct Defect<'a> {
-    pub kind: DefectKind,
+    pub kind: DefectKind<'a>,
     pub cause: &'a str,
     /// The input bytes, which may hold subscriber addresses.
     pub content: &'a [u8],
+    /// The event times that the input can belong to, if they are known.
+    pub time_ms: Option<Range<u64>>,
 }
 
 impl<'a> Defect<'a> {
     pub fn from_undecodable(cause: &'a str, content: &'a [u8]) -> Self {
-        Self { kind: DefectKind::UndecodableSet, cause, content }
+        Self { kind: DefectKind::UndecodableSet, cause, content, time_ms: None }
     }
 
     pub fn to_quality(&self) -> SourceQuality {
@@ -94,7 +100,8 @@ impl<'a> Defect<'a> {
                 SourceQuality { rejected_records: 1, rejected_bytes: byte_count.unwrap_or(0), ..none }
             }
             DefectKind::UndecodableSet => SourceQuality { undecodable_sets: 1, ..none },
-            DefectKind::SequenceGap => SourceQuality { sequence_gaps: 1, ..none },
+            DefectKind::Loss(quality) => *quality,
+            DefectKind::Warning => none,
         }
     }
 }

@@ -1,8 +1,24 @@
-//! Detects lost and duplicated messages.
+//! Reads sequence numbers: tells loss from reordering, duplicates and restarts.
 
-use crate::message::IPFIX_VERSION;
+use crate::message::{ExportTime, IPFIX_VERSION, Message};
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
+use splitpath_record::SourceQuality;
+use std::ops::Range;
+
+/// How long a gap stays open for reordered messages.
+const REORDER_TIMEOUT_MS: u64 = 2000;
+/// With more open gaps than this, the oldest is reported at once.
+const MAX_OPEN_GAP_COUNT: usize = 64;
+/// A larger step forward is a new numbering, not a loss.
+const MAX_GAP_LENGTH: u32 = 1 << 27;
+/// A step back to a number below this is the start of a new numbering.
+const MAX_INITIAL_SEQUENCE: u32 = 1 << 16;
+/// The largest step back that reordering explains within one second of export time.
+const MAX_REORDER_DISTANCE: u32 = 4096;
+/// An exporter that restarts is silent for at least this long, unless its new numbers show the restart.
+const MIN_RESTART_SILENCE_MS: u64 = 30_000;
+/// After this many consecutive messages from before the expected number, they are the new numbering.
+const MAX_STRAY_COUNT: u8 = 64;
 
 /// The data records of one message.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -13,37 +29,196 @@ pub(crate) struct RecordCounts {
     pub is_incomplete: bool,
 }
 
+impl RecordCounts {
+    /// Exporters differ in whether they count options records.
+    fn is_step(self, step: u32) -> bool {
+        step == self.flow_count || step == self.flow_count + self.options_count
+    }
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct MessageSummary {
+    pub sequence: u32,
+    pub counts: RecordCounts,
+    pub time: ExportTime,
+}
+
+/// Consecutive messages after a gap.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct MessageSpan {
+    first: MessageSummary,
+    last: MessageSummary,
+    /// When the gap was first seen.
+    received_ms: u64,
+    message_count: u64,
+}
+
+/// What a message says about the exporter's state since its previous message.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Discontinuity {
+    /// So much is missing that a restart cannot be excluded.
+    LongSilence,
+    /// The uptime or the sequence numbers begin again.
+    Restart,
+}
+
+/// Messages that did not arrive.
+pub(crate) struct SequenceGap {
+    pub quality: SourceQuality,
+    pub cause: String,
+    /// The export times of the messages on both sides.
+    pub export_ms: Range<u64>,
+}
+
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct SequenceTracker {
-    previous: Option<(u32, RecordCounts)>,
-    recent_hashes: [u64; 16],
+    version: u16,
+    /// The last message before which no gap is open.
+    settled: Option<MessageSummary>,
+    /// The later messages, in sequence order. A gap precedes each span.
+    spans: Vec<MessageSpan>,
+    /// Above 0 if IPFIX numbers count the earlier records, as the standard says. Below 0 if they include the message's
+    /// own records, as softflowd's do.
+    standard_score: i8,
+    stray_count: u8,
 }
 
 impl SequenceTracker {
-    /// Returns false if `message`, with its sequence number and export time, equals a recent one.
-    pub fn insert_message(&mut self, message: &[u8]) -> bool {
-        let hash = xxh3_64(message);
-        if self.recent_hashes.contains(&hash) {
-            return false;
-        }
-        self.recent_hashes.rotate_right(1);
-        self.recent_hashes[0] = hash;
-        true
+    pub fn new(version: u16) -> Self {
+        Self { version, ..Self::default() }
     }
 
-    /// Returns the previous message's sequence number if `sequence` does not follow it.
-    pub fn find_gap(&mut self, version: u16, sequence: u32, counts: RecordCounts) -> Option<u32> {
-        let (previous_sequence, previous_counts) = self.previous.replace((sequence, counts))?;
-        let step = sequence.wrapping_sub(previous_sequence);
-        let explains_step = |counts: RecordCounts| {
-            counts.is_incomplete || step == counts.flow_count || step == counts.flow_count + counts.options_count
+    pub fn get_newest(&self) -> Option<MessageSummary> {
+        self.spans.last().map(|span| span.last).or(self.settled)
+    }
+
+    /// Returns how many numbers are missing before `message`, or `None` if it cannot be a later one of this sequence.
+    pub fn measure_distance(&self, message: &Message) -> Option<u32> {
+        let newest = self.get_newest().filter(|newest| newest.time.may_share_boot(message.time))?;
+        let step = message.sequence.wrapping_sub(newest.sequence);
+        let distance = match self.version {
+            9 => step.checked_sub(1)?,
+            _ if newest.counts.is_step(step) => 0,
+            _ => step.checked_sub(newest.counts.flow_count)?,
         };
-        let is_consecutive = match version {
+        (distance == 0 || distance < MAX_GAP_LENGTH && newest.time.unix_ms <= message.time.unix_ms).then_some(distance)
+    }
+
+    /// Returns whether `sequence` is after all earlier numbers, so that its message cannot be a duplicate.
+    pub fn is_ahead(&self, sequence: u32) -> bool {
+        self.get_newest().is_some_and(|newest| sequence.wrapping_sub(newest.sequence).cast_signed() > 0)
+    }
+
+    pub fn find_discontinuity(&self, message: &Message, max_silence_ms: u64) -> Option<Discontinuity> {
+        let (settled, newest) = (self.settled?, self.get_newest()?);
+        let silence_ms = message.time.unix_ms.checked_sub(newest.time.unix_ms)?;
+        let step = message.sequence.wrapping_sub(settled.sequence);
+        let is_renumbered = step >= MAX_GAP_LENGTH;
+        let has_rebooted = !newest.time.may_share_boot(message.time)
+            && message
+                .time
+                .uptime_ms
+                .is_some_and(|uptime_ms| u64::from(uptime_ms) <= silence_ms + MIN_RESTART_SILENCE_MS)
+            && (is_renumbered || message.time.uptime_ms < newest.time.uptime_ms && step != 1);
+        let is_initial =
+            message.sequence < MAX_INITIAL_SEQUENCE && (silence_ms > 0 || step.wrapping_neg() > MAX_REORDER_DISTANCE);
+        if has_rebooted || is_renumbered && (is_initial || silence_ms >= MIN_RESTART_SILENCE_MS) {
+            Some(Discontinuity::Restart)
+        } else {
+            (silence_ms > max_silence_ms
+                && self.standard_score >= 0
+                && step > 0
+                && self.measure_distance(message) != Some(0))
+            .then_some(Discontinuity::LongSilence)
+        }
+    }
+
+    fn is_consecutive(&self, previous: MessageSummary, next: MessageSummary) -> bool {
+        let step = next.sequence.wrapping_sub(previous.sequence);
+        let explains_step = |counts: RecordCounts| counts.is_incomplete || counts.is_step(step);
+        match self.version {
+            // Some exporters send the same number in every message.
+            _ if step == 0 => true,
             9 => step == 1,
-            // The standard counts earlier records. softflowd includes the current message's, without options records.
-            IPFIX_VERSION => explains_step(previous_counts) || explains_step(counts),
-            _ => explains_step(previous_counts),
+            IPFIX_VERSION => {
+                self.standard_score > -4 && explains_step(previous.counts)
+                    || self.standard_score <= 0 && explains_step(next.counts)
+            }
+            _ => explains_step(previous.counts),
+        }
+    }
+
+    fn update_score(&mut self, previous: MessageSummary, next: MessageSummary) {
+        if !previous.counts.is_incomplete && !next.counts.is_incomplete {
+            let step = next.sequence.wrapping_sub(previous.sequence);
+            let change = i8::from(previous.counts.is_step(step)) - i8::from(next.counts.is_step(step));
+            self.standard_score = (self.standard_score + change).clamp(-8, 8);
+        }
+    }
+
+    pub fn insert_message(&mut self, message: MessageSummary, received_ms: u64) {
+        let Some(settled) = self.settled else {
+            self.settled = Some(message);
+            return;
         };
-        (!is_consecutive).then_some(previous_sequence)
+        let get_order =
+            |message: MessageSummary| (message.sequence.wrapping_sub(settled.sequence), message.counts.flow_count > 0);
+        if get_order(message).0 >= MAX_GAP_LENGTH || get_order(message) < get_order(settled) {
+            self.stray_count = self.stray_count.saturating_add(u8::from(message.sequence != settled.sequence));
+            if self.stray_count > MAX_STRAY_COUNT && self.spans.is_empty() {
+                (self.settled, self.stray_count) = (Some(message), 0);
+            }
+            return;
+        }
+        self.stray_count = 0;
+        let index = self.spans.partition_point(|span| get_order(span.first) <= get_order(message));
+        let previous = index.checked_sub(1).map_or(settled, |index| self.spans[index].last);
+        if get_order(message) < get_order(previous) {
+            return;
+        }
+        let mut span = MessageSpan { first: message, last: message, received_ms, message_count: 1 };
+        if let Some(&next) = self.spans.get(index) {
+            span.received_ms = next.received_ms;
+            if self.is_consecutive(message, next.first) {
+                (span.last, span.message_count) = (next.last, next.message_count + 1);
+                self.spans.remove(index);
+            }
+        }
+        match index.checked_sub(1) {
+            _ if !self.is_consecutive(previous, message) => self.spans.insert(index, span),
+            None => self.settled = Some(span.last),
+            Some(index) => {
+                self.spans[index].last = span.last;
+                self.spans[index].message_count += span.message_count;
+            }
+        }
+        self.update_score(previous, message);
+    }
+
+    /// Returns when the oldest open gap was first seen.
+    pub fn get_oldest_gap_ms(&self) -> Option<u64> {
+        self.spans.first().map(|span| span.received_ms)
+    }
+
+    /// Closes the oldest gap if it is overdue at `now_ms` and at least `min_later_count` messages follow it.
+    pub fn take_overdue_gap(&mut self, now_ms: u64, min_later_count: u64) -> Option<SequenceGap> {
+        let is_overdue = now_ms.saturating_sub(self.get_oldest_gap_ms()?) >= REORDER_TIMEOUT_MS
+            && self.spans.iter().map(|span| span.message_count).sum::<u64>() >= min_later_count;
+        if !is_overdue && self.spans.len() <= MAX_OPEN_GAP_COUNT {
+            return None;
+        }
+        let MessageSpan { first: next, last, .. } = self.spans.remove(0);
+        let previous = self.settled.replace(last)?;
+        let step = u64::from(next.sequence.wrapping_sub(previous.sequence));
+        let mut quality = SourceQuality { sequence_gaps: 1, ..SourceQuality::default() };
+        match (self.version, previous.counts) {
+            (9, _) => quality.lost_messages = step.saturating_sub(1),
+            _ if self.standard_score < 0 => quality.lost_records = step.saturating_sub(next.counts.flow_count.into()),
+            (_, counts) => {
+                quality.lost_records = step.saturating_sub((counts.flow_count + counts.options_count).into())
+            }
+        }
+        let cause = format!("sequence number {} follows {}", next.sequence, previous.sequence);
+        Some(SequenceGap { quality, cause, export_ms: previous.time.unix_ms..next.time.unix_ms })
     }
 }

@@ -1,24 +1,32 @@
-//! The messages of one observation domain over one transport session.
+//! The messages of one observation domain of one exporting process, across its ports, connections and files.
 
 use crate::element::Target;
-use crate::flow::FlowConverter;
+use crate::flow::FlowDestination;
+use crate::flow_set::FlowSet;
 use crate::message::{ExportTime, FIRST_DATA_SET_ID, IPFIX_VERSION, Message, is_padding};
-use crate::metadata::{Metadata, Sampling};
-use crate::sequence::{RecordCounts, SequenceTracker};
-use crate::template::{Template, Values};
-use crate::{Defect, Output};
+use crate::metadata::{Metadata, ProcessMetadata};
+use crate::profile::ExporterProfile;
+use crate::sampling::{Sampling, SamplingScope};
+use crate::sequence::{MessageSummary, RecordCounts, SequenceTracker};
+use crate::template::{Template, TemplateDefinition, Values};
+use crate::{Defect, DefectKind, Output};
 use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, VecDeque};
+use splitpath_record::SourceQuality;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
+use xxhash_rust::xxh3::xxh3_64;
 
 const MAX_TEMPLATE_COUNT: usize = 256;
-/// The wait for sampling options that no record refers to. Some exporters send their template and never a record.
+/// The wait for options that no record refers to. Some exporters send their template and never a record.
 const OPTIONS_TIMEOUT_MS: u64 = 10_000;
+/// A duplicate of one of this many latest datagrams is recognised.
+const RECENT_DATAGRAM_COUNT: usize = 1024;
 
-/// Data that waits for its template or its sampling interval.
+/// Data that waits for its template or its options.
 #[derive(Clone, Serialize, Deserialize)]
-struct PendingSet {
+pub(crate) struct PendingSet {
     template_id: u16,
     content: Bytes,
     time: ExportTime,
@@ -31,41 +39,73 @@ impl PendingSet {
     }
 }
 
+/// The state outside a session that its messages use.
+pub(crate) struct SessionContext<'a> {
+    pub process: &'a mut ProcessMetadata,
+    pub destination: FlowDestination<'a>,
+}
+
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Session {
     pub sequence: SequenceTracker,
-    pub last_received_ms: u64,
-    pub pending_bytes: usize,
-    templates: BTreeMap<u16, Template>,
-    metadata: Metadata,
+    pub recent_hashes: VecDeque<u64>,
+    pub templates: BTreeMap<u16, Template>,
+    /// The templates that were last sent before a possible restart of the exporter.
+    unconfirmed_ids: BTreeSet<u16>,
+    pub metadata: Metadata,
+    pub profile: ExporterProfile,
     pending_sets: VecDeque<PendingSet>,
-    /// After one timeout, records of unknown sampling no longer wait. They are marked as estimates.
-    has_sampling_timed_out: bool,
-    /// Pending sets may be decodable. They are retried before the next flow set or expiry, not at once, so that the
-    /// options records that follow a template apply to them.
-    has_new_definitions: bool,
+    pub pending_bytes: usize,
+    /// After one timeout, records no longer wait for options or for the confirmation of their template.
+    pub has_wait_timed_out: bool,
+    /// The `Metadata::count_options` with which the pending sets were last tried, or `None` after a new template. They
+    /// are retried before the next flow set or expiry, so that the options records after a template apply to them.
+    retried_option_count: Option<usize>,
 }
 
 impl Session {
-    pub fn decode_message(&mut self, mut message: Message, converter: &mut FlowConverter) -> RecordCounts {
-        let mut counts = RecordCounts::default();
+    /// Returns false if `datagram`, with its `sequence` number and export time, equals a recent one.
+    pub fn insert_datagram(&mut self, datagram: &[u8], sequence: u32) -> bool {
+        let hash = xxh3_64(datagram);
+        if !self.sequence.is_ahead(sequence) && self.recent_hashes.contains(&hash) {
+            return false;
+        }
+        self.recent_hashes.truncate(RECENT_DATAGRAM_COUNT - 1);
+        self.recent_hashes.push_front(hash);
+        true
+    }
+
+    /// Makes data wait briefly for the exporter to send its templates again.
+    pub fn mark_templates_unconfirmed(&mut self) {
+        (self.unconfirmed_ids, self.has_wait_timed_out) = (self.templates.keys().copied().collect(), false);
+    }
+
+    pub fn decode_message(&mut self, mut message: Message, context: &mut SessionContext) {
+        let (mut counts, time) = (RecordCounts::default(), message.time);
         if message.version == 5 {
-            self.templates.entry(FIRST_DATA_SET_ID).or_insert_with(Template::create_v5);
-            self.metadata.latest_sampling = Some(Sampling::from_interval(message.sampling_interval.into()));
-            self.decode_data_set(FIRST_DATA_SET_ID, message.body, message.time, converter, &mut counts);
-            return counts;
+            let definition = TemplateDefinition::create_v5(context.destination.options);
+            self.define_template(FIRST_DATA_SET_ID, definition);
+            self.metadata.is_sampling_announced = true;
+            self.metadata
+                .sampling
+                .insert_rate(SamplingScope::All, Sampling::from_interval(message.sampling_interval.into()));
+            self.decode_data_set(FIRST_DATA_SET_ID, std::mem::take(&mut message.body), time, context, &mut counts);
         }
         loop {
             let (result, content) = match message.take_set() {
-                Ok(None) => return counts,
-                Ok(Some((id, content))) => (self.decode_set(id, content, &message, converter, &mut counts), content),
+                Ok(None) => break,
+                Ok(Some((id, content))) => (self.decode_set(id, content, &message, context, &mut counts), content),
                 Err(error) => (Err(error), std::mem::take(&mut message.body)),
             };
             if let Err(error) = result {
                 counts.is_incomplete = true;
-                converter.output.report_defect(&Defect::from_undecodable(&format!("{error:#}"), content));
+                self.report_undecodable(&format!("{error:#}"), content, time, context.destination.output);
             }
         }
+        let summary = MessageSummary { sequence: message.sequence, counts, time };
+        self.sequence.insert_message(summary, self.profile.last_received_ms);
+        // Bounds the number of open gaps.
+        self.report_gaps(0, 0, &mut context.destination);
     }
 
     fn decode_set(
@@ -73,51 +113,57 @@ impl Session {
         id: u16,
         content: &[u8],
         message: &Message,
-        converter: &mut FlowConverter,
+        context: &mut SessionContext,
         counts: &mut RecordCounts,
     ) -> Result<()> {
-        let count_definitions = |session: &Self| (session.templates.len(), session.metadata.count_samplers());
-        let previous_definition_counts = count_definitions(self);
-        let result = match (message.version, id) {
-            (9, 0 | 1) | (IPFIX_VERSION, 2 | 3) => self.decode_template_set(id, content, converter),
+        match (message.version, id) {
+            (9, 0 | 1) | (IPFIX_VERSION, 2 | 3) => self.decode_template_set(id, content, context),
             (_, FIRST_DATA_SET_ID..) => {
-                if self.templates.get(&id).is_some_and(|template| !template.is_options) {
-                    self.retry_pending_sets(converter);
+                if self.templates.get(&id).is_some_and(|template| !template.is_options()) {
+                    self.retry_pending_sets(context);
                 }
-                let rest = self.decode_data_set(id, content, message.time, converter, counts);
-                counts.is_incomplete |= !rest.is_empty();
-                let (content, received_ms) = (Bytes::copy_from_slice(rest), self.last_received_ms);
+                let rest = self.decode_data_set(id, content, message.time, context, counts);
+                let (content, received_ms) = (Bytes::copy_from_slice(rest), self.profile.last_received_ms);
                 self.queue_set(PendingSet { template_id: id, content, time: message.time, received_ms });
                 Ok(())
             }
             _ => Err(anyhow!("set id {id} is reserved")),
-        };
-        self.has_new_definitions |= count_definitions(self) != previous_definition_counts;
-        result
+        }
     }
 
-    fn decode_template_set(&mut self, set_id: u16, mut content: &[u8], converter: &FlowConverter) -> Result<()> {
+    fn decode_template_set(&mut self, set_id: u16, mut content: &[u8], context: &SessionContext) -> Result<()> {
         let (is_ipfix, is_options) = (set_id >= 2, set_id % 2 == 1);
         while let Some(&[high, low, _, _]) = content.first_chunk().filter(|_| !is_padding(content)) {
-            // If the new definition is invalid, the old one must not be used for the data that follows.
             let id = u16::from_be_bytes([high, low]);
-            self.templates.remove(&id);
             content = &content[2..];
-            let template = Template::parse(&mut content, is_ipfix, is_options, converter.options);
-            match template.with_context(|| format!("template {id} is invalid"))? {
-                Some(template) => {
+            let definition = TemplateDefinition::parse(&mut content, is_ipfix, is_options, context.destination.options);
+            // If the new definition is invalid, the old one must not be used for the data that follows.
+            if !matches!(definition, Ok(Some(_))) {
+                self.templates.remove(&id);
+            }
+            match definition.with_context(|| format!("template {id} is invalid"))? {
+                Some(definition) => {
                     ensure!(
-                        self.templates.len() < MAX_TEMPLATE_COUNT,
+                        self.templates.len() < MAX_TEMPLATE_COUNT || self.templates.contains_key(&id),
                         "the exporter has over {MAX_TEMPLATE_COUNT} templates"
                     );
-                    self.metadata.add_template(&template);
-                    self.templates.insert(id, template);
+                    self.define_template(id, definition);
                 }
-                None if id == set_id => self.templates.retain(|_, template| template.is_options != is_options),
+                None if id == set_id => self.templates.retain(|_, template| template.is_options() != is_options),
                 None => {}
             }
         }
         Ok(())
+    }
+
+    fn define_template(&mut self, id: u16, definition: TemplateDefinition) {
+        if self.unconfirmed_ids.remove(&id)
+            || self.templates.get(&id).is_none_or(|known| known.definition != definition)
+        {
+            self.templates.insert(id, definition.into());
+            self.retried_option_count = None;
+        }
+        self.metadata.add_template(&self.templates[&id]);
     }
 
     /// Returns the part of `content` that has to wait.
@@ -126,39 +172,80 @@ impl Session {
         template_id: u16,
         content: &'a [u8],
         time: ExportTime,
-        converter: &mut FlowConverter,
+        context: &mut SessionContext,
         counts: &mut RecordCounts,
     ) -> &'a [u8] {
-        let Some(template) = self.templates.get(&template_id) else { return content };
-        let stated_sampling =
-            converter.options.sampling_interval.map(|interval| Sampling::from_interval(interval.get()));
-        let mut values = Values::new(template);
-        let mut unread = content;
-        while unread.len() >= template.min_record_length {
-            let Some(rest) = values.read_record(unread) else {
-                let cause = format!("a record of template {template_id} is longer than its set");
-                converter.output.report_defect(&Defect::from_undecodable(&cause, unread));
-                counts.is_incomplete = true;
-                break;
-            };
-            let (record, rest) = unread.split_at(unread.len() - rest.len());
-            if template.is_options {
-                self.metadata.add_options_record(&values);
+        let Some(template) = self.templates.get(&template_id) else {
+            counts.is_incomplete = true;
+            return content;
+        };
+        let SessionContext { process, destination } = context;
+        let mut values = Values::new(template, content);
+        let mut waiting_length = 0;
+        if template.is_options() {
+            while values.read_record() {
                 counts.options_count += 1;
-            } else {
-                let sampling = stated_sampling.or_else(|| self.metadata.find_sampling(&values));
-                if sampling.is_none() && !self.has_sampling_timed_out {
-                    return unread;
+                self.metadata.add_options_record(&values, destination.domain, process);
+                if let Some((quality, since_ms)) = self.metadata.update_loss_totals(&values, template_id, time.unix_ms)
+                {
+                    let SourceQuality { lost_records, lost_packets, lost_bytes, .. } = quality;
+                    let cause = format!(
+                        "the exporter reports {lost_records} records, {lost_packets} packets and {lost_bytes} bytes as lost"
+                    );
+                    self.report_loss(quality, &cause, since_ms..time.unix_ms, destination.output);
                 }
-                converter.convert_record(&values, record, time, &self.metadata, sampling);
-                counts.flow_count += 1;
             }
-            unread = rest;
+        } else {
+            let flow_set = FlowSet {
+                template_id,
+                time,
+                metadata: &self.metadata,
+                process,
+                is_unconfirmed: self.unconfirmed_ids.contains(&template_id),
+                may_wait: !self.has_wait_timed_out,
+            };
+            if !flow_set.convert_records(&mut values, destination, &mut self.profile, &mut counts.flow_count) {
+                waiting_length = values.get_remaining_content().len();
+                counts.flow_count += 1 + std::iter::from_fn(|| values.read_record().then_some(())).count() as u32;
+            }
         }
-        &[]
+        if waiting_length == 0 && values.get_remaining_content().len() >= template.min_record_length {
+            let cause = format!("a record of template {template_id} is longer than its set");
+            self.report_undecodable(&cause, values.get_remaining_content(), time, destination.output);
+            counts.is_incomplete = true;
+        }
+        &content[content.len() - waiting_length..]
     }
 
-    fn queue_set(&mut self, set: PendingSet) {
+    fn report_undecodable(&self, cause: &str, content: &[u8], time: ExportTime, output: &mut dyn Output) {
+        let time_ms = self.profile.estimate_event_times(time.unix_ms..time.unix_ms);
+        output.report_defect(&Defect { time_ms, ..Defect::from_undecodable(cause, content) });
+    }
+
+    /// Reports the loss of records that would have been exported within `export_ms`.
+    fn report_loss(&self, quality: SourceQuality, cause: &str, export_ms: Range<u64>, output: &mut dyn Output) {
+        let time_ms = self.profile.estimate_event_times(export_ms);
+        output.report_defect(&Defect { kind: DefectKind::Loss(&quality), cause, content: &[], time_ms });
+    }
+
+    /// Reports that an unknown number of records after the newest message will never arrive.
+    pub fn report_interruption(&self, cause: &str, output: &mut dyn Output) {
+        if let Some(MessageSummary { time, .. }) = self.sequence.get_newest() {
+            let quality = SourceQuality { sequence_gaps: 1, ..SourceQuality::default() };
+            self.report_loss(quality, cause, time.unix_ms..time.unix_ms, output);
+        }
+    }
+
+    /// Reports the gaps that are overdue at `now_ms` and that at least `min_later_count` messages follow.
+    pub fn report_gaps(&mut self, now_ms: u64, min_later_count: u64, destination: &mut FlowDestination) {
+        while let Some(gap) = self.sequence.take_overdue_gap(now_ms, min_later_count) {
+            self.profile.complete_since_ms = self.profile.complete_since_ms.max(gap.export_ms.end);
+            let cause = format!("{} in domain {}", gap.cause, destination.domain);
+            self.report_loss(gap.quality, &cause, gap.export_ms, destination.output);
+        }
+    }
+
+    pub fn queue_set(&mut self, set: PendingSet) {
         if !set.content.is_empty() {
             self.pending_bytes += set.get_memory_bytes();
             self.pending_sets.push_back(set);
@@ -166,65 +253,69 @@ impl Session {
     }
 
     /// Returns what remains of `set`.
-    fn retry_set(&mut self, set: PendingSet, converter: &mut FlowConverter) -> PendingSet {
-        let rest =
-            self.decode_data_set(set.template_id, &set.content, set.time, converter, &mut RecordCounts::default());
+    fn retry_set(&mut self, set: PendingSet, context: &mut SessionContext) -> PendingSet {
+        let rest = self.decode_data_set(set.template_id, &set.content, set.time, context, &mut RecordCounts::default());
         PendingSet { content: set.content.slice_ref(rest), ..set }
     }
 
     /// Retries the options sets first, because the flow sets may depend on them.
-    fn retry_pending_sets(&mut self, converter: &mut FlowConverter) {
-        if !std::mem::take(&mut self.has_new_definitions) {
+    fn retry_pending_sets(&mut self, context: &mut SessionContext) {
+        if self.retried_option_count == Some(self.metadata.count_options(context.process)) {
             return;
         }
         for is_options in [true, false] {
             self.pending_bytes = 0;
             for mut set in std::mem::take(&mut self.pending_sets) {
-                if self.templates.get(&set.template_id).is_some_and(|template| template.is_options == is_options) {
-                    set = self.retry_set(set, converter);
+                if self.templates.get(&set.template_id).is_some_and(|template| template.is_options() == is_options) {
+                    set = self.retry_set(set, context);
                 }
                 self.queue_set(set);
             }
         }
+        self.retried_option_count = Some(self.metadata.count_options(context.process));
     }
 
     pub fn discard_pending_sets(&mut self, output: &mut dyn Output) {
         self.pending_bytes = 0;
-        for set in self.pending_sets.drain(..) {
-            output.report_defect(&Defect::from_undecodable("the set may already have been counted", &set.content));
+        for set in std::mem::take(&mut self.pending_sets) {
+            self.report_undecodable("the set may already have been counted", &set.content, set.time, output);
         }
     }
 
-    pub fn has_templates(&self) -> bool {
-        !self.templates.is_empty()
-    }
-
+    /// Returns the arrival time of the oldest data that waits or gap that is open.
     pub fn get_oldest_pending_ms(&self) -> Option<u64> {
-        self.pending_sets.front().map(|set| set.received_ms)
+        self.pending_sets.front().map(|set| set.received_ms).into_iter().chain(self.sequence.get_oldest_gap_ms()).min()
     }
 
-    /// Returns how long the oldest pending set may wait.
-    fn get_timeout_ms(&self, template_timeout_ms: u64) -> u64 {
-        match self.pending_sets.front().and_then(|set| self.templates.get(&set.template_id)) {
+    /// Returns how long `set` may wait.
+    fn get_timeout_ms(&self, set: &PendingSet, template_timeout_ms: u64) -> u64 {
+        match self.templates.get(&set.template_id) {
             Some(template) if !template.has_target(Target::SamplerId) => template_timeout_ms.min(OPTIONS_TIMEOUT_MS),
             _ => template_timeout_ms,
         }
     }
 
     /// Stops waiting for the sets that are overdue at `now_ms`.
-    pub fn expire_sets(&mut self, now_ms: u64, template_timeout_ms: u64, converter: &mut FlowConverter) {
-        self.retry_pending_sets(converter);
-        while let Some(received_until_ms) = now_ms.checked_sub(self.get_timeout_ms(template_timeout_ms))
-            && let Some(set) = self.pending_sets.pop_front_if(|set| set.received_ms <= received_until_ms)
+    pub fn expire_sets(&mut self, now_ms: u64, template_timeout_ms: u64, context: &mut SessionContext) {
+        self.retry_pending_sets(context);
+        while let Some(set) = self.pending_sets.front()
+            && set.received_ms.saturating_add(self.get_timeout_ms(set, template_timeout_ms)) <= now_ms
         {
-            self.pending_bytes -= set.get_memory_bytes();
-            if self.templates.contains_key(&set.template_id) {
-                self.has_new_definitions |= !std::mem::replace(&mut self.has_sampling_timed_out, true);
-                self.retry_set(set, converter);
-            } else {
-                let cause = format!("template {} did not arrive", set.template_id);
-                converter.output.report_defect(&Defect::from_undecodable(&cause, &set.content));
+            self.expire_oldest_set(context);
+        }
+    }
+
+    pub fn expire_oldest_set(&mut self, context: &mut SessionContext) {
+        let Some(set) = self.pending_sets.pop_front() else { return };
+        self.pending_bytes -= set.get_memory_bytes();
+        if self.templates.contains_key(&set.template_id) {
+            if !std::mem::replace(&mut self.has_wait_timed_out, true) {
+                self.retried_option_count = None;
             }
+            self.retry_set(set, context);
+        } else {
+            let cause = format!("template {} did not arrive", set.template_id);
+            self.report_undecodable(&cause, &set.content, set.time, context.destination.output);
         }
     }
 }

@@ -1,4 +1,4 @@
-//! Templates, and the field values of the records that they describe.
+//! Templates compiled to field offsets, and the values of the records that they describe.
 
 use crate::ExporterOptions;
 use crate::element::{Element, Target, VARIABLE_LENGTH};
@@ -6,142 +6,266 @@ use crate::message::is_padding;
 use anyhow::{Result, ensure};
 use bytes::Buf;
 use serde::{Deserialize, Serialize};
+use std::net::IpAddr;
+use std::ops::Range;
 use xxhash_rust::xxh3::xxh3_64;
 
 const ENTERPRISE_BIT: u16 = 0x8000;
-const V9_INTERFACE_SCOPE: u16 = 2;
 const MAX_FIELD_COUNT: u16 = 512;
+/// The IPFIX elements for the scope types of NetFlow v9: none, system, interface, line card, cache and template.
+const V9_SCOPE_ELEMENTS: [u16; 6] = [0, 144, 10, 141, 143, 145];
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-struct Field {
+pub(crate) struct Field {
     target: Target,
     length: u16,
 }
 
+/// The stored form of a template.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Template {
-    fields: Vec<Field>,
-    /// One bit for each [`Target`] that has a field.
-    target_mask: u64,
-    /// Fewer bytes than this at the end of a set are padding. At least 1.
-    pub min_record_length: usize,
+pub(crate) struct TemplateDefinition {
+    pub fields: Vec<Field>,
     /// The records describe the exporter and are not flows.
     pub is_options: bool,
 }
 
-impl Template {
-    fn new(fields: Vec<Field>, is_options: bool) -> Self {
-        let target_mask = fields.iter().fold(0, |mask, field| mask | 1 << field.target as u32);
-        let get_min_length =
-            |field: &Field| if field.length == VARIABLE_LENGTH { 1 } else { usize::from(field.length) };
-        Self { target_mask, min_record_length: fields.iter().map(get_min_length).sum(), is_options, fields }
+impl TemplateDefinition {
+    /// `elements` has the length of each field. The first `scope_count` are the scope of an options template.
+    pub fn from_elements(elements: &[(Element, u16)], scope_count: Option<usize>, options: &ExporterOptions) -> Self {
+        let create_field = |(index, &(element, length)): (usize, &(Element, u16))| {
+            let target = options.find_mapped_target(element).unwrap_or_else(|| element.find_target(elements));
+            let is_in_scope = index < scope_count.unwrap_or(0);
+            let target = match target {
+                Target::ExporterAddress if is_in_scope => Target::ProcessScope,
+                Target::ProcessScope | Target::MeterScope if !is_in_scope => Target::Ignore,
+                _ if !target.accepts_length(length) => Target::Ignore,
+                _ => target,
+            };
+            Field { target, length }
+        };
+        Self { fields: elements.iter().enumerate().map(create_field).collect(), is_options: scope_count.is_some() }
     }
 
     /// Returns the fixed layout of NetFlow v5.
-    pub fn create_v5() -> Self {
-        use Target::*;
+    pub fn create_v5(options: &ExporterOptions) -> Self {
         #[rustfmt::skip]
         let layout = [
-            (SourceAddress, 4), (DestinationAddress, 4), (Ignore, 4), (IngressInterface, 2), (EgressInterface, 2),
-            (Packets, 4), (Bytes, 4), (StartUptime, 4),
-            (EndUptime, 4), (SourcePort, 2), (DestinationPort, 2), (Ignore, 1), (TcpFlags, 1), (Protocol, 1), (Ignore, 9),
+            (8, 4), (12, 4), (15, 4), (10, 2), (14, 2), (2, 4), (1, 4), (22, 4), (21, 4), (7, 2), (11, 2), (210, 1),
+            (6, 1), (4, 1), (5, 1), (210, 8),
         ];
-        Self::new(layout.map(|(target, length)| Field { target, length }).into(), false)
+        Self::from_elements(&layout.map(|(id, length)| (Element::from_standard_id(id), length)), None, options)
     }
 
     /// Removes the part of a template record after its id from `set`. Returns `None` for a withdrawal.
     pub fn parse(set: &mut &[u8], is_ipfix: bool, is_options: bool, options: &ExporterOptions) -> Result<Option<Self>> {
         let mut field_count = set.try_get_u16()?;
-        // NetFlow v9 states the lengths of both parts in bytes, and its scope fields have their own numbering.
-        let mut v9_scope_count = 0;
+        let mut scope_count = 0;
         if is_options && !is_ipfix {
-            v9_scope_count = field_count / 4;
-            field_count = v9_scope_count + set.try_get_u16()? / 4;
+            // NetFlow v9 states the lengths of both parts in bytes.
+            scope_count = field_count / 4;
+            field_count = scope_count + set.try_get_u16()? / 4;
         } else if is_options && field_count > 0 {
-            set.try_get_u16()?;
+            scope_count = set.try_get_u16()?;
         }
         if field_count == 0 {
             return Ok(None);
         }
         ensure!(field_count <= MAX_FIELD_COUNT, "it has {field_count} fields; the limit is {MAX_FIELD_COUNT}");
-        let mut fields = Vec::new();
+        let mut elements = Vec::new();
         for index in 0..field_count {
             let (id, length) = (set.try_get_u16()?, set.try_get_u16()?);
-            let target = match id {
-                V9_INTERFACE_SCOPE if index < v9_scope_count => Target::IngressInterface,
-                _ if index < v9_scope_count => Target::Ignore,
-                ENTERPRISE_BIT.. if is_ipfix => {
-                    options.find_target(Element { enterprise: set.try_get_u32()?, id: id - ENTERPRISE_BIT })
-                }
-                _ => options.find_target(Element { enterprise: 0, id }),
+            let element = match id {
+                ENTERPRISE_BIT.. if is_ipfix => Element { enterprise: set.try_get_u32()?, id: id - ENTERPRISE_BIT },
+                _ if is_ipfix || index >= scope_count => Element::from_standard_id(id),
+                _ => Element::from_standard_id(V9_SCOPE_ELEMENTS.get(usize::from(id)).copied().unwrap_or(0)),
             };
-            let target = if target.accepts_length(length) { target } else { Target::Ignore };
-            fields.extend((length > 0).then_some(Field { target, length }));
+            elements.push((element, length));
         }
-        ensure!(!fields.is_empty(), "all of its fields have length 0");
-        Ok(Some(Self::new(fields, is_options)))
-    }
-
-    #[inline]
-    pub fn has_target(&self, target: Target) -> bool {
-        self.target_mask >> target as u32 & 1 == 1
+        ensure!(elements.iter().any(|&(_, length)| length > 0), "all of its fields have length 0");
+        Ok(Some(Self::from_elements(&elements, is_options.then_some(scope_count.into()), options)))
     }
 }
 
-/// The fields of one data record, by target.
+/// Where a field is. Span 0 is empty and begins the record; span N is the value of its Nth variable-length field.
+#[derive(Clone, Copy, Default)]
+struct FieldLocation {
+    span_index: u16,
+    /// From the end of the span.
+    offset: u16,
+    /// `VARIABLE_LENGTH` selects the span itself.
+    length: u16,
+    /// The template has further fields with the same target.
+    is_repeated: bool,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(from = "TemplateDefinition", into = "TemplateDefinition")]
+pub(crate) struct Template {
+    pub definition: TemplateDefinition,
+    /// Equal for equal definitions.
+    pub digest: u64,
+    /// Fewer bytes than this at the end of a set are padding. At least 1.
+    pub min_record_length: usize,
+    /// The first field of each target. Its length is 0 if there is none.
+    locations: [FieldLocation; Target::COUNT],
+    repeated_locations: Vec<(Target, FieldLocation)>,
+    /// The length of the fixed fields before each variable-length field.
+    fixed_lengths: Vec<usize>,
+    /// The length of the fixed fields after the last one.
+    tail_length: usize,
+}
+
+impl From<TemplateDefinition> for Template {
+    fn from(definition: TemplateDefinition) -> Self {
+        let mut locations = [FieldLocation::default(); Target::COUNT];
+        let (mut repeated_locations, mut fixed_lengths, mut tail_length) = (Vec::new(), Vec::new(), 0);
+        for &Field { target, length } in definition.fields.iter().filter(|field| field.length > 0) {
+            // No set can hold a record with a larger offset, so a truncated one is never used.
+            let offset = tail_length as u16;
+            match length {
+                VARIABLE_LENGTH => fixed_lengths.push(std::mem::take(&mut tail_length)),
+                _ => tail_length += usize::from(length),
+            }
+            let location = FieldLocation { span_index: fixed_lengths.len() as u16, offset, length, is_repeated: false };
+            let first_location = &mut locations[target as usize];
+            if first_location.length == 0 {
+                *first_location = location;
+            } else if target != Target::Ignore {
+                first_location.is_repeated = true;
+                repeated_locations.push((target, location));
+            }
+        }
+        let encode_field = |field: &Field| [field.target as u8, (field.length >> 8) as u8, field.length as u8];
+        let digest = xxh3_64(&Vec::from_iter(definition.fields.iter().flat_map(encode_field)));
+        let min_record_length = fixed_lengths.iter().map(|length| length + 1).sum::<usize>() + tail_length;
+        Self { definition, digest, min_record_length, locations, repeated_locations, fixed_lengths, tail_length }
+    }
+}
+
+impl From<Template> for TemplateDefinition {
+    fn from(template: Template) -> Self {
+        template.definition
+    }
+}
+
+impl Template {
+    #[inline(always)]
+    pub fn has_target(&self, target: Target) -> bool {
+        self.locations[target as usize].length > 0
+    }
+
+    /// Unlike `has_target`, also finds a field of length 0, which is how some exporters write the system scope.
+    pub fn has_scope(&self, target: Target) -> bool {
+        self.definition.fields.iter().any(|field| field.target == target)
+    }
+
+    pub fn is_options(&self) -> bool {
+        self.definition.is_options
+    }
+}
+
+/// A cursor over the records of one data set. A field is loaded only when it is asked for.
 pub(crate) struct Values<'a> {
     pub template: &'a Template,
-    integers: [u64; Target::COUNT],
-    byte_strings: [&'a [u8]; Target::BYTE_STRING_COUNT],
+    set: &'a [u8],
+    /// The offsets in `set` of the current record's spans.
+    spans: Vec<Range<usize>>,
+    record_end: usize,
 }
 
 impl<'a> Values<'a> {
-    pub fn new(template: &'a Template) -> Self {
-        Self { template, integers: [0; _], byte_strings: [&[]; _] }
+    pub fn new(template: &'a Template, set: &'a [u8]) -> Self {
+        Self { template, set, spans: vec![0..0; template.fixed_lengths.len() + 1], record_end: 0 }
     }
 
-    /// Reads the record at the front of `set`, and returns the rest. Returns `None` if the record is truncated.
+    /// Moves to the next record. Returns false at the end of the set, or if the record is truncated.
+    #[inline(always)]
+    pub fn read_record(&mut self) -> bool {
+        let mut offset = self.record_end;
+        self.spans[0] = offset..offset;
+        for (fixed_length, span) in self.template.fixed_lengths.iter().zip(&mut self.spans[1..]) {
+            let (prefix_length, length) = match self.set.get(offset + fixed_length..) {
+                Some(&[length @ ..=254, ..]) => (1, length.into()),
+                Some(&[_, high, low, ..]) => (3, u16::from_be_bytes([high, low])),
+                _ => return false,
+            };
+            let start = offset + fixed_length + prefix_length;
+            offset = start + usize::from(length);
+            *span = start..offset;
+        }
+        self.record_end = offset + self.template.tail_length;
+        self.record_end <= self.set.len()
+    }
+
+    pub fn get_record_content(&self) -> &'a [u8] {
+        &self.set[self.spans[0].start..self.record_end]
+    }
+
+    /// Returns the set from the current record on, or from where `read_record` failed.
+    pub fn get_remaining_content(&self) -> &'a [u8] {
+        &self.set[self.spans[0].start..]
+    }
+
+    #[inline(always)]
+    fn get_field(&self, location: FieldLocation) -> &'a [u8] {
+        let span = &self.spans[usize::from(location.span_index)];
+        match location.length {
+            VARIABLE_LENGTH => &self.set[span.clone()],
+            length => &self.set[span.end + usize::from(location.offset)..][..length.into()],
+        }
+    }
+
+    /// Returns every field of `target`.
+    pub fn iter_fields(&self, target: Target) -> impl Iterator<Item = &'a [u8]> {
+        let first = self.template.has_target(target).then_some(self.template.locations[target as usize]);
+        let others = self.template.repeated_locations.iter().filter(move |entry| entry.0 == target);
+        first.into_iter().chain(others.map(|entry| entry.1)).map(|location| self.get_field(location))
+    }
+
+    /// Returns `None` if the template has no such field.
     ///
     /// Of several fields with one target, flags are combined, and otherwise the first that is not zero applies.
-    #[inline]
-    pub fn read_record(&mut self, mut set: &'a [u8]) -> Option<&'a [u8]> {
-        *self = Self::new(self.template);
-        for &Field { target, mut length } in &self.template.fields {
-            if length == VARIABLE_LENGTH {
-                length = match set.try_get_u8().ok()? {
-                    u8::MAX => set.try_get_u16().ok()?,
-                    short_length => short_length.into(),
-                };
-            }
-            let first_word = set.first_chunk().map(|word| u64::from_be_bytes(*word));
-            let value = set.split_off(..usize::from(length))?;
-            let integer = &mut self.integers[target as usize];
-            let read_integer = || match first_word {
-                // `accepts_length` limits an integer to 8 bytes.
-                Some(word) => word >> (u64::BITS - 8 * u32::from(length)),
-                None => value.iter().fold(0, |number, &byte| number << 8 | u64::from(byte)),
-            };
-            match (target, self.byte_strings.get_mut(target as usize)) {
-                (_, Some(byte_string)) if is_padding(byte_string) && !value.is_empty() => *byte_string = value,
-                (Target::Ignore, _) | (_, Some(_)) => {}
-                (Target::ApplicationId, _) => *integer = xxh3_64(value),
-                (Target::TcpFlags | Target::ReverseTcpFlags, _) => *integer |= read_integer(),
-                _ if *integer == 0 => *integer = read_integer(),
-                _ => {}
-            }
-        }
-        Some(set)
-    }
-
-    /// Returns `None` if the template has no such field. An application id is returned as a hash.
-    #[inline]
+    #[inline(always)]
     pub fn get_integer(&self, target: Target) -> Option<u64> {
-        self.template.has_target(target).then(|| self.integers[target as usize])
+        let location = &self.template.locations[target as usize];
+        if location.length == 0 {
+            return None;
+        }
+        let offset = self.spans[usize::from(location.span_index)].end + usize::from(location.offset);
+        Some(match self.set.get(offset..).and_then(<[u8]>::first_chunk) {
+            // `accepts_length` limits an integer to 8 bytes.
+            Some(word) if !location.is_repeated => u64::from_be_bytes(*word) >> (64 - 8 * location.length),
+            _ => self.combine_integers(target),
+        })
     }
 
-    /// Returns an empty slice if the template has no such field.
-    #[inline]
+    #[inline(never)]
+    fn combine_integers(&self, target: Target) -> u64 {
+        let mut integers = self.iter_fields(target).map(|mut field| field.get_uint(field.len()));
+        match target {
+            Target::TcpFlags | Target::ReverseTcpFlags => integers.fold(0, |flags, more_flags| flags | more_flags),
+            _ => integers.find(|&integer| integer != 0).unwrap_or(0),
+        }
+    }
+
+    /// Returns an empty slice if the template has no such field. Of several fields, the first that is not zero applies.
+    #[inline(always)]
     pub fn get_bytes(&self, target: Target) -> &'a [u8] {
-        self.byte_strings[target as usize]
+        match self.template.locations[target as usize] {
+            FieldLocation { length: 0, .. } => &[],
+            location if location.is_repeated => self.find_nonzero_field(target).unwrap_or(self.get_field(location)),
+            location => self.get_field(location),
+        }
+    }
+
+    #[inline(always)]
+    pub fn get_address(&self, target: Target) -> Option<IpAddr> {
+        let octets = self.get_bytes(target);
+        <[u8; 4]>::try_from(octets).map(IpAddr::from).or_else(|_| <[u8; 16]>::try_from(octets).map(IpAddr::from)).ok()
+    }
+
+    #[inline(never)]
+    fn find_nonzero_field(&self, target: Target) -> Option<&'a [u8]> {
+        self.iter_fields(target).find(|field| !is_padding(field))
     }
 }

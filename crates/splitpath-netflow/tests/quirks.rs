@@ -86,9 +86,7 @@ impl Fixture {
     fn send_set(&mut self, set: &[u8], record_count: usize) {
         let message = self.exporter.encode_message(set, record_count);
         self.deliver_message(&message);
-        let mut snapshot = Vec::new();
-        postcard::to_extend(&self.collector, &mut snapshot).unwrap();
-        self.collector = postcard::from_bytes(&snapshot).unwrap();
+        self.collector = Collector::decode(&self.collector.encode()).unwrap();
     }
 
     fn send_template(&mut self, id: u16, scope_count: u16, fields: &[Field]) {
@@ -204,7 +202,7 @@ fn running_total_without_its_predecessor_is_an_estimate() {
     let mut decode_total = |total| fixture.decode_flow(&[(85, total), (152, NOW_MS - 5000), (153, NOW_MS)], &[]);
     assert_eq!(list_bytes(&[decode_total(5), decode_total(7)].concat()), [(5, false), (2, false)]);
     for _ in 0..2 {
-        fixture.exporter.export_seconds += 3600;
+        fixture.exporter.export_seconds += 3 * 3600;
         fixture.send_set(&[], 0);
     }
     assert_eq!(list_bytes(&fixture.decode_flow(&[(85, 9), (152, NOW_MS - 5000), (153, NOW_MS)], &[])), [(9, true)]);
@@ -230,10 +228,10 @@ fn data_waits_for_its_own_exporters_template_and_the_options_after_it() {
     let (mut fixture, flow) = (Fixture::new(9), build_flow(&[(1, 7)], &[]));
     fixture.send_data(256, &flow);
     fixture.send_data(300, &flow);
-    fixture.port = 2;
+    (fixture.port, fixture.exporter.sequence) = (2, 0);
     fixture.send_template(256, 0, &flow);
     assert_eq!((fixture.advance_clock(5000), fixture.results.records.len()), (NOW_MS, 0));
-    fixture.port = 1;
+    (fixture.port, fixture.exporter.sequence) = (1, 2);
     fixture.send_template(256, 0, &flow);
     fixture.send_options(&encode_integers(&[(1, 0), (34, 10)]));
     assert_eq!((fixture.advance_clock(6000), list_bytes(&fixture.results.records)), (NOW_MS, vec![(70, true)]));
@@ -318,7 +316,12 @@ fn lost_messages_are_counted_and_duplicates_are_dropped() {
             (0..delivery_count).for_each(|_| fixture.deliver_message(&message));
         }
         assert_eq!(fixture.results.records, [record; 15]);
-        assert_eq!(fixture.results.quality, SourceQuality { sequence_gaps: 1, ..SourceQuality::default() });
+        fixture.advance_clock(2000);
+        let [lost_messages, lost_records] = if version == 9 { [1, 0] } else { [0, 3] };
+        assert_eq!(
+            fixture.results.quality,
+            SourceQuality { sequence_gaps: 1, lost_messages, lost_records, ..SourceQuality::default() }
+        );
     }
 }
 
@@ -380,9 +383,12 @@ fn unused_address_family_and_odd_lengths_are_skipped() {
 #[test]
 fn invalid_records_are_rejected_with_their_bytes() {
     let mut fixture = Fixture::new(10);
-    for fields in
-        [&[(1, 7), (152, 5), (153, 6)][..], &[(1, 8), (152, NOW_MS), (153, NOW_MS - 1)], &[(1, 1 << 63)], &[(2, 1)]]
-    {
+    for fields in [
+        &[(1, 7), (152, 5), (153, 6)][..],
+        &[(1, 8), (152, NOW_MS), (153, NOW_MS - 60_001)],
+        &[(1, 1 << 63)],
+        &[(2, 1)],
+    ] {
         assert!(fixture.decode_flow(fields, &[]).is_empty());
     }
     assert_eq!(
@@ -396,7 +402,7 @@ fn many_senders_without_templates_do_not_evict_a_working_exporter() {
     let (mut fixture, flow) = (Fixture::new(10), build_flow(&[(1, 7)], &[]));
     fixture.send_template(256, 0, &flow);
     for port in (1..600).rev() {
-        fixture.port = port;
+        (fixture.port, fixture.exporter.sequence) = (port, u32::from(port - 1) << 16);
         fixture.send_data(256, &flow);
     }
     assert_eq!((fixture.results.records.len(), fixture.results.quality.undecodable_sets), (1, 599 - 512));

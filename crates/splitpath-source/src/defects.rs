@@ -2,9 +2,11 @@
 
 use crate::InvalidRecord;
 use bytes::Bytes;
+use parking_lot::Mutex;
 use serde::Serialize;
 use splitpath_netflow::{Defect, DefectKind, Observation, Output, RecordOutput};
 use splitpath_record::{DatedQuality, Record, SourceQuality};
+use std::collections::BTreeSet;
 
 /// Later defects are only counted.
 const MAX_DESCRIPTION_COUNT: usize = 10_000;
@@ -30,7 +32,11 @@ pub struct Defects {
 
 impl Defects {
     pub(crate) fn add_defect(&mut self, source: &dyn std::fmt::Display, defect: &Defect) {
-        self.quality += defect.to_quality();
+        match (defect.kind, defect.time_ms.clone()) {
+            (DefectKind::Warning, _) => return log_warning(source, defect.cause),
+            (_, Some(time_ms)) => self.dated_quality.push(DatedQuality { time_ms, quality: defect.to_quality() }),
+            (_, None) => self.quality += defect.to_quality(),
+        }
         if self.descriptions.len() < MAX_DESCRIPTION_COUNT {
             let content = &defect.content[..defect.content.len().min(MAX_CONTENT_BYTES)];
             let content = match str::from_utf8(content) {
@@ -50,8 +56,22 @@ impl Defects {
         let kind = DefectKind::RejectedRecord { byte_count: invalid.byte_count.map(u128::from) };
         self.add_defect(
             source,
-            &Defect { kind, cause: &invalid.to_string(), content: input.get(..invalid.length).unwrap_or(input) },
+            &Defect {
+                kind,
+                cause: &invalid.to_string(),
+                content: input.get(..invalid.length).unwrap_or(input),
+                time_ms: None,
+            },
         );
+    }
+}
+
+/// Logs each `cause` once per process, because input is decoded again for each pass and link. `Collector::list_alarms`
+/// has the warnings that currently hold.
+fn log_warning(source: &dyn std::fmt::Display, cause: &str) {
+    static LOGGED_CAUSES: Mutex<BTreeSet<String>> = Mutex::new(BTreeSet::new());
+    if LOGGED_CAUSES.lock().insert(cause.to_owned()) {
+        tracing::warn!("{source}: {cause}");
     }
 }
 

@@ -36,16 +36,16 @@ impl Decoder for IpfixDecoder {
             _ => return Ok(0),
         };
         let output = &mut CollectorOutput { records, defects: &mut self.defects, source: &location };
-        self.collector.decode_message(Exporter::Local, frame.message, frame.export_ms, output);
-        self.collector
-            .expire_pending_sets(if frame.message.len() == input.len() { u64::MAX } else { frame.export_ms }, output);
+        self.collector.decode_file_message(&frame, output);
+        if frame.message.len() == input.len() {
+            self.collector.close_exporter(Exporter::Local, output);
+        }
         self.offset += frame.message.len() as u64;
         Ok(frame.message.len())
     }
 
     fn swap_collector(&mut self, collector: &mut Collector) {
-        collector.settings = self.collector.settings.clone();
-        std::mem::swap(&mut self.collector, collector);
+        self.collector.swap_state(collector);
     }
 
     fn take_defects(&mut self) -> Defects {

@@ -112,7 +112,9 @@ impl Decoder for LinkDecoder {
     }
 
     fn swap_collector(&mut self, collector: &mut Collector) {
+        let selector = std::mem::take(&mut collector.link_selector);
         self.decoder.swap_collector(collector);
+        collector.link_selector = std::mem::replace(&mut self.filter.selector, selector);
     }
 
     fn take_defects(&mut self) -> Defects {

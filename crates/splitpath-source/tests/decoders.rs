@@ -139,7 +139,7 @@ fn errors_name_the_line_the_column_and_the_cause() {
         (CSV, "40000", "65536", "line 2, column 6 (src_port): expected an integer from 0 to 65535"),
         (CSV, "out", "up", "line 2, column 10 (direction): expected in, out or unknown"),
         (CSV, ",Text/HTML", "", "line 2, column 16: expected 16 fields as in the header, got 15"),
-        (CSV, "Text/HTML", "\"Text", "line 2, column 16: the opening quote has no closing quote"),
+        (CSV, "out", "\"out", "line 2, column 10: the opening quote has no closing quote"),
         (CSV, "Text/HTML\n", "\"a\nb\"\nx", "line 4, column 1 (start): expected an RFC 3339 time"),
         (JSON_LINES, "\"bytes\":84,", "", "line 2, column bytes: expected an integer"),
         (JSON_LINES, "src_port", "sport", "line 1, column src_port: expected this key"),
@@ -202,7 +202,10 @@ fn nfdump_rows_give_one_record_for_each_direction_with_traffic() {
     let expected = [forward, reverse, Record { protocol: 58, ..icmp }];
     assert_decodes_to(NFDUMP_CSV.repeat(2), &expected.repeat(2));
     assert_decodes_to(NFDUMP_JSON, &expected.map(|record| Record { is_estimate: true, ..record }));
-    assert_first_error(NFDUMP_CSV.replace("0.500", "-1"), "line 2, column 3 (td): expected a duration in seconds");
+    assert_first_error(
+        NFDUMP_CSV.replace("0.500", "-1"),
+        "line 2, column 3 (td/duration): expected a duration in seconds",
+    );
     for opening in ["", "[", NFDUMP_CSV.lines().next().unwrap()] {
         assert_decodes_to(format!("{opening}\nNo matching flows\n"), &[]);
     }

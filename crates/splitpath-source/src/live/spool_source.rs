@@ -164,6 +164,7 @@ impl Cursor {
             let watermark_ms = decode_frame(frame, &mut self.collector, &self.intake.options, output)?;
             self.watermark_ms = self.watermark_ms.max(watermark_ms.filter(|_| is_new).unwrap_or(0));
         }
+        defects.quality += defects.dated_quality.drain(..).map(|dated| dated.quality).sum();
         Ok(SourceProgress {
             record_count,
             watermark_ms: self.watermark_ms,

@@ -6,13 +6,13 @@ use super::column::{Column, Dialect, Fields};
 use super::csv_header::{Header, join_names};
 use super::csv_row::{Row, RowError, RowSplitter};
 use super::field::Field;
-use super::nfdump::{NO_RECORDS_LINE, SUMMARY_LINE, SUMMARY_ROW_COUNT};
-use super::record_parser::{FieldError, RecordParser};
+use super::nfdump::{NO_RECORDS_LINE, NfdumpReader, SUMMARY_LINE, SUMMARY_ROW_COUNT};
+use super::record_parser::{FieldError, RecordParser, describe_row};
+use super::row_limit::TextDecoder;
 use crate::sink::RecordSink;
-use crate::{DecodeResult, Decoder, InvalidRecord, MAX_UNIT_BYTES};
-use jiff::tz::TimeZone;
+use crate::{DecodeOptions, DecodeResult, Decoder, Defects, InvalidRecord, MAX_UNIT_BYTES};
 use memchr::{memchr, memchr2};
-use splitpath_netflow::RecordOutput;
+use splitpath_netflow::{Collector, RecordOutput};
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
 
@@ -36,6 +36,7 @@ fn has_address(row: Row) -> bool {
 pub(crate) struct CsvDecoder {
     splitter: RowSplitter,
     parser: RecordParser,
+    nfdump: NfdumpReader,
     header: Option<Header>,
     /// Set if the rows of `header` have a vector path on this processor.
     vector_reader: Option<Box<VectorReader<CsvSplitter>>>,
@@ -48,12 +49,13 @@ pub(crate) struct CsvDecoder {
 }
 
 impl CsvDecoder {
-    pub fn new(time_zone: Option<TimeZone>) -> Self {
-        let parser = RecordParser::new(time_zone);
+    pub fn new(options: &DecodeOptions) -> Self {
+        let parser = RecordParser::new(options.time_zone.clone());
         Self {
             splitter: RowSplitter::default(),
             parser,
             header: None,
+            nfdump: NfdumpReader::new(&options.exporter),
             vector_reader: None,
             line_number: 1,
             title_line_number: None,
@@ -65,12 +67,17 @@ impl CsvDecoder {
         let RowSplitter { delimiter, terminator, .. } = self.splitter;
         self.vector_reader = VectorReader::for_csv(delimiter, terminator, header.field_count, &header.field_indexes)
             .filter(|_| header.dialect == Dialect::Standard);
+        self.splitter.evidence_indexes =
+            [Column::AppProtocol, Column::ServerName, Column::ContentType].map(|column| header.get_field_index(column));
         self.header = Some(header);
     }
 
     #[inline(never)]
     fn decode_portably(&mut self, input: &[u8], is_last: bool, output: &mut dyn RecordOutput) -> DecodeResult {
-        self.read_row(input, is_last, |parser, fields| parser.parse_records(fields.header.dialect, fields, output))
+        self.read_row(input, is_last, |parser, nfdump, fields| match fields.header.dialect {
+            Dialect::Standard => parser.parse_standard_record(fields, |record| output.emit_record(record)),
+            Dialect::Nfdump => nfdump.decode_row(parser, fields, output),
+        })
     }
 
     /// Passes the next row to `parse_row` if it has the header's fields.
@@ -79,7 +86,7 @@ impl CsvDecoder {
         &mut self,
         input: &[u8],
         is_last: bool,
-        parse_row: impl FnOnce(&mut RecordParser, &RowFields) -> Result<(), FieldError>,
+        parse_row: impl FnOnce(&mut RecordParser, &mut NfdumpReader, &RowFields) -> Result<(), FieldError>,
     ) -> DecodeResult {
         let Some(header) = &self.header else { return self.find_header(input, is_last) };
         let mut field_error = None;
@@ -87,7 +94,7 @@ impl CsvDecoder {
             && (row.field_count() == header.field_count
                 || row.field_count() > header.field_count && row.is_blank_from(header.field_count))
         {
-            field_error = parse_row(&mut self.parser, &RowFields { row, header }).err();
+            field_error = parse_row(&mut self.parser, &mut self.nfdump, &RowFields { row, header }).err();
             if field_error.is_none() {
                 self.line_number += row.line_count;
                 return Ok(row.length);
@@ -127,6 +134,9 @@ impl CsvDecoder {
         }
         let header = self.header.as_ref().expect("read_row has found the header");
         Err(match field_error {
+            Some(_) if let Some(cause) = self.nfdump.rejection_cause.take() => {
+                describe_row(&RowFields { row, header }, line_number, cause, length)
+            }
             Some(error) => {
                 let column_number = header.get_field_index(error.column) + 1;
                 let location = format!(
@@ -201,6 +211,12 @@ fn build_line_error(line_number: usize, cause: String, length: usize) -> Box<Inv
     Box::new(InvalidRecord { location: format!("line {line_number}"), cause, length, byte_count: None })
 }
 
+impl TextDecoder for CsvDecoder {
+    fn get_line_number(&self) -> usize {
+        self.line_number
+    }
+}
+
 impl Decoder for CsvDecoder {
     fn decode_unit(&mut self, input: &[u8], is_last: bool, output: &mut dyn RecordOutput) -> DecodeResult {
         if let Some(reader) = &mut self.vector_reader
@@ -219,6 +235,14 @@ impl Decoder for CsvDecoder {
         length
     }
 
+    fn swap_collector(&mut self, collector: &mut Collector) {
+        self.nfdump.collector.swap_state(collector);
+    }
+
+    fn take_defects(&mut self) -> Defects {
+        std::mem::take(&mut self.nfdump.defects)
+    }
+
     fn scan_unit(&mut self, input: &[u8], is_last: bool, min_start_ms: &mut u64) -> DecodeResult {
         if let Some(reader) = &mut self.vector_reader
             && let length @ 1.. = reader.scan_rows(input, &mut self.parser, min_start_ms)
@@ -234,7 +258,7 @@ impl Decoder for CsvDecoder {
             return Ok(length);
         }
 
-        self.read_row(input, is_last, |parser, fields| {
+        self.read_row(input, is_last, |parser, _, fields| {
             *min_start_ms = parser.parse_time(fields, Column::Start)?.min(*min_start_ms);
             Ok(())
         })

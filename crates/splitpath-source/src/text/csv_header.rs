@@ -38,10 +38,9 @@ impl Header {
                 return Some(Err(format!("the header has the column {} twice", dialect.format_name(column))));
             }
         }
-        let missing = join_names(
-            dialect,
-            Column::list_required().filter(|&column| field_indexes[column as usize] == ABSENT_FIELD_INDEX),
-        );
+        let has_column = |column: Column| field_indexes[column as usize] != ABSENT_FIELD_INDEX;
+        let is_stated = |column| has_column(column) || column == Column::End && has_column(Column::Duration);
+        let missing = join_names(dialect, Column::list_required().filter(|&column| !is_stated(column)));
         if !missing.is_empty() {
             return Some(Err(format!("the header lacks required columns: {missing}")));
         }

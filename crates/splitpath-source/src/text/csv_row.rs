@@ -1,7 +1,9 @@
 //! Splits CSV input into rows and fields.
 //!
-//! Quoting follows RFC 4180 strictly, because a lenient reader lets one stray quote hide all later rows.
+//! Quoting follows RFC 4180 strictly, because a lenient reader lets one stray quote hide all later rows. Clients
+//! choose the evidence, and simple writers do not escape it, so there a stray quote is an ordinary character.
 
+use super::address::parse_address;
 use super::field::{Field, match_byte};
 use crate::MAX_UNIT_BYTES;
 use memchr::{memchr, memchr_iter, memchr2};
@@ -9,6 +11,8 @@ use memchr::{memchr, memchr_iter, memchr2};
 const CHUNK_BYTES: usize = 64;
 /// Delimiter offsets are extracted in groups of this size, which avoids a branch on their number.
 const EXTRACTION_GROUP_SIZE: usize = 12;
+/// A record has at least this many fields, two of which are addresses.
+const MIN_RECORD_FIELD_COUNT: usize = 8;
 const MAX_FIELD_COUNT: usize = 2048;
 /// Leaves space for the delimiters of one chunk after `MAX_FIELD_COUNT` is checked.
 const OFFSET_CAPACITY: usize = MAX_FIELD_COUNT + 2 * CHUNK_BYTES;
@@ -57,13 +61,21 @@ pub(super) struct RowError {
 pub(super) struct RowSplitter {
     pub delimiter: u8,
     pub terminator: u8,
+    /// The field indexes of the evidence columns.
+    pub evidence_indexes: [usize; 3],
     field_offsets: Box<[u32; OFFSET_CAPACITY]>,
     unquoted_text: Vec<u8>,
 }
 
 impl Default for RowSplitter {
     fn default() -> Self {
-        Self { delimiter: b',', terminator: b'\n', field_offsets: Box::new([0; _]), unquoted_text: Vec::new() }
+        Self {
+            delimiter: b',',
+            terminator: b'\n',
+            evidence_indexes: [usize::MAX; _],
+            field_offsets: Box::new([0; _]),
+            unquoted_text: Vec::new(),
+        }
     }
 }
 
@@ -130,10 +142,16 @@ impl RowSplitter {
         self.unquoted_text.clear();
         let mut rest = input;
         for field_index in 0..MAX_FIELD_COUNT {
-            let is_quoted = rest.first() == Some(&b'"');
-            if is_quoted && copy_quoted_value(&mut rest, &mut self.unquoted_text).is_none() {
-                let error = RowError { field_index, cause: "the opening quote has no closing quote" };
-                return if is_last || input.len() >= MAX_UNIT_BYTES { Err(error) } else { Ok(None) };
+            if rest.first() == Some(&b'"') {
+                match self.take_quoted_value(&mut rest, is_last || input.len() >= MAX_UNIT_BYTES) {
+                    Ok(true) => {}
+                    Ok(false) => return Ok(None),
+                    // Without a terminator, the file may be cut inside a properly quoted value.
+                    Err(_) if self.evidence_indexes.contains(&field_index) && rest.contains(&self.terminator) => {
+                        self.unquoted_text.truncate(self.field_offsets[field_index] as usize);
+                    }
+                    Err(cause) => return Err(RowError { field_index, cause }),
+                }
             }
             let end = match memchr2(self.delimiter, self.terminator, rest) {
                 Some(end) => end,
@@ -142,9 +160,6 @@ impl RowSplitter {
             };
             let is_row_end = rest.get(end) != Some(&self.delimiter);
             let value = rest[..end].strip_suffix(b"\r").filter(|_| is_row_end).unwrap_or(&rest[..end]);
-            if is_quoted && !value.trim_ascii().is_empty() {
-                return Err(RowError { field_index, cause: "text follows the closing quote" });
-            }
             self.unquoted_text.extend_from_slice(value);
             self.unquoted_text.push(self.delimiter);
             self.field_offsets[field_index + 1] = self.unquoted_text.len() as u32;
@@ -157,6 +172,34 @@ impl RowSplitter {
             }
         }
         Err(RowError { field_index: MAX_FIELD_COUNT, cause: "the row has too many fields" })
+    }
+
+    /// Moves the quoted value at the front of `input` to `unquoted_text`. Returns false if it needs more input.
+    fn take_quoted_value(&mut self, input: &mut &[u8], is_last: bool) -> Result<bool, &'static str> {
+        let mut rest = *input;
+        if copy_quoted_value(&mut rest, &mut self.unquoted_text).is_none() {
+            return if is_last || self.spans_records(input) {
+                Err("the opening quote has no closing quote")
+            } else {
+                Ok(false)
+            };
+        }
+        if self.spans_records(&input[..input.len() - rest.len()]) {
+            return Err("the opening quote has no closing quote");
+        }
+        if !rest[..memchr2(self.delimiter, self.terminator, rest).unwrap_or(rest.len())].trim_ascii().is_empty() {
+            return Err("text follows the closing quote");
+        }
+        *input = rest;
+        Ok(true)
+    }
+
+    /// Returns whether the quoted `text` has a line break and the fields of a whole record.
+    fn spans_records(&self, text: &[u8]) -> bool {
+        let fields = text.split(|&byte| byte == self.delimiter || byte == self.terminator);
+        text.contains(&self.terminator)
+            && fields.clone().nth(MIN_RECORD_FIELD_COUNT).is_some()
+            && fields.filter(|field| parse_address(Field::from_value(field)).is_some()).nth(1).is_some()
     }
 }
 

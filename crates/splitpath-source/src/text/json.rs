@@ -3,18 +3,19 @@
 use super::avx512::{JsonSplitter, VectorReader};
 use super::column::{Column, Dialect, Fields};
 use super::json_object::{Object, ObjectError, ObjectSplitter};
-use super::nfdump::NO_RECORDS_LINE;
-use super::record_parser::{FieldError, RecordParser};
-use crate::{DecodeResult, Decoder, InvalidRecord, RecordSink};
-use jiff::tz::TimeZone;
+use super::nfdump::{NO_RECORDS_LINE, NfdumpReader};
+use super::record_parser::{FieldError, RecordParser, describe_row};
+use super::row_limit::TextDecoder;
+use crate::{DecodeOptions, DecodeResult, Decoder, Defects, InvalidRecord, RecordSink};
 use memchr::memchr;
-use splitpath_netflow::RecordOutput;
+use splitpath_netflow::{Collector, RecordOutput};
 
 pub(crate) struct JsonDecoder {
     splitter: ObjectSplitter,
     /// Set once the dialect is known to be the standard one, if this processor has the vector path.
     vector_reader: Option<Box<VectorReader<JsonSplitter>>>,
     parser: RecordParser,
+    nfdump: NfdumpReader,
     /// The number of the current line, from 1.
     line_number: usize,
     is_in_array: bool,
@@ -22,10 +23,11 @@ pub(crate) struct JsonDecoder {
 }
 
 impl JsonDecoder {
-    pub fn new(time_zone: Option<TimeZone>) -> Self {
+    pub fn new(options: &DecodeOptions) -> Self {
         Self {
             splitter: ObjectSplitter::default(),
-            parser: RecordParser::new(time_zone),
+            parser: RecordParser::new(options.time_zone.clone()),
+            nfdump: NfdumpReader::new(&options.exporter),
             vector_reader: None,
             line_number: 1,
             is_in_array: false,
@@ -39,7 +41,7 @@ impl JsonDecoder {
         &mut self,
         input: &[u8],
         is_last: bool,
-        parse_object: impl FnOnce(&mut RecordParser, &Object) -> Result<(), FieldError>,
+        parse_object: impl FnOnce(&mut RecordParser, &mut NfdumpReader, &Object) -> Result<(), FieldError>,
     ) -> DecodeResult {
         if input.first() != Some(&b'{') {
             return self.read_separator(input, is_last);
@@ -59,7 +61,10 @@ impl JsonDecoder {
         let terminator_length = usize::from(input.get(object.length) == Some(&b'\n'));
         let (line_number, length) = (self.line_number, object.length + terminator_length);
         self.line_number += object.newline_count + terminator_length;
-        parse_object(&mut self.parser, &object).map(|()| length).map_err(|error| {
+        parse_object(&mut self.parser, &mut self.nfdump, &object).map(|()| length).map_err(|error| {
+            if let Some(cause) = self.nfdump.rejection_cause.take() {
+                return describe_row(&object, line_number, cause, length);
+            }
             error.describe_record(
                 &object,
                 format!("line {line_number}, column {}", object.dialect().format_name(error.column)),
@@ -117,6 +122,12 @@ impl JsonDecoder {
     }
 }
 
+impl TextDecoder for JsonDecoder {
+    fn get_line_number(&self) -> usize {
+        self.line_number
+    }
+}
+
 impl Decoder for JsonDecoder {
     fn decode_unit(&mut self, input: &[u8], is_last: bool, output: &mut dyn RecordOutput) -> DecodeResult {
         if let Some(reader) = &mut self.vector_reader
@@ -125,8 +136,9 @@ impl Decoder for JsonDecoder {
             self.line_number += 1;
             return Ok(length);
         }
-        self.read_object::<false>(input, is_last, |parser, object| {
-            parser.parse_records(object.dialect(), object, output)
+        self.read_object::<false>(input, is_last, |parser, nfdump, object| match object.dialect() {
+            Dialect::Standard => parser.parse_standard_record(object, |record| output.emit_record(record)),
+            Dialect::Nfdump => nfdump.decode_row(parser, object, output),
         })
     }
 
@@ -137,8 +149,16 @@ impl Decoder for JsonDecoder {
         length
     }
 
+    fn swap_collector(&mut self, collector: &mut Collector) {
+        self.nfdump.collector.swap_state(collector);
+    }
+
+    fn take_defects(&mut self) -> Defects {
+        std::mem::take(&mut self.nfdump.defects)
+    }
+
     fn scan_unit(&mut self, input: &[u8], is_last: bool, min_start_ms: &mut u64) -> DecodeResult {
-        self.read_object::<true>(input, is_last, |parser, object| {
+        self.read_object::<true>(input, is_last, |parser, _, object| {
             *min_start_ms = parser.parse_time(object, Column::Start)?.min(*min_start_ms);
             Ok(())
         })

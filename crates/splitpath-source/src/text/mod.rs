@@ -15,8 +15,10 @@ mod json;
 mod json_object;
 mod nfdump;
 mod record_parser;
+mod row_limit;
 mod time;
 
 pub(crate) use csv::CsvDecoder;
 pub(crate) use json::JsonDecoder;
+pub(crate) use row_limit::RowLimiter;
 pub use time::parse_time;

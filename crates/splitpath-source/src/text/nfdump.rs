@@ -1,13 +1,16 @@
 //! The records of `nfdump -o csv` and `nfdump -o json`.
+//!
+//! nfdump prints what the exporter sent, so each row is turned back into information elements for exporter semantics.
 
+use super::address::parse_address;
 use super::column::{Column, Fields};
 use super::field::Field;
 use super::integer::parse_integer;
 use super::record_parser::{FieldError, RecordParser, parse_counter};
 use super::time::split_fraction;
-use splitpath_netflow::RecordOutput;
-use splitpath_record::time::MAX_TIME_MS;
-use splitpath_record::{MAX_RECORD_DURATION_MS, Record, protocol};
+use crate::defects::{CollectorOutput, Defects};
+use splitpath_netflow::{CollectedRow, Collector, CollectorSettings, ExporterOptions, FieldMapping, RecordOutput};
+use splitpath_record::Record;
 
 /// What nfdump prints instead of records if there are none.
 pub(super) const NO_RECORDS_LINE: &[u8] = b"No matching flows";
@@ -42,7 +45,31 @@ const PROTOCOL_NUMBERS: &[(&str, &str)] = &[
 /// The letters of the TCP flags, from bit 0.
 const FLAG_LETTERS: &[u8; 8] = b"FSRPAUEC";
 
-/// Presents nfdump's fields as the standard ones, without those that `parse_nfdump_record` parses itself.
+/// nfdump prints a time that the exporter did not send as the Unix epoch, in the local zone.
+const ABSENT_TIME_PREFIXES: [&[u8]; 2] = [b"1970-01-01", b"1969-12-31"];
+
+/// The elements of the start, end, bytes, packets, protocol, TCP flags and ports.
+const COMMON_ELEMENTS: [u16; 8] = [152, 153, 1, 2, 4, 6, 7, 11];
+const ADDRESS_ELEMENTS: [(Column, u16); 4] = [
+    (Column::SourceAddress, 8),
+    (Column::DestinationAddress, 12),
+    (Column::TranslatedSourceAddress, 225),
+    (Column::TranslatedDestinationAddress, 226),
+];
+const OPTIONAL_ELEMENTS: [(Column, u16); 10] = [
+    (Column::ReverseBytes, 23),
+    (Column::ReversePackets, 24),
+    (Column::IngressInterface, 10),
+    (Column::EgressInterface, 14),
+    (Column::IngressVlan, 58),
+    (Column::EgressVlan, 59),
+    (Column::MeteringPoint, 61),
+    (Column::ConnectionId, 148),
+    (Column::FirewallEvent, 233),
+    (Column::TranslatedDestinationPort, 228),
+];
+
+/// Presents nfdump's fields as the standard ones, without those that `NfdumpReader` parses itself.
 struct StandardFields<'a, F>(&'a F);
 
 impl<'a, F: Fields<'a>> Fields<'a> for StandardFields<'_, F> {
@@ -50,7 +77,7 @@ impl<'a, F: Fields<'a>> Fields<'a> for StandardFields<'_, F> {
     fn get_field(&self, column: Column) -> Field<'a> {
         let field = self.0.get_field(column);
         match column {
-            Column::End if self.0.get_field(Column::Duration).length > 0 => self.0.get_field(Column::Start),
+            Column::End => self.0.get_field(Column::Start),
             Column::TcpFlags => Field::EMPTY,
             Column::Protocol => {
                 let name = field.trim_whitespace();
@@ -62,45 +89,132 @@ impl<'a, F: Fields<'a>> Fields<'a> for StandardFields<'_, F> {
     }
 }
 
-/// Emits one record for each direction of `fields` that has traffic. Both get the row's times and flags.
-#[inline(never)]
-pub(super) fn parse_nfdump_record<'a>(
-    parser: &mut RecordParser,
-    fields: &impl Fields<'a>,
-    output: &mut dyn RecordOutput,
-) -> Result<(), FieldError> {
-    let start_ms = parser.parse_time(fields, Column::Start)?;
-    let duration_ms = parse_duration(fields.get_field(Column::Duration))
-        .filter(|&duration_ms| duration_ms <= MAX_RECORD_DURATION_MS && start_ms + duration_ms < MAX_TIME_MS)
-        .ok_or(FieldError { column: Column::Duration, expected: "a duration in seconds, of at most 31 days" })?;
-    let tcp_flags = parse_flag_letters(fields.get_field(Column::TcpFlags))
-        .ok_or(FieldError { column: Column::TcpFlags, expected: "TCP flags such as ...AP.SF" })?;
-    let reverse_byte_count = parse_counter(fields, Column::ReverseBytes)?;
-    let reverse_packet_count = parse_counter(fields, Column::ReversePackets)?;
-    let is_estimate = fields.get_field(Column::Sampled).as_bytes() == b"1";
-    parser.parse_standard_record(&StandardFields(fields), |record| {
-        let tcp_flags = if record.protocol == protocol::TCP { tcp_flags } else { 0 };
-        let forward = Record { end_ms: record.end_ms + duration_ms, tcp_flags, is_estimate, ..*record };
-        let reverse = Record {
-            source: forward.destination,
-            destination: forward.source,
-            byte_count: reverse_byte_count,
-            packet_count: reverse_packet_count,
-            ..forward
-        };
-        [forward, reverse]
-            .iter()
-            .filter(|half| half.byte_count > 0 || half.packet_count > 0)
-            .for_each(|half| output.emit_record(half));
-    })
+pub(super) struct NfdumpReader {
+    pub collector: Box<Collector>,
+    pub defects: Defects,
+    /// Replaces the `FieldError` of the latest row if that row is invalid as a whole.
+    pub rejection_cause: Option<String>,
+    row: CollectedRow,
+    unusable_mapping: Option<FieldMapping>,
 }
 
-/// Parses decimal seconds as milliseconds. An empty field gives 0.
-fn parse_duration(field: Field) -> Option<u64> {
-    let text = field.trim_whitespace();
-    let (seconds, fraction) = text.split_at(text.iter().take_while(|byte| byte.is_ascii_digit()).count());
+impl NfdumpReader {
+    pub fn new(options: &ExporterOptions) -> Self {
+        let ids = ADDRESS_ELEMENTS.iter().chain(&OPTIONAL_ELEMENTS).map(|&(_, id)| id).chain(COMMON_ELEMENTS);
+        Self {
+            collector: Box::new(Collector::new(CollectorSettings {
+                options: options.clone(),
+                ..CollectorSettings::default()
+            })),
+            defects: Defects::default(),
+            rejection_cause: None,
+            row: CollectedRow::default(),
+            unusable_mapping: options.find_unusable_mapping(&Vec::from_iter(ids)),
+        }
+    }
+
+    /// Emits one record for each direction of `fields` that has traffic.
+    #[inline(never)]
+    pub fn decode_row<'a>(
+        &mut self,
+        parser: &mut RecordParser,
+        fields: &impl Fields<'a>,
+        records: &mut dyn RecordOutput,
+    ) -> Result<(), FieldError> {
+        self.rejection_cause = None;
+        fill_row(&mut self.row, parser, fields)?;
+        let output = &mut CollectorOutput { records, defects: &mut self.defects, source: &"nfdump" };
+        self.rejection_cause = match self.unusable_mapping {
+            Some(mapping) => {
+                Some(format!("--field {mapping} cannot take effect, because nfdump's rows lack that element"))
+            }
+            None => self.collector.decode_row(&mut self.row, output).err().map(|error| error.to_string()),
+        };
+        match self.rejection_cause {
+            Some(_) => Err(FieldError { column: Column::Start, expected: "a valid record" }),
+            None => Ok(()),
+        }
+    }
+}
+
+fn fill_row<'a>(row: &mut CollectedRow, parser: &mut RecordParser, fields: &impl Fields<'a>) -> Result<(), FieldError> {
+    let get_text = |column| fields.get_field(column).trim_whitespace();
+    // nfdump prints a firewall's initiator and responder counters under the names of elements 1, 2, 23 and 24.
+    let is_connection_event =
+        !matches!(get_text(Column::FirewallEvent), b"" | b"0") && !get_text(Column::ReverseBytes).is_empty();
+    let restore_id = |id| match (is_connection_event, id) {
+        (true, 1) => 231,
+        (true, 2) => 298,
+        (true, 23) => 232,
+        (true, 24) => 299,
+        _ => id,
+    };
+    row.clear_fields();
+    row.exporter = parse_address(fields.get_field(Column::Exporter));
+    row.is_scaled = get_text(Column::Sampled) == b"1";
+    row.end_ms = parse_end(parser, fields)?;
+    let tcp_flags = parse_flag_letters(fields.get_field(Column::TcpFlags))
+        .ok_or(FieldError { column: Column::TcpFlags, expected: "TCP flags such as ...AP.SF" })?;
+    parser.parse_standard_record(&StandardFields(fields), |record| {
+        let Record { start_ms, byte_count, packet_count, protocol, source, destination, .. } = *record;
+        let values = [
+            start_ms,
+            row.end_ms,
+            byte_count,
+            packet_count,
+            protocol.into(),
+            tcp_flags.into(),
+            source.port.into(),
+            destination.port.into(),
+        ];
+        COMMON_ELEMENTS.into_iter().zip(values).for_each(|(id, value)| row.push_integer(restore_id(id), value));
+    })?;
+    for (column, id) in ADDRESS_ELEMENTS {
+        if let Some(address) = parse_address(fields.get_field(column)) {
+            row.push_address(id, address);
+        }
+    }
+    for (column, id) in OPTIONAL_ELEMENTS {
+        let value = match (column, get_text(column)) {
+            (_, b"") => continue,
+            (Column::MeteringPoint, b"I") => 0,
+            (Column::MeteringPoint, b"E") => 1,
+            _ => parse_counter(fields, column)?,
+        };
+        row.push_integer(restore_id(id), value);
+    }
+    Ok(())
+}
+
+/// The duration is preferred, because the CSV of nfdump before 1.7.5 has its times in whole seconds.
+fn parse_end<'a>(parser: &mut RecordParser, fields: &impl Fields<'a>) -> Result<u64, FieldError> {
+    let get_text = |column| fields.get_field(column).trim_whitespace();
+    let start_ms = parser.parse_time(fields, Column::Start)?;
+    if ABSENT_TIME_PREFIXES.iter().any(|prefix| get_text(Column::End).starts_with(prefix)) {
+        let expected = "an end time (for firewall events, which have none, use nfdump -o json)";
+        return parse_event_time(parser, get_text(Column::EventTime))
+            .ok_or(FieldError { column: Column::End, expected });
+    }
+    match get_text(Column::Duration) {
+        b"" => parser.parse_time(fields, Column::End),
+        text => Ok(start_ms
+            + parse_duration(text)
+                .ok_or(FieldError { column: Column::Duration, expected: "a duration in seconds" })?),
+    }
+}
+
+/// nfdump writes the milliseconds of `t_event` without leading zeros: `.15` is 15 ms.
+fn parse_event_time(parser: &mut RecordParser, text: &[u8]) -> Option<u64> {
+    let mut parts = text.splitn(2, |&byte| byte == b'.').map(Field::from_value);
+    Some(parser.times.parse_field(parts.next()?).ok()? + parse_integer(parts.next().unwrap_or(Field::EMPTY), 999)?)
+}
+
+/// Parses decimal seconds, optionally after `HH:MM:`, as milliseconds.
+fn parse_duration(text: &[u8]) -> Option<u64> {
+    let (whole, fraction) = text.split_at(text.iter().take_while(|byte| matches!(byte, b'0'..=b':')).count());
     let (fraction_ms, []) = split_fraction(fraction) else { return None };
-    Some(parse_integer(Field::from_value(seconds), u32::MAX.into())? * 1000 + fraction_ms)
+    let add_part = |sum: u64, part| Some(sum * 60 + parse_integer(Field::from_value(part), u32::MAX.into())?);
+    Some(whole.splitn(3, |&byte| byte == b':').try_fold(0, add_part)? * 1000 + fraction_ms)
 }
 
 fn parse_flag_letters(field: Field) -> Option<u8> {

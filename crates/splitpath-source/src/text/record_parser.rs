@@ -1,14 +1,12 @@
 //! Validates and normalises the fields of one text record.
 
 use super::address::parse_address;
-use super::column::{Column, Dialect, Fields};
+use super::column::{Column, Fields};
 use super::field::{Field, build_low_mask, match_range, pack_keyword};
 use super::integer::parse_integer;
-use super::nfdump::parse_nfdump_record;
 use super::time::{TimeParser, convert_unix_time};
 use crate::InvalidRecord;
 use jiff::tz::TimeZone;
-use splitpath_netflow::RecordOutput;
 use splitpath_record::{
     Attributes, Direction, Endpoint, MAX_RECORD_DURATION_MS, MAX_SERVER_NAME_BYTES, Record, Role, protocol,
     trim_server_name,
@@ -63,6 +61,22 @@ impl FieldError {
     }
 }
 
+/// Describes a unit of `length` bytes that is invalid for a `cause` that concerns no single column.
+#[cold]
+pub(super) fn describe_row<'a>(
+    fields: &impl Fields<'a>,
+    line_number: usize,
+    cause: String,
+    length: usize,
+) -> Box<InvalidRecord> {
+    Box::new(InvalidRecord {
+        location: format!("line {line_number}"),
+        cause,
+        length,
+        byte_count: parse_byte_count(fields).ok(),
+    })
+}
+
 pub(super) struct RecordParser {
     pub times: TimeParser,
     /// Lower-case copies of the evidence fields, where the input is not already in lower case.
@@ -72,20 +86,6 @@ pub(super) struct RecordParser {
 impl RecordParser {
     pub fn new(time_zone: Option<TimeZone>) -> Self {
         Self { times: TimeParser::new(time_zone), evidence_buffers: Default::default() }
-    }
-
-    /// Passes the records that `fields` describe to `output`.
-    #[inline(always)]
-    pub fn parse_records<'a>(
-        &mut self,
-        dialect: Dialect,
-        fields: &impl Fields<'a>,
-        output: &mut dyn RecordOutput,
-    ) -> Result<(), FieldError> {
-        match dialect {
-            Dialect::Standard => self.parse_standard_record(fields, |record| output.emit_record(record)),
-            Dialect::Nfdump => parse_nfdump_record(self, fields, output),
-        }
     }
 
     #[inline(always)]

@@ -1,0 +1,32 @@
+//! Identifies the sender of a message.
+
+use serde::{Deserialize, Serialize};
+use std::net::{IpAddr, SocketAddr};
+
+/// A transport session.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Exporter {
+    /// A file or standard input.
+    Local,
+    Udp(SocketAddr),
+    Tcp(SocketAddr),
+}
+
+impl Exporter {
+    pub fn get_address(self) -> Option<IpAddr> {
+        match self {
+            Self::Local => None,
+            Self::Udp(address) | Self::Tcp(address) => Some(address.ip().to_canonical()),
+        }
+    }
+}
+
+impl std::fmt::Display for Exporter {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        match self {
+            Self::Local => formatter.write_str("local input"),
+            Self::Udp(address) => write!(formatter, "UDP {address}"),
+            Self::Tcp(address) => write!(formatter, "TCP {address}"),
+        }
+    }
+}

@@ -1,0 +1,123 @@
+//! Frozen types of state format 1, and their conversion.
+//!
+//! The types that are imported here have kept their encoding. A change to one of them must first copy it here.
+
+use crate::exporter::Exporter;
+use crate::interim::{DeltaState, HalfKey, InterimTable, OpenHalf, TotalState};
+use crate::message::ExportTime;
+use crate::sampling::{Sampling, SamplingScope};
+use crate::sequence::{MessageSummary, RecordCounts};
+use crate::session::PendingSet;
+use crate::session_table::SessionTable;
+use crate::template::{Field, TemplateDefinition};
+use crate::{CollectorSettings, ExporterOptions, FieldMapping};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::num::NonZeroU32;
+
+/// The settings as spool format 1 stores them.
+#[derive(Serialize, Deserialize)]
+pub struct CollectorSettingsV1 {
+    field_mappings: Vec<FieldMapping>,
+    sampling_interval: Option<NonZeroU32>,
+    has_running_totals: bool,
+    template_timeout_ms: u64,
+}
+
+impl From<CollectorSettingsV1> for CollectorSettings {
+    fn from(stored: CollectorSettingsV1) -> Self {
+        let CollectorSettingsV1 { field_mappings, sampling_interval, has_running_totals, template_timeout_ms } = stored;
+        let options = ExporterOptions { field_mappings, sampling_interval, has_running_totals };
+        Self { options, template_timeout_ms }
+    }
+}
+
+#[derive(Deserialize)]
+struct CollectorV1 {
+    settings: CollectorSettingsV1,
+    /// By transport session, version and domain.
+    sessions: BTreeMap<(Exporter, u16, u32), SessionV1>,
+    generations: [GenerationV1; 2],
+    rotated_at_ms: u64,
+    evicted_until_ms: u64,
+}
+
+/// The state of an entry is its running totals, if it has any.
+type GenerationV1 = Vec<(HalfKey, OpenHalf<Option<[u64; 2]>>)>;
+
+#[derive(Deserialize)]
+struct SessionV1 {
+    previous_message: Option<(u32, RecordCounts)>,
+    recent_hashes: [u64; 16],
+    last_received_ms: u64,
+    _pending_bytes: usize,
+    templates: BTreeMap<u16, TemplateV1>,
+    boot_ms: Option<u64>,
+    latest_sampling: Option<Sampling>,
+    sampling_by_sampler: BTreeMap<u64, Sampling>,
+    sampling_by_interface: BTreeMap<u64, Sampling>,
+    is_sampling_announced: bool,
+    application_names: BTreeMap<u64, Vec<u8>>,
+    pending_sets: Vec<PendingSet>,
+    has_sampling_timed_out: bool,
+    _has_new_definitions: bool,
+}
+
+#[derive(Deserialize)]
+struct TemplateV1 {
+    fields: Vec<Field>,
+    _target_mask: u64,
+    _min_record_length: usize,
+    is_options: bool,
+}
+
+pub(crate) fn decode_state(encoded: &[u8]) -> anyhow::Result<(CollectorSettings, SessionTable, InterimTable)> {
+    let stored: CollectorV1 = postcard::from_bytes(encoded)?;
+    let mut sessions = SessionTable::default();
+    for ((exporter, version, domain), session) in stored.sessions {
+        insert_session(&mut sessions, exporter, version, domain, session);
+    }
+    let mut table = InterimTable { evicted_until_ms: stored.evicted_until_ms, ..InterimTable::default() };
+    (table.deltas.rotated_at_ms, table.converted_totals.rotated_at_ms) = (stored.rotated_at_ms, stored.rotated_at_ms);
+    for (index, generation) in stored.generations.into_iter().enumerate() {
+        for (key, OpenHalf { stated_start, end_ms, state: totals }) in generation {
+            if let Some(counted) = totals {
+                let state = TotalState { counted, is_final: false };
+                table.converted_totals.maps[index].insert(key, OpenHalf { stated_start, end_ms, state });
+            } else {
+                table.deltas.maps[index].insert(key, OpenHalf { stated_start, end_ms, state: DeltaState::default() });
+            }
+        }
+    }
+    Ok((stored.settings.into(), sessions, table))
+}
+
+fn insert_session(table: &mut SessionTable, exporter: Exporter, version: u16, domain: u32, stored: SessionV1) {
+    let (key, session) = table.insert_session(exporter, version, domain, 0);
+    if let Some((sequence, counts)) = stored.previous_message {
+        let time = ExportTime { unix_ms: stored.last_received_ms, uptime_ms: None };
+        session.sequence.insert_message(MessageSummary { sequence, counts, time }, stored.last_received_ms);
+    }
+    session.recent_hashes = stored.recent_hashes.into();
+    session.profile.last_received_ms = stored.last_received_ms;
+    for (id, TemplateV1 { fields, is_options, .. }) in stored.templates {
+        session.templates.insert(id, TemplateDefinition { fields, is_options }.into());
+    }
+    stored.pending_sets.into_iter().for_each(|set| session.queue_set(set));
+    session.has_wait_timed_out = stored.has_sampling_timed_out;
+    (session.metadata.boot_ms, session.metadata.is_sampling_announced) = (stored.boot_ms, stored.is_sampling_announced);
+    let samplers = stored.sampling_by_sampler.iter().map(|(&id, &sampling)| (SamplingScope::Sampler(id), sampling));
+    let interfaces = (stored.sampling_by_interface.iter().filter(|(index, _)| **index > 0))
+        .map(|(&index, &sampling)| (SamplingScope::Interface(index), sampling));
+    let rates = &mut session.metadata.sampling.0;
+    rates.extend(samplers.clone().chain(interfaces));
+    // Otherwise the latest rate is a copy of a scoped one.
+    if rates.is_empty() {
+        rates.extend(stored.latest_sampling.map(|sampling| (SamplingScope::All, sampling)));
+    }
+    let process = table.processes.entry(key.process_id).or_default();
+    process.sampling.0.extend(samplers);
+    process
+        .application_names
+        .extend(stored.application_names.iter().map(|(&id, name)| (id, name.to_ascii_lowercase())));
+}

@@ -1,0 +1,147 @@
+//! What an exporter's records have shown about its conventions, and the warnings that follow from them.
+
+use serde::{Deserialize, Serialize};
+use splitpath_record::time::{HOUR_MS, INTERVAL_MS, MAX_TIME_MS, MIN_TIME_MS};
+use splitpath_record::{AlarmKind, Record};
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+/// A longer record blurs the 5-minute rates. The margin allows for an active timeout of 5 minutes that is overrun.
+pub(crate) const MAX_SHORT_RECORD_MS: u64 = INTERVAL_MS + 30_000;
+/// Long records are reported if they hold more than one in this many bytes.
+const LONG_RECORD_DIVISOR: u128 = 10;
+/// The statistics cover one to two such periods, and a warning stays for one.
+const PERIOD_MS: u64 = HOUR_MS;
+/// The presumed age of records before any was seen.
+const DEFAULT_AGE_MS: i64 = 60_000;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Warning {
+    LongRecords,
+    UnknownDuration,
+    UnknownSampling,
+    AmbiguousPostCounters,
+    UnconfirmedTemplate,
+}
+
+impl Warning {
+    pub fn get_alarm_kind(self) -> AlarmKind {
+        match self {
+            Self::LongRecords | Self::UnknownDuration => AlarmKind::LongRecords,
+            _ => AlarmKind::AmbiguousInput,
+        }
+    }
+
+    pub fn get_description(self) -> &'static str {
+        match self {
+            Self::LongRecords => {
+                "over a tenth of the bytes are in records longer than 5 minutes, which flattens the 5-minute rates; \
+                 set the exporter's active timeout to 60 s"
+            }
+            Self::UnknownDuration => {
+                "interim records without a known predecessor may repeat their flow's first start, so their times are \
+                 estimates; set the exporter's active timeout to 60 s, and export it as element 36"
+            }
+            Self::UnknownSampling => {
+                "records may be sampled at a rate that the exporter has not sent, so their bytes are estimates; \
+                 export the sampler options, or give --sampling-interval"
+            }
+            Self::AmbiguousPostCounters => {
+                "elements 23/24 (nfdump's out_bytes) are either the reply, as for nProbe, or a copy of elements 1/2, as \
+                 for FortiGate, so these records are estimates; give --field reverse_bytes=23 --field \
+                 reverse_packets=24 for a reply, or --field ignore=23 for a copy"
+            }
+            Self::UnconfirmedTemplate => {
+                "the exporter seems to have restarted and has not sent its templates again, so its bytes are \
+                 estimates; shorten its template refresh interval"
+            }
+        }
+    }
+}
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct PeriodStatistics {
+    /// The least time from a record's end to its export, and the greatest from its start.
+    age_bounds_ms: Option<[i64; 2]>,
+    byte_count: u128,
+    long_record_bytes: u128,
+}
+
+impl PeriodStatistics {
+    fn merge_with(self, other: Self) -> Self {
+        let bounds = self.age_bounds_ms.into_iter().chain(other.age_bounds_ms);
+        Self {
+            age_bounds_ms: bounds.reduce(|left, right| [left[0].min(right[0]), left[1].max(right[1])]),
+            byte_count: self.byte_count + other.byte_count,
+            long_record_bytes: self.long_record_bytes + other.long_record_bytes,
+        }
+    }
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct ExporterProfile {
+    /// When the latest message arrived.
+    pub last_received_ms: u64,
+    /// No record that was exported after this time is missing.
+    pub complete_since_ms: u64,
+    /// An interim record has repeated its flow's first start.
+    pub has_repeated_starts: bool,
+    /// A record after an active timeout has had a new start.
+    pub has_new_starts: bool,
+    /// Rises with each record whose elements 23/24 differ from 1/2, and falls slowly with each where they are equal.
+    pub reply_score: i8,
+    /// The current period, then the previous one.
+    periods: [PeriodStatistics; 2],
+    period_start_ms: u64,
+    /// When each warning was last raised.
+    warning_times_ms: BTreeMap<Warning, u64>,
+    /// The warnings that have become active and are not yet reported.
+    #[serde(skip)]
+    pub new_warnings: Vec<Warning>,
+}
+
+impl ExporterProfile {
+    pub fn add_records(&mut self, records: &[Record], export_ms: u64) {
+        if self.last_received_ms.abs_diff(self.period_start_ms) >= PERIOD_MS {
+            self.periods = [PeriodStatistics::default(), self.periods[0]];
+            self.period_start_ms = self.last_received_ms;
+        }
+        let (mut statistics, mut min_start_ms, mut max_end_ms) = (PeriodStatistics::default(), MAX_TIME_MS, 0);
+        for record in records {
+            (min_start_ms, max_end_ms) = (min_start_ms.min(record.start_ms), max_end_ms.max(record.end_ms));
+            statistics.byte_count += u128::from(record.byte_count);
+            if record.end_ms - record.start_ms > MAX_SHORT_RECORD_MS {
+                statistics.long_record_bytes += u128::from(record.byte_count);
+            }
+        }
+        statistics.age_bounds_ms = Some([max_end_ms, min_start_ms].map(|time_ms| export_ms as i64 - time_ms as i64));
+        self.periods[0] = self.periods[0].merge_with(statistics);
+        let recent = self.periods[0].merge_with(self.periods[1]);
+        if statistics.long_record_bytes > 0 && recent.long_record_bytes > recent.byte_count / LONG_RECORD_DIVISOR {
+            self.raise_warning(Warning::LongRecords);
+        }
+    }
+
+    /// Returns the event times that records exported within `export_ms` can have, or `None` if that is no valid time.
+    pub fn estimate_event_times(&self, export_ms: Range<u64>) -> Option<Range<u64>> {
+        let [min_age_ms, max_age_ms] =
+            self.periods[0].merge_with(self.periods[1]).age_bounds_ms.unwrap_or([0, DEFAULT_AGE_MS]);
+        // A record can end at its export, unless the exporter replays old records or its header's clock differs.
+        let min_age_ms = if (0..INTERVAL_MS as i64).contains(&min_age_ms) { 0 } else { min_age_ms };
+        let start_ms = export_ms.start.min(export_ms.end).saturating_sub_signed(max_age_ms);
+        let end_ms = export_ms.start.max(export_ms.end).saturating_sub_signed(min_age_ms);
+        (MIN_TIME_MS <= start_ms && end_ms < MAX_TIME_MS).then_some(start_ms..end_ms + 1)
+    }
+
+    pub fn raise_warning(&mut self, warning: Warning) {
+        let previous_ms = self.warning_times_ms.insert(warning, self.last_received_ms);
+        if previous_ms.is_none_or(|time_ms| time_ms.abs_diff(self.last_received_ms) >= PERIOD_MS) {
+            self.new_warnings.push(warning);
+        }
+    }
+
+    pub fn iter_active_warnings(&self, now_ms: u64) -> impl Iterator<Item = Warning> {
+        let recent = self.warning_times_ms.iter().filter(move |(_, time_ms)| time_ms.abs_diff(now_ms) < PERIOD_MS);
+        recent.map(|(warning, _)| *warning)
+    }
+}
