@@ -1,4 +1,4 @@
-//! Checks that each version has exactly the bytes of the batches that it names.
+//! Checks that each version's rows and withdrawn bytes are exactly the bytes of the batches that it names.
 
 use crate::{Event, Promise, TimedEvent, Violations, has_pending_records, name_version};
 use splitpath_record::time::format_time;
@@ -26,7 +26,10 @@ pub(crate) fn check_named_batches<'a>(
             ranges.any(|range| (range.start_sequence..range.end_sequence).contains(&batch.sequence))
         };
         let named_batches = contributions.get(&report.hour).into_iter().flatten().filter(is_named);
-        let (expected, actual): (i128, _) = (named_batches.map(|batch| batch.bytes).sum(), report.total_bytes);
+        let (expected, actual): (i128, _) = (
+            named_batches.map(|batch| batch.bytes).sum(),
+            report.total_bytes + report.taps.iter().map(|tap| tap.withdrawn_bytes).sum::<i128>(),
+        );
         if actual > expected || (actual < expected && !has_pending_records(report)) {
             let description = format!("{} has {actual} bytes, but names batches with {expected}", name_version(report));
             violations.add_violation(Promise::Counting, description);

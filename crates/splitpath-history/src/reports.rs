@@ -125,7 +125,7 @@ fn check_version_chain(versions: &Versions, expectation: &Expectation, violation
         }
         let earlier_taps =
             versions.range(..report.version).next_back().into_iter().flat_map(|(_, (_, earlier))| &earlier.taps);
-        for row in earlier_taps.filter(|row| row.bytes > get_tap_bytes(report, &row.tap)) {
+        for row in earlier_taps.filter(|row| row.bytes + row.withdrawn_bytes > get_saved_bytes(report, &row.tap)) {
             violations.add_violation(Promise::Counting, format!("{name} has lost bytes of tap {}", row.tap));
         }
     }
@@ -156,8 +156,18 @@ fn check_totals(report: &HourReport, violations: &mut Violations) {
 fn check_final_counters(report: &HourReport, saved_hour: Option<&SavedHour>, violations: &mut Violations) {
     let is_nonzero = |(_, counters): &(&str, [u128; 2])| *counters != [0, 0];
     let saved = saved_hour.iter().flat_map(|hour| &hour.taps);
-    let expected: Vec<_> = saved.map(|(tap, sum)| (*tap, [sum.bytes, sum.packets])).filter(is_nonzero).collect();
-    let reported = report.taps.iter().map(|row| (row.tap.as_str(), [row.bytes, row.packets].map(i128::cast_unsigned)));
+    // A report does not state the withdrawn packets.
+    let has_withdrawn = |tap: &str| report.taps.iter().any(|row| row.tap == tap && row.withdrawn_bytes > 0);
+    let select_counters = |tap, bytes, packets| (tap, [bytes, if has_withdrawn(tap) { 0 } else { packets }]);
+    let expected: Vec<_> =
+        saved.map(|(tap, sum)| select_counters(*tap, sum.bytes, sum.packets)).filter(is_nonzero).collect();
+    let reported = report.taps.iter().map(|row| {
+        select_counters(
+            row.tap.as_str(),
+            (row.bytes + row.withdrawn_bytes).cast_unsigned(),
+            row.packets.cast_unsigned(),
+        )
+    });
     let actual: Vec<_> = reported.filter(is_nonzero).collect();
     if actual != expected {
         let description =
@@ -166,8 +176,8 @@ fn check_final_counters(report: &HourReport, saved_hour: Option<&SavedHour>, vio
     }
 }
 
-fn get_tap_bytes(report: &HourReport, tap: &str) -> i128 {
-    report.taps.iter().find(|row| row.tap == tap).map_or(0, |row| row.bytes)
+fn get_saved_bytes(report: &HourReport, tap: &str) -> i128 {
+    report.taps.iter().find(|row| row.tap == tap).map_or(0, |row| row.bytes + row.withdrawn_bytes)
 }
 
 /// Checks that a version lacks at most the late bytes of `later_batches`, which follow the tap's closing watermark.
@@ -181,7 +191,7 @@ fn check_required_bytes(
     let saved_bytes = saved_hour.taps.get(tap).map_or(0, |counters| counters.bytes);
     let later_counters = later_batches.iter().filter_map(|(_, batch)| batch.counters.get(&saved_hour.start_ms));
     let expected = saved_bytes - later_counters.map(|counters| counters.late_bytes).sum::<u128>()..=saved_bytes;
-    let actual = get_tap_bytes(report, tap).cast_unsigned();
+    let actual = get_saved_bytes(report, tap).cast_unsigned();
     if !expected.contains(&actual) {
         let description = format!("{} has {actual} bytes of tap {tap}, expected {expected:?}", name_version(report));
         violations.add_violation(Promise::Counting, description);

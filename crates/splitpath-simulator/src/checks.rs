@@ -61,6 +61,9 @@ pub(crate) fn list_violations(world: &World, scenario: &Scenario) -> Vec<String>
     {
         violations.retain(|violation| !violation.is_row_difference());
     }
+    if scenario.features.has_withdrawals {
+        violations.retain(|violation| violation.promise != Promise::Joining);
+    }
     let mut descriptions: Vec<_> = violations.iter().map(ToString::to_string).collect();
     descriptions.extend(compare_with_reference(world, reports));
     if has_shed_labels && !has_expired {
@@ -86,7 +89,9 @@ fn list_violations_after_release(world: &World, scenario: &Scenario) -> Vec<Stri
     for tap_index in 0..scenario.taps.len() {
         scenario.trace.generate_records(tap_index, 0..scenario.trace.settings().duration_ms, |record| {
             record.cut_at_intervals(|piece| {
-                *true_bytes.entry(align_down(piece.start_ms, HOUR_MS)).or_default() += i128::from(piece.byte_count);
+                let is_resent = scenario.resent_ms[tap_index].iter().any(|time_ms| time_ms.contains(&piece.start_ms));
+                *true_bytes.entry(align_down(piece.start_ms, HOUR_MS)).or_default() +=
+                    i128::from(piece.byte_count) * (1 + i128::from(is_resent));
             });
         });
     }
@@ -94,7 +99,8 @@ fn list_violations_after_release(world: &World, scenario: &Scenario) -> Vec<Stri
         let hour = format_time(hour_ms);
         let report = get_last_reports(&world.history).iter().rfind(|report| report.hour == hour);
         let has_note = report.iter().flat_map(|report| &report.notes).any(|note| note.starts_with("Data loss"));
-        let actual = report.map_or(0, |report| report.total_bytes);
+        let actual =
+            report.iter().flat_map(|report| &report.taps).map(|tap| tap.bytes + tap.withdrawn_bytes).sum::<i128>();
         if actual > expected || (actual < expected && !has_note) {
             descriptions.push(format!("after a release, {hour} has {actual} bytes, expected {expected}"));
         }

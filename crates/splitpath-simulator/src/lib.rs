@@ -15,6 +15,7 @@ mod programs;
 mod reference;
 mod scenario;
 mod simulation;
+mod withdrawal;
 mod world;
 
 pub use logging::install_logger;

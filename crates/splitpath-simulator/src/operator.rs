@@ -27,9 +27,17 @@ pub(crate) enum Operation {
     /// Drains and removes a node, and then destroys its machine.
     RemoveNode(MachineIndex),
     /// Retires a running tap, and later restores it.
-    RetireTap { tap_index: usize, duration_ms: u64 },
+    RetireTap {
+        tap_index: usize,
+        duration_ms: u64,
+    },
     /// Makes random rule changes and dry runs.
-    ChangeRules { change_count: u64 },
+    ChangeRules {
+        change_count: u64,
+    },
+    WithdrawRecords {
+        tap_index: usize,
+    },
     /// Commits so many commands without effect that the voters take snapshots and compact their logs.
     FillRaftLog,
     /// Replaces voters, and drains nodes for a moment.
@@ -68,6 +76,7 @@ impl Operator {
                 self.world.lock().count_event("RetireTap");
             }
             Operation::ChangeRules { change_count } => self.change_rules(change_count).await,
+            Operation::WithdrawRecords { tap_index } => self.withdraw_records(tap_index).await,
             Operation::FillRaftLog => self.fill_raft_log().await,
             Operation::ReassignRoles => self.reassign_roles().await,
         }

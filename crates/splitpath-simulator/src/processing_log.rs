@@ -1,7 +1,7 @@
 //! Follows the control state, which drops what has left retention.
 
 use splitpath_control::ClusterState;
-use splitpath_control::state::processing::{BlockSelection, Cause};
+use splitpath_control::state::processing::{BlockSelection, Cause, Withdrawals};
 use splitpath_record::time::HOUR_MS;
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -14,6 +14,16 @@ pub(crate) struct ProcessingLog {
     pub schedule: BTreeMap<u64, Arc<str>>,
     /// The blocks that arrived below the retention floor.
     pub unjoined_blocks: Vec<BlockSelection>,
+    /// The same blocks, by the count that joined them with each other.
+    pub unjoined_groups: Vec<UnjoinedGroup>,
+    /// Oldest first, with those that have left the control state.
+    pub withdrawals: Withdrawals,
+}
+
+pub(crate) struct UnjoinedGroup {
+    pub blocks: Vec<BlockSelection>,
+    /// The withdrawals that preceded the count.
+    pub withdrawals: Withdrawals,
 }
 
 impl ProcessingLog {
@@ -25,6 +35,23 @@ impl ProcessingLog {
     pub fn record_state(&mut self, state: Arc<ClusterState>) {
         if state.version <= self.state.version {
             return;
+        }
+        let mut counted = self.state.processing.unjoined.pending.clone();
+        counted.retain_mut(|blocks| {
+            for pending in &state.processing.unjoined.pending {
+                if (pending.stream, &pending.time_ms) == (blocks.stream, &blocks.time_ms) {
+                    blocks.sequences = blocks.sequences.difference(&pending.sequences);
+                }
+            }
+            !blocks.sequences.is_empty()
+        });
+        if !counted.is_empty() {
+            self.unjoined_groups.push(UnjoinedGroup { blocks: counted, withdrawals: self.withdrawals.clone() });
+        }
+        for withdrawal in &state.processing.withdrawals.entries {
+            if self.withdrawals.entries.iter().all(|known| known.request != withdrawal.request) {
+                self.withdrawals.entries.push(withdrawal.clone());
+            }
         }
         self.state = state.clone();
         let (rules, kept_from_ms) = (&state.processing.rules, self.get_floor_ms().saturating_sub(HOUR_MS));
@@ -49,6 +76,7 @@ impl ProcessingLog {
             ("a dry run", processing.correction.as_ref().is_some_and(|correction| correction.dry_run.is_some())),
             ("a reclassification", is_stale(Cause::ChangedRules)),
             ("a count past retention", !processing.unjoined.pending.is_empty()),
+            ("a withdrawal", is_stale(Cause::Withdrawal)),
             ("unrestored shedding", is_stale(Cause::ShedLabels)),
         ])
     }

@@ -4,7 +4,8 @@
 
 use crate::scenario::strip_variant;
 use crate::world::World;
-use splitpath_classify::{ONE_SIDED_LABEL, OVERLOAD_LABEL, RuleSet};
+use splitpath_classify::RuleSet;
+use splitpath_control::state::processing::BlockSelection;
 use splitpath_history::{Event, find_row_excess, has_pending_records, name_version};
 use splitpath_join::reference_model::compute_scheduled_totals;
 use splitpath_record::time::{HOUR_MS, align_down, format_time};
@@ -19,10 +20,12 @@ type Rows = BTreeMap<String, Counters>;
 struct Block {
     stream: StreamId,
     sequence: u64,
+    slice_ms: u64,
     hour: String,
     /// The hour may have been processed without this block: it is late, or its tap was retired.
     may_be_late: bool,
-    is_unjoined: bool,
+    /// For a block past retention, the index of the blocks with which it was joined.
+    unjoined_group: Option<usize>,
     /// Each record without its text, and its three evidence fields.
     records: Vec<(Record<'static>, [Vec<u8>; 3])>,
 }
@@ -48,15 +51,28 @@ pub(crate) fn compare_with_reference(world: &World, reports: &[HourReport]) -> V
     let batch_counts = reference.count_named_batches(reports);
     let is_saved = |block: &&Block| batch_counts.get(&block.stream).is_some_and(|count| block.sequence < *count);
     let saved_blocks: Vec<_> = reference.blocks.iter().filter(is_saved).collect();
-    for block in saved_blocks.iter().filter(|block| block.is_unjoined && !block.may_be_late) {
+    let is_masked = |block: &Block| {
+        world
+            .processing
+            .withdrawals
+            .list_for_tap(block.stream.tap)
+            .any(|entry| entry.get_mask_ms().contains(&block.slice_ms))
+    };
+    let unjoined_blocks = saved_blocks.iter().filter(|block| block.unjoined_group.is_some());
+    for block in unjoined_blocks.clone().filter(|block| !block.may_be_late && !is_masked(block)) {
         differences.push(format!("batch {} of stream {} was on time, but is not joined", block.sequence, block.stream));
     }
     let mut final_hours = reference.compute_rows(&saved_blocks);
     for versions in reports.chunk_by(|left, right| left.hour == right.hour) {
         let (last, earlier_versions) = versions.split_last().expect("a chunk is not empty");
-        differences.extend(compare_rows(last, final_hours.remove(&last.hour).unwrap_or_default(), |label| label));
-        // An earlier version may have earlier rules.
-        for report in earlier_versions.iter().filter(|report| !has_pending_records(report)) {
+        // Records past retention get the oldest retained rules.
+        let has_unjoined = unjoined_blocks.clone().any(|block| block.hour == last.hour);
+        let normalize_label: fn(&str) -> &str = if has_unjoined { strip_variant } else { |label| label };
+        differences.extend(compare_rows(last, final_hours.remove(&last.hour).unwrap_or_default(), normalize_label));
+        // An earlier version may have earlier rules. It does not name the withdrawals of other hours that it reflects.
+        let is_comparable =
+            |report: &&HourReport| !has_pending_records(report) && world.processing.withdrawals.entries.is_empty();
+        for report in earlier_versions.iter().filter(is_comparable) {
             if let Some(blocks) = reference.find_input(report, &saved_blocks) {
                 let expected = reference.compute_rows(&blocks).remove(&report.hour).unwrap_or_default();
                 differences.extend(compare_rows(report, expected, strip_variant));
@@ -77,17 +93,20 @@ impl<'a> Reference<'a> {
         for (&(stream, sequence), batch) in &world.batches {
             let mut payload = batch.payload.clone();
             for &BlockInfo { slice_start_ms, is_late, length, .. } in &batch.header.blocks {
-                let is_unjoined = world.processing.unjoined_blocks.iter().any(|blocks| {
+                let has_block = |blocks: &BlockSelection| {
                     blocks.stream == stream
                         && blocks.sequences.contains(sequence)
                         && blocks.time_ms.contains(&slice_start_ms)
-                });
+                };
+                let unjoined_group =
+                    world.processing.unjoined_groups.iter().position(|group| group.blocks.iter().any(has_block));
                 blocks.push(Block {
                     stream,
                     sequence,
+                    slice_ms: slice_start_ms,
                     hour: format_hour(slice_start_ms),
                     may_be_late: is_late || retired_taps.contains(&stream.tap),
-                    is_unjoined,
+                    unjoined_group,
                     records: decode_records(&payload.split_to(length as usize)),
                 });
             }
@@ -115,7 +134,9 @@ impl<'a> Reference<'a> {
         for &block in saved_blocks {
             // A stream that is not named began after the version, or expired before its hour.
             let is_named = batch_counts.get(&block.stream).map(|count| block.sequence < *count);
-            if !block.may_be_late || (is_named == Some(true) && block.hour == report.hour && !block.is_unjoined) {
+            if !block.may_be_late
+                || (is_named == Some(true) && block.hour == report.hour && block.unjoined_group.is_none())
+            {
                 blocks.push(block);
             } else if is_named.unwrap_or(block.hour != report.hour) {
                 return None;
@@ -126,21 +147,33 @@ impl<'a> Reference<'a> {
 
     /// Returns the rows of each hour.
     fn compute_rows(&self, blocks: &[&Block]) -> BTreeMap<String, Rows> {
-        let list_records = |is_unjoined| {
-            blocks.iter().filter(move |block| block.is_unjoined == is_unjoined).flat_map(|block| block.list_records())
-        };
-        let settings = &self.world.processing.state.settings.join;
-        let totals = compute_scheduled_totals(&Vec::from_iter(list_records(false)), settings, &self.schedule);
-        let mut hours = BTreeMap::<String, Rows>::new();
-        let mut add_counters = |time_ms, label: &str, counters| {
-            *hours.entry(format_hour(time_ms)).or_default().entry(label.to_owned()).or_default() += counters;
-        };
-        for (key, class, counters) in totals.iter_traffic() {
-            add_counters(key.interval.start_ms(), &class.label, counters);
-        }
-        for (_, record) in list_records(true) {
-            let counters = Counters { bytes: record.byte_count.into(), packets: record.packet_count.into(), flows: 0 };
-            add_counters(record.start_ms, if record.is_bypassed { OVERLOAD_LABEL } else { ONE_SIDED_LABEL }, counters);
+        let (processing, mut hours) = (&self.world.processing, BTreeMap::<String, Rows>::new());
+        let groups =
+            processing.unjoined_groups.iter().enumerate().map(|(index, group)| (Some(index), &group.withdrawals));
+        for (group, earlier_withdrawals) in groups.chain([(None, &processing.withdrawals)]) {
+            let is_joined = |block: &&&Block| {
+                let mut withdrawals = earlier_withdrawals.entries.iter().filter(|entry| {
+                    block.sequence < entry.get_batch_count(block.stream)
+                        && entry.request.time_ms.contains(&block.slice_ms)
+                });
+                // A block that was joined before its log expired keeps its effect on the labels of other links.
+                block.unjoined_group == group
+                    && withdrawals.all(|entry| group.is_none() && block.slice_ms < entry.floor_ms)
+            };
+            let records: Vec<_> = blocks.iter().filter(is_joined).flat_map(|block| block.list_records()).collect();
+            let mut totals = compute_scheduled_totals(&records, &processing.state.settings.join, &self.schedule);
+            for mask in &processing.withdrawals.entries[group.map_or(0, |_| earlier_withdrawals.entries.len())..] {
+                totals.remove_cells(|(interval, tap)| {
+                    *tap == mask.request.tap && mask.get_mask_ms().contains(&interval.start_ms())
+                });
+            }
+            for (key, class, counters) in totals.iter_traffic() {
+                *hours
+                    .entry(format_hour(key.interval.start_ms()))
+                    .or_default()
+                    .entry(class.label.clone())
+                    .or_default() += counters;
+            }
         }
         hours
     }

@@ -1,6 +1,7 @@
 //! The cluster, traffic and settings that a seed selects.
 
 use crate::operator::Operation;
+use crate::withdrawal::{ResendingSource, choose_intervals};
 use fastrand::Rng;
 use splitpath_engine::EngineConfig;
 use splitpath_generator::{GeneratorSource, LateSource, Lateness, Trace, TraceSettings};
@@ -29,6 +30,8 @@ pub(crate) struct Scenario {
     pub taps: Vec<TapConfig>,
     /// By tap index.
     pub lateness: Vec<Option<Lateness>>,
+    /// By tap index, the intervals that the tap sends a second time.
+    pub resent_ms: Vec<Option<std::ops::Range<u64>>>,
     /// With their start times.
     pub operations: Vec<(u64, Operation)>,
     pub storage: StorageConfig,
@@ -59,6 +62,7 @@ pub(crate) struct Features {
     /// The last rule change puts the rules of the ground truth in force for the whole retained log.
     pub restores_true_rules: bool,
     has_shedding: bool,
+    pub has_withdrawals: bool,
     /// The log expires during the run, by age or by disk budget.
     pub has_short_retention: bool,
     /// Faults may destroy every copy of data that cannot be recomputed, so that the operator must release it.
@@ -80,6 +84,7 @@ impl Features {
             has_rule_changes,
             restores_true_rules: !has_rule_changes || random.bool(),
             has_shedding,
+            has_withdrawals: random.f64() < probability / 2.0,
             has_short_retention,
             has_total_loss: random.f64() < probability / 4.0,
             is_single_failure,
@@ -87,7 +92,11 @@ impl Features {
     }
 
     fn allows_corrections(self) -> bool {
-        self.has_late_records || self.has_retirement || self.has_rule_changes || self.has_shedding
+        self.has_late_records
+            || self.has_retirement
+            || self.has_rule_changes
+            || self.has_shedding
+            || self.has_withdrawals
     }
 }
 
@@ -114,6 +123,7 @@ impl Scenario {
             trace,
             taps: Vec::new(),
             lateness: Vec::new(),
+            resent_ms: Vec::new(),
             operations: Vec::new(),
             storage: generate_storage_config(random, features),
             engine: generate_engine_config(random, features),
@@ -136,6 +146,11 @@ impl Scenario {
             startup_timeout: None,
             ..TapConfig::new(&self.trace.tap_names()[tap_index])
         });
+        let is_withdrawn = self.features.has_withdrawals && (tap_index == 0 || random.bool());
+        self.resent_ms.push(is_withdrawn.then(|| choose_intervals(random, self.trace.settings())));
+        if is_withdrawn {
+            self.operations.push((random.u64(..self.fault_duration_ms), Operation::WithdrawRecords { tap_index }));
+        }
         self.lateness.push((self.features.has_late_records && random.bool()).then(|| Lateness {
             divisor: choose_value(random, &[3, 31, 211]),
             delay_ms: random.u64(..self.trace.settings().duration_ms / 2),
@@ -171,9 +186,14 @@ impl Scenario {
     }
 
     pub fn create_source(&self, tap_index: usize) -> Box<dyn Source> {
-        match self.lateness[tap_index] {
+        let generated = || GeneratorSource::new(self.trace.clone(), tap_index);
+        let original: Box<dyn Source> = match self.lateness[tap_index] {
             Some(lateness) => Box::new(LateSource::new(&self.trace, tap_index, lateness)),
-            None => Box::new(GeneratorSource::new(self.trace.clone(), tap_index)),
+            None => Box::new(generated()),
+        };
+        match self.resent_ms[tap_index].clone() {
+            Some(time_ms) => Box::new(ResendingSource { original, repeated: generated(), time_ms }),
+            None => original,
         }
     }
 }

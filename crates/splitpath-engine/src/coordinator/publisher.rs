@@ -159,16 +159,6 @@ pub(crate) async fn load_closed_hours(
         let sums = HourSums::load_blobs(services, &closed.sums).await?;
         hours.0.extend(sums.0.into_iter().filter(|(hour_start_ms, _)| hours_ms.contains(hour_start_ms)));
     }
-    for (hour_start_ms, note) in state.processing.released.list_notes(hours_ms.clone()) {
-        let hour = hours.get_hour_mut(hour_start_ms);
-        for time_ms in &state.processing.released.unlabelled_times_ms {
-            hour.add_unlabelled_traffic(time_ms, splitpath_classify::ONE_SIDED_LABEL);
-        }
-        hour.notes.push(format!("Released by the operator after data loss: {note}."));
-    }
-    for hour_start_ms in state.processing.losses.list_noted_hours(hours_ms.clone()) {
-        hours.get_hour_mut(hour_start_ms);
-    }
     hours.apply_masks(&state.processing.withdrawals.entries);
     hours.merge_hours(&HourSums::load_blobs(services, &state.processing.unjoined.sums).await?, hours_ms);
     let is_incomplete = |hour_start_ms| {
