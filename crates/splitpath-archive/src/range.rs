@@ -5,9 +5,10 @@ use std::sync::Arc;
 use anyhow::Result;
 use futures::future::{join, join_all};
 use splitpath_control::ClusterState;
+use splitpath_control::state::tap_changes::TapChangeKind;
 use splitpath_record::time::{HOUR_MS, align_down};
 use splitpath_report::SectionReader;
-use splitpath_report::range::{Aggregator, QueryError, RangeContext, RangeParameters, RangeQuery};
+use splitpath_report::range::{Aggregator, QueryError, RangeContext, RangeParameters, RangeQuery, RegisteredTap};
 use splitpath_runtime::WorkClass;
 
 use crate::Archive;
@@ -17,7 +18,8 @@ const READ_AHEAD_VERSION_COUNT: usize = 96;
 const READER_COUNT: usize = 8;
 
 impl Archive {
-    pub(crate) async fn aggregate_range<Q: RangeQuery>(&self, query: Q) -> Result<Q::Output> {
+    /// Answers `query`. Call it from an [`ArchiveQuery`](crate::ArchiveQuery), which limits concurrency.
+    pub async fn aggregate_range<Q: RangeQuery>(&self, query: Q) -> Result<Q::Output> {
         let state = self.synchronize_catalog().await?;
         let (context, versions) = self.select_range(&state, query.get_range())?;
         let mut aggregator = query.create_aggregator(context)?;
@@ -85,8 +87,11 @@ impl Archive {
                 }
             }
         }
-        let headers = selected.iter().map(|version| (version.get_publication_number(), version.get_header()));
-        let tap_names = state.streams.taps.values().map(|tap| tap.name.clone()).collect();
-        Ok((RangeContext::new(range, published_until_ms, headers, links, tap_names), selected))
+        let as_of = selected.iter().map(|version| version.get_publication_number()).max().unwrap_or(0);
+        let taps = state.streams.taps.iter().map(|(&id, tap)| {
+            let is_added = tap.changes.first().is_some_and(|change| change.kind == TapChangeKind::Added);
+            (id, RegisteredTap { name: tap.name.clone(), is_added })
+        });
+        Ok((RangeContext::new(range, published_until_ms, as_of, links, taps.collect()), selected))
     }
 }

@@ -16,6 +16,7 @@ pub enum AlarmKind {
     /// The input fits several conventions, and an option must settle which one applies.
     AmbiguousInput,
     ImpossibleRecord,
+    AboveCapacity,
     /// An activity keeps failing, or has failed permanently.
     FailingActivity,
     /// A standby tap lacks an export that the active tap receives.

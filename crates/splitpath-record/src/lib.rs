@@ -18,6 +18,7 @@ mod sequence_set;
 mod settings;
 mod source;
 pub mod time;
+mod timeline;
 
 pub use alarm::AlarmKind;
 pub use batch::{Batch, BatchHeader, BlockInfo, SavedPrefix, StreamTotals, TapCounters};
@@ -26,7 +27,7 @@ pub use builder::BatchBuilder;
 pub use diagnostics::{ExporterActivity, InterfaceActivity, TapDiagnostics};
 pub use identifiers::{BlobRef, Digest, NodeId, StreamId, TapId};
 pub use ledger::{Ledger, LedgerContent, LedgerPage, LedgerStore, LedgerValue};
-pub use links::LinkSettings;
+pub use links::{EffectiveDates, GroupMembers, LinkChange, LinkSettings};
 pub use partition::{PARTITION_COUNT, PartitionSet};
 pub use prefetch::prefetch_element;
 pub use quality::{DatedQuality, SourceQuality};
@@ -37,3 +38,4 @@ pub use record::{
 pub use sequence_set::SequenceSet;
 pub use settings::JoinSettings;
 pub use source::{Source, SourceProgress};
+pub use timeline::{ALL_TIME_MS, Timeline};

@@ -1,53 +1,174 @@
-//! Link capacities and named groups of links.
+//! Link capacities, named groups of links and outages, each with its effective dates.
 
-use anyhow::{Result, ensure};
+use crate::time::{INTERVAL_MS, MAX_TIME_MS, MIN_TIME_MS, align_down, format_time};
+use crate::{ALL_TIME_MS, Timeline};
+use anyhow::{Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 const MAX_GROUP_COUNT: usize = 1024;
 const MAX_GROUP_NAME_BYTES: usize = 255;
+/// Summed over all groups and their periods.
 const MAX_MEMBER_COUNT: usize = 16_384;
+/// Of capacities and outages together.
+const MAX_PERIOD_COUNT: usize = 16_384;
 /// 1 Pbit/s, which JavaScript still represents exactly.
 const MAX_CAPACITY: u64 = 1_000_000_000_000_000;
 
+pub type GroupMembers = Timeline<BTreeSet<String>>;
+
 /// What planners know about the tapped links. A link has the name of its tap.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
-#[serde(deny_unknown_fields)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LinkSettings {
     /// 0 for a new cluster. Each change has the next number.
     pub version: u32,
     /// Bits per second in each direction, by link.
-    pub capacities: BTreeMap<String, u64>,
-    /// The links of each group. A link can be in several groups.
-    pub groups: BTreeMap<String, BTreeSet<String>>,
+    pub capacities: BTreeMap<String, Timeline<u64>>,
+    /// A link can be in several groups.
+    pub groups: BTreeMap<String, GroupMembers>,
+    /// When each link is declared to have carried no traffic.
+    pub outages: BTreeMap<String, Timeline<bool>>,
+    /// When each tap was not yet added, or retired. This copy of the tap registry lets `version` reproduce a statement.
+    pub inactive_periods: BTreeMap<String, Timeline<bool>>,
+}
+
+/// One operator action on the [`LinkSettings`].
+#[derive(Clone, Debug, Deserialize, utoipa::ToSchema)]
+#[serde(tag = "action", rename_all = "snake_case", deny_unknown_fields)]
+pub enum LinkChange {
+    /// 0 removes the capacity.
+    SetCapacity {
+        links: BTreeSet<String>,
+        bits_per_second: u64,
+    },
+    SetGroup {
+        name: String,
+        links: BTreeSet<String>,
+    },
+    RemoveGroup {
+        name: String,
+    },
+    DeclareOutage {
+        links: BTreeSet<String>,
+    },
+    CancelOutage {
+        links: BTreeSet<String>,
+    },
+}
+
+/// The times at which a change applies, as far as the operator gave them.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct EffectiveDates {
+    pub from_ms: Option<u64>,
+    /// Exclusive.
+    pub to_ms: Option<u64>,
+    /// The wall time of the change.
+    pub now_ms: u64,
+}
+
+impl EffectiveDates {
+    /// Sets `value` in the timeline `name`, and returns the times that it covers. Without `from_ms`, the first value of
+    /// a timeline covers the past, and any other starts with the current interval.
+    pub fn set_value<T: Clone + Default + PartialEq>(
+        self,
+        timelines: &mut BTreeMap<String, Timeline<T>>,
+        name: &str,
+        value: T,
+    ) -> Result<Range<u64>> {
+        for time_ms in self.from_ms.into_iter().chain(self.to_ms) {
+            ensure!(
+                time_ms.is_multiple_of(INTERVAL_MS) && time_ms <= MAX_TIME_MS,
+                "{} is not a 5-minute boundary before the year 2100",
+                format_time(time_ms)
+            );
+        }
+        let default_ms = if timelines.contains_key(name) { align_down(self.now_ms, INTERVAL_MS) } else { 0 };
+        let from_ms = self.from_ms.unwrap_or(default_ms);
+        let time_ms = if from_ms <= MIN_TIME_MS { 0 } else { from_ms }..self.to_ms.unwrap_or(u64::MAX);
+        ensure!(!time_ms.is_empty(), "from ({}) is not before to ({})", format_time(from_ms), format_time(time_ms.end));
+        timelines.entry(name.to_owned()).or_default().set_value(time_ms.clone(), value);
+        timelines.retain(|_, timeline| !timeline.is_empty());
+        Ok(time_ms)
+    }
 }
 
 impl LinkSettings {
+    /// Returns settings whose `capacities` and `groups` apply at all times.
+    pub fn from_undated(
+        version: u32,
+        capacities: BTreeMap<String, u64>,
+        groups: BTreeMap<String, BTreeSet<String>>,
+    ) -> Self {
+        Self {
+            version,
+            capacities: capacities.into_iter().map(|(link, rate)| (link, Timeline::new_constant(rate))).collect(),
+            groups: groups.into_iter().map(|(name, links)| (name, Timeline::new_constant(links))).collect(),
+            ..Self::default()
+        }
+    }
+
+    /// Returns the name of each changed link or group, with the times at which the change applies to it.
+    pub fn apply_change(&mut self, change: &LinkChange, dates: EffectiveDates) -> Result<Vec<(String, Range<u64>)>> {
+        let names = match change {
+            LinkChange::SetGroup { name, links } if links.is_empty() => bail!("group {name:?} has no links"),
+            LinkChange::RemoveGroup { name } if !self.groups.contains_key(name) => bail!("there is no group {name:?}"),
+            LinkChange::SetGroup { name, .. } | LinkChange::RemoveGroup { name } => &BTreeSet::from([name.clone()]),
+            LinkChange::SetCapacity { links, .. } => links,
+            LinkChange::DeclareOutage { links } | LinkChange::CancelOutage { links } => {
+                ensure!(dates.from_ms.is_some() && dates.to_ms.is_some(), "an outage needs both from and to");
+                links
+            }
+        };
+        let mut change_timeline = |name: &str| match change {
+            LinkChange::SetCapacity { bits_per_second, .. } => {
+                dates.set_value(&mut self.capacities, name, *bits_per_second)
+            }
+            LinkChange::SetGroup { links, .. } => dates.set_value(&mut self.groups, name, links.clone()),
+            LinkChange::RemoveGroup { .. } => dates.set_value(&mut self.groups, name, BTreeSet::new()),
+            LinkChange::DeclareOutage { .. } => dates.set_value(&mut self.outages, name, true),
+            LinkChange::CancelOutage { .. } => {
+                ensure!(self.outages.contains_key(name), "link {name:?} has no declared outage");
+                dates.set_value(&mut self.outages, name, false)
+            }
+        };
+        names.iter().map(|name| Ok((name.clone(), change_timeline(name)?))).collect()
+    }
+
     /// Checks the size limits, and that `is_tap` holds for every link name and for no group name.
     pub fn check_names(&self, is_tap: impl Fn(&str) -> bool) -> Result<()> {
-        let member_count: usize = self.groups.values().map(BTreeSet::len).sum();
+        let member_sets = self.groups.values().flat_map(|members| members.iter_periods(ALL_TIME_MS));
+        let members: Vec<_> = member_sets.flat_map(|(_, links)| links).collect();
         ensure!(
-            self.groups.len() <= MAX_GROUP_COUNT && member_count <= MAX_MEMBER_COUNT,
-            "{} groups with {member_count} members exceed the limits of {MAX_GROUP_COUNT} and {MAX_MEMBER_COUNT}",
-            self.groups.len()
+            self.groups.len() <= MAX_GROUP_COUNT && members.len() <= MAX_MEMBER_COUNT,
+            "{} groups with {} members exceed the limits of {MAX_GROUP_COUNT} and {MAX_MEMBER_COUNT}",
+            self.groups.len(),
+            members.len()
         );
-        for link in self.capacities.keys().chain(self.groups.values().flatten()) {
+        for link in self.capacities.keys().chain(self.outages.keys()).chain(members) {
             ensure!(is_tap(link), "link {link:?} is not a registered tap");
         }
-        for (link, capacity) in &self.capacities {
-            ensure!(
-                (1..=MAX_CAPACITY).contains(capacity),
-                "the capacity of link {link:?} must be 1 to {MAX_CAPACITY} bit/s, got {capacity}"
-            );
+        let mut period_count = self.outages.values().flat_map(|outages| outages.iter_periods(ALL_TIME_MS)).count();
+        for (link, capacities) in &self.capacities {
+            for (_, &capacity) in capacities.iter_periods(ALL_TIME_MS) {
+                period_count += 1;
+                ensure!(
+                    capacity <= MAX_CAPACITY,
+                    "the capacity of link {link:?} must be at most {MAX_CAPACITY} bit/s, got {capacity}"
+                );
+            }
         }
-        for (name, links) in &self.groups {
+        ensure!(
+            period_count <= MAX_PERIOD_COUNT,
+            "{period_count} capacities and outages exceed the limit of {MAX_PERIOD_COUNT}"
+        );
+        for name in self.groups.keys() {
             ensure!(
                 (1..=MAX_GROUP_NAME_BYTES).contains(&name.len()),
                 "a group name must have 1 to {MAX_GROUP_NAME_BYTES} bytes, got {}",
                 name.len()
             );
             ensure!(!is_tap(name), "group {name:?} has the name of a link");
-            ensure!(!links.is_empty(), "group {name:?} has no links");
         }
         Ok(())
     }

@@ -29,8 +29,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let create_version =
         |index| ReportVersion::new(&create_dense_hour(START_MS + index * HOUR_MS, 24, 400), "closed", None);
     let mut day = (0..24).map(create_version).collect::<Result<Vec<_>, _>>()?;
-    let links =
-        LinkSettings { groups: [("peer".into(), list_tap_names().take(4).collect())].into(), ..Default::default() };
+    let links = LinkSettings::from_undated(1, [].into(), [("peer".into(), list_tap_names().take(4).collect())].into());
     let run_statement = |day: &[ReportVersion], link: Option<&str>| {
         let options = StatementOptions { link: link.map(String::from), ..Default::default() };
         run_query(StatementQuery { options, ..Default::default() }, day, links.clone())

@@ -3,7 +3,7 @@
 use splitpath_record::time::{HOUR_MS, INTERVAL_MS};
 use splitpath_record::{Direction, LinkSettings, TapCounters, TapId};
 
-use crate::range::{Aggregator, QueryError, RangeContext, RangeQuery};
+use crate::range::{Aggregator, QueryError, RangeContext, RangeQuery, RegisteredTap};
 use crate::{Counters, HourContent, ReportVersion};
 
 /// 2027-01-01T00:00:00Z.
@@ -59,8 +59,8 @@ pub fn run_query<Q: RangeQuery>(
     let range = query.get_range().resolve_range(stored_ms.clone())?;
     let hours_ms = range.get_hour_starts_ms();
     let mut selected = versions.iter().filter(|version| hours_ms.contains(&version.header.hour_start_ms));
-    let headers = selected.clone().map(|version| (1, &version.header));
-    let context = RangeContext::new(range, stored_ms.end, headers, links.into(), list_tap_names().collect());
+    let taps = list_tap_names().map(|name| RegisteredTap { name, is_added: true });
+    let context = RangeContext::new(range, stored_ms.end, 1, links.into(), (0..).zip(taps).collect());
     let mut aggregator = query.create_aggregator(context)?;
     selected.try_for_each(|version| aggregator.add_version(version)).expect("a version in memory is readable");
     aggregator.finish()

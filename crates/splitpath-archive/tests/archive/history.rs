@@ -10,11 +10,7 @@ use splitpath_report::testing::{START_MS, add_flow, create_hour};
 use crate::cluster::start_cluster;
 
 fn build_group_command(version: u32, group: &str, link: &str) -> Command {
-    Command::SetLinks(LinkSettings {
-        version,
-        groups: [(group.into(), [link.into()].into())].into(),
-        ..Default::default()
-    })
+    Command::SetLinks(LinkSettings::from_undated(version, [].into(), [(group.into(), [link.into()].into())].into()))
 }
 
 #[tokio::test]
@@ -29,7 +25,10 @@ async fn statement_is_reproduced_after_corrections_and_changed_groups() {
     nodes[0].publish_hours(vec![create_hour(START_MS, 10)]).await;
     nodes[0].publish_hours(vec![create_hour(START_MS + 2 * HOUR_MS, 30)]).await;
     let original = fetch_statement(None, None).await.unwrap();
-    assert_eq!((original.total_bytes, original.range.is_complete, original.range.as_of), (40, true, 2));
+    assert_eq!(
+        (original.total_bytes, original.range.unpublished_hours.is_empty(), original.range.as_of),
+        (40, true, 2)
+    );
     nodes[0].publish_hours(vec![create_hour(START_MS + 3 * HOUR_MS, 1)]).await;
     assert_eq!(fetch_statement(None, None).await.unwrap(), original);
 
@@ -39,7 +38,7 @@ async fn statement_is_reproduced_after_corrections_and_changed_groups() {
     let versions: Vec<_> = corrected.range.versions.iter().map(|reference| reference.version).collect();
     assert_eq!((corrected.total_bytes, versions), (61, vec![2, 2, 1]));
     assert_eq!(fetch_statement(Some(2), Some(1)).await.unwrap(), original);
-    assert!(!fetch_statement(Some(1), None).await.unwrap().range.is_complete);
+    assert!(!fetch_statement(Some(1), None).await.unwrap().range.unpublished_hours.is_empty());
     assert!(fetch_statement(Some(5), None).await.unwrap_err().is::<QueryError>());
     assert!(fetch_statement(None, Some(3)).await.unwrap_err().is::<QueryError>());
 }

@@ -4,8 +4,9 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use splitpath_record::LinkSettings;
+use splitpath_record::{LinkSettings, Timeline};
 
+use super::tap_changes::{TapChange, TapChangeKind};
 use super::{ClusterState, Rejection};
 
 const RETAINED_VERSION_COUNT: usize = 512;
@@ -25,6 +26,14 @@ impl LinksState {
         let stored = self.history.iter().find(|settings| settings.version == version);
         stored.cloned().or_else(|| (version == 0).then(Arc::default))
     }
+
+    fn push_version(&mut self, settings: LinkSettings) {
+        let history = Arc::make_mut(&mut self.history);
+        history.push_back(Arc::new(settings));
+        if history.len() > RETAINED_VERSION_COUNT {
+            history.pop_front();
+        }
+    }
 }
 
 /// Makes `settings` current. Its version must follow the current one.
@@ -38,10 +47,34 @@ pub(crate) fn apply(state: &mut ClusterState, settings: LinkSettings) -> Result<
     }
     let tap_names: BTreeSet<&str> = state.streams.taps.values().map(|tap| tap.name.as_str()).collect();
     settings.check_names(|name| tap_names.contains(name)).map_err(|error| Rejection(error.to_string()))?;
-    let history = Arc::make_mut(&mut state.links.history);
-    history.push_back(Arc::new(settings));
-    if history.len() > RETAINED_VERSION_COUNT {
-        history.pop_front();
-    }
+    state.links.push_version(settings);
     Ok(())
+}
+
+/// Adds a version if the current one lacks a change of the tap registry.
+pub(crate) fn record_inactive_periods(state: &mut ClusterState) {
+    let changed_taps = state.streams.taps.values().filter(|tap| !tap.changes.is_empty());
+    let inactive_periods = changed_taps.map(|tap| (tap.name.clone(), find_inactive_periods(&tap.changes))).collect();
+    let current = state.links.get_current();
+    if current.inactive_periods != inactive_periods {
+        state.links.push_version(LinkSettings {
+            version: current.version + 1,
+            inactive_periods,
+            ..LinkSettings::clone(&current)
+        });
+    }
+}
+
+fn find_inactive_periods(changes: &[TapChange]) -> Timeline<bool> {
+    let mut periods = Timeline::default();
+    for (index, change) in changes.iter().enumerate() {
+        match (change.kind, changes.get(index + 1)) {
+            (TapChangeKind::Added, _) => periods.set_value(0..change.time_ms, true),
+            (TapChangeKind::Restored, _) => periods.set_value(change.time_ms..u64::MAX, false),
+            // A second retirement replaces the first.
+            (TapChangeKind::Retired, Some(next)) if next.kind == TapChangeKind::Retired => {}
+            (TapChangeKind::Retired, _) => periods.set_value(change.time_ms..u64::MAX, true),
+        }
+    }
+    periods
 }

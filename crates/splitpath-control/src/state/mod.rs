@@ -119,6 +119,9 @@ impl ClusterState {
             Command::Membership(command) => {
                 membership::apply(self, command).map(|()| processing::reassign_pending(self))
             }
+            Command::Streams(command @ streams::StreamsCommand::ChangeTap { .. }) => {
+                streams::apply(self, command).map(|()| links::record_inactive_periods(self))
+            }
             Command::Streams(command) => streams::apply(self, command),
             Command::Processing(command) => processing::apply(self, command),
             Command::Archive(command) => archive::apply(self, command),

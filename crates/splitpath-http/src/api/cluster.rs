@@ -5,11 +5,14 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
+use axum::response::Response;
 use splitpath_control::Command;
 use splitpath_node::status::{ClusterStatus, fetch_cluster_status};
-use splitpath_record::LinkSettings;
+use splitpath_record::{LinkChange, LinkSettings};
+use splitpath_report::{DateParameters, LinkOverview};
 
-use super::parameters::JsonBody;
+use super::parameters::{JsonBody, Query};
+use super::response::OutputParameters;
 use crate::HttpState;
 use crate::error::ApiError;
 
@@ -19,21 +22,57 @@ pub async fn get_status(State(state): State<HttpState>) -> Result<Json<ClusterSt
     Ok(Json(fetch_cluster_status(&state.client).await?))
 }
 
-/// The current link capacities and groups
-#[utoipa::path(get, path = "/api/v1/links", responses((status = OK, body = LinkSettings), ApiError))]
-pub async fn get_links(State(state): State<HttpState>) -> Result<Json<Arc<LinkSettings>>, ApiError> {
-    Ok(Json(state.node.control.fetch_state().await?.links.get_current()))
+/// The current link capacities and groups, and all capacities, groups and outages with their dates
+#[utoipa::path(get, path = "/api/v1/links", params(OutputParameters),
+    responses((status = OK, body = LinkOverview), ApiError))]
+pub async fn get_links(
+    State(state): State<HttpState>,
+    Query(output): Query<OutputParameters>,
+) -> Result<Response, ApiError> {
+    let settings = state.node.control.fetch_state().await?.links.get_current();
+    output.build_response("links", LinkOverview::new(&settings, state.client.fetch_clock().await?.get_time_ms())).await
 }
 
-/// Replace the link capacities and groups
+/// Replace the current link capacities and groups
 ///
-/// `version` must be the current version plus 1. This needs an admin credential.
-#[utoipa::path(put, path = "/api/v1/links", request_body = LinkSettings,
+/// `version` must be the current version plus 1. Values that differ from the current ones apply from now on, but a
+/// link's first capacity and a new group cover the past. This needs an admin credential.
+#[utoipa::path(put, path = "/api/v1/links", params(DateParameters), request_body = LinkOverview,
     responses((status = NO_CONTENT, description = "The settings are committed."), ApiError))]
 pub async fn put_links(
     State(state): State<HttpState>,
-    JsonBody(settings): JsonBody<LinkSettings>,
+    Query(dates): Query<DateParameters>,
+    JsonBody(target): JsonBody<LinkOverview>,
 ) -> Result<StatusCode, ApiError> {
+    commit_changes(&state, &dates, |current| (target.version, current.list_changes_to(&target))).await
+}
+
+/// Change a capacity, a group or an outage
+///
+/// This needs an admin credential.
+#[utoipa::path(post, path = "/api/v1/links/changes", params(DateParameters), request_body = LinkChange,
+    responses((status = NO_CONTENT, description = "The change is committed."), ApiError))]
+pub async fn post_link_change(
+    State(state): State<HttpState>,
+    Query(dates): Query<DateParameters>,
+    JsonBody(change): JsonBody<LinkChange>,
+) -> Result<StatusCode, ApiError> {
+    commit_changes(&state, &dates, |current| (current.version + 1, vec![change])).await
+}
+
+/// `plan_changes` returns the new version and the changes of the current settings.
+async fn commit_changes(
+    state: &HttpState,
+    dates: &DateParameters,
+    plan_changes: impl FnOnce(LinkOverview) -> (u32, Vec<LinkChange>),
+) -> Result<StatusCode, ApiError> {
+    let dates = dates.resolve_dates(state.client.fetch_clock().await?.get_time_ms())?;
+    let current = state.node.control.fetch_state().await?.links.get_current();
+    let (version, changes) = plan_changes(LinkOverview::new(&current, dates.now_ms));
+    let mut settings = LinkSettings { version, ..Arc::unwrap_or_clone(current) };
+    for change in changes {
+        settings.apply_change(&change, dates).map_err(|error| ApiError::new(StatusCode::CONFLICT, error))?;
+    }
     state.node.control.propose(Command::SetLinks(settings)).await?;
     Ok(StatusCode::NO_CONTENT)
 }

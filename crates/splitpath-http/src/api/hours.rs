@@ -15,6 +15,9 @@ use super::response::OutputParameters;
 use crate::HttpState;
 use crate::error::ApiError;
 
+/// Bounds the memory of a list of hours. A year of 24 links has about 10 pages.
+const MAX_PAGE_COUNT: usize = 16;
+
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Path)]
 pub struct HourPath {
@@ -64,11 +67,15 @@ pub async fn list_hours(
     Query(VersionParameter { version }): Query<VersionParameter>,
     Query(output): Query<OutputParameters>,
 ) -> Result<Response, ApiError> {
-    let page = state.node.archive.run_query(bounds.build_query(version.into())?).await?;
-    if let Some(next_from) = page.next_from_ms.map(format_time) {
-        return Err(QueryError(format!("too many hours: request to={next_from}, then from={next_from}")).into());
+    let (mut query, mut reports) = (bounds.build_query(version.into())?, Vec::new());
+    for _ in 0..MAX_PAGE_COUNT {
+        let page = state.node.archive.run_query(query).await?;
+        reports.extend(page.reports);
+        let Some(next_from_ms) = page.next_from_ms else { return output.build_response::<[_]>("hours", reports).await };
+        query.from_ms = next_from_ms;
     }
-    output.build_response::<[_]>("hours", page.reports).await
+    let next_from = format_time(query.from_ms);
+    Err(QueryError(format!("too many hours: request to={next_from}, then from={next_from}")).into())
 }
 
 /// The report of one hour

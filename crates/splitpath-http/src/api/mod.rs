@@ -44,6 +44,7 @@ pub fn build_routes() -> Router<HttpState> {
         .routes(routes!(hours::list_versions))
         .routes(routes!(ranges::get_statement))
         .routes(routes!(cluster::get_links, cluster::put_links))
+        .routes(routes!(cluster::post_link_change))
         .routes(routes!(cluster::get_status))
         .routes(routes!(withdrawals::post_withdrawal))
         .split_for_parts();

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use axum::extract::{FromRequest, FromRequestParts, MatchedPath, Request, State};
-use axum::http::StatusCode;
+use axum::http::{Method, StatusCode};
 use axum::middleware::Next;
 use axum::response::Response;
 use utoipa::openapi::path::{Operation, ParameterIn};
@@ -31,7 +31,12 @@ pub async fn refuse_unknown_parameters(
     request: Request,
     next: Next,
 ) -> Result<Response, ApiError> {
-    let operation = description.paths.paths.get(path.as_str()).and_then(|item| item.get.as_ref());
+    let operation = description.paths.paths.get(path.as_str()).and_then(|item| match *request.method() {
+        Method::PUT => item.put.as_ref(),
+        Method::POST => item.post.as_ref(),
+        Method::DELETE => item.delete.as_ref(),
+        _ => item.get.as_ref(),
+    });
     let known_names = operation.map(list_query_parameters).unwrap_or_default();
     if let Some((name, _)) = pairs.iter().find(|(name, _)| !known_names.contains(&name.as_str())) {
         let cause = format!("unknown parameter {name:?}; the known ones are [{}]", known_names.join(", "));

@@ -29,8 +29,9 @@ pub async fn get_traffic(
 pub async fn get_statement(
     State(state): State<HttpState>,
     Query(range): Query<RangeParameters>,
-    Query(options): Query<StatementOptions>,
+    Query(mut options): Query<StatementOptions>,
     Query(output): Query<OutputParameters>,
 ) -> Result<Response, ApiError> {
+    options.samples |= output.needs_all_tables();
     output.build_response("statement", state.node.archive.run_query(StatementQuery { range, options }).await?).await
 }

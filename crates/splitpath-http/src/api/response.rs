@@ -5,13 +5,18 @@ use std::borrow::Borrow;
 use anyhow::Context;
 use axum::http::header::{CONTENT_DISPOSITION, CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
+use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::Deserialize;
-use splitpath_report::output::{Format, Report, render_report};
+use splitpath_report::output::{Format, Report, render_selection};
+use splitpath_report::range::QueryError;
 use utoipa::IntoParams;
 use utoipa::openapi::{self, Content, OpenApi, RefOr};
 
 use super::parameters::list_query_parameters;
 use crate::error::ApiError;
+
+/// File systems allow 255 bytes, and a browser may append a number.
+const MAX_FILE_STEM_BYTES: usize = 230;
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -19,24 +24,54 @@ pub struct OutputParameters {
     /// The format of the response body. Default: json
     #[param(inline)]
     format: Option<Format>,
+    /// Return only this table of the xlsx format, such as taps, samples, gaps or versions, as csv or table
+    table: Option<String>,
 }
 
 impl OutputParameters {
-    /// Renders `report` on a blocking thread. A download is named `file_stem`.
+    /// Whether the result must include its optional tables.
+    pub fn needs_all_tables(&self) -> bool {
+        self.format == Some(Format::Xlsx) || self.table.is_some()
+    }
+
+    /// Renders `report` on a blocking thread. The name of a download starts with `file_stem`.
     pub async fn build_response<R: Report + ?Sized>(
         self,
         file_stem: &str,
         report: impl Borrow<R> + Send + 'static,
     ) -> Result<Response, ApiError> {
         let format = self.format.unwrap_or(Format::Json);
-        let body = tokio::task::spawn_blocking(move || render_report(report.borrow(), format)).await;
-        let body = body.context("rendering was cancelled")?.context("cannot render the report")?;
+        let name_parts =
+            [vec![file_stem.to_owned()], report.borrow().list_name_parts(), self.table.iter().cloned().collect()]
+                .concat();
+        let body =
+            tokio::task::spawn_blocking(move || render_selection(report.borrow(), format, self.table.as_deref())).await;
+        let body = body.context("rendering was cancelled")?.map_err(|error| match error.downcast::<QueryError>() {
+            Ok(invalid) => anyhow::Error::from(invalid),
+            Err(error) => anyhow::Error::from(error).context("cannot render the report"),
+        })?;
         let disposition = match format {
             Format::Json | Format::Table => "inline".to_owned(),
-            Format::Csv => format!("attachment; filename=\"{file_stem}.csv\""),
-            Format::Xlsx => format!("attachment; filename=\"{file_stem}.xlsx\""),
+            Format::Csv => format_attachment(&name_parts, "csv"),
+            Format::Xlsx => format_attachment(&name_parts, "xlsx"),
         };
         Ok(([(CONTENT_TYPE, get_content_type(format)), (CONTENT_DISPOSITION, &disposition)], body).into_response())
+    }
+}
+
+/// Returns a `Content-Disposition` (RFC 6266) whose file name keeps only the letters and digits of `name_parts`.
+fn format_attachment(name_parts: &[String], extension: &str) -> String {
+    let replace_unsafe =
+        |character: char| if character.is_alphanumeric() || character == '_' { character } else { '-' };
+    let stem: String = name_parts.join("_").chars().map(replace_unsafe).collect();
+    let name = format!("{}.{extension}", &stem[..stem.floor_char_boundary(MAX_FILE_STEM_BYTES)]);
+    match name.is_ascii() {
+        true => format!("attachment; filename=\"{name}\""),
+        false => format!(
+            "attachment; filename=\"{}\"; filename*=UTF-8''{}",
+            name.replace(|character: char| !character.is_ascii(), "-"),
+            utf8_percent_encode(&name, NON_ALPHANUMERIC)
+        ),
     }
 }
 

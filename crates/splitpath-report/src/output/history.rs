@@ -1,6 +1,7 @@
 //! Renderings of version lists and diffs.
 
 use super::{Report, Sheet, Value};
+use crate::units::shorten_time;
 use crate::{Change, HourDiff, VersionInfo};
 
 const SHORT_DIGEST_LENGTH: usize = 12;
@@ -52,6 +53,11 @@ impl Report for [HourDiff] {
 
     fn to_text(&self) -> String {
         self.iter().map(format_diff).collect::<Vec<_>>().join("\n")
+    }
+
+    fn list_name_parts(&self) -> Vec<String> {
+        let [diff] = self else { return Vec::new() };
+        vec![shorten_time(&diff.hour), format!("version-{}-to-{}", diff.old_version, diff.new_version)]
     }
 }
 

@@ -5,6 +5,7 @@ use std::cmp::Reverse;
 use splitpath_record::SourceQuality;
 
 use super::{Report, Sheet, Value, compute_percent, format_count, format_line, format_total};
+use crate::units::shorten_time;
 use crate::{HourReport, LabelRow, OutcomeBytes, TapRow};
 
 const HEADLINE_LABEL_COUNT: usize = 4;
@@ -14,19 +15,53 @@ pub(super) const OUTCOME_COLUMNS: [&str; 5] =
 
 impl Report for [HourReport] {
     fn to_sheets(&self) -> Vec<Sheet> {
-        let (mut label_rows, mut tap_rows) = (Vec::new(), Vec::new());
+        let (mut label_rows, mut tap_rows, mut note_rows) = (Vec::new(), Vec::new(), Vec::new());
         for report in self {
             let prefix = [Value::from(&report.hour), Value::Count(report.version.into())];
-            let suffix = [Value::from(report.is_estimate.to_string())];
-            let complete_row = |values: Vec<Value>| [&prefix[..], &values, &suffix].concat();
-            label_rows
-                .extend(report.rows.iter().map(|row| list_label_values(row, report.total_bytes)).map(complete_row));
-            tap_rows.extend(report.taps.iter().map(list_tap_values).map(complete_row));
+            let total_quality: SourceQuality = report.taps.iter().map(|tap| tap.source_quality).sum();
+            let complete_row = |values: Vec<Value>, quality: &SourceQuality, counters: &[Value]| {
+                let flags = [quality.estimated_bytes > 0, quality.has_loss()].map(|flag| Value::from(flag.to_string()));
+                [&prefix[..], &values, &flags, counters, &[Value::from(&report.digest)]].concat()
+            };
+            let by_tap: Vec<_> = report.taps.iter().map(|tap| format!("{}={}", tap.tap, tap.bytes)).collect();
+            let tap_counters = [
+                Value::Bytes(report.taps.iter().map(|tap| tap.bytes).sum()),
+                Value::Count(report.taps.iter().map(|tap| tap.packets).sum()),
+                Value::from(by_tap.join("; ")),
+            ];
+            for row in &report.rows {
+                label_rows.push(complete_row(
+                    list_label_values(row, report.total_bytes),
+                    &total_quality,
+                    &tap_counters,
+                ));
+            }
+            for tap in &report.taps {
+                let quality = &tap.source_quality;
+                let counters = [
+                    Value::Bytes(tap.withdrawn_bytes),
+                    Value::Bytes(quality.filtered_bytes.cast_signed()),
+                    describe_source_quality(quality).map_or(Value::Empty, Value::from),
+                ];
+                tap_rows.push(complete_row(list_tap_values(tap), quality, &counters));
+            }
+            note_rows.extend(report.notes.iter().map(|note| [&prefix[..], &[Value::from(note)]].concat()));
         }
-        let complete_columns = |columns: &[&'static str]| [&["hour", "version"], columns, &["is_estimate"]].concat();
+        let complete_columns = |columns: &[&'static str], counters: [&'static str; 3]| {
+            [&["hour", "version"], columns, &["is_estimate", "has_lost_input"], &counters, &["digest"]].concat()
+        };
         vec![
-            Sheet::new("Labels", &complete_columns(&LABEL_COLUMNS), label_rows),
-            Sheet::new("Taps", &complete_columns(&list_tap_columns()), tap_rows),
+            Sheet::new(
+                "Labels",
+                &complete_columns(&LABEL_COLUMNS, ["hour_tap_bytes", "hour_tap_packets", "hour_bytes_by_tap"]),
+                label_rows,
+            ),
+            Sheet::new(
+                "Taps",
+                &complete_columns(&list_tap_columns(), ["withdrawn_bytes", "filtered_bytes", "source_quality"]),
+                tap_rows,
+            ),
+            Sheet::new("Notes", &["hour", "version", "note"], note_rows),
         ]
     }
 
@@ -35,6 +70,14 @@ impl Report for [HourReport] {
             return "No published report.\n".to_owned();
         }
         self.iter().map(format_hour).collect::<Vec<_>>().join("\n")
+    }
+
+    fn list_name_parts(&self) -> Vec<String> {
+        match self {
+            [] => Vec::new(),
+            [report] => vec![shorten_time(&report.hour), format!("version-{}", report.version)],
+            [first, .., last] => vec![shorten_time(&first.hour), shorten_time(&last.hour)],
+        }
     }
 }
 
@@ -54,6 +97,9 @@ fn format_hour(report: &HourReport) -> String {
         format_count(report.taps.iter().map(|tap| tap.bytes).sum()),
     );
     for tap in &report.taps {
+        if tap.withdrawn_bytes > 0 {
+            text += &format_line(&format!("Withdrawn from {}: {} bytes.", tap.tap, format_count(tap.withdrawn_bytes)));
+        }
         if let Some(description) = describe_source_quality(&tap.source_quality) {
             text += &format_line(&format!("Source of {}: {description}.", tap.tap));
         }
@@ -94,15 +140,28 @@ pub(super) fn list_outcome_values(outcomes: &OutcomeBytes, total_bytes: i128) ->
 /// Lists the non-zero counters of `quality`, if there are any.
 pub fn describe_source_quality(quality: &SourceQuality) -> Option<String> {
     let counters = [
-        (quality.estimated_bytes, "bytes are an ESTIMATE scaled up from samples"),
+        (quality.estimated_bytes, "bytes are an ESTIMATE"),
         (quality.rejected_records.into(), "rejected records"),
         (quality.rejected_bytes, "rejected bytes"),
         (quality.sequence_gaps.into(), "sequence gaps"),
         (quality.undecodable_sets.into(), "undecodable sets"),
         (quality.socket_drops.into(), "socket drops"),
         (quality.clock_steps.into(), "clock steps"),
+        (quality.listening_gaps.into(), "listening gaps"),
+        (quality.lost_messages.into(), "lost messages"),
+        (quality.lost_records.into(), "lost records"),
+        (quality.lost_packets, "lost packets"),
+        (quality.lost_bytes, "lost bytes"),
+        (quality.filtered_bytes, "filtered bytes"),
+        (quality.impossible_records.into(), "impossible records"),
     ];
-    let describe_counter = |(count, name): &(u128, &str)| format!("{} {name}", format_count(count.cast_signed()));
+    let describe_counter = |(count, name): &(u128, &str)| {
+        format!(
+            "{} {name}",
+            format_count(count.cast_signed()),
+            name = if *count == 1 { name.trim_end_matches('s') } else { name }
+        )
+    };
     let parts: Vec<_> = counters.iter().filter(|(count, _)| *count > 0).map(describe_counter).collect();
     (!parts.is_empty()).then(|| parts.join(", "))
 }

@@ -7,17 +7,19 @@ mod links;
 mod sheet;
 mod statement;
 mod traffic;
-mod units;
 mod xlsx;
 
 use serde::{Deserialize, Serialize};
 
-use crate::range::Coverage;
+use crate::range::{Coverage, QueryError};
 use crate::{HourDiff, HourReport};
 
+pub use crate::units::{
+    compute_percent, compute_rate, describe_variant, format_bytes, format_count, format_quantity, format_rate,
+    format_variant, parse_rate, quote_argument,
+};
 pub use hours::describe_source_quality;
 pub use sheet::{Sheet, Value};
-pub use units::{compute_percent, format_bytes, format_count, format_rate};
 
 /// An output format.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum, Serialize, Deserialize, utoipa::ToSchema)]
@@ -46,6 +48,11 @@ pub trait Report: Serialize {
     fn get_coverage(&self) -> Option<&Coverage> {
         None
     }
+
+    /// What tells this report's file from others of its kind, such as its link and range.
+    fn list_name_parts(&self) -> Vec<String> {
+        self.get_coverage().map(Coverage::list_name_parts).unwrap_or_default()
+    }
 }
 
 /// Renders one element like a list of one, except in JSON.
@@ -59,6 +66,10 @@ macro_rules! implement_report_for_element {
             fn to_text(&self) -> String {
                 std::slice::from_ref(self).to_text()
             }
+
+            fn list_name_parts(&self) -> Vec<String> {
+                std::slice::from_ref(self).list_name_parts()
+            }
         }
     };
 }
@@ -71,21 +82,38 @@ pub fn render_report(report: &(impl Report + ?Sized), format: Format) -> std::io
     Ok(match format {
         Format::Table => report.to_text().into_bytes(),
         Format::Json => (serde_json::to_string_pretty(report)? + "\n").into_bytes(),
-        Format::Csv => {
-            let mut sheet = report.to_sheets().swap_remove(0);
-            sheet.append_constants(report.get_coverage().into_iter().flat_map(Coverage::list_provenance));
-            sheet.to_csv()?
-        }
+        Format::Csv => render_csv(report, &report.to_sheets()[0])?,
         Format::Xlsx => xlsx::write_workbook(&report.to_sheets()).map_err(std::io::Error::other)?,
     })
 }
 
-/// The serialized name of a unit variant.
-pub(crate) fn format_variant(variant: &impl Serialize) -> String {
-    serde_plain::to_string(variant).expect("a unit variant serializes as its name")
+/// Renders the whole `report`, or only its table `table_name`. An unknown table fails with an inner [`QueryError`].
+pub fn render_selection(
+    report: &(impl Report + ?Sized),
+    format: Format,
+    table_name: Option<&str>,
+) -> std::io::Result<Vec<u8>> {
+    let Some(table_name) = table_name else { return render_report(report, format) };
+    let (sheets, create_error) = (report.to_sheets(), |cause| std::io::Error::other(QueryError(cause)));
+    let sheet = sheets.iter().find(|sheet| sheet.name.eq_ignore_ascii_case(table_name)).ok_or_else(|| {
+        let names: Vec<_> = sheets.iter().map(|sheet| sheet.name.to_lowercase()).collect();
+        create_error(format!("there is no table {table_name:?}; the tables are {}", names.join(", ")))
+    })?;
+    match format {
+        Format::Table => Ok(sheet.to_text().into_bytes()),
+        Format::Csv => render_csv(report, sheet),
+        Format::Json | Format::Xlsx => {
+            Err(create_error("only the formats csv and table can select a table".to_owned()))
+        }
+    }
 }
 
-fn format_line(text: &str) -> String {
+fn render_csv(report: &(impl Report + ?Sized), sheet: &Sheet) -> std::io::Result<Vec<u8>> {
+    sheet.to_csv(&report.get_coverage().map(Coverage::list_provenance).unwrap_or_default())
+}
+
+/// Escapes `text` for a terminal, and adds a newline.
+pub fn format_line(text: &str) -> String {
     sheet::escape_control_characters(text) + "\n"
 }
 

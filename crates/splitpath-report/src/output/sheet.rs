@@ -2,7 +2,7 @@
 
 use comfy_table::{Cell, CellAlignment, Table, presets};
 
-use super::units::{format_bytes, format_count, format_rate};
+use crate::units::{format_bytes, format_count, format_rate};
 
 /// One cell of a [`Sheet`].
 #[derive(Clone, Debug, PartialEq)]
@@ -61,11 +61,18 @@ pub struct Sheet {
     /// In snake case.
     pub columns: Vec<String>,
     pub rows: Vec<Vec<Value>>,
+    /// Columns that only a CSV file has, with the same value in every row. A workbook has them in its summary.
+    pub csv_constants: Vec<(String, Value)>,
 }
 
 impl Sheet {
     pub fn new(name: &'static str, columns: &[&str], rows: impl IntoIterator<Item = Vec<Value>>) -> Self {
-        Self { name, columns: columns.iter().map(ToString::to_string).collect(), rows: rows.into_iter().collect() }
+        Self {
+            name,
+            columns: columns.iter().map(ToString::to_string).collect(),
+            rows: rows.into_iter().collect(),
+            csv_constants: Vec::new(),
+        }
     }
 
     /// Appends the columns of `other`, which has the same number of rows.
@@ -93,11 +100,19 @@ impl Sheet {
         format!("{table}\n")
     }
 
-    pub(crate) fn to_csv(&self) -> std::io::Result<Vec<u8>> {
+    /// Appends `csv_constants` to every row, and then those of `provenance` whose names are not yet columns.
+    pub(crate) fn to_csv(&self, provenance: &[(&str, Value)]) -> std::io::Result<Vec<u8>> {
+        let constants = self.csv_constants.iter().map(|(name, value)| (name.as_str(), value));
+        let (names, fields): (Vec<_>, Vec<_>) = constants
+            .chain(provenance.iter().map(|(name, value)| (*name, value)))
+            .map(|(name, value)| (name.to_owned(), value.to_csv_field()))
+            .filter(|(name, _)| !self.columns.contains(name))
+            .unzip();
         let mut writer = csv::Writer::from_writer(Vec::new());
-        writer.write_record(&self.columns)?;
+        writer.write_record(self.columns.iter().chain(&names))?;
         for row in &self.rows {
-            writer.write_record(row.iter().map(Value::to_csv_field))?;
+            row.iter().try_for_each(|value| writer.write_field(value.to_csv_field()))?;
+            writer.write_record(&fields)?;
         }
         writer.into_inner().map_err(|error| error.into_error())
     }

@@ -2,8 +2,8 @@
 
 use super::hours::{OUTCOME_COLUMNS, list_outcome_values};
 use super::traffic::build_traffic_sheet;
-use super::{Report, Sheet, Value, format_bytes, format_count, format_variant};
-use crate::range::{Coverage, Dimension, LinkUsage, Statement, UsageKind};
+use super::{Report, Sheet, Value, format_bytes, format_count, format_line, format_quantity, format_variant};
+use crate::range::{Coverage, Dimension, LinkUsage, MissingRule, SampleRow, Statement, UndirectedRule, UsageKind};
 
 /// A terminal shows this many applications.
 const TEXT_APPLICATION_COUNT: usize = 10;
@@ -14,7 +14,7 @@ const NAME_COLUMNS: [UsageColumn; 2] =
     [("kind", |usage| format_variant(&usage.kind).into()), ("name", |usage| Value::from(&usage.name))];
 
 const BILLING_COLUMNS: [UsageColumn; 7] = [
-    ("billable_bits_per_second", |usage| Value::Rate(usage.billable_bits_per_second)),
+    ("billable_bits_per_second", |usage| usage.billable_bits_per_second.map_or(Value::Empty, Value::Rate)),
     ("p95_in_bits_per_second", |usage| Value::Rate(usage.inbound.p95_bits_per_second)),
     ("p95_out_bits_per_second", |usage| Value::Rate(usage.outbound.p95_bits_per_second)),
     ("capacity_bits_per_second", |usage| usage.capacity_bits_per_second.map_or(Value::Empty, Value::Rate)),
@@ -31,7 +31,7 @@ const BUSY_HOUR_COLUMNS: [UsageColumn; 2] = [
 ];
 
 const DETAIL_COLUMNS: [UsageColumn; 8] = [
-    ("billable_sample_bytes", |usage| Value::Bytes(usage.billable_sample_bytes)),
+    ("billable_sample_bytes", |usage| usage.billable_sample_bytes.map_or(Value::Empty, Value::Bytes)),
     ("in_bytes", |usage| Value::Bytes(usage.inbound.bytes)),
     ("out_bytes", |usage| Value::Bytes(usage.outbound.bytes)),
     ("unknown_direction_bytes", |usage| Value::Bytes(usage.unknown_direction.bytes)),
@@ -41,6 +41,47 @@ const DETAIL_COLUMNS: [UsageColumn; 8] = [
     ("links", |usage| usage.links.join(", ").into()),
 ];
 
+const COVERAGE_COLUMNS: [UsageColumn; 4] = [
+    ("measured_sample_count", |usage| Value::Count(usage.measured_sample_count.into())),
+    ("partial_sample_count", |usage| Value::Count(usage.partial_sample_count.into())),
+    ("unmeasured_sample_count", |usage| Value::Count(usage.unmeasured_sample_count.into())),
+    ("billable_with_missing_as_zero_bits_per_second", |usage| {
+        usage.billable_with_missing_as_zero_bits_per_second.map_or(Value::Empty, Value::Rate)
+    }),
+];
+
+const VALIDITY_COLUMNS: [UsageColumn; 2] = [
+    ("is_complete", |usage| usage.is_complete.to_string().into()),
+    ("unbillable_reason", |usage| usage.unbillable_reason.as_ref().map_or(Value::Empty, Value::from)),
+];
+
+const PEAK_TIME_COLUMNS: [UsageColumn; 2] = [
+    ("peak_in_time", |usage| usage.inbound.peak_time.as_ref().map_or(Value::Empty, Value::from)),
+    ("peak_out_time", |usage| usage.outbound.peak_time.as_ref().map_or(Value::Empty, Value::from)),
+];
+
+impl SampleRow {
+    /// The `Samples` sheet.
+    pub fn build_sheet(samples: &[Self]) -> Sheet {
+        let rows = samples.iter().map(|sample| {
+            let rates = [sample.in_bits_per_second, sample.out_bits_per_second]
+                .map(|rate| rate.map_or(Value::Empty, Value::Rate));
+            let bytes = [sample.in_bytes, sample.out_bytes, sample.unknown_direction_bytes].map(Value::Bytes);
+            [&[Value::from(&sample.time), format_variant(&sample.coverage).into()], &rates[..], &bytes].concat()
+        });
+        let columns = [
+            "time",
+            "coverage",
+            "in_bits_per_second",
+            "out_bits_per_second",
+            "in_bytes",
+            "out_bytes",
+            "unknown_direction_bytes",
+        ];
+        Sheet::new("Samples", &columns, rows)
+    }
+}
+
 impl Report for Statement {
     fn to_sheets(&self) -> Vec<Sheet> {
         let direction_rule = ("direction_rule", Value::from(self.format_direction_rule()));
@@ -48,27 +89,42 @@ impl Report for Statement {
         let mut usage = self.build_usage_sheet(&[&BILLING_COLUMNS, &BUSY_HOUR_COLUMNS, &DETAIL_COLUMNS]);
         usage.append_columns(self.build_outcome_sheet());
         usage.append_constants([direction_rule.clone(), byte_definition.clone()]);
-        let [summary, versions] = self.range.build_sheets(vec![
+        usage.append_columns(self.build_columns(&[&COVERAGE_COLUMNS, &VALIDITY_COLUMNS, &PEAK_TIME_COLUMNS]));
+        let [missing, undirected] = [
+            ("missing", format_variant(&self.missing).into()),
+            ("undirected", Value::from(format_variant(&self.undirected))),
+        ];
+        usage.append_constants([missing.clone(), undirected.clone()]);
+        let coverage_sheets = self.range.build_sheets(vec![
             ("total_bytes", Value::Bytes(self.total_bytes)),
             direction_rule,
             byte_definition,
             ("sample_count", Value::Count(self.sample_count.into())),
             ("discarded_sample_count", Value::Count(self.discarded_sample_count.into())),
+            missing,
+            undirected,
+            ("link", self.link.as_ref().map_or(Value::Empty, Value::from)),
         ]);
-        vec![usage, self.build_application_sheet(usize::MAX), summary, versions]
+        let sheets = [usage, self.build_application_sheet(usize::MAX)].into_iter().chain(coverage_sheets);
+        sheets.chain(self.samples.as_deref().map(SampleRow::build_sheet)).collect()
     }
 
     fn to_text(&self) -> String {
         let mut quality = self.build_usage_sheet(&[&BUSY_HOUR_COLUMNS]);
         quality.append_columns(self.build_outcome_sheet());
         let mut text = format!(
-            "Statement from {}\n{}{}Largest of {} applications:\n{}Total: {} bytes ({}).\n\
+            "Statement from {}\n{}{}{}Largest of {}:\n{}Total: {} bytes ({}).\n\
              95th percentile: the highest {} of {} five-minute samples are discarded. Groups are summed per interval first.\n\
              Direction rule: {}.\nByte definition: {}.\n",
             self.range.format_period(),
             self.build_usage_sheet(&[&BILLING_COLUMNS]).to_text(),
+            if self.range.gaps.is_empty() {
+                String::new()
+            } else {
+                self.build_usage_sheet(&[&COVERAGE_COLUMNS]).to_text()
+            },
             quality.to_text(),
-            self.applications.len(),
+            format_quantity(self.applications.len() as u64, "application"),
             self.build_application_sheet(TEXT_APPLICATION_COUNT).to_text(),
             format_count(self.total_bytes),
             format_bytes(self.total_bytes),
@@ -80,13 +136,39 @@ impl Report for Statement {
         let links = self.usage.iter().filter(|usage| usage.kind == UsageKind::Link);
         let unknown_bytes: i128 = links.map(|usage| usage.unknown_direction.bytes).sum();
         if unknown_bytes > 0 {
-            text += &format!("{} have no direction, and count as a third direction.\n", format_bytes(unknown_bytes));
+            let treatment = match self.undirected {
+                UndirectedRule::SumOnly => "are billed only under the direction rule sum",
+                UndirectedRule::ThirdDirection => "count as a third direction",
+            };
+            text += &format!("{} have no direction, and {treatment}.\n", format_bytes(unknown_bytes));
+        }
+        if self.range.unmeasured_sample_count > 0 {
+            text += match self.missing {
+                MissingRule::Exclude => {
+                    "Unmeasured intervals are no samples. If a link was down, see `links declare-outage`.\n"
+                }
+                MissingRule::Zero => "Unmeasured intervals are samples without traffic.\n",
+            };
+        }
+        for usage in &self.usage {
+            text.extend(
+                usage
+                    .unbillable_reason
+                    .iter()
+                    .map(|reason| format_line(&format!("NO BILLABLE RATE for {}: {reason}.", usage.name))),
+            );
         }
         text + &self.range.format_footer()
     }
 
     fn get_coverage(&self) -> Option<&Coverage> {
         Some(&self.range)
+    }
+
+    fn list_name_parts(&self) -> Vec<String> {
+        let missing = (self.missing == MissingRule::Zero).then(|| "missing-zero".to_owned());
+        let parts = self.link.iter().cloned().chain([format_variant(&self.direction_rule)]).chain(missing);
+        parts.chain(self.range.list_name_parts()).collect()
     }
 }
 
@@ -96,7 +178,11 @@ impl Statement {
     }
 
     fn build_usage_sheet(&self, column_groups: &[&[UsageColumn]]) -> Sheet {
-        let (names, getters): (Vec<_>, Vec<_>) = NAME_COLUMNS.into_iter().chain(column_groups.concat()).unzip();
+        self.build_columns(&[&NAME_COLUMNS, &column_groups.concat()])
+    }
+
+    fn build_columns(&self, column_groups: &[&[UsageColumn]]) -> Sheet {
+        let (names, getters): (Vec<_>, Vec<_>) = column_groups.concat().into_iter().unzip();
         let rows = self.usage.iter().map(|usage| getters.iter().map(|get_value| get_value(usage)).collect());
         Sheet::new("Statement", &names, rows)
     }

@@ -35,11 +35,20 @@ impl Report for TrafficReport {
     fn get_coverage(&self) -> Option<&Coverage> {
         Some(&self.range)
     }
+
+    fn list_name_parts(&self) -> Vec<String> {
+        let groupings = self.group_by.iter().map(Dimension::to_string).chain(self.step.as_ref().map(format_variant));
+        let parts = self.filters.values().cloned().chain(groupings.map(|grouping| format!("by-{grouping}")));
+        parts.chain(self.range.list_name_parts()).collect()
+    }
 }
 
 impl TrafficReport {
     fn build_main_sheet(&self) -> Sheet {
-        build_traffic_sheet(&self.rows, self.step.is_some(), &self.group_by, self.total_bytes)
+        Sheet {
+            csv_constants: self.filters.iter().map(|(name, value)| (format!("{name}_filter"), value.into())).collect(),
+            ..build_traffic_sheet(&self.rows, self.step.is_some(), &self.group_by, self.total_bytes)
+        }
     }
 }
 
@@ -72,5 +81,6 @@ pub(super) fn build_traffic_sheet(
         name: "Traffic",
         columns: key_columns.chain(counter_columns).collect(),
         rows: rows.iter().map(list_values).collect(),
+        csv_constants: Vec::new(),
     }
 }

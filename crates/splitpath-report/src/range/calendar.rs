@@ -49,9 +49,7 @@ pub struct RangeParameters {
 impl RangeParameters {
     /// Resolves the range. A missing bound is taken from `stored_ms`, which spans the hours that have records.
     pub fn resolve_range(&self, stored_ms: Range<u64>) -> Result<TimeRange, QueryError> {
-        let zone_name = self.time_zone.as_deref().unwrap_or("UTC");
-        let zone = jiff::tz::TimeZoneDatabase::bundled().get(zone_name).ok().filter(|zone| !zone.is_unknown());
-        let zone = zone.ok_or_else(|| QueryError(format!("time zone {zone_name:?} is not an IANA time zone name")))?;
+        let zone = find_time_zone(self.time_zone.as_deref())?;
         let parse_bound = |text: &Option<String>| text.as_ref().map(|text| parse_time(text, &zone)).transpose();
         let time_ms = match (self.resolve_period(&zone)?, parse_bound(&self.from)?, parse_bound(&self.to)?) {
             (Some(period_ms), None, None) => period_ms,
@@ -92,7 +90,15 @@ pub fn parse_utc_time(text: &str) -> Result<u64, QueryError> {
     parse_time(text, &TimeZone::UTC)
 }
 
-fn parse_time(text: &str, zone: &TimeZone) -> Result<u64, QueryError> {
+/// Returns the zone with the IANA `name`. `None` is UTC.
+pub fn find_time_zone(name: Option<&str>) -> Result<TimeZone, QueryError> {
+    let name = name.unwrap_or("UTC");
+    let zone = jiff::tz::TimeZoneDatabase::bundled().get(name).ok().filter(|zone| !zone.is_unknown());
+    zone.ok_or_else(|| QueryError(format!("time zone {name:?} is not an IANA time zone name")))
+}
+
+/// Like [`parse_utc_time`], with dates and local times in `zone`.
+pub fn parse_time(text: &str, zone: &TimeZone) -> Result<u64, QueryError> {
     let parse_unix_time = || {
         let number: u64 = text.parse().ok()?;
         let candidates_ms = [number.saturating_mul(1000), number, number / 1000, number / 1_000_000];
@@ -138,7 +144,7 @@ impl TimeRange {
     }
 
     /// Formats a time in or near this range as RFC 3339 with the zone's offset.
-    pub(crate) fn format_local_time(&self, time_ms: u64) -> String {
+    pub fn format_local_time(&self, time_ms: u64) -> String {
         let timestamp = convert_to_timestamp(time_ms);
         match self.zone.to_offset(timestamp) {
             jiff::tz::Offset::UTC => timestamp.to_string(),
@@ -147,7 +153,7 @@ impl TimeRange {
     }
 
     /// The start of this range, followed by each later start of a `step` within it.
-    pub(crate) fn list_period_starts(&self, step: Option<Step>) -> Vec<u64> {
+    pub fn list_period_starts(&self, step: Option<Step>) -> Vec<u64> {
         let starts_ms =
             std::iter::successors(Some(self.time_ms.start), |&time_ms| self.find_next_start(time_ms, step?));
         starts_ms.take_while(|&time_ms| time_ms < self.time_ms.end).collect()

@@ -1,16 +1,61 @@
 //! Which versions a range report was computed from, and what it lacks.
 
-use std::collections::BTreeSet;
-use std::ops::Range;
-use std::sync::Arc;
+use std::collections::{BTreeMap, BTreeSet};
 
+use indexmap::IndexMap;
 use serde::{Deserialize, Serialize};
-use splitpath_record::time::{HOUR_MS, format_time};
-use splitpath_record::{LinkSettings, SourceQuality};
+use splitpath_record::time::{HOUR_MS, INTERVAL_MS, align_down, format_time};
+use splitpath_record::{GroupMembers, SourceQuality, TapId};
 use utoipa::ToSchema;
 
-use super::{QueryError, TimeRange};
+use super::{QueryError, RangeContext};
 use crate::VersionHeader;
+use crate::plausibility::{ImplausibleTraffic, NOTE_PREFIX};
+use crate::version::TapCounterSection;
+
+/// Later gaps are only counted.
+const MAX_GAP_COUNT: usize = 10_000;
+
+/// What is known about one 5-minute interval of a link. That of a group is the greatest of its members'.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum SampleCoverage {
+    /// No sample: the link was not yet added, was retired, or was not in the group.
+    Inactive,
+    /// It has records and no known loss, or is in a declared outage.
+    Measured,
+    /// It has records, but input that may belong to it was lost or rejected.
+    Partial,
+    /// It has no records.
+    Unmeasured,
+}
+
+/// Samples by their coverage.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct SampleCounts {
+    pub measured: u64,
+    pub partial: u64,
+    pub unmeasured: u64,
+}
+
+impl FromIterator<SampleCoverage> for SampleCounts {
+    fn from_iter<I: IntoIterator<Item = SampleCoverage>>(samples: I) -> Self {
+        let mut counts = [0; 4];
+        samples.into_iter().for_each(|coverage| counts[coverage as usize] += 1);
+        let [_inactive, measured, partial, unmeasured] = counts;
+        Self { measured, partial, unmeasured }
+    }
+}
+
+/// Consecutive intervals of one link that are all partial or all unmeasured.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct CoverageGap {
+    pub link: String,
+    pub from: String,
+    /// Exclusive.
+    pub to: String,
+    pub coverage: SampleCoverage,
+}
 
 /// The range of a report and the versions that it used.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -22,15 +67,22 @@ pub struct Coverage {
     /// The number of the newest publication used. With `links_version`, it reproduces this result.
     pub as_of: u64,
     pub links_version: u32,
-    /// Whether every hour of the range is published.
+    /// Whether every hour of the range is published, and no selected link has a partial or unmeasured interval.
     pub is_complete: bool,
-    /// Whether some bytes were scaled up from a sampled source.
+    /// The three counts are summed over the selected links.
+    pub measured_sample_count: u64,
+    pub partial_sample_count: u64,
+    pub unmeasured_sample_count: u64,
+    /// The first 10,000, by link and time.
+    pub gaps: Vec<CoverageGap>,
+    /// Whether some bytes of the selected links are not exact, for example because their source samples.
     pub is_estimate: bool,
-    /// Summed over all taps and over the whole of each hour.
+    /// Summed over the selected links and over the whole of each hour.
     pub source_quality: SourceQuality,
-    /// Each distinct note of the versions, with the first hour that has it.
+    /// Each distinct note of the versions, with the first hour that has it, unless it is only about other links.
+    /// Then the declared outages and the implausible traffic of the selected links.
     pub notes: Vec<String>,
-    /// Published hours without records. They count as zero traffic and are not in `versions`.
+    /// Published hours without records. They are not in `versions`.
     pub empty_hour_count: u64,
     /// These hours contribute neither bytes nor time.
     pub unpublished_hours: Vec<String>,
@@ -46,72 +98,215 @@ pub struct VersionReference {
     pub digest: String,
 }
 
-/// Everything that a range query needs apart from the content of the versions.
-#[derive(Clone)]
-pub struct RangeContext {
-    pub(crate) range: TimeRange,
-    /// The published prefix of the range.
-    pub(crate) published_ms: Range<u64>,
-    pub(crate) links: Arc<LinkSettings>,
-    pub(crate) coverage: Coverage,
-    tap_names: BTreeSet<String>,
-}
+/// Facts about one interval of one link, as bits, since a query can have millions of them.
+#[derive(Clone, Copy, Default)]
+struct IntervalFlags(u8);
 
-impl RangeContext {
-    /// `versions` yields the publication number and header of each version that will be aggregated.
-    pub fn new<'a>(
-        range: TimeRange,
-        published_until_ms: u64,
-        versions: impl IntoIterator<Item = (u64, &'a VersionHeader)>,
-        links: Arc<LinkSettings>,
-        tap_names: BTreeSet<String>,
-    ) -> Self {
-        let Range { start, end } = range.time_ms;
-        let hours_ms = range.get_hour_starts_ms().step_by(HOUR_MS as usize);
-        let (published, unpublished): (Vec<_>, Vec<_>) = hours_ms.partition(|&hour_ms| hour_ms < published_until_ms);
-        let mut coverage = Coverage {
-            from: range.format_local_time(start),
-            to: range.format_local_time(end),
-            time_zone: range.get_zone_name().to_owned(),
-            as_of: 0,
-            links_version: links.version,
-            is_complete: unpublished.is_empty(),
-            is_estimate: false,
-            source_quality: SourceQuality::default(),
-            notes: Vec::new(),
-            empty_hour_count: published.len() as u64,
-            unpublished_hours: unpublished.into_iter().map(format_time).collect(),
-            versions: Vec::new(),
-        };
-        let mut seen_notes = BTreeSet::new();
-        for (publication_number, header) in versions {
-            let hour = format_time(header.hour_start_ms);
-            let new_notes = header.notes.iter().filter(|note| seen_notes.insert(*note));
-            coverage.notes.extend(new_notes.map(|note| format!("{hour}: {note}")));
-            coverage.as_of = coverage.as_of.max(publication_number);
-            coverage.is_estimate |= header.is_estimate();
-            coverage.source_quality += header.source_quality;
-            coverage.empty_hour_count -= 1;
-            let digest = header.compute_digest().to_string();
-            coverage.versions.push(VersionReference { hour, version: header.version, digest });
+impl IntervalFlags {
+    const SELECTED: u8 = 1;
+    const PARTLY_INACTIVE: u8 = 2;
+    const WHOLLY_INACTIVE: u8 = 4;
+    const OUTAGE: u8 = 8;
+    const RECORDS: u8 = 16;
+    const LOSS: u8 = 32;
+
+    fn contains(self, flag: u8) -> bool {
+        self.0 & flag != 0
+    }
+
+    fn to_coverage(self) -> SampleCoverage {
+        if !self.contains(Self::SELECTED) || self.contains(Self::WHOLLY_INACTIVE) {
+            SampleCoverage::Inactive
+        } else if self.contains(Self::RECORDS) {
+            if self.contains(Self::LOSS) { SampleCoverage::Partial } else { SampleCoverage::Measured }
+        } else if self.contains(Self::PARTLY_INACTIVE) {
+            // A tap that is retired at its watermark lives for a few seconds of an interval without records.
+            SampleCoverage::Inactive
+        } else if self.contains(Self::OUTAGE) {
+            SampleCoverage::Measured
+        } else {
+            SampleCoverage::Unmeasured
         }
-        Self { published_ms: start..published_until_ms.clamp(start, end), range, links, coverage, tap_names }
-    }
-
-    /// Resolves the name of a link or group. `None` selects all links.
-    pub(crate) fn select_links(&self, name: Option<&str>) -> Result<LinkFilter, QueryError> {
-        let Some(name) = name else { return Ok(LinkFilter(None)) };
-        let links = self.links.groups.get(name).cloned().or_else(|| Some([self.tap_names.get(name)?.clone()].into()));
-        let links = links.ok_or_else(|| QueryError(format!("{name:?} is neither a link nor a group of links")))?;
-        Ok(LinkFilter(Some(links)))
     }
 }
 
-/// The links that a query is limited to.
-pub(crate) struct LinkFilter(Option<BTreeSet<String>>);
+/// The published intervals of one link that is selected at some time of the range.
+pub(super) struct LinkCoverage {
+    pub name: String,
+    flags: Vec<IntervalFlags>,
+    /// False for a tap without records that was added after the link settings' version. Leaving it out keeps an
+    /// earlier result reproducible.
+    is_listed: bool,
+    /// The start and the bytes of each interval's impossible records.
+    impossible_bytes: Vec<(u64, u128)>,
+}
 
-impl LinkFilter {
-    pub fn contains(&self, link: &str) -> bool {
-        self.0.as_ref().is_none_or(|links| links.contains(link))
+impl LinkCoverage {
+    fn new(name: &str, is_added: bool, selection: &GroupMembers, context: &RangeContext) -> Self {
+        let settings = &context.links;
+        let mut flags = vec![IntervalFlags::default(); context.count_intervals()];
+        let mut set_flag = |time_ms, flag| flags[context.to_indexes(time_ms)].iter_mut().for_each(|old| old.0 |= flag);
+        let published_ms = || context.published_ms.clone();
+        for (time_ms, _) in selection.iter_periods(published_ms()).filter(|(_, links)| links.contains(name)) {
+            set_flag(time_ms, IntervalFlags::SELECTED);
+        }
+        for (time_ms, _) in settings.outages.get(name).iter().flat_map(|outages| outages.iter_periods(published_ms())) {
+            set_flag(time_ms, IntervalFlags::OUTAGE);
+        }
+        let inactive_periods = settings.inactive_periods.get(name);
+        for (time_ms, _) in inactive_periods.iter().flat_map(|periods| periods.iter_periods(published_ms())) {
+            let whole_ms = time_ms.start.next_multiple_of(INTERVAL_MS)..align_down(time_ms.end, INTERVAL_MS);
+            set_flag(whole_ms, IntervalFlags::WHOLLY_INACTIVE);
+            set_flag(time_ms, IntervalFlags::PARTLY_INACTIVE);
+        }
+        let mut member_sets = settings.groups.values().flat_map(|members| members.iter_periods(published_ms()));
+        let is_listed = !is_added
+            || inactive_periods.is_some()
+            || settings.capacities.contains_key(name)
+            || member_sets.any(|(_, links)| links.contains(name));
+        Self { name: name.to_owned(), flags, is_listed, impossible_bytes: Vec::new() }
     }
+
+    pub fn is_selected(&self, index: usize) -> bool {
+        self.flags[index].contains(IntervalFlags::SELECTED)
+    }
+
+    pub fn iter_coverage(&self) -> impl Iterator<Item = SampleCoverage> {
+        self.flags.iter().map(|flags| flags.to_coverage())
+    }
+
+    fn iter_gaps(&self, context: &RangeContext) -> impl Iterator<Item = CoverageGap> {
+        let mut end_index = 0;
+        self.flags.chunk_by(|left, right| left.to_coverage() == right.to_coverage()).filter_map(move |run| {
+            end_index += run.len();
+            let coverage = run[0].to_coverage();
+            (coverage > SampleCoverage::Measured).then(|| CoverageGap {
+                link: self.name.clone(),
+                from: context.format_start(end_index - run.len()),
+                to: context.format_start(end_index),
+                coverage,
+            })
+        })
+    }
+
+    fn iter_notes(&self, context: &RangeContext) -> impl Iterator<Item = String> {
+        let outages = context.iter_periods(context.links.outages.get(&self.name)).map(|(indexes, _)| {
+            let [from, to] = [indexes.start, indexes.end].map(|index| context.format_start(index));
+            format!("Link {} has a declared outage from {from} to {to}.", self.name)
+        });
+        let impossible = ImplausibleTraffic::find_impossible_records(&self.name, self.impossible_bytes.iter().copied());
+        outages.chain(impossible.map(|traffic| traffic.to_note()))
+    }
+}
+
+/// Collects the [`Coverage`] of the selected links while the versions of a range are read, oldest first.
+pub(super) struct CoverageCollector {
+    pub context: RangeContext,
+    pub selection: GroupMembers,
+    links: BTreeMap<TapId, LinkCoverage>,
+    source_quality: SourceQuality,
+    /// With the first hour that has each.
+    notes: IndexMap<String, u64>,
+    versions: Vec<VersionReference>,
+}
+
+impl CoverageCollector {
+    /// `link` names a link or group. `None` selects all links.
+    pub fn new(context: RangeContext, link: Option<&str>) -> Result<Self, QueryError> {
+        let selection = context.select_links(link)?;
+        let names: BTreeSet<_> =
+            selection.iter_periods(context.range.time_ms.clone()).flat_map(|(_, links)| links).collect();
+        let taps = context.taps.iter().filter(|(_, tap)| names.contains(&tap.name));
+        let links = taps
+            .map(|(&id, tap)| (id, LinkCoverage::new(&tap.name, tap.is_added && link.is_none(), &selection, &context)))
+            .collect();
+        let (source_quality, notes, versions) = Default::default();
+        Ok(Self { context, selection, links, source_quality, notes, versions })
+    }
+
+    /// Returns the index of the interval at `time_ms`, if the query covers that interval of `tap`.
+    pub fn find_selected_index(&self, tap: TapId, time_ms: u64) -> Option<usize> {
+        let (link, index) = (self.links.get(&tap)?, self.context.find_index(time_ms)?);
+        link.is_selected(index).then_some(index)
+    }
+
+    pub fn iter_links(&self) -> impl Iterator<Item = (TapId, &LinkCoverage)> {
+        self.links.iter().filter(|(_, link)| link.is_listed).map(|(&tap, link)| (tap, link))
+    }
+
+    pub fn add_version(&mut self, header: &VersionHeader, (counters, qualities, _): &TapCounterSection) {
+        for (interval, tap) in counters.keys() {
+            if let (Some(link), Some(index)) = (self.links.get_mut(tap), self.context.find_index(interval.start_ms())) {
+                link.flags[index].0 |= IntervalFlags::RECORDS;
+                link.is_listed = true;
+            }
+        }
+        let hour_indexes = self.context.to_indexes(header.hour_start_ms..header.hour_start_ms + HOUR_MS);
+        for ((interval, tap), quality) in qualities {
+            let Some(link) = self.links.get_mut(tap) else { continue };
+            if hour_indexes.clone().any(|index| link.is_selected(index)) {
+                self.source_quality += *quality;
+            }
+            if let Some(index) = self.context.find_index(interval.start_ms()).filter(|&index| link.is_selected(index)) {
+                if quality.has_loss() {
+                    link.flags[index].0 |= IntervalFlags::LOSS;
+                }
+                if quality.impossible_records > 0 {
+                    link.impossible_bytes.push((interval.start_ms(), quality.impossible_bytes));
+                }
+            }
+        }
+        // Implausible traffic is described once for the whole range, and with the capacities of this query.
+        for note in header.notes.iter().filter(|note| !note.starts_with(NOTE_PREFIX)) {
+            self.notes.entry(note.clone()).or_insert(header.hour_start_ms);
+        }
+        let (hour, digest) = (format_time(header.hour_start_ms), header.compute_digest().to_string());
+        self.versions.push(VersionReference { hour, version: header.version, digest });
+    }
+
+    /// Whether `note` names a selected tap, or none at all. A statement for one peer must not describe the others.
+    fn is_relevant(&self, note: &str) -> bool {
+        let mut named_taps = self.context.taps.iter().filter(|(_, tap)| mentions_tap(note, &tap.name)).peekable();
+        named_taps.peek().is_none() || named_taps.any(|(tap, _)| self.links.contains_key(tap))
+    }
+
+    pub fn to_coverage(&self) -> Coverage {
+        let (context, range) = (&self.context, &self.context.range);
+        let hours_ms = range.get_hour_starts_ms().step_by(HOUR_MS as usize);
+        let (published, unpublished): (Vec<_>, Vec<_>) =
+            hours_ms.partition(|&hour_ms| hour_ms.max(range.time_ms.start) < context.published_ms.end);
+        let mut links: Vec<_> = self.iter_links().map(|(_, link)| link).collect();
+        links.sort_by_key(|link| &link.name);
+        let counts: SampleCounts = links.iter().flat_map(|link| link.iter_coverage()).collect();
+        let notes = self.notes.iter().filter(|(note, _)| self.is_relevant(note));
+        let notes = notes.map(|(note, hour_ms)| format!("{}: {note}", format_time(*hour_ms)));
+        Coverage {
+            from: range.format_local_time(range.time_ms.start),
+            to: range.format_local_time(range.time_ms.end),
+            time_zone: range.get_zone_name().to_owned(),
+            as_of: context.as_of,
+            links_version: context.links.version,
+            is_complete: unpublished.is_empty() && counts.partial + counts.unmeasured == 0,
+            measured_sample_count: counts.measured,
+            partial_sample_count: counts.partial,
+            unmeasured_sample_count: counts.unmeasured,
+            gaps: links.iter().flat_map(|link| link.iter_gaps(context)).take(MAX_GAP_COUNT).collect(),
+            is_estimate: self.source_quality.estimated_bytes > 0,
+            source_quality: self.source_quality,
+            notes: notes.chain(links.iter().flat_map(|link| link.iter_notes(context))).collect(),
+            empty_hour_count: (published.len() - self.versions.len()) as u64,
+            unpublished_hours: unpublished.into_iter().map(format_time).collect(),
+            versions: self.versions.clone(),
+        }
+    }
+}
+
+/// Whether `note` has `name` in quotes, or as a whole word after "tap".
+fn mentions_tap(note: &str, name: &str) -> bool {
+    let mut suffixes = note
+        .match_indices(name)
+        .filter_map(|(start, _)| note[..start].to_lowercase().ends_with("tap ").then_some(&note[start + name.len()..]));
+    note.contains(&format!("{name:?}"))
+        || suffixes
+            .any(|suffix| suffix.trim_start_matches([',', '.', ':', ';']).chars().next().is_none_or(|next| next == ' '))
 }

@@ -1,20 +1,25 @@
 //! Reports over a range of time, computed from one version of each hour.
 
 mod calendar;
+mod context;
 mod coverage;
+mod samples;
 mod series;
 mod statement;
 mod traffic;
 
 use serde::Serialize;
-use serde::de::DeserializeOwned;
 
 use crate::{SectionKind, SectionReader};
 
-pub use calendar::{RangeParameters, Step, TimeRange, parse_utc_time};
-pub use coverage::{Coverage, RangeContext, VersionReference};
-pub use series::{BusyHour, DirectionUsage};
-pub use statement::{DirectionRule, LinkUsage, Statement, StatementOptions, StatementQuery, UsageKind};
+pub use calendar::{RangeParameters, Step, TimeRange, find_time_zone, parse_time, parse_utc_time};
+pub use context::{RangeContext, RegisteredTap};
+pub use coverage::{Coverage, CoverageGap, SampleCounts, SampleCoverage, VersionReference};
+pub use samples::{SampleQuery, SampleSet};
+pub use series::{DirectionRule, LinkSeries, MissingRule, Percentile, SampleRow};
+pub use statement::{
+    BusyHour, DirectionUsage, LinkUsage, Statement, StatementOptions, StatementQuery, UndirectedRule, UsageKind,
+};
 pub use traffic::{Dimension, TrafficOptions, TrafficQuery, TrafficReport, TrafficRow};
 
 /// The query is invalid or too large. Repeating it cannot succeed.
@@ -24,7 +29,7 @@ pub struct QueryError(pub String);
 
 /// A query that is answered by passing one version of each hour in its range to an [`Aggregator`].
 pub trait RangeQuery: Send + 'static {
-    type Output: Serialize + DeserializeOwned + Send + 'static;
+    type Output: Send + 'static;
     type Aggregator: Aggregator<Output = Self::Output>;
 
     fn get_range(&self) -> &RangeParameters;
@@ -43,10 +48,4 @@ pub trait Aggregator: Send + 'static {
     fn add_version<R: SectionReader>(&mut self, version: &R) -> Result<(), R::Error>;
 
     fn finish(self) -> Result<Self::Output, QueryError>;
-}
-
-/// The mean rate of `bytes` over `duration_ms`, in bits per second, rounded to the nearest integer.
-fn compute_rate(bytes: i128, duration_ms: u64) -> i128 {
-    let duration_ms = i128::from(duration_ms);
-    (bytes * 8000 + duration_ms / 2).checked_div(duration_ms).unwrap_or(0)
 }

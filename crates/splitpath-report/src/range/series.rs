@@ -1,74 +1,229 @@
-//! Statistics of a series of 5-minute byte counts.
+//! The 5-minute samples of a link or group, and their percentiles.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use splitpath_record::Direction;
-use splitpath_record::time::{HOUR_MS, INTERVAL_MS};
+use splitpath_record::time::INTERVAL_MS;
 use utoipa::ToSchema;
 
-use super::compute_rate;
+use super::{RangeContext, SampleCounts, SampleCoverage};
+use crate::units::compute_rate;
 
-/// The traffic of one direction.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct DirectionUsage {
-    pub bytes: i128,
-    pub mean_bits_per_second: i128,
-    pub p95_bits_per_second: i128,
-    /// The highest 5-minute rate.
-    pub peak_bits_per_second: i128,
+/// How the directions combine into the billable rate.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum DirectionRule {
+    /// The highest of the directions' separate 95th percentiles
+    #[default]
+    Max,
+    /// The 95th percentile of each interval's highest direction
+    MaxPerInterval,
+    /// The 95th percentile of each interval's sum of all directions
+    Sum,
+    /// The 95th percentile of the inbound direction
+    In,
+    /// The 95th percentile of the outbound direction
+    Out,
 }
 
-/// The 12 consecutive intervals in which one direction carried the most bytes.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct BusyHour {
-    pub start: String,
-    pub direction: Direction,
-    pub bits_per_second: i128,
+/// How a percentile treats intervals without records.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum MissingRule {
+    /// They are no samples
+    #[default]
+    Exclude,
+    /// They are samples in which the link carried nothing
+    Zero,
 }
 
-/// The bytes of each published interval of a range. A series without traffic holds no samples.
+impl MissingRule {
+    pub fn is_sample(self, coverage: SampleCoverage) -> bool {
+        match coverage {
+            SampleCoverage::Inactive => false,
+            SampleCoverage::Measured | SampleCoverage::Partial => true,
+            SampleCoverage::Unmeasured => self == Self::Zero,
+        }
+    }
+}
+
+/// A percentile in hundredths of a percent, from 1 to 10,000.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Percentile(pub u16);
+
+impl Percentile {
+    pub const P95: Self = Self(9500);
+
+    /// The number of highest samples that this percentile ignores.
+    pub fn count_discarded(self, sample_count: usize) -> usize {
+        sample_count * (10_000 - usize::from(self.0)) / 10_000
+    }
+
+    /// Returns the highest sample that is not discarded. Nothing is interpolated.
+    pub fn select_sample<T: Copy + PartialOrd>(self, samples: impl Iterator<Item = T>) -> Option<T> {
+        let mut samples: Vec<_> = samples.collect();
+        let index = samples.len().checked_sub(1 + self.count_discarded(samples.len()))?;
+        Some(*samples.select_nth_unstable_by(index, |left, right| left.partial_cmp(right).expect("no sample is NaN")).1)
+    }
+}
+
+/// One counter of each published interval of a range. It allocates nothing while all are zero.
 #[derive(Clone, Default)]
-pub(super) struct Series(Vec<i128>);
-
-/// The number of highest samples that the 95th percentile ignores.
-pub(super) fn count_discarded_samples(sample_count: usize) -> usize {
-    sample_count / 20
-}
+struct Series(Vec<i128>);
 
 impl Series {
-    pub fn count_stored_samples(&self) -> usize {
-        self.0.len()
+    fn get_value(&self, index: usize) -> i128 {
+        self.0.get(index).copied().unwrap_or(0)
     }
 
-    pub fn add_bytes(&mut self, index: usize, sample_count: usize, bytes: i128) {
-        self.0.resize(sample_count, 0);
-        self.0[index] += bytes;
-    }
-
-    /// Replaces each sample with `combine` of it and the same interval's sample in `other`.
-    pub fn combine_with(&mut self, other: &Self, combine: impl Fn(i128, i128) -> i128) {
-        self.0.resize(self.0.len().max(other.0.len()), 0);
-        self.0.iter_mut().zip(&other.0).for_each(|(sample, other)| *sample = combine(*sample, *other));
-    }
-
-    /// The bytes of the highest sample that remains after the highest 5% are discarded.
-    pub fn find_p95_bytes(&self) -> i128 {
-        let Some(last_index) = self.0.len().checked_sub(1) else { return 0 };
-        *self.0.clone().select_nth_unstable(last_index - count_discarded_samples(self.0.len())).1
-    }
-
-    pub fn compute_usage(&self) -> DirectionUsage {
-        let bytes = self.0.iter().sum();
-        DirectionUsage {
-            bytes,
-            mean_bits_per_second: compute_rate(bytes, self.0.len() as u64 * INTERVAL_MS),
-            p95_bits_per_second: compute_rate(self.find_p95_bytes(), INTERVAL_MS),
-            peak_bits_per_second: compute_rate(self.0.iter().copied().max().unwrap_or(0), INTERVAL_MS),
+    fn add_value(&mut self, index: usize, interval_count: usize, value: i128) {
+        if value != 0 {
+            self.0.resize(interval_count, 0);
+            self.0[index] += value;
         }
     }
 
-    /// The bytes and first index of the earliest busiest hour, if the series has an hour of samples.
-    pub fn find_busy_hour(&self) -> Option<(i128, usize)> {
-        let sums = self.0.windows((HOUR_MS / INTERVAL_MS) as usize).map(|window| window.iter().sum::<i128>());
-        sums.enumerate().rev().max_by_key(|&(_, bytes)| bytes).map(|(index, bytes)| (bytes, index))
+    fn add_series(&mut self, other: &Self, indexes: Range<usize>) {
+        if let Some(values) = other.0.get(indexes.clone()) {
+            self.0.resize(other.0.len().max(self.0.len()), 0);
+            self.0[indexes].iter_mut().zip(values).for_each(|(sum, value)| *sum += value);
+        }
+    }
+}
+
+/// The published intervals of one link, or the sums of several links per interval.
+#[derive(Clone, Default)]
+pub struct LinkSeries {
+    pub links: BTreeSet<String>,
+    /// Those of `links` that have no direction for more than 0.1% of their bytes.
+    pub undirected_links: Vec<String>,
+    pub coverage: Vec<SampleCoverage>,
+    /// Indexed by the discriminant of a [`Direction`].
+    bytes: [Series; 3],
+    packets: [Series; 3],
+}
+
+/// One interval of a [`LinkSeries`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct SampleRow {
+    /// The start of the interval.
+    pub time: String,
+    pub coverage: SampleCoverage,
+    /// Null if the interval is not a sample.
+    pub in_bits_per_second: Option<i128>,
+    pub out_bits_per_second: Option<i128>,
+    pub in_bytes: i128,
+    pub out_bytes: i128,
+    pub unknown_direction_bytes: i128,
+}
+
+impl LinkSeries {
+    /// Returns a series without traffic.
+    pub fn new(coverage: Vec<SampleCoverage>) -> Self {
+        Self { coverage, ..Self::default() }
+    }
+
+    pub fn get_bytes(&self, direction: Direction, index: usize) -> i128 {
+        self.bytes[direction as usize].get_value(index)
+    }
+
+    /// Returns 0 unless the query asked for packets.
+    pub fn get_packets(&self, direction: Direction, index: usize) -> i128 {
+        self.packets[direction as usize].get_value(index)
+    }
+
+    /// The bytes without a direction, inbound and outbound.
+    pub fn get_interval_bytes(&self, index: usize) -> [i128; 3] {
+        self.bytes.each_ref().map(|series| series.get_value(index))
+    }
+
+    pub fn sum_bytes(&self, direction: Direction, indexes: Range<usize>) -> i128 {
+        self.bytes[direction as usize].0.get(indexes).unwrap_or_default().iter().sum()
+    }
+
+    pub fn add_traffic(&mut self, direction: Direction, index: usize, bytes: i128, packets: i128) {
+        self.bytes[direction as usize].add_value(index, self.coverage.len(), bytes);
+        self.packets[direction as usize].add_value(index, self.coverage.len(), packets);
+    }
+
+    /// Adds the intervals `indexes` of `other`.
+    pub(super) fn add_intervals(&mut self, other: &Self, indexes: Range<usize>) {
+        let sums = self.bytes.iter_mut().chain(&mut self.packets);
+        sums.zip(other.bytes.iter().chain(&other.packets))
+            .for_each(|(sum, added)| sum.add_series(added, indexes.clone()));
+        indexes.for_each(|index| self.coverage[index] = self.coverage[index].max(other.coverage[index]));
+    }
+
+    /// Adds `byte_count` bytes for each packet.
+    pub fn add_framing(&mut self, byte_count: i128) {
+        for (bytes, packets) in self.bytes.iter_mut().zip(&self.packets) {
+            for (index, packet_count) in packets.0.iter().enumerate() {
+                bytes.add_value(index, packets.0.len(), packet_count * byte_count);
+            }
+        }
+    }
+
+    pub fn count_samples(&self) -> SampleCounts {
+        self.coverage.iter().copied().collect()
+    }
+
+    pub fn iter_sample_indexes(&self, missing: MissingRule) -> impl Iterator<Item = usize> + Clone {
+        (0..self.coverage.len()).filter(move |&index| missing.is_sample(self.coverage[index]))
+    }
+
+    /// Returns the bytes of the billable sample, or `None` without samples. Under `max` and `max-per-interval`, bytes
+    /// without a direction count as a third direction if `has_third_direction`, and otherwise not at all.
+    pub fn find_billable_bytes(
+        &self,
+        rule: DirectionRule,
+        percentile: Percentile,
+        missing: MissingRule,
+        has_third_direction: bool,
+    ) -> Option<i128> {
+        let select_bytes = |combine: &dyn Fn([i128; 3]) -> i128| {
+            percentile
+                .select_sample(self.iter_sample_indexes(missing).map(|index| combine(self.get_interval_bytes(index))))
+        };
+        let directions = usize::from(!has_third_direction)..3;
+        match rule {
+            DirectionRule::Max => directions.filter_map(|direction| select_bytes(&|bytes| bytes[direction])).max(),
+            DirectionRule::MaxPerInterval => {
+                select_bytes(&|bytes| bytes[directions.clone()].iter().copied().fold(0, Ord::max))
+            }
+            DirectionRule::Sum => select_bytes(&|bytes| bytes.iter().sum()),
+            DirectionRule::In => select_bytes(&|bytes| bytes[Direction::In as usize]),
+            DirectionRule::Out => select_bytes(&|bytes| bytes[Direction::Out as usize]),
+        }
+    }
+
+    /// Returns why `rule` gives no billable rate, with the remedy.
+    pub fn describe_missing_directions(&self, rule: DirectionRule) -> Option<String> {
+        (rule != DirectionRule::Sum && !self.undirected_links.is_empty()).then(|| {
+            format!(
+                "more than 0.1% of the bytes of {} have no direction. Give the tap --interface or --subscriber-prefix \
+                 (for past records, withdraw them and send them again), or use the direction rule sum",
+                self.undirected_links.join(", ")
+            )
+        })
+    }
+
+    /// Returns the intervals that are active or have traffic.
+    pub fn list_sample_rows(&self, context: &RangeContext, missing: MissingRule) -> Vec<SampleRow> {
+        let rows = self.coverage.iter().enumerate().filter_map(|(index, &coverage)| {
+            let bytes @ [unknown_direction_bytes, in_bytes, out_bytes] = self.get_interval_bytes(index);
+            let get_rate = |bytes| missing.is_sample(coverage).then(|| compute_rate(bytes, INTERVAL_MS));
+            (coverage != SampleCoverage::Inactive || bytes != [0; 3]).then(|| SampleRow {
+                time: context.format_start(index),
+                coverage,
+                in_bits_per_second: get_rate(in_bytes),
+                out_bits_per_second: get_rate(out_bytes),
+                in_bytes,
+                out_bytes,
+                unknown_direction_bytes,
+            })
+        });
+        rows.collect()
     }
 }

@@ -1,55 +1,36 @@
 //! The statement: 95th percentile, utilisation and busy hour of each link and group of links.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Add;
 
 use serde::{Deserialize, Serialize};
-use splitpath_record::Direction;
 use splitpath_record::time::{HOUR_MS, INTERVAL_MS};
+use splitpath_record::{Direction, GroupMembers, TapId, Timeline};
 use utoipa::{IntoParams, ToSchema};
 
-use super::coverage::LinkFilter;
-use super::series::{Series, count_discarded_samples};
-use super::traffic::TrafficAggregator;
+use super::samples::SampleAggregator;
+use super::traffic::TrafficGroups;
 use super::{
-    Aggregator, BusyHour, Coverage, Dimension, DirectionUsage, QueryError, RangeContext, RangeParameters, RangeQuery,
-    TrafficOptions, TrafficRow, compute_rate,
+    Aggregator, Coverage, Dimension, DirectionRule, LinkSeries, MissingRule, Percentile, QueryError, RangeContext,
+    RangeParameters, RangeQuery, SampleQuery, SampleRow, SampleSet, TrafficOptions, TrafficRow,
 };
-use crate::output::compute_percent;
-use crate::version::{CellSection, OutcomeSection, decode_section};
-use crate::{ClassDetail, Dimensions, OutcomeBytes, SectionKind, SectionReader};
+use crate::units::{compute_percent, compute_rate, describe_variant};
+use crate::version::{OutcomeSection, decode_section};
+use crate::{OutcomeBytes, SectionKind, SectionReader};
 
-/// 256 MiB of samples: three years of 24 links in both directions.
-const MAX_SAMPLE_COUNT: usize = 1 << 24;
-/// In the order of their discriminants, which index [`LinkTraffic::series`].
 const DIRECTIONS: [Direction; 3] = [Direction::Unknown, Direction::In, Direction::Out];
-const SERIES_SECTION: SectionKind = SectionKind::Cells(Dimensions::new(true, true, ClassDetail::None));
+const HOUR_INTERVAL_COUNT: usize = (HOUR_MS / INTERVAL_MS) as usize;
 const BYTE_DEFINITION: &str = "bytes as the taps count them, normally IP bytes without link-layer framing; \
                                a record that spans intervals is divided in proportion to time";
 
-/// How the directions combine into the billable rate.
+/// How the billable rate treats bytes without a direction.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "kebab-case")]
-pub enum DirectionRule {
-    /// The highest of the directions' separate 95th percentiles
+pub enum UndirectedRule {
+    /// Only the direction rule sum bills them. Above 0.1% of a link's bytes, the other rules give no rate
     #[default]
-    Max,
-    /// The 95th percentile of each interval's highest direction
-    MaxPerInterval,
-    /// The 95th percentile of each interval's sum of all directions
-    Sum,
-    /// The 95th percentile of the inbound direction
-    In,
-    /// The 95th percentile of the outbound direction
-    Out,
-}
-
-impl DirectionRule {
-    /// The variant's help text, in lower case.
-    fn format_description(self) -> String {
-        let value = clap::ValueEnum::to_possible_value(&self).unwrap_or_default();
-        value.get_help().map(ToString::to_string).unwrap_or_default().to_lowercase()
-    }
+    SumOnly,
+    /// They count as a third direction, which can bill inbound plus outbound traffic
+    ThirdDirection,
 }
 
 /// The options of a statement.
@@ -65,6 +46,20 @@ pub struct StatementOptions {
     /// Cover only this link or group of links
     #[arg(long)]
     pub link: Option<String>,
+    /// How the percentiles treat intervals without records
+    #[arg(long, value_enum, value_name = "RULE", default_value_t)]
+    #[serde(default)]
+    #[param(inline)]
+    pub missing: MissingRule,
+    /// How the billable rate treats bytes without a direction
+    #[arg(long, value_enum, value_name = "RULE", default_value_t)]
+    #[serde(default)]
+    #[param(inline)]
+    pub undirected: UndirectedRule,
+    /// Include the 5-minute samples of the link, the group or the total. An xlsx file always has them
+    #[arg(long)]
+    #[serde(default)]
+    pub samples: bool,
 }
 
 /// Asks for a [`Statement`].
@@ -80,7 +75,11 @@ pub struct Statement {
     pub direction_rule: DirectionRule,
     pub direction_rule_description: String,
     pub byte_definition: String,
-    /// The number of published 5-minute intervals.
+    /// The link or group that the statement is limited to.
+    pub link: Option<String>,
+    pub missing: MissingRule,
+    pub undirected: UndirectedRule,
+    /// The number of samples in the percentiles of the last row of `usage`.
     pub sample_count: u64,
     /// The number of highest samples that the 95th percentile ignores.
     pub discarded_sample_count: u64,
@@ -89,7 +88,33 @@ pub struct Statement {
     pub usage: Vec<LinkUsage>,
     /// The covered links' traffic by label and application.
     pub applications: Vec<TrafficRow>,
+    /// The intervals of the last row of `usage`, if they were asked for.
+    pub samples: Option<Vec<SampleRow>>,
     pub range: Coverage,
+}
+
+/// The traffic of one direction.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct DirectionUsage {
+    pub bytes: i128,
+    /// The mean of the samples.
+    pub mean_bits_per_second: i128,
+    pub p95_bits_per_second: i128,
+    /// The highest 5-minute rate.
+    pub peak_bits_per_second: i128,
+    /// The start of the first interval with that rate. Null without traffic.
+    pub peak_time: Option<String>,
+    /// The 95th percentile of each sample's rate as a percentage of the capacity at its time.
+    pub p95_utilisation_percent: Option<f64>,
+    pub peak_utilisation_percent: Option<f64>,
+}
+
+/// The 12 consecutive intervals in which one direction carried the most bytes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct BusyHour {
+    pub start: String,
+    pub direction: Direction,
+    pub bits_per_second: i128,
 }
 
 /// What a row of a statement describes. The `link` rows sum to the total; groups can overlap.
@@ -108,20 +133,32 @@ pub struct LinkUsage {
     pub name: String,
     pub links: Vec<String>,
     pub bytes: i128,
-    /// The 95th percentile under the direction rule.
-    pub billable_bits_per_second: i128,
+    /// The 95th percentile under the direction rule. Null if `unbillable_reason` is not.
+    pub billable_bits_per_second: Option<i128>,
     /// The exact bytes of the sample behind `billable_bits_per_second`.
-    pub billable_sample_bytes: i128,
+    pub billable_sample_bytes: Option<i128>,
+    /// The billable rate if unmeasured intervals count as samples without traffic.
+    pub billable_with_missing_as_zero_bits_per_second: Option<i128>,
+    /// Why there is no billable rate, and the remedy.
+    pub unbillable_reason: Option<String>,
+    /// Whether the whole range is published, and has no partial or unmeasured interval.
+    pub is_complete: bool,
+    pub measured_sample_count: u64,
+    pub partial_sample_count: u64,
+    pub unmeasured_sample_count: u64,
+    /// The number of samples in the percentiles.
+    pub sample_count: u64,
+    pub discarded_sample_count: u64,
     pub inbound: DirectionUsage,
     pub outbound: DirectionUsage,
-    /// Records without a direction. They count as a third direction.
+    /// Records without a direction.
     pub unknown_direction: DirectionUsage,
     pub busy_hour: Option<BusyHour>,
-    /// In each direction. Null unless every link has a capacity.
+    /// In each direction, in the last interval in which every active link has one.
     pub capacity_bits_per_second: Option<i128>,
-    /// The highest direction's 95th percentile, as a percentage of the capacity.
+    /// The highest direction's `p95_utilisation_percent`.
     pub p95_utilisation_percent: Option<f64>,
-    /// The highest 5-minute rate of any direction, as a percentage of the capacity.
+    /// The highest direction's `peak_utilisation_percent`.
     pub peak_utilisation_percent: Option<f64>,
     pub outcomes: OutcomeBytes,
 }
@@ -137,167 +174,192 @@ impl RangeQuery for StatementQuery {
     fn create_aggregator(self, context: RangeContext) -> Result<StatementAggregator, QueryError> {
         let group_by = vec![Dimension::Label, Dimension::Application];
         let traffic_options = TrafficOptions { group_by, link: self.options.link.clone(), ..TrafficOptions::default() };
-        let link_filter = context.select_links(self.options.link.as_deref())?;
-        let requested_link = self.options.link.iter().filter(|name| !context.links.groups.contains_key(*name));
-        let known_links = context.links.capacities.keys().chain(context.links.groups.values().flatten());
-        let listed_links = known_links.chain(requested_link).filter(|link| link_filter.contains(link));
+        let member_periods = context.links.groups.values().flat_map(|members| context.iter_periods(Some(members)));
+        let period_starts = member_periods.flat_map(|(indexes, _)| [indexes.start, indexes.end]).chain([0]).collect();
+        let sample_query = SampleQuery { link: self.options.link.clone(), ..SampleQuery::default() };
         Ok(StatementAggregator {
-            links: listed_links.map(|link| (link.clone(), LinkTraffic::default())).collect(),
-            applications: TrafficAggregator::new(traffic_options, context.clone())?,
-            sample_count: ((context.published_ms.end - context.published_ms.start) / INTERVAL_MS) as usize,
+            applications: TrafficGroups::new(traffic_options, &context),
+            samples: sample_query.create_aggregator(context)?,
             options: self.options,
-            link_filter,
-            context,
+            period_starts,
+            outcomes: BTreeMap::new(),
         })
     }
 }
 
-#[derive(Default)]
-struct LinkTraffic {
-    series: [Series; DIRECTIONS.len()],
-    outcomes: OutcomeBytes,
-}
-
-impl LinkTraffic {
-    fn add_link(&mut self, other: &Self) {
-        self.series.iter_mut().zip(&other.series).for_each(|(series, other)| series.combine_with(other, Add::add));
-        self.outcomes += other.outcomes;
-    }
-
-    fn find_billable_bytes(&self, rule: DirectionRule) -> i128 {
-        let combine_directions = |combine: fn(i128, i128) -> i128| {
-            let mut combined = Series::default();
-            self.series.iter().for_each(|series| combined.combine_with(series, combine));
-            combined
-        };
-        match rule {
-            DirectionRule::Max => self.series.iter().map(Series::find_p95_bytes).fold(0, Ord::max),
-            DirectionRule::MaxPerInterval => combine_directions(Ord::max).find_p95_bytes(),
-            DirectionRule::Sum => combine_directions(Add::add).find_p95_bytes(),
-            DirectionRule::In => self.series[Direction::In as usize].find_p95_bytes(),
-            DirectionRule::Out => self.series[Direction::Out as usize].find_p95_bytes(),
-        }
-    }
-
-    fn find_busy_hour(&self, context: &RangeContext) -> Option<BusyHour> {
-        let candidates = self.series.iter().zip(DIRECTIONS);
-        let candidates = candidates.filter_map(|(series, direction)| Some((series.find_busy_hour()?, direction)));
-        let ((bytes, index), direction) = candidates.max_by_key(|&((bytes, _), _)| bytes)?;
-        let start = context.range.format_local_time(context.published_ms.start + index as u64 * INTERVAL_MS);
-        Some(BusyHour { start, direction, bits_per_second: compute_rate(bytes, HOUR_MS) })
-    }
-}
+/// By tap and the first interval index of a period in which no group changes.
+type PeriodOutcomes = BTreeMap<(TapId, usize), OutcomeBytes>;
 
 pub struct StatementAggregator {
     options: StatementOptions,
-    context: RangeContext,
-    link_filter: LinkFilter,
-    sample_count: usize,
-    links: BTreeMap<String, LinkTraffic>,
-    applications: TrafficAggregator,
-}
-
-impl StatementAggregator {
-    fn is_over_limit(&self) -> bool {
-        let series = self.links.values().flat_map(|link| &link.series);
-        series.map(Series::count_stored_samples).sum::<usize>() > MAX_SAMPLE_COUNT
-    }
-
-    fn compute_usage(&self, kind: UsageKind, name: &str, links: &BTreeSet<String>) -> LinkUsage {
-        let mut traffic = LinkTraffic::default();
-        links.iter().for_each(|link| traffic.add_link(&self.links[link]));
-        let usages @ [unknown_direction, inbound, outbound] = traffic.series.each_ref().map(Series::compute_usage);
-        let capacities = links.iter().map(|link| self.context.links.capacities.get(link).copied().map(i128::from));
-        let capacity = capacities.sum::<Option<i128>>().filter(|_| !links.is_empty());
-        let compute_utilisation = |get_rate: fn(&DirectionUsage) -> i128| {
-            Some(compute_percent(usages.iter().map(get_rate).fold(0, Ord::max), capacity?))
-        };
-        let billable_sample_bytes = traffic.find_billable_bytes(self.options.direction_rule);
-        LinkUsage {
-            kind,
-            name: name.to_owned(),
-            links: links.iter().cloned().collect(),
-            bytes: usages.iter().map(|usage| usage.bytes).sum(),
-            billable_bits_per_second: compute_rate(billable_sample_bytes, INTERVAL_MS),
-            billable_sample_bytes,
-            inbound,
-            outbound,
-            unknown_direction,
-            busy_hour: traffic.find_busy_hour(&self.context),
-            capacity_bits_per_second: capacity,
-            p95_utilisation_percent: compute_utilisation(|usage| usage.p95_bits_per_second),
-            peak_utilisation_percent: compute_utilisation(|usage| usage.peak_bits_per_second),
-            outcomes: traffic.outcomes,
-        }
-    }
-
-    fn list_usage(&self) -> Vec<LinkUsage> {
-        let requested_name = self.options.link.as_ref();
-        let links = self.links.keys().map(|link| self.compute_usage(UsageKind::Link, link, &[link.clone()].into()));
-        let groups = self.context.links.groups.iter();
-        let groups = groups.filter(|(name, _)| requested_name.is_none_or(|requested| requested == *name));
-        let groups = groups.map(|(name, links)| self.compute_usage(UsageKind::Group, name, links));
-        let compute_total = || self.compute_usage(UsageKind::Total, "all links", &self.links.keys().cloned().collect());
-        links.chain(groups).chain(requested_name.is_none().then(compute_total)).collect()
-    }
+    samples: SampleAggregator,
+    applications: TrafficGroups,
+    period_starts: BTreeSet<usize>,
+    outcomes: PeriodOutcomes,
 }
 
 impl Aggregator for StatementAggregator {
     type Output = Statement;
 
     fn list_sections(&self, hour_start_ms: u64) -> Vec<SectionKind> {
-        [vec![SectionKind::Outcomes, SERIES_SECTION], self.applications.list_sections(hour_start_ms)].concat()
+        let applications = self.applications.find_section(&self.samples.collector, hour_start_ms);
+        [self.samples.list_sections(hour_start_ms), vec![SectionKind::Outcomes, applications]].concat()
     }
 
     fn add_version<R: SectionReader>(&mut self, version: &R) -> Result<(), R::Error> {
-        if self.is_over_limit() {
-            return Ok(());
-        }
-        let (tap_names, table): CellSection = decode_section(version, SERIES_SECTION)?;
-        let published_ms = &self.context.published_ms;
-        let table = table.unpack_runs(|(interval, ..)| published_ms.contains(&interval.start_ms()))?;
         let (_, outcomes): OutcomeSection = decode_section(version, SectionKind::Outcomes)?;
-        self.applications.add_version(version)?;
-
-        let selected_taps = tap_names.into_iter().filter(|(_, name)| self.link_filter.contains(name));
-        let tap_ids: BTreeMap<_, _> = selected_taps.map(|(tap, name)| (name, tap)).collect();
-        for name in tap_ids.keys() {
-            self.links.entry(name.clone()).or_default();
-        }
-        let mut links: BTreeMap<_, _> =
-            self.links.iter_mut().filter_map(|(name, link)| Some((*tap_ids.get(name)?, link))).collect();
-        for (key, counters) in table.cells {
-            if let Some(link) = links.get_mut(&key.tap) {
-                let index = ((key.interval.start_ms() - published_ms.start) / INTERVAL_MS) as usize;
-                link.series[key.direction as usize].add_bytes(index, self.sample_count, counters.bytes);
-            }
-        }
-        for (key, counters) in outcomes.iter().filter(|(key, _)| published_ms.contains(&key.interval.start_ms())) {
-            if let Some(link) = links.get_mut(&key.tap) {
-                link.outcomes.add_bytes(key.outcome, counters.bytes);
+        let cells = self.applications.read_cells(&self.samples.collector, version)?;
+        self.samples.add_version(version)?;
+        self.applications.add_cells(version.get_header().hour_start_ms, cells);
+        for (key, counters) in outcomes {
+            let index = self.samples.collector.find_selected_index(key.tap, key.interval.start_ms());
+            if let Some(&period_start) = index.and_then(|index| self.period_starts.range(..=index).next_back()) {
+                self.outcomes.entry((key.tap, period_start)).or_default().add_bytes(key.outcome, counters.bytes);
             }
         }
         Ok(())
     }
 
     fn finish(self) -> Result<Statement, QueryError> {
-        if self.is_over_limit() {
-            return Err(QueryError(format!(
-                "the statement exceeds the limit of {MAX_SAMPLE_COUNT} samples: use a shorter range or fewer links"
-            )));
-        }
-        let usage = self.list_usage();
-        let applications = self.applications.finish()?;
+        let (options, samples) = (self.options, self.samples.finish()?);
+        let usage = UsageInput { options: &options, samples: &samples, outcomes: &self.outcomes }.list_usage();
+        let list_samples = || samples.sum_links(&samples.selection).list_sample_rows(&samples.context, options.missing);
+        let sample_rows = options.samples.then(list_samples);
+        let applications = self.applications.finish(&samples.context, samples.coverage)?;
         Ok(Statement {
-            direction_rule: self.options.direction_rule,
-            direction_rule_description: self.options.direction_rule.format_description(),
+            direction_rule: options.direction_rule,
+            direction_rule_description: describe_variant(&options.direction_rule),
             byte_definition: BYTE_DEFINITION.to_owned(),
-            sample_count: self.sample_count as u64,
-            discarded_sample_count: count_discarded_samples(self.sample_count) as u64,
+            link: options.link,
+            missing: options.missing,
+            undirected: options.undirected,
+            sample_count: usage.last().map_or(0, |usage| usage.sample_count),
+            discarded_sample_count: usage.last().map_or(0, |usage| usage.discarded_sample_count),
             total_bytes: applications.total_bytes,
             usage,
             applications: applications.rows,
+            samples: sample_rows,
             range: applications.range,
         })
+    }
+}
+
+struct UsageInput<'a> {
+    options: &'a StatementOptions,
+    samples: &'a SampleSet,
+    outcomes: &'a PeriodOutcomes,
+}
+
+impl UsageInput<'_> {
+    fn list_usage(&self) -> Vec<LinkUsage> {
+        let (context, requested_name) = (&self.samples.context, self.options.link.as_ref());
+        let links = self.samples.iter_link_names();
+        let links =
+            links.map(|link| self.compute_usage(UsageKind::Link, link, &Timeline::new_constant([link.clone()].into())));
+        let groups =
+            context.links.groups.keys().filter(|name| requested_name.is_none_or(|requested| requested == *name));
+        let groups = groups.filter_map(|name| {
+            Some(self.compute_usage(UsageKind::Group, name, &context.select_links(Some(name)).ok()?))
+        });
+        let compute_total = || self.compute_usage(UsageKind::Total, "all links", &self.samples.selection);
+        links.chain(groups).chain(requested_name.is_none().then(compute_total)).collect()
+    }
+
+    fn compute_usage(&self, kind: UsageKind, name: &str, members: &GroupMembers) -> LinkUsage {
+        let &StatementOptions { direction_rule, missing, undirected, .. } = self.options;
+        let (series, capacities) = (self.samples.sum_links(members), self.samples.sum_capacities(members));
+        let usages = DIRECTIONS.map(|direction| self.compute_direction_usage(&series, &capacities, direction));
+        let find_highest =
+            |get_percent: fn(&DirectionUsage) -> Option<f64>| usages.iter().filter_map(get_percent).reduce(f64::max);
+        let has_third_direction = undirected == UndirectedRule::ThirdDirection;
+        let direction_error = series.describe_missing_directions(direction_rule).filter(|_| !has_third_direction);
+        let [billable_sample_bytes, zero_filled_bytes] = [missing, MissingRule::Zero].map(|missing| {
+            let bytes = series.find_billable_bytes(direction_rule, Percentile::P95, missing, has_third_direction);
+            bytes.filter(|_| direction_error.is_none())
+        });
+        let (counts, sample_count) = (series.count_samples(), series.iter_sample_indexes(missing).count());
+        let [unknown_direction, inbound, outbound] = usages.clone();
+        LinkUsage {
+            kind,
+            name: name.to_owned(),
+            links: series.links.iter().cloned().collect(),
+            bytes: usages.iter().map(|usage| usage.bytes).sum(),
+            billable_bits_per_second: billable_sample_bytes.map(|bytes| compute_rate(bytes, INTERVAL_MS)),
+            billable_sample_bytes,
+            billable_with_missing_as_zero_bits_per_second: zero_filled_bytes
+                .map(|bytes| compute_rate(bytes, INTERVAL_MS)),
+            unbillable_reason: direction_error
+                .or_else(|| (sample_count == 0).then(|| "no interval of the range is measured".to_owned())),
+            is_complete: self.samples.coverage.unpublished_hours.is_empty() && counts.partial + counts.unmeasured == 0,
+            measured_sample_count: counts.measured,
+            partial_sample_count: counts.partial,
+            unmeasured_sample_count: counts.unmeasured,
+            sample_count: sample_count as u64,
+            discarded_sample_count: Percentile::P95.count_discarded(sample_count) as u64,
+            inbound,
+            outbound,
+            unknown_direction,
+            busy_hour: self.find_busy_hour(&series),
+            capacity_bits_per_second: capacities.iter().rev().find_map(|capacity| capacity.map(i128::from)),
+            p95_utilisation_percent: find_highest(|usage| usage.p95_utilisation_percent),
+            peak_utilisation_percent: find_highest(|usage| usage.peak_utilisation_percent),
+            outcomes: self.sum_outcomes(members),
+        }
+    }
+
+    fn compute_direction_usage(
+        &self,
+        series: &LinkSeries,
+        capacities: &[Option<u64>],
+        direction: Direction,
+    ) -> DirectionUsage {
+        let get_bytes = |index| series.get_bytes(direction, index);
+        let (all_indexes, sample_indexes) = (0..capacities.len(), series.iter_sample_indexes(self.options.missing));
+        let peak_index =
+            all_indexes.clone().rev().max_by_key(|&index| get_bytes(index)).filter(|&index| get_bytes(index) > 0);
+        let compute_utilisation = |index: usize| {
+            capacities[index]
+                .map(|capacity| compute_percent(compute_rate(get_bytes(index), INTERVAL_MS), capacity.into()))
+        };
+        let utilisations: Vec<_> = sample_indexes.clone().filter_map(compute_utilisation).collect();
+        let samples = sample_indexes.map(get_bytes);
+        DirectionUsage {
+            bytes: series.sum_bytes(direction, all_indexes),
+            mean_bits_per_second: compute_rate(samples.clone().sum(), samples.clone().count() as u64 * INTERVAL_MS),
+            p95_bits_per_second: compute_rate(Percentile::P95.select_sample(samples).unwrap_or(0), INTERVAL_MS),
+            peak_bits_per_second: compute_rate(peak_index.map_or(0, get_bytes), INTERVAL_MS),
+            peak_time: peak_index.map(|index| self.samples.context.format_start(index)),
+            p95_utilisation_percent: Percentile::P95.select_sample(utilisations.iter().copied()),
+            peak_utilisation_percent: utilisations.into_iter().reduce(f64::max),
+        }
+    }
+
+    /// Returns the earliest busiest hour, if the range has an hour and some traffic.
+    fn find_busy_hour(&self, series: &LinkSeries) -> Option<BusyHour> {
+        let start_indexes = 0..=series.coverage.len().checked_sub(HOUR_INTERVAL_COUNT)?;
+        let windows = DIRECTIONS.into_iter().flat_map(|direction| {
+            let sum_hour =
+                move |index| (series.sum_bytes(direction, index..index + HOUR_INTERVAL_COUNT), direction, index);
+            start_indexes.clone().rev().map(sum_hour)
+        });
+        let (bytes, direction, index) = windows.max_by_key(|&(bytes, ..)| bytes).filter(|&(bytes, ..)| bytes > 0)?;
+        Some(BusyHour {
+            start: self.samples.context.format_start(index),
+            direction,
+            bits_per_second: compute_rate(bytes, HOUR_MS),
+        })
+    }
+
+    fn sum_outcomes(&self, members: &GroupMembers) -> OutcomeBytes {
+        let (context, mut sum) = (&self.samples.context, OutcomeBytes::default());
+        for ((tap, index), outcomes) in self.outcomes {
+            if members
+                .get_value(context.get_start_ms(*index))
+                .is_some_and(|links| links.contains(&context.taps[tap].name))
+            {
+                sum += *outcomes;
+            }
+        }
+        sum
     }
 }

@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use indexmap::IndexSet;
@@ -13,9 +14,11 @@ use splitpath_record::time::{HOUR_MS, INTERVAL_MS};
 use splitpath_record::{Direction, TapId};
 use utoipa::{IntoParams, ToSchema};
 
-use super::coverage::LinkFilter;
-use super::{Aggregator, Coverage, QueryError, RangeContext, RangeParameters, RangeQuery, Step, compute_rate};
-use crate::version::{CellSection, decode_section};
+use super::coverage::CoverageCollector;
+use super::{Aggregator, Coverage, QueryError, RangeContext, RangeParameters, RangeQuery, Step};
+use crate::table::CellTable;
+use crate::units::{compute_rate, format_variant};
+use crate::version::{CellSection, decode_section, read_tap_counters};
 use crate::{CellKey, ClassDetail, ClassName, Counters, Dimensions, SectionKind, SectionReader};
 
 /// Enough for a month of 5-minute rates of 24 links in both directions.
@@ -110,7 +113,8 @@ impl RangeQuery for TrafficQuery {
     }
 
     fn create_aggregator(self, context: RangeContext) -> Result<TrafficAggregator, QueryError> {
-        TrafficAggregator::new(self.options, context)
+        let collector = CoverageCollector::new(context, self.options.link.as_deref())?;
+        Ok(TrafficAggregator { groups: TrafficGroups::new(self.options, &collector.context), collector })
     }
 }
 
@@ -127,12 +131,16 @@ struct GroupKey {
 type GroupClass = (Option<Arc<str>>, Option<Arc<str>>);
 
 pub struct TrafficAggregator {
+    collector: CoverageCollector,
+    groups: TrafficGroups,
+}
+
+/// The running sums of a traffic report.
+pub(super) struct TrafficGroups {
     options: TrafficOptions,
-    context: RangeContext,
-    link_filter: LinkFilter,
+    time_ms: Range<u64>,
     period_starts_ms: Vec<u64>,
     classes: IndexSet<GroupClass, FxBuildHasher>,
-    link_names: BTreeMap<TapId, Arc<str>>,
     groups: FxHashMap<GroupKey, Counters>,
 }
 
@@ -146,7 +154,7 @@ impl TrafficOptions {
             Dimension::Label => self.label.clone(),
             Dimension::Application => self.application.clone(),
             Dimension::Link => self.link.clone(),
-            Dimension::Direction => self.direction.map(|direction| crate::output::format_variant(&direction)),
+            Dimension::Direction => self.direction.map(|direction| format_variant(&direction)),
         }
     }
 
@@ -161,34 +169,53 @@ impl TrafficOptions {
     }
 }
 
-impl TrafficAggregator {
-    pub(super) fn new(mut options: TrafficOptions, context: RangeContext) -> Result<Self, QueryError> {
+impl TrafficGroups {
+    pub(super) fn new(mut options: TrafficOptions, context: &RangeContext) -> Self {
         if options.group_by.is_empty() && options.step.is_none() {
             options.group_by.push(Dimension::Label);
         }
         options.group_by = list_dimensions().filter(|&dimension| options.is_grouped_by(dimension)).collect();
-        Ok(Self {
-            link_filter: context.select_links(options.link.as_deref())?,
+        Self {
+            time_ms: context.range.time_ms.clone(),
             period_starts_ms: context.range.list_period_starts(options.step),
             options,
-            context,
             classes: IndexSet::default(),
-            link_names: BTreeMap::new(),
             groups: FxHashMap::default(),
-        })
+        }
     }
 
     fn find_period_index(&self, time_ms: u64) -> Option<u32> {
         let find_index = || self.period_starts_ms.partition_point(|&start_ms| start_ms <= time_ms) as u32 - 1;
-        self.context.range.time_ms.contains(&time_ms).then(find_index)
+        self.time_ms.contains(&time_ms).then(find_index)
     }
 
-    /// Returns the period index of each interval of an hour, and the dimensions that its cells must keep apart.
-    fn plan_hour(&self, hour_start_ms: u64) -> (Vec<Option<u32>>, Dimensions) {
+    /// Returns the period index of each interval of an hour.
+    fn list_period_indices(&self, hour_start_ms: u64) -> Vec<Option<u32>> {
         let intervals_ms = (hour_start_ms..hour_start_ms + HOUR_MS).step_by(INTERVAL_MS as usize);
-        let period_indices: Vec<_> = intervals_ms.map(|time_ms| self.find_period_index(time_ms)).collect();
-        let dimensions = self.options.find_dimensions(period_indices.iter().any(|index| *index != period_indices[0]));
-        (period_indices, dimensions)
+        intervals_ms.map(|time_ms| self.find_period_index(time_ms)).collect()
+    }
+
+    /// Returns the coarsest cells that can be assigned to the groups.
+    pub fn find_section(&self, collector: &CoverageCollector, hour_start_ms: u64) -> SectionKind {
+        let (hour_ms, period_indices) =
+            (hour_start_ms..hour_start_ms + HOUR_MS, self.list_period_indices(hour_start_ms));
+        let has_interval = period_indices.iter().any(|index| *index != period_indices[0])
+            || collector.selection.iter_periods(hour_ms.clone()).any(|(time_ms, _)| time_ms != hour_ms);
+        SectionKind::Cells(self.options.find_dimensions(has_interval))
+    }
+
+    /// Reads the cells that pass the link and direction filters.
+    pub fn read_cells<R: SectionReader>(
+        &self,
+        collector: &CoverageCollector,
+        version: &R,
+    ) -> Result<CellTable, R::Error> {
+        let (_, table): CellSection =
+            decode_section(version, self.find_section(collector, version.get_header().hour_start_ms))?;
+        Ok(table.unpack_runs(|(interval, tap, direction)| {
+            (self.options.link.is_none() || collector.find_selected_index(tap, interval.start_ms()).is_some())
+                && self.options.direction.is_none_or(|filter| filter == direction)
+        })?)
     }
 
     /// Returns the index of the group of `name`, or `None` if a filter excludes it.
@@ -203,8 +230,10 @@ impl TrafficAggregator {
         Some(self.classes.insert_full((label, application)).0 as u32)
     }
 
-    fn build_rows(&self) -> Vec<TrafficRow> {
-        let (options, context) = (&self.options, &self.context);
+    fn build_rows(&self, context: &RangeContext) -> Vec<TrafficRow> {
+        let options = &self.options;
+        let link_names: BTreeMap<_, Arc<str>> =
+            context.taps.iter().map(|(&id, tap)| (id, tap.name.as_str().into())).collect();
         let mut groups: Vec<_> = self.groups.iter().collect();
         groups.sort_unstable_by_key(|(key, _)| key.period_index);
         let mut rows = Vec::with_capacity(groups.len());
@@ -217,7 +246,7 @@ impl TrafficAggregator {
             let first_row_index = rows.len();
             rows.extend(period.iter().map(|&(key, &Counters { bytes, packets, flows })| {
                 let (label, application) = self.classes[key.class_index as usize].clone();
-                let link = options.is_grouped_by(Dimension::Link).then(|| self.link_names[&key.tap].clone());
+                let link = options.is_grouped_by(Dimension::Link).then(|| link_names[&key.tap].clone());
                 let direction = options.is_grouped_by(Dimension::Direction).then_some(key.direction);
                 let (time, bits_per_second) = (time.clone(), compute_rate(bytes, end_ms - start_ms));
                 TrafficRow { time, label, application, link, direction, bytes, packets, flows, bits_per_second }
@@ -227,29 +256,12 @@ impl TrafficAggregator {
         }
         rows
     }
-}
 
-impl Aggregator for TrafficAggregator {
-    type Output = TrafficReport;
-
-    fn list_sections(&self, hour_start_ms: u64) -> Vec<SectionKind> {
-        vec![SectionKind::Cells(self.plan_hour(hour_start_ms).1)]
-    }
-
-    fn add_version<R: SectionReader>(&mut self, version: &R) -> Result<(), R::Error> {
+    pub fn add_cells(&mut self, hour_start_ms: u64, table: CellTable) {
         if self.groups.len() > MAX_ROW_COUNT {
-            return Ok(());
+            return;
         }
-        let (period_indices, dimensions) = self.plan_hour(version.get_header().hour_start_ms);
-        let (tap_names, table): CellSection = decode_section(version, SectionKind::Cells(dimensions))?;
-        let table = table.unpack_runs(|(_, tap, direction)| {
-            (!dimensions.has_link || tap_names.get(&tap).is_some_and(|name| self.link_filter.contains(name)))
-                && self.options.direction.is_none_or(|filter| filter == direction)
-        })?;
-
-        for (tap, name) in tap_names {
-            self.link_names.entry(tap).or_insert_with(|| name.into());
-        }
+        let period_indices = self.list_period_indices(hour_start_ms);
         let class_indices: Vec<_> = table.classes.iter().map(|name| self.intern_class(name)).collect();
         let [has_link, has_direction] =
             [Dimension::Link, Dimension::Direction].map(|dimension| self.options.is_grouped_by(dimension));
@@ -266,10 +278,9 @@ impl Aggregator for TrafficAggregator {
                 *self.groups.entry(group).or_default() += counters;
             }
         }
-        Ok(())
     }
 
-    fn finish(self) -> Result<TrafficReport, QueryError> {
+    pub fn finish(self, context: &RangeContext, coverage: Coverage) -> Result<TrafficReport, QueryError> {
         if self.groups.len() > MAX_ROW_COUNT {
             return Err(QueryError(format!(
                 "the result exceeds the limit of {MAX_ROW_COUNT} rows: use a shorter range, a longer step or a filter"
@@ -282,11 +293,32 @@ impl Aggregator for TrafficAggregator {
             total_bytes: total.bytes,
             total_packets: total.packets,
             total_flows: total.flows,
-            rows: self.build_rows(),
+            rows: self.build_rows(context),
             step: self.options.step,
             group_by: self.options.group_by,
-            range: self.context.coverage,
+            range: coverage,
         })
+    }
+}
+
+impl Aggregator for TrafficAggregator {
+    type Output = TrafficReport;
+
+    fn list_sections(&self, hour_start_ms: u64) -> Vec<SectionKind> {
+        vec![SectionKind::TapCounters, self.groups.find_section(&self.collector, hour_start_ms)]
+    }
+
+    fn add_version<R: SectionReader>(&mut self, version: &R) -> Result<(), R::Error> {
+        if self.groups.groups.len() <= MAX_ROW_COUNT {
+            let (cells, header) = (self.groups.read_cells(&self.collector, version)?, version.get_header());
+            self.collector.add_version(header, &read_tap_counters(version)?);
+            self.groups.add_cells(header.hour_start_ms, cells);
+        }
+        Ok(())
+    }
+
+    fn finish(self) -> Result<TrafficReport, QueryError> {
+        self.groups.finish(&self.collector.context, self.collector.to_coverage())
     }
 }
 

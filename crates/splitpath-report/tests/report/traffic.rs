@@ -27,10 +27,8 @@ fn every_grouping_and_filter_equals_a_scan_of_the_cells() {
     let hours: Vec<_> = (0..3).map(|index| create_dense_hour(START_MS + index * HOUR_MS, 3, 45)).collect();
     let versions = build_versions(hours.clone());
     assert!(versions[0].header.sections.len() >= 10, "the hours are too small to get rollups");
-    let links = LinkSettings {
-        groups: [("peer".into(), ["link1".into(), "link2".into()].into())].into(),
-        ..Default::default()
-    };
+    let links =
+        LinkSettings::from_undated(1, [].into(), [("peer".into(), ["link1".into(), "link2".into()].into())].into());
     let range_ms = START_MS + 7 * INTERVAL_MS..START_MS + 29 * INTERVAL_MS;
     let dimensions = [Dimension::Label, Dimension::Application, Dimension::Link, Dimension::Direction];
     let filters =

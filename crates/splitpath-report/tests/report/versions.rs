@@ -75,7 +75,7 @@ fn table_has_the_planners_headline_and_the_source_quality() {
     );
     let text = render_hour(&content, Format::Table);
     assert_eq!(text.lines().nth(1), Some("video-streaming 85%, conferencing 9%, unclassified 6%"));
-    assert!(text.contains("link0: 50 bytes are an ESTIMATE scaled up from samples, 7 socket drops."), "{text}");
+    assert!(text.contains("link0: 50 bytes are an ESTIMATE, 7 socket drops."), "{text}");
 }
 
 #[test]

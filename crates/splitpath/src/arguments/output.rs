@@ -1,7 +1,7 @@
 //! The format and the destination of a command's result.
 
 use anyhow::{Context, Result, ensure};
-use splitpath_report::output::{Format, Report, render_report};
+use splitpath_report::output::{Format, Report, render_report, render_selection};
 use std::io::{IsTerminal, Write};
 use std::path::PathBuf;
 
@@ -21,20 +21,37 @@ pub struct OutputArguments {
     /// Write to this file instead of standard output
     #[arg(long, short, value_name = "FILE")]
     output: Option<PathBuf>,
+    /// Write only this table of the xlsx format, such as taps, samples, gaps or versions, as csv or table
+    #[arg(long, value_name = "NAME")]
+    table: Option<String>,
 }
 
 impl OutputArguments {
+    fn get_format(&self) -> Format {
+        let parse_extension =
+            || <Format as clap::ValueEnum>::from_str(self.output.as_ref()?.extension()?.to_str()?, true).ok();
+        self.format.or_else(parse_extension).unwrap_or_default()
+    }
+
+    /// Whether the result must include its optional tables.
+    pub fn needs_all_tables(&self) -> bool {
+        self.get_format() == Format::Xlsx || self.table.is_some()
+    }
+
     pub fn write_report(&self, report: &(impl Report + ?Sized)) -> Result<()> {
-        let Some(path) = &self.output else { return print_report(report, self.format.unwrap_or_default()) };
-        let parse_extension = || <Format as clap::ValueEnum>::from_str(path.extension()?.to_str()?, true).ok();
-        let content = render_report(report, self.format.or_else(parse_extension).unwrap_or_default())?;
+        let content = render_selection(report, self.get_format(), self.table.as_deref())?;
+        let Some(path) = &self.output else { return print_content(&content, self.get_format()) };
         std::fs::write(path, content).with_context(|| format!("cannot write {}", path.display()))
     }
 }
 
 /// Writes `report` to standard output.
 pub fn print_report(report: &(impl Report + ?Sized), format: Format) -> Result<()> {
+    print_content(&render_report(report, format)?, format)
+}
+
+fn print_content(content: &[u8], format: Format) -> Result<()> {
     let mut output = std::io::stdout();
     ensure!(format != Format::Xlsx || !output.is_terminal(), "xlsx is a binary format: use --output FILE");
-    output.write_all(&render_report(report, format)?).and_then(|()| output.flush()).context("cannot write the report")
+    output.write_all(content).and_then(|()| output.flush()).context("cannot write the report")
 }

@@ -1,15 +1,17 @@
 //! `splitpath demo`: a day of synthetic traffic, with an overload and a correction, through a real local cluster.
 
-use super::links::change_link_settings;
 use crate::arguments::print_report;
 use crate::local::{ClusterPlan, LocalCluster, run_with_cluster};
 use crate::progress::Progress;
 use crate::signals::wait_for_termination;
 use anyhow::{Context, Result, ensure};
 use splitpath_archive::{DiffQuery, HourQuery, fetch_reports, fetch_result};
+use splitpath_control::Command;
 use splitpath_generator::{FileFormat, GroundTruth, Trace, TraceSettings, write_trace_files};
+use splitpath_record::LinkSettings;
 use splitpath_record::time::{DAY_MS, HOUR_MS, INTERVAL_MS};
 use splitpath_report::output::{Format, compute_percent, format_bytes, render_report};
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader, BufWriter, Write};
 use std::ops::Range;
@@ -65,15 +67,13 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     .await
 }
 
-async fn configure_links(cluster: &LocalCluster<'_>, trace: &Trace) -> Result<u32> {
-    change_link_settings(&cluster.client, |settings| {
-        for (link, (group, capacity_gbit)) in trace.tap_names().iter().zip(LINKS) {
-            settings.capacities.insert(link.clone(), capacity_gbit * 1_000_000_000);
-            settings.groups.entry(group.to_owned()).or_default().insert(link.clone());
-        }
-        Ok(())
-    })
-    .await
+async fn configure_links(cluster: &LocalCluster<'_>, trace: &Trace) -> Result<()> {
+    let (mut capacities, mut groups) = (BTreeMap::new(), BTreeMap::<_, BTreeSet<_>>::new());
+    for (link, (group, capacity_gbit)) in trace.tap_names().iter().zip(LINKS) {
+        capacities.insert(link.clone(), capacity_gbit * 1_000_000_000);
+        groups.entry(group.to_owned()).or_default().insert(link.clone());
+    }
+    Ok(cluster.client.propose(Command::SetLinks(LinkSettings::from_undated(1, capacities, groups))).await?)
 }
 
 /// Sends the on-time records and then the late ones, and waits for the reports after each.

@@ -25,6 +25,7 @@ pub async fn print_traffic(Arguments { cluster, output, range, options }: Traffi
     output.write_report(&fetch_result(&cluster.connect()?, TrafficQuery { range, options }).await?)
 }
 
-pub async fn print_statement(Arguments { cluster, output, range, options }: StatementArguments) -> Result<()> {
+pub async fn print_statement(Arguments { cluster, output, range, mut options }: StatementArguments) -> Result<()> {
+    options.samples |= output.needs_all_tables();
     output.write_report(&fetch_result(&cluster.connect()?, StatementQuery { range, options }).await?)
 }

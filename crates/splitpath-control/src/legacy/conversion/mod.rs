@@ -13,7 +13,7 @@ use splitpath_runtime::SUPPORTED_CLUSTER_VERSIONS;
 
 impl From<ClusterStateV1> for ClusterState {
     fn from(old: ClusterStateV1) -> Self {
-        Self {
+        let mut state = Self {
             version: old.version,
             history_checksum: old.history_checksum,
             cluster_version: *SUPPORTED_CLUSTER_VERSIONS.start(),
@@ -24,6 +24,8 @@ impl From<ClusterStateV1> for ClusterState {
             archive: old.archive.into(),
             credentials: settings::convert_credentials(old.revoked_ids, old.tokens),
             links: settings::convert_links(old.links),
-        }
+        };
+        crate::state::links::record_inactive_periods(&mut state);
+        state
     }
 }

@@ -13,7 +13,7 @@ use std::sync::Arc;
 pub fn convert_links(history: VecDeque<Arc<LinkSettingsV1>>) -> LinksState {
     let convert_settings = |old| {
         let LinkSettingsV1 { version, capacities, groups } = Arc::unwrap_or_clone(old);
-        Arc::new(LinkSettings { version, capacities, groups })
+        Arc::new(LinkSettings::from_undated(version, capacities, groups))
     };
     LinksState { history: Arc::new(history.into_iter().map(convert_settings).collect()) }
 }

@@ -1,0 +1,91 @@
+//! The range, versions and link settings of one query.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use splitpath_record::time::INTERVAL_MS;
+use splitpath_record::{GroupMembers, LinkSettings, TapId, Timeline};
+
+use super::{QueryError, TimeRange};
+
+/// A tap of the cluster.
+#[derive(Clone)]
+pub struct RegisteredTap {
+    pub name: String,
+    /// The tap was added after the cluster was created.
+    pub is_added: bool,
+}
+
+/// Everything that a range query needs apart from the content of the versions.
+#[derive(Clone)]
+pub struct RangeContext {
+    pub range: TimeRange,
+    /// The published prefix of the range. An interval index counts from its start.
+    pub published_ms: Range<u64>,
+    /// The number of the newest publication with a version that is aggregated.
+    pub as_of: u64,
+    pub links: Arc<LinkSettings>,
+    pub taps: BTreeMap<TapId, RegisteredTap>,
+}
+
+impl RangeContext {
+    pub fn new(
+        range: TimeRange,
+        published_until_ms: u64,
+        as_of: u64,
+        links: Arc<LinkSettings>,
+        taps: BTreeMap<TapId, RegisteredTap>,
+    ) -> Self {
+        let Range { start, end } = range.time_ms;
+        Self { published_ms: start..published_until_ms.clamp(start, end), range, as_of, links, taps }
+    }
+
+    /// The number of published intervals.
+    pub fn count_intervals(&self) -> usize {
+        self.to_indexes(self.published_ms.clone()).end
+    }
+
+    pub fn find_index(&self, time_ms: u64) -> Option<usize> {
+        self.published_ms.contains(&time_ms).then(|| ((time_ms - self.published_ms.start) / INTERVAL_MS) as usize)
+    }
+
+    /// The indexes of the published intervals that overlap `time_ms`.
+    pub fn to_indexes(&self, time_ms: Range<u64>) -> Range<usize> {
+        let Range { start, end } = self.published_ms;
+        let [start_ms, end_ms] = [time_ms.start, time_ms.end].map(|time_ms| time_ms.clamp(start, end) - start);
+        (start_ms / INTERVAL_MS) as usize..end_ms.max(start_ms).div_ceil(INTERVAL_MS) as usize
+    }
+
+    pub fn get_start_ms(&self, index: usize) -> u64 {
+        self.published_ms.start + index as u64 * INTERVAL_MS
+    }
+
+    /// Formats the start of an interval in the range's zone.
+    pub fn format_start(&self, index: usize) -> String {
+        self.range.format_local_time(self.get_start_ms(index))
+    }
+
+    /// The published intervals in which `timeline` has a value.
+    pub fn iter_periods<'a, T: Clone + Default + PartialEq>(
+        &self,
+        timeline: Option<&'a Timeline<T>>,
+    ) -> impl Iterator<Item = (Range<usize>, &'a T)> {
+        let periods = timeline.into_iter().flat_map(|timeline| timeline.iter_periods(self.published_ms.clone()));
+        periods.map(|(time_ms, value)| (self.to_indexes(time_ms), value))
+    }
+
+    /// Resolves the name of a link or group. `None` selects all links.
+    pub fn select_links(&self, name: Option<&str>) -> Result<GroupMembers, QueryError> {
+        let mut tap_names = self.taps.values().map(|tap| &tap.name);
+        let Some(name) = name else { return Ok(Timeline::new_constant(tap_names.cloned().collect())) };
+        match self.links.groups.get(name) {
+            Some(members) if members.iter_periods(self.range.time_ms.clone()).next().is_some() => Ok(members.clone()),
+            Some(_) => {
+                Err(QueryError(format!("group {name:?} has no links in this range: `links list` has its dates")))
+            }
+            None if tap_names.any(|tap_name| tap_name == name) => Ok(Timeline::new_constant([name.to_owned()].into())),
+            None => Err(QueryError(format!("{name:?} is neither a link nor a group of links"))),
+        }
+    }
+}

@@ -1,0 +1,160 @@
+//! Reads the 5-minute samples of a range. Statements, bills, disputes and trends are all computed from them.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use splitpath_record::{Direction, GroupMembers, TapId};
+
+use super::coverage::CoverageCollector;
+use super::{Aggregator, Coverage, LinkSeries, QueryError, RangeContext, RangeParameters, RangeQuery, SampleCoverage};
+use crate::plausibility::{ImplausibleTraffic, SERIES_SECTION};
+use crate::version::{CellSection, decode_section, read_tap_counters};
+use crate::{SectionKind, SectionReader};
+
+/// Intervals times links. In two directions that is 256 MiB of byte counts: three years of 24 links.
+const MAX_SAMPLE_COUNT: usize = 1 << 23;
+/// A link has no billable rate if more than one in this many of its bytes has no direction.
+const UNDIRECTED_TOLERANCE_DIVISOR: i128 = 1000;
+
+/// Asks for a [`SampleSet`].
+#[derive(Clone, Debug, Default)]
+pub struct SampleQuery {
+    pub range: RangeParameters,
+    /// A link or group. `None` selects all links.
+    pub link: Option<String>,
+    pub has_packets: bool,
+}
+
+/// The samples of each selected link. A member of a selected group has them only while it is a member.
+pub struct SampleSet {
+    pub context: RangeContext,
+    pub coverage: Coverage,
+    pub selection: GroupMembers,
+    links: BTreeMap<String, LinkSeries>,
+}
+
+impl SampleSet {
+    pub fn iter_link_names(&self) -> impl Iterator<Item = &String> {
+        self.links.keys()
+    }
+
+    /// Sums, in each interval, the links that `members` has at that time.
+    pub fn sum_links(&self, members: &GroupMembers) -> LinkSeries {
+        let mut sum = LinkSeries::new(vec![SampleCoverage::Inactive; self.context.count_intervals()]);
+        let periods: Vec<_> = members.iter_periods(self.context.range.time_ms.clone()).collect();
+        let names: BTreeSet<_> = periods.iter().flat_map(|(_, links)| *links).collect();
+        for (name, link) in names.into_iter().filter_map(|name| self.links.get_key_value(name)) {
+            let (mut unknown_bytes, mut directed_bytes) = (0, 0);
+            for (time_ms, _) in periods.iter().filter(|(_, links)| links.contains(name)) {
+                let indexes = self.context.to_indexes(time_ms.clone());
+                let sum_bytes = |direction| link.sum_bytes(direction, indexes.clone());
+                unknown_bytes += sum_bytes(Direction::Unknown);
+                directed_bytes += sum_bytes(Direction::In) + sum_bytes(Direction::Out);
+                sum.add_intervals(link, indexes);
+            }
+            sum.links.insert(name.clone());
+            if unknown_bytes * UNDIRECTED_TOLERANCE_DIVISOR > unknown_bytes + directed_bytes {
+                sum.undirected_links.push(name.clone());
+            }
+        }
+        sum
+    }
+
+    /// Returns, for each interval, the sum of the capacities of the active `members`. It is `None` if one of them has
+    /// no capacity, or none is active.
+    pub fn sum_capacities(&self, members: &GroupMembers) -> Vec<Option<u64>> {
+        let context = &self.context;
+        let mut sums = vec![Some(0); context.count_intervals()];
+        for (indexes, names) in context.iter_periods(Some(members)) {
+            for (name, link) in names.iter().filter_map(|name| self.links.get_key_value(name)) {
+                let capacities = context.links.capacities.get(name);
+                for index in indexes.clone().filter(|&index| link.coverage[index] != SampleCoverage::Inactive) {
+                    let add_capacity = |sum: u64| Some(sum + capacities?.get_value(context.get_start_ms(index))?);
+                    sums[index] = sums[index].and_then(add_capacity);
+                }
+            }
+        }
+        sums.into_iter().map(|sum| sum.filter(|&capacity| capacity > 0)).collect()
+    }
+}
+
+impl RangeQuery for SampleQuery {
+    type Output = SampleSet;
+    type Aggregator = SampleAggregator;
+
+    fn get_range(&self) -> &RangeParameters {
+        &self.range
+    }
+
+    fn create_aggregator(self, context: RangeContext) -> Result<SampleAggregator, QueryError> {
+        let collector = CoverageCollector::new(context, self.link.as_deref())?;
+        Ok(SampleAggregator { collector, has_packets: self.has_packets, links: BTreeMap::new() })
+    }
+}
+
+pub struct SampleAggregator {
+    pub(super) collector: CoverageCollector,
+    has_packets: bool,
+    /// Their coverage is set at the end.
+    links: BTreeMap<TapId, LinkSeries>,
+}
+
+impl SampleAggregator {
+    fn is_over_limit(&self) -> bool {
+        self.links.len() * self.collector.context.count_intervals() * (1 + usize::from(self.has_packets))
+            > MAX_SAMPLE_COUNT
+    }
+}
+
+impl Aggregator for SampleAggregator {
+    type Output = SampleSet;
+
+    fn list_sections(&self, _hour_start_ms: u64) -> Vec<SectionKind> {
+        vec![SectionKind::TapCounters, SERIES_SECTION]
+    }
+
+    fn add_version<R: SectionReader>(&mut self, version: &R) -> Result<(), R::Error> {
+        if self.is_over_limit() {
+            return Ok(());
+        }
+        let (_, table): CellSection = decode_section(version, SERIES_SECTION)?;
+        let table = table
+            .unpack_runs(|(interval, tap, _)| self.collector.find_selected_index(tap, interval.start_ms()).is_some())?;
+        self.collector.add_version(version.get_header(), &read_tap_counters(version)?);
+        let interval_count = self.collector.context.count_intervals();
+        for (key, counters) in table.cells {
+            let Some(index) =
+                self.collector.context.find_index(key.interval.start_ms()).filter(|_| !self.is_over_limit())
+            else {
+                continue;
+            };
+            let link = self
+                .links
+                .entry(key.tap)
+                .or_insert_with(|| LinkSeries::new(vec![SampleCoverage::Inactive; interval_count]));
+            link.add_traffic(key.direction, index, counters.bytes, if self.has_packets { counters.packets } else { 0 });
+        }
+        Ok(())
+    }
+
+    fn finish(mut self) -> Result<SampleSet, QueryError> {
+        if self.is_over_limit() {
+            return Err(QueryError(format!(
+                "the range exceeds the limit of {MAX_SAMPLE_COUNT} samples of all links: use a shorter range or fewer links"
+            )));
+        }
+        let (mut coverage, context) = (self.collector.to_coverage(), &self.collector.context);
+        let mut links = BTreeMap::new();
+        for (tap, link) in self.collector.iter_links() {
+            let mut series = self.links.remove(&tap).unwrap_or_default();
+            series.coverage = link.iter_coverage().collect();
+            if let Some(capacities) = context.links.capacities.get(&link.name) {
+                let intervals = (0..series.coverage.len())
+                    .map(|index| (context.get_start_ms(index), series.get_interval_bytes(index)));
+                let excess = ImplausibleTraffic::find_capacity_excess(&link.name, capacities, intervals);
+                coverage.notes.extend(excess.map(|excess| excess.to_note()));
+            }
+            links.insert(link.name.clone(), series);
+        }
+        Ok(SampleSet { context: self.collector.context, coverage, selection: self.collector.selection, links })
+    }
+}
