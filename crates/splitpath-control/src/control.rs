@@ -11,6 +11,7 @@ use crate::recovery::{self, gate::RecoveryGate};
 use crate::service::Service;
 use crate::{
     BootstrapConfig, ClusterState, Command, Initialization, NodeDescriptor, Rejection, bootstrap, follower, leader,
+    upgrade,
 };
 use anyhow::{Context, anyhow, ensure};
 use splitpath_record::NodeId;
@@ -99,7 +100,11 @@ impl Control {
         follower::register_handlers(&service, router);
         bootstrap::register_handlers(&service, router);
         recovery::register_handlers(&service, router);
-        let tasks = SeededRuntime::scope(service.environment.host.generate_random(), run_tasks(service.clone()));
+        upgrade::register_handlers(router);
+        let tasks = SeededRuntime::scope(
+            service.environment.host.generate_random(),
+            run_tasks(service.clone(), router.clone()),
+        );
         Ok(Self { service, tasks: [writer_task, tokio::spawn(tasks).abort_handle()].into() })
     }
 
@@ -192,13 +197,14 @@ fn check_config(config: &ControlConfig, node: &NodeDescriptor) -> anyhow::Result
     Ok(ClusterState::default().apply_command(Command::Initialize(initialization))?)
 }
 
-async fn run_tasks(service: Arc<Service>) {
+async fn run_tasks(service: Arc<Service>, router: Router) {
     let result = futures::try_join!(
         bootstrap::create_raft_group(&service),
         recovery::run_recovery(&service),
         recovery::force::complete_restore(&service),
         leader::run_leader_tasks(&service),
         follower::follow_leader(&service),
+        upgrade::follow_cluster_version(&service, &router),
     );
     service.leader.send_replace(None);
     service.failure.send_replace(result.err().map(|error| format!("{error:#}")));

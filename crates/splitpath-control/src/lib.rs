@@ -13,6 +13,7 @@ mod raft;
 mod recovery;
 mod service;
 pub mod state;
+mod upgrade;
 
 pub use client::ControlClient;
 pub use control::{Control, ControlConfig, ControlError};
@@ -25,3 +26,4 @@ pub use state::archive::{ArchiveCommand, ArchiveState, PublicationId};
 pub use state::membership::{Member, MemberStatus, MembershipCommand, MembershipState, NodeDescriptor};
 pub use state::settings::{BootstrapConfig, ClusterSettings, Initialization};
 pub use state::{ClusterState, Command, Rejection};
+pub use upgrade::finish_upgrade;

@@ -1,5 +1,6 @@
 //! Dispatches incoming requests to their handlers.
 
+use crate::version::VersionGate;
 use crate::{Access, Message, Peer, PermanentError, Rpc, RpcError};
 use bytes::Bytes;
 use futures::future::{self, BoxFuture};
@@ -27,6 +28,7 @@ type Handler = Arc<dyn Fn(Peer, Message) -> Result<ResponseFuture, RpcError> + S
 pub struct Router {
     handlers: Arc<RwLock<BTreeMap<u16, Handler>>>,
     audit_sink: Option<AuditSink>,
+    version_gate: VersionGate,
 }
 
 impl Router {
@@ -38,6 +40,10 @@ impl Router {
     /// For a handler that serves administrators among other peers.
     pub fn get_audit_sink(&self) -> AuditSink {
         self.audit_sink.clone().unwrap_or_else(|| Arc::new(|_, _| ()))
+    }
+
+    pub fn get_version_gate(&self) -> VersionGate {
+        self.version_gate.clone()
     }
 
     /// Registers the handler of a request type whose response has no body.

@@ -5,6 +5,7 @@ mod certificate;
 mod client;
 mod connection;
 pub mod frame;
+mod negotiation;
 mod server;
 mod socket;
 pub mod testing;

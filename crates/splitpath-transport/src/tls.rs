@@ -1,6 +1,9 @@
 //! Mutual TLS 1.3 under the cluster's own certificate authority.
 
 use crate::CertificateInfo;
+use crate::negotiation::{
+    UNNAMED_VERSION, create_mismatch_error, get_negotiated_version, is_version_mismatch, list_protocol_names,
+};
 use crate::socket::configure_socket;
 use anyhow::{Context, Result};
 use parking_lot::RwLock;
@@ -44,11 +47,12 @@ impl Credential {
         roots.add(chain.pop().context("no certificate found")?)?;
         let roots = Arc::new(roots);
         let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), create_provider()).build()?;
-        let acceptor = build_acceptor(chain.clone(), key.clone_key(), verifier)?;
-        let client_config = ClientConfig::builder_with_provider(create_provider())
+        let acceptor = build_acceptor(chain.clone(), key.clone_key(), verifier, list_protocol_names())?;
+        let mut client_config = ClientConfig::builder_with_provider(create_provider())
             .with_safe_default_protocol_versions()?
             .with_root_certificates(roots)
             .with_client_auth_cert(chain, key)?;
+        client_config.alpn_protocols = list_protocol_names();
         let connector = Arc::new(client_config).into();
         Ok(Self { certificate: CertificateInfo::from_pem(pem)?, connector, acceptor, revoked_ids: Arc::default() })
     }
@@ -71,7 +75,11 @@ impl Credential {
     ) -> Result<(CertificateInfo, client::TlsStream<BufReader<TcpStream>>)> {
         let socket = configure_socket(timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??)?;
         let handshake = self.connector.connect(NODE_SERVER_NAME.try_into()?, socket);
-        let mut stream = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
+        let mut stream = match timeout(HANDSHAKE_TIMEOUT, handshake).await? {
+            Ok(stream) if get_negotiated_version(stream.get_ref().1) != UNNAMED_VERSION => stream,
+            Err(error) if !is_version_mismatch(&error) => return Err(error.into()),
+            _ => return Err(create_mismatch_error()),
+        };
         stream.get_mut().1.set_buffer_limit(Some(WRITE_BUFFER_BYTES));
         Ok((CertificateInfo::from_connection(stream.get_ref().1)?, stream))
     }
@@ -89,7 +97,7 @@ impl Credential {
 /// Returns an acceptor for the certificate chain and key in `pem` that asks for no client certificate.
 pub fn create_https_acceptor(pem: &str) -> Result<TlsAcceptor> {
     let (chain, key) = parse_chain_and_key(pem)?;
-    build_acceptor(chain, key, WebPkiClientVerifier::no_client_auth())
+    build_acceptor(chain, key, WebPkiClientVerifier::no_client_auth(), Vec::new())
 }
 
 fn parse_chain_and_key(pem: &str) -> Result<(Vec<CertificateDer<'static>>, PrivateKeyDer<'static>)> {
@@ -101,6 +109,7 @@ fn build_acceptor(
     chain: Vec<CertificateDer<'static>>,
     key: PrivateKeyDer<'static>,
     verifier: Arc<dyn ClientCertVerifier>,
+    protocol_names: Vec<Vec<u8>>,
 ) -> Result<TlsAcceptor> {
     let mut config = ServerConfig::builder_with_provider(create_provider())
         .with_safe_default_protocol_versions()?
@@ -108,6 +117,7 @@ fn build_acceptor(
         .with_single_cert(chain, key)?;
     // Connections are long-lived, and all nodes share one server name, so session tickets would never be used.
     config.send_tls13_tickets = 0;
+    config.alpn_protocols = protocol_names;
     Ok(Arc::new(config).into())
 }
 
@@ -119,3 +129,6 @@ fn create_provider() -> Arc<CryptoProvider> {
     let kx_groups = vec![ring::kx_group::X25519];
     Arc::new(CryptoProvider { cipher_suites, kx_groups, ..ring::default_provider() })
 }
+
+#[cfg(test)]
+mod tests;

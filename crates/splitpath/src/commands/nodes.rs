@@ -2,7 +2,7 @@
 
 use crate::arguments::ClusterArguments;
 use anyhow::{Context, Result, ensure};
-use splitpath_control::{Command, ControlClient, MembershipCommand, QuorumDiagnosis};
+use splitpath_control::{Command, ControlClient, MembershipCommand, QuorumDiagnosis, finish_upgrade};
 use splitpath_node::drain::find_drain_blocker;
 use splitpath_record::NodeId;
 use splitpath_record::time::parse_duration_ms;
@@ -66,6 +66,8 @@ enum Action {
         #[command(flatten)]
         wait: WaitOptions,
     },
+    /// After every node and tap runs the new release, turn on its cluster version. Older releases are then refused
+    FinishUpgrade(ClusterArguments),
     /// Continue with the voters that answer, after the others are lost for good
     ForceQuorum {
         #[command(flatten)]
@@ -107,6 +109,10 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
             ensure!(voters.contains(&nodes[0]), "node {voter:?} is not a voter");
             ensure!(!voters.contains(&nodes[1]), "node {successor:?} is already a voter");
             replace_voter(&client, nodes[0], nodes[1], &wait).await
+        }
+        Action::FinishUpgrade(cluster) => {
+            eprintln!("The cluster is at cluster version {}.", finish_upgrade(&cluster.connect()?).await?);
+            Ok(())
         }
         Action::ForceQuorum { cluster, accept_data_loss } => {
             let client = cluster.connect()?;

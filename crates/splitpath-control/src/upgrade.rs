@@ -1,0 +1,59 @@
+//! Raises the cluster version once every node and running tap supports the next one.
+
+use crate::locator::REQUEST_TIMEOUT;
+use crate::service::Service;
+use crate::{Command, ControlClient};
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+use splitpath_runtime::{ClusterVersion, Peer, Request, Router, SUPPORTED_CLUSTER_VERSIONS};
+use std::collections::BTreeSet;
+
+/// Returns the newest version that the node supports, and the negotiated version of each of its incoming connections.
+#[derive(Serialize, Deserialize)]
+struct ListPeerVersions;
+
+crate::protocol::declare_rpcs! {
+    140, Admin, ListPeerVersions => (ClusterVersion, Vec<(Peer, ClusterVersion)>);
+}
+
+pub fn register_handlers(router: &Router) {
+    let gate = router.get_version_gate();
+    router.register_handler(move |_: Request<ListPeerVersions>| {
+        std::future::ready(Ok((*SUPPORTED_CLUSTER_VERSIONS.end(), gate.list_peers())))
+    });
+}
+
+/// Keeps the version gate of `router` at the cluster version of this node's state.
+pub async fn follow_cluster_version(service: &Service, router: &Router) -> Result<()> {
+    let (mut states, gate) = (service.state.subscribe(), router.get_version_gate());
+    loop {
+        gate.set_cluster_version(states.borrow_and_update().cluster_version);
+        states.changed().await?;
+    }
+}
+
+/// Raises the cluster version to the newest one that this program supports, and returns it.
+///
+/// Fails if a member does not answer, or if that would make the cluster refuse a member or a connected tap.
+pub async fn finish_upgrade(client: &ControlClient) -> Result<ClusterVersion> {
+    let (state, target) = (client.fetch_state().await?, *SUPPORTED_CLUSTER_VERSIONS.end());
+    if state.cluster_version >= target {
+        return Ok(state.cluster_version);
+    }
+    let mut outdated = BTreeSet::new();
+    for member in state.membership.members.values() {
+        let response = client.environment().call(&member.address, &ListPeerVersions, REQUEST_TIMEOUT).await;
+        let (version, mut peers) = response
+            .with_context(|| format!("cannot check the release of node {:?}; start or remove it", member.name))?;
+        peers.retain(|(peer, _)| matches!(peer, Peer::Tap(_) | Peer::Taps(_)));
+        peers.push((Peer::Node(member.name.clone()), version));
+        outdated.extend(peers.iter().filter(|(_, version)| *version < target).map(|(peer, _)| peer.to_string()));
+    }
+    ensure!(
+        outdated.is_empty(),
+        "cluster version {target} needs the new release on: {}. Nothing was changed",
+        Vec::from_iter(outdated).join(", ")
+    );
+    client.propose(Command::RaiseClusterVersion(target)).await?;
+    Ok(target)
+}

@@ -1,0 +1,40 @@
+//! Connections between releases that offer different cluster versions.
+
+use super::*;
+use crate::{Authority, TcpNetwork, bind_listener, serve_requests};
+use splitpath_runtime::{Lane, Message, Network, Peer, Router};
+
+const ACCEPTED: &str = "method 0 is unknown";
+const INCOMPATIBLE: &str = "the node runs an incompatible release";
+
+fn create_credential(pem: &str, versions: &[u8]) -> Credential {
+    let credential = Credential::from_pem(pem).unwrap();
+    let mut client = ClientConfig::clone(credential.connector.config());
+    let mut server = ServerConfig::clone(credential.acceptor.config());
+    client.alpn_protocols = versions.iter().map(|version| format!("splitpath/{version}").into_bytes()).collect();
+    server.alpn_protocols = client.alpn_protocols.clone();
+    Credential { connector: Arc::new(client).into(), acceptor: Arc::new(server).into(), ..credential }
+}
+
+#[tokio::test]
+async fn only_a_client_that_supports_the_cluster_version_reaches_the_router() {
+    let pem = Authority::generate().unwrap().issue_credential(&Peer::Node("test".into()), &[], 1).unwrap();
+    let cases: [(&[u8], &[u8], u8, &str); 7] = [
+        (&[2], &[3, 2], 2, ACCEPTED),
+        (&[3, 2], &[2], 2, ACCEPTED),
+        (&[3, 2], &[3, 2], 3, ACCEPTED),
+        (&[2], &[3, 2], 3, "needs cluster version 3, but this program supports at most 2"),
+        (&[], &[2], 0, "needs cluster version 2, but this program supports at most 1"),
+        (&[2], &[], 1, INCOMPATIBLE),
+        (&[2], &[4, 3], 3, INCOMPATIBLE),
+    ];
+    for (client_versions, node_versions, cluster_version, expected) in cases {
+        let (listener, router) = (bind_listener("127.0.0.1:0").await.unwrap(), Router::default());
+        let address = listener.local_addr().unwrap().to_string();
+        router.get_version_gate().set_cluster_version(cluster_version);
+        tokio::spawn(serve_requests(listener, create_credential(&pem, node_versions), router));
+        let network = TcpNetwork::new(create_credential(&pem, client_versions));
+        let error = network.send_request(&address, Lane::Control, 0, Message::default()).await.unwrap_err();
+        assert!(error.to_string().contains(expected) && !error.is_permanent(), "{client_versions:?}: {error}");
+    }
+}
