@@ -10,8 +10,8 @@ use splitpath_control::{ArchiveCommand, ArchiveState, ClusterState, PublicationI
 use splitpath_record::NodeId;
 use splitpath_record::time::{HOUR_MS, align_down, format_time};
 use splitpath_report::{HourContent, ReportVersion, SectionReader};
-use splitpath_runtime::WorkClass;
-use tokio::time::{Instant, sleep};
+use splitpath_runtime::{RetryPolicy, WorkClass};
+use tokio::time::Instant;
 
 use crate::Archive;
 use crate::catalog::ArchivedVersion;
@@ -23,7 +23,6 @@ pub(crate) const TARGET_COPY_COUNT: usize = 3;
 /// More peers are asked than are needed, so that a slow one delays nothing.
 const CONCURRENT_COPY_COUNT: usize = 4;
 const REPLICATION_TIMEOUT: Duration = Duration::from_secs(30);
-const RETRY_DELAY: Duration = Duration::from_millis(250);
 /// One copy may take this long, plus the time to transfer the file at [`MIN_COPY_BYTES_PER_MS`].
 const BASE_COPY_TIMEOUT: Duration = Duration::from_secs(5);
 const MIN_COPY_BYTES_PER_MS: u64 = 2_000;
@@ -109,6 +108,7 @@ impl Archive {
         let mut states = self.control.subscribe();
         let mut holders = BTreeSet::from([request.source]);
         let mut last_error = anyhow!("the cluster has no other member");
+        let mut backoff = RetryPolicy::URGENT.create_backoff();
         while Instant::now() < deadline {
             let mut copies =
                 stream::iter(self.list_peer_addresses()).map(request_copy).buffer_unordered(CONCURRENT_COPY_COUNT);
@@ -125,7 +125,7 @@ impl Archive {
                     },
                 }
             }
-            sleep(RETRY_DELAY).await;
+            backoff.wait_after_failure().await;
         }
         Err(last_error).with_context(|| format!("only {} nodes synced publication {}", holders.len(), id.sequence))
     }

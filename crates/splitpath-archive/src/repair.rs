@@ -6,13 +6,12 @@ use std::time::Duration;
 
 use anyhow::Result;
 use splitpath_control::PublicationId;
-use splitpath_runtime::WorkClass;
+use splitpath_runtime::{RetryPolicy, WorkClass};
 use tokio::time::{Instant, timeout_at};
 
 use crate::Archive;
 
 const SCRUB_PERIOD: Duration = Duration::from_hours(24);
-const RETRY_DELAY: Duration = Duration::from_secs(2);
 /// Fewer consecutive failures are normal while peers restart.
 const ALARM_FAILURE_COUNT: u64 = 3;
 
@@ -48,7 +47,7 @@ impl Archive {
                                 tracing::warn!("{alarm}");
                             }
                         }
-                        Instant::now() + RETRY_DELAY
+                        Instant::now() + RetryPolicy::BACKGROUND.get_delay(Duration::MAX)
                     }
                 };
                 if let Ok(Err(_closed)) =

@@ -24,7 +24,7 @@ struct Column<'a> {
 type RowOffset = u32;
 
 /// The rules that accept the IP protocol, `app_protocol` and `content_type` of one half of a flow.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub struct HalfMatch {
     protocol: RowOffset,
     client_protocol: RowOffset,

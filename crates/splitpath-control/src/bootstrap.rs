@@ -10,15 +10,13 @@ use crate::service::Service;
 use crate::{Command, Initialization, leader};
 use anyhow::{Context, ensure};
 use openraft::BasicNode;
-use splitpath_runtime::{Request, Router};
+use splitpath_runtime::{Request, RetryPolicy, Router};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::time::{Instant, sleep};
 
 const IDENTIFY_TIMEOUT: Duration = Duration::from_secs(3);
-const MIN_RETRY_DELAY: Duration = Duration::from_millis(20);
-const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
+const WARNING_DELAY: Duration = Duration::from_secs(10);
 
 pub fn register_handlers(service: &Arc<Service>, router: &Router) {
     service.register_handler(router, async |service, _: Request<Identify>| identify_node(&service).await);
@@ -42,7 +40,7 @@ pub async fn create_raft_group(service: &Service) -> anyhow::Result<()> {
     if service.config.bootstrap.is_none() || addresses.iter().min() != Some(&service.node.address) {
         return Ok(());
     }
-    let start = Instant::now();
+    let mut backoff = RetryPolicy::NORMAL.create_backoff();
     loop {
         let local = identify_node(service).await?;
         if local.has_joined {
@@ -61,13 +59,12 @@ pub async fn create_raft_group(service: &Service) -> anyhow::Result<()> {
                 seeds.into_iter().take(MAX_VOTER_COUNT).map(|seed| (seed.node.id, BasicNode::new(seed.node.address)));
             return Ok(service.raft.initialize(voters.collect::<BTreeMap<_, _>>()).await?);
         }
-        let delay = (start.elapsed() / 10).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
-        if delay == MAX_RETRY_DELAY {
+        if backoff.get_failure_duration() >= WARNING_DELAY {
             let missing: Vec<_> =
                 addresses.iter().filter(|&address| seeds.iter().all(|seed| seed.node.address != *address)).collect();
             tracing::warn!("cannot create the cluster yet: seeds {missing:?} are unreachable or list different seeds");
         }
-        sleep(delay).await;
+        backoff.wait_after_failure().await;
     }
 }
 

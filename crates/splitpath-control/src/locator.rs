@@ -3,7 +3,7 @@
 use crate::protocol::{Announcement, LeaderResult, NotLeader};
 use crate::{ClusterState, ControlError, Rejection};
 use parking_lot::Mutex;
-use splitpath_runtime::{Environment, Rpc, RpcError};
+use splitpath_runtime::{Environment, RetryPolicy, Rpc};
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 use tokio::sync::watch;
@@ -12,8 +12,6 @@ use tokio::time::{Instant, sleep};
 /// How long a proposal or a read is retried.
 pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3);
-const MIN_RETRY_DELAY: Duration = Duration::from_millis(2);
-const MAX_RETRY_DELAY: Duration = Duration::from_millis(250);
 
 struct Candidates {
     /// The most likely leader comes first.
@@ -81,7 +79,7 @@ impl Locator {
         request: &R,
         timeout: Duration,
     ) -> Result<T, ControlError> {
-        let deadline = Instant::now() + timeout;
+        let (mut started_at, deadline) = (Instant::now(), Instant::now() + timeout);
         let mut term = self.term.subscribe();
         let mut delay = Duration::ZERO;
         loop {
@@ -92,16 +90,16 @@ impl Locator {
                 self.call_candidate(request).await
             };
             let result = tokio::select! {
-                biased;
-                result = attempt => {
-                    delay = (delay * 2).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
-                    result
-                }
-                _ = term.changed() => {
-                    delay = Duration::ZERO;
-                    continue;
-                }
-            };
+                            biased;
+                            result = attempt => {
+                                delay = RetryPolicy::FAILOVER.get_delay(started_at.elapsed());
+                                result
+                            }
+                            _ = term.changed() => {
+            (delay, started_at) = (Duration::ZERO, Instant::now());
+                                continue;
+                            }
+                        };
             if !matches!(result, Err(ControlError::Unavailable(_))) || Instant::now() >= deadline {
                 return result;
             }
@@ -115,7 +113,7 @@ impl Locator {
         let mut candidates = self.candidates.lock();
         let cause = match response {
             Ok(Ok(response)) => return Ok(response),
-            Err(error @ (RpcError::Denied(_) | RpcError::Malformed(_))) => {
+            Err(error) if error.is_permanent() => {
                 candidates.skip_address(&address);
                 return Err(Rejection(error.to_string()).into());
             }

@@ -3,6 +3,7 @@
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 use splitpath_record::time::DAY_MS;
+use splitpath_runtime::{Host, MemoryBudget};
 use std::time::Duration;
 
 /// Planned spans cannot be shed, so a span must take a fraction of the maximum lag.
@@ -10,7 +11,7 @@ const MIN_SPANS_PER_LAG: u32 = 8;
 /// Limits a span while owners have not measured their rate yet.
 const SPAN_BYTES_PER_LAG_MS: u64 = 512;
 
-/// Sizes are stored log bytes per owner, unless stated otherwise. The leader's values apply, except for chunks and the cache.
+/// Sizes are stored log bytes per owner, unless stated otherwise. The leader's values apply, except for chunks, the cache and memory.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct EngineConfig {
@@ -28,6 +29,8 @@ pub struct EngineConfig {
     pub chunk_bytes: u64,
     /// The memory in which a holder keeps hashed chunks until every owner has fetched its share.
     pub scatter_cache_bytes: u64,
+    /// The memory of the whole node. The default is three quarters of what the machine or its control group allows.
+    pub memory_budget_bytes: Option<u64>,
     /// The shortest time between the starts of two corrections for late records. It doubles while they keep arriving.
     pub correction_interval_ms: u64,
     /// Classification is shed for slices that have waited longer than this for CPU.
@@ -46,6 +49,7 @@ impl Default for EngineConfig {
             checkpoint_interval_ms: 600_000,
             chunk_bytes: 8 << 20,
             scatter_cache_bytes: 128 << 20,
+            memory_budget_bytes: None,
             correction_interval_ms: 10_000,
             max_classification_lag_ms: 600_000,
             retention_ms: 3 * DAY_MS,
@@ -54,6 +58,13 @@ impl Default for EngineConfig {
 }
 
 impl EngineConfig {
+    pub fn get_memory_budget(&self, host: &dyn Host) -> MemoryBudget {
+        match self.memory_budget_bytes {
+            Some(total_bytes) => MemoryBudget { total_bytes: total_bytes as usize },
+            None => MemoryBudget::from_available_bytes(host.get_available_memory_bytes()),
+        }
+    }
+
     pub(crate) fn get_commit_bytes(&self) -> u64 {
         self.commit_bytes.min(self.max_classification_lag_ms * SPAN_BYTES_PER_LAG_MS)
     }
@@ -78,6 +89,7 @@ impl EngineConfig {
             ("checkpoint_interval_ms", self.checkpoint_interval_ms, DAY_MS),
             ("chunk_bytes", self.chunk_bytes, 8 << 20),
             ("scatter_cache_bytes", self.scatter_cache_bytes, MAX_BYTES),
+            ("memory_budget_bytes", self.memory_budget_bytes.unwrap_or(MAX_BYTES), MAX_BYTES),
             ("correction_interval_ms", self.correction_interval_ms, DAY_MS),
             ("max_classification_lag_ms", self.max_classification_lag_ms, 365 * DAY_MS),
             ("retention_ms", self.retention_ms, 3650 * DAY_MS),

@@ -2,8 +2,9 @@
 
 use crate::protocol::Page;
 use crate::services::Services;
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use bytes::Bytes;
+use splitpath_control::state::streams::COPY_COUNT;
 use splitpath_record::{NodeId, SequenceSet, StreamId, TapId};
 use splitpath_runtime::{Rpc, RpcError};
 use std::collections::{BTreeMap, BTreeSet};
@@ -60,24 +61,37 @@ impl Services {
         preferred_holder: NodeId,
         create_request: impl Fn(SequenceSet) -> R,
     ) -> Vec<(T, Bytes)> {
-        let get_skipped = |state: &splitpath_control::ClusterState| state.processing.get_skipped_sequences(stream);
-        let (mut pages, mut states) = (Vec::new(), self.control.subscribe());
-        loop {
-            sequences = sequences.difference(&get_skipped(&self.control.get_state()));
-            if sequences.is_empty() {
-                break;
-            }
-            let (request, first_sequence) = (create_request(sequences.clone()), sequences.get_bounds().start);
-            let attempt = || self.call_any_holder(stream, first_sequence, preferred_holder, &request);
-            let (page, body) = tokio::select! {
-                biased;
-                response = self.retry_until_success(format!("reading stream {stream}"), attempt) => response,
-                true = async { states.wait_for(|state| get_skipped(state).contains(first_sequence)).await.is_ok() } => continue,
-            };
+        let mut pages = Vec::new();
+        while let Some((page, body)) =
+            self.fetch_page(stream, sequences.clone(), preferred_holder, &create_request).await
+        {
             sequences = sequences.difference(&(0..page.end_sequence).into());
             pages.push((page.content, body));
         }
         pages
+    }
+
+    /// Returns the first page of those `sequences` that are not skipped, unless all are.
+    pub async fn fetch_page<R: Rpc>(
+        &self,
+        stream: StreamId,
+        mut sequences: SequenceSet,
+        preferred_holder: NodeId,
+        create_request: impl Fn(SequenceSet) -> R,
+    ) -> Option<(R::Response, Bytes)> {
+        let get_skipped = |state: &splitpath_control::ClusterState| state.processing.get_skipped_sequences(stream);
+        let mut states = self.control.subscribe();
+        loop {
+            sequences = sequences.difference(&get_skipped(&self.control.get_state()));
+            let first_sequence = sequences.iter().next()?;
+            let request = create_request(sequences.clone());
+            let attempt = || self.call_any_holder(stream, first_sequence, preferred_holder, &request);
+            tokio::select! {
+                biased;
+                response = self.retry_until_success(format!("reading stream {stream}"), attempt) => return Some(response),
+                true = async { states.wait_for(|state| get_skipped(state).contains(first_sequence)).await.is_ok() } => {}
+            }
+        }
     }
 
     async fn call_any_holder<R: Rpc>(
@@ -88,7 +102,7 @@ impl Services {
         request: &R,
     ) -> Result<(R::Response, Bytes)> {
         let mut tried_nodes = BTreeSet::new();
-        let mut causes = Vec::new();
+        let (mut causes, mut permanent_errors) = (Vec::new(), Vec::new());
         while let Some(node) = self.choose_candidate(stream, preferred_holder, &tried_nodes) {
             let started_at = Instant::now();
             let result = self.call_node(node, request, HOLDER_TIMEOUT).await;
@@ -105,11 +119,15 @@ impl Services {
             }
             tried_nodes.insert(node);
             causes.push(error.to_string());
+            permanent_errors.extend(Some(error).filter(RpcError::is_permanent));
         }
         causes.dedup();
         causes.truncate(MAX_REPORTED_CAUSE_COUNT);
         let state = self.control.get_state();
         let tap_name = &state.streams.taps[&stream.tap].name;
+        if let Some(error) = permanent_errors.into_iter().nth(COPY_COUNT - 1) {
+            return Err(error).context(format!("no copy of batch {first_sequence} of tap {tap_name:?} can be served"));
+        }
         bail!("no node that is up serves batch {first_sequence} of tap {tap_name:?} ({})", causes.join("; "))
     }
 

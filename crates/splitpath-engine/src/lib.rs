@@ -24,7 +24,7 @@ pub use status::{CorrectionStatus, EngineStatus, GetStatus, TapStatus, fetch_sta
 use services::Services;
 use splitpath_archive::Archive;
 use splitpath_control::Control;
-use splitpath_runtime::{Environment, Router};
+use splitpath_runtime::{Environment, MemoryBudget, Router};
 use splitpath_storage::Storage;
 use std::sync::Arc;
 use tokio::task::JoinSet;
@@ -32,6 +32,7 @@ use tokio::task::JoinSet;
 /// One node's holder, owner and coordinator. Dropping it stops them.
 #[must_use]
 pub struct Engine {
+    pub memory_budget: MemoryBudget,
     _tasks: JoinSet<()>,
 }
 
@@ -48,7 +49,10 @@ impl Engine {
         config.check_limits()?;
         let (alarms, holder_history, load, clock_samples) = Default::default();
         let report_version = tokio::sync::watch::Sender::new(environment.host.generate_random() / 2);
+        let memory_budget = config.get_memory_budget(&*environment.host);
         let services = Arc::new(Services {
+            memory_budget,
+            live_join_bytes: Default::default(),
             environment,
             config,
             control,
@@ -65,6 +69,6 @@ impl Engine {
         tasks.spawn(holder::start_holder(services.clone(), router));
         tasks.spawn(coordinator::start_coordinator(services.clone(), router));
         tasks.spawn(owner::run_owner(services));
-        Ok(Self { _tasks: tasks })
+        Ok(Self { memory_budget, _tasks: tasks })
     }
 }

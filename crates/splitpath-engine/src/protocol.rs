@@ -3,6 +3,7 @@
 use crate::load::OwnerLoad;
 use serde::{Deserialize, Serialize};
 use splitpath_control::state::processing::{BlockSelection, InputCounters, Revision};
+use splitpath_join::{HeadRange, HeadVolumes};
 use splitpath_record::time::{HOUR_MS, INTERVAL_MS, align_down};
 use splitpath_record::{NodeId, PartitionSet, SourceQuality, TapCounters, TapId};
 use splitpath_runtime::{Access, Lane, Rpc};
@@ -115,13 +116,20 @@ impl Rpc for SurveyBatches {
 }
 
 /// Returns the records of `selection` whose flow keys hash to `partitions`.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct FetchRecords {
     pub revision: Revision,
     pub selection: BlockSelection,
     pub partitions: PartitionSet,
     /// The owner is repeating past work or avoiding the step's holder, so the other owners will not ask for this selection.
     pub is_replay: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct RecordPage {
+    /// The prefix of the requested partitions that the page covers. The caller requests the rest again.
+    pub partitions: PartitionSet,
+    pub slices: Vec<SliceInput>,
 }
 
 /// Describes consecutive bytes of a response's body: one input of a joiner.
@@ -135,5 +143,20 @@ impl Rpc for FetchRecords {
     const METHOD: u16 = 302;
     const LANE: Lane = Lane::Bulk;
     const ACCESS: Access = Access::Node;
-    type Response = Page<Vec<SliceInput>>;
+    type Response = Page<RecordPage>;
+}
+
+/// Returns the volumes that the records of `selection` contribute to each of `heads`.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct MeasureHeads {
+    pub revision: Revision,
+    pub selection: BlockSelection,
+    pub heads: Vec<HeadRange>,
+}
+
+impl Rpc for MeasureHeads {
+    const METHOD: u16 = 330;
+    const LANE: Lane = Lane::Bulk;
+    const ACCESS: Access = Access::Node;
+    type Response = Page<Vec<HeadVolumes>>;
 }

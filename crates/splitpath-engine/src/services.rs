@@ -9,15 +9,14 @@ use splitpath_archive::Archive;
 use splitpath_control::state::processing::{ProcessingCommand, Revision, TrackChange};
 use splitpath_control::{ClusterState, Command, Control, ControlError};
 use splitpath_join::ClockSamples;
-use splitpath_runtime::{Environment, WorkClass};
+use splitpath_record::PartitionSet;
+use splitpath_runtime::{Backoff, Environment, MemoryBudget, RetryPolicy, WorkClass, is_permanent};
 use splitpath_storage::Storage;
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
-use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
-const MIN_RETRY_DELAY: Duration = Duration::from_millis(50);
-const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
 /// An activity that has failed for this long is shown in the status.
 const ALARM_DELAY: Duration = Duration::from_secs(2);
 
@@ -29,6 +28,9 @@ pub(crate) struct Services {
     pub archive: Archive,
     /// The latest error of each activity that keeps failing.
     pub alarms: Mutex<BTreeMap<String, String>>,
+    pub memory_budget: MemoryBudget,
+    /// The memory that the owner needs for live work.
+    pub live_join_bytes: Mutex<usize>,
     pub holder_history: Mutex<HolderHistory>,
     pub load: Mutex<OwnerLoad>,
     /// From this node's partitions of live work, which are a random sample of all flows.
@@ -69,6 +71,21 @@ impl Services {
     pub fn get_work_class(&self, revision: Revision) -> WorkClass {
         let is_live = self.control.get_state().processing.live.revision == revision;
         if is_live { WorkClass::Compute } else { WorkClass::Background }
+    }
+
+    /// Returns the memory in which work of `work_class` must join `partitions`. One partition cannot be divided, so it has no limit.
+    pub fn get_join_budget(&self, work_class: WorkClass, partitions: &PartitionSet) -> usize {
+        match work_class {
+            _ if partitions.len() <= 1 => usize::MAX,
+            WorkClass::Background => self.memory_budget.get_correction_bytes(*self.live_join_bytes.lock()),
+            _ => self.memory_budget.get_join_bytes(),
+        }
+    }
+
+    pub fn record_join_memory(&self, revision: Revision, byte_count: usize) {
+        if self.get_work_class(revision) == WorkClass::Compute {
+            *self.live_join_bytes.lock() = byte_count;
+        }
     }
 
     /// Keeps one task from `create_task` running for each track, until that track is replaced.
@@ -120,39 +137,59 @@ pub(crate) fn spawn_task<T: Send + 'static>(task: impl Future<Output = T> + Send
     AbortOnDropHandle::new(tokio::spawn(task))
 }
 
-/// Delays the attempts of one activity while it fails, and raises an alarm if that lasts.
+/// An alarm that lasts until this is dropped.
+pub(crate) struct ScopedAlarm {
+    services: Arc<Services>,
+    activity: String,
+}
+
+impl ScopedAlarm {
+    pub fn new(services: Arc<Services>, activity: String, cause: String) -> Self {
+        tracing::warn!("{activity}: {cause}");
+        services.alarms.lock().insert(activity.clone(), cause);
+        Self { services, activity }
+    }
+}
+
+impl Drop for ScopedAlarm {
+    fn drop(&mut self) {
+        self.services.alarms.lock().remove(&self.activity);
+    }
+}
+
+/// Delays the attempts of one activity while it fails, and raises an alarm if that lasts or the error is permanent.
 pub(crate) struct Retry<'a> {
     services: &'a Services,
     activity: String,
-    first_failure: Option<Instant>,
+    backoff: Backoff,
 }
 
 impl<'a> Retry<'a> {
     pub fn new(services: &'a Services, activity: String) -> Self {
-        Self { services, activity, first_failure: None }
+        Self { services, activity, backoff: RetryPolicy::NORMAL.create_backoff() }
     }
 
     /// Returns the value of a success. After a failure, sleeps until the next attempt is due and returns `None`.
     pub async fn check_result<T>(&mut self, result: Result<T>) -> Option<T> {
-        let error = match result {
+        let (is_permanent, error) = match result {
             Ok(value) => {
                 self.clear_alarm();
                 return Some(value);
             }
-            Err(error) => format!("{error:#}"),
+            Err(error) => (is_permanent(&error), format!("{error:#}")),
         };
-        let failure_duration = self.first_failure.get_or_insert_with(Instant::now).elapsed();
-        if failure_duration < ALARM_DELAY {
+        self.backoff.policy = if is_permanent { RetryPolicy::PERMANENT } else { RetryPolicy::NORMAL };
+        if !is_permanent && self.backoff.get_failure_duration() < ALARM_DELAY {
             tracing::debug!(error, "{} failed", self.activity);
         } else if self.services.alarms.lock().insert(self.activity.clone(), error.clone()).as_ref() != Some(&error) {
             tracing::warn!(error, "{} keeps failing", self.activity);
         }
-        tokio::time::sleep((failure_duration / 4).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY)).await;
+        self.backoff.wait_after_failure().await;
         None
     }
 
     fn clear_alarm(&mut self) {
-        if self.first_failure.take().is_some() {
+        if self.backoff.record_success() {
             self.services.alarms.lock().remove(&self.activity);
         }
     }

@@ -6,24 +6,27 @@
 use crate::frame::Frame;
 use crate::label::ClassName;
 use crate::live_flows::FlowRun;
-use crate::{JoinError, Joiner, append_value, check_version, take_array, take_value};
+use crate::{HeadRange, HeadVolumes, JoinError, Joiner, append_value, check_version, take_array, take_value};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use splitpath_limits::get_limits;
 use splitpath_record::PartitionSet;
 use std::collections::VecDeque;
 
-const FORMAT_VERSION: u8 = 1;
+/// Version 2 adds kinds of sections, so a part of version 1 is also valid as version 2.
+const FORMAT_VERSION: u8 = 2;
 
 #[derive(Serialize, Deserialize)]
 enum SectionKind {
     Run,
     Frame,
+    MeasuredHead,
 }
 
 enum SectionContent {
     Run(FlowRun),
-    Frame(Bytes),
+    Frame(Frame),
+    MeasuredHead(HeadRange, HeadVolumes),
 }
 
 impl SectionContent {
@@ -32,19 +35,25 @@ impl SectionContent {
         const MAX_HEADER_BYTES: usize = 48;
         let content_bytes = match self {
             Self::Run(run) => run.memory_bytes(),
-            Self::Frame(encoded) => encoded.len(),
+            Self::Frame(frame) => frame.encoded.len(),
+            Self::MeasuredHead(head, _) => head.key.len() + size_of::<(HeadRange, HeadVolumes)>(),
         };
         MAX_HEADER_BYTES + size_of_val(partitions.ranges()) + content_bytes
     }
 
     fn write_section(&self, partitions: &PartitionSet, output: &mut Vec<u8>) {
-        let kind = if matches!(self, Self::Run(_)) { SectionKind::Run } else { SectionKind::Frame };
+        let kind = match self {
+            Self::Run(_) => SectionKind::Run,
+            Self::Frame(_) => SectionKind::Frame,
+            Self::MeasuredHead(..) => SectionKind::MeasuredHead,
+        };
         append_value(output, &(kind, partitions));
         output.extend([0; 4]);
         let content_offset = output.len();
         match self {
             Self::Run(run) => run.write_to(output),
-            Self::Frame(encoded) => output.extend_from_slice(encoded),
+            Self::Frame(frame) => output.extend_from_slice(&frame.encode_read_entries()),
+            Self::MeasuredHead(head, volumes) => append_value(output, &(head, volumes)),
         }
         let length = (output.len() - content_offset) as u32;
         output[content_offset - 4..content_offset].copy_from_slice(&length.to_le_bytes());
@@ -98,11 +107,16 @@ impl Joiner {
             self.live_flows.values().flatten().map(|run| {
                 (self.partitions.intersection(&run.get_partitions().into()), SectionContent::Run(run.clone()))
             });
-        let frames = self
-            .frames
-            .iter()
-            .map(|frame| (frame.owned_partitions.clone(), SectionContent::Frame(frame.encoded.clone())));
-        CheckpointParts { header, unlisted_partitions: self.partitions.clone(), sections: runs.chain(frames).collect() }
+        let frames =
+            self.frames.iter().map(|frame| (frame.owned_partitions.clone(), SectionContent::Frame(frame.clone())));
+        let heads = self.measured_heads.0.iter().map(|(head, volumes)| {
+            (PartitionSet::from_iter([head.hash.partition]), SectionContent::MeasuredHead(head.clone(), *volumes))
+        });
+        CheckpointParts {
+            header,
+            unlisted_partitions: self.partitions.clone(),
+            sections: runs.chain(frames).chain(heads).collect(),
+        }
     }
 
     /// Loads the joiner's own partitions from one `part` of a checkpoint that was written at the joiner's time. Each
@@ -134,10 +148,14 @@ impl Joiner {
                     }
                     if frame.retain_partitions(&partitions) {
                         // A new node takes a few partitions from every owner, and must not keep all of their input.
-                        frame = Frame::take_from(&mut frame.encode_read_partitions(), self.hash_seed)?;
-                        frame.retain_partitions(&partitions);
-                        self.frames.push(frame);
+                        self.frames.push(frame.compact_entries(self.hash_seed));
                     }
+                }
+                SectionKind::MeasuredHead => {
+                    let measured = take_value::<(HeadRange, _)>(&mut &*content);
+                    let measured = measured.filter(|(head, _)| partitions.contains(head.hash.partition));
+                    let (head, volumes) = measured.ok_or(JoinError::InvalidCheckpoint)?;
+                    self.measured_heads.add_volumes(head, volumes);
                 }
             }
         }

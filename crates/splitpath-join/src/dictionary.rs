@@ -72,6 +72,10 @@ impl Interner {
         2 + 2 * self.bounds.value_count() + self.buffer.len()
     }
 
+    pub fn get_value(&self, index: usize) -> &[u8] {
+        self.bounds.get_value(&self.buffer, index)
+    }
+
     pub fn create_subset(&self) -> DictionarySubset<'_> {
         DictionarySubset::new(&self.bounds, &self.buffer)
     }

@@ -12,6 +12,8 @@ const IS_IPV6: u8 = 1;
 const IS_PAIR: u8 = 2;
 const IS_TCP: u8 = 4;
 const HAS_WIDE_COUNTERS: u8 = 8;
+/// The record stands for several records of a hot key.
+const IS_COMBINED: u8 = 16;
 /// The number of low shape bits by which the entries of a partition are sorted, to make branches on them predictable.
 pub(crate) const SORTED_SHAPE_BITS: u32 = 3;
 
@@ -41,6 +43,11 @@ impl Shape {
     #[inline(always)]
     fn has_wide_counters(self) -> bool {
         self.0 & HAS_WIDE_COUNTERS != 0
+    }
+
+    #[inline(always)]
+    pub fn is_combined(self) -> bool {
+        self.0 & IS_COMBINED != 0
     }
 
     #[inline(always)]
@@ -78,9 +85,7 @@ impl<'a> Entry<'a> {
         let key_buffer = buffer[1..].first_chunk_mut().expect("the buffer has space for any key");
         let is_ipv6 = FlowKey::encode(source.protocol, &source.endpoints, key_buffer).is_ipv6();
         let mut excess_bits = 0;
-        source.for_each_record(|record| {
-            excess_bits |= record.byte_count >> (u64::BITS - BYTE_COUNT_SHIFT) | record.packet_count >> u16::BITS;
-        });
+        source.for_each_record(|record| excess_bits |= get_excess_bits(record));
         let narrow_bits = (u8::from(is_ipv6) * IS_IPV6) | (u8::from(source.records().len() == 2) * IS_PAIR);
         let shape = if excess_bits == 0 {
             write_records(source, Shape(narrow_bits), buffer, get_indexes)
@@ -89,6 +94,25 @@ impl<'a> Entry<'a> {
             write_records(source, Shape(narrow_bits | HAS_WIDE_COUNTERS), buffer, get_indexes)
         };
         buffer[0] = shape.0 | (u8::from(source.protocol == protocol::TCP) * IS_TCP);
+        Self { shape, encoded: &buffer[..shape.entry_length()] }
+    }
+
+    /// Encodes an entry with one `record`, whose dictionary indexes are already translated, in `buffer`.
+    pub fn encode_single(
+        key: FlowKey,
+        record: &BlockRecord,
+        is_combined: bool,
+        buffer: &'a mut [u8; MAX_ENTRY_BYTES],
+    ) -> Self {
+        let shape = Shape(
+            (u8::from(key.is_ipv6()) * IS_IPV6)
+                | (u8::from(get_excess_bits(record) != 0) * HAS_WIDE_COUNTERS)
+                | (u8::from(is_combined) * IS_COMBINED),
+        );
+        buffer[0] = shape.0;
+        buffer[1..][..key.as_bytes().len()].copy_from_slice(key.as_bytes());
+        let indexes = [record.attributes_index as u16, record.server_name_index as u16];
+        write_record(record, indexes, shape, &mut buffer[shape.get_record_offset(0)..]);
         Self { shape, encoded: &buffer[..shape.entry_length()] }
     }
 
@@ -197,21 +221,33 @@ fn write_records(
         #[inline(always)]
         |record| {
             let record_index = usize::from(record.side) & (shape.record_count() - 1);
-            let output = &mut buffer[shape.get_record_offset(record_index)..][..WIDE_RECORD_BYTES];
-            let fields = u64::from(record.start_offset_ms)
-                | u64::from(record.duration_ms) << DURATION_SHIFT
-                | u64::from(record.side & side_mask) << SIDE_SHIFT
-                | record.byte_count << BYTE_COUNT_SHIFT;
-            write_indexes(output, get_indexes(record));
-            output[4..12].copy_from_slice(&fields.to_le_bytes());
-            output[12..14].copy_from_slice(&(record.packet_count as u16).to_le_bytes());
-            if shape.has_wide_counters() {
-                output[14..22].copy_from_slice(&record.byte_count.to_le_bytes());
-                output[22..].copy_from_slice(&record.packet_count.to_le_bytes());
-            }
+            let output = &mut buffer[shape.get_record_offset(record_index)..];
+            write_record(&BlockRecord { side: record.side & side_mask, ..*record }, get_indexes(record), shape, output);
         },
     );
     shape
+}
+
+#[inline(always)]
+fn write_record(record: &BlockRecord, indexes: DictionaryIndexes, shape: Shape, output: &mut [u8]) {
+    let output = &mut output[..WIDE_RECORD_BYTES];
+    let fields = u64::from(record.start_offset_ms)
+        | u64::from(record.duration_ms) << DURATION_SHIFT
+        | u64::from(record.side) << SIDE_SHIFT
+        | record.byte_count << BYTE_COUNT_SHIFT;
+    write_indexes(output, indexes);
+    output[4..12].copy_from_slice(&fields.to_le_bytes());
+    output[12..14].copy_from_slice(&(record.packet_count as u16).to_le_bytes());
+    if shape.has_wide_counters() {
+        output[14..22].copy_from_slice(&record.byte_count.to_le_bytes());
+        output[22..].copy_from_slice(&record.packet_count.to_le_bytes());
+    }
+}
+
+/// Returns 0 if the counters of `record` fit into their narrow fields.
+#[inline(always)]
+fn get_excess_bits(record: &BlockRecord) -> u64 {
+    record.byte_count >> (u64::BITS - BYTE_COUNT_SHIFT) | record.packet_count >> u16::BITS
 }
 
 #[inline(always)]

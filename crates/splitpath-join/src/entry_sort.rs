@@ -2,9 +2,11 @@
 //! buckets as they arrive, and then each bucket's locations are sorted. A few pages of entries are sorted in place.
 
 use crate::entry::{DictionaryIndexes, Entry, MAX_ENTRY_BYTES, MIN_ENTRY_BYTES, SORTED_SHAPE_BITS};
+use crate::key_set::KeySet;
 use crate::prefetch::prefetch_element;
 use splitpath_record::{BlockEntry, BlockRecord, PARTITION_COUNT};
 use std::ops::Range;
+use std::sync::Arc;
 
 const PARTITIONS_PER_BUCKET: u16 = 64;
 const BUCKET_COUNT: usize = (PARTITION_COUNT / PARTITIONS_PER_BUCKET) as usize;
@@ -40,6 +42,8 @@ impl Bucket {
 
 pub(crate) struct EntrySorter {
     hash_seed: u64,
+    /// If set, the entries of all other keys are dropped.
+    selected_keys: Option<Arc<KeySet>>,
     /// Entries are encoded here before they are hashed, which avoids store-forwarding stalls.
     staging: Box<[u8; PAGE_BYTES]>,
     staged_bytes: usize,
@@ -50,9 +54,17 @@ pub(crate) struct EntrySorter {
 }
 
 impl EntrySorter {
-    pub fn new(hash_seed: u64) -> Self {
+    pub fn new(hash_seed: u64, selected_keys: Option<Arc<KeySet>>) -> Self {
         let (undistributed_pages, buckets) = Default::default();
-        Self { hash_seed, staging: Box::new([0; _]), staged_bytes: 0, flushed_bytes: 0, undistributed_pages, buckets }
+        Self {
+            hash_seed,
+            selected_keys,
+            staging: Box::new([0; _]),
+            staged_bytes: 0,
+            flushed_bytes: 0,
+            undistributed_pages,
+            buckets,
+        }
     }
 
     pub fn entry_bytes(&self) -> usize {
@@ -71,6 +83,11 @@ impl EntrySorter {
     #[inline(never)]
     fn flush_staging(&mut self) {
         let staged = &self.staging[..std::mem::take(&mut self.staged_bytes)];
+        let selected = self.selected_keys.as_ref().map(|keys| select_entries(staged, self.hash_seed, keys));
+        let staged = selected.as_deref().unwrap_or(staged);
+        if staged.is_empty() {
+            return;
+        }
         self.flushed_bytes += staged.len();
         if self.buckets.is_empty() && self.undistributed_pages.len() < MAX_UNDISTRIBUTED_PAGE_COUNT {
             return self.undistributed_pages.push(staged.to_vec());
@@ -89,6 +106,7 @@ impl EntrySorter {
         self.flush_staging();
         let mut sorted = SortedEntries {
             entry_bytes: self.flushed_bytes,
+            entry_count: 0,
             locations: Vec::with_capacity(self.buckets.iter().map(|bucket| bucket.descriptors.len()).sum()),
             partitions: Vec::new(),
             pages: self.undistributed_pages,
@@ -97,8 +115,21 @@ impl EntrySorter {
         for (bucket_index, bucket) in (0..).zip(self.buckets).filter(|(_, bucket)| !bucket.descriptors.is_empty()) {
             sorted.append_bucket(bucket_index * PARTITIONS_PER_BUCKET, bucket);
         }
-        sorted
+        SortedEntries { entry_count: sorted.locations.len(), ..sorted }
     }
+}
+
+fn iter_entries(mut page: &[u8]) -> impl Iterator<Item = Entry<'_>> {
+    std::iter::from_fn(move || Entry::from_prefix(page).inspect(|entry| page = &page[entry.as_bytes().len()..]))
+}
+
+/// Returns the entries of `page` that have one of `keys`.
+fn select_entries(page: &[u8], hash_seed: u64, keys: &KeySet) -> Vec<u8> {
+    let mut selected = Vec::new();
+    for entry in iter_entries(page).filter(|entry| keys.contains(entry.key().compute_hash(hash_seed))) {
+        selected.extend_from_slice(entry.as_bytes());
+    }
+    selected
 }
 
 /// Calls `visit_entry` with the sort key (partition, then shape) of each entry of `page`, its offset and the entry.
@@ -110,7 +141,7 @@ fn for_each_sort_key(page: &[u8], hash_seed: u64, mut visit_entry: impl FnMut(u1
             &page[offset..],
             #[inline(always)]
             |entry| {
-                let partition = entry.key().compute_hash(hash_seed).0;
+                let partition = entry.key().compute_hash(hash_seed).partition;
                 visit_entry(
                     (partition << SORTED_SHAPE_BITS) | (u16::from(shape) % (1 << SORTED_SHAPE_BITS)),
                     offset,
@@ -125,7 +156,8 @@ fn for_each_sort_key(page: &[u8], hash_seed: u64, mut visit_entry: impl FnMut(u1
 
 pub(crate) struct SortedEntries {
     pub entry_bytes: usize,
-    /// The locations of the entries, in partition order. A location counts bytes as if all pages were full.
+    pub entry_count: usize,
+    /// The locations of the entries. A location counts bytes as if all pages were full.
     pub locations: Vec<u32>,
     /// Each partition that has entries, with its range of `locations`.
     pub partitions: Vec<(u16, Range<usize>)>,
@@ -137,6 +169,39 @@ impl SortedEntries {
     #[inline(always)]
     pub fn locate_entry(&self, location: u32) -> (&[u8], usize) {
         (&self.pages[location as usize / PAGE_BYTES], location as usize % PAGE_BYTES)
+    }
+
+    #[inline(always)]
+    pub fn get_entry(&self, location: u32) -> Entry<'_> {
+        let (page, offset) = self.locate_entry(location);
+        Entry::from_prefix(&page[offset..]).expect("a page has whole entries")
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        let page_bytes: usize = self.pages.iter().map(Vec::capacity).sum();
+        page_bytes + size_of_val(&self.locations[..]) + size_of_val(&self.partitions[..])
+    }
+
+    /// Leaves the partition at `partition_index` with `locations`, and adds the entries that `encoded` holds.
+    pub fn replace_partition(
+        &mut self,
+        partition_index: usize,
+        mut locations: Vec<u32>,
+        removed_bytes: usize,
+        encoded: &[u8],
+    ) {
+        for entry in iter_entries(encoded) {
+            if self.pages.last().is_none_or(|page| page.len() + MAX_ENTRY_BYTES > PAGE_BYTES) {
+                self.pages.push(Vec::with_capacity(PAGE_BYTES));
+            }
+            let page_index = self.pages.len() - 1;
+            locations.push((page_index * PAGE_BYTES + self.pages[page_index].len()) as u32);
+            self.pages[page_index].extend_from_slice(entry.as_bytes());
+        }
+        self.entry_bytes = self.entry_bytes - removed_bytes + encoded.len();
+        self.entry_count = self.entry_count - self.partitions[partition_index].1.len() + locations.len();
+        self.partitions[partition_index].1 = self.locations.len()..self.locations.len() + locations.len();
+        self.locations.append(&mut locations);
     }
 
     /// A comparison sort of the locations of the entries in `pages`.

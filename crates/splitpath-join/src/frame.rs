@@ -5,7 +5,8 @@
 
 use crate::dictionary::{DictionarySubset, ValueBounds};
 use crate::entry::Entry;
-use crate::key::{Fingerprint, PARTITIONS_PER_GROUP};
+use crate::key::{Fingerprint, KeyHash, PARTITIONS_PER_GROUP};
+use crate::key_set::KeySet;
 use crate::prefetch::{STREAM_PREFETCH_BYTES, prefetch_element, prefetch_spare_capacity};
 use crate::{JoinError, append_value, check_version, take_array, take_value};
 use bytes::Bytes;
@@ -13,8 +14,10 @@ use serde::{Deserialize, Serialize};
 use splitpath_record::time::{INTERVAL_MS, MAX_TIME_MS, SLICE_MS};
 use splitpath_record::{Attributes, PartitionSet, Record, TapId};
 use std::ops::Range;
+use std::sync::Arc;
 
-const FORMAT_VERSION: u8 = 1;
+/// Version 2 adds combined records, so a frame of version 1 is also valid as version 2.
+const FORMAT_VERSION: u8 = 2;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct FrameHeader {
@@ -103,6 +106,7 @@ fn decode_attributes(mut input: &[u8]) -> Option<(TapId, Attributes<'_>)> {
 }
 
 /// A validated frame with an index of its entries.
+#[derive(Clone)]
 pub(crate) struct Frame {
     pub slice_start_ms: u64,
     /// The partitions that the owner reads from this frame, ascending, with their entry indexes.
@@ -112,8 +116,12 @@ pub(crate) struct Frame {
     pub fingerprints: Vec<Fingerprint>,
     pub encoded: Bytes,
     pub entry_offsets: Vec<u32>,
-    attributes: ValueBounds,
-    server_names: ValueBounds,
+    /// The keys that have combined records.
+    pub combined_keys: Vec<KeyHash>,
+    /// `encoded` also has entries that are not read.
+    is_subset: bool,
+    attributes: Arc<ValueBounds>,
+    server_names: Arc<ValueBounds>,
 }
 
 impl Frame {
@@ -138,6 +146,7 @@ impl Frame {
         let mut entry_offsets = Vec::with_capacity(fingerprints.capacity());
         let mut partitions = Vec::with_capacity(entry_counts.len());
         let (mut max_attributes_index, mut max_server_name_index) = (0, 0);
+        let mut combined_keys = Vec::new();
         let mut offset = buffer.len() - input.len();
         for (partition, count) in entry_counts {
             partitions.push((partition, fingerprints.len() as u32..count.checked_add(fingerprints.len() as u32)?));
@@ -150,15 +159,18 @@ impl Frame {
                     &buffer[offset..],
                     #[inline(always)]
                     |entry| {
-                        let (key_partition, fingerprint) = entry.key().compute_hash(hash_seed);
-                        is_valid &= key_partition == partition;
+                        let hash = entry.key().compute_hash(hash_seed);
+                        is_valid &= hash.partition == partition;
+                        if entry.shape().is_combined() && combined_keys.last() != Some(&hash) {
+                            combined_keys.push(hash);
+                        }
                         for record in entry.records() {
                             is_valid &= u64::from(record.start_offset_ms) < SLICE_MS;
                             is_valid &= u64::from(record.duration_ms) <= INTERVAL_MS;
                             max_attributes_index = max_attributes_index.max(record.attributes_index as usize);
                             max_server_name_index = max_server_name_index.max(record.server_name_index as usize);
                         }
-                        fingerprints.push(fingerprint);
+                        fingerprints.push(hash.fingerprint);
                         entry.as_bytes().len()
                     },
                 )?;
@@ -179,29 +191,90 @@ impl Frame {
             fingerprints,
             encoded,
             entry_offsets,
-            attributes,
-            server_names,
+            combined_keys,
+            is_subset: false,
+            attributes: attributes.into(),
+            server_names: server_names.into(),
         })
     }
 
     /// Stops reading the partitions outside `partitions`. Returns whether any entries remain.
     pub fn retain_partitions(&mut self, partitions: &PartitionSet) -> bool {
-        self.partitions.retain(|(partition, _)| partitions.contains(*partition));
+        self.is_subset |= self.partitions.extract_if(.., |(partition, _)| !partitions.contains(*partition)).count() > 0;
         self.owned_partitions = self.owned_partitions.intersection(partitions);
         !self.partitions.is_empty()
     }
 
-    /// Returns the encoding of a frame that has only the read partitions.
-    pub fn encode_read_partitions(&self) -> Bytes {
+    /// Returns a frame that reads only the entries of `keys`, unless there are none. It shares this frame's memory.
+    pub fn select_keys(&self, keys: &KeySet) -> Option<Self> {
+        self.select_entries(keys.partitions(), |hash| keys.contains(hash))
+    }
+
+    /// Like `select_keys`, for the entries of `partitions` whose key `is_selected`.
+    pub fn select_entries(&self, partitions: &PartitionSet, is_selected: impl Fn(KeyHash) -> bool) -> Option<Self> {
+        let (mut selected_partitions, mut fingerprints, mut entry_offsets) = (Vec::new(), Vec::new(), Vec::new());
+        for (partition, entries) in self.partitions.iter().filter(|(partition, _)| partitions.contains(*partition)) {
+            let first_index = fingerprints.len() as u32;
+            for index in entries.start as usize..entries.end as usize {
+                if is_selected(KeyHash { partition: *partition, fingerprint: self.fingerprints[index] }) {
+                    fingerprints.push(self.fingerprints[index]);
+                    entry_offsets.push(self.entry_offsets[index]);
+                }
+            }
+            let entries = first_index..fingerprints.len() as u32;
+            selected_partitions.extend((!entries.is_empty()).then_some((*partition, entries)));
+        }
+        (!fingerprints.is_empty()).then(|| Self {
+            slice_start_ms: self.slice_start_ms,
+            partitions: selected_partitions,
+            owned_partitions: self.owned_partitions.clone(),
+            is_subset: self.is_subset || fingerprints.len() < self.fingerprints.len(),
+            fingerprints,
+            encoded: self.encoded.clone(),
+            entry_offsets,
+            combined_keys: self.combined_keys.iter().copied().filter(|&hash| is_selected(hash)).collect(),
+            attributes: self.attributes.clone(),
+            server_names: self.server_names.clone(),
+        })
+    }
+
+    pub fn iter_hashes(&self) -> impl Iterator<Item = KeyHash> {
+        self.partitions.iter().flat_map(|(partition, entries)| {
+            let fingerprints = &self.fingerprints[entries.start as usize..entries.end as usize];
+            fingerprints.iter().map(|&fingerprint| KeyHash { partition: *partition, fingerprint })
+        })
+    }
+
+    pub fn iter_entries(&self) -> impl Iterator<Item = Entry<'_>> {
+        let offsets = self.iter_groups().flat_map(|(_, entries)| &self.entry_offsets[entries]);
+        offsets.map(|&offset| Entry::from_prefix(&self.encoded[offset as usize..]).expect("the frame was validated"))
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.encoded.len() + size_of_val(&self.fingerprints[..]) + size_of_val(&self.entry_offsets[..])
+    }
+
+    /// Returns the encoding of a frame that has only the entries that are read.
+    pub fn encode_read_entries(&self) -> Bytes {
+        if !self.is_subset {
+            return self.encoded.clone();
+        }
         let entry_counts = self.partitions.iter().map(|(partition, entries)| (*partition, entries.len() as u32));
         let header = FrameHeader { slice_start_ms: self.slice_start_ms, entry_counts: entry_counts.collect() };
         let [attributes, server_names] =
             [&self.attributes, &self.server_names].map(|bounds| DictionarySubset::new(bounds, &self.encoded));
         let mut writer = FrameWriter::new(&header, attributes, server_names);
-        for &offset in self.iter_groups().flat_map(|(_, entries)| &self.entry_offsets[entries]) {
-            writer.push_entry(&self.encoded[offset as usize..]);
-        }
+        self.iter_entries().for_each(|entry| writer.push_entry(entry.as_bytes()));
         writer.finish()
+    }
+
+    /// Returns an equal frame that does not keep the entries that are not read in memory.
+    pub fn compact_entries(self, hash_seed: u64) -> Self {
+        if !self.is_subset {
+            return self;
+        }
+        let frame = Self::take_from(&mut self.encode_read_entries(), hash_seed).expect("the frame was validated");
+        Self { owned_partitions: self.owned_partitions, ..frame }
     }
 
     /// Returns the entry indexes of each maximal sequence of read partitions that lies in one group, with that group.

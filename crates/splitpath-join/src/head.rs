@@ -1,6 +1,7 @@
 //! A flow's head: the evidence from which its label is decided.
 
 use crate::boundary::IS_PAST_HANDSHAKE;
+use crate::head_volumes::prorate_bytes;
 use crate::key::FlowKey;
 use crate::label::{Label, Labeller};
 use crate::summary::Summary;
@@ -180,9 +181,5 @@ fn select_server_side(declared_servers: u8) -> usize {
 /// Returns the bytes of `record` up to `head_end_ms`, which is not before its start.
 #[inline(always)]
 pub(crate) fn compute_volume(record: &Summary, head_end_ms: u64) -> u128 {
-    let byte_count = u128::from(record.byte_count);
-    if record.end_ms <= head_end_ms {
-        return byte_count;
-    }
-    byte_count * u128::from(head_end_ms - record.start_ms) / u128::from(record.end_ms - record.start_ms)
+    prorate_bytes(record.byte_count, record.start_ms, record.end_ms, head_end_ms)
 }

@@ -1,14 +1,15 @@
 //! The owner's side: the state of a set of partitions as event time advances.
 
-use crate::JoinError;
 use crate::accumulator::Accumulator;
 use crate::clock_offset::ClockSamples;
 use crate::frame::Frame;
+use crate::head_volumes::MeasuredHeads;
 use crate::key_join::KeyJoin;
 use crate::label::{ClassTable, Labeller};
 use crate::live_flows::FlowRun;
 use crate::run_builder::RunBuilder;
 use crate::slice_join::join_slice;
+use crate::{JoinError, JoinInput, KeyHash};
 use bytes::Bytes;
 use splitpath_classify::RuleSet;
 use splitpath_record::time::{INTERVAL_MS, SLICE_MS, align_down};
@@ -32,12 +33,13 @@ pub struct SlicePolicy {
 /// record is counted. At time T, the totals produced so far are those of exactly the records that start before
 /// T - [`JoinSettings::get_lookahead_ms`]. They depend neither on the chunking of the input nor on checkpoints.
 pub struct Joiner {
-    settings: JoinSettings,
+    pub(crate) settings: JoinSettings,
     pub(crate) hash_seed: u64,
     pub(crate) partitions: PartitionSet,
     pub(crate) time_ms: u64,
     /// The input that is not yet joined.
     pub(crate) frames: Vec<Frame>,
+    pub(crate) measured_heads: MeasuredHeads,
     /// The runs of each group of partitions.
     pub(crate) live_flows: BTreeMap<u16, Vec<FlowRun>>,
     pub(crate) classes: ClassTable,
@@ -55,6 +57,7 @@ impl Joiner {
             partitions,
             time_ms: align_down(time_ms, SLICE_MS),
             frames: Vec::new(),
+            measured_heads: MeasuredHeads::default(),
             live_flows: BTreeMap::new(),
             classes: ClassTable::default(),
             labeller: None,
@@ -90,33 +93,30 @@ impl Joiner {
     /// Returns the approximate size of the live flows and of the input that is not yet joined.
     pub fn memory_bytes(&self) -> usize {
         let flow_bytes: usize = self.live_flows.values().flatten().map(FlowRun::memory_bytes).sum();
-        flow_bytes + self.frames.iter().map(|frame| frame.encoded.len()).sum::<usize>()
+        flow_bytes + self.frames.iter().map(Frame::memory_bytes).sum::<usize>()
     }
 
     /// Takes all inputs of each of `slices`, by its start, and advances to the end of the last. Slices without records
     /// may be skipped. Each input is a concatenation of frames from `ScatteredChunk::extract`, in any order. An error
     /// changes nothing.
     pub fn process_slices(&mut self, slices: BTreeMap<u64, Vec<Bytes>>, policy: &SlicePolicy) -> Result<(), JoinError> {
-        let (mut frames, mut end_ms) = (Vec::new(), self.time_ms);
-        for (slice_start_ms, inputs) in slices {
-            if slice_start_ms < self.time_ms {
-                return Err(JoinError::SliceOutOfOrder { slice_start_ms, time_ms: self.time_ms });
-            }
+        let (mut input, mut end_ms) = (JoinInput::default(), self.time_ms);
+        for (slice_start_ms, encoded) in slices {
             end_ms = slice_start_ms + SLICE_MS;
-            for mut input in inputs {
-                while !input.is_empty() {
-                    let mut frame = Frame::take_from(&mut input, self.hash_seed)?;
-                    let (actual_ms, expected_ms) = (frame.slice_start_ms, slice_start_ms);
-                    if actual_ms != expected_ms {
-                        return Err(JoinError::TimeMismatch { subject: "summary frame", actual_ms, expected_ms });
-                    }
-                    if frame.retain_partitions(&self.partitions) {
-                        frames.push(frame);
-                    }
-                }
-            }
+            encoded.into_iter().try_for_each(|frames| input.add_frames(self.hash_seed, slice_start_ms, frames))?;
         }
-        self.frames.append(&mut frames);
+        self.process_input(input, end_ms, policy)
+    }
+
+    /// Takes `input`, which has all records from the joiner's time to `end_ms`, and advances to `end_ms`. An error
+    /// changes nothing.
+    pub fn process_input(&mut self, mut input: JoinInput, end_ms: u64, policy: &SlicePolicy) -> Result<(), JoinError> {
+        if let Some(frame) = input.frames.iter().find(|frame| frame.slice_start_ms < self.time_ms) {
+            return Err(JoinError::SliceOutOfOrder { slice_start_ms: frame.slice_start_ms, time_ms: self.time_ms });
+        }
+        input.frames.retain_mut(|frame| frame.retain_partitions(&self.partitions));
+        self.frames.append(&mut input.frames);
+        self.measured_heads.append(input.measured_heads);
         self.advance_to(end_ms, policy);
         Ok(())
     }
@@ -143,6 +143,7 @@ impl Joiner {
                 settings: self.settings,
                 slice_ms: slice_start_ms..slice_end_ms,
                 lookahead_end_ms,
+                measured_heads: &self.measured_heads,
                 labeller,
                 accumulator: &mut self.accumulator,
                 clock_samples: &mut self.clock_samples,
@@ -157,6 +158,7 @@ impl Joiner {
                 self.live_flows.entry(run.group).or_default().push(run);
             }
         }
+        self.measured_heads.0.retain(|head, _| head.until_ms > joined_until_ms);
         self.free_dead_flows(joined_until_ms);
     }
 
@@ -180,6 +182,7 @@ impl Joiner {
         self.accumulator.flush_cells(&self.classes).merge(&other.take_totals());
         self.partitions = self.partitions.union(&other.partitions);
         self.frames.append(&mut other.frames);
+        self.measured_heads.append(other.measured_heads);
         let class_indexes = self.classes.import_names(other.classes.names());
         let has_same_classes = class_indexes.iter().copied().eq(0..class_indexes.len() as u32);
         for run in other.live_flows.into_values().flatten() {
@@ -199,7 +202,28 @@ impl Joiner {
     pub fn retain(&mut self, partitions: &PartitionSet) {
         self.partitions = self.partitions.intersection(partitions);
         self.frames.retain_mut(|frame| frame.retain_partitions(partitions));
+        self.measured_heads.0.retain(|head, _| partitions.contains(head.hash.partition));
         self.live_flows.values_mut().flatten().for_each(|run| run.retain_partitions(partitions));
+        self.free_dead_flows(self.get_joined_until_ms());
+    }
+
+    /// Returns the key of each live flow and of each entry that is not yet joined.
+    pub fn iter_keys(&self) -> impl Iterator<Item = KeyHash> {
+        let flows = self.live_flows.values().flatten().flat_map(FlowRun::iter_hashes).map(|(_, hash)| hash);
+        flows.chain(self.frames.iter().flat_map(Frame::iter_hashes))
+    }
+
+    /// Drops the live flows and the unjoined input of every key but those that are kept. Totals are unchanged.
+    pub fn retain_keys(&mut self, is_kept: impl Fn(KeyHash) -> bool) {
+        for frame in std::mem::take(&mut self.frames) {
+            let kept = frame.select_entries(&self.partitions, &is_kept);
+            self.frames.extend(kept.map(|kept| match kept.fingerprints.len() < frame.fingerprints.len() / 2 {
+                true => kept.compact_entries(self.hash_seed),
+                false => kept,
+            }));
+        }
+        self.measured_heads.0.retain(|head, _| is_kept(head.hash));
+        self.live_flows.values_mut().flatten().for_each(|run| *run = run.select_flows(&is_kept));
         self.free_dead_flows(self.get_joined_until_ms());
     }
 

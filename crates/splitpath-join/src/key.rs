@@ -1,5 +1,6 @@
 //! The flow key's byte layout and its keyed hash.
 
+use serde::{Deserialize, Serialize};
 use splitpath_record::{Address, Endpoint, PARTITION_COUNT, protocol};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -20,10 +21,17 @@ pub(crate) fn get_index_in_group(fingerprint: Fingerprint) -> usize {
     (fingerprint >> PARTITION_SHIFT) as usize
 }
 
+/// 40 bits of a flow key's hash. Whatever selects a key by its hash also selects the keys that collide with it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct KeyHash {
+    pub partition: u16,
+    pub fingerprint: Fingerprint,
+}
+
 /// The protocol, both ports, the last 4 bytes of both addresses and, unless both are IPv4, their first 12 bytes.
 ///
 /// The endpoints are in sorted order, so both directions of a connection have the same key and hash.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct FlowKey<'a>(&'a [u8]);
 
 impl<'a> FlowKey<'a> {
@@ -84,8 +92,8 @@ impl<'a> FlowKey<'a> {
 
     /// Returns the key's partition and fingerprint under the cluster's secret `hash_seed`.
     #[inline(always)]
-    pub fn compute_hash(self, hash_seed: u64) -> (u16, Fingerprint) {
+    pub fn compute_hash(self, hash_seed: u64) -> KeyHash {
         let hash = xxh3_64_with_seed(self.0, hash_seed);
-        ((hash >> PARTITION_SHIFT) as u16 % PARTITION_COUNT, (hash as u32).max(1))
+        KeyHash { partition: (hash >> PARTITION_SHIFT) as u16 % PARTITION_COUNT, fingerprint: (hash as u32).max(1) }
     }
 }

@@ -5,11 +5,12 @@ use crate::boundary::Boundary;
 use crate::clock_offset::ClockSamples;
 use crate::flow::Flow;
 use crate::head::{Head, compute_volume, decide_pair_label};
+use crate::head_volumes::MeasuredHeads;
 use crate::key::{Fingerprint, FlowKey};
 use crate::label::{Label, Labeller};
 use crate::live_flows::SHORT_LIFETIME_MS;
 use crate::run_builder::RunBuilder;
-use crate::summary::Summary;
+use crate::summary::{Summary, group_by_start};
 use splitpath_record::JoinSettings;
 use splitpath_report::Counters;
 use std::ops::Range;
@@ -21,6 +22,7 @@ pub(crate) struct KeyJoin<'a> {
     pub slice_ms: Range<u64>,
     /// At least a join window after the end of the slice. All records that start before it are known.
     pub lookahead_end_ms: u64,
+    pub measured_heads: &'a MeasuredHeads,
     pub labeller: &'a mut Labeller,
     pub accumulator: &'a mut Accumulator,
     pub clock_samples: &'a mut ClockSamples,
@@ -110,7 +112,7 @@ impl KeyJoin<'_> {
     fn start_flow<'a>(&mut self, key: FlowKey, records: &[Summary<'a>]) -> Flow<'a> {
         let boundary = Boundary::new(key.is_tcp(), records[0].start_ms);
         let mut head = Head::default();
-        let volumes = self.read_head(&mut head, boundary, records);
+        let volumes = self.read_head(key, &mut head, boundary, records);
         let label = head.decide_label(key, volumes, self.labeller);
         Flow { boundary, label, pending_join: (!head.is_two_sided()).then(Box::default) }
     }
@@ -119,7 +121,7 @@ impl KeyJoin<'_> {
     #[cold]
     fn join_late<'a>(&mut self, key: FlowKey, flow: &mut Flow<'a>, records: &[Summary<'a>]) {
         let Some(mut pending_join) = flow.pending_join.take() else { return };
-        self.read_head(&mut pending_join.head, flow.boundary, records);
+        self.read_head(key, &mut pending_join.head, flow.boundary, records);
         let label = pending_join.head.decide_label(key, [0; 2], self.labeller);
         for &(time_ms, link, counters) in pending_join.retain_hour(records[0].start_ms) {
             self.accumulator.add_delta(time_ms, link, flow.label, -counters);
@@ -131,9 +133,15 @@ impl KeyJoin<'_> {
     /// Adds to `head` the flow's records that start within a join window of the first of `records`. `boundary`
     /// describes the flow before them. Returns each side's volume.
     #[inline(always)]
-    fn read_head<'a>(&self, head: &mut Head<'a>, mut boundary: Boundary, records: &[Summary<'a>]) -> [u128; 2] {
+    fn read_head<'a>(
+        &self,
+        key: FlowKey,
+        head: &mut Head<'a>,
+        mut boundary: Boundary,
+        records: &[Summary<'a>],
+    ) -> [u128; 2] {
         let head_end_ms = records[0].start_ms + self.settings.join_window_ms;
-        let mut volumes = [0; 2];
+        let (mut volumes, mut record_count) = ([0; 2], 0);
         for (index, simultaneous) in group_by_start(records).enumerate() {
             if index > 0
                 && (simultaneous[0].start_ms > head_end_ms || boundary.is_ended_by(simultaneous, &self.settings))
@@ -141,9 +149,21 @@ impl KeyJoin<'_> {
                 break;
             }
             head.add_records(simultaneous);
+            record_count += simultaneous.len();
             for record in simultaneous {
                 boundary.add_record(record);
                 volumes[record.side()] += compute_volume(record, head_end_ms);
+            }
+        }
+        if records[..record_count].iter().any(|record| record.is_combined) {
+            for (range, measured) in self.measured_heads.find_ranges(key, head_end_ms) {
+                volumes = [0, 1].map(|side| volumes[side] + measured[side]);
+                for record in records[..record_count]
+                    .iter()
+                    .filter(|record| (range.from_ms..range.until_ms).contains(&record.start_ms))
+                {
+                    volumes[record.side()] = volumes[record.side()].saturating_sub(compute_volume(record, head_end_ms));
+                }
             }
         }
         volumes
@@ -166,9 +186,4 @@ impl KeyJoin<'_> {
             pending_join.head.add_records(simultaneous);
         }
     }
-}
-
-#[inline(always)]
-fn group_by_start<'a, 'b>(records: &'b [Summary<'a>]) -> impl Iterator<Item = &'b [Summary<'a>]> {
-    records.chunk_by(|left, right| left.start_ms == right.start_ms)
 }

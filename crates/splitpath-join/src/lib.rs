@@ -14,9 +14,13 @@ mod flow;
 mod frame;
 mod grouping;
 mod head;
+mod head_volumes;
+mod hot_keys;
+mod input;
 mod joiner;
 mod key;
 mod key_join;
+mod key_set;
 mod label;
 mod live_flows;
 mod prefetch;
@@ -28,10 +32,15 @@ mod segment;
 mod shared_keys;
 mod slice_join;
 mod summary;
+mod unmeasured_heads;
 
 pub use checkpoint::CheckpointParts;
 pub use clock_offset::{ClockOffset, ClockSamples};
+pub use head_volumes::{HeadRange, HeadVolumes, measure_heads};
+pub use input::JoinInput;
 pub use joiner::{Joiner, SlicePolicy};
+pub use key::KeyHash;
+pub use key_set::KeySet;
 pub use scatter::{Scatter, ScatteredChunk};
 
 /// An input that cannot be scattered, joined or restored.
@@ -39,7 +48,7 @@ pub use scatter::{Scatter, ScatteredChunk};
 pub enum JoinError {
     #[error(transparent)]
     InvalidBlock(#[from] splitpath_record::BlockError),
-    #[error("{format} format version is {actual}, expected {expected}")]
+    #[error("{format} format version is {actual}, expected 1 to {expected}")]
     UnsupportedVersion { format: &'static str, actual: u8, expected: u8 },
     #[error("summary frame is truncated or has a value out of range")]
     InvalidFrame,
@@ -53,10 +62,12 @@ pub enum JoinError {
     OverlappingPartitions,
 }
 
-/// Removes the version byte from the front of `input`, if there is one, and compares it with `expected`.
+/// Removes the version byte from the front of `input`, if there is one, and fails unless it is in `1..=expected`.
 fn check_version(format: &'static str, input: &mut &[u8], expected: u8) -> Result<(), JoinError> {
     match input.split_off_first() {
-        Some(&actual) if actual != expected => Err(JoinError::UnsupportedVersion { format, actual, expected }),
+        Some(&actual) if !(1..=expected).contains(&actual) => {
+            Err(JoinError::UnsupportedVersion { format, actual, expected })
+        }
         _ => Ok(()),
     }
 }

@@ -3,7 +3,8 @@
 //! An idle flow costs no timer and no hash table slot. A slice reads only its 4-byte fingerprint.
 
 use crate::flow::Flow;
-use crate::key::{Fingerprint, PARTITIONS_PER_GROUP, get_index_in_group};
+use crate::key::{Fingerprint, FlowKey, KeyHash, PARTITIONS_PER_GROUP, get_index_in_group};
+use crate::key_set::KeySet;
 use crate::prefetch::prefetch_element;
 use crate::run_builder::RunBuilder;
 use crate::{append_value, take_value};
@@ -101,6 +102,30 @@ impl FlowRun {
         for partition in self.get_partitions().filter(|&partition| !partitions.contains(partition)) {
             self.find_flows(partition..partition + 1).for_each(|flow_index| self.remove_flow(flow_index));
         }
+    }
+
+    /// Returns the index and the key's hash of each flow that is not removed.
+    pub fn iter_hashes(&self) -> impl Iterator<Item = (usize, KeyHash)> {
+        let fingerprints =
+            self.fingerprints.iter().copied().enumerate().filter(|&(_, fingerprint)| fingerprint != REMOVED);
+        fingerprints.map(|(index, fingerprint)| {
+            let partition = self.get_partitions().start + get_index_in_group(fingerprint) as u16;
+            (index, KeyHash { partition, fingerprint })
+        })
+    }
+
+    /// Returns a run with the flows whose key `is_selected`. It shares this run's memory if it has most of them.
+    pub fn select_flows(&self, is_selected: impl Fn(KeyHash) -> bool) -> Self {
+        let mut run = self.clone();
+        self.iter_hashes().filter(|&(_, hash)| !is_selected(hash)).for_each(|(index, _)| run.remove_flow(index));
+        run.compact_flows(0);
+        run
+    }
+
+    pub fn decode_flows(&self, keys: &KeySet) -> impl Iterator<Item = (FlowKey<'_>, Flow<'_>)> {
+        let has_keys = self.get_partitions().any(|partition| keys.partitions().contains(partition));
+        let hashes = self.iter_hashes().take_while(move |_| has_keys).filter(|&(_, hash)| keys.contains(hash));
+        hashes.filter_map(|(index, _)| Flow::decode(self.flows.get_flow(index), self.slice_start_ms))
     }
 
     pub fn flow_count(&self) -> usize {

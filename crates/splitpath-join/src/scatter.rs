@@ -1,13 +1,16 @@
 //! The holder's side: hashes each flow key once and serves the entries of any set of partitions.
 
-use crate::JoinError;
 use crate::segment::{OpenSegment, Segment};
+use crate::{JoinError, KeySet};
 use bytes::Bytes;
 use splitpath_record::{BlockReader, PartitionSet, TapId};
+use std::sync::Arc;
 
 /// Collects log blocks of one slice.
 pub struct Scatter {
     hash_seed: u64,
+    selected_keys: Option<Arc<KeySet>>,
+    hot_key_entry_count: usize,
     slice_start_ms: Option<u64>,
     open_segment: OpenSegment,
     segments: Vec<Segment>,
@@ -15,7 +18,26 @@ pub struct Scatter {
 
 impl Scatter {
     pub fn new(hash_seed: u64) -> Self {
-        Self { hash_seed, slice_start_ms: None, open_segment: OpenSegment::new(hash_seed), segments: Vec::new() }
+        Self::with_keys(hash_seed, None)
+    }
+
+    /// Returns a scatter that keeps only the records of `selected_keys`, if there is such a set.
+    pub fn with_keys(hash_seed: u64, selected_keys: Option<Arc<KeySet>>) -> Self {
+        let open_segment = OpenSegment::new(hash_seed, selected_keys.clone());
+        Self {
+            hash_seed,
+            selected_keys,
+            hot_key_entry_count: usize::MAX,
+            slice_start_ms: None,
+            open_segment,
+            segments: Vec::new(),
+        }
+    }
+
+    /// Combines the records of each key with about `entry_count` entries or more. A joiner's input from this scatter
+    /// then needs the volumes of [`Joiner::list_unmeasured_heads`](crate::Joiner::list_unmeasured_heads).
+    pub fn combine_hot_keys(self, entry_count: usize) -> Self {
+        Self { hot_key_entry_count: entry_count, ..self }
     }
 
     /// Adds the records of `block`, which `tap` wrote. After an error, the scatter must be discarded.
@@ -75,8 +97,9 @@ impl Scatter {
 
     fn close_segment(&mut self) {
         if !self.open_segment.is_empty() {
-            self.segments
-                .push(std::mem::replace(&mut self.open_segment, OpenSegment::new(self.hash_seed)).sort_by_partition());
+            let next_segment = OpenSegment::new(self.hash_seed, self.selected_keys.clone());
+            let segment = std::mem::replace(&mut self.open_segment, next_segment);
+            self.segments.push(segment.sort_by_partition(self.hot_key_entry_count));
         }
     }
 }
@@ -91,6 +114,11 @@ impl ScatteredChunk {
     /// Returns frames with all records of `partitions`. Any concatenation of frames is an input of a `Joiner`.
     pub fn extract(&self, partitions: &PartitionSet) -> Vec<Bytes> {
         self.segments.iter().filter_map(|segment| segment.write_frame(self.slice_start_ms, partitions)).collect()
+    }
+
+    /// Returns about the size of what `extract` returns for `partitions`. The excess is less than the dictionaries.
+    pub fn estimate_bytes(&self, partitions: &PartitionSet) -> usize {
+        self.segments.iter().map(|segment| segment.estimate_frame_bytes(segment.count_entries(partitions))).sum()
     }
 
     /// Returns the approximate number of bytes that the chunk occupies.

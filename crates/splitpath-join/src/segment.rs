@@ -3,9 +3,13 @@
 use crate::dictionary::Interner;
 use crate::entry_sort::{EntrySorter, SortedEntries};
 use crate::frame::{FrameHeader, FrameWriter, encode_attributes};
+use crate::hot_keys::combine_hot_keys;
+use crate::key_set::KeySet;
 use crate::prefetch::prefetch_item;
 use bytes::Bytes;
 use splitpath_record::{Attributes, PartitionSet, TapId};
+use std::ops::Range;
+use std::sync::Arc;
 
 /// A segment takes no further block once its entries have this size.
 const MAX_ENTRY_BYTES_PER_SEGMENT: usize = 24 << 20;
@@ -35,10 +39,10 @@ pub(crate) struct OpenSegment {
 }
 
 impl OpenSegment {
-    pub fn new(hash_seed: u64) -> Self {
+    pub fn new(hash_seed: u64, selected_keys: Option<Arc<KeySet>>) -> Self {
         let mut dictionaries = Dictionaries::default();
         dictionaries.server_names.intern_value(b"");
-        Self { dictionaries, entries: EntrySorter::new(hash_seed) }
+        Self { dictionaries, entries: EntrySorter::new(hash_seed, selected_keys) }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -51,8 +55,10 @@ impl OpenSegment {
             && self.entries.entry_bytes() < MAX_ENTRY_BYTES_PER_SEGMENT
     }
 
-    pub fn sort_by_partition(self) -> Segment {
-        Segment { dictionaries: self.dictionaries, entries: self.entries.finish() }
+    pub fn sort_by_partition(self, hot_key_entry_count: usize) -> Segment {
+        let mut entries = self.entries.finish();
+        combine_hot_keys(&mut entries, &self.dictionaries.server_names, hot_key_entry_count);
+        Segment { dictionaries: self.dictionaries, entries }
     }
 }
 
@@ -63,22 +69,30 @@ pub(crate) struct Segment {
 
 impl Segment {
     pub fn memory_bytes(&self) -> usize {
-        let SortedEntries { entry_bytes, locations, partitions, .. } = &self.entries;
-        entry_bytes + self.dictionaries.encoded_bytes() + size_of_val(&locations[..]) + size_of_val(&partitions[..])
+        self.entries.memory_bytes() + self.dictionaries.encoded_bytes()
+    }
+
+    /// Returns those of `partitions` that have entries, each with its range of locations.
+    fn select_partitions(&self, partitions: &PartitionSet) -> impl Iterator<Item = &(u16, Range<usize>)> {
+        let find_index = |bound: u16| self.entries.partitions.partition_point(|(partition, _)| *partition < bound);
+        partitions
+            .ranges()
+            .iter()
+            .flat_map(move |range| &self.entries.partitions[find_index(range.start)..find_index(range.end)])
+    }
+
+    pub fn count_entries(&self, partitions: &PartitionSet) -> usize {
+        self.select_partitions(partitions).map(|(_, range)| range.len()).sum()
     }
 
     /// Returns the frame with the entries of `partitions`, unless there are none.
     #[inline(never)]
     pub fn write_frame(&self, slice_start_ms: u64, partitions: &PartitionSet) -> Option<Bytes> {
-        let find_index = |bound: u16| self.entries.partitions.partition_point(|(partition, _)| *partition < bound);
         let mut entry_counts = Vec::with_capacity(self.entries.partitions.len().min(partitions.len()));
-        let mut locations = Vec::new();
-        for range in partitions.ranges() {
-            let selected = &self.entries.partitions[find_index(range.start)..find_index(range.end)];
-            entry_counts.extend(selected.iter().map(|(partition, entries)| (*partition, entries.len() as u32)));
-            if let Some((first, last)) = selected.first().zip(selected.last()) {
-                locations.extend_from_slice(&self.entries.locations[first.1.start..last.1.end]);
-            }
+        let mut locations = Vec::with_capacity(self.count_entries(partitions));
+        for (partition, range) in self.select_partitions(partitions) {
+            entry_counts.push((*partition, range.len() as u32));
+            locations.extend_from_slice(&self.entries.locations[range.clone()]);
         }
         if locations.is_empty() {
             return None;
@@ -99,8 +113,8 @@ impl Segment {
     }
 
     /// The distinct values in a sample grow with a power of its size (Heaps' law).
-    fn estimate_frame_bytes(&self, entry_count: usize) -> usize {
-        let share = entry_count as f64 / self.entries.locations.len() as f64;
+    pub fn estimate_frame_bytes(&self, entry_count: usize) -> usize {
+        let share = entry_count as f64 / self.entries.entry_count.max(1) as f64;
         (self.entries.entry_bytes as f64 * share * 1.01 + self.dictionaries.encoded_bytes() as f64 * share.powf(0.65))
             as usize
     }

@@ -217,15 +217,10 @@ impl SharedKeyJoin<'_> {
                 self.removals.push(Removal { group, run_index, flow_index: item.item_index });
                 continue;
             }
-            for record in source.get_entry(item).records() {
-                self.summaries.push(Summary::new(
-                    record,
-                    &self.origins[item.source_index as usize],
-                    source.slice_start_ms,
-                ));
-            }
+            let origins = &self.origins[item.source_index as usize];
+            Summary::append_entry(source.get_entry(item), origins, source.slice_start_ms, &mut self.summaries);
         }
-        if self.summaries.len() != 2 || !is_within_slice {
+        if self.summaries.len() != 2 || !is_within_slice || self.summaries.iter().any(|record| record.is_combined) {
             return key_join.join_records(key, items[0].fingerprint, flow, &mut self.summaries);
         }
         let halves = [0, 1].map(|side| &self.summaries[side ^ self.summaries[0].side()]);

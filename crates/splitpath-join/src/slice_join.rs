@@ -27,7 +27,9 @@ pub(crate) fn join_slice(
     let shared_keys = SharedKeys::find_all(frames, slice_frame_count, live_flows);
     let mut origins = Vec::with_capacity(frames.len());
     for (frame_index, (frame, names)) in frames.iter().zip(&name_tables).enumerate() {
-        origins.push(Origin::decode_all(names, key_join.labeller, key_join.accumulator));
+        origins.push(Origin::decode_all(names, |tap, attributes| {
+            (key_join.labeller.match_half(attributes), key_join.accumulator.find_row((tap, attributes.direction)))
+        }));
         if let Some(is_shared) = shared_keys.is_entry_shared.get(frame_index) {
             names.resolve_names(key_join.labeller);
             join_unshared_entries(&mut key_join, frame, &origins[frame_index], is_shared);
@@ -48,17 +50,14 @@ fn join_unshared_entries(key_join: &mut KeyJoin, frame: &Frame, origins: &[Origi
         let later_fingerprints = &frame.fingerprints[entries.end..];
         prefetch_front(&later_fingerprints[..entries.len().min(later_fingerprints.len())]);
         prefetch_element(&frame.entry_offsets, entries.end);
-        let mut unread = &frame.encoded[frame.entry_offsets[entries.start] as usize..];
-        for (&fingerprint, &is_shared) in frame.fingerprints[entries.clone()].iter().zip(&is_shared[entries.clone()]) {
+        for index in entries.filter(|&index| !is_shared[index]) {
+            let (fingerprint, unread) =
+                (frame.fingerprints[index], &frame.encoded[frame.entry_offsets[index] as usize..]);
             prefetch_element(unread, STREAM_PREFETCH_BYTES);
             Entry::visit_prefix(
                 unread,
                 #[inline(always)]
                 |entry| {
-                    unread = &unread[entry.as_bytes().len()..];
-                    if is_shared {
-                        return;
-                    }
                     let first = Summary::new(entry.decode_record(0), origins, frame.slice_start_ms);
                     if entry.shape().record_count() == 1 {
                         return key_join.join_single(entry.key(), fingerprint, first);

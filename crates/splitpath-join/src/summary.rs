@@ -1,7 +1,8 @@
 //! Decoded records, and the values that are derived once per dictionary entry of a frame.
 
-use crate::accumulator::{Accumulator, Link};
+use crate::accumulator::Link;
 use crate::boundary::compute_side_flags;
+use crate::entry::Entry;
 use crate::frame::Frame;
 use crate::label::Labeller;
 use crate::prefetch::{STREAM_PREFETCH_BYTES, prefetch_element};
@@ -67,15 +68,21 @@ pub(crate) struct Origin<'a> {
 }
 
 impl<'a> Origin<'a> {
-    /// Returns the origins of the frame of `names`, in index order.
-    pub fn decode_all(names: &'a NameTable, labeller: &Labeller, accumulator: &mut Accumulator) -> Vec<Self> {
-        let create_origin = |(tap, attributes)| Self {
-            tap,
-            attributes,
-            half_match: labeller.match_half(&attributes),
-            row_offset: accumulator.find_row((tap, attributes.direction)),
-            side_flags: [false, true].map(|has_server_name| compute_side_flags(&attributes, has_server_name)),
-            names,
+    /// Returns the origins of the frame of `names`, in index order. `resolve` gives `half_match` and `row_offset`.
+    pub fn decode_all(
+        names: &'a NameTable,
+        mut resolve: impl FnMut(TapId, &Attributes) -> (HalfMatch, usize),
+    ) -> Vec<Self> {
+        let create_origin = |(tap, attributes)| {
+            let (half_match, row_offset) = resolve(tap, &attributes);
+            Self {
+                tap,
+                attributes,
+                half_match,
+                row_offset,
+                side_flags: [false, true].map(|has_server_name| compute_side_flags(&attributes, has_server_name)),
+                names,
+            }
         };
         names.frame.iter_attributes().map(create_origin).collect()
     }
@@ -95,6 +102,7 @@ pub(crate) struct Summary<'a> {
     pub packet_count: u64,
     pub side_flags: u8,
     pub origin: &'a Origin<'a>,
+    pub is_combined: bool,
     is_second_side: bool,
     server_name_index: u32,
 }
@@ -112,8 +120,18 @@ impl<'a> Summary<'a> {
             packet_count: record.packet_count,
             side_flags: origin.side_flags[usize::from(record.server_name_index != 0)],
             origin,
+            is_combined: false,
             is_second_side: record.side == 1,
             server_name_index: record.server_name_index,
+        }
+    }
+
+    /// Appends the records of `entry` to `output`.
+    #[inline(always)]
+    pub fn append_entry(entry: Entry, origins: &'a [Origin], slice_start_ms: u64, output: &mut Vec<Self>) {
+        for record in entry.records() {
+            output
+                .push(Self { is_combined: entry.shape().is_combined(), ..Self::new(record, origins, slice_start_ms) });
         }
     }
 
@@ -163,4 +181,9 @@ impl<'a> Summary<'a> {
             .map(|(origin, name_index)| (origin.names.frame.get_server_name(name_index as usize), origin.get_link()));
         left.cmp(&right)
     }
+}
+
+#[inline(always)]
+pub(crate) fn group_by_start<'a, 'b>(records: &'b [Summary<'a>]) -> impl Iterator<Item = &'b [Summary<'a>]> {
+    records.chunk_by(|left, right| left.start_ms == right.start_ms)
 }

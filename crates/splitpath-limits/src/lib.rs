@@ -24,6 +24,8 @@ pub struct Limits {
     pub target_page_bytes: usize,
     /// The decoded records that a holder hashes at once.
     pub target_chunk_bytes: usize,
+    /// A holder combines the records of a key that has this many entries in one slice of a chunk.
+    pub hot_key_entry_count: usize,
 }
 
 impl Limits {
@@ -36,6 +38,7 @@ impl Limits {
         target_transfer_bytes: 4 << 20,
         target_page_bytes: 8 << 20,
         target_chunk_bytes: 32 << 20,
+        hot_key_entry_count: 512,
     };
 
     /// The largest divisor at which a record and a block's headers still fit between a target and its limit.
@@ -54,6 +57,7 @@ impl Limits {
             target_transfer_bytes: self.target_transfer_bytes / divisor,
             target_page_bytes: self.target_page_bytes / divisor,
             target_chunk_bytes: self.target_chunk_bytes / divisor,
+            hot_key_entry_count: 2 + (self.hot_key_entry_count - 2) / divisor,
         }
     }
 
@@ -61,6 +65,7 @@ impl Limits {
         self.target_batch_text_bytes < self.target_batch_bytes
             && self.target_batch_bytes < self.max_batch_bytes
             && self.target_transfer_bytes + self.max_batch_bytes <= self.max_body_bytes
+            && self.target_chunk_bytes + self.max_batch_bytes <= self.max_body_bytes
             && 4 * self.target_page_bytes <= self.max_body_bytes
     }
 }

@@ -26,6 +26,16 @@ pub trait Host: Send + Sync {
     /// Cryptographically secure, except in the simulator.
     fn generate_random(&self) -> u64;
     fn spawn_blocking(&self, class: WorkClass, work: Box<dyn FnOnce() + Send>);
+
+    /// The number of threads that run [`WorkClass::Compute`].
+    fn get_compute_thread_count(&self) -> usize {
+        1
+    }
+
+    /// The memory that the process may use.
+    fn get_available_memory_bytes(&self) -> usize {
+        usize::MAX
+    }
 }
 
 #[derive(Clone)]

@@ -5,6 +5,7 @@
 mod disk;
 mod environment;
 pub mod memory;
+mod memory_budget;
 pub mod os;
 mod retry;
 mod router;
@@ -13,6 +14,7 @@ mod version;
 
 pub use disk::{DIRECT_IO_ALIGNMENT, Disk, File, OpenMode};
 pub use environment::{Environment, Host, WorkClass};
+pub use memory_budget::MemoryBudget;
 pub use retry::{Backoff, PermanentError, RetryPolicy, is_permanent};
 pub use router::{AuditSink, Request, Router};
 pub use rpc::{Access, Lane, Message, Network, Peer, Rpc, RpcError};

@@ -73,8 +73,9 @@ impl Backoff {
         sleep(self.policy.get_delay(self.first_failure_at.get_or_insert_with(Instant::now).elapsed())).await;
     }
 
-    pub fn record_success(&mut self) {
-        self.first_failure_at = None;
+    /// Returns whether the activity had failed.
+    pub fn record_success(&mut self) -> bool {
+        self.first_failure_at.take().is_some()
     }
 }
 

@@ -137,7 +137,7 @@ impl Message {
     pub fn check_lengths(header_length: usize, body_length: usize) -> Result<(), RpcError> {
         let Limits { max_header_bytes, max_body_bytes, .. } = get_limits();
         if header_length > max_header_bytes || body_length > max_body_bytes {
-            return Err(RpcError::Malformed(format!(
+            return Err(RpcError::Permanent(format!(
                 "header of {header_length} bytes or body of {body_length} bytes exceeds its limit \
                  ({max_header_bytes} and {max_body_bytes})"
             )));
@@ -159,7 +159,7 @@ pub enum RpcError {
     Denied(String),
     #[error("malformed message: {0}")]
     Malformed(String),
-    /// The handler returned a [`PermanentError`](crate::PermanentError).
+    /// The handler returned a [`PermanentError`](crate::PermanentError), or a message exceeds its size limit.
     #[error("{0}")]
     Permanent(String),
 }

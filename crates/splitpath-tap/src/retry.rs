@@ -2,10 +2,10 @@
 
 use anyhow::{Result, anyhow};
 use splitpath_control::ControlError;
+use splitpath_runtime::{RetryPolicy, is_permanent};
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
-const RETRY_DELAY: Duration = Duration::from_millis(200);
 const WARNING_INTERVAL: Duration = Duration::from_secs(5);
 /// A rejection that a concurrent change has caused goes away with a fresh state. One that repeats is final.
 const MAX_REJECTION_COUNT: u32 = 3;
@@ -26,13 +26,16 @@ pub(crate) async fn retry_operation<T, E: Into<anyhow::Error>, F: Future<Output 
             Err(error) => anyhow!(error).context(format!("cannot {activity}")),
         };
         rejection_count += u32::from(matches!(error.downcast_ref(), Some(ControlError::Rejected(_))));
-        if rejection_count == MAX_REJECTION_COUNT || timeout.is_some_and(|timeout| started_at.elapsed() >= timeout) {
+        if is_permanent(&error)
+            || rejection_count == MAX_REJECTION_COUNT
+            || timeout.is_some_and(|timeout| started_at.elapsed() >= timeout)
+        {
             return Err(error);
         }
         if warned_at.elapsed() >= WARNING_INTERVAL {
             warned_at = Instant::now();
             tracing::warn!("{error:#}; retrying");
         }
-        sleep(RETRY_DELAY).await;
+        sleep(RetryPolicy::URGENT.get_delay(started_at.elapsed())).await;
     }
 }

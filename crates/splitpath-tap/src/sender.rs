@@ -95,7 +95,7 @@ impl Sender {
                 }
             }
             Ok(AppendResponse::Fenced) => return Err(FencedError(self.stream).into()),
-            Err(error @ RpcError::Denied(_)) => return Err(error.into()),
+            Err(error @ (RpcError::Denied(_) | RpcError::Permanent(_))) => return Err(error.into()),
             Err(error) => window.record_failure(request_id, error.to_string(), Instant::now()),
         }
         Ok(())

@@ -2,6 +2,7 @@
 
 use anyhow::{Context, Result};
 use socket2::{SockRef, TcpKeepalive};
+use splitpath_runtime::RetryPolicy;
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
@@ -19,7 +20,6 @@ const READ_BUFFER_BYTES: usize = 64 << 10;
 const LOCAL_READ_BUFFER_BYTES: usize = 256 << 10;
 /// Every kernel allows it, and unlike BBR it sets no pacing timers (journal/transport.md).
 const LOCAL_CONGESTION_CONTROL: &[u8] = b"reno";
-const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// All owners connect to a holder at the same moment.
 const LISTEN_BACKLOG: i32 = 4096;
 
@@ -50,7 +50,7 @@ pub async fn accept_connections<F: Future<Output = Result<()>> + Send + 'static>
             }
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a connection");
-                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+                tokio::time::sleep(RetryPolicy::URGENT.get_delay(Duration::ZERO)).await;
             }
         }
     }

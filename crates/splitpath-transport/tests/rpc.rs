@@ -39,7 +39,7 @@ async fn concurrent_calls_get_their_own_responses() {
 
     assert_eq!(client.call(&address, &Echo(0), TIMEOUT).await, Err(RpcError::Failed("index is 0".to_owned())));
     let oversized = vec![Bytes::from(vec![0; get_limits().max_body_bytes + 1])];
-    assert!(matches!(client.call_with_body(&address, &Echo(1), oversized, TIMEOUT).await, Err(RpcError::Malformed(_))));
+    assert!(matches!(client.call_with_body(&address, &Echo(1), oversized, TIMEOUT).await, Err(RpcError::Permanent(_))));
 }
 
 #[tokio::test]

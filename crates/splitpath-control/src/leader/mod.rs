@@ -10,11 +10,7 @@ use crate::service::Service;
 use crate::{Command, bootstrap};
 use openraft::async_runtime::WatchReceiver;
 use openraft::{ReadPolicy, ServerState};
-use splitpath_runtime::WorkClass;
-use std::time::Duration;
-use tokio::time::sleep;
-
-const RETRY_DELAY: Duration = Duration::from_millis(500);
+use splitpath_runtime::{RetryPolicy, WorkClass};
 
 /// Runs the leader's tasks during each term in which this node leads. Returns when Raft has stopped.
 pub async fn run_leader_tasks(service: &Service) -> anyhow::Result<()> {
@@ -33,14 +29,15 @@ pub async fn run_leader_tasks(service: &Service) -> anyhow::Result<()> {
 }
 
 async fn lead_term(service: &Service, term: u64) {
+    let mut backoff = RetryPolicy::BACKGROUND.create_backoff();
     while service.raft.ensure_linearizable(ReadPolicy::ReadIndex).await.is_err() {
-        sleep(RETRY_DELAY).await;
+        backoff.wait_after_failure().await;
     }
     tracing::info!(term, "this node is the leader");
     while !service.get_applied_state().is_initialized() {
         if let Err(error) = initialize_state(service).await {
             tracing::warn!("cannot initialize the cluster: {error:#}");
-            sleep(RETRY_DELAY).await;
+            backoff.wait_after_failure().await;
         }
     }
     futures::join!(

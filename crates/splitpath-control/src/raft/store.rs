@@ -8,7 +8,7 @@ use anyhow::Context;
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{EntryPayload, LogIdOptionExt, LogState, RaftLogReader};
 use parking_lot::Mutex;
-use splitpath_runtime::{Disk, Environment, File, OpenMode, WorkClass};
+use splitpath_runtime::{Disk, Environment, File, OpenMode, RetryPolicy, WorkClass};
 use std::collections::BTreeMap;
 use std::ops::RangeBounds;
 use std::path::{Path, PathBuf};
@@ -16,8 +16,6 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{io, mem};
 use tokio::sync::{Notify, oneshot};
-
-const WRITE_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 struct Content {
@@ -102,7 +100,7 @@ impl Store {
                 Err(error) => {
                     tracing::error!("cannot write {}, retrying: {error}", self.path.display());
                     self.content.lock().callbacks.splice(0..0, callbacks);
-                    tokio::time::sleep(WRITE_RETRY_INTERVAL).await;
+                    tokio::time::sleep(RetryPolicy::BACKGROUND.get_delay(Duration::ZERO)).await;
                     self.write_request.notify_one();
                 }
             }

@@ -21,7 +21,7 @@ use openraft::async_runtime::WatchReceiver;
 use openraft::raft::VoteRequest;
 use serde::{Deserialize, Serialize};
 use splitpath_record::NodeId;
-use splitpath_runtime::{Request, Router};
+use splitpath_runtime::{Request, RetryPolicy, Router};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
@@ -36,8 +36,6 @@ const FENCE_TERM_STEP: u64 = 1000;
 /// How long to wait for all voters before a fence, which costs an election.
 const FENCE_DELAY: Duration = Duration::from_millis(1500);
 const FENCE_TIMEOUT: Duration = Duration::from_secs(3);
-const MIN_RETRY_DELAY: Duration = Duration::from_millis(50);
-const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// Makes the listed voters adopt `term` before they report their state.
 #[derive(Serialize, Deserialize)]
@@ -113,7 +111,7 @@ pub async fn run_recovery(service: &Service) -> Result<()> {
     loop {
         // The floor can be an uncommitted entry that was lost with its only holder, and would block all elections.
         service.gate.refusal.notified().await;
-        sleep(MAX_RETRY_DELAY).await;
+        sleep(RetryPolicy::NORMAL.get_delay(Duration::MAX)).await;
         if service.leader.borrow().is_none() && read_voter_state(service).await?.last_log_id < floor {
             recovery.establish_floor().await?;
         }
@@ -132,7 +130,7 @@ impl Recovery<'_> {
             if let Some(states) = self.collect_sufficient_states(start).await? {
                 break states;
             }
-            sleep((start.elapsed() / 10).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY)).await;
+            sleep(RetryPolicy::NORMAL.get_delay(start.elapsed())).await;
         };
         let highest = states.find_highest_vote().leader_id;
         if highest > read_voter_state(service).await?.vote.leader_id {

@@ -4,16 +4,17 @@ use super::Coordinator;
 use super::publisher::{describe_hour, has_skipped_records};
 use super::sums::HourSums;
 use super::throttle::Throttle;
-use crate::protocol::{BUCKET_MS, FetchRecords, SliceExtent, SliceInput};
+use crate::owner::{InputQuota, QuotaExceeded, measure_heads, read_records};
+use crate::protocol::{BUCKET_MS, FetchRecords, SliceExtent};
 use crate::services::Retry;
 use anyhow::{Result, ensure};
-use bytes::Bytes;
 use splitpath_classify::RuleSet;
 use splitpath_control::ClusterState;
 use splitpath_control::state::processing::{
-    BlockSelection, InputCounters, ProcessingCommand, UnjoinedCount, Withdrawal, get_recomputable_from_ms, get_rules_at,
+    BlockSelection, InputCounters, ProcessingCommand, StreamRead, UnjoinedCount, Withdrawal, get_recomputable_from_ms,
+    get_rules_at,
 };
-use splitpath_join::{Joiner, SlicePolicy};
+use splitpath_join::{JoinInput, Joiner, SlicePolicy};
 use splitpath_record::time::{HOUR_MS, SLICE_MS, align_down};
 use splitpath_record::{PartitionSet, SequenceSet, StreamId};
 use splitpath_report::{BatchRange, HourContent, Totals};
@@ -31,7 +32,7 @@ const NOTE: &str = "Some records arrived after the log of their time had been de
                     They were joined only with the records that arrived with them.";
 
 /// The batches and the stored size of the blocks to join, by slice and stream.
-type JoinInput = BTreeMap<u64, BTreeMap<StreamId, (SequenceSet, u64)>>;
+type PendingSlices = BTreeMap<u64, BTreeMap<StreamId, (SequenceSet, u64)>>;
 
 /// Whether a pending block may belong to an hour that is summed and awaits its first version.
 pub(super) fn delays_publication(state: &ClusterState) -> bool {
@@ -150,7 +151,7 @@ impl Coordinator {
 
     async fn count_blocks(&self, state: &ClusterState) -> Result<HourSums> {
         let (selections, withdrawals) = (&state.processing.unjoined.pending, &state.processing.withdrawals);
-        let (mut counters, mut input) = (InputCounters::default(), JoinInput::new());
+        let (mut counters, mut input) = (InputCounters::default(), PendingSlices::new());
         for selection in selections {
             for part in withdrawals.divide_sequences(selection.stream) {
                 let sequences = selection.sequences.intersection(&part.clone().into());
@@ -177,13 +178,35 @@ impl Coordinator {
         Ok(sums)
     }
 
-    async fn join_blocks(&self, state: &ClusterState, mut input: JoinInput) -> Result<Totals> {
+    /// Joins as many partitions at a time as fit into the memory of a correction.
+    async fn join_blocks(&self, state: &ClusterState, input: PendingSlices) -> Result<Totals> {
+        let (mut totals, mut pending) = (Totals::default(), vec![PartitionSet::all()]);
+        while let Some(partitions) = pending.pop() {
+            match self.join_partitions(state, input.clone(), &partitions).await {
+                Err(error) if error.is::<QuotaExceeded>() => {
+                    let first_half: PartitionSet = partitions.iter().take(partitions.len() / 2).collect();
+                    pending.extend([partitions.difference(&first_half), first_half]);
+                }
+                result => totals.merge(&result?),
+            }
+        }
+        Ok(totals)
+    }
+
+    async fn join_partitions(
+        &self,
+        state: &ClusterState,
+        mut input: PendingSlices,
+        partitions: &PartitionSet,
+    ) -> Result<Totals> {
+        let revision = state.processing.live.revision;
+        let budget_bytes = self.services.get_join_budget(WorkClass::Background, partitions);
         let (services, settings, rules) = (&*self.services, &state.settings, &state.processing.rules);
         let Some((&last_slice_ms, _)) = input.last_key_value() else { return Ok(Totals::default()) };
         let text = rules.texts[&get_rules_at(&rules.schedule, last_slice_ms)].clone();
         let rules = services.environment.run_blocking(WorkClass::Compute, move || RuleSet::parse(&text)).await?;
         let policy = SlicePolicy { rules: Arc::new(rules), is_shed: false };
-        let mut joiner = Joiner::new(settings.join, settings.hash_seed, PartitionSet::all(), 0);
+        let mut joiner = Joiner::new(settings.join, settings.hash_seed, partitions.clone(), 0);
         while let Some((start_ms, mut streams)) = input.pop_first() {
             let mut end_ms = start_ms + SLICE_MS;
             while let Some(next) = input.first_entry()
@@ -195,27 +218,21 @@ impl Coordinator {
                 end_ms = next.key() + SLICE_MS;
                 streams.values_mut().zip(next.remove().into_values()).for_each(|(known, added)| known.1 += added.1);
             }
-            let mut slices = BTreeMap::<u64, Vec<Bytes>>::new();
+            let (mut records, mut reads, quota) =
+                (JoinInput::default(), Vec::new(), InputQuota::from_budget(budget_bytes));
+            quota.add_bytes(joiner.memory_bytes())?;
             for (stream, (sequences, _)) in streams {
                 let holder = self.inventories.borrow().choose_holder(state, stream, &sequences, &BTreeMap::new());
-                let create_request = |sequences| FetchRecords {
-                    revision: state.processing.live.revision,
-                    selection: BlockSelection { stream, sequences, time_ms: start_ms..end_ms },
-                    partitions: PartitionSet::all(),
-                    is_replay: true,
-                };
-                for (inputs, mut body) in services.fetch_pages(stream, sequences, holder, create_request).await {
-                    for SliceInput { slice_start_ms, length } in inputs {
-                        ensure!(length <= body.len(), "a slice of {length} bytes exceeds the rest of the response");
-                        slices.entry(slice_start_ms).or_default().push(body.split_to(length));
-                    }
-                }
+                let selection = BlockSelection { stream, sequences: sequences.clone(), time_ms: start_ms..end_ms };
+                let request = FetchRecords { revision, selection, partitions: partitions.clone(), is_replay: true };
+                records.append(read_records(services, request, holder, &quota).await?);
+                reads.push(StreamRead { stream, sequences, holder });
             }
+            (joiner, records) = measure_heads(services, revision, (&reads, &(start_ms..end_ms)), joiner, records).await;
             let until_ms = if input.is_empty() { end_ms + settings.join.get_lookahead_ms() } else { end_ms };
             let policy = policy.clone();
             let join = move || -> Result<_> {
-                joiner.process_slices(slices, &policy)?;
-                joiner.advance_to(until_ms, &policy);
+                joiner.process_input(records, until_ms, &policy)?;
                 Ok(joiner)
             };
             joiner = services.environment.run_blocking(WorkClass::Compute, join).await?;

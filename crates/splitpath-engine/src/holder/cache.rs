@@ -82,23 +82,34 @@ impl<T> ChunkCache<T> {
         };
         let result = cell.get_or_try_init(|| async { load.await.map(|(chunk, size)| (Arc::new(chunk), size)) }).await;
         let mut state = self.state.lock();
-        let index = state.entries.iter().position(|entry| Arc::ptr_eq(&entry.cell, &cell));
+        if result.is_err() {
+            state.entries.retain(|entry| !Arc::ptr_eq(&entry.cell, &cell));
+            self.reservation_end.notify_waiters();
+        }
+        result.map(|(chunk, _)| chunk.clone())
+    }
+
+    /// Notes that the partitions of `request` no longer need its chunk.
+    pub fn mark_served(&self, request: &FetchRecords) {
+        let mut state = self.state.lock();
+        let index = state.entries.iter().position(|entry| entry.selection == request.selection);
+        // An entry in use is not evicted, so a chunk that exceeds the capacity still serves its further pages.
+        let _used_cell = index.map(|index| state.entries[index].cell.clone());
         if let Some(entry) = index.and_then(|index| state.entries.remove(index)) {
             let served = entry.served.union(&request.partitions);
             let absent = state.get_absent_partitions(request.revision);
             if entry.is_new {
                 *absent = absent.difference(&request.partitions);
             }
-            let reservation = entry.reservation.filter(|_| result.is_ok() && !served.union(absent).is_all());
+            let reservation = entry.reservation.filter(|_| !served.union(absent).is_all());
             if reservation != entry.reservation {
                 self.reservation_end.notify_waiters();
             }
-            if result.is_ok() && !served.is_all() {
+            if !served.is_all() {
                 state.entries.push_back(Entry { reservation, served, accessed_at: Instant::now(), ..entry });
             }
         }
         state.evict_until_below(None, self.capacity_bytes / 2, Duration::ZERO);
-        result.map(|(chunk, _)| chunk.clone())
     }
 
     /// Frees the chunks that nobody asks for any more. Never returns.
@@ -213,6 +224,7 @@ mod tests {
             Ok(((), CHUNK_BYTES))
         };
         cache.get_or_load(&request, load).await.unwrap();
+        cache.mark_served(&request);
         is_loaded
     }
 

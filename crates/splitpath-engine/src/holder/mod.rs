@@ -4,29 +4,37 @@ mod cache;
 mod scatter;
 mod survey;
 
-use crate::protocol::{FetchRecords, NodeReport, POLL_DURATION, PollNode, SurveyBatches};
+use crate::protocol::{FetchRecords, MeasureHeads, NodeReport, POLL_DURATION, PollNode, SurveyBatches};
 use crate::services::Services;
 use anyhow::{Result, ensure};
 use cache::ChunkCache;
 use splitpath_record::{SequenceSet, StreamId};
 use splitpath_runtime::{Request, Router};
 use std::sync::Arc;
+use tokio::sync::Semaphore;
 
 struct Holder {
     services: Arc<Services>,
     cache: ChunkCache<scatter::Chunk>,
+    /// Bound the chunks that are being read and hashed, for live work and for corrections.
+    load_permits: [Semaphore; 2],
 }
 
 /// Registers the holder's handlers, and returns its background task.
 pub(crate) fn start_holder(services: Arc<Services>, router: &Router) -> impl Future<Output = ()> + use<> {
-    let cache = ChunkCache::new(services.config.scatter_cache_bytes as usize);
-    let holder = Arc::new(Holder { services, cache });
+    let cache =
+        ChunkCache::new(services.memory_budget.get_holder_bytes().min(services.config.scatter_cache_bytes as usize));
+    // Two further chunks are read from the disk while the threads hash the others.
+    let load_permits = [services.environment.host.get_compute_thread_count() + 2; 2].map(Semaphore::new);
+    let holder = Arc::new(Holder { services, cache, load_permits });
     let handle = holder.clone();
     router.register_handler(move |request: Request<PollNode>| handle.clone().report_node(request.header));
     let handle = holder.clone();
     router.register_handler(move |request: Request<SurveyBatches>| handle.clone().survey_batches(request.header));
     let handle = holder.clone();
     router.register_body_handler(move |request: Request<FetchRecords>| handle.clone().serve_records(request.header));
+    let handle = holder.clone();
+    router.register_handler(move |request: Request<MeasureHeads>| handle.clone().measure_heads(request.header));
     async move {
         futures::future::join(holder.count_inventory_changes(), holder.cache.evict_idle_entries()).await;
     }

@@ -1,19 +1,20 @@
 //! Hashes blocks once, and answers each owner with the records of its partitions.
 
 use super::Holder;
-use crate::protocol::{FetchRecords, Page, SliceInput};
+use crate::protocol::{FetchRecords, MeasureHeads, Page, RecordPage, SliceInput};
 use anyhow::Result;
 use bytes::Bytes;
 use splitpath_control::state::processing::BlockSelection;
-use splitpath_join::{Scatter, ScatteredChunk};
-use splitpath_record::{PARTITION_COUNT, PartitionSet, TapId};
-use splitpath_runtime::WorkClass;
+use splitpath_join::{HeadVolumes, JoinError, Scatter, ScatteredChunk, measure_heads};
+use splitpath_record::{BlockReader, PartitionSet, TapId};
+use splitpath_runtime::{PermanentError, WorkClass, get_limits};
 use splitpath_storage::StoredBlock;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use tokio::sync::Semaphore;
 
-/// Bounds the size of a response when the records are highly compressed in the log.
-const MAX_CHUNK_RECORD_COUNT: u64 = 1 << 19;
+/// A typical decoded size, by which a chunk is planned before its blocks are read.
+const DECODED_RECORD_BYTES: u64 = 64;
 /// A smaller response is extracted on the network thread, which costs less than waking a compute thread and being woken.
 const MAX_INLINE_RESPONSE_BYTES: usize = 128 << 10;
 
@@ -24,23 +25,34 @@ pub(super) struct Chunk {
     is_requested: AtomicBool,
 }
 
-type Response = (Page<Vec<SliceInput>>, Vec<Bytes>);
+type Response = (Page<RecordPage>, Vec<Bytes>);
 
 impl Chunk {
     fn get_memory_bytes(&self) -> usize {
         self.slices.iter().map(|slice| size_of_val(slice) + slice.1.memory_bytes()).sum()
     }
 
-    fn extract_partitions(&self, partitions: &PartitionSet) -> Response {
+    /// Returns a non-empty prefix of `partitions` whose records fit into a page, and about their size.
+    fn limit_partitions(&self, mut partitions: PartitionSet) -> (PartitionSet, usize) {
+        loop {
+            let byte_count = self.slices.iter().map(|(_, slice)| slice.estimate_bytes(&partitions)).sum();
+            if byte_count <= get_limits().target_page_bytes || partitions.len() == 1 {
+                return (partitions, byte_count);
+            }
+            partitions = partitions.iter().take(partitions.len() / 2).collect();
+        }
+    }
+
+    fn extract_partitions(&self, partitions: PartitionSet) -> Response {
         let (mut inputs, mut body) = (Vec::new(), Vec::new());
         for (slice_start_ms, slice) in &self.slices {
-            let parts = slice.extract(partitions);
+            let parts = slice.extract(&partitions);
             if !parts.is_empty() {
                 inputs.push(SliceInput { slice_start_ms: *slice_start_ms, length: parts.iter().map(Bytes::len).sum() });
                 body.extend(parts);
             }
         }
-        (Page { end_sequence: self.end_sequence, content: inputs }, body)
+        (Page { end_sequence: self.end_sequence, content: RecordPage { partitions, slices: inputs } }, body)
     }
 }
 
@@ -56,20 +68,18 @@ impl Holder {
                     .read_ahead(FetchRecords { selection, partitions: PartitionSet::default(), ..request }, work_class),
             );
         }
-        let response_bytes = chunk.get_memory_bytes() * request.partitions.len() / usize::from(PARTITION_COUNT);
+        let (partitions, response_bytes) = chunk.limit_partitions(request.partitions);
+        self.cache.mark_served(&FetchRecords { partitions: partitions.clone(), ..request });
         if response_bytes <= MAX_INLINE_RESPONSE_BYTES {
-            return Ok(chunk.extract_partitions(&request.partitions));
+            return Ok(chunk.extract_partitions(partitions));
         }
-        Ok(self
-            .services
-            .environment
-            .run_blocking(work_class, move || chunk.extract_partitions(&request.partitions))
-            .await)
+        Ok(self.services.environment.run_blocking(work_class, move || chunk.extract_partitions(partitions)).await)
     }
 
     /// Hashes the next chunk while the owners receive the current one. An owner's own request reports any error.
     async fn read_ahead(self: Arc<Self>, request: FetchRecords, work_class: WorkClass) {
         drop(self.cache.get_or_load(&request, self.load_chunk(&request.selection, work_class)).await);
+        self.cache.mark_served(&request);
     }
 
     /// Returns the blocks of the first chunk of `selection`, each with the start of its slice.
@@ -81,38 +91,84 @@ impl Holder {
         let end_sequence = find_chunk_end(&blocks, self.services.config.chunk_bytes).unwrap_or(held.get_bounds().end);
         blocks.retain(|block| block.sequence < end_sequence);
         let contents = storage.read_blocks(&blocks).await?;
+        let end_sequence = find_decoded_end(&blocks, &contents).unwrap_or(end_sequence);
+        blocks.retain(|block| block.sequence < end_sequence);
         let blocks = blocks.iter().map(|block| block.info.slice_start_ms).zip(contents).collect();
         Ok(Page { end_sequence, content: blocks })
     }
 
     /// Returns the first chunk of `selection` and its size in memory.
     async fn load_chunk(&self, selection: &BlockSelection, work_class: WorkClass) -> Result<(Chunk, usize)> {
-        let state = self.services.control.get_state();
-        anyhow::ensure!(state.is_initialized(), "the node does not know the hash seed yet");
+        let (hash_seed, tap) = (self.get_hash_seed()?, selection.stream.tap);
+        let _permit = self.get_load_permits(work_class).acquire().await?;
         let Page { end_sequence, content: blocks } = self.read_chunk(selection).await?;
-        let (hash_seed, tap) = (state.settings.hash_seed, selection.stream.tap);
         let slices = self.services.environment.run_blocking(work_class, move || scatter_blocks(hash_seed, tap, blocks));
-        let chunk = Chunk { end_sequence, slices: slices.await?, is_requested: AtomicBool::new(false) };
+        let chunk = Chunk {
+            end_sequence,
+            slices: slices.await.map_err(describe_invalid_block)?,
+            is_requested: AtomicBool::new(false),
+        };
         let memory_bytes = chunk.get_memory_bytes();
         Ok((chunk, memory_bytes))
+    }
+
+    pub(super) async fn measure_heads(self: Arc<Self>, request: MeasureHeads) -> Result<Page<Vec<HeadVolumes>>> {
+        let (hash_seed, work_class) = (self.get_hash_seed()?, self.services.get_work_class(request.revision));
+        let _permit = self.get_load_permits(work_class).acquire().await?;
+        let Page { end_sequence, content: blocks } = self.read_chunk(&request.selection).await?;
+        let measure = move || measure_heads(hash_seed, &request.heads, blocks.iter().map(|(_, block)| &block[..]));
+        let volumes = self.services.environment.run_blocking(work_class, measure).await;
+        Ok(Page { end_sequence, content: volumes.map_err(describe_invalid_block)? })
+    }
+
+    /// Each class has its own permits, so that live work never waits for a thread of lower priority.
+    fn get_load_permits(&self, work_class: WorkClass) -> &Semaphore {
+        &self.load_permits[usize::from(work_class == WorkClass::Background)]
+    }
+
+    fn get_hash_seed(&self) -> Result<u64> {
+        let state = self.services.control.get_state();
+        anyhow::ensure!(state.is_initialized(), "the node does not know the hash seed yet");
+        Ok(state.settings.hash_seed)
     }
 }
 
 /// Returns the first batch that does not fit into a chunk with those before it. The first batch always fits.
 fn find_chunk_end(blocks: &[StoredBlock], max_byte_count: u64) -> Option<u64> {
+    let max_record_count = get_limits().target_chunk_bytes as u64 / DECODED_RECORD_BYTES;
     let (mut byte_count, mut record_count) = (0, 0);
     let excess_block = blocks.iter().find(|block| {
         byte_count += u64::from(block.info.length);
         record_count += u64::from(block.info.record_count);
-        block.sequence != blocks[0].sequence && (byte_count > max_byte_count || record_count > MAX_CHUNK_RECORD_COUNT)
+        block.sequence != blocks[0].sequence && (byte_count > max_byte_count || record_count > max_record_count)
     });
     excess_block.map(|block| block.sequence)
 }
 
-fn scatter_blocks(hash_seed: u64, tap: TapId, mut blocks: Vec<(u64, Bytes)>) -> Result<Vec<(u64, ScatteredChunk)>> {
+/// Like `find_chunk_end`, by the decoded size of the `contents` of `blocks`. Text can be 16 times its stored size.
+fn find_decoded_end(blocks: &[StoredBlock], contents: &[Bytes]) -> Option<u64> {
+    let mut decoded_bytes = 0;
+    let excess_block = blocks.iter().zip(contents).find(|(block, content)| {
+        // The decoding of an invalid block reports its error.
+        decoded_bytes += BlockReader::estimate_decoded_bytes(content).unwrap_or_default();
+        block.sequence != blocks[0].sequence && decoded_bytes > get_limits().target_chunk_bytes
+    });
+    excess_block.map(|(block, _)| block.sequence)
+}
+
+/// The block has its checksum, so the tap wrote it like this and every copy is equal.
+fn describe_invalid_block(error: JoinError) -> PermanentError {
+    PermanentError { cause: error.to_string(), remedy: "upgrade the nodes to the release that the tap runs" }
+}
+
+fn scatter_blocks(
+    hash_seed: u64,
+    tap: TapId,
+    mut blocks: Vec<(u64, Bytes)>,
+) -> Result<Vec<(u64, ScatteredChunk)>, JoinError> {
     blocks.sort_by_key(|(slice_start_ms, _)| *slice_start_ms);
     let scatter_slice = |blocks: &[(u64, Bytes)]| {
-        let mut scatter = Scatter::new(hash_seed);
+        let mut scatter = Scatter::new(hash_seed).combine_hot_keys(get_limits().hot_key_entry_count);
         blocks.iter().try_for_each(|(_, block)| scatter.add_block(tap, block))?;
         Ok((blocks[0].0, scatter.finish()))
     };

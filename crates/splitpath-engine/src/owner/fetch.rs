@@ -3,11 +3,13 @@
 //! While owners keep up, they spread their requests over time. Simultaneous requests saturate the holders' links and
 //! delay saving (journal/prefetch.md).
 
-use crate::protocol::{FetchRecords, SliceInput};
+use super::memory::InputQuota;
+use super::reads::read_records;
+use crate::protocol::FetchRecords;
 use crate::services::{Services, spawn_task};
-use anyhow::{Context, Result, ensure};
-use bytes::Bytes;
+use anyhow::{Context, Result};
 use splitpath_control::state::processing::{BlockSelection, Revision, Step, StreamRead, get_closed_until_ms};
+use splitpath_join::JoinInput;
 use splitpath_record::time::format_time;
 use splitpath_record::{PARTITION_COUNT, PartitionSet, StreamId};
 use std::collections::BTreeMap;
@@ -25,9 +27,6 @@ const PACING_DIVISOR: u32 = 16;
 /// `PARTITION_COUNT` divided by the golden ratio: the multiples of it are spread evenly.
 const TAP_ROTATION: u32 = 2531;
 
-/// The inputs of a joiner, by the start of their slice.
-pub(super) type StepInput = BTreeMap<u64, Vec<Bytes>>;
-
 pub(super) struct Fetcher {
     services: Arc<Services>,
     revision: Revision,
@@ -39,7 +38,7 @@ pub(super) struct Fetcher {
 struct Fetch {
     start_ms: u64,
     partitions: PartitionSet,
-    input: AbortOnDropHandle<Result<(Arc<Step>, StepInput)>>,
+    input: AbortOnDropHandle<Result<(Arc<Step>, JoinInput)>>,
 }
 
 impl Fetcher {
@@ -53,7 +52,7 @@ impl Fetcher {
         start_ms: u64,
         partitions: PartitionSet,
         replay_until_ms: u64,
-    ) -> Result<(Arc<Step>, StepInput)> {
+    ) -> Result<(Arc<Step>, JoinInput)> {
         let fetched = (&mut self.start_fetch(start_ms, &partitions, replay_until_ms).input).await;
         self.cancel_fetch();
         let (step, input) = fetched??;
@@ -75,6 +74,9 @@ impl Fetcher {
                 services: self.services.clone(),
                 revision: self.revision,
                 partitions: partitions.clone(),
+                quota: Arc::new(InputQuota::from_budget(
+                    self.services.get_join_budget(self.services.get_work_class(self.revision), partitions),
+                )),
                 is_replay: start_ms < replay_until_ms,
                 pacing_period: self.pacing_period,
                 pacing_end: CancellationToken::new(),
@@ -85,34 +87,30 @@ impl Fetcher {
     }
 }
 
-type Pages = Vec<(Vec<SliceInput>, Bytes)>;
+type ReadTask = AbortOnDropHandle<Result<JoinInput>>;
 
 /// The running and finished reads of one step.
 struct ReadSet {
     services: Arc<Services>,
     revision: Revision,
     partitions: PartitionSet,
+    quota: Arc<InputQuota>,
     is_replay: bool,
     pacing_period: Duration,
     /// Cancelled to start all delayed reads at once.
     pacing_end: CancellationToken,
     /// By stream and first sequence.
-    tasks: BTreeMap<(StreamId, u64), (BlockSelection, AbortOnDropHandle<Pages>)>,
+    tasks: BTreeMap<(StreamId, u64), (BlockSelection, ReadTask)>,
 }
 
 impl ReadSet {
-    async fn fetch_input(mut self, start_ms: u64) -> Result<(Arc<Step>, StepInput)> {
+    async fn fetch_input(mut self, start_ms: u64) -> Result<(Arc<Step>, JoinInput)> {
         let step = self.prefetch_until_planned(start_ms).await?;
         let started_at = Instant::now();
         self.replace_reads(&step.time_ms, &step.reads);
-        let mut input = StepInput::new();
-        for (_, pages) in self.tasks.into_values() {
-            for (slices, mut body) in pages.await? {
-                for SliceInput { slice_start_ms, length } in slices {
-                    ensure!(length <= body.len(), "a slice of {length} bytes exceeds the rest of the response");
-                    input.entry(slice_start_ms).or_default().push(body.split_to(length));
-                }
-            }
+        let mut input = JoinInput::default();
+        for (_, read) in self.tasks.into_values() {
+            input.append(read.await??);
         }
         let (revision, until, is_replay) = (self.revision, format_time(step.time_ms.end), self.is_replay);
         tracing::debug!(revision, until, is_replay, elapsed = ?started_at.elapsed(), "fetched a step");
@@ -157,20 +155,15 @@ impl ReadSet {
         }
     }
 
-    fn start_read(&self, read: &StreamRead, time_ms: Range<u64>) -> AbortOnDropHandle<Pages> {
-        let (services, partitions) = (self.services.clone(), self.partitions.clone());
+    fn start_read(&self, read: &StreamRead, time_ms: Range<u64>) -> ReadTask {
+        let (services, partitions, quota) = (self.services.clone(), self.partitions.clone(), self.quota.clone());
         let (revision, is_replay, StreamRead { stream, sequences, holder }) =
             (self.revision, self.is_replay, read.clone());
         let (delay, pacing_end) = (self.get_pacing_delay(stream), self.pacing_end.clone());
         spawn_task(async move {
             _ = timeout(delay, pacing_end.cancelled()).await;
-            let create_request = |sequences| {
-                let selection = BlockSelection { stream, sequences, time_ms: time_ms.clone() };
-                // A chunk that the other owners never ask for must not be reserved: it would block the cache.
-                let is_replay = is_replay || services.is_avoiding_holder(holder);
-                FetchRecords { revision, selection, partitions: partitions.clone(), is_replay }
-            };
-            services.fetch_pages(stream, sequences, holder, create_request).await
+            let selection = BlockSelection { stream, sequences, time_ms };
+            read_records(&services, FetchRecords { revision, selection, partitions, is_replay }, holder, &quota).await
         })
     }
 

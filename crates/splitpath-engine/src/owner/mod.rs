@@ -1,18 +1,24 @@
 //! The owner role: loads a checkpoint, processes steps and commits, for whatever is pending with this node.
 
 mod fetch;
+mod memory;
 mod outputs;
+mod reads;
 mod shards;
 mod task;
 
-use crate::services::{Retry, Services, spawn_task};
+pub(crate) use memory::{InputQuota, QuotaExceeded};
+pub(crate) use reads::{measure_heads, read_records};
+
+use crate::services::{Retry, ScopedAlarm, Services, spawn_task};
 use anyhow::{Context, Result};
-use fetch::{Fetcher, StepInput};
+use fetch::Fetcher;
+use memory::PartitionLimit;
 use shards::{Shard, Shards};
 use splitpath_classify::RuleSet;
 use splitpath_control::ClusterState;
 use splitpath_control::state::processing::{Boundary, Output, OutputKind, Revision, Step};
-use splitpath_join::SlicePolicy;
+use splitpath_join::{JoinInput, SlicePolicy};
 use splitpath_record::Digest;
 use splitpath_record::time::format_time;
 use splitpath_runtime::{WorkClass, get_limits};
@@ -38,6 +44,8 @@ struct Worker {
     revision: Revision,
     shards: Shards,
     fetcher: Fetcher,
+    partition_limit: PartitionLimit,
+    memory_alarm: Option<ScopedAlarm>,
     /// The rules of the last step.
     rules: Option<(Digest, Arc<RuleSet>)>,
     /// The furthest time that any shard has reached.
@@ -52,6 +60,8 @@ async fn run_worker(services: Arc<Services>, revision: Revision) {
         revision,
         shards: Shards::default(),
         fetcher: Fetcher::new(services.clone(), revision),
+        partition_limit: PartitionLimit::NONE,
+        memory_alarm: None,
         rules: None,
         processed_until_ms: 0,
         upload: None,
@@ -79,23 +89,38 @@ impl Worker {
             return self.wait_for_change(state, states).await;
         };
         let (checkpoint_ms, checkpoint) = track.get_recovery_checkpoint();
+        let loaded = self.shards.list_partitions();
+        let task = Task { partitions: self.partition_limit.select_partitions(&task.partitions, &loaded), ..task };
         let missing = self.shards.prepare_task(&task, checkpoint_ms);
         if !missing.is_empty() {
             self.fetcher.cancel_fetch();
+            if !self.partition_limit.allows_count(loaded.union(&task.partitions).len()) {
+                self.shards.drop_other_shards(&task);
+            }
             let joiner = outputs::load_live_flows(&self.services, self.revision, checkpoint_ms, checkpoint, missing);
             return self.shards.insert_shard(Shard { joiner: joiner.await?, is_at_span_start: true });
         }
         let joiner = &self.shards.get_earliest(&task).joiner;
         if joiner.time_ms() < task.time_ms.end {
             let replay_until_ms = self.processed_until_ms.max(task.time_ms.start);
-            let fetch = self.fetcher.fetch_step(joiner.time_ms(), joiner.partitions().clone(), replay_until_ms);
+            let (start_ms, partitions) = (joiner.time_ms(), joiner.partitions().clone());
+            let fetch = self.fetcher.fetch_step(start_ms, partitions.clone(), replay_until_ms);
             drop(state);
             return tokio::select! {
                 biased;
-                fetched = fetch => {
-                    let (step, input) = fetched?;
-                    self.process_step(&task, step, input).await
-                }
+                fetched = fetch => match fetched {
+                    Err(error) if error.is::<QuotaExceeded>() => {
+                        self.divide_work(partitions.len(), start_ms);
+                        Ok(())
+                    }
+                    fetched => {
+                        let (step, input) = fetched?;
+                        let input_bytes = input.memory_bytes();
+                        self.process_step(&task, step, input).await?;
+                        self.check_memory(input_bytes, start_ms, checkpoint_ms);
+                        Ok(())
+                    }
+                },
                 change = states.changed() => Ok(change?),
             };
         }
@@ -103,6 +128,38 @@ impl Worker {
             return self.start_upload(task).await;
         }
         self.wait_for_change(state, states).await
+    }
+
+    /// Adapts the partition limit after a step at `time_ms` that had `input_bytes`.
+    fn check_memory(&mut self, input_bytes: usize, time_ms: u64, checkpoint_ms: u64) {
+        // The next step and its prefetched successor are probably as large as this one.
+        let (peak_bytes, loaded) = (self.shards.get_memory_bytes() + 2 * input_bytes, self.shards.list_partitions());
+        self.services.record_join_memory(self.revision, peak_bytes);
+        let budget_bytes = self.services.get_join_budget(self.services.get_work_class(self.revision), &loaded);
+        if peak_bytes > budget_bytes {
+            self.divide_work(loaded.len(), time_ms);
+        } else if peak_bytes < budget_bytes / 3 {
+            self.partition_limit.record_surplus(checkpoint_ms);
+            let state = self.services.control.get_state();
+            let assigned = state.membership.assignment.get(&self.services.control.node_id());
+            self.memory_alarm
+                .take_if(|_| assigned.is_none_or(|assigned| self.partition_limit.allows_count(assigned.len())));
+        }
+    }
+
+    /// Starts again from the last checkpoint, with half of the `partition_count` that did not fit at `time_ms`.
+    fn divide_work(&mut self, partition_count: usize, time_ms: u64) {
+        self.fetcher.cancel_fetch();
+        self.shards = Shards::default();
+        self.partition_limit.record_excess(partition_count, time_ms);
+        self.memory_alarm.get_or_insert_with(|| {
+            let cause = format!(
+                "its flows exceed the memory budget of {} MiB, so it takes several passes; \
+                 add nodes or raise engine.memory_budget_bytes",
+                self.services.memory_budget.total_bytes >> 20
+            );
+            ScopedAlarm::new(self.services.clone(), format!("revision {} is slow", self.revision), cause)
+        });
     }
 
     /// Releases `state` first, since the next command would otherwise be applied to a copy of it.
@@ -120,19 +177,19 @@ impl Worker {
     }
 
     /// Advances the earliest shard of `task` by `step`, and commits its totals if that ends the task's span.
-    async fn process_step(&mut self, task: &Task, step: Arc<Step>, input: StepInput) -> Result<()> {
+    async fn process_step(&mut self, task: &Task, step: Arc<Step>, input: JoinInput) -> Result<()> {
         let policy = SlicePolicy { rules: self.compile_rules(step.rules).await?, is_shed: step.is_shed };
-        let mut joiner = self.shards.take_earliest(task).joiner;
+        let (joiner, reads) = (self.shards.take_earliest(task).joiner, (&step.reads[..], &step.time_ms));
+        let (mut joiner, input) = measure_heads(&self.services, self.revision, reads, joiner, input).await;
+        let work_class = self.services.get_work_class(self.revision);
         let (end_ms, is_span_end) = (step.time_ms.end, step.boundary != Boundary::None);
         let is_committed = task.get_output() == Output { time_ms: end_ms, kind: OutputKind::Totals };
         let max_cell_count = get_limits().max_body_bytes / MAX_CELL_BYTES;
         let process = move || -> Result<_> {
-            joiner.process_slices(input, &policy)?;
-            joiner.advance_to(end_ms, &policy);
+            joiner.process_input(input, end_ms, &policy)?;
             let totals = is_span_end.then(|| joiner.take_totals());
             Ok((joiner, totals.filter(|_| is_committed).map(|totals| totals.encode_parts(max_cell_count))))
         };
-        let work_class = self.services.get_work_class(self.revision);
         let started_at = Instant::now();
         let (joiner, totals) = self.services.environment.run_blocking(work_class, process).await?;
         let (until, memory_bytes) = (format_time(end_ms), joiner.memory_bytes());

@@ -47,6 +47,19 @@ impl Shards {
         Ok(())
     }
 
+    pub fn list_partitions(&self) -> PartitionSet {
+        self.0.iter().fold(PartitionSet::default(), |partitions, shard| partitions.union(shard.joiner.partitions()))
+    }
+
+    pub fn get_memory_bytes(&self) -> usize {
+        self.0.iter().map(|shard| shard.joiner.memory_bytes()).sum()
+    }
+
+    /// Drops the shards that have no partition of `task`.
+    pub fn drop_other_shards(&mut self, task: &Task) {
+        self.0.retain(|shard| !shard.joiner.partitions().is_disjoint(&task.partitions));
+    }
+
     pub fn get_earliest(&self, task: &Task) -> &Shard {
         &self.0[self.find_earliest_index(task)]
     }

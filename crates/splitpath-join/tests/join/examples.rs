@@ -1,11 +1,12 @@
 //! Cases with known totals, and sizes that random records do not reach.
 
 use crate::harness::{
-    END_MS, HASH_SEED, HOUR_BOUNDARY_MS, POLICY, START_MS, TapRecord, create_joiner, create_policy, join_records,
-    process_records,
+    END_MS, HASH_SEED, HOUR_BOUNDARY_MS, POLICY, START_MS, TapRecord, build_blocks, create_joiner, create_policy,
+    fetch_input, join_records, process_records,
 };
 use crate::strategies::parse_endpoint;
-use splitpath_join::{Joiner, SlicePolicy};
+use splitpath_join::reference_model::compute_totals;
+use splitpath_join::{Joiner, KeySet, Scatter, SlicePolicy};
 use splitpath_record::protocol::{TCP, UDP};
 use splitpath_record::tcp_flags::PSH;
 use splitpath_record::{Endpoint, PARTITION_COUNT, Record};
@@ -95,6 +96,53 @@ fn block_with_more_names_than_a_frame_holds() {
     }
     let expected = ["download", "web"].map(|label| (START_MS, label, 550 * flow_count as i128, flow_count as i128 / 2));
     assert_eq!(get_rows(&join_records(&records)), expected);
+}
+
+#[test]
+fn input_of_a_hot_key_does_not_grow_with_its_records() {
+    let names: Vec<_> = (0..60_000).map(|index| format!("{index:0>200}.c.test")).collect();
+    let mut records = Vec::new();
+    for (name, start_ms) in names.iter().zip(START_MS + 7..) {
+        let [(tap, request), reply] = create_halves(start_ms, 1 + start_ms % 900);
+        records.extend([(tap, Record { server_name: name.as_bytes(), ..request }), reply]);
+    }
+    let mut joiner = create_joiner(START_MS);
+    let input = fetch_input(&joiner, &Vec::from_iter(build_blocks(&records, 20_000)), usize::MAX, 512);
+    assert!(input.memory_bytes() < 10_000, "the input has {} bytes", input.memory_bytes());
+    joiner.process_input(input, END_MS, &POLICY).unwrap();
+    assert_eq!(joiner.take_totals(), compute_totals(&records, &Default::default(), &POLICY.rules));
+}
+
+#[test]
+fn selected_keys_are_joined_as_if_no_other_key_existed() {
+    let create_flows = |ports: std::ops::Range<u16>, start_ms| -> Vec<_> {
+        let create_flow = |port| {
+            let mut halves = create_halves(start_ms, 5000);
+            (halves[0].1.source.port, halves[1].1.destination.port) = (port, port);
+            halves
+        };
+        ports.flat_map(create_flow).collect()
+    };
+    let [mut expected, mut actual] = [1000..1010, 1000..3000].map(|ports| {
+        let mut joiner = create_joiner(START_MS);
+        let records = [START_MS, START_MS + 60_000].map(|start_ms| create_flows(ports.clone(), start_ms));
+        process_records(&mut joiner, &records.concat(), &POLICY);
+        joiner.take_totals();
+        joiner
+    });
+    let keys = std::sync::Arc::new(expected.iter_keys().collect::<KeySet>());
+    actual.retain_keys(|hash| keys.contains(hash));
+    assert_eq!((actual.live_flow_count(), actual.memory_bytes()), (10, expected.memory_bytes()));
+
+    let later_ms = START_MS + 120_000;
+    process_records(&mut expected, &create_flows(1000..1010, later_ms), &POLICY);
+    let mut scatter = Scatter::with_keys(HASH_SEED, Some(keys));
+    for (tap, block) in &build_blocks(&create_flows(1000..3000, later_ms), usize::MAX)[&later_ms] {
+        scatter.add_block(*tap, block).unwrap();
+    }
+    actual.process_slices([(later_ms, scatter.finish().extract(actual.partitions()))].into(), &POLICY).unwrap();
+    [&mut expected, &mut actual].into_iter().for_each(|joiner| joiner.advance_to(END_MS, &POLICY));
+    assert_eq!(actual.take_totals(), expected.take_totals());
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use splitpath_classify::RuleSet;
-use splitpath_join::{Joiner, Scatter, ScatteredChunk, SlicePolicy};
+use splitpath_join::{JoinInput, Joiner, Scatter, ScatteredChunk, SlicePolicy, measure_heads};
 use splitpath_record::time::HOUR_MS;
 use splitpath_record::{BatchBuilder, JoinSettings, PartitionSet, Record, SourceProgress, TapId};
 use splitpath_report::Totals;
@@ -61,6 +61,35 @@ pub fn scatter_blocks(blocks: &[Block]) -> ScatteredChunk {
     let mut scatter = Scatter::new(HASH_SEED);
     blocks.iter().for_each(|(tap, block)| scatter.add_block(*tap, block).unwrap());
     scatter.finish()
+}
+
+/// Returns the input of `joiner` from holders that combine every key with `hot_key_entry_count` entries.
+pub fn fetch_input(
+    joiner: &Joiner,
+    slices: &[(u64, Vec<Block>)],
+    blocks_per_chunk: usize,
+    hot_key_entry_count: usize,
+) -> JoinInput {
+    let mut input = JoinInput::default();
+    for (slice_start_ms, blocks) in slices {
+        let mut frames = Vec::new();
+        for blocks in blocks.rchunks(blocks_per_chunk) {
+            let mut scatter = Scatter::new(HASH_SEED).combine_hot_keys(hot_key_entry_count);
+            blocks.iter().for_each(|(tap, block)| scatter.add_block(*tap, block).unwrap());
+            frames.extend(scatter.finish().extract(joiner.partitions()));
+        }
+        for frames in frames.chunks(2) {
+            input.add_frames(HASH_SEED, *slice_start_ms, frames.concat().into()).unwrap();
+        }
+    }
+    let heads = joiner.list_unmeasured_heads(&input);
+    for (_, blocks) in slices {
+        input.add_volumes(
+            &heads,
+            &measure_heads(HASH_SEED, &heads, blocks.iter().map(|(_, block)| &block[..])).unwrap(),
+        );
+    }
+    input
 }
 
 pub fn create_joiner(time_ms: u64) -> Joiner {

@@ -1,14 +1,13 @@
 //! The join equals the reference model under any chunking, ownership and checkpoints.
 
-use crate::harness::{END_MS, HASH_SEED, POLICY, START_MS, TapRecord, build_blocks, join_records, scatter_blocks};
-use crate::strategies::{generate_records, generate_settings};
-use bytes::Bytes;
+use crate::harness::{END_MS, HASH_SEED, POLICY, START_MS, TapRecord, build_blocks, fetch_input, join_records};
+use crate::strategies::{generate_hot_key, generate_records, generate_settings};
 use proptest::prelude::*;
 use proptest::strategy::ValueTree;
 use proptest::test_runner::{RngSeed, TestRunner};
 use splitpath_join::Joiner;
 use splitpath_join::reference_model::compute_totals;
-use splitpath_record::time::HOUR_MS;
+use splitpath_record::time::{HOUR_MS, SLICE_MS};
 use splitpath_record::{JoinSettings, PARTITION_COUNT, PartitionSet};
 use splitpath_report::Totals;
 use std::collections::BTreeMap;
@@ -31,21 +30,21 @@ struct Step {
     /// The number of slices with records that the owners get at once.
     slice_count: usize,
     blocks_per_chunk: usize,
-    concatenates_frames: bool,
+    hot_key_entry_count: usize,
 }
 
 const PLAIN_STEP: Step =
-    Step { event: Event::Nothing, slice_count: 1, blocks_per_chunk: usize::MAX, concatenates_frames: false };
+    Step { event: Event::Nothing, slice_count: 1, blocks_per_chunk: usize::MAX, hot_key_entry_count: usize::MAX };
 
 fn generate_steps() -> impl Strategy<Value = Vec<Step>> {
     let restore = (1..4u16).prop_map(|owner_count| Event::Restore { owner_count });
     let event = prop_oneof![Just(Event::Nothing), restore, Just(Event::Merge), Just(Event::HandOver)];
-    let step = (event, 1..5usize, 1..4usize, any::<bool>()).prop_map(
-        |(event, slice_count, blocks_per_chunk, concatenates_frames)| Step {
+    let step = (event, 1..5usize, 1..4usize, prop_oneof![Just(2), Just(usize::MAX)]).prop_map(
+        |(event, slice_count, blocks_per_chunk, hot_key_entry_count)| Step {
             event,
             slice_count,
             blocks_per_chunk,
-            concatenates_frames,
+            hot_key_entry_count,
         },
     );
     prop::collection::vec(step, 1..6)
@@ -101,18 +100,12 @@ fn run_owners(
         if slices.is_empty() {
             break;
         }
-        let mut inputs = vec![BTreeMap::new(); owners.len()];
-        for (slice_start_ms, blocks) in std::iter::from_fn(|| slices.pop_first()).take(step.slice_count) {
-            let chunks: Vec<_> = blocks.rchunks(step.blocks_per_chunk).map(scatter_blocks).collect();
-            for (owner, inputs) in owners.iter().zip(&mut inputs) {
-                let frames: Vec<Bytes> = chunks.iter().flat_map(|chunk| chunk.extract(owner.partitions())).collect();
-                inputs.insert(
-                    slice_start_ms,
-                    if step.concatenates_frames { vec![frames.concat().into()] } else { frames },
-                );
-            }
+        let step_slices: Vec<_> = std::iter::from_fn(|| slices.pop_first()).take(step.slice_count).collect();
+        let end_ms = step_slices.last().unwrap().0 + SLICE_MS;
+        for owner in &mut owners {
+            let input = fetch_input(owner, &step_slices, step.blocks_per_chunk, step.hot_key_entry_count);
+            owner.process_input(input, end_ms, &POLICY).unwrap();
         }
-        owners.iter_mut().zip(inputs).for_each(|(owner, inputs)| owner.process_slices(inputs, &POLICY).unwrap());
     }
     assert!(owners.iter().all(|owner| owner.memory_bytes() == 0), "state remains after all timeouts");
     history
@@ -124,6 +117,19 @@ proptest! {
     #[test]
     fn one_joiner_equals_the_model(records in generate_records()) {
         prop_assert_eq!(join_records(&records), compute_totals(&records, &JoinSettings::default(), &POLICY.rules));
+    }
+
+    #[test]
+    fn combined_records_equal_the_model(
+        hot_keys in prop::collection::vec(generate_hot_key(), 8),
+        batch_size in 10..400usize,
+        steps in generate_steps(),
+    ) {
+        let steps: Vec<_> = steps.into_iter().map(|step| Step { hot_key_entry_count: 2, ..step }).collect();
+        for records in hot_keys {
+            let (_, totals) = run_owners(&records, JoinSettings::default(), batch_size, &steps).pop_last().unwrap();
+            prop_assert_eq!(totals, compute_totals(&records, &JoinSettings::default(), &POLICY.rules));
+        }
     }
 
     #[test]

@@ -2,7 +2,7 @@
 
 use crate::harness::{HOUR_BOUNDARY_MS, TapRecord};
 use proptest::prelude::*;
-use proptest::sample::select;
+use proptest::sample::{Index, select};
 use splitpath_record::protocol::{TCP, UDP};
 use splitpath_record::{Direction, Endpoint, JoinSettings, Record, Role};
 use std::net::SocketAddr;
@@ -40,6 +40,21 @@ pub fn generate_settings() -> impl Strategy<Value = JoinSettings> {
 
 pub fn generate_records() -> impl Strategy<Value = Vec<TapRecord<'static>>> {
     prop::collection::vec(generate_sequence(), 1..8).prop_map(|sequences| sequences.concat())
+}
+
+/// Dense records of one key: a few kinds of records, repeated with other times, names and counters.
+pub fn generate_hot_key() -> impl Strategy<Value = Vec<TapRecord<'static>>> {
+    let names = select(&["a.test", "b.test", "www.b.test", "c.test"][..]);
+    let repetition = (any::<Index>(), select(&GAPS_MS[..18]), select(&GAPS_MS[..18]), 0..100u64, names);
+    (generate_sequence(), prop::collection::vec(repetition, 5..100)).prop_map(|(kinds, repetitions)| {
+        let create_record = |(index, delay_ms, duration_ms, byte_count, name): (Index, u64, u64, u64, &'static str)| {
+            let &(tap, kind) = index.get(&kinds[..kinds.len().min(5)]);
+            let start_ms = kind.start_ms + delay_ms;
+            let server_name = if kind.server_name.is_empty() { b"" } else { name.as_bytes() };
+            (tap, Record { start_ms, end_ms: start_ms + duration_ms, byte_count, server_name, ..kind })
+        };
+        repetitions.into_iter().map(create_record).collect()
+    })
 }
 
 /// Records of one key in time order. A side is kept for several records, which makes late joins frequent.

@@ -41,6 +41,25 @@ impl<'a> BlockReader<'a> {
         }
     }
 
+    /// Returns an upper bound of the size of the entries of `block` and of their text, without decoding them.
+    pub fn estimate_decoded_bytes(block: &[u8]) -> Result<usize, BlockError> {
+        const KEY_BYTES: usize = 38;
+        const RECORD_BYTES: usize = 30;
+        const ATTRIBUTES_BYTES: usize = 8;
+        let estimate_bytes = || {
+            let (header, mut input) = postcard::take_from_bytes::<BlockHeader>(block.get(1..)?).ok()?;
+            let max_term_length = read_values(&mut input, header.term_count)?.iter().map(|term| term.len()).max();
+            Some(
+                header.entry_count as usize * KEY_BYTES
+                    + header.record_count as usize * RECORD_BYTES
+                    + header.attributes_count as usize * (ATTRIBUTES_BYTES + 2 * max_term_length.unwrap_or_default())
+                    + header.server_name_count as usize
+                    + header.names_length as usize,
+            )
+        };
+        estimate_bytes().ok_or(BlockError::InvalidHeader)
+    }
+
     fn parse_body(body: &'a [u8]) -> Option<Self> {
         let (header, mut input) = postcard::take_from_bytes::<BlockHeader>(body).ok()?;
         let entry_count = u64::from(header.entry_count);

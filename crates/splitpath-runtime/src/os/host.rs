@@ -5,6 +5,7 @@ use rayon_core::{ThreadPool, ThreadPoolBuilder};
 use rustix::time::{ClockId, clock_gettime};
 use std::sync::OnceLock;
 use std::time::{Duration, UNIX_EPOCH};
+use sysinfo::{Pid, Process, ProcessRefreshKind, ProcessesToUpdate, System};
 
 const COMPUTE_NICENESS: i32 = 5;
 const BACKGROUND_NICENESS: i32 = 15;
@@ -26,9 +27,8 @@ impl OsHost {
     }
 
     fn build_pool(&self, name: &'static str, niceness: i32) -> ThreadPool {
-        let core_count = self.core_count.unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from));
         ThreadPoolBuilder::new()
-            .num_threads(core_count.min(MAX_POOL_THREAD_COUNT))
+            .num_threads(self.get_compute_thread_count())
             .thread_name(move |_| name.to_owned())
             .start_handler(move |_| {
                 // On Linux, niceness is an attribute of the calling thread.
@@ -61,5 +61,22 @@ impl Host for OsHost {
             WorkClass::Background => (&self.background_pool, "background", BACKGROUND_NICENESS),
         };
         pool.get_or_init(|| self.build_pool(name, niceness)).spawn(work);
+    }
+
+    fn get_compute_thread_count(&self) -> usize {
+        let core_count = self.core_count.unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from));
+        core_count.min(MAX_POOL_THREAD_COUNT)
+    }
+
+    /// Returns the machine's memory, or the limit of the process's control group if that is lower.
+    fn get_available_memory_bytes(&self) -> usize {
+        let Ok(mut system) = System::new() else { return usize::MAX };
+        let pid = Pid::from_u32(std::process::id());
+        system.refresh_memory();
+        system.refresh_processes_specifics(ProcessesToUpdate::Some(&[pid]), false, ProcessRefreshKind::nothing());
+        let group_limits = system.process(pid).and_then(Process::cgroup_limits);
+        let byte_count = group_limits.map_or(system.total_memory(), |limits| limits.total_memory);
+        // The size is 0 if /proc is hidden from the process.
+        if byte_count == 0 { usize::MAX } else { byte_count as usize }
     }
 }

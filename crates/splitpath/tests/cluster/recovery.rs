@@ -20,7 +20,8 @@ fn start_cluster(node_count: usize) -> TestCluster {
 
 /// Returns one record of `byte_count` bytes at each of `offsets` from `START`.
 fn encode_records(offsets: impl IntoIterator<Item = u64>, byte_count: u64) -> String {
-    let encode_record = |offset| format!("{0},{0},udp,10.0.0.1,{offset},192.0.2.1,443,in,{byte_count}\n", START + offset);
+    let encode_record =
+        |offset| format!("{0},{0},udp,10.0.0.1,{offset},192.0.2.1,443,in,{byte_count}\n", START + offset);
     let header = "start,end,protocol,src_ip,src_port,dst_ip,dst_port,direction,bytes\n".to_owned();
     header + &offsets.into_iter().map(encode_record).collect::<String>()
 }

@@ -1,0 +1,83 @@
+//! Keeps a worker within its share of the node's memory budget.
+//!
+//! A worker whose partitions do not fit takes fewer at a time. It produces each output for those, drops them, and
+//! loads the next ones from the last checkpoint. That repeats work, but the node makes progress instead of crashing.
+
+use splitpath_record::{PARTITION_COUNT, PartitionSet};
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+/// The records that a step fetches exceed their quota.
+#[derive(Debug, thiserror::Error)]
+#[error("the input of a step exceeds {0} bytes of memory")]
+pub(crate) struct QuotaExceeded(usize);
+
+/// The memory for the input of one step.
+pub(crate) struct InputQuota {
+    max_bytes: usize,
+    used_bytes: AtomicUsize,
+}
+
+impl InputQuota {
+    pub fn from_budget(join_bytes: usize) -> Self {
+        /// The joined step, its lookahead and the prefetched one.
+        const HELD_STEP_COUNT: usize = 3;
+        Self { max_bytes: join_bytes / HELD_STEP_COUNT, used_bytes: AtomicUsize::new(0) }
+    }
+
+    pub fn add_bytes(&self, byte_count: usize) -> Result<(), QuotaExceeded> {
+        let used_bytes = self.used_bytes.fetch_add(byte_count, Ordering::Relaxed) + byte_count;
+        if used_bytes > self.max_bytes { Err(QuotaExceeded(self.max_bytes)) } else { Ok(()) }
+    }
+}
+
+/// How many partitions a worker takes at a time.
+pub(super) struct PartitionLimit {
+    max_count: usize,
+    /// The event time of the last excess. The limit stays until no replay can reach that time again.
+    exceeded_at_ms: u64,
+}
+
+impl PartitionLimit {
+    pub const NONE: Self = Self { max_count: PARTITION_COUNT as usize, exceeded_at_ms: 0 };
+
+    /// Returns the `pending` partitions to work on. Those that are `loaded` come first.
+    pub fn select_partitions(&self, pending: &PartitionSet, loaded: &PartitionSet) -> PartitionSet {
+        if pending.len() <= self.max_count {
+            return pending.clone();
+        }
+        pending.intersection(loaded).iter().chain(pending.difference(loaded).iter()).take(self.max_count).collect()
+    }
+
+    pub fn allows_count(&self, partition_count: usize) -> bool {
+        partition_count <= self.max_count
+    }
+
+    /// Notes that `partition_count` partitions did not fit at `time_ms`.
+    pub fn record_excess(&mut self, partition_count: usize, time_ms: u64) {
+        *self = Self { max_count: partition_count.div_ceil(2), exceeded_at_ms: time_ms.max(self.exceeded_at_ms) };
+    }
+
+    /// Notes that twice the partitions would fit, while replays start at `checkpoint_ms`.
+    pub fn record_surplus(&mut self, checkpoint_ms: u64) {
+        if checkpoint_ms > self.exceeded_at_ms {
+            *self = Self { max_count: Self::NONE.max_count.min(2 * self.max_count), exceeded_at_ms: checkpoint_ms };
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn limit_halves_on_an_excess_and_doubles_once_per_later_checkpoint() {
+        let (mut limit, pending, loaded) = (PartitionLimit::NONE, (0..100).into(), (90..200).into());
+        limit.record_excess(100, 60_000);
+        limit.record_excess(50, 30_000);
+        limit.record_surplus(60_000);
+        assert_eq!(limit.select_partitions(&pending, &loaded), (0..15).chain(90..100).collect());
+        limit.record_surplus(90_000);
+        limit.record_surplus(90_000);
+        assert_eq!(limit.select_partitions(&pending, &loaded).len(), 50);
+    }
+}

@@ -1,0 +1,92 @@
+//! Reads the records of a step from their holders, page by page.
+
+use super::memory::InputQuota;
+use crate::protocol::{FetchRecords, MeasureHeads, Page, RecordPage, SliceInput};
+use crate::services::Services;
+use anyhow::{Result, ensure};
+use bytes::Bytes;
+use futures::future::join_all;
+use splitpath_control::state::processing::{BlockSelection, Revision, StreamRead};
+use splitpath_join::{JoinInput, Joiner};
+use splitpath_record::{NodeId, PartitionSet};
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+/// A smaller page is validated on the network thread, which costs less than waking a compute thread.
+const MAX_INLINE_PAGE_BYTES: usize = 128 << 10;
+/// Keeps a request far below the size limit of a header.
+const MAX_HEADS_PER_REQUEST: usize = 1 << 15;
+
+/// Returns all records that `request` selects. Fails once they exceed `quota`.
+pub(crate) async fn read_records(
+    services: &Services,
+    request: FetchRecords,
+    holder: NodeId,
+    quota: &InputQuota,
+) -> Result<JoinInput> {
+    let (stream, mut input) = (request.selection.stream, JoinInput::default());
+    // The partitions by the first batch that they have not read. The lowest batch comes first, so that a holder can
+    // free each chunk before it hashes the next.
+    let mut unread = BTreeMap::<u64, PartitionSet>::from([(0, request.partitions.clone())]);
+    while let Some((first_sequence, partitions)) = unread.pop_first() {
+        let sequences = request.selection.sequences.difference(&(0..first_sequence).into());
+        let create_request = |sequences| FetchRecords {
+            selection: BlockSelection { sequences, ..request.selection.clone() },
+            partitions: partitions.clone(),
+            // A chunk that the other owners never ask for must not be reserved: it would block the cache.
+            is_replay: request.is_replay || services.is_avoiding_holder(holder),
+            ..request.clone()
+        };
+        let Some((page, body)) = services.fetch_page(stream, sequences, holder, create_request).await else { continue };
+        let Page { end_sequence, content: RecordPage { partitions: served, slices } } = page;
+        for (sequence, partitions) in [(first_sequence, partitions.difference(&served)), (end_sequence, served)] {
+            if !partitions.is_empty() {
+                unread.entry(sequence).and_modify(|other| *other = other.union(&partitions)).or_insert(partitions);
+            }
+        }
+        quota.add_bytes(body.len())?;
+        let hash_seed = services.control.get_state().settings.hash_seed;
+        input.append(if body.len() <= MAX_INLINE_PAGE_BYTES {
+            parse_page(hash_seed, slices, body)?
+        } else {
+            let work_class = services.get_work_class(request.revision);
+            services.environment.run_blocking(work_class, move || parse_page(hash_seed, slices, body)).await?
+        });
+    }
+    Ok(input)
+}
+
+fn parse_page(hash_seed: u64, slices: Vec<SliceInput>, mut body: Bytes) -> Result<JoinInput> {
+    let mut input = JoinInput::default();
+    for SliceInput { slice_start_ms, length } in slices {
+        ensure!(length <= body.len(), "a slice of {length} bytes exceeds the rest of the response");
+        input.add_frames(hash_seed, slice_start_ms, body.split_to(length))?;
+    }
+    Ok(input)
+}
+
+/// Adds what `joiner` needs beside the combined records of `input`, which is the result of `reads` for `time_ms`.
+pub(crate) async fn measure_heads(
+    services: &Services,
+    revision: Revision,
+    (reads, time_ms): (&[StreamRead], &Range<u64>),
+    joiner: Joiner,
+    input: JoinInput,
+) -> (Joiner, JoinInput) {
+    if !input.has_combined_records() {
+        return (joiner, input);
+    }
+    let list_heads = move || (joiner.list_unmeasured_heads(&input), joiner, input);
+    let (heads, joiner, mut input) =
+        services.environment.run_blocking(services.get_work_class(revision), list_heads).await;
+    for heads in heads.chunks(MAX_HEADS_PER_REQUEST) {
+        let pages = reads.iter().map(|read| {
+            services.fetch_pages(read.stream, read.sequences.clone(), read.holder, |sequences| {
+                let selection = BlockSelection { stream: read.stream, sequences, time_ms: time_ms.clone() };
+                MeasureHeads { revision, selection, heads: heads.to_vec() }
+            })
+        });
+        join_all(pages).await.iter().flatten().for_each(|(volumes, _)| input.add_volumes(heads, volumes));
+    }
+    (joiner, input)
+}

@@ -1,0 +1,90 @@
+//! The volumes of the heads that end within a combined record.
+//!
+//! A head's volume rounds each record's share separately, so it cannot be derived from a sum. The owner finds those
+//! heads when their input arrives, and the holders measure them in the log.
+
+use crate::JoinError;
+use crate::key::{FlowKey, IPV6_KEY_BYTES, KeyHash};
+use crate::key_set::KeySet;
+use serde::{Deserialize, Serialize};
+use splitpath_record::BlockReader;
+use std::collections::BTreeMap;
+
+/// The volume of each side.
+pub type HeadVolumes = [u128; 2];
+
+/// No head has 2^40 records, so a larger volume is corrupt.
+const MAX_VOLUME: u128 = 1 << 104;
+
+/// The records of one key that start in `from_ms..until_ms`. All belong to the head that ends at `head_end_ms`.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct HeadRange {
+    pub(crate) key: Vec<u8>,
+    pub(crate) head_end_ms: u64,
+    pub(crate) from_ms: u64,
+    pub(crate) until_ms: u64,
+    pub(crate) hash: KeyHash,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct MeasuredHeads(pub BTreeMap<HeadRange, HeadVolumes>);
+
+impl MeasuredHeads {
+    pub fn add_volumes(&mut self, head: HeadRange, volumes: HeadVolumes) {
+        let sums = self.0.entry(head).or_default();
+        *sums = [0, 1].map(|side| sums[side].saturating_add(volumes[side]).min(MAX_VOLUME));
+    }
+
+    pub fn append(&mut self, other: Self) {
+        other.0.into_iter().for_each(|(head, volumes)| self.add_volumes(head, volumes));
+    }
+
+    /// Returns the measured parts of the head of `key` that ends at `head_end_ms`.
+    pub fn find_ranges(&self, key: FlowKey, head_end_ms: u64) -> Vec<(&HeadRange, &HeadVolumes)> {
+        let hash = KeyHash { partition: 0, fingerprint: 0 };
+        let first = HeadRange { key: key.as_bytes().to_vec(), head_end_ms, from_ms: 0, until_ms: 0, hash };
+        let ranges = self.0.range(first..);
+        ranges.take_while(|(head, _)| head.key == key.as_bytes() && head.head_end_ms == head_end_ms).collect()
+    }
+}
+
+/// Returns the part of a record's `byte_count` up to `head_end_ms`, which is not before its start.
+#[inline(always)]
+pub(crate) fn prorate_bytes(byte_count: u64, start_ms: u64, end_ms: u64, head_end_ms: u64) -> u128 {
+    if end_ms <= head_end_ms {
+        return byte_count.into();
+    }
+    u128::from(byte_count) * u128::from(head_end_ms - start_ms) / u128::from(end_ms - start_ms)
+}
+
+/// Returns the volumes that `blocks` contribute to each of `heads`, which are sorted.
+pub fn measure_heads<'a>(
+    hash_seed: u64,
+    heads: &[HeadRange],
+    blocks: impl IntoIterator<Item = &'a [u8]>,
+) -> Result<Vec<HeadVolumes>, JoinError> {
+    let keys: KeySet = heads.iter().map(|head| head.hash).collect();
+    let (mut volumes, mut key_buffer) = (vec![[0; 2]; heads.len()], [0; IPV6_KEY_BYTES]);
+    for block in blocks {
+        let block = BlockReader::parse(block)?;
+        block.for_each_entry(|entry| {
+            let key = FlowKey::encode(entry.protocol, &entry.endpoints, &mut key_buffer);
+            if !keys.contains(key.compute_hash(hash_seed)) {
+                return;
+            }
+            for record in entry.records() {
+                let start_ms = block.slice_start_ms() + u64::from(record.start_offset_ms);
+                let index = heads.partition_point(|head| (&head.key[..], head.until_ms) <= (key.as_bytes(), start_ms));
+                if let Some(head) = heads.get(index)
+                    && head.key == key.as_bytes()
+                    && (head.from_ms..=head.head_end_ms).contains(&start_ms)
+                {
+                    let end_ms = start_ms + u64::from(record.duration_ms);
+                    volumes[index][usize::from(record.side)] +=
+                        prorate_bytes(record.byte_count, start_ms, end_ms, head.head_end_ms);
+                }
+            }
+        })?;
+    }
+    Ok(volumes)
+}

@@ -1,0 +1,131 @@
+//! Combines the records of a hot key at the holder, so that neither the network nor the owner has to carry each one.
+//!
+//! Records of one side with equal attributes are replaced by one with their sums, first start and last end, if no
+//! record of any tap can begin a new flow between their starts:
+//!
+//! - Records with equal starts always go together.
+//! - Without TCP, a flow only begins after the previous flow's latest end, so overlapping records go together too.
+//!   With TCP, the other side's SYN can separate them.
+//!
+//! Only a head's volume needs more than such a record shows: see `head_volumes`.
+
+use crate::dictionary::Interner;
+use crate::entry::{Entry, MAX_ENTRY_BYTES};
+use crate::entry_sort::SortedEntries;
+use crate::key::FlowKey;
+use hashbrown::HashMap;
+use splitpath_record::BlockRecord;
+use splitpath_record::time::INTERVAL_MS;
+
+/// A key is hot if it has this many entries in a regular sample of its partition.
+const SAMPLES_PER_HOT_KEY: usize = 32;
+/// A record is compared with this many of the key's latest combinations before it is left to the sort.
+const RECENT_RECORD_COUNT: usize = 4;
+
+/// A record, and whether it stands for several.
+type Combination = (BlockRecord, bool);
+
+struct HotKey<'a> {
+    key: FlowKey<'a>,
+    records: Vec<Combination>,
+}
+
+/// Combines the records of each key that has about `min_entry_count` entries or more.
+pub(crate) fn combine_hot_keys(entries: &mut SortedEntries, server_names: &Interner, min_entry_count: usize) {
+    for partition_index in 0..entries.partitions.len() {
+        let locations = &entries.locations[entries.partitions[partition_index].1.clone()];
+        if locations.len() < min_entry_count {
+            continue;
+        }
+        let mut hot_keys = find_hot_keys(entries, locations, min_entry_count);
+        if hot_keys.is_empty() {
+            continue;
+        }
+        let indexes: HashMap<FlowKey, usize> = hot_keys.iter().map(|hot_key| hot_key.key).zip(0..).collect();
+        let (mut kept_locations, mut removed_bytes) = (Vec::new(), 0);
+        for &location in locations {
+            let entry = entries.get_entry(location);
+            let Some(&index) = indexes.get(&entry.key()) else {
+                kept_locations.push(location);
+                continue;
+            };
+            entry.records().for_each(|record| hot_keys[index].add_record(record));
+            removed_bytes += entry.as_bytes().len();
+        }
+        drop(indexes);
+        let mut combined = Vec::new();
+        hot_keys.into_iter().for_each(|hot_key| hot_key.write_entries(server_names, &mut combined));
+        entries.replace_partition(partition_index, kept_locations, removed_bytes, &combined);
+    }
+}
+
+fn find_hot_keys<'a>(entries: &'a SortedEntries, locations: &[u32], min_entry_count: usize) -> Vec<HotKey<'a>> {
+    let stride = min_entry_count.div_ceil(SAMPLES_PER_HOT_KEY);
+    let mut sample_counts = HashMap::<FlowKey, usize>::new();
+    let sample = locations.iter().step_by(stride).map(|&location| entries.get_entry(location).key());
+    let keys = sample.filter(|&key| {
+        let sample_count = sample_counts.entry(key).or_default();
+        *sample_count += 1;
+        *sample_count == min_entry_count / stride
+    });
+    keys.map(|key| HotKey { key, records: Vec::new() }).collect()
+}
+
+impl HotKey<'_> {
+    #[inline(always)]
+    fn add_record(&mut self, record: BlockRecord) {
+        let is_tcp = self.key.is_tcp();
+        let mut recent = self.records.iter_mut().rev().take(RECENT_RECORD_COUNT);
+        if !recent.any(|sum| sum.0.server_name_index == record.server_name_index && try_combine(sum, &record, is_tcp)) {
+            self.records.push((record, false));
+        }
+    }
+
+    fn write_entries(mut self, server_names: &Interner, output: &mut Vec<u8>) {
+        let get_name = |record: &BlockRecord| server_names.get_value(record.server_name_index as usize);
+        let get_order = |record: &BlockRecord| (get_series(record), record.start_offset_ms);
+        self.records.sort_unstable_by(|(left, _), (right, _)| {
+            get_order(left).cmp(&get_order(right)).then_with(|| get_name(left).cmp(get_name(right)))
+        });
+        // A combined record keeps its first name, which is the evidence. Whether simultaneous records begin a flow
+        // depends on whether any of their names differs from the flow's, and two distinct names decide that.
+        let mut has_two_names = false;
+        self.records.dedup_by(|(record, _), sum| {
+            let is_simultaneous = get_order(record) == get_order(&sum.0);
+            let is_second_name = is_simultaneous && record.server_name_index != sum.0.server_name_index;
+            let is_combined = (has_two_names || !is_second_name) && try_combine(sum, record, self.key.is_tcp());
+            has_two_names = if is_combined { has_two_names } else { is_second_name };
+            is_combined
+        });
+        let mut buffer = [0; MAX_ENTRY_BYTES];
+        for (record, is_combined) in &self.records {
+            output.extend_from_slice(Entry::encode_single(self.key, record, *is_combined, &mut buffer).as_bytes());
+        }
+    }
+}
+
+/// Returns what combined records must have in common.
+#[inline(always)]
+fn get_series(record: &BlockRecord) -> (u32, u8, bool) {
+    (record.attributes_index, record.side, record.server_name_index != 0)
+}
+
+/// Adds `record` to `sum` if they always belong to one flow and the result is a valid record. Returns whether it did.
+#[inline(always)]
+fn try_combine((sum, is_combined): &mut Combination, record: &BlockRecord, is_tcp: bool) -> bool {
+    let [sum_end_ms, record_end_ms] = [&*sum, record].map(|record| record.start_offset_ms + record.duration_ms);
+    let start_offset_ms = sum.start_offset_ms.min(record.start_offset_ms);
+    let duration_ms = sum_end_ms.max(record_end_ms) - start_offset_ms;
+    let max_start_ms = if is_tcp { start_offset_ms } else { sum_end_ms.min(record_end_ms) };
+    if get_series(sum) == get_series(record)
+        && sum.start_offset_ms.max(record.start_offset_ms) <= max_start_ms
+        && u64::from(duration_ms) <= INTERVAL_MS
+        && let Some(byte_count) = sum.byte_count.checked_add(record.byte_count)
+        && let Some(packet_count) = sum.packet_count.checked_add(record.packet_count)
+    {
+        *sum = BlockRecord { start_offset_ms, duration_ms, byte_count, packet_count, ..*sum };
+        *is_combined = true;
+        return true;
+    }
+    false
+}

@@ -1,0 +1,77 @@
+//! Finds the heads that end within a combined record. Flow boundaries need no lookahead, so they are known as soon as
+//! all input of a slice has arrived.
+
+use crate::boundary::Boundary;
+use crate::flow::Flow;
+use crate::frame::Frame;
+use crate::key::FlowKey;
+use crate::summary::{NameTable, Origin, Summary, group_by_start};
+use crate::{HeadRange, JoinInput, Joiner, KeySet};
+use splitpath_record::time::SLICE_MS;
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+impl Joiner {
+    /// Returns the heads, sorted, whose volumes must be added to `input` before it is processed.
+    pub fn list_unmeasured_heads(&self, input: &JoinInput) -> Vec<HeadRange> {
+        let keys: KeySet = input.frames.iter().flat_map(|frame| frame.combined_keys.iter().copied()).collect();
+        if keys.is_empty() {
+            return Vec::new();
+        }
+        let frames: Vec<Frame> =
+            self.frames.iter().chain(&input.frames).filter_map(|frame| frame.select_keys(&keys)).collect();
+        let name_tables: Vec<_> = frames.iter().map(|frame| NameTable::new(frame, self.hash_seed)).collect();
+        let origins: Vec<_> =
+            name_tables.iter().map(|names| Origin::decode_all(names, |_, _| Default::default())).collect();
+        let mut records_by_key = BTreeMap::<FlowKey, Vec<Summary>>::new();
+        for (frame, origins) in frames.iter().zip(&origins) {
+            for entry in frame.iter_entries() {
+                Summary::append_entry(
+                    entry,
+                    origins,
+                    frame.slice_start_ms,
+                    records_by_key.entry(entry.key()).or_default(),
+                );
+            }
+        }
+        let live_flows: BTreeMap<FlowKey, Flow> =
+            self.live_flows.values().flatten().flat_map(|run| run.decode_flows(&keys)).collect();
+        let input_end_ms = frames.iter().map(|frame| frame.slice_start_ms + SLICE_MS).max().unwrap_or_default();
+        let mut heads = Vec::new();
+        for (key, mut records) in records_by_key {
+            records.sort_unstable_by(Summary::compare_order);
+            let flows_ms = self.find_unmeasured_flows(live_flows.get(&key).map(|flow| flow.boundary), &records);
+            heads.extend(flows_ms.into_iter().map(|flow_ms| HeadRange {
+                key: key.as_bytes().to_vec(),
+                head_end_ms: flow_ms.start + self.settings.join_window_ms,
+                from_ms: flow_ms.start.max(self.time_ms),
+                until_ms: flow_ms.end.min(input_end_ms),
+                hash: key.compute_hash(self.hash_seed),
+            }));
+        }
+        heads
+    }
+
+    /// Returns the starts of the head's records for each new flow whose head ends within a new combined record.
+    fn find_unmeasured_flows(&self, mut flow: Option<Boundary>, records: &[Summary]) -> Vec<Range<u64>> {
+        let mut heads: Vec<(Range<u64>, bool)> = Vec::new();
+        for simultaneous in group_by_start(records) {
+            let start_ms = simultaneous[0].start_ms;
+            flow.take_if(|flow| flow.is_ended_by(simultaneous, &self.settings));
+            let flow = flow.get_or_insert_with(|| {
+                if let Some((previous_ms, _)) = heads.last_mut() {
+                    previous_ms.end = previous_ms.end.min(start_ms);
+                }
+                heads.push((start_ms..start_ms + self.settings.join_window_ms + 1, false));
+                Boundary::new(simultaneous[0].origin.attributes.protocol == splitpath_record::protocol::TCP, start_ms)
+            });
+            simultaneous.iter().for_each(|record| flow.add_record(record));
+            if let Some((head_ms, is_unmeasured)) = heads.last_mut()
+                && (self.time_ms..head_ms.end).contains(&start_ms)
+            {
+                *is_unmeasured |= simultaneous.iter().any(|record| record.is_combined && record.end_ms >= head_ms.end);
+            }
+        }
+        heads.into_iter().filter_map(|(head_ms, is_unmeasured)| is_unmeasured.then_some(head_ms)).collect()
+    }
+}

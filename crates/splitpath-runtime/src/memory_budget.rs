@@ -1,0 +1,37 @@
+//! The division of a node's memory among the activities that could otherwise grow with their input.
+//!
+//! The shares are fixed, so no activity can starve another or wait for it. The rest of the budget is for the buffers
+//! that [`Limits`](crate::Limits) bounds.
+
+#[derive(Clone, Copy, Debug)]
+pub struct MemoryBudget {
+    pub total_bytes: usize,
+}
+
+impl MemoryBudget {
+    /// Returns the budget of a process that may use `available_bytes`. It leaves a quarter to a tap and the system.
+    pub fn from_available_bytes(available_bytes: usize) -> Self {
+        Self { total_bytes: available_bytes / 4 * 3 }
+    }
+
+    /// The live flows and fetched records of live work.
+    pub fn get_join_bytes(self) -> usize {
+        self.total_bytes / 4 * 3
+    }
+
+    /// The same for a correction, while live work uses `live_bytes`.
+    pub fn get_correction_bytes(self, live_bytes: usize) -> usize {
+        self.get_join_bytes().saturating_sub(live_bytes).max(self.total_bytes / 16)
+    }
+
+    /// The hashed records of one revision that a holder keeps for owners.
+    pub fn get_holder_bytes(self) -> usize {
+        self.total_bytes / 16
+    }
+
+    /// The HTTP responses that clients have not read yet.
+    pub fn get_response_bytes(self) -> usize {
+        const MAX_RESPONSE_BYTES: usize = 128 << 20;
+        (self.total_bytes / 16).min(MAX_RESPONSE_BYTES)
+    }
+}
