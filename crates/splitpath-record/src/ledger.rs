@@ -13,8 +13,8 @@ pub type LedgerValue = Option<Vec<BlobRef>>;
 /// The encoded entries of some files.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LedgerPage {
-    /// Includes the index of every interval in which the files have records.
-    pub intervals: SequenceSet,
+    /// Includes all event times at which the files have records.
+    pub time_ms: SequenceSet,
     pub file_count: u64,
     pub entries: LedgerValue,
 }

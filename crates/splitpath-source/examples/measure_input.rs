@@ -4,6 +4,7 @@ use anyhow::{Context, Result};
 use jiff::tz::TimeZone;
 use rustix::time::{ClockId, clock_gettime};
 use splitpath_record::{BatchBuilder, BlockReader, Source};
+use splitpath_source::testing::MemoryLedger;
 use splitpath_source::{DecodeOptions, FileOptions, FileSource, read_file_records};
 use std::hint::black_box;
 use std::path::PathBuf;
@@ -36,8 +37,11 @@ fn main() -> Result<()> {
         decode: DecodeOptions { time_zone: Some(TimeZone::UTC), ..DecodeOptions::default() },
         ..FileOptions::default()
     };
-    let mut source = add_elapsed(&mut scan, || FileSource::open([&path], options))?;
+    let mut source = FileSource::open([&path], options)?;
+    MemoryLedger::default().resume_source(&mut source, &Default::default(), 0)?;
     let (mut builder, mut is_finished) = (BatchBuilder::new(0), false);
+    // The first read scans the start times.
+    add_elapsed(&mut scan, || source.read_records(&mut builder, 1))?;
     while !is_finished {
         let progress = add_elapsed(&mut read, || source.read_records(&mut builder, batch_record_count))?;
         let mut batch = add_elapsed(&mut encode, || builder.finish(&progress));

@@ -5,26 +5,27 @@
 
 mod decoder;
 mod defects;
-mod exporter_state;
 mod file_source;
+mod files;
 mod input;
 mod ipfix_file;
 mod link_decoder;
 pub mod live;
-mod position;
 mod record_buffer;
 mod record_file;
 mod shared_position;
 mod sink;
 mod start_index;
 mod subscriber_prefixes;
+mod tally;
+pub mod testing;
 mod text;
 mod trace;
 
 pub use decoder::{DecodeOptions, DecodeResult, Decoder, InvalidRecord, MAX_UNIT_BYTES, create_decoder};
 pub use defects::Defects;
-pub use exporter_state::ExporterStateStore;
-pub use file_source::{FileOptions, FileSource};
+pub use file_source::FileSource;
+pub use files::FileOptions;
 pub use record_file::read_file_records;
 pub use shared_position::{SharedPositionSource, SourceKind};
 pub use sink::RecordSink;

@@ -2,11 +2,10 @@
 
 use crate::input::Input;
 use crate::sink::RecordSink;
-use crate::start_index::{StartIndex, StartIndexBuilder};
 use crate::{DecodeOptions, DecodeResult, Decoder, Defects, create_decoder};
 use anyhow::{Context, Result};
-use splitpath_netflow::RecordOutput;
-use splitpath_record::{AttributesKey, Record};
+use splitpath_netflow::{Collector, RecordOutput};
+use splitpath_record::Record;
 use std::path::Path;
 
 /// The number of bytes from which the format is detected.
@@ -33,45 +32,29 @@ impl RecordFile {
         self.consume_unit(|decoder, input| decoder.decode_unit(input.window(), input.is_at_end(), output))
     }
 
-    /// Like `read_unit`, but may read more units until `sink` is full.
+    /// Reads valid units until `sink` is full or one needs `read_unit`. Returns whether it read any.
     #[inline]
-    pub fn read_units(&mut self, sink: &mut RecordSink) -> Result<bool> {
+    pub fn read_run(&mut self, sink: &mut RecordSink) -> Result<bool> {
         if self.input.window().len() < MIN_RUN_BYTES && !self.input.is_at_end() {
             self.input.extend_window()?;
         }
-        match self.decoder.decode_run(self.input.window(), sink) {
-            0 => self.read_unit(&mut |record: &Record| sink.push_record(record, AttributesKey::pack_record(record))),
-            length => self.input.consume_bytes(length).map(|()| true),
-        }
+        let length = self.decoder.decode_run(self.input.window(), sink);
+        self.input.consume_bytes(length).map(|()| length > 0)
+    }
+
+    /// Like `read_unit`, but only lowers `min_start_ms`. See [`Decoder::scan_unit`].
+    #[inline]
+    pub fn scan_unit(&mut self, min_start_ms: &mut u64) -> Result<bool> {
+        self.consume_unit(|decoder, input| decoder.scan_unit(input.window(), input.is_at_end(), min_start_ms))
+    }
+
+    /// See [`Decoder::swap_collector`].
+    pub fn swap_collector(&mut self, collector: &mut Collector) {
+        self.decoder.swap_collector(collector);
     }
 
     pub fn take_defects(&mut self) -> Defects {
         self.decoder.take_defects()
-    }
-
-    /// Reads the start times of the whole file. If one is unreadable it could become any time when the file is
-    /// repaired, so the index then promises nothing. The error is reported when `read_unit` reaches it.
-    ///
-    /// Fails if the file cannot be decompressed: its checksum comes last, and the damage before it may look valid.
-    pub fn scan_start_times(mut self) -> Result<StartIndex> {
-        let mut index = StartIndexBuilder::default();
-        loop {
-            let mut min_start_ms = u64::MAX;
-            match self
-                .consume_unit(|decoder, input| decoder.scan_unit(input.window(), input.is_at_end(), &mut min_start_ms))
-            {
-                Ok(true) => index.add_unit(self.input.consumed_length(), min_start_ms),
-                Ok(false) => return Ok(index.finish()),
-                Err(error) if error.is::<std::io::Error>() => {
-                    return Err(error.context("the file is truncated, damaged or unreadable"));
-                }
-                Err(_) => {
-                    self.input.skip_to(u64::MAX)?;
-                    index.add_unit(u64::MAX, 0);
-                    return Ok(index.finish());
-                }
-            }
-        }
     }
 
     #[inline]

@@ -3,7 +3,7 @@
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use splitpath_record::{BatchBuilder, LedgerStore, Source, SourceProgress};
+use splitpath_record::{BatchBuilder, LedgerStore, Source, SourceProgress, TapDiagnostics};
 use std::collections::BTreeMap;
 
 const POSITION_TAG: &[u8] = b"S\x01";
@@ -31,6 +31,14 @@ pub(crate) fn encode_position(tag: &[u8], position: &impl Serialize) -> Bytes {
     encoded.into()
 }
 
+/// Returns the position of each kind of source in a tap's `position`.
+pub(crate) fn split_position(position: &Bytes) -> Result<Vec<Bytes>> {
+    if !position.starts_with(POSITION_TAG) {
+        return Ok(vec![position.clone()]);
+    }
+    Ok(decode_position::<BTreeMap<SourceKind, Bytes>>(POSITION_TAG, position)?.into_values().collect())
+}
+
 /// Saves a source's position beside those of the other kinds. A live tap that is stopped to send a file of late
 /// records then continues without repeating its spool.
 pub struct SharedPositionSource {
@@ -48,6 +56,10 @@ impl SharedPositionSource {
 impl Source for SharedPositionSource {
     fn attach_ledger(&mut self, store: Box<dyn LedgerStore>) {
         self.source.attach_ledger(store);
+    }
+
+    fn get_diagnostics(&self) -> TapDiagnostics {
+        self.source.get_diagnostics()
     }
 
     fn finish_run(&mut self) -> Result<()> {

@@ -62,6 +62,11 @@ pub(crate) struct StartIndex {
 }
 
 impl StartIndex {
+    /// Returns the index of a file that may have any start at any offset.
+    pub fn create_unknown() -> Self {
+        Self { suffix_minima: vec![Group { end_offset: u64::MAX, min_start_ms: 0 }] }
+    }
+
     /// Returns a lower bound of the start times after `offset`, or `u64::MAX` if no record follows.
     pub fn get_min_start_after(&self, offset: u64) -> u64 {
         let index = self.suffix_minima.partition_point(|group| group.end_offset <= offset);

@@ -1,291 +1,171 @@
-//! Sends the files that appear in a directory, and moves each to `sent/` once it is saved.
-//!
-//! Files can be read again, so they are not spooled. They are identified by content: a file that was renamed, copied,
-//! compressed or extended repeats no record.
+//! Sends the files that appear in a directory. Files can be read again, so they are not spooled.
+
+mod watched_directory;
 
 use super::clock::{LiveClock, read_wall_clock_ms};
-use super::reject_file::RejectFile;
-use super::spool_directory::{SpoolDirectory, ignore_not_found};
 use super::{LiveOptions, POLL_TIMEOUT};
-use crate::input::{Input, Prefix};
-use crate::record_file::RecordFile;
-use crate::shared_position::{decode_position, encode_position};
-use crate::{Defects, InvalidRecord};
-use anyhow::{Context, Result, ensure};
-use serde::{Deserialize, Serialize};
-use splitpath_netflow::{Defect, RecordOutput};
-use splitpath_record::{BatchBuilder, Record, Source, SourceProgress};
-use std::collections::VecDeque;
-use std::fs::{self, File};
-use std::io;
-use std::os::unix::fs::MetadataExt;
-use std::path::{Path, PathBuf};
-use std::time::SystemTime;
+use crate::Defects;
+use crate::files::{FileOptions, FileSender, FileVersion, SenderEvent};
+use anyhow::{Context, Result};
+use splitpath_netflow::Defect;
+use splitpath_record::{AlarmKind, BatchBuilder, LedgerStore, Source, SourceProgress, TapDiagnostics};
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use watched_directory::WatchedDirectory;
 
-const POSITION_TAG: &[u8] = b"D\x01";
-const SENT_DIRECTORY: &str = "sent";
-const MAX_LISTED_FILE_COUNT: usize = 48;
-/// Reading waits at this many files that are read but not yet moved, so that all of them stay listed.
-const MAX_UNMOVED_FILE_COUNT: usize = 16;
 /// A file that was modified more recently is still being written.
-const MIN_FILE_AGE_SECONDS: u64 = 2;
-const MAX_READ_UNIT_COUNT: usize = 1 << 17;
+const MIN_FILE_AGE_MS: u64 = 2000;
 
-#[derive(Default, Serialize, Deserialize)]
-struct DirectoryPosition {
-    completed_count: u64,
-    /// What was read of the latest files, oldest first.
-    prefixes: VecDeque<Prefix>,
-}
-
-/// Sorts by age. Changes if the file is replaced or extended.
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
-struct FileVersion {
-    modified_at: SystemTime,
-    path: PathBuf,
-    inode: u64,
-    length: u64,
-}
-
-impl FileVersion {
-    fn read_metadata(path: PathBuf) -> Option<Self> {
-        let metadata = path.symlink_metadata().ok().filter(fs::Metadata::is_file)?;
-        Some(Self { modified_at: metadata.modified().ok()?, path, inode: metadata.ino(), length: metadata.len() })
-    }
-}
-
-struct OpenFile {
-    version: FileVersion,
-    records: RecordFile,
-    /// The length of the part that was read before, under any name.
-    known_length: u64,
-}
-
-impl OpenFile {
-    /// Returns false at the end of the file, or if the rest of it is unreadable.
-    fn read_unit(&mut self, output: &mut dyn RecordOutput, defects: &mut Defects) -> Result<bool> {
-        self.records.read_unit(output).or_else(|error| {
-            let Some(invalid) = error.downcast_ref::<Box<InvalidRecord>>() else {
-                return reject_file_content(error, &self.version.path, defects).map(|()| false);
-            };
-            defects.add_invalid_record(&self.version.path.display(), invalid, self.records.input.window());
-            self.records.input.consume_bytes(invalid.length.min(self.records.input.window().len()))?;
-            Ok(invalid.length > 0)
-        })
-    }
-}
-
-/// Counts `error` as a defect of the file's content, or returns it if it comes from the operating system.
-fn reject_file_content(error: anyhow::Error, path: &Path, defects: &mut Defects) -> Result<()> {
-    if error.downcast_ref::<io::Error>().is_some_and(|error| error.raw_os_error().is_some()) {
-        return Err(error.context(format!("cannot read {}", path.display())));
-    }
-    defects.add_defect(
-        &path.display(),
-        &Defect::from_undecodable(&format!("the rest of the file is unreadable: {error:#}"), &[]),
-    );
-    Ok(())
-}
-
-/// The records of a watched directory.
+/// The records of one link in a watched directory.
 pub struct DirectorySource {
-    directory: PathBuf,
+    directory: Arc<WatchedDirectory>,
+    link_index: usize,
     options: LiveOptions,
-    reject_file: RejectFile,
-    _spool_lock: SpoolDirectory,
+    sender: FileSender,
     clock: LiveClock,
-    position: DirectoryPosition,
     watermark_ms: u64,
-    unread_files: VecDeque<FileVersion>,
-    /// Once `unread_files` are read, so are all files that were complete at this time.
-    scanned_ms: u64,
-    open_file: Option<OpenFile>,
-    /// The files that are read, each with the `completed_count` that it gave.
-    unmoved_files: VecDeque<(u64, FileVersion)>,
+    /// Every file that was complete at this time is queued or read.
+    listed_ms: u64,
+    /// The time of the first listing since then, if it left out files that were too young.
+    incomplete_listing_ms: Option<u64>,
+    last_file_at: Instant,
 }
 
 impl DirectorySource {
-    pub fn open(directory: &Path, options: LiveOptions) -> Result<Self> {
-        let spool = SpoolDirectory::open(&options.spool_directory, &options.tap_name)?;
-        (directory.read_dir().and_then(|_| fs::create_dir_all(directory.join(SENT_DIRECTORY))))
-            .with_context(|| format!("cannot watch {}", directory.display()))?;
-        ensure!(
-            directory.canonicalize()? != spool.path.canonicalize()?,
-            "the spool directory cannot be the watched directory"
-        );
-        Ok(Self {
-            directory: directory.to_owned(),
-            options,
-            reject_file: RejectFile::new(&spool),
-            _spool_lock: spool,
+    /// Returns the source of a single link, which never sends a refused file.
+    pub fn open(directory: &Path, link: LiveOptions) -> Result<Self> {
+        let options = FileOptions { tap_name: link.tap_name.clone(), ..FileOptions::default() };
+        Ok(Self::open_links(directory, vec![link], &options)?.remove(0))
+    }
+
+    /// Returns a source for each of `links`. A file is moved once all of them have saved it.
+    pub fn open_links(directory: &Path, links: Vec<LiveOptions>, options: &FileOptions) -> Result<Vec<Self>> {
+        let directory =
+            Arc::new(WatchedDirectory::open(directory, links.first().context("a tap needs a link")?, links.len())?);
+        let create_source = |(link_index, link): (usize, LiveOptions)| Self {
+            directory: directory.clone(),
+            link_index,
+            sender: FileSender::new(FileOptions { decode: link.decode.clone(), ..options.clone() }, true),
+            options: link,
             clock: LiveClock::new(),
-            position: DirectoryPosition::default(),
             watermark_ms: 0,
-            unread_files: VecDeque::new(),
-            scanned_ms: 0,
-            open_file: None,
-            unmoved_files: VecDeque::new(),
-        })
-    }
-
-    fn scan_directory(&mut self) -> io::Result<()> {
-        self.scanned_ms = self.clock.get_time_ms();
-        for entry in self.directory.read_dir()? {
-            let entry = entry?;
-            let name = entry.file_name().to_string_lossy().into_owned();
-            let is_temporary =
-                name.starts_with('.') || name.split('.').skip(1).any(|part| ["tmp", "part", "current"].contains(&part));
-            let is_read = |version: &FileVersion| self.unmoved_files.iter().any(|(_, read)| read == version);
-            match FileVersion::read_metadata(entry.path()).filter(|version| !is_temporary && !is_read(version)) {
-                Some(version)
-                    if version.modified_at.elapsed().is_ok_and(|age| age.as_secs() < MIN_FILE_AGE_SECONDS) =>
-                {
-                    self.scanned_ms = 0
-                }
-                version => self.unread_files.extend(version),
-            }
-        }
-        self.unread_files.make_contiguous().sort();
-        Ok(())
-    }
-
-    /// Lists the file in the position, with the longest listed prefix that it has.
-    fn open_next_file(&mut self, version: FileVersion) -> Result<OpenFile> {
-        let mut input = Input::open(&version.path, true)?;
-        let mut known_prefix = input.compute_prefix();
-        let mut lengths: Vec<u64> = self.position.prefixes.iter().map(|prefix| prefix.length).collect();
-        lengths.sort_unstable();
-        // A failure recurs, and is reported, when the records are read.
-        for prefix in
-            lengths.into_iter().map_while(|length| input.skip_to(length).ok().map(|()| input.compute_prefix()))
-        {
-            if self.position.prefixes.contains(&prefix) {
-                known_prefix = prefix;
-            }
-        }
-        let records = RecordFile::new(Input::open(&version.path, true)?, &self.options.decode)?;
-        self.position.prefixes.retain(|prefix| *prefix != known_prefix);
-        // The second copy advances with this file. The first still identifies the file that it came from.
-        self.position.prefixes.extend(std::iter::repeat_n(known_prefix, if known_prefix.length > 0 { 2 } else { 1 }));
-        self.position.prefixes.drain(..self.position.prefixes.len().saturating_sub(MAX_LISTED_FILE_COUNT));
-        Ok(OpenFile { version, records, known_length: known_prefix.length })
-    }
-
-    fn complete_file(&mut self, version: FileVersion) {
-        self.position.completed_count += 1;
-        self.unmoved_files.push_back((self.position.completed_count, version));
-    }
-
-    fn read_file(
-        &mut self,
-        mut file: OpenFile,
-        builder: &mut BatchBuilder,
-        piece_limit: usize,
-        progress: &mut SourceProgress,
-    ) -> Result<()> {
-        let (mut has_more, mut defects) = (true, Defects::default());
-        while has_more && file.records.input.consumed_length() < file.known_length {
-            has_more = file.read_unit(&mut |_: &Record| {}, &mut Defects::default())?;
-            file.records.take_defects();
-        }
-        for _ in 0..MAX_READ_UNIT_COUNT {
-            if !has_more || builder.is_full(piece_limit) {
-                break;
-            }
-            let mut emit_record = |record: &Record| {
-                progress.record_count += 1;
-                builder.push(record);
-            };
-            has_more = file.read_unit(&mut emit_record, &mut defects)?;
-        }
-        for defects in [defects, file.records.take_defects()] {
-            progress.quality += self.reject_file.record_defects(defects);
-        }
-        self.position.prefixes.pop_back();
-        self.position.prefixes.push_back(file.records.input.compute_prefix());
-        if has_more {
-            self.open_file = Some(file);
-        } else {
-            self.complete_file(file.version);
-        }
-        Ok(())
-    }
-
-    /// Opens the next file, or advances the watermark and waits if there is none.
-    fn find_next_file(&mut self, progress: &mut SourceProgress) -> Result<()> {
-        if self.unread_files.is_empty() {
-            if self.clock.check_agreement(read_wall_clock_ms(), &mut progress.quality) {
-                self.watermark_ms = self.watermark_ms.max(self.options.compute_watermark_ms(self.scanned_ms));
-            }
-            progress.is_finished =
-                self.scanned_ms > 0 && self.options.until_ms.is_some_and(|until_ms| self.watermark_ms >= until_ms);
-            self.scan_directory().with_context(|| format!("cannot list {}", self.directory.display()))?;
-            progress.is_finished &= self.unread_files.is_empty() && self.scanned_ms > 0;
-        }
-        let Some(version) = self.unread_files.pop_front_if(|_| self.unmoved_files.len() < MAX_UNMOVED_FILE_COUNT)
-        else {
-            std::thread::sleep(POLL_TIMEOUT);
-            return Ok(());
+            listed_ms: 0,
+            incomplete_listing_ms: None,
+            last_file_at: Instant::now(),
         };
-        match self.open_next_file(version.clone()) {
-            Ok(file) => self.open_file = Some(file),
-            // The file was renamed, so the next scan finds it.
-            Err(_) if !version.path.exists() => self.scanned_ms = 0,
-            Err(error) => {
-                let mut defects = Defects::default();
-                reject_file_content(error, &version.path, &mut defects)?;
-                progress.quality += self.reject_file.record_defects(defects);
-                self.complete_file(version);
-            }
-        }
-        Ok(())
+        Ok(links.into_iter().enumerate().map(create_source).collect())
     }
 
-    /// A file that has changed since it was listed stays, and is read again from where it was extended.
-    fn move_file(&self, number: u64, version: &FileVersion) -> io::Result<()> {
-        if FileVersion::read_metadata(version.path.clone()).as_ref() != Some(version) {
-            return Ok(());
+    /// Queues the complete files. Returns whether the directory has any file.
+    fn queue_files(&mut self) -> Result<bool> {
+        let now_ms = self.clock.get_time_ms();
+        let mut files = (self.directory.list_files(self.link_index))
+            .with_context(|| format!("cannot list {}", self.directory.path.display()))?;
+        let file_count = files.len();
+        files.retain(|file| !file.modified_at.elapsed().is_ok_and(|age| age < Duration::from_millis(MIN_FILE_AGE_MS)));
+        if files.len() == file_count {
+            (self.listed_ms, self.incomplete_listing_ms) = (now_ms, None);
+        } else if *self.incomplete_listing_ms.get_or_insert(now_ms) + MIN_FILE_AGE_MS < now_ms {
+            // The files that are too young now were not complete at that listing.
+            self.listed_ms = self.incomplete_listing_ms.replace(now_ms).unwrap_or_default();
         }
-        let mut sent_path = self.directory.join(SENT_DIRECTORY).join(version.path.file_name().unwrap_or_default());
-        while sent_path.try_exists()? {
-            sent_path.add_extension(number.to_string());
+        if file_count > 0 {
+            self.last_file_at = Instant::now();
         }
-        fs::create_dir_all(self.directory.join(SENT_DIRECTORY))?;
-        ignore_not_found(fs::rename(&version.path, sent_path))?;
-        File::open(&self.directory)?.sync_all()
+        self.sender.enqueue_files(files);
+        Ok(file_count > 0)
+    }
+
+    /// A refused file can be sent later, so it is not counted as a loss.
+    fn refuse_file(&mut self, file: &FileVersion, message: &str) -> Result<()> {
+        tracing::error!("{}: {message}", file.path.display());
+        let mut defects = Defects::default();
+        defects.add_defect(&file.path.display(), &Defect::from_undecodable(message, &[]));
+        self.directory.reject_file.record_defects(defects);
+        self.sender.remove_current_file();
+        self.directory.finish_file(file, self.link_index, true)
+    }
+
+    fn finish_files(&self, files: &[FileVersion]) -> Result<()> {
+        files.iter().try_for_each(|file| self.directory.finish_file(file, self.link_index, false))
     }
 }
 
 impl Source for DirectorySource {
-    fn resume_from(&mut self, position: &[u8], watermark_ms: u64) -> Result<()> {
-        self.position = decode_position(POSITION_TAG, position)?;
-        (self.watermark_ms, self.scanned_ms, self.open_file) = (watermark_ms, 0, None);
-        self.unread_files.clear();
-        self.unmoved_files.clear();
-        Ok(())
+    fn attach_ledger(&mut self, store: Box<dyn LedgerStore>) {
+        self.sender.attach_ledger(store);
+    }
+
+    fn resume_from(&mut self, _position: &[u8], watermark_ms: u64) -> Result<()> {
+        (self.watermark_ms, self.sender.initial_watermark_ms) = (watermark_ms, watermark_ms);
+        self.sender.begin_round()
     }
 
     fn read_records(&mut self, builder: &mut BatchBuilder, max_record_count: usize) -> Result<SourceProgress> {
         let mut progress = SourceProgress::default();
-        match self.open_file.take() {
-            Some(file) => {
-                self.read_file(file, builder, builder.record_count().saturating_add(max_record_count), &mut progress)?
+        let (piece_limit, started_at) = (builder.record_count().saturating_add(max_record_count), Instant::now());
+        let mut event = self.sender.run_step(builder, piece_limit)?;
+        while matches!(event, SenderEvent::Progress)
+            && !builder.is_full(piece_limit)
+            && started_at.elapsed() < POLL_TIMEOUT
+        {
+            event = self.sender.run_step(builder, piece_limit)?;
+        }
+        match event {
+            SenderEvent::Progress | SenderEvent::AwaitingSave => {}
+            SenderEvent::Committed(files) => {
+                self.finish_files(&files)?;
+                // Lets a waiting command or withdrawal lock the ledger.
+                std::thread::sleep(POLL_TIMEOUT);
             }
-            None => self.find_next_file(&mut progress)?,
+            SenderEvent::Refused(file, message) => self.refuse_file(&file, &message)?,
+            // The next listing finds it again.
+            SenderEvent::FileChanged => self.listed_ms = 0,
+            SenderEvent::Idle => {
+                let has_files = self.queue_files()?;
+                progress.is_finished =
+                    !has_files && self.options.until_ms.is_some_and(|until_ms| self.watermark_ms >= until_ms);
+                if !self.sender.has_unread_files() {
+                    std::thread::sleep(POLL_TIMEOUT);
+                }
+            }
+        }
+        for defects in self.sender.defects.drain(..) {
+            progress.quality += self.directory.reject_file.record_defects(defects);
+        }
+        if self.clock.check_agreement(read_wall_clock_ms(), &mut progress.quality) {
+            let watermark_ms = self.options.compute_watermark_ms(self.listed_ms).min(self.sender.get_unread_from_ms());
+            self.watermark_ms = self.watermark_ms.max(watermark_ms);
         }
         Ok(SourceProgress {
+            record_count: std::mem::take(&mut self.sender.record_count),
             watermark_ms: self.watermark_ms,
-            position: encode_position(POSITION_TAG, &self.position),
+            position: self.sender.encode_position(),
             ..progress
         })
     }
 
     fn release_saved(&mut self, position: &[u8]) -> Result<()> {
-        let saved_count = decode_position::<DirectoryPosition>(POSITION_TAG, position)?.completed_count;
-        while let Some((number, version)) = self.unmoved_files.pop_front_if(|(number, _)| *number <= saved_count) {
-            self.move_file(number, &version)
-                .with_context(|| format!("cannot move {} to {SENT_DIRECTORY}/", version.path.display()))?;
-        }
+        self.sender.set_saved_position(position);
         Ok(())
+    }
+
+    fn finish_run(&mut self) -> Result<()> {
+        let files = self.sender.commit_round()?;
+        self.finish_files(&files)
+    }
+
+    fn get_diagnostics(&self) -> TapDiagnostics {
+        let mut diagnostics = self.sender.diagnostics.clone();
+        diagnostics.alarms.extend(self.directory.describe_refused_files().map(|text| (AlarmKind::RefusedFile, text)));
+        let quiet_duration = self.last_file_at.elapsed();
+        if quiet_duration > Duration::from_millis(self.options.max_delay_ms) && !self.sender.has_unread_files() {
+            let (path, seconds) = (self.directory.path.display(), quiet_duration.as_secs());
+            let text =
+                format!("{path} has received no file for {seconds} s, which exceeds --max-delay; check its exporter");
+            diagnostics.alarms.push((AlarmKind::QuietExporter, text));
+        }
+        diagnostics
     }
 }

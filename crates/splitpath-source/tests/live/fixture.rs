@@ -4,6 +4,7 @@ use bytes::Bytes;
 use splitpath_netflow::testing::TestExporter;
 use splitpath_record::{BatchBuilder, Endpoint, Record, Source, SourceQuality, decode_block};
 use splitpath_source::live::{LiveInputs, LiveOptions, SpoolSource};
+use splitpath_source::testing::MemoryLedger;
 use std::fs::File;
 use std::io::Write;
 use std::net::{IpAddr, SocketAddr, UdpSocket};
@@ -38,6 +39,7 @@ pub struct Fixture {
     pub options: LiveOptions,
     pub exporter: TestExporter,
     pub sender: UdpSocket,
+    pub ledger: MemoryLedger,
     pub position: Bytes,
     pub watermark_ms: u64,
     pub quality: SourceQuality,
@@ -63,6 +65,7 @@ impl Fixture {
             options,
             exporter,
             sender,
+            ledger: MemoryLedger::default(),
             position: Bytes::new(),
             watermark_ms: 0,
             quality: SourceQuality::default(),
@@ -71,7 +74,7 @@ impl Fixture {
     }
 
     pub fn resume_source<S: Source>(&self, mut source: S) -> S {
-        source.resume_from(&self.position, self.watermark_ms).unwrap();
+        self.ledger.resume_source(&mut source, &self.position, self.watermark_ms).unwrap();
         source
     }
 
@@ -139,6 +142,7 @@ impl Fixture {
 
     pub fn save_all(&mut self, mut source: impl Source) {
         self.save_until(&mut source, |_| false);
+        source.finish_run().unwrap();
     }
 
     pub fn stop_and_save(&mut self, source: SpoolSource) {

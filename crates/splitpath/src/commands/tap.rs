@@ -33,6 +33,9 @@ pub struct Arguments {
     /// Let the watermark pass the cluster's clock. Only for synthetic traces, since a watermark never decreases
     #[arg(long)]
     allow_future: bool,
+    /// Send a file that would be refused as a possible repeat. Records that are known to be saved still count once
+    #[arg(long)]
+    allow_duplicates: bool,
     /// Read each file once instead of twice. Saves CPU, but no hour is processed until all files are sent
     #[arg(long, requires = "files")]
     single_pass: bool,
@@ -60,6 +63,8 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     };
     let mut options = FileOptions {
         until_ms: arguments.until,
+        tap_name: config.name.clone(),
+        allows_duplicates: arguments.allow_duplicates,
         max_plausible_start_ms: None,
         is_single_pass: arguments.single_pass,
         decode: arguments.decode.to_options(),

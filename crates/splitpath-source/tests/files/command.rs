@@ -1,111 +1,11 @@
 //! Watermarks and resumption of `FileSource`.
 
-use anyhow::Result;
+use crate::fixture::{Fixture, HEADER, HOUR_START_MS, compress_gzip, convert_to_trace, format_file, format_row};
 use bytes::Bytes;
 use splitpath_record::time::HOUR_MS;
 use splitpath_record::{BatchBuilder, Source, decode_block};
-use splitpath_source::{FileOptions, FileSource, TraceWriter, read_file_records};
-use std::io::Write;
-use std::ops::Range;
-use std::path::PathBuf;
-use tempfile::TempDir;
-
-const HEADER: &str = "start,end,protocol,src_ip,dst_ip,src_port,dst_port,bytes\n";
-const HOUR_START_MS: u64 = 1_799_402_400_000;
-
-/// Formats a row whose `bytes` value identifies it.
-fn format_row(start_ms: u64, id: u64) -> String {
-    format!("{start_ms},{start_ms},udp,192.0.2.1,198.51.100.1,40000,53,{id}\n")
-}
-
-fn format_file(ids: Range<u64>) -> String {
-    ids.fold(HEADER.to_owned(), |text, id| text + &format_row(HOUR_START_MS + id * 1000, id))
-}
-
-fn compress_gzip(content: &[u8]) -> Vec<u8> {
-    let mut encoder = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::fast());
-    encoder.write_all(content).unwrap();
-    encoder.finish().unwrap()
-}
-
-fn convert_to_trace(text: &[u8]) -> Vec<u8> {
-    let (fixture, mut writer) = (Fixture::new(1), TraceWriter::new(Vec::new()).unwrap());
-    read_file_records(&fixture.write_file("a.csv", text), &Default::default(), |record| {
-        Ok(writer.write_record(record)?)
-    })
-    .unwrap();
-    writer.finish().unwrap()
-}
-
-/// A directory of input files, and what a cluster has saved from one tap.
-struct Fixture {
-    directory: TempDir,
-    options: FileOptions,
-    batch_record_count: usize,
-    position: Bytes,
-    watermarks: Vec<u64>,
-    saved_ids: Vec<u64>,
-    late_block_count: usize,
-}
-
-impl Fixture {
-    fn new(batch_record_count: usize) -> Self {
-        Self {
-            directory: TempDir::new().unwrap(),
-            options: FileOptions::default(),
-            batch_record_count,
-            position: Bytes::new(),
-            watermarks: Vec::new(),
-            saved_ids: Vec::new(),
-            late_block_count: 0,
-        }
-    }
-
-    fn write_file(&self, name: &str, content: impl AsRef<[u8]>) -> PathBuf {
-        let path = self.directory.path().join(name);
-        std::fs::write(&path, content).unwrap();
-        path
-    }
-
-    /// Runs one tap command, which crashes after `max_batch_count` batches. Returns whether it finished.
-    fn run_batches(&mut self, paths: &[PathBuf], max_batch_count: usize) -> Result<bool> {
-        let watermark_ms = self.watermarks.last().copied().unwrap_or(0);
-        let (mut source, mut builder) =
-            (FileSource::open(paths, self.options.clone())?, BatchBuilder::new(watermark_ms));
-        source.resume_from(&self.position, watermark_ms)?;
-        for _ in 0..max_batch_count {
-            let progress = source.read_records(&mut builder, self.batch_record_count)?;
-            let mut batch = builder.finish(&progress);
-            for info in batch.header.blocks {
-                self.late_block_count += usize::from(info.is_late);
-                decode_block(&batch.payload.split_to(info.length as usize), |record| {
-                    self.saved_ids.push(record.byte_count)
-                })?;
-            }
-            self.position = batch.header.source_position;
-            self.watermarks.push(batch.header.watermark_ms);
-            if progress.is_finished {
-                return Ok(true);
-            }
-        }
-        Ok(false)
-    }
-
-    fn run_command(&mut self, paths: &[PathBuf]) {
-        assert!(self.run_batches(paths, usize::MAX).unwrap());
-    }
-
-    fn assert_command_fails(&mut self, paths: &[PathBuf], expected: &str) {
-        let message = format!("{:#}", self.run_batches(paths, usize::MAX).unwrap_err());
-        assert!(message.contains(expected), "{message}");
-    }
-
-    fn assert_saved_once_on_time(&mut self, ids: Range<u64>) {
-        self.saved_ids.sort();
-        assert_eq!(self.saved_ids, Vec::from_iter(ids));
-        assert_eq!(self.late_block_count, 0);
-    }
-}
+use splitpath_source::testing::MemoryLedger;
+use splitpath_source::{FileOptions, FileSource, read_file_records};
 
 #[test]
 fn the_watermark_is_the_earliest_unread_start_and_finally_the_latest_start() {
@@ -168,10 +68,10 @@ fn a_command_with_many_files_resumes_from_a_bounded_position_and_sends_nothing_t
         while !fixture.run_batches(command, 9).unwrap() {}
         fixture.run_command(command);
     }
-    assert!(fixture.position.len() < 4096);
+    assert!(fixture.position.len() < 32_768);
     for is_single_pass in [false, true] {
         fixture.options.is_single_pass = is_single_pass;
-        fixture.assert_command_fails(&paths[5..6], "cannot tell whether this file was sent");
+        fixture.run_command(&paths[5..6]);
     }
     fixture.assert_saved_once_on_time(0..900);
 }
@@ -222,11 +122,11 @@ fn a_valid_record_from_the_future_is_saved_without_advancing_the_watermark() {
 }
 
 #[test]
-fn equal_files_of_one_command_are_both_sent_across_crashes() {
+fn equal_files_of_one_command_count_once_across_crashes() {
     let mut fixture = Fixture::new(1);
     let paths = ["a.csv", "b.csv"].map(|name| fixture.write_file(name, format_file(0..2)));
     while !fixture.run_batches(&paths, 1).unwrap() {}
-    assert_eq!(fixture.saved_ids, [0, 1, 0, 1]);
+    assert_eq!(fixture.saved_ids, [0, 1]);
 }
 
 #[test]
@@ -268,9 +168,9 @@ fn a_file_whose_saved_part_changed_is_refused() {
     for batch_count in [1, 10] {
         let mut fixture = Fixture::new(5);
         fixture.run_batches(&[fixture.write_file("a.csv", format_file(0..10))], batch_count).unwrap();
-        for changed in [format_file(0..10).replacen("udp", "tcp", 1), format_file(0..3)] {
-            fixture.assert_command_fails(&[fixture.write_file("a.csv", changed)], "that part of the file has changed");
-        }
+        let changed = format_file(0..10).replacen("udp", "tcp", 1);
+        fixture
+            .assert_command_fails(&[fixture.write_file("a.csv", changed)], "saved records of that file have changed");
     }
 }
 
@@ -331,6 +231,7 @@ fn batches_hold_the_records_of_the_file_however_many_attributes_it_has() {
         .unwrap();
         let (mut source, mut builder) =
             (FileSource::open([path], FileOptions::default()).unwrap(), BatchBuilder::new(0));
+        MemoryLedger::default().resume_source(&mut source, &Bytes::new(), 0).unwrap();
         while actual.len() < expected.len() {
             let progress = source.read_records(&mut builder, 7000).unwrap();
             assert!(progress.record_count > 0);

@@ -1,0 +1,72 @@
+//! Reads the lists of files that a523f5e kept in its source positions.
+
+use super::entry::{EntryKind, FileSummary};
+use crate::input::Prefix;
+use crate::shared_position::decode_position;
+use anyhow::Result;
+use serde::Deserialize;
+use splitpath_record::time::{MAX_TIME_MS, MIN_TIME_MS};
+use std::ops::Range;
+use xxhash_rust::xxh3::xxh3_64;
+
+const COMMAND_TAG: &[u8] = b"F\x02";
+const DIRECTORY_TAG: &[u8] = b"D\x01";
+/// A full list of a watched directory may have dropped files.
+const MAX_DIRECTORY_PREFIX_COUNT: usize = 48;
+
+#[derive(Deserialize)]
+struct SavedFile {
+    _path_hash: u64,
+    prefix: Prefix,
+    record_count: u64,
+    min_start_ms: u64,
+}
+
+#[derive(Default, Deserialize)]
+struct CommandPosition {
+    files: Vec<SavedFile>,
+    _command: (u64, usize, u64, u128),
+    /// The latest `min_start_ms` of the files that were dropped from `files`.
+    evicted_start_ms: u64,
+    _unidentified_start_ms: u64,
+    latest_start_ms: u64,
+}
+
+#[derive(Default, Deserialize)]
+struct DirectoryPosition {
+    _completed_count: u64,
+    prefixes: Vec<Prefix>,
+}
+
+fn describe_file(prefix: Prefix, record_count: u64, time_ms: Range<u64>) -> FileSummary {
+    let content = Some([Prefix { length: 0, digest: xxh3_64(&[]) }, prefix]);
+    FileSummary { kind: EntryKind::Legacy, record_count, time_ms: time_ms.into(), content, ..FileSummary::default() }
+}
+
+/// Returns the files that `position` lists, if it has a released format. `watermark_ms` is the tap's.
+pub(super) fn list_legacy_files(position: &[u8], watermark_ms: u64) -> Result<Vec<FileSummary>> {
+    let (mut files, mut unidentified_until_ms) = (Vec::new(), 0);
+    if position.starts_with(COMMAND_TAG) {
+        let position: CommandPosition = decode_position(COMMAND_TAG, position)?;
+        for SavedFile { prefix, record_count, min_start_ms, .. } in position.files {
+            files.push(describe_file(
+                prefix,
+                record_count,
+                min_start_ms..position.latest_start_ms.max(min_start_ms) + 1,
+            ));
+        }
+        unidentified_until_ms = position.evicted_start_ms + 1;
+    } else if position.starts_with(DIRECTORY_TAG) {
+        let DirectoryPosition { prefixes, .. } = decode_position(DIRECTORY_TAG, position)?;
+        if prefixes.len() == MAX_DIRECTORY_PREFIX_COUNT {
+            unidentified_until_ms = watermark_ms;
+        }
+        let prefixes = prefixes.into_iter().filter(|prefix| prefix.length > 0);
+        files.extend(prefixes.map(|prefix| describe_file(prefix, 0, MIN_TIME_MS..MAX_TIME_MS)));
+    }
+    if unidentified_until_ms > MIN_TIME_MS {
+        let time_ms = (MIN_TIME_MS..unidentified_until_ms).into();
+        files.push(FileSummary { kind: EntryKind::Unidentified, time_ms, ..FileSummary::default() });
+    }
+    Ok(files)
+}

@@ -1,0 +1,16 @@
+//! Sends files, each record once. A command's list of files and a watched directory share all of this.
+
+mod comparison;
+mod entry;
+mod ledger;
+mod legacy;
+mod open_file;
+mod pages;
+mod reader;
+mod repeats;
+mod sender;
+mod survey;
+
+pub(crate) use reader::FileVersion;
+pub use sender::FileOptions;
+pub(crate) use sender::{FileSender, SenderEvent};

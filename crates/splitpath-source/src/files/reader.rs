@@ -1,0 +1,136 @@
+//! One pass over one file.
+
+use crate::input::Input;
+use crate::record_buffer::RecordBuffer;
+use crate::record_file::RecordFile;
+use crate::sink::RecordSink;
+use crate::start_index::{StartIndex, StartIndexBuilder};
+use crate::{DecodeOptions, Defects, InvalidRecord};
+use anyhow::Result;
+use splitpath_netflow::{Collector, Defect};
+use splitpath_record::{AttributesKey, Record};
+use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::time::SystemTime;
+
+/// Sorts by age. Changes if the file is replaced or extended.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct FileVersion {
+    pub modified_at: SystemTime,
+    pub path: PathBuf,
+    inode: u64,
+    pub length: u64,
+}
+
+impl FileVersion {
+    pub fn read_metadata(path: &Path) -> Result<Self> {
+        let metadata = path.metadata()?;
+        anyhow::ensure!(metadata.is_file(), "expected a regular file, because it is read more than once");
+        Ok(Self {
+            modified_at: metadata.modified()?,
+            path: path.to_owned(),
+            inode: metadata.ino(),
+            length: metadata.len(),
+        })
+    }
+
+    pub fn is_current(&self) -> bool {
+        Self::read_metadata(&self.path).is_ok_and(|current| current == *self)
+    }
+}
+
+#[derive(Clone)]
+pub(crate) struct ReadOptions {
+    pub decode: DecodeOptions,
+    /// A live source cannot stop, so invalid input is a defect instead of an error.
+    pub is_live: bool,
+}
+
+pub(super) fn is_system_error(error: &anyhow::Error) -> bool {
+    error.downcast_ref::<io::Error>().is_some_and(|error| error.raw_os_error().is_some())
+}
+
+pub(super) fn add_unreadable_file(defects: &mut Defects, path: &Path, error: &anyhow::Error) {
+    let cause = format!("the rest of the file is unreadable: {error:#}");
+    defects.add_defect(&path.display(), &Defect::from_undecodable(&cause, &[]));
+}
+
+pub(super) struct FileReader {
+    pub records: RecordFile,
+    path: PathBuf,
+    is_live: bool,
+    /// The records of the last unit that did not fit into its batch.
+    pub overflow: RecordBuffer,
+    /// The invalid input that a live source has skipped.
+    pub defects: Defects,
+}
+
+impl FileReader {
+    pub fn open(path: &Path, options: &ReadOptions, exporter_state: &Collector, needs_digest: bool) -> Result<Self> {
+        let mut records = RecordFile::new(Input::open(path, needs_digest)?, &options.decode)?;
+        records.swap_collector(&mut exporter_state.clone());
+        Ok(Self {
+            records,
+            path: path.to_owned(),
+            is_live: options.is_live,
+            overflow: <_>::default(),
+            defects: <_>::default(),
+        })
+    }
+
+    /// Reads one unit, or with `allows_runs` several until `sink` is full. Returns false at the end of the file.
+    #[inline]
+    pub fn read_units(&mut self, sink: &mut RecordSink, allows_runs: bool) -> Result<bool> {
+        if let Some(record) = self.overflow.pop_record() {
+            sink.push_record(&record, AttributesKey::pack_record(&record));
+            return Ok(true);
+        }
+        let result = match if allows_runs { self.records.read_run(sink) } else { Ok(false) } {
+            Ok(false) => self.records.read_unit(&mut |record: &Record| match sink.is_full() {
+                true => self.overflow.push_record(record),
+                false => sink.push_record(record, AttributesKey::pack_record(record)),
+            }),
+            result => result,
+        };
+        result.or_else(|error| self.skip_invalid_input(error))
+    }
+
+    /// Returns whether a live source can continue after `error`.
+    #[cold]
+    fn skip_invalid_input(&mut self, error: anyhow::Error) -> Result<bool> {
+        if !self.is_live || is_system_error(&error) {
+            return Err(error);
+        }
+        let Some(invalid) = error.downcast_ref::<Box<InvalidRecord>>() else {
+            add_unreadable_file(&mut self.defects, &self.path, &error);
+            return Ok(false);
+        };
+        let input = &mut self.records.input;
+        self.defects.add_invalid_record(&self.path.display(), invalid, input.window());
+        input.consume_bytes(invalid.length.min(input.window().len()))?;
+        Ok(invalid.length > 0)
+    }
+
+    /// Reads the start times of the whole file. If one stops the reader it could become any time when the file is
+    /// repaired, so the index then promises nothing. The error is reported when `read_units` reaches it.
+    ///
+    /// Fails if the file cannot be decompressed: its checksum comes last, and the damage before it may look valid.
+    pub fn scan_start_times(&mut self) -> Result<StartIndex> {
+        let mut index = StartIndexBuilder::default();
+        loop {
+            let mut min_start_ms = u64::MAX;
+            match self.records.scan_unit(&mut min_start_ms).or_else(|error| self.skip_invalid_input(error)) {
+                Ok(true) => index.add_unit(self.records.input.consumed_length(), min_start_ms),
+                Ok(false) => return Ok(index.finish()),
+                Err(error) if error.is::<io::Error>() => {
+                    return Err(error.context("the file is truncated, damaged or unreadable"));
+                }
+                Err(_) => {
+                    self.records.input.skip_to(u64::MAX)?;
+                    return Ok(StartIndex::create_unknown());
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,6 @@
+//! Files, sent by a command or through a watched directory.
+
+mod command;
+mod deliveries;
+mod fixture;
+mod repeats;

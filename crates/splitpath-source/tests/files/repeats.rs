@@ -1,0 +1,130 @@
+//! Large files, edited files, withdrawals, exporter state and outliers.
+
+use crate::fixture::{Fixture, HEADER, HOUR_START_MS, format_file, format_row};
+use splitpath_netflow::testing::TestExporter;
+use splitpath_record::Record;
+use splitpath_record::time::{DAY_MS, HOUR_MS, INTERVAL_MS};
+
+/// Formats a file with a record in every millisecond.
+fn format_dense_file(ids: impl IntoIterator<Item = u64>) -> String {
+    ids.into_iter().fold(HEADER.to_owned(), |text, id| text + &format_row(HOUR_START_MS + id, id))
+}
+
+#[test]
+fn a_sampled_file_counts_once_in_any_order_and_a_partial_overlap_is_refused() {
+    const COUNT: u64 = 270_000;
+    let mut fixture = Fixture::new(65_536);
+    fixture.send_file(format_dense_file(0..COUNT));
+    fixture.send_file(format_dense_file((0..COUNT).rev().chain([COUNT])));
+    for overlap in [0..1, COUNT..COUNT + 1, 1234..1250] {
+        let expected = "records withdraw --tap link --from 2027-01-08T10:00:00Z --to 2027-01-08T10:05:00Z";
+        fixture.assert_file_refused(format_dense_file(overlap.chain([COUNT + 1])), expected);
+    }
+    fixture.send_file(HEADER.to_owned() + &format_row(HOUR_START_MS + 7, COUNT + 1));
+    fixture.saved_ids.sort();
+    assert!(fixture.saved_ids.iter().copied().eq(0..COUNT + 2));
+    fixture.options.allows_duplicates = true;
+    for _ in 0..2 {
+        fixture.send_file(format_dense_file(0..3));
+        assert_eq!(fixture.saved_ids.len() as u64, COUNT + 5);
+    }
+}
+
+#[test]
+fn an_edited_file_is_refused_until_the_wrong_interval_is_withdrawn() {
+    let (mut fixture, correct) = (Fixture::new(100), format_file(0..600));
+    fixture.send_file(correct.replace(",400\n", ",4000\n"));
+    fixture.assert_file_refused(&correct, "saved records of that file have changed");
+    fixture.withdraw_records(HOUR_START_MS + INTERVAL_MS..HOUR_START_MS + HOUR_MS);
+    fixture.saved_ids.retain(|&id| id < 300);
+    (0..2).for_each(|_| fixture.send_file(&correct));
+    fixture.saved_ids.sort();
+    assert!(fixture.saved_ids.iter().copied().eq(0..600));
+}
+
+#[test]
+fn a_file_with_rescaled_counters_or_further_copies_is_refused() {
+    let (mut fixture, text) = (Fixture::new(100), format_file(1..50));
+    fixture.send_file(&text);
+    fixture.assert_file_refused(HEADER.to_owned() + &text[HEADER.len()..].replace('\n', "000\n"), "have changed");
+    fixture.assert_file_refused(text.repeat(2), "further copies");
+}
+
+#[test]
+fn equal_rows_of_one_file_all_count_across_crashes() {
+    let mut fixture = Fixture::new(1500);
+    let paths = [fixture.write_file("a.csv", format_dense_file([7; 5000]))];
+    while !fixture.run_batches(&paths, 1).unwrap() {}
+    fixture.run_command(&paths);
+    assert_eq!(fixture.saved_ids.len(), 5000);
+}
+
+#[test]
+fn only_the_withdrawn_pieces_of_a_long_record_are_sent_again() {
+    let mut fixture = Fixture::new(100);
+    let text = format!("{HEADER}{HOUR_START_MS},{},udp,192.0.2.1,192.0.2.2,1,2,900\n", HOUR_START_MS + 3 * INTERVAL_MS);
+    fixture.send_file(&text);
+    fixture.withdraw_records(HOUR_START_MS + INTERVAL_MS..HOUR_START_MS + 2 * INTERVAL_MS);
+    (0..2).for_each(|_| fixture.send_file(&text));
+    assert_eq!(fixture.saved_ids, [300; 4]);
+}
+
+#[test]
+fn a_watched_file_that_was_cut_inside_a_row_is_completed() {
+    let (mut fixture, text) = (Fixture::new(100), format_file(0..10));
+    for length in [text.len() - 20, text.len()] {
+        assert!(fixture.watch_file(&text.as_bytes()[..length], usize::MAX).unwrap());
+    }
+    fixture.assert_saved_once_on_time(0..10);
+}
+
+#[test]
+fn the_times_of_a_lost_page_are_refused_until_they_are_withdrawn() {
+    let mut fixture = Fixture::new(100);
+    fixture.send_file(format_file(0..10));
+    fixture.ledger.access_ledger(|ledger| ledger.content.pages[0].entries = None);
+    fixture.assert_file_refused(format_file(0..10), "cannot identify");
+    fixture.send_file(format_file(300..310));
+    fixture.withdraw_records(HOUR_START_MS..HOUR_START_MS + INTERVAL_MS);
+    fixture.send_file(format_file(0..10));
+    assert_eq!(fixture.saved_ids.len(), 30);
+}
+
+#[test]
+fn templates_outlast_their_file_and_a_run_resumes_inside_a_message() {
+    let (mut fixture, mut exporter) = (Fixture::new(3), TestExporter::new(10, HOUR_START_MS));
+    let create_record = |byte_count| Record {
+        start_ms: HOUR_START_MS,
+        end_ms: HOUR_START_MS,
+        protocol: 17,
+        byte_count,
+        ..<_>::default()
+    };
+    fixture.send_file(exporter.encode_record_templates());
+    let paths = [fixture.write_file("a.ipfix", exporter.encode_records(&Vec::from_iter((1..20).map(create_record))))];
+    assert!(!fixture.run_batches(&paths, 1).unwrap() && fixture.saved_ids.len() == 3);
+    while !fixture.run_batches(&paths, 1).unwrap() {}
+    fixture.run_command(&paths);
+    fixture.assert_saved_once_on_time(1..20);
+
+    fixture.withdraw_records(HOUR_START_MS..HOUR_START_MS + INTERVAL_MS);
+    fixture.saved_ids.clear();
+    fixture.run_command(&paths);
+    fixture.assert_saved_once_on_time(1..20);
+}
+
+#[test]
+fn records_over_an_hour_after_the_others_move_no_watermark_unless_they_exceed_a_fifth() {
+    let latest_ms = HOUR_START_MS + 7000;
+    for (delay_ms, count, is_outlier) in
+        [(HOUR_MS + 1, 2, true), (20 * DAY_MS, 1, true), (HOUR_MS, 1, false), (DAY_MS, 3, false)]
+    {
+        let rows: String = (0..count).map(|id| format_row(latest_ms + delay_ms, 8 + id)).collect();
+        for text in [format_file(0..8) + &rows, format!("{HEADER}{rows}{}", format_file(0..8))] {
+            let mut fixture = Fixture::new(1);
+            fixture.send_file(text);
+            fixture.assert_saved_once_on_time(0..8 + count);
+            assert_eq!(fixture.watermarks.last(), Some(&(latest_ms + if is_outlier { 0 } else { delay_ms })));
+        }
+    }
+}
