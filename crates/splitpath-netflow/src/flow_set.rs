@@ -5,7 +5,7 @@ use crate::flow::{FlowConverter, FlowDestination, Scale, SetContext};
 use crate::message::ExportTime;
 use crate::metadata::{Metadata, ProcessMetadata};
 use crate::profile::{ExporterProfile, Warning};
-use crate::sampling::{Sampling, SamplingQuery};
+use crate::sampling::{Sampling, SamplingQuery, read_metering_interface};
 use crate::template::Values;
 
 pub(crate) struct FlowSet<'a> {
@@ -58,9 +58,15 @@ impl FlowSet<'_> {
         let mut cached_lookup = None;
         let mut is_complete = true;
         while values.read_record() {
-            let interface = if has_interface_rates { read_metering_interface(values) } else { None };
-            let query =
-                SamplingQuery { domain, template_id, sampler: values.get_integer(Target::SamplerId), interface };
+            let (interface, is_egress) =
+                if has_interface_rates { read_metering_interface(values) } else { (None, false) };
+            let query = SamplingQuery {
+                domain,
+                template_id,
+                sampler: values.get_integer(Target::SamplerId),
+                interface,
+                is_egress,
+            };
             let sampling = (stated_sampling)
                 .or_else(|| has_own_sampling.then(|| Sampling::from_values(values))?)
                 .or_else(|| match cached_lookup {
@@ -88,9 +94,4 @@ impl FlowSet<'_> {
         converter.finish();
         is_complete
     }
-}
-
-fn read_metering_interface(values: &Values) -> Option<u64> {
-    let is_egress = values.get_integer(Target::MeteringPoint) == Some(1);
-    values.get_integer(if is_egress { Target::EgressInterface } else { Target::IngressInterface })
 }

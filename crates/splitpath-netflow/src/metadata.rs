@@ -2,7 +2,7 @@
 
 use crate::element::Target;
 use crate::evidence::{ApplicationNames, hash_application_id, trim_text};
-use crate::sampling::{Sampling, SamplingQuery, SamplingScope, SamplingTable};
+use crate::sampling::{Sampling, SamplingQuery, SamplingScope, SamplingTable, read_metering_interface};
 use crate::template::{Template, Values};
 use serde::{Deserialize, Serialize};
 use splitpath_record::SourceQuality;
@@ -107,9 +107,12 @@ impl Metadata {
             let sampling = Sampling::from_values(values).unwrap_or(Sampling::NONE);
             let create_template_scope =
                 |id| SamplingScope::Template { domain: scope_domain.unwrap_or(domain), template_id: id as u16 };
+            let (interface, is_egress) = read_metering_interface(values);
+            let create_interface_scope =
+                if is_egress { SamplingScope::EgressInterface } else { SamplingScope::Interface };
             let narrow_scope = (values.get_integer(Target::SamplerId).map(SamplingScope::Sampler))
                 .or(get_positive(Target::TemplateScope).map(create_template_scope))
-                .or(get_positive(Target::IngressInterface).map(SamplingScope::Interface));
+                .or(interface.filter(|&index| index > 0).map(create_interface_scope));
             let scope = narrow_scope.or(scope_domain.map(SamplingScope::Domain)).unwrap_or(SamplingScope::All);
             self.sampling.insert_rate(scope, sampling);
             if is_process_wide || narrow_scope.is_some() && !is_confined || scope_domain.is_some_and(|id| id != domain)

@@ -98,8 +98,13 @@ impl Sampling {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum SamplingScope {
     Sampler(u64),
-    Template { domain: u32, template_id: u16 },
+    Template {
+        domain: u32,
+        template_id: u16,
+    },
     Interface(u64),
+    /// Overrides `Interface` for packets that are metered as they leave.
+    EgressInterface(u64),
     Domain(u32),
     All,
 }
@@ -112,6 +117,7 @@ pub(crate) struct SamplingQuery {
     pub sampler: Option<u64>,
     /// The interface at which the packets were metered.
     pub interface: Option<u64>,
+    pub is_egress: bool,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -125,12 +131,12 @@ impl SamplingTable {
     }
 
     pub fn has_interface_rates(&self) -> bool {
-        self.0.range(SamplingScope::Interface(0)..=SamplingScope::Interface(u64::MAX)).next().is_some()
+        self.0.range(SamplingScope::Interface(0)..=SamplingScope::EgressInterface(u64::MAX)).next().is_some()
     }
 
     /// Returns the rate with the narrowest scope that covers `query`.
     pub fn find_rate(&self, query: SamplingQuery) -> Option<Sampling> {
-        let SamplingQuery { domain, template_id, sampler, interface } = query;
+        let SamplingQuery { domain, template_id, sampler, interface, is_egress } = query;
         let get_rate = |scope| self.0.get(&scope).copied();
         let has_samplers = matches!(self.0.keys().next(), Some(SamplingScope::Sampler(_)));
         match sampler {
@@ -138,6 +144,7 @@ impl SamplingTable {
             Some(0) if has_samplers => get_rate(SamplingScope::Sampler(0)).or(Some(Sampling::NONE)),
             Some(sampler @ 1..) => get_rate(SamplingScope::Sampler(sampler)),
             _ => get_rate(SamplingScope::Template { domain, template_id })
+                .or_else(|| get_rate(SamplingScope::EgressInterface(interface.filter(|_| is_egress)?)))
                 .or_else(|| get_rate(SamplingScope::Interface(interface?)))
                 .or_else(|| get_rate(SamplingScope::Domain(domain)))
                 .or_else(|| get_rate(SamplingScope::All)),
@@ -148,7 +155,9 @@ impl SamplingTable {
     pub fn iter_possible_rates(&self, query: SamplingQuery) -> impl Iterator<Item = Sampling> {
         let is_possible = move |scope: &SamplingScope| match scope {
             SamplingScope::Sampler(_) => query.sampler.is_none(),
-            SamplingScope::Interface(_) => query.interface.unwrap_or(0) == 0 && query.sampler.unwrap_or(0) == 0,
+            SamplingScope::Interface(_) | SamplingScope::EgressInterface(_) => {
+                query.interface.unwrap_or(0) == 0 && query.sampler.unwrap_or(0) == 0
+            }
             _ => false,
         };
         self.0.iter().filter(move |(scope, _)| is_possible(scope)).map(|(_, sampling)| *sampling)
@@ -161,4 +170,13 @@ impl SamplingTable {
             rates.next().filter(|&first| rates.all(|other| other == first))
         })
     }
+}
+
+/// Returns the interface at which `values` says that packets are metered, and whether they are metered on egress.
+pub(crate) fn read_metering_interface(values: &Values) -> (Option<u64>, bool) {
+    let [ingress, egress] =
+        [Target::IngressInterface, Target::EgressInterface].map(|target| values.get_integer(target));
+    // An interface scope has the ingress interface's element in both directions.
+    let is_egress = values.get_integer(Target::MeteringPoint) == Some(1) || ingress.is_none();
+    (if is_egress { egress.or(ingress) } else { ingress }, is_egress)
 }

@@ -4,6 +4,7 @@ use jiff::tz::TimeZone;
 use proptest::prelude::*;
 use proptest::sample::{Index, select};
 use proptest::test_runner::RngSeed;
+use splitpath_netflow::ExporterOptions;
 use splitpath_record::{Direction, Endpoint, Record, Role};
 use splitpath_source::{DecodeOptions, TraceWriter, create_decoder};
 use std::net::IpAddr;
@@ -208,6 +209,95 @@ fn nfdump_rows_give_one_record_for_each_direction_with_traffic() {
     );
     for opening in ["", "[", NFDUMP_CSV.lines().next().unwrap()] {
         assert_decodes_to(format!("{opening}\nNo matching flows\n"), &[]);
+    }
+}
+
+/// Returns the start in seconds after 10:55, the bytes and the estimate mark of each record of nfdump's JSON `rows`.
+fn decode_nfdump_rows(rows: &[String], exporter: ExporterOptions) -> Result<Vec<(u64, u64, bool)>, String> {
+    let key = r#""proto":6,"src4_addr":"192.0.2.1","dst4_addr":"198.51.100.1","src_port":40000,"dst_port":443"#;
+    let input = String::from_iter(rows.iter().map(|row| format!("{{{key},{row}}}\n")));
+    let options = DecodeOptions { time_zone: Some(TimeZone::UTC), exporter, ..DecodeOptions::default() };
+    let (mut decoder, mut rest, mut records) =
+        (create_decoder(input.as_bytes(), &options), input.as_bytes(), Vec::new());
+    let mut add_record =
+        |record: &Record| records.push((record.start_ms / 1000 - 1_799_405_700, record.byte_count, record.is_estimate));
+    while !rest.is_empty() {
+        rest = &rest[decoder.decode_unit(rest, true, &mut add_record).map_err(|error| error.to_string())?..];
+    }
+    Ok(records)
+}
+
+#[test]
+fn nfdump_rows_get_exporter_semantics() {
+    let decode_rows = |rows: &[String]| decode_nfdump_rows(rows, ExporterOptions::default()).unwrap();
+    let format_row = |first: &str, last: &str, in_bytes: u64, out_bytes: u64| {
+        format!(
+            r#""first":"2027-01-08T10:{first}","last":"2027-01-08T10:{last}","in_bytes":{in_bytes},"out_bytes":{out_bytes}"#
+        )
+    };
+    let interim_rows = [format_row("55:00.900", "56:00", 5, 0), format_row("55:00.100", "57:00", 6, 0)];
+    assert_eq!(decode_rows(&interim_rows), [(0, 5, false), (60, 6, false)]);
+    let totals = ExporterOptions { has_running_totals: true, ..ExporterOptions::default() };
+    assert_eq!(decode_nfdump_rows(&interim_rows, totals).unwrap(), [(0, 5, false), (60, 1, false)]);
+
+    let two_way_rows = [format_row("55:00", "55:00", 5, 90), format_row("55:00", "55:00", 76, 76)];
+    assert_eq!(decode_rows(&two_way_rows), [5, 90, 76, 76].map(|byte_count| (0, byte_count, false)));
+    assert_eq!(decode_rows(&two_way_rows[1..]), [(0, 76, true)], "FortiGate");
+
+    let format_event = |event_id: u8, in_bytes: u64| {
+        let times = r#""first":"2027-01-08T10:55:00","last":"1970-01-01T00:00:00","t_event":"2027-01-08T10:56:00.5""#;
+        format!(r#"{times},"event_id":"{event_id}","in_bytes":{in_bytes},"out_bytes":0"#)
+    };
+    assert_eq!(decode_rows(&[format_event(5, 100), format_event(2, 130)]), [(0, 100, true), (60, 30, true)], "ASA");
+}
+
+#[test]
+fn exporter_option_that_cannot_take_effect_is_an_error() {
+    let exporter = ExporterOptions { field_mappings: vec!["server_name=7.1".parse().unwrap()], ..Default::default() };
+    for input in [CSV.as_bytes(), NFDUMP_CSV.as_bytes(), JSON_LINES.as_bytes(), &write_trace(&build_expected_records())]
+    {
+        let options =
+            DecodeOptions { time_zone: Some(TimeZone::UTC), exporter: exporter.clone(), ..Default::default() };
+        let (mut decoder, mut rest) = (create_decoder(input, &options), input);
+        let error = loop {
+            assert!(!rest.is_empty(), "expected an error");
+            match decoder.decode_unit(rest, true, &mut |_: &Record| panic!("expected no record")) {
+                Ok(length) => rest = &rest[length..],
+                Err(error) => break error,
+            }
+        };
+        assert!(error.cause.contains("server_name=7.1 cannot take effect"), "{error}");
+    }
+}
+
+#[test]
+fn csv_of_nfdump_1_7_5_is_read() {
+    let [_, icmp] = build_expected_records();
+    for duration in ["62.000", "00:01:02.000"] {
+        let header = "firstSeen,duration,proto,srcAddr,srcPort,dstAddr,dstPort,packets,bytes,flows";
+        let input = format!("{header}\n2027-01-08 10:55:00.000,{duration},1,192.0.2.1,0,198.51.100.1,8.0,0,84,1\n");
+        assert_decodes_to(input, &[Record { end_ms: icmp.end_ms + 62_000, ..icmp }]);
+    }
+}
+
+#[test]
+fn unescaped_quotes_in_evidence_lose_no_row() {
+    let names = ["\"a.test", "b.test", "c.test\"", "\"d\".test", "\"e.test", "f.test\"", "\"g.test"];
+    let rows = names.map(|name| format!("1799405700,1799405700,1,192.0.2.1,198.51.100.1,0,0,{name},84\n"));
+    let expected = names.map(|name| Record { server_name: name.as_bytes(), ..build_expected_records()[1] });
+    assert_decodes_to(
+        format!("start,end,protocol,src_ip,dst_ip,src_port,dst_port,server_name,bytes\n{}", rows.concat()),
+        &expected,
+    );
+}
+
+#[test]
+fn oversized_row_is_one_invalid_record() {
+    for (text, line_number) in [(CSV, 4), (JSON_LINES, 3)] {
+        let records = format_records(&build_expected_records());
+        let error = Err(format!("line {line_number}: the record exceeds 1048576 bytes"));
+        let input = format!("{text}{}\n{text}", "\0".repeat(3 << 20));
+        assert_eq!(decode_in_parts(input.as_bytes(), 1 << 18), [&records[..], &[error], &records].concat());
     }
 }
 

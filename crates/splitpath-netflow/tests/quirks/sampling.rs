@@ -1,0 +1,98 @@
+//! Sampling rates and their scopes.
+
+use crate::fixture::*;
+
+#[test]
+fn sampled_records_are_scaled_and_marked() {
+    for (options, expected) in [
+        (&[(143, 1), (305, 1), (306, 9)][..], (70, true)),
+        (&[(143, 1), (305, 1), (306, 0)], (7, false)),
+        (&[(143, 1), (34, 1000)], (7000, true)),
+        (&[(143, 1), (305, 1000), (304, 3), (309, 1), (310, 1000)], (7000, true)),
+        (&[(143, 1), (304, 2), (307, 10), (308, 90)], (70, true)),
+        (&[(143, 1), (304, 4), (311, 0.001f64.to_bits())], (7000, true)),
+        (&[(143, 1), (34, 0), (305, 1), (306, 9)], (70, true)),
+        (&[(143, 1), (309, 2), (310, 6)], (21, true)),
+    ] {
+        let mut fixture = Fixture::new(10);
+        fixture.send_options(&encode_integers(options));
+        assert_eq!(list_bytes(&fixture.decode_flow(&[(1, 7)], &[])), [expected]);
+        assert_eq!(list_bytes(&fixture.decode_flow(&[(1, 7), (34, 2)], &[])), [(14, true)]);
+        fixture.collector.settings.options.sampling_interval = 1.try_into().ok();
+        assert_eq!(list_bytes(&fixture.decode_flow(&[(1, 7)], &[])), [(7, false)]);
+    }
+}
+
+#[test]
+fn record_waits_for_its_sampler_and_is_never_exact_without_it() {
+    let mut fixture = Fixture::new(9);
+    assert_eq!([0, 3, 4].map(|sampler| fixture.decode_flow(&[(1, 7), (48, sampler)], &[]).len()), [1, 0, 0]);
+    fixture.send_options(&encode_integers(&[(1, 0), (48, 3), (50, 100)]));
+    fixture.advance_clock(1000);
+    assert_eq!(list_bytes(&fixture.results.records), [(700, true)]);
+    fixture.advance_clock(1_800_000);
+    assert_eq!(list_bytes(&fixture.results.records), [(700, true), (7, true)]);
+}
+
+#[test]
+fn sampling_template_without_a_record_delays_briefly_and_marks_estimates() {
+    let mut fixture = Fixture::new(9);
+    fixture.send_template(257, 1, &encode_integers(&[(1, 0), (34, 0)]));
+    assert!(fixture.decode_flow(&[(1, 7)], &[]).is_empty());
+    assert_eq!(fixture.advance_clock(10_000), NOW_MS + 10_000);
+    assert_eq!(list_bytes(&fixture.decode_flow(&[(1, 8)], &[])), [(7, true), (8, true)]);
+}
+
+#[test]
+fn process_wide_options_apply_to_other_domains_only_of_that_process() {
+    let mut fixture = Fixture::new(9);
+    assert_eq!(fixture.decode_bytes(&[(1, 7), (48, 4)]), []);
+    fixture.exporter.domain = 6;
+    fixture.send_options(&encode_integers(&[(1, 1), (48, 4), (50, 1000)]));
+    fixture.send_options(&[
+        encode_integer(0, 1, 4, 1),
+        encode_integer(0, 95, 8, 69),
+        encode_text(0, 96, b"BitTorrent"),
+    ]);
+    assert_eq!(fixture.release_bytes(), [(7000, true)]);
+    fixture.exporter.domain = 0;
+    assert_eq!(fixture.decode_flow(&[(1, 7), (48, 4), (95, 69)], &[])[0].app_protocol, b"bittorrent");
+    (fixture.port, fixture.exporter.sequence) = (2, 0);
+    assert_eq!(fixture.decode_bytes(&[(1, 7)]), [(7, false)]);
+}
+
+#[test]
+fn options_apply_to_their_scope() {
+    let mut fixture = Fixture::new(10);
+    for options in [&[(145, 256), (34, 10)], &[(145, 300), (34, 1000)], &[(149, 0), (34, 5)]] {
+        fixture.send_options(&encode_integers(options));
+    }
+    assert_eq!(fixture.decode_bytes(&[(1, 7)]), [(70, true)]);
+    fixture.exporter.domain = 1;
+    assert_eq!(fixture.decode_bytes(&[(1, 7)]), [(7, false)]);
+
+    let mut fixture = Fixture::new(9);
+    for [interface, direction, interval] in [[1, 0, 10], [1, 1, 20], [2, 0, 30]] {
+        fixture.send_options(&encode_integers(&[(2, interface), (61, direction), (34, interval)]));
+    }
+    for [ingress, egress, direction, expected] in [[1, 2, 0, 10], [2, 1, 1, 20], [2, 1, 0, 30]] {
+        assert_eq!(fixture.decode_bytes(&[(1, 1), (10, ingress), (14, egress), (61, direction)]), [(expected, true)]);
+    }
+    fixture.decode_bytes(&[(1, 1), (10, 3)]);
+    assert_eq!((fixture.release_bytes(), fixture.has_alarm("--sampling-interval")), (vec![(1, true)], true));
+}
+
+#[test]
+fn restarted_exporter_keeps_its_rate_until_it_announces_another() {
+    for (new_interval, expected) in [(None, 70), (Some(100), 700)] {
+        let mut fixture = Fixture::new(10);
+        fixture.send_options(&encode_integers(&[(144, 1), (34, 10)]));
+        fixture.decode_bytes(&[(1, 7)]);
+        (fixture.exporter.sequence, fixture.exporter.export_seconds) = (0, fixture.exporter.export_seconds + 5);
+        assert_eq!(fixture.decode_bytes(&[(1, 7)]), []);
+        if let Some(interval) = new_interval {
+            fixture.send_options(&encode_integers(&[(144, 1), (34, interval)]));
+        }
+        assert_eq!(fixture.release_bytes(), [(expected, true)]);
+    }
+}
