@@ -132,7 +132,11 @@ impl Continuation<'_> {
                 counted: [0, 1].map(|index| counted[index].saturating_add(deltas[index])),
                 is_final: is_final || self.counter_kind == CounterKind::Teardown,
             };
-            table.totals.insert_half(key, OpenHalf { stated_start: self.stated_start, end_ms, state });
+            let (totals, key) = match self.values.template.definition.is_converted {
+                true => (&mut table.converted_totals, half_hash),
+                false => (&mut table.totals, key),
+            };
+            totals.insert_half(key, OpenHalf { stated_start: self.stated_start, end_ms, state });
         }
         match previous {
             Some(previous) => {

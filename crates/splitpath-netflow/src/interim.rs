@@ -92,7 +92,8 @@ impl<T> Generations<T> {
 pub(crate) struct InterimTable {
     pub deltas: Generations<DeltaState>,
     pub totals: Generations<TotalState>,
-    /// Totals from state format 1, whose keys cover no field beyond `hash_half`. Each moves to `totals` when it is used.
+    /// Totals from state format 1, whose keys cover no field beyond `hash_half`. Each moves to `totals` once
+    /// the exporter has sent its template again.
     pub converted_totals: Generations<TotalState>,
     /// A flow that began by this time may have had records that are no longer known.
     pub evicted_until_ms: u64,

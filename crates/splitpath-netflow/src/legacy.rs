@@ -101,7 +101,7 @@ fn insert_session(table: &mut SessionTable, exporter: Exporter, version: u16, do
     session.recent_hashes = stored.recent_hashes.into();
     session.profile.last_received_ms = stored.last_received_ms;
     for (id, TemplateV1 { fields, is_options, .. }) in stored.templates {
-        session.templates.insert(id, TemplateDefinition { fields, is_options }.into());
+        session.templates.insert(id, TemplateDefinition { fields, is_options, is_converted: true }.into());
     }
     stored.pending_sets.into_iter().for_each(|set| session.queue_set(set));
     session.has_wait_timed_out = stored.has_sampling_timed_out;

@@ -27,6 +27,8 @@ pub(crate) struct TemplateDefinition {
     pub fields: Vec<Field>,
     /// The records describe the exporter and are not flows.
     pub is_options: bool,
+    /// It comes from state format 1, which has no targets for the VLAN and other key fields.
+    pub is_converted: bool,
 }
 
 impl TemplateDefinition {
@@ -43,7 +45,11 @@ impl TemplateDefinition {
             };
             Field { target, length }
         };
-        Self { fields: elements.iter().enumerate().map(create_field).collect(), is_options: scope_count.is_some() }
+        Self {
+            fields: elements.iter().enumerate().map(create_field).collect(),
+            is_options: scope_count.is_some(),
+            is_converted: false,
+        }
     }
 
     /// Returns the fixed layout of NetFlow v5.
