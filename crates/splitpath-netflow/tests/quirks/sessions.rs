@@ -182,6 +182,8 @@ fn state_of_a523f5e_keeps_its_templates_options_totals_and_waiting_data() {
     let mut fixture = Fixture::new(10);
     let state = include_bytes!("../../../../samples/a523f5e/exporter-state.bin");
     (fixture.collector, fixture.port, fixture.exporter.sequence) = (Collector::decode(state).unwrap(), 11_851, 4);
+    // The time at which the state was recorded.
+    fixture.exporter.export_seconds = 1_799_403_392;
     let build_total = |total| [(85, total), (152, NOW_MS - 60_000), (10, 4), (58, 20), (48, 3), (95, 69)];
     fixture.send_data(256, &build_flow(&build_total(1200), &[]));
     assert_eq!(fixture.results.records[0].app_protocol, b"dns");

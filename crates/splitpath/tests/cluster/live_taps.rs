@@ -15,7 +15,7 @@ use std::time::{Duration, SystemTime};
 const FINAL_WATERMARK: &str = "2099-01-01T00:00:00Z";
 
 /// Starts a tap that listens on a free loopback port, and returns that address too.
-fn start_listening_tap(cluster: &TestCluster, tap: &str, transport: &str, options: &str) -> (Process, String) {
+pub fn start_listening_tap(cluster: &TestCluster, tap: &str, transport: &str, options: &str) -> (Process, String) {
     let mut command = cluster.build_tap_command(tap, &format!("--listen-{transport} 127.0.0.1:0 {options}"));
     let mut process = Process::spawn(command.env_remove("SPLITPATH_LOG").stderr(Stdio::piped()));
     let mut lines = BufReader::new(process.0.stderr.take().unwrap())
