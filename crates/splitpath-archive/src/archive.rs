@@ -50,7 +50,9 @@ impl Archive {
             catch_up_lock: Arc::default(),
         };
         register_handlers(&archive, router);
-        tokio::spawn(archive.clone().run_repair());
+        if !archive.control.profile().is_vote_only {
+            tokio::spawn(archive.clone().run_repair());
+        }
         Ok(archive)
     }
 

@@ -1,22 +1,37 @@
-//! Counts the nodes that have every publication, before other nodes are removed.
+//! Counts the nodes that have every publication, which decides what may be removed or lost.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::Result;
+use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
-use splitpath_control::{ClusterState, ControlClient};
+use splitpath_control::{ClusterState, ControlClient, Member, PublicationId};
 use splitpath_runtime::WorkClass;
 
 use crate::Archive;
 use crate::publish::TARGET_COPY_COUNT;
 
+const LISTING_TIMEOUT: Duration = Duration::from_secs(1);
+const CONCURRENT_LISTING_COUNT: usize = 8;
 const CHECK_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Succeeds if the node has a file for each committed publication. It first replaces unreadable ones.
 #[derive(Serialize, Deserialize)]
 pub struct CheckCopies;
 
+/// Returns whether the node has a file for each publication up to the given head. It reads none of them.
+#[derive(Serialize, Deserialize)]
+pub struct HasPublications(pub Option<PublicationId>);
+
 impl Archive {
+    pub(crate) async fn has_publications(&self, HasPublications(head): HasPublications) -> Result<bool> {
+        let Some(head) = head else { return Ok(true) };
+        let earlier = self.catalog.read().chain.get(..head.sequence as usize).map(<[_]>::to_vec);
+        let Some(earlier) = earlier else { return Ok(false) };
+        self.access_store(move |store| store.has_files(&[earlier, vec![head]].concat())).await
+    }
+
     pub(crate) async fn check_copies(&self) -> Result<()> {
         self.synchronize_catalog().await?;
         let chain = self.catalog.read().chain.clone();
@@ -42,4 +57,21 @@ pub async fn is_archive_replicated(client: &ControlClient, state: &ClusterState)
         }
     }
     missing_count == 0
+}
+
+/// Whether nodes of two zones have all reports.
+pub async fn is_archive_in_two_zones(client: &ControlClient, state: &ClusterState) -> bool {
+    let (membership, request) = (&state.membership, &HasPublications(state.archive.head));
+    let check_node = move |node| async move {
+        (node, client.environment().call(&membership.members[&node].address, request, LISTING_TIMEOUT).await)
+    };
+    let nodes = Vec::from_iter(membership.select_nodes(Member::is_active));
+    let mut responses = stream::iter(nodes).map(check_node).buffer_unordered(CONCURRENT_LISTING_COUNT);
+    let mut holders = BTreeSet::new();
+    while let Some((node, response)) = responses.next().await {
+        if response == Ok(true) && holders.insert(node) && membership.spans_zones(holders.iter().copied()) {
+            return true;
+        }
+    }
+    false
 }

@@ -22,7 +22,7 @@ mod transfer;
 
 pub use archive::Archive;
 pub use client::{fetch_repair_alarm, fetch_reports, fetch_result};
-pub use copies::is_archive_replicated;
+pub use copies::{is_archive_in_two_zones, is_archive_replicated};
 pub use history::{DiffQuery, Verification, VerifyArchive, VersionListQuery};
 pub use hours::{HourQuery, ReportPage, VersionSelection};
 pub use publish::PublicationDraft;

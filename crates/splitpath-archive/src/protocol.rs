@@ -8,7 +8,7 @@ use splitpath_record::NodeId;
 use splitpath_report::range::{QueryError, StatementQuery, TrafficQuery};
 use splitpath_runtime::{Access, Lane, Request, Router, Rpc};
 
-use crate::copies::CheckCopies;
+use crate::copies::{CheckCopies, HasPublications};
 use crate::{Archive, ArchiveQuery, DiffQuery, HourQuery, Verification, VerifyArchive, VersionListQuery};
 
 /// The largest range that one [`ReadRange`] may ask for.
@@ -67,6 +67,7 @@ define_rpc!(ReadManifest => (), 400, Read);
 define_rpc!(ReadRange => (), 401, Read);
 define_rpc!(CopyPublication => NodeId, 402, Node);
 define_rpc!(CheckCopies => (), 403, Admin);
+define_rpc!(HasPublications => bool, 409, Read);
 define_rpc!(CatchUp => (), 405, Read);
 define_rpc!(GetRepairAlarm => Option<String>, 406, Read);
 define_rpc!(VerifyArchive => Verification, 404, Admin);
@@ -87,6 +88,7 @@ pub fn register_handlers(archive: &Archive, router: &Router) {
     });
     register_method(archive, router, |archive, request| async move { archive.accept_copy(request).await });
     register_method(archive, router, |archive, CheckCopies| async move { archive.check_copies().await });
+    register_method(archive, router, |archive, request| async move { archive.has_publications(request).await });
     register_method(archive, router, |archive, CatchUp| async move { archive.synchronize_catalog().await.map(drop) });
     register_method(archive, router, |archive, VerifyArchive| async move { archive.verify_chain().await });
     register_method(archive, router, |archive, GetRepairAlarm| async move { Ok(archive.repair_alarm.read().clone()) });

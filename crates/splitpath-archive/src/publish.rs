@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use futures::{FutureExt, StreamExt, stream};
-use splitpath_control::{ArchiveCommand, ArchiveState, ClusterState, PublicationId};
+use splitpath_control::{ArchiveCommand, ArchiveState, ClusterState, Member, PublicationId};
 use splitpath_record::NodeId;
 use splitpath_record::time::{HOUR_MS, align_down, format_time};
 use splitpath_report::{HourContent, ReportVersion, SectionReader};
@@ -57,7 +57,7 @@ impl PublicationDraft<'_> {
         Ok(())
     }
 
-    /// Syncs the versions to three nodes, or to two while only two are up.
+    /// Syncs the versions to three nodes, or to two while only two are up, and to two zones while two are up.
     ///
     /// Nothing is published until the returned command is committed. It is rejected if another publication was
     /// committed in between.
@@ -113,8 +113,7 @@ impl Archive {
             let mut copies =
                 stream::iter(self.list_peer_addresses()).map(request_copy).buffer_unordered(CONCURRENT_COPY_COUNT);
             loop {
-                let copy_count = holders.len();
-                let has_enough_copies = states.wait_for(|state| copy_count >= count_required_copies(state));
+                let has_enough_copies = states.wait_for(|state| is_replicated(state, &holders));
                 tokio::select! {
                     biased;
                     true = has_enough_copies.map(|result| result.is_ok()) => return Ok(holders.into_iter().collect()),
@@ -131,8 +130,10 @@ impl Archive {
     }
 }
 
-fn count_required_copies(state: &ClusterState) -> usize {
-    state.membership.members.values().filter(|member| member.is_up()).count().clamp(MIN_COPY_COUNT, TARGET_COPY_COUNT)
+fn is_replicated(state: &ClusterState, holders: &BTreeSet<NodeId>) -> bool {
+    let required_count =
+        state.membership.select_nodes(Member::serves_data).count().clamp(MIN_COPY_COUNT, TARGET_COPY_COUNT);
+    holders.len() >= required_count && state.membership.has_enough_zones(holders.iter().copied())
 }
 
 fn check_hours(hours: &[HourContent], published_until_ms: u64, seen_hours: &mut BTreeSet<u64>) -> Result<()> {

@@ -55,6 +55,12 @@ impl Store {
         verify_publication(id, &self.disk.read_file(&self.get_path(id))?)
     }
 
+    /// Whether each publication of `chain` has a file, which may be damaged.
+    pub fn has_files(&self, chain: &[PublicationId]) -> Result<bool> {
+        let names = self.disk.list_directory(&self.directory)?;
+        Ok(chain.iter().all(|&id| names.binary_search(&format_file_name(id)).is_ok()))
+    }
+
     /// Removes the files that were prepared for a sequence at which `chain` has a different publication.
     pub fn remove_superseded(&self, chain: &[PublicationId]) -> Result<()> {
         for name in self.disk.list_directory(&self.directory)? {

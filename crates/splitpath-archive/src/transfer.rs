@@ -38,12 +38,16 @@ impl Archive {
         Ok(self.control.node_id())
     }
 
-    /// The addresses of all other members: those that are up first, and among them the holders of the newest
+    /// The addresses of all other members that store data: those that are up first, and among them the holders of the newest
     /// publication first. The order is otherwise random, which spreads the load.
     pub(crate) fn list_peer_addresses(&self) -> Vec<String> {
         let state = self.control.get_state();
-        let mut peers: Vec<_> =
-            state.membership.members.iter().filter(|(id, _)| **id != self.control.node_id()).collect();
+        let mut peers: Vec<_> = state
+            .membership
+            .members
+            .iter()
+            .filter(|(id, member)| **id != self.control.node_id() && !member.profile.is_vote_only)
+            .collect();
         peers.sort_by_cached_key(|(id, member)| {
             (!member.is_up(), !state.archive.holders.contains(id), self.environment.host.generate_random())
         });

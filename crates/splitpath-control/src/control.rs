@@ -9,6 +9,7 @@ use crate::raft::store::Store;
 use crate::raft::{self, Raft, SeededRuntime};
 use crate::recovery::{self, gate::RecoveryGate};
 use crate::service::Service;
+use crate::state::membership::NodeProfile;
 use crate::{
     BootstrapConfig, ClusterState, Command, Initialization, NodeDescriptor, Rejection, bootstrap, follower, leader,
     upgrade,
@@ -36,6 +37,7 @@ pub struct ControlConfig {
     pub seeds: Vec<String>,
     /// Lets the seeds create a cluster if none of them has ever been in one. `None`: only join.
     pub bootstrap: Option<BootstrapConfig>,
+    pub profile: NodeProfile,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -60,7 +62,12 @@ impl Control {
     pub async fn start(environment: Environment, config: ControlConfig, router: &Router) -> anyhow::Result<Self> {
         let stored_identity = Identity::read_file(&environment, &config.directory).await?;
         let identity = stored_identity.unwrap_or_else(|| Identity::generate(&environment));
-        let node = NodeDescriptor { id: identity.node_id, name: config.name.clone(), address: config.address.clone() };
+        let node = NodeDescriptor {
+            id: identity.node_id,
+            name: config.name.clone(),
+            address: config.address.clone(),
+            profile: config.profile.clone(),
+        };
         check_config(&config, &node)?;
         if stored_identity.is_none() {
             identity.write_file(&environment, &config.directory).await?;
@@ -110,6 +117,10 @@ impl Control {
 
     pub fn node_id(&self) -> NodeId {
         self.service.node.id
+    }
+
+    pub fn profile(&self) -> &NodeProfile {
+        &self.service.node.profile
     }
 
     /// Returns the local copy of the state. It is empty until it has caught up, and never goes back.

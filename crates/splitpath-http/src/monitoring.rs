@@ -12,6 +12,7 @@ use prometheus::core::Collector;
 use prometheus::{Counter, GaugeVec, Opts, Registry, TEXT_FORMAT, TextEncoder};
 use splitpath_archive::{HourQuery, VersionSelection};
 use splitpath_node::Node;
+use splitpath_node::zones::fetch_zone_status;
 use splitpath_record::PartitionSet;
 use std::time::Duration;
 use tokio::time::timeout;
@@ -44,7 +45,8 @@ async fn serve_metrics(State(state): State<HttpState>) -> Result<impl IntoRespon
         metrics.add_replication_metrics(&state.node);
         let add_remaining = async {
             metrics.add_progress_metrics(&state).await?;
-            metrics.add_report_metrics(&state.node).await
+            metrics.add_report_metrics(&state.node).await?;
+            metrics.add_zone_metrics(&state).await
         };
         if let Err(error) = timeout(CLUSTER_METRICS_TIMEOUT, add_remaining).await.map_err(Into::into).flatten() {
             tracing::warn!("cannot collect the cluster's metrics: {error:#}");
@@ -107,6 +109,12 @@ impl Metrics {
         for (name, help, count) in [
             ("appends", "Appends of taps that the node synced", counters.append_count),
             ("appended_bytes", "Payload of those appends", counters.appended_bytes),
+            ("cross_zone_append_bytes", "Payload that taps of other zones sent", counters.cross_zone_append_bytes),
+            (
+                "cross_zone_call_bytes",
+                "Requests to other zones and their responses",
+                node.zone_traffic.get_byte_count(),
+            ),
             ("refused_writes", "Writes refused for lack of space", counters.refused_write_count),
             ("disk_errors", "Failed disk operations and damaged files", counters.disk_error_count),
             ("repaired_bytes", "Data that repair copied to the node", counters.repaired_bytes),
@@ -131,6 +139,16 @@ impl Metrics {
         ] {
             self.add_gauge(name, help, count as f64);
         }
+    }
+
+    async fn add_zone_metrics(&mut self, HttpState { node, client, .. }: &HttpState) -> Result<()> {
+        let Some(replication) = node.storage.get_replication_status() else { return Ok(()) };
+        let voters = client.fetch_voters().await?.voters;
+        if let Some(zones) = fetch_zone_status(client, &node.control.get_state(), &voters, &replication).await {
+            let help = "Whether the cluster survives the loss of any one zone";
+            self.add_gauge("survives_zone_loss", help, zones.survives_zone_loss.into());
+        }
+        Ok(())
     }
 
     async fn add_progress_metrics(&mut self, state: &HttpState) -> Result<()> {

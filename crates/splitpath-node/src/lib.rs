@@ -4,17 +4,22 @@ pub mod backup;
 pub mod drain;
 pub mod status;
 pub mod withdrawal;
+mod zone_traffic;
+pub mod zones;
 
 use anyhow::{Context, Result};
 use backup::{CONTROL_DIRECTORY, REPORTS_DIRECTORY, STORAGE_DIRECTORY, detect_unpacked_backup};
 use serde::{Deserialize, Serialize};
 use splitpath_archive::Archive;
+use splitpath_control::state::membership::NodeProfile;
 use splitpath_control::{BootstrapConfig, Control, ControlConfig};
 use splitpath_engine::{Engine, EngineConfig};
 use splitpath_runtime::{Access, Environment, Lane, Request, Router, Rpc, WorkClass};
 use splitpath_storage::{Storage, StorageConfig};
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
+use zone_traffic::ZoneTrafficMeter;
 
 const READY_TIMEOUT: Duration = Duration::from_millis(400);
 
@@ -25,6 +30,7 @@ pub struct NodeConfig {
     pub directory: PathBuf,
     pub seeds: Vec<String>,
     pub bootstrap: Option<BootstrapConfig>,
+    pub profile: NodeProfile,
     pub storage: StorageConfig,
     pub engine: EngineConfig,
 }
@@ -46,19 +52,22 @@ pub struct Node {
     pub storage: Storage,
     pub archive: Archive,
     pub engine: Engine,
+    pub zone_traffic: Arc<ZoneTrafficMeter>,
 }
 
 impl Node {
     /// Opens the data directory and registers all handlers on `router`. Does not wait for other nodes.
-    pub async fn start(environment: Environment, config: NodeConfig, router: &Router) -> Result<Self> {
-        let NodeConfig { name, address, directory, seeds, bootstrap, storage, engine } = config;
+    pub async fn start(mut environment: Environment, config: NodeConfig, router: &Router) -> Result<Self> {
+        let NodeConfig { name, address, directory, seeds, bootstrap, profile, storage, engine } = config;
+        let zone_traffic = Arc::new(ZoneTrafficMeter::new(environment.network));
+        environment.network = zone_traffic.clone();
         let (disk, data_directory) = (environment.disk.clone(), directory.clone());
         environment
             .run_blocking(WorkClass::Io, move || detect_unpacked_backup(&*disk, &data_directory))
             .await
             .with_context(|| format!("cannot open {}", directory.display()))?;
         let control_config =
-            ControlConfig { name, address, directory: directory.join(CONTROL_DIRECTORY), seeds, bootstrap };
+            ControlConfig { name, address, directory: directory.join(CONTROL_DIRECTORY), seeds, bootstrap, profile };
         let control = Control::start(environment.clone(), control_config, router).await?;
         let storage =
             Storage::start(environment.clone(), directory.join(STORAGE_DIRECTORY), storage, control.clone(), router)
@@ -66,7 +75,8 @@ impl Node {
         let archive =
             Archive::start(environment.clone(), directory.join(REPORTS_DIRECTORY), control.clone(), router).await?;
         let engine = Engine::start(environment, engine, control.clone(), storage.clone(), archive.clone(), router)?;
-        let node = Self { control: control.clone(), storage, archive, engine };
+        tokio::spawn(zone_traffic.clone().follow_membership(control.clone()));
+        let node = Self { control: control.clone(), storage, archive, engine, zone_traffic };
         router.register_handler(move |_: Request<WaitUntilReady>| {
             let control = control.clone();
             async move {

@@ -1,5 +1,6 @@
 //! The state of a whole cluster, as operators see it.
 
+use crate::zones::{ZoneStatus, fetch_zone_status};
 use anyhow::Result;
 use serde::Serialize;
 use splitpath_control::{ControlClient, ControlError, QuorumDiagnosis};
@@ -25,6 +26,8 @@ pub struct ClusterStatus {
     /// What the next report waits for.
     pub waiting_for: String,
     pub replication: ReplicationStatus,
+    /// `None` if all nodes are in one zone.
+    pub zones: Option<ZoneStatus>,
     /// Conditions that need an operator's attention.
     pub alarms: Vec<String>,
 }
@@ -33,6 +36,8 @@ pub struct ClusterStatus {
 pub struct NodeStatus {
     pub name: String,
     pub address: String,
+    pub zone: Option<String>,
+    pub is_vote_only: bool,
     /// `up`, `flapping`, `draining` or `down`.
     pub state: &'static str,
     /// The node's part in Raft: `leader`, `voter` or `observer`.
@@ -66,11 +71,14 @@ pub async fn fetch_cluster_status(client: &ControlClient) -> Result<ClusterStatu
         result => result?,
     };
     let replication = fetch_replication_status(client).await?;
+    let zones = fetch_zone_status(client, &state, &voters.voters, &replication).await;
     let engine = splitpath_engine::fetch_status(client).await?;
     let format_known_time = |time_ms: u64| (time_ms > 0).then(|| format_time(time_ms));
     let nodes = state.membership.members.iter().map(|(id, member)| NodeStatus {
         name: member.name.clone(),
         address: member.address.clone(),
+        zone: Some(member.profile.zone.clone()).filter(|zone| !zone.is_empty()),
+        is_vote_only: member.profile.is_vote_only,
         state: match (member.is_up(), member.is_draining) {
             (false, _) => "down",
             (true, true) => "draining",
@@ -112,9 +120,11 @@ pub async fn fetch_cluster_status(client: &ControlClient) -> Result<ClusterStatu
             .alarms
             .iter()
             .cloned()
+            .chain(zones.iter().filter(|zones| !zones.survives_zone_loss).map(ToString::to_string))
             .chain(engine.alarms)
             .chain(splitpath_archive::fetch_repair_alarm(client).await?)
             .collect(),
         replication,
+        zones,
     })
 }

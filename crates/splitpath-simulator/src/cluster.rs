@@ -286,6 +286,7 @@ impl Cluster {
             directory: "/data".into(),
             seeds: (0..*founder_count).map(format_address).collect(),
             bootstrap: (machine < *founder_count).then_some(bootstrap),
+            profile: Default::default(),
             storage: storage.clone(),
             engine: engine.clone(),
         };

@@ -5,18 +5,22 @@ use crate::budget::WritePriority;
 use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
 use futures::StreamExt;
+use futures::future::try_join;
 use futures::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
-use splitpath_control::Member;
 use splitpath_control::state::processing::BlobPurpose;
 use splitpath_control::state::streams::COPY_COUNT;
+use splitpath_control::{Member, MembershipState};
 use splitpath_record::{BlobRef, Digest, NodeId};
 use splitpath_runtime::{Access, Lane, Message, Request, Router, Rpc, WorkClass};
 use std::time::Duration;
+use tokio::time::timeout;
 
 /// A transfer that takes longer than this, plus its length at [`SLOW_BYTES_PER_SECOND`], is also sent to another node.
 const HEDGE_DELAY: Duration = Duration::from_millis(500);
 const SLOW_BYTES_PER_SECOND: f64 = 4e6;
+/// After this many hedge delays, both copies may go to one zone.
+const ZONE_HEDGE_COUNT: u32 = 6;
 /// Smaller content is hashed on the calling thread, which costs less than waking another.
 const MAX_INLINE_HASH_BYTES: usize = 256 << 10;
 
@@ -55,7 +59,7 @@ pub(crate) fn register_handlers(storage: &Storage, router: &Router) {
 }
 
 impl Storage {
-    /// Syncs `content` on two nodes, normally this one and one that its digest selects.
+    /// Syncs `content` on two nodes, normally this one and one of another zone that its digest selects.
     /// They keep it while `purpose` may be committed, and then while the control state refers to it.
     pub async fn put_blob(&self, content: Bytes, purpose: BlobPurpose) -> Result<BlobRef> {
         let length = content.len() as u64;
@@ -64,9 +68,16 @@ impl Storage {
         let own_id = self.control.node_id();
         let candidates =
             self.rank_members(digest, |node, member| (!member.is_up(), member.is_draining, node != own_id));
-        let holders = run_hedged(candidates, COPY_COUNT, length, |node| {
-            self.write_copy(WriteBlob { node, digest, purpose }, content.clone())
-        });
+        let write_copy = |node| self.write_copy(WriteBlob { node, digest, purpose }, content.clone());
+        let zones = divide_by_zone(&self.control.get_state().membership, &candidates);
+        if let Some([local, remote]) = zones {
+            let copies = try_join(run_hedged(local, 1, length, write_copy), run_hedged(remote, 1, length, write_copy));
+            // Otherwise one zone does not accept the blob now, and repair spreads the copies later.
+            if let Ok(Ok((local, remote))) = timeout(ZONE_HEDGE_COUNT * get_hedge_delay(length), copies).await {
+                return Ok(BlobRef { digest, length, holders: [local, remote].concat() });
+            }
+        }
+        let holders = run_hedged(candidates, COPY_COUNT, length, write_copy);
         let holders = holders.await.with_context(|| format!("cannot store a blob on {COPY_COUNT} nodes"))?;
         Ok(BlobRef { digest, length, holders })
     }
@@ -80,13 +91,16 @@ impl Storage {
         Ok(contents.with_context(|| format!("no reachable node has blob {}", blob.digest))?.swap_remove(0))
     }
 
-    /// Returns the members in ascending order of `get_rank`. Ties follow a rotation that `digest` selects.
+    /// Returns the members in ascending order of `get_rank`. Ties prefer this node's zone, and then follow a
+    /// rotation that `digest` selects.
     fn rank_members<K: Ord>(&self, digest: Digest, get_rank: impl Fn(NodeId, &Member) -> K) -> Vec<NodeId> {
         let state = self.control.get_state();
         let mut members = Vec::from_iter(&state.membership.members);
+        members.retain(|(_, member)| !member.profile.is_vote_only);
         let rotation = usize::from(u16::from_le_bytes([digest.0[0], digest.0[1]])) % members.len().max(1);
         members.rotate_left(rotation);
-        members.sort_by_key(|(node, member)| get_rank(**node, member));
+        let own_zone = state.membership.get_zone(self.control.node_id());
+        members.sort_by_key(|(node, member)| (get_rank(**node, member), Some(&*member.profile.zone) != own_zone));
         members.into_iter().map(|(node, _)| *node).collect()
     }
 
@@ -152,6 +166,18 @@ impl Storage {
     }
 }
 
+/// Returns the active `candidates` in the zone of the first one, and those in other zones, unless there are none.
+fn divide_by_zone(membership: &MembershipState, candidates: &[NodeId]) -> Option<[Vec<NodeId>; 2]> {
+    let active = candidates.iter().copied().filter(|node| membership.members.get(node).is_some_and(Member::is_active));
+    let zone = membership.get_zone(active.clone().next()?);
+    let (local, remote): (_, Vec<_>) = active.partition(|&node| membership.get_zone(node) == zone);
+    (!remote.is_empty()).then_some([local, remote])
+}
+
+fn get_hedge_delay(length: u64) -> Duration {
+    HEDGE_DELAY + Duration::from_secs_f64(length as f64 / SLOW_BYTES_PER_SECOND)
+}
+
 /// Runs `transfer` on the first `required_count` of `candidates`, and on one more after each failure or hedge delay,
 /// until `required_count` have succeeded. `length` is the size of one transfer in bytes.
 async fn run_hedged<T, F: Future<Output = Result<T>>>(
@@ -160,13 +186,12 @@ async fn run_hedged<T, F: Future<Output = Result<T>>>(
     length: u64,
     transfer: impl Fn(NodeId) -> F,
 ) -> Result<Vec<T>> {
-    let hedge_delay = HEDGE_DELAY + Duration::from_secs_f64(length as f64 / SLOW_BYTES_PER_SECOND);
     let mut last_error = anyhow!("the cluster has {} members", candidates.len());
     let mut candidates = candidates.into_iter();
     let mut running: FuturesUnordered<F> = candidates.by_ref().take(required_count).map(&transfer).collect();
     let mut results = Vec::new();
     while results.len() < required_count {
-        match tokio::time::timeout(hedge_delay, running.next()).await {
+        match timeout(get_hedge_delay(length), running.next()).await {
             Ok(Some(Ok(result))) => {
                 results.push(result);
                 continue;

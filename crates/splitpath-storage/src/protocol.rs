@@ -31,6 +31,8 @@ pub struct AppendBatches {
     /// The `incarnation` of this node's latest response. Beyond `saved_prefix`, the tap relies on no acknowledgement
     /// from another incarnation. If it is the current one, the node becomes authoritative for the stream.
     pub known_incarnation: Option<u64>,
+    /// The node is not in the zone of the tap.
+    pub crosses_zones: bool,
     pub first_sequence: u64,
     pub headers: Vec<BatchHeader>,
 }

@@ -27,7 +27,8 @@ impl Rpc for GetStorageStatus {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ReplicationStatus {
-    /// The retained batches with fewer than two copies on nodes that are up and not draining.
+    /// The retained batches with fewer than two copies on nodes that are up and not draining. While two zones have
+    /// such nodes, the copies in one zone count as one.
     pub under_replicated_batch_count: u64,
     /// The names of the taps that those batches belong to.
     pub under_replicated_taps: BTreeSet<String>,
@@ -46,7 +47,7 @@ pub struct ReplicationStatus {
 impl ReplicationStatus {
     pub(crate) fn new(state: &ClusterState, inventories: &NodeInventories, deficits: &[Deficit]) -> Self {
         let mut status = Self::default();
-        for (node, member) in &state.membership.members {
+        for (node, member) in state.membership.members.iter().filter(|(_, member)| !member.profile.is_vote_only) {
             let Some(inventory) = inventories.get(node) else {
                 status.unreachable_nodes.push(member.name.clone());
                 continue;

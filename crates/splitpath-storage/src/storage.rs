@@ -40,6 +40,8 @@ pub struct Inventory {
 pub struct StorageCounters {
     /// The payload bytes that taps have appended.
     pub appended_bytes: u64,
+    /// The payload bytes that taps of other zones have sent.
+    pub cross_zone_append_bytes: u64,
     pub append_count: u64,
     /// The time that those appends waited for their write and sync.
     pub append_duration: Duration,
@@ -130,7 +132,7 @@ impl Storage {
         StorageCounters { disk_error_count: counters.disk_error_count + self.log.get_damage_count(), ..counters }
     }
 
-    /// Returns the result of the latest repair survey if this node is the leader.
+    /// Returns the result of the latest repair round if this node is the leader.
     pub fn get_replication_status(&self) -> Option<ReplicationStatus> {
         self.replication_status.lock().clone().filter(|_| self.control.is_leader())
     }

@@ -91,10 +91,14 @@ impl StreamService {
     }
 
     async fn append_batches(self: Arc<Self>, request: Request<AppendBatches>) -> Result<AppendResponse> {
-        let AppendBatches { node, stream, saved_prefix, known_incarnation, first_sequence, headers } = request.header;
+        let AppendBatches { node, stream, saved_prefix, known_incarnation, crosses_zones, first_sequence, headers } =
+            request.header;
         self.admit_request(&request.peer, node, stream, |_| true).await?;
         if !self.is_open(stream) {
             return Ok(AppendResponse::Fenced);
+        }
+        if crosses_zones {
+            self.storage.counters.lock().cross_zone_append_bytes += request.body.len() as u64;
         }
         let batches = AppendBatches::split_body(headers, request.body)?;
         let end_sequence = first_sequence.checked_add(batches.len() as u64).context("the sequence number overflows")?;

@@ -1,11 +1,12 @@
 //! Changes a stream's eligible nodes in the background as the membership changes.
 
-use crate::placement::{ELIGIBLE_COUNT, choose_destinations, collect_nodes};
+use crate::placement::{HEDGE_COUNT, Placement, collect_nodes, collect_zones};
 use crate::retry::retry_operation;
 use crate::sender::Sender;
+use crate::window::Destination;
 use anyhow::Result;
-use splitpath_control::state::streams::{COPY_COUNT, StreamsCommand};
-use splitpath_control::{Command, ControlClient};
+use splitpath_control::state::streams::{COPY_COUNT, EligibleZones, StreamsCommand};
+use splitpath_control::{Command, ControlClient, MembershipState};
 use splitpath_record::NodeId;
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
@@ -16,54 +17,107 @@ const REFRESH_INTERVAL: Duration = Duration::from_secs(10);
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// Limits the requests to the leader while a failing node has no replacement.
 const MIN_REFRESH_INTERVAL: Duration = Duration::from_secs(2);
-/// How long a replaced node is avoided. The cluster may consider it healthy while only this tap cannot reach it.
+/// How long a replaced node or zone is avoided. The cluster may consider it healthy while only this tap cannot reach it.
 const AVOIDANCE_DURATION: Duration = Duration::from_secs(20);
+/// A stream that has saved this much moves its second copies to another node once in each period of wall time.
+const MIN_ROTATION_BYTES: u64 = 256 << 20;
+const ROTATION_PERIOD_MS: u64 = 300_000;
 
-/// Keeps the eligible set healthy. Saving never waits for it.
-///
-/// The set in the control state always includes the nodes that the window uses: a node is committed before its
-/// first use, and leaves the window before its removal is proposed.
+/// The eligible set in the control state. It always includes the pairs of nodes with which the window can save.
+struct CommittedSet<'a> {
+    client: &'a ControlClient,
+    sender: &'a Sender,
+    version: u64,
+    nodes: BTreeSet<NodeId>,
+    zones: EligibleZones,
+}
+
+impl CommittedSet<'_> {
+    /// A node is committed before its first use, and leaves the window before its removal is proposed.
+    async fn change_destinations(&mut self, destinations: &[Destination]) -> Result<()> {
+        let (nodes, zones) = (collect_nodes(destinations), collect_zones(destinations));
+        if zones.is_empty() && !self.zones.is_empty() {
+            // The other zone leaves first. Otherwise a seal would have to hear from two nodes that may be destroyed.
+            let mut remaining = self.sender.window.lock().list_destinations();
+            remaining.retain(|destination| nodes.contains(&destination.node));
+            self.set_destinations(&remaining);
+            self.commit_set(nodes.clone(), zones.clone()).await?;
+        } else {
+            let has_same_zones =
+                zones.iter().all(|(node, zone)| self.zones.get(node).is_none_or(|known| known == zone));
+            let mut all_zones = self.zones.clone();
+            all_zones.extend(zones.clone());
+            all_zones.retain(|_, _| has_same_zones && !self.zones.is_empty());
+            self.commit_set(&self.nodes | &nodes, all_zones).await?;
+        }
+        self.set_destinations(destinations);
+        self.commit_set(nodes, zones).await
+    }
+
+    fn set_destinations(&self, destinations: &[Destination]) {
+        self.sender.window.lock().set_destinations(destinations, Instant::now());
+        self.sender.destinations_changed.notify_one();
+    }
+
+    async fn commit_set(&mut self, eligible: BTreeSet<NodeId>, zones: EligibleZones) -> Result<()> {
+        if (&eligible, &zones) == (&self.nodes, &self.zones) {
+            return Ok(());
+        }
+        (self.nodes, self.zones, self.version) = (eligible.clone(), zones.clone(), self.version + 1);
+        let (stream, saved_prefix) = (self.sender.stream, self.sender.window.lock().saved_prefix().clone());
+        let command =
+            StreamsCommand::SetEligible { stream, eligible_version: self.version, eligible, zones, saved_prefix };
+        retry_operation("change the eligible nodes", None, || self.client.propose(Command::Streams(command.clone())))
+            .await
+    }
+}
+
+/// Whether `destinations` lack a hedge, or the second zone that the cluster has when all its nodes are available.
+fn is_degraded(membership: &MembershipState, destinations: &[Destination]) -> bool {
+    destinations.len() < COPY_COUNT + HEDGE_COUNT
+        || destinations[0].zone.is_none() && membership.list_storage_zones().len() > 1
+}
+
+/// Keeps the eligible set healthy. Saving waits for it only when a whole zone fails.
 pub(crate) async fn maintain_eligible_set(
     client: &ControlClient,
     sender: &Sender,
     home_node: Option<&str>,
-    mut eligible: BTreeSet<NodeId>,
 ) -> Result<Infallible> {
-    let mut eligible_version = 0;
-    let mut avoided_until = BTreeMap::new();
-    let mut refreshed_at = Instant::now();
+    let destinations = sender.window.lock().list_destinations();
+    let (nodes, zones) = (collect_nodes(&destinations), collect_zones(&destinations));
+    let mut committed = CommittedSet { client, sender, version: 0, nodes, zones };
+    let (mut avoided_until, mut only_zone) = (BTreeMap::new(), None);
+    let (mut refreshed_at, mut needs_refresh) = (Instant::now(), true);
     loop {
         sleep(CHECK_INTERVAL).await;
         let now = Instant::now();
         let failing_nodes = sender.window.lock().list_failing_nodes(now);
         avoided_until.extend(failing_nodes.iter().map(|&node| (node, now + AVOIDANCE_DURATION)));
-        let is_healthy = failing_nodes.is_empty() && eligible.len() == ELIGIBLE_COUNT;
-        if now < refreshed_at + if is_healthy { REFRESH_INTERVAL } else { MIN_REFRESH_INTERVAL } {
+        needs_refresh |= !failing_nodes.is_empty() || sender.window.lock().find_only_reachable_zone(now).is_some();
+        if now < refreshed_at + if needs_refresh { MIN_REFRESH_INTERVAL } else { REFRESH_INTERVAL } {
             continue;
         }
-        refreshed_at = now;
-        avoided_until.retain(|_, deadline| *deadline > now);
         let state = retry_operation("read the membership", None, || client.fetch_state()).await?;
-        let avoided_nodes = avoided_until.keys().copied().collect();
-        let destinations = choose_destinations(&state.membership, sender.stream.tap, home_node, &avoided_nodes);
-        let chosen_nodes = collect_nodes(&destinations);
-        if chosen_nodes.len() < COPY_COUNT {
-            continue;
-        }
-        for next_eligible in [&eligible | &chosen_nodes, chosen_nodes] {
-            if next_eligible != eligible {
-                eligible = next_eligible;
-                eligible_version += 1;
-                let (stream, saved_prefix) = (sender.stream, sender.window.lock().saved_prefix().clone());
-                let command =
-                    StreamsCommand::SetEligible { stream, eligible_version, eligible: eligible.clone(), saved_prefix };
-                retry_operation("change the eligible nodes", None, || {
-                    client.propose(Command::Streams(command.clone()))
-                })
-                .await?;
-            }
-            sender.window.lock().set_destinations(&destinations, Instant::now());
-            sender.destinations_changed.notify_one();
+        refreshed_at = Instant::now();
+        avoided_until.retain(|_, deadline| *deadline > now);
+        let reachable_zone = sender.window.lock().find_only_reachable_zone(refreshed_at);
+        only_zone = reachable_zone.map(|zone| (zone, refreshed_at + AVOIDANCE_DURATION)).or(only_zone);
+        // Once the cluster has seen the zone fail, it also knows first when the zone is back.
+        only_zone.take_if(|(_, deadline)| *deadline <= now || !state.membership.has_two_zones());
+        let is_busy = sender.window.lock().saved_bytes() >= MIN_ROTATION_BYTES;
+        let period_index = client.environment().host.get_wall_time_ms() / ROTATION_PERIOD_MS;
+        let placement = Placement {
+            tap: sender.stream.tap,
+            home_node,
+            avoided_nodes: avoided_until.keys().copied().collect(),
+            only_zone: only_zone.as_ref().map(|(zone, _)| zone.as_str()),
+            rotation: if is_busy { period_index as usize } else { 0 },
+        };
+        let destinations = placement.choose_destinations(&state.membership);
+        needs_refresh = is_degraded(&state.membership, &destinations);
+        if destinations.len() >= COPY_COUNT {
+            committed.change_destinations(&destinations).await?;
         }
     }
 }

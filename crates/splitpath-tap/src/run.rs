@@ -3,7 +3,7 @@
 use crate::activity::{WriterStatus, wait_for_writer};
 use crate::eligible::maintain_eligible_set;
 use crate::ledger::ClusterLedgerStore;
-use crate::placement::{choose_destinations, collect_nodes};
+use crate::placement::{Placement, collect_nodes, collect_zones};
 use crate::reader::Reader;
 use crate::retry::retry_operation;
 use crate::seal::{find_conflicting_stream, seal_previous_streams, seal_stream};
@@ -18,7 +18,6 @@ use splitpath_control::{ClusterState, Command, ControlClient, ControlError};
 use splitpath_record::{JoinSettings, Source, StreamId, TapId};
 use splitpath_runtime::Environment;
 use splitpath_storage::protocol::SavedPrefix;
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::{Notify, mpsc, watch};
@@ -65,8 +64,7 @@ pub async fn run_tap(
         reader.read_batches(&config, batch_sender).map(Ok),
         sender.send_batches(batch_receiver),
     );
-    let maintenance =
-        maintain_eligible_set(&client, &sender, config.home_node.as_deref(), collect_nodes(&destinations));
+    let maintenance = maintain_eligible_set(&client, &sender, config.home_node.as_deref());
     let result = tokio::select! {
         biased;
         result = transfer => result,
@@ -155,7 +153,8 @@ async fn open_stream(client: &ControlClient, config: &TapConfig) -> Result<Resul
         }
     }
     let state = seal_previous_streams(client, state, tap, kind).await?;
-    let destinations = choose_destinations(&state.membership, tap, config.home_node.as_deref(), &BTreeSet::new());
+    let placement = Placement { tap, home_node: config.home_node.as_deref(), ..Placement::default() };
+    let destinations = placement.choose_destinations(&state.membership);
     ensure!(
         destinations.len() >= COPY_COUNT,
         "saving needs two nodes, and the cluster has fewer than two nodes ({})",
@@ -170,6 +169,7 @@ async fn open_stream(client: &ControlClient, config: &TapConfig) -> Result<Resul
             kind,
             writer_id,
             eligible: collect_nodes(&destinations),
+            zones: collect_zones(&destinations),
         }))
         .await?;
     let resume_point = match live_watermark_ms {

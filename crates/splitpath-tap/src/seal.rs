@@ -49,8 +49,8 @@ pub(crate) async fn seal_stream(
         } else {
             let tails = read_tails(client, &state, stream_id, stream).await?;
             let saved_prefix = replicate_tail(client, &state, stream_id, stream, &tails).await?;
-            let removed_nodes = stream.eligible.iter().filter(|node| !state.membership.members.contains_key(node));
-            if removed_nodes.count() < COPY_COUNT {
+            if stream.list_copy_pairs().all(|pair| pair.iter().any(|node| state.membership.members.contains_key(node)))
+            {
                 StreamsCommand::Seal { stream: stream_id, saved_prefix }
             } else {
                 let wall_time_ms = client.fetch_clock().await?.get_time_ms();
@@ -84,7 +84,7 @@ async fn read_tails(
     }
     let mut tails = Tails::new();
     let mut failures = Vec::new();
-    while !covers_saved_batches(&stream.eligible, &removed_nodes, &tails) {
+    while !covers_saved_batches(stream.list_copy_pairs(), &removed_nodes, &tails) {
         match responses.next().await {
             Some((node, _, Ok(tail))) => drop(tails.insert(node, tail)),
             Some((_, member, Err(error))) => failures.push(format!("node {:?} ({error})", member.name)),
@@ -97,18 +97,18 @@ async fn read_tails(
     Ok(tails)
 }
 
-/// Returns whether `tails` include every saved batch that still exists, whichever two nodes acknowledged it.
+/// Returns whether `tails` include every saved batch that still exists, whichever of `pairs` acknowledged it.
 ///
 /// An authoritative node covers each pair that it is part of. A restarted node may have an old disk, so its response
 /// counts only together with that of the other node, unless the other node was removed from the cluster.
-fn covers_saved_batches(eligible: &BTreeSet<NodeId>, removed_nodes: &BTreeSet<NodeId>, tails: &Tails) -> bool {
-    let is_authoritative = |node| tails.get(node).is_some_and(|tail| tail.is_authoritative);
-    let is_known = |node| tails.contains_key(node) || removed_nodes.contains(node);
-    eligible.iter().all(|first| {
-        let mut seconds = eligible.range(..first);
-        seconds
-            .all(|second| is_authoritative(first) || is_authoritative(second) || (is_known(first) && is_known(second)))
-    })
+fn covers_saved_batches(
+    mut pairs: impl Iterator<Item = [NodeId; COPY_COUNT]>,
+    removed_nodes: &BTreeSet<NodeId>,
+    tails: &Tails,
+) -> bool {
+    let is_authoritative = |node: &NodeId| tails.get(node).is_some_and(|tail| tail.is_authoritative);
+    let is_known = |node: &NodeId| tails.contains_key(node) || removed_nodes.contains(node);
+    pairs.all(|pair| pair.iter().any(is_authoritative) || pair.iter().all(is_known))
 }
 
 /// Extends the longest known saved prefix over the consecutive batches that any node holds, and copies those that
@@ -132,7 +132,8 @@ async fn replicate_tail(
             )
         })?;
     }
-    let mut destinations: Vec<_> = state.membership.list_up_members().collect();
+    let mut destinations: Vec<_> =
+        state.membership.list_up_members().filter(|(_, member)| member.serves_data()).collect();
     destinations.sort_by_key(|(node, member)| (!tails.contains_key(node), !member.is_active()));
     loop {
         let sequence = saved_prefix.batch_count;
@@ -165,7 +166,7 @@ mod tests {
             (*node, StreamTail { is_authoritative: authoritative_nodes.contains(node), ..<_>::default() })
         };
         let tails = authoritative_nodes.iter().chain(restarted_nodes).map(create_tail).collect();
-        covers_saved_batches(&[1, 2, 3].into(), &removed_nodes.iter().copied().collect(), &tails)
+        covers_saved_batches([[1, 2], [1, 3], [2, 3]].into_iter(), &removed_nodes.iter().copied().collect(), &tails)
     }
 
     #[test]

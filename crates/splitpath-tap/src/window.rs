@@ -4,7 +4,6 @@
 //! never reordered, and a slow disk gets fewer and larger writes.
 
 use bytes::Bytes;
-use splitpath_control::state::streams::COPY_COUNT;
 use splitpath_record::time::SLICE_MS;
 use splitpath_record::{Batch, NodeId, StreamId};
 use splitpath_runtime::{RetryPolicy, get_limits};
@@ -24,6 +23,8 @@ const DEMOTION_DURATION: Duration = Duration::from_secs(3);
 const FAILURE_THRESHOLD: Duration = Duration::from_secs(2);
 /// The same for a node without any response. It is replaced before the recovery of its partitions loads the others.
 const SILENCE_THRESHOLD: Duration = Duration::from_secs(1);
+/// The other zones are unreachable once a batch has waited this long for a copy in one of them.
+const ZONE_TIMEOUT: Duration = Duration::from_secs(3);
 /// The longest time without a request. It keeps every node authoritative, and tells it the saved prefix.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 /// Lets the source of a backlog continue while the owners' fetches occupy the network (journal/backlog.md).
@@ -52,6 +53,17 @@ pub(crate) struct PendingBatch {
 pub(crate) struct Destination {
     pub node: NodeId,
     pub address: String,
+    /// Set for all destinations if the two copies must be in different zones, and otherwise for none.
+    pub zone: Option<String>,
+    /// The node is not in the zone of the tap's home node.
+    pub is_remote: bool,
+}
+
+impl Destination {
+    /// Whether copies on this node and on `other` save a batch.
+    fn complements(&self, other: &Self) -> bool {
+        self.node != other.node && (self.zone.is_none() || self.zone != other.zone)
+    }
 }
 
 pub(crate) struct OutgoingRequest {
@@ -120,7 +132,9 @@ pub(crate) struct Window {
     batches: VecDeque<PendingBatch>,
     replicas: Vec<Replica>,
     request_count: u64,
-    capacity_bytes: usize,
+    saved_bytes: u64,
+    /// Since when the oldest batch has had a copy.
+    first_copy_at: Option<Instant>,
 }
 
 impl Window {
@@ -132,12 +146,34 @@ impl Window {
             batches: VecDeque::new(),
             replicas: Vec::new(),
             request_count: 0,
-            capacity_bytes: MIN_WINDOW_BYTES,
+            saved_bytes: 0,
+            first_copy_at: None,
         }
     }
 
     pub fn saved_prefix(&self) -> &SavedPrefix {
         &self.saved_prefix
+    }
+
+    /// Returns the payload bytes of the saved prefix.
+    pub fn saved_bytes(&self) -> u64 {
+        self.saved_bytes
+    }
+
+    pub fn list_destinations(&self) -> Vec<Destination> {
+        self.replicas.iter().map(|replica| replica.destination.clone()).collect()
+    }
+
+    /// Returns the nodes that have synced the oldest batch.
+    fn list_holders(&self) -> impl Iterator<Item = &Destination> {
+        let holders = self.replicas.iter().filter(|replica| replica.synced_until > self.saved_prefix.batch_count);
+        holders.map(|replica| &replica.destination)
+    }
+
+    /// Returns the zone that has had the oldest batch for [`ZONE_TIMEOUT`], while no other zone has stored it.
+    pub fn find_only_reachable_zone(&self, now: Instant) -> Option<String> {
+        self.first_copy_at.filter(|&copied_at| now >= copied_at + ZONE_TIMEOUT)?;
+        self.list_holders().next()?.zone.clone()
     }
 
     /// Replaces the eligible nodes. The acknowledgements of a removed node no longer count.
@@ -146,6 +182,10 @@ impl Window {
         for destination in destinations.iter().cloned() {
             let index = previous.iter().position(|replica| replica.destination.node == destination.node);
             self.replicas.push(match index {
+                // The copies may be enough under other zones, which the response to the next request reveals.
+                Some(index) if previous[index].destination.zone != destination.zone => {
+                    Replica { destination, next_request_at: now, ..previous.swap_remove(index) }
+                }
                 Some(index) => Replica { destination, ..previous.swap_remove(index) },
                 None => Replica::new(destination, now),
             });
@@ -157,8 +197,9 @@ impl Window {
     }
 
     pub fn is_full(&self) -> bool {
+        let capacity_bytes = MAX_WINDOW_BYTES.min(MIN_WINDOW_BYTES + self.saved_bytes as usize / WINDOW_GROWTH_DIVISOR);
         self.batches.len() >= MAX_WINDOW_BATCHES
-            || self.batches.iter().map(|pending| pending.batch.payload.len()).sum::<usize>() >= self.capacity_bytes
+            || self.batches.iter().map(|pending| pending.batch.payload.len()).sum::<usize>() >= capacity_bytes
     }
 
     pub fn get_next_sequence(&self) -> u64 {
@@ -169,13 +210,13 @@ impl Window {
         self.batches.push_back(pending);
     }
 
-    /// Removes the oldest batch if two nodes have synced it, and returns it with its sequence.
+    /// Removes the oldest batch if two complementary nodes have synced it, and returns it with its sequence.
     pub fn pop_saved_batch(&mut self) -> Option<(u64, PendingBatch)> {
         let sequence = self.saved_prefix.batch_count;
-        let copy_count = self.replicas.iter().filter(|replica| replica.synced_until > sequence).count();
-        let pending = self.batches.pop_front_if(|_| copy_count >= COPY_COUNT)?;
-        let added_bytes = pending.batch.payload.len() / WINDOW_GROWTH_DIVISOR;
-        self.capacity_bytes = MAX_WINDOW_BYTES.min(self.capacity_bytes + added_bytes);
+        let is_saved = self.list_holders().any(|first| self.list_holders().any(|second| first.complements(second)));
+        let pending = self.batches.pop_front_if(|_| is_saved)?;
+        self.saved_bytes += pending.batch.payload.len() as u64;
+        self.first_copy_at = None;
         let header = &pending.batch.header;
         let completes_slice = header.watermark_ms / SLICE_MS > self.saved_prefix.watermark_ms / SLICE_MS;
         if completes_slice || header.blocks.iter().any(|block| block.is_late) {
@@ -192,8 +233,13 @@ impl Window {
             let replica = &self.replicas[index];
             (replica.is_slow(now), replica.has_last_request_failed, replica.demoted_until.max(now))
         });
-        let ranked_indexes = ranking.into_iter().enumerate();
-        ranked_indexes.filter_map(|(rank, index)| self.take_request(index, rank < COPY_COUNT, now)).collect()
+        let has_copy = self.list_holders().next().is_some();
+        self.first_copy_at = has_copy.then(|| self.first_copy_at.unwrap_or(now));
+        let get_destination = |index: &usize| &self.replicas[*index].destination;
+        let second_rank =
+            ranking.iter().position(|index| get_destination(index).complements(get_destination(&ranking[0])));
+        let take_request = |(rank, index)| self.take_request(index, rank == 0 || Some(rank) == second_rank, now);
+        ranking.into_iter().enumerate().filter_map(take_request).collect()
     }
 
     fn take_request(&mut self, replica_index: usize, gets_batches: bool, now: Instant) -> Option<OutgoingRequest> {
@@ -224,6 +270,7 @@ impl Window {
             stream: self.stream,
             saved_prefix: self.saved_prefix.clone(),
             known_incarnation: replica.incarnation,
+            crosses_zones: replica.destination.is_remote,
             first_sequence,
             headers,
         };
@@ -286,10 +333,11 @@ impl Window {
         let is_silent = |replica: &Replica| {
             replica.in_flight.as_ref().is_some_and(|request| now >= request.sent_at + SILENCE_THRESHOLD)
         };
-        // If several nodes are silent, the likely cause is this tap's own load or network.
-        let is_one_silent = self.replicas.iter().filter(|replica| is_silent(replica)).count() == 1;
+        // If most nodes are silent, the likely cause is this tap's own load or network.
+        let is_tap_healthy =
+            2 * self.replicas.iter().filter(|replica| is_silent(replica)).count() <= self.replicas.len();
         let is_failing = |replica: &&Replica| {
-            (is_one_silent && is_silent(replica))
+            (is_tap_healthy && is_silent(replica))
                 || replica.failures.as_ref().is_some_and(|series| series.last_at >= series.first_at + FAILURE_THRESHOLD)
         };
         self.replicas.iter().filter(is_failing).map(|replica| replica.destination.node).collect()

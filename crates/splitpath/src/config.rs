@@ -47,7 +47,12 @@ pub struct NodeFile {
     pub pid_file: Option<PathBuf>,
     /// The addresses of the founding nodes, or of any running nodes for a node that is added later.
     pub seeds: Vec<String>,
-    /// Default: one per core. At most two are used.
+    /// The rack or site. The two copies of all data go to different zones. Default: the zone of all nodes without one.
+    pub zone: Option<String>,
+    /// The node only votes, so that either of two other zones can keep a majority.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub vote_only: bool,
+    /// Also weighs the node's share of the partitions. Default: one per core. At most two are used.
     pub compute_threads: Option<std::num::NonZeroUsize>,
     /// Present on the founding nodes, and used only to create the cluster.
     pub bootstrap: Option<BootstrapSection>,

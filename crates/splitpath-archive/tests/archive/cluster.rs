@@ -46,6 +46,7 @@ impl TestNode {
             directory: directory.path().join("control"),
             seeds,
             bootstrap,
+            profile: Default::default(),
         };
         let control = Control::start(environment.clone(), config, &router).await.unwrap();
         let client = ControlClient::new(environment.clone(), vec![address.clone()]);

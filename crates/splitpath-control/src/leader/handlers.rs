@@ -123,7 +123,8 @@ async fn serve_poll(service: &Service, request: Follow) -> LeaderResult<Result<F
         return Ok(Err(rejection));
     }
     let Follow { node, version, is_connected, .. } = request;
-    let is_registered = state.membership.is_up(node.id);
+    let is_registered =
+        state.membership.members.get(&node.id).is_some_and(|member| member.is_up() && member.profile == node.profile);
     drop(state);
     if is_connected {
         service.heartbeats.record_heartbeat(node.id);

@@ -1,7 +1,7 @@
 //! Chooses the Raft voters among the members, and replaces those that are gone.
 
 use crate::service::Service;
-use crate::state::membership::VoterPriority;
+pub use crate::state::membership::{MAX_VOTER_COUNT, choose_voters};
 use crate::{Member, MembershipState};
 use anyhow::{Context, Result};
 use openraft::async_runtime::WatchReceiver;
@@ -11,7 +11,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tokio::time::{Instant, sleep, timeout};
 
-pub const MAX_VOTER_COUNT: usize = 5;
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// How long a voter is down before a spare node replaces it.
 const REPLACEMENT_DELAY: Duration = Duration::from_secs(10);
@@ -33,34 +32,6 @@ pub async fn maintain_voters(service: &Service) {
     }
 }
 
-/// Returns the voters that should follow `current`.
-///
-/// Prefers stable nodes, then the operator's choice, then the current voters. A failed voter stays if there is no
-/// spare. So does a draining one, unless the others alone survive as many failures.
-pub fn choose_voters(
-    membership: &MembershipState,
-    current: &BTreeSet<NodeId>,
-    has_failed: impl Fn(NodeId) -> bool,
-) -> BTreeSet<NodeId> {
-    let is_eligible = |(node, member): &(&NodeId, &Member)| {
-        member.voter_priority != VoterPriority::Excluded && (member.is_up() || current.contains(node))
-    };
-    let mut voters: Vec<_> = membership.members.iter().filter(is_eligible).collect();
-    voters.sort_by_key(|&(&node, member)| {
-        (has_failed(node), member.is_draining, member.is_suppressed, member.voter_priority, !current.contains(&node))
-    });
-    voters.truncate(MAX_VOTER_COUNT);
-    // An even number of voters survives no more failures than one fewer. Two failed voters survive fewer than none.
-    while let Some(index) = voters.iter().rposition(|(_, member)| member.is_draining) {
-        let failed_count = voters.iter().filter(|(node, member)| member.is_draining && has_failed(**node)).count();
-        if voters.len() % 2 == 1 && failed_count < 2 {
-            break;
-        }
-        voters.remove(index);
-    }
-    voters.into_iter().map(|(&node, _)| node).collect()
-}
-
 /// Starts a transfer to the one of `candidates` that has acknowledged the most in this term, and returns it.
 ///
 /// A failed transfer ends the term before a dead candidate is marked as down, so it must not be chosen again.
@@ -80,6 +51,13 @@ async fn update_voters(
     let raft = &service.raft;
     let group = raft.server_metrics().borrow_watched().membership_config.membership().clone();
     let get_raft_node = |node| membership.get_address(node).map(|address| (node, BasicNode::new(address)));
+
+    // The leader coordinates the processing, which a node that only votes is too small for.
+    let mut successors = service.list_other_up_voters();
+    successors.retain(|node| membership.members.get(node).is_some_and(Member::serves_data));
+    if service.node.profile.is_vote_only && transfer_leadership(service, successors).await.is_ok() {
+        return Ok(());
+    }
 
     let moved = group.nodes().filter_map(|(&node, known)| get_raft_node(node).filter(|(_, actual)| actual != known));
     let moved: BTreeMap<_, _> = moved.collect();

@@ -19,7 +19,7 @@ async fn open_store(path: &Path) -> Store {
 }
 
 fn create_nodes() -> Vec<NodeDescriptor> {
-    vec![NodeDescriptor { id: 1, name: "first".into(), address: "first:1".into() }]
+    vec![NodeDescriptor { id: 1, name: "first".into(), address: "first:1".into(), profile: Default::default() }]
 }
 
 struct Builder;

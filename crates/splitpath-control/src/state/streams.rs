@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 /// The number of nodes that must sync a batch before it is saved.
 pub const COPY_COUNT: usize = 2;
-const MAX_ELIGIBLE_COUNT: usize = 8;
+const MAX_ELIGIBLE_COUNT: usize = 12;
 const MAX_TAP_NAME_BYTES: usize = 128;
 const MAX_POSITION_BYTES: usize = 1 << 20;
 const MAX_FENCE_COUNT: usize = 8;
@@ -70,6 +70,9 @@ pub enum StreamStatus {
     Sealed,
 }
 
+/// The zone of each eligible node, if the two copies of a batch must be in different zones. Empty if any two nodes do.
+pub type EligibleZones = BTreeMap<NodeId, String>;
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stream {
     pub kind: StreamKind,
@@ -78,10 +81,20 @@ pub struct Stream {
     pub writer_id: u64,
     /// Every saved batch beyond `saved_prefix` was acknowledged by two of these nodes.
     pub eligible: BTreeSet<NodeId>,
+    pub zones: EligibleZones,
     /// The number of changes to `eligible`.
     pub eligible_version: u64,
     /// Exact once the stream is sealed. Until then it is a lower bound, and nodes know a longer one.
     pub saved_prefix: SavedPrefix,
+}
+
+impl Stream {
+    /// Returns each pair of nodes whose acknowledgements can have saved a batch beyond `saved_prefix`.
+    pub fn list_copy_pairs(&self) -> impl Iterator<Item = [NodeId; COPY_COUNT]> {
+        let pairs =
+            self.eligible.iter().flat_map(|&first| self.eligible.range(..first).map(move |&second| [first, second]));
+        pairs.filter(|[first, second]| self.zones.get(first).is_none_or(|zone| Some(zone) != self.zones.get(second)))
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -100,12 +113,14 @@ pub enum StreamsCommand {
         kind: StreamKind,
         writer_id: u64,
         eligible: BTreeSet<NodeId>,
+        zones: EligibleZones,
     },
     /// Replaces the eligible set. `saved_prefix` covers every batch that was saved by way of a removed node.
     SetEligible {
         stream: StreamId,
         eligible_version: u64,
         eligible: BTreeSet<NodeId>,
+        zones: EligibleZones,
         saved_prefix: SavedPrefix,
     },
     Fence {
@@ -247,6 +262,7 @@ impl StreamsState {
         kind: StreamKind,
         writer_id: u64,
         eligible: BTreeSet<NodeId>,
+        zones: EligibleZones,
     ) -> Result<(), Rejection> {
         if self.streams.get(&stream).is_some_and(|existing| existing.writer_id == writer_id) {
             return Ok(());
@@ -260,7 +276,8 @@ impl StreamsState {
         tap.next_epoch += 1;
         let saved_prefix = tap.get_resume_point();
         let status = StreamStatus::Open;
-        self.streams.insert(stream, Stream { kind, status, writer_id, eligible, eligible_version: 0, saved_prefix });
+        self.streams
+            .insert(stream, Stream { kind, status, writer_id, eligible, zones, eligible_version: 0, saved_prefix });
         Ok(())
     }
 }
@@ -292,6 +309,7 @@ fn seal_stream(state: &mut ClusterState, stream_id: StreamId, saved_prefix: Save
         )));
     }
     stream.status = StreamStatus::Sealed;
+    stream.zones.clear();
     stream.saved_prefix.extend_to(&saved_prefix);
     let kind = stream.kind;
     let tap = state.streams.get_tap_mut(stream_id.tap)?;
@@ -310,17 +328,17 @@ fn seal_stream(state: &mut ClusterState, stream_id: StreamId, saved_prefix: Save
 
 pub(crate) fn apply(state: &mut ClusterState, command: StreamsCommand) -> Result<(), Rejection> {
     match command {
-        StreamsCommand::Open { stream, kind, writer_id, eligible } => {
+        StreamsCommand::Open { stream, kind, writer_id, eligible, zones } => {
             check_eligible(&eligible)?;
-            state.streams.open_stream(stream, kind, writer_id, eligible)?;
+            state.streams.open_stream(stream, kind, writer_id, eligible, zones)?;
         }
-        StreamsCommand::SetEligible { stream: stream_id, eligible_version, eligible, saved_prefix } => {
+        StreamsCommand::SetEligible { stream: stream_id, eligible_version, eligible, zones, saved_prefix } => {
             check_eligible(&eligible)?;
             check_position(&saved_prefix)?;
             let stream = state.streams.get_open_mut(stream_id)?;
             if eligible_version > stream.eligible_version {
                 stream.eligible_version = eligible_version;
-                stream.eligible = eligible;
+                (stream.eligible, stream.zones) = (eligible, zones);
                 stream.saved_prefix.extend_to(&saved_prefix);
             }
         }

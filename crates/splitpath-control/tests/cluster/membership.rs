@@ -31,7 +31,13 @@ async fn client_sees_no_secret_and_tap_may_change_only_its_own_streams() {
     let create_open_command = |name| {
         let stream = StreamId { tap: state.streams.find_tap(name).unwrap(), epoch: 0 };
         let eligible = state.membership.members.keys().copied().collect();
-        Command::Streams(StreamsCommand::Open { stream, kind: Default::default(), writer_id: 1, eligible })
+        Command::Streams(StreamsCommand::Open {
+            stream,
+            kind: Default::default(),
+            writer_id: 1,
+            eligible,
+            zones: Default::default(),
+        })
     };
     for command in [create_empty_command(), create_open_command("west")] {
         assert!(client.propose(command).await.unwrap_err().to_string().contains("access denied"));

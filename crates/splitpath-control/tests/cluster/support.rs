@@ -156,8 +156,14 @@ impl Cluster {
         }
         self.topology.lock().routers.insert(address.clone(), router.clone());
         let bootstrap = Some(BootstrapConfig { taps: vec!["east".into(), "west".into()], ..Default::default() });
-        let config =
-            ControlConfig { name, address, directory: self.get_directory(index), seeds: self.seeds.clone(), bootstrap };
+        let config = ControlConfig {
+            name,
+            address,
+            directory: self.get_directory(index),
+            seeds: self.seeds.clone(),
+            bootstrap,
+            profile: Default::default(),
+        };
         self.nodes.insert(index, Control::start(environment, config, &router).await.unwrap());
     }
 

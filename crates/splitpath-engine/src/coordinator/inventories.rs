@@ -5,8 +5,8 @@ use super::capacity::CapacityHistory;
 use super::overload::BusyTimes;
 use crate::protocol::{NodeReport, PollNode};
 use futures::future::join_all;
-use splitpath_control::ClusterState;
 use splitpath_control::state::streams::{COPY_COUNT, StreamKind, StreamStatus};
+use splitpath_control::{ClusterState, Member};
 use splitpath_record::time::{HOUR_MS, MAX_TIME_MS, SLICE_MS, align_down};
 use splitpath_record::{NodeId, SequenceSet, SourceQuality, StreamId, TapId};
 use splitpath_storage::DiskUsage;
@@ -15,6 +15,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
 
 /// Limits the rate of polls while taps replay files faster than real time.
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -38,6 +39,7 @@ pub(super) struct Inventories {
 
 #[derive(Clone, Copy)]
 struct ReportedPrefix {
+    node: NodeId,
     batch_count: u64,
     watermark_ms: u64,
     quality: SourceQuality,
@@ -52,10 +54,13 @@ pub(super) struct SavedInput {
 }
 
 impl Inventories {
-    fn insert_report(&mut self, node: NodeId, report: NodeReport) {
+    fn insert_report(&mut self, state: &ClusterState, node: NodeId, report: NodeReport) {
         for (stream, inventory) in &report.inventory.streams {
+            if state.streams.get_status(*stream) == Some(StreamStatus::Sealed) {
+                continue;
+            }
             let (batch_count, watermark_ms) = (inventory.saved_count, inventory.saved_watermark_ms);
-            let reported = ReportedPrefix { batch_count, watermark_ms, quality: inventory.saved_quality };
+            let reported = ReportedPrefix { node, batch_count, watermark_ms, quality: inventory.saved_quality };
             let known = self.streams.entry(*stream).or_insert(reported);
             if batch_count > known.batch_count {
                 *known = reported;
@@ -67,6 +72,16 @@ impl Inventories {
             .or_insert_with(|| CapacityHistory::new(&report.inventory.usage))
             .record_capacity(report.inventory.usage.capacity_bytes);
         self.reports.insert(node, report);
+    }
+
+    /// Whether the cluster may have lost batches that only this coordinator still knows to be saved.
+    fn has_lost_prefix(&self, state: &ClusterState) -> bool {
+        self.streams.iter().any(|(&stream, reported)| {
+            let known_count = state.streams.streams.get(&stream).map_or(0, |stream| stream.saved_prefix.batch_count);
+            reported.batch_count > known_count
+                && (state.streams.get_status(stream) == Some(StreamStatus::Sealed)
+                    || !state.membership.members.contains_key(&reported.node))
+        })
     }
 
     fn record_watermark(&mut self, tap: TapId, watermark_ms: u64) {
@@ -154,9 +169,11 @@ impl Inventories {
     ) -> NodeId {
         let count_held = |node| {
             let inventory = self.reports.get(&node)?.inventory.streams.get(&stream)?;
-            Some(inventory.held.intersection(sequences).len())
+            let held_count = inventory.held.intersection(sequences).len();
+            // Batches that are newer than all reports are most likely where the preceding ones are.
+            Some((held_count, if held_count == 0 { inventory.held.get_bounds().end } else { 0 }))
         };
-        let nodes = state.membership.list_up_members().map(|(node, _)| node);
+        let nodes = state.membership.select_nodes(Member::serves_data);
         nodes.min_by_key(|&node| (Reverse(count_held(node)), loads.get(&node))).unwrap_or_default()
     }
 }
@@ -172,21 +189,25 @@ fn combine_watermarks(state: &ClusterState, watermarks_ms: &BTreeMap<TapId, u64>
 }
 
 impl Coordinator {
-    /// Keeps the reports of all nodes that are up current.
+    /// Keeps the reports of all nodes that are up current. Returns once a reported prefix may be lost.
     pub(super) async fn poll_nodes(self: &Arc<Self>) {
+        let loss = CancellationToken::new();
         let list_nodes = |state: &ClusterState| {
             self.inventories.send_if_modified(|inventories| {
+                if inventories.has_lost_prefix(state) {
+                    loss.cancel();
+                }
                 inventories.reports.retain(|&node, _| state.membership.is_up(node));
                 inventories.streams.retain(|&stream, _| state.streams.get_status(stream) != Some(StreamStatus::Sealed));
                 for (&tap_id, tap) in &state.streams.taps {
                     inventories.record_watermark(tap_id, tap.last_seal.watermark_ms);
                 }
-                inventories.up_node_count = state.membership.list_up_members().count();
+                inventories.up_node_count = state.membership.select_nodes(Member::serves_data).count();
                 false
             });
-            state.membership.list_up_members().map(|(node, _)| node).collect()
+            state.membership.select_nodes(Member::serves_data).collect()
         };
-        self.services.run_for_each_key(list_nodes, |node| self.clone().poll_node(node)).await;
+        loss.run_until_cancelled(self.services.run_for_each_key(list_nodes, |node| self.clone().poll_node(node))).await;
     }
 
     async fn poll_node(self: Arc<Self>, node: NodeId) {
@@ -200,15 +221,16 @@ impl Coordinator {
     /// Replaces the report of every responsive node with one that was made after this call began.
     pub(super) async fn refresh_reports(&self) {
         let state = self.services.control.get_state();
-        let requests = state.membership.list_up_members().map(|(node, _)| PollNode { node, known_version: None });
+        let requests =
+            state.membership.select_nodes(Member::serves_data).map(|node| PollNode { node, known_version: None });
         join_all(requests.map(|request| self.fetch_report(request, REFRESH_TIMEOUT))).await;
     }
 
     /// Stores the node's report and returns its version. Unreachable nodes are left to the failure detector.
     async fn fetch_report(&self, request: PollNode, timeout: Duration) -> Option<u64> {
         let (report, _) = self.services.call_node(request.node, &request, timeout).await.ok()?;
-        let version = report.version;
-        self.inventories.send_modify(|inventories| inventories.insert_report(request.node, report));
+        let (version, state) = (report.version, self.services.control.get_state());
+        self.inventories.send_modify(|inventories| inventories.insert_report(&state, request.node, report));
         Some(version)
     }
 }

@@ -19,7 +19,7 @@ pub(crate) mod withdrawal;
 
 use crate::services::Services;
 use crate::status::GetStatus;
-use futures::future::{join, join5};
+use futures::future::{join, join4};
 use inventories::Inventories;
 use splitpath_runtime::{Request, Router};
 use std::sync::Arc;
@@ -48,21 +48,25 @@ pub(crate) fn start_coordinator(services: Arc<Services>, router: &Router) -> imp
 }
 
 impl Coordinator {
+    /// Starts again after a loss, because a planner would otherwise wait for batches that no release can name.
     async fn coordinate_tracks(self: Arc<Self>) {
-        self.inventories.send_replace(Inventories::default());
+        loop {
+            self.inventories.send_replace(Inventories::default());
+            tokio::select! {
+                biased;
+                () = self.poll_nodes() => {}
+                () = self.advance_tracks() => return,
+            }
+        }
+    }
+
+    async fn advance_tracks(self: &Arc<Self>) {
         let tracks = self.services.run_for_each_track(|revision| {
             let coordinator = self.clone();
             async move {
                 join(coordinator.plan_track(revision), coordinator.publish_track(revision)).await;
             }
         });
-        join5(
-            self.poll_nodes(),
-            tracks,
-            self.maintain_live_track(),
-            self.add_unjoined_records(),
-            self.publish_losses(),
-        )
-        .await;
+        join4(tracks, self.maintain_live_track(), self.add_unjoined_records(), self.publish_losses()).await;
     }
 }

@@ -1,4 +1,4 @@
-//! Finds the retained data that has fewer than two copies on active nodes.
+//! Finds the retained data that has fewer than two copies on active nodes, or has both in one of several zones.
 
 use super::inventories::NodeInventories;
 use serde::{Deserialize, Serialize};
@@ -123,4 +123,5 @@ fn find_blob_deficits(state: &ClusterState, saved: &SavedData, inventories: &Nod
 
 fn has_too_few_copies(state: &ClusterState, holders: &[NodeId]) -> bool {
     holders.iter().filter(|node| state.membership.members.get(node).is_some_and(Member::is_active)).count() < COPY_COUNT
+        || !state.membership.has_enough_zones(holders.iter().copied())
 }

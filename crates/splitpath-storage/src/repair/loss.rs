@@ -87,7 +87,11 @@ impl Storage {
         inventories: &NodeInventories,
         deficits: &[Deficit],
     ) -> Result<Option<LostData>> {
-        if !state.membership.members.keys().all(|node| inventories.contains_key(node)) {
+        if !state
+            .membership
+            .select_nodes(|member| !member.profile.is_vote_only)
+            .all(|node| inventories.contains_key(&node))
+        {
             return Ok(None);
         }
         let no_loss = LostData { revision: state.processing.live.revision, ..LostData::default() };

@@ -103,7 +103,7 @@ impl Repair {
         destinations.retain(|node| get_usage(node).is_some_and(|usage| !usage.is_full()));
         destinations
             .sort_by_key(|node| (self.failed_at.get(node), get_usage(node).map(|usage| usage.get_used_bytes())));
-        let transfers = plan_transfers(deficits.into_iter(), &destinations, state.version);
+        let transfers = plan_transfers(deficits.into_iter(), &destinations, state);
         let results =
             join_all(transfers.iter().map(|transfer| storage.call_node(transfer.node, transfer, Vec::new()))).await;
         let mut outcome = Ok(!transfers.is_empty());

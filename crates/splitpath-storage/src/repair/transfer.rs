@@ -6,6 +6,8 @@ use crate::budget::WritePriority;
 use crate::storage::pace_transfer;
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
+use splitpath_control::state::streams::COPY_COUNT;
+use splitpath_control::{ClusterState, Member};
 use splitpath_record::NodeId;
 use splitpath_runtime::{Access, Lane, Request, Rpc};
 use std::time::Duration;
@@ -32,26 +34,35 @@ impl Rpc for RepairCopies {
     type Response = ();
 }
 
+/// Returns those of `candidates` on which another copy of data on `holders` helps.
+fn select_destinations(state: &ClusterState, holders: &[NodeId], candidates: &[NodeId]) -> Vec<NodeId> {
+    let membership = &state.membership;
+    let (spreading, others): (Vec<_>, _) = (candidates.iter().filter(|node| !holders.contains(node)))
+        .partition(|&&node| membership.has_enough_zones(holders.iter().copied().chain([node])));
+    let active_holders = holders.iter().filter(|node| membership.members.get(node).is_some_and(Member::is_active));
+    if spreading.is_empty() && active_holders.count() < COPY_COUNT { others } else { spreading }
+}
+
 /// Plans one round, in which a node sends to at most one node and receives from at most one.
 /// `deficits` and `destinations` are in order of preference.
 pub(super) fn plan_transfers<'a>(
     deficits: impl Iterator<Item = &'a Deficit>,
     destinations: &[NodeId],
-    state_version: u64,
+    state: &ClusterState,
 ) -> Vec<RepairCopies> {
     let mut transfers: Vec<RepairCopies> = Vec::new();
     for Deficit { data, holders, .. } in deficits {
+        let destinations = select_destinations(state, holders, destinations);
         let is_suitable =
-            |transfer: &&mut RepairCopies| holders.contains(&transfer.source) && !holders.contains(&transfer.node);
+            |transfer: &&mut RepairCopies| holders.contains(&transfer.source) && destinations.contains(&transfer.node);
         if let Some(transfer) = transfers.iter_mut().find(is_suitable) {
             transfer.items.extend((transfer.items.len() < MAX_ITEM_COUNT).then(|| data.clone()));
         } else if let Some(&source) =
             holders.iter().find(|&&node| transfers.iter().all(|transfer| transfer.source != node))
-            && let Some(&node) = destinations
-                .iter()
-                .find(|&node| !holders.contains(node) && transfers.iter().all(|transfer| transfer.node != *node))
+            && let Some(&node) =
+                destinations.iter().find(|&node| transfers.iter().all(|transfer| transfer.node != *node))
         {
-            transfers.push(RepairCopies { node, source, state_version, items: vec![data.clone()] });
+            transfers.push(RepairCopies { node, source, state_version: state.version, items: vec![data.clone()] });
         }
     }
     transfers
@@ -99,7 +110,17 @@ impl Storage {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use splitpath_control::MembershipState;
     use splitpath_record::StreamId;
+
+    #[test]
+    fn second_copy_goes_to_another_zone_unless_that_has_no_space() {
+        let state = ClusterState { membership: MembershipState::from_zone_letters("aaabb"), ..ClusterState::default() };
+        assert_eq!(select_destinations(&state, &[0], &[1, 2, 3, 4]), [3, 4]);
+        assert_eq!(select_destinations(&state, &[0, 1], &[2, 4]), [4]);
+        assert_eq!(select_destinations(&state, &[0], &[0, 2]), [2]);
+        assert!(select_destinations(&state, &[0, 1], &[2]).is_empty());
+    }
 
     #[test]
     fn each_node_sends_once_and_receives_once_and_only_what_it_lacks() {
@@ -109,7 +130,7 @@ mod tests {
             is_urgent: true,
         };
         let deficits = [(0, &[][..]), (1, &[1]), (2, &[1]), (3, &[1, 2]), (4, &[3]), (5, &[4])].map(create_deficit);
-        let transfers = plan_transfers(deficits.iter(), &[1, 2, 3], 0);
+        let transfers = plan_transfers(deficits.iter(), &[1, 2, 3], &ClusterState::default());
         let routes: Vec<_> =
             transfers.iter().map(|transfer| (transfer.source, transfer.node, transfer.items.len())).collect();
         assert_eq!(routes, [(1, 2, 2), (2, 3, 1), (3, 1, 1)]);

@@ -37,7 +37,13 @@ pub async fn start_cluster<const N: usize>(config: StorageConfig) -> [TestNode; 
     let nodes = join_all(endpoints.into_iter().map(|endpoint| start_node(endpoint, &seeds, &config))).await;
     let eligible = nodes.iter().map(|node| node.id).collect();
     nodes[0]
-        .change_streams(StreamsCommand::Open { stream: STREAM, kind: Default::default(), writer_id: 1, eligible })
+        .change_streams(StreamsCommand::Open {
+            stream: STREAM,
+            kind: Default::default(),
+            writer_id: 1,
+            eligible,
+            zones: Default::default(),
+        })
         .await;
     nodes.try_into().ok().unwrap()
 }
@@ -49,6 +55,7 @@ async fn start_node(endpoint: (Environment, Router, String), seeds: &[String], c
         address: address.clone(),
         directory: directory.path().into(),
         seeds: seeds.to_vec(),
+        profile: Default::default(),
         bootstrap: Some(BootstrapConfig { taps: vec!["east".into(), "west".into()], ..Default::default() }),
     };
     let control = Control::start(environment.clone(), control_config, &router).await.unwrap();
@@ -86,6 +93,7 @@ impl TestNode {
     pub async fn append_batches(&self, saved_count: u64, sequences: Range<u64>) -> Result<Option<u64>, RpcError> {
         let (headers, body) = sequences.clone().map(create_batch).map(|batch| (batch.header, batch.payload)).unzip();
         let request = AppendBatches {
+            crosses_zones: false,
             node: self.id,
             stream: STREAM,
             saved_prefix: create_prefix(saved_count),

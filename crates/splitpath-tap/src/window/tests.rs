@@ -3,16 +3,23 @@ use super::*;
 const INCARNATION: u64 = 7;
 
 fn list_destinations(nodes: &[NodeId]) -> Vec<Destination> {
-    nodes.iter().map(|&node| Destination { node, address: format!("node-{node}") }).collect()
+    nodes
+        .iter()
+        .map(|&node| Destination { node, address: format!("node-{node}"), zone: None, is_remote: false })
+        .collect()
 }
 
 /// Returns a window whose nodes 1, 2 and 3 are idle and authoritative.
 fn create_window(now: Instant) -> Window {
+    create_window_with(&list_destinations(&[1, 2, 3]), now)
+}
+
+fn create_window_with(destinations: &[Destination], now: Instant) -> Window {
     let mut window = Window::new(StreamId { tap: 0, epoch: 0 }, SavedPrefix::default());
-    window.set_destinations(&list_destinations(&[1, 2, 3]), now);
+    window.set_destinations(destinations, now);
     for expected_incarnation in [None, Some(INCARNATION)] {
         let requests = window.take_requests(now);
-        assert_eq!(requests.len(), 3);
+        assert_eq!(requests.len(), destinations.len());
         for request in requests {
             assert_eq!(request.header.known_incarnation, expected_incarnation);
             window.record_acknowledgement(request.request_id, INCARNATION, 0, now);
@@ -54,6 +61,34 @@ fn hedges_to_the_third_node_after_the_delay() {
     assert_eq!(window.get_next_deadline(now), now + HEDGE_DELAY);
     assert!(window.take_requests(now + HEDGE_DELAY / 2).is_empty());
     assert_eq!(count_batches_by_node(&window.take_requests(now + HEDGE_DELAY)), [(3, 1)]);
+}
+
+#[test]
+fn hedges_twice_within_half_a_second() {
+    let now = Instant::now();
+    let mut window = create_window_with(&list_destinations(&[1, 2, 3, 4]), now);
+    let requests = send_batch(&mut window, 0, now);
+    window.record_acknowledgement(requests[0].request_id, INCARNATION, 1, now);
+    assert_eq!(count_batches_by_node(&window.take_requests(now + HEDGE_DELAY)), [(3, 1)]);
+    assert_eq!(count_batches_by_node(&window.take_requests(now + Duration::from_millis(300))), [(4, 1)]);
+}
+
+#[test]
+fn hedge_keeps_the_copies_in_two_zones() {
+    let (now, mut destinations) = (Instant::now(), list_destinations(&[1, 2, 3, 4]));
+    destinations.iter_mut().for_each(|destination| destination.zone = Some((destination.node % 2).to_string()));
+    let mut window = create_window_with(&destinations, now);
+    let (requests, later) = (send_batch(&mut window, 0, now), now + HEDGE_DELAY);
+    let hedges = window.take_requests(later);
+    assert_eq!(count_batches_by_node(&hedges), [(3, 1), (4, 1)]);
+    for request in [&requests[0], &hedges[0]] {
+        window.record_acknowledgement(request.request_id, INCARNATION, 1, later);
+    }
+    assert!(window.pop_saved_batch().is_none() && window.take_requests(later).is_empty());
+    assert_eq!(window.find_only_reachable_zone(now + ZONE_TIMEOUT), None);
+    assert_eq!(window.find_only_reachable_zone(later + ZONE_TIMEOUT).as_deref(), Some("1"));
+    window.record_acknowledgement(hedges[1].request_id, INCARNATION, 1, later);
+    assert!(window.pop_saved_batch().is_some());
 }
 
 #[test]

@@ -32,6 +32,12 @@ enum Action {
         /// The classification rules [default: the built-in rules]
         #[arg(long, value_name = "FILE")]
         rules: Option<PathBuf>,
+        /// The zones of new nodes, in turn from node 1
+        #[arg(long, value_delimiter = ',', value_name = "ZONE,...")]
+        zones: Vec<String>,
+        /// The numbers of new nodes that only vote
+        #[arg(long, value_delimiter = ',', value_name = "NUMBER,...")]
+        vote_only: Vec<u16>,
     },
     /// Stop the node processes. Their data is kept
     Down {
@@ -43,11 +49,19 @@ enum Action {
 
 pub async fn run_command(arguments: Arguments) -> Result<()> {
     match arguments.action {
-        Action::Up { nodes, taps, data_dir, base_port, rules } => {
+        Action::Up { nodes, taps, data_dir, base_port, rules, zones, vote_only } => {
             let rules_text = rules.map(|path| read_rules(Some(&path))).transpose()?;
             start_cluster(
                 &Layout::new(&data_dir)?,
-                &ClusterPlan { node_count: nodes, taps, rules_text, base_port, ..ClusterPlan::default() },
+                &ClusterPlan {
+                    node_count: nodes,
+                    taps,
+                    rules_text,
+                    base_port,
+                    zones,
+                    vote_only_nodes: vote_only,
+                    ..ClusterPlan::default()
+                },
             )
             .await
         }

@@ -8,6 +8,7 @@ use crate::security::revocation::{follow_revocations, load_revocations};
 use crate::signals::wait_for_termination;
 use crate::usage::{GetResourceUsage, measure_usage};
 use anyhow::{Context, Result, ensure};
+use splitpath_control::state::membership::NodeProfile;
 use splitpath_control::{BootstrapConfig, ControlClient};
 use splitpath_http::{AccessPolicy, HttpState, build_router, serve_http};
 use splitpath_node::{Node, NodeConfig};
@@ -93,12 +94,18 @@ fn build_config(path: &Path, file: &NodeFile) -> Result<NodeConfig> {
         let rules_text = read_rules(section.rules_file.map(|rules_file| path.with_file_name(rules_file)).as_deref())?;
         anyhow::Ok(BootstrapConfig { taps: section.taps, rules_text, join: section.join })
     });
+    let core_count = file.compute_threads.map_or_else(std::thread::available_parallelism, Ok)?.get();
     Ok(NodeConfig {
         name: file.name.clone(),
         address: file.address.clone(),
         directory: path.with_file_name(&file.data_directory),
         seeds: file.seeds.clone(),
         bootstrap: bootstrap.transpose()?,
+        profile: NodeProfile {
+            zone: file.zone.clone().unwrap_or_default(),
+            core_count: core_count.try_into().unwrap_or(u16::MAX),
+            is_vote_only: file.vote_only,
+        },
         storage: file.storage.clone(),
         engine: file.engine.clone(),
     })

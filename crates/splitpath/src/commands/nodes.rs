@@ -151,7 +151,15 @@ async fn wait_until_drained(client: &ControlClient, nodes: &[NodeId], wait: &Wai
 }
 
 async fn replace_voter(client: &ControlClient, former: NodeId, successor: NodeId, wait: &WaitOptions) -> Result<()> {
-    propose_change(client, MembershipCommand::ReplaceVoter { former, successor }).await?;
+    let (command, mut state) =
+        (MembershipCommand::ReplaceVoter { former, successor }, (*client.fetch_state().await?).clone());
+    state.apply_command(Command::Membership(command.clone()))?;
+    let voters = splitpath_control::choose_voters(&state.membership, &client.fetch_voters().await?.voters, |_| false);
+    ensure!(
+        !voters.contains(&former) && voters.contains(&successor),
+        "the voters must stay spread over the zones; choose a successor in the zone of the voter"
+    );
+    propose_change(client, command).await?;
     wait_until_unblocked(wait, async || {
         let voters = client.fetch_voters().await?.voters;
         Ok((voters.contains(&former) || !voters.contains(&successor)).then(|| "the voters have not changed yet".into()))

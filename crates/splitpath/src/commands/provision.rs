@@ -3,7 +3,7 @@
 use crate::config::{self, BootstrapSection, CLIENT_FILE_NAME, ClientFile, NodeFile, RULES_FILE_NAME};
 use crate::security::authority::{AUTHORITY_DIRECTORY_NAME, AuthorityDirectory};
 use crate::security::read_credential;
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use splitpath_runtime::Peer;
 use splitpath_transport::DEFAULT_VALID_DAYS;
 use std::collections::BTreeSet;
@@ -14,9 +14,13 @@ const DEFAULT_PORT: u16 = 7400;
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// The host of each node. RPC uses PORT (default 7400), and HTTPS the next port
-    #[arg(long, required = true, value_delimiter = ',', value_name = "HOST[:PORT],...", value_parser = parse_host)]
+    /// The host of each node. RPC uses PORT (default 7400), and HTTPS the next port. The two copies of all data go
+    /// to different zones
+    #[arg(long, required = true, value_delimiter = ',', value_name = "HOST[:PORT][@ZONE],...", value_parser = parse_host)]
     hosts: Vec<Host>,
+    /// Those of --hosts that only vote. Two zones need one in a third zone to survive the loss of either
+    #[arg(long, value_delimiter = ',', value_name = "HOST,...")]
+    vote_only: Vec<String>,
     /// The tap processes, each named after its link. A new tap without a host goes to the next host in turn
     #[arg(long, required = true, value_delimiter = ',', value_name = "NAME[@HOST],...")]
     taps: Vec<String>,
@@ -43,13 +47,16 @@ struct Host {
     name: String,
     authority: http::uri::Authority,
     port: u16,
+    zone: Option<String>,
 }
 
 fn parse_host(text: &str) -> Result<Host> {
+    let (text, zone) = text.split_once('@').map_or((text, None), |(host, zone)| (host, Some(zone.to_owned())));
+    ensure!(zone.as_deref() != Some(""), "the zone after @ is empty");
     let authority: http::uri::Authority = text.parse()?;
     let port = if text == authority.host() { Some(DEFAULT_PORT) } else { authority.port_u16() };
     let port = port.filter(|port| (1..u16::MAX).contains(port)).context("the port must be from 1 to 65534")?;
-    Ok(Host { name: text.to_owned(), authority, port })
+    Ok(Host { name: text.to_owned(), authority, port, zone })
 }
 
 fn parse_assignment(text: &str) -> Result<(String, String)> {
@@ -58,6 +65,23 @@ fn parse_assignment(text: &str) -> Result<(String, String)> {
 }
 
 impl Arguments {
+    fn check_zones(&self) -> Result<()> {
+        if let Some(name) = self.vote_only.iter().find(|name| self.hosts.iter().all(|host| host.name != **name)) {
+            bail!("host {name:?} of --vote-only is not in --hosts");
+        }
+        let storage_host_count = self.hosts.iter().filter(|host| !self.vote_only.contains(&host.name)).count();
+        ensure!(
+            storage_host_count >= 2,
+            "every batch is saved on two nodes, but --vote-only leaves {storage_host_count}"
+        );
+        let zones = BTreeSet::from_iter(self.hosts.iter().map(|host| &host.zone));
+        ensure!(zones.len() == 1 || !zones.contains(&None), "either all of --hosts or none must have a zone");
+        if zones.len() == 2 {
+            eprintln!("Reports stop if the zone with most voters fails. Add a host in a third zone, with --vote-only.");
+        }
+        Ok(())
+    }
+
     fn list_extra_links(&self, tap_name: &str) -> Vec<String> {
         self.extra_links.iter().filter(|(_, tap)| tap == tap_name).map(|(link, _)| link.clone()).collect()
     }
@@ -92,6 +116,7 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     let addresses: Vec<String> = hosts.iter().map(Host::format_address).collect();
     ensure!(hosts.len() >= 2, "--hosts names 1 host, but every batch is saved on two nodes: at least 2 are needed");
     ensure!(BTreeSet::from_iter(&addresses).len() == hosts.len(), "--hosts names a host twice");
+    arguments.check_zones()?;
     let get_directory = |host: &Host| output_dir.join("hosts").join(&host.name);
     let get_tap_path = |name: &str, host: &Host| get_directory(host).join(format!("tap-{name}.toml"));
     let is_provisioned =
@@ -109,6 +134,14 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     let client_path = output_dir.join(CLIENT_FILE_NAME);
     let is_new = !client_path.exists();
     let authority = AuthorityDirectory::open_or_create(&output_dir.join(AUTHORITY_DIRECTORY_NAME))?;
+    for host in hosts.iter().filter(|host| !is_new && host.zone.is_some() && get_directory(host).exists()) {
+        let path = get_directory(host).join("node.toml");
+        let node: NodeFile = config::read_config(&path)?;
+        if node.zone != host.zone {
+            config::write_config(&path, &NodeFile { zone: host.zone.clone(), ..node })?;
+            println!("{}", path.display());
+        }
+    }
     for host in hosts.iter().filter(|host| is_new || !get_directory(host).exists()) {
         let directory = get_directory(host);
         config::create_directory(&directory)?;
@@ -122,6 +155,8 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
             http_address: Some(host.format_listen_address(1)),
             data_directory: arguments.data_dir.clone(),
             seeds: addresses.clone(),
+            zone: host.zone.clone(),
+            vote_only: arguments.vote_only.contains(&host.name),
             bootstrap: is_new.then(|| bootstrap.clone()),
             ..NodeFile::default()
         };

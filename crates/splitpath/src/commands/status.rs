@@ -35,6 +35,7 @@ fn write_status(output: &mut impl Write, status: &ClusterStatus) -> io::Result<(
         vec![
             (&node.name).into(),
             (&node.address).into(),
+            node.zone.clone().unwrap_or_default().into(),
             node.state.into(),
             node.role.into(),
             Value::Count(node.partitions as i128),
@@ -44,7 +45,7 @@ fn write_status(output: &mut impl Write, status: &ClusterStatus) -> io::Result<(
     writeln!(
         output,
         "{}",
-        Sheet::new("nodes", &["node", "address", "state", "role", "partitions", "disk"], nodes).to_text()
+        Sheet::new("nodes", &["node", "address", "zone", "state", "role", "partitions", "disk"], nodes).to_text()
     )?;
     let taps = status.taps.iter().map(|tap| {
         let unchanged = tap.unchanged_seconds.map(|seconds| format!("{seconds} s")).unwrap_or_default();
@@ -67,6 +68,9 @@ fn write_status(output: &mut impl Write, status: &ClusterStatus) -> io::Result<(
         }
     }
     writeln!(output, "Copies: {}", status.replication)?;
+    if let Some(zones) = &status.zones {
+        writeln!(output, "Zones: {zones}")?;
+    }
     writeln!(output, "Processed until: {}", format_time(&status.processed_until))?;
     writeln!(output, "Published until: {}", format_time(&status.published_until))?;
     writeln!(output, "Log retained from: {}", status.retained_from.as_deref().unwrap_or("the first record"))?;

@@ -54,6 +54,7 @@ pub async fn run_local_test(options: RunOptions) -> Result<()> {
         rules_text: Some(trace.format_rules()),
         base_port: Some(find_base_port(2 * options.node_count)?),
         settings: options.node_settings.as_deref().map(read_config).transpose()?.unwrap_or_default(),
+        ..ClusterPlan::default()
     };
     let mut processes = Processes::start(layout, plan, workload_path).await?;
     let reader_path = processes.get_history_path(READER_NAME);

@@ -44,6 +44,9 @@ pub struct ClusterPlan {
     pub base_port: Option<u16>,
     /// Applies to the nodes that have no configuration file yet.
     pub settings: NodeSettings,
+    /// The nodes get these zones in turn.
+    pub zones: Vec<String>,
+    pub vote_only_nodes: Vec<u16>,
 }
 
 /// Starts the nodes that are not running, adds them to `children`, and waits until all nodes are ready.
@@ -117,6 +120,8 @@ fn write_configuration(layout: &Layout, plan: &ClusterPlan) -> Result<()> {
     let node_count = plan.node_count;
     ensure!(node_count >= 2, "--nodes is {node_count}, but every batch is saved on two nodes: at least 2 are needed");
     ensure!(node_count <= MAX_NODE_COUNT, "--nodes is {node_count}, above the limit of {MAX_NODE_COUNT}");
+    let storage_node_count = (1..=node_count).filter(|number| !plan.vote_only_nodes.contains(number)).count();
+    ensure!(storage_node_count >= 2, "every batch is saved on two nodes, but --vote-only leaves {storage_node_count}");
     let bootstrap = BootstrapSection::from_taps(plan.taps.clone())?;
 
     let client_path = layout.get_client_path();
@@ -166,6 +171,8 @@ fn write_configuration(layout: &Layout, plan: &ClusterPlan) -> Result<()> {
             pid_file: Some(format!("{name}.pid").into()),
             name,
             seeds: addresses.clone(),
+            zone: plan.zones.iter().cycle().nth(usize::from(number) - 1).cloned(),
+            vote_only: plan.vote_only_nodes.contains(&number),
             compute_threads: NonZeroUsize::new(core_count.div_ceil(node_count.into())),
             bootstrap: is_new.then(|| bootstrap.clone()),
             storage: plan.settings.storage.clone(),

@@ -16,6 +16,7 @@ impl From<MemberV1> for Member {
         Self {
             name: old.name,
             address: old.address,
+            profile: Default::default(),
             status: if old.is_down { MemberStatus::Down } else { MemberStatus::Up },
             is_draining: old.is_draining,
             recent_failure_count: old.recent_failure_count,

@@ -41,6 +41,7 @@ impl From<StreamV1> for Stream {
             status,
             writer_id,
             eligible,
+            zones: Default::default(),
             eligible_version,
             saved_prefix: saved_prefix.into(),
         }

@@ -1,25 +1,32 @@
-//! Even assignment of partitions with minimal movement. See journal/assignment.md.
+//! Weighted assignment of partitions with minimal movement. See journal/assignment.md.
 
 use splitpath_record::{NodeId, PARTITION_COUNT, PartitionSet};
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 type Assignment = BTreeMap<NodeId, PartitionSet>;
 
-/// Gives each of `owners` (not empty) an equal share, within one partition.
+/// Gives each of `owners` (not empty) one partition, and a share of the rest in proportion to its positive weight.
 ///
 /// An owner takes its `home` partitions first, then keeps its `previous` ones, longest ranges first, then extends
 /// its ranges, and only then takes new ranges.
-pub(super) fn assign_partitions(previous: &Assignment, owners: &BTreeSet<NodeId>, home: &Assignment) -> Assignment {
+pub(super) fn assign_partitions(
+    previous: &Assignment,
+    owners: &BTreeMap<NodeId, usize>,
+    home: &Assignment,
+) -> Assignment {
     let empty = PartitionSet::default();
     let mut unassigned = [true; PARTITION_COUNT as usize];
     let mut claim_partition = |partition: &u16| std::mem::take(&mut unassigned[usize::from(*partition)]);
 
-    // The remainder of the division goes to the owners that already have the most.
-    let mut ranked: Vec<_> = owners.iter().copied().collect();
-    ranked.sort_by_cached_key(|id| Reverse([home, previous].map(|source| source.get(id).unwrap_or(&empty).len())));
-    let (quotient, remainder) = (PARTITION_COUNT as usize / owners.len(), PARTITION_COUNT as usize % owners.len());
-    let create_share = |(rank, id)| (id, quotient + usize::from(rank < remainder), Vec::new());
+    let (spare_count, total_weight) = (PARTITION_COUNT as usize - owners.len(), owners.values().sum::<usize>());
+    let mut ranked: Vec<_> = owners.iter().map(|(&id, weight)| (id, 1 + spare_count * weight / total_weight)).collect();
+    let remainder = PARTITION_COUNT as usize - ranked.iter().map(|(_, quota)| quota).sum::<usize>();
+    // The remainder of the division goes to the owners that are already furthest above their quota.
+    ranked.sort_by_cached_key(|(id, quota)| {
+        Reverse([home, previous].map(|source| source.get(id).unwrap_or(&empty).len() as isize - *quota as isize))
+    });
+    let create_share = |(rank, (id, quota))| (id, quota + usize::from(rank < remainder), Vec::new());
     let mut shares: Vec<(NodeId, usize, Vec<u16>)> = ranked.into_iter().enumerate().map(create_share).collect();
 
     for source in [home, previous] {
@@ -48,6 +55,19 @@ pub(super) fn count_moved_partitions(previous: &Assignment, next: &Assignment) -
 #[cfg(test)]
 mod tests {
     use super::*;
+    use std::collections::BTreeSet;
+
+    fn assign_partitions(previous: &Assignment, owners: &BTreeSet<NodeId>, home: &Assignment) -> Assignment {
+        super::assign_partitions(previous, &owners.iter().map(|&node| (node, 2)).collect(), home)
+    }
+
+    #[test]
+    fn shares_follow_the_weights() {
+        let owners = [(1, 2), (2, 2), (3, 4), (4, 8)].into();
+        let assignment = super::assign_partitions(&Assignment::new(), &owners, &Assignment::new());
+        assert_eq!(Vec::from_iter(assignment.values().map(PartitionSet::len)), [513, 512, 1024, 2047]);
+        assert_eq!(super::assign_partitions(&assignment, &owners, &assignment), assignment);
+    }
 
     fn assert_even_cover(assignment: &Assignment, owners: &BTreeSet<NodeId>) {
         assert!(assignment.keys().eq(owners));

@@ -1,6 +1,11 @@
 //! The nodes of the cluster, their liveness, and the partitions that they own.
 
 mod assignment;
+mod profile;
+mod voter_choice;
+
+pub use profile::NodeProfile;
+pub use voter_choice::{MAX_VOTER_COUNT, choose_voters};
 
 use super::{ClusterState, Rejection};
 use serde::{Deserialize, Serialize};
@@ -16,6 +21,7 @@ pub struct NodeDescriptor {
     pub id: NodeId,
     pub name: String,
     pub address: String,
+    pub profile: NodeProfile,
 }
 
 /// The result of the leader's failure detector.
@@ -42,6 +48,7 @@ pub struct Member {
     pub name: String,
     /// After a disk is replaced, a node with another id answers at this address.
     pub address: String,
+    pub profile: NodeProfile,
     pub status: MemberStatus,
     /// The node serves what it holds, but takes no partitions or new data.
     pub is_draining: bool,
@@ -57,9 +64,13 @@ impl Member {
         self.status == MemberStatus::Up
     }
 
+    pub fn serves_data(&self) -> bool {
+        self.is_up() && !self.profile.is_vote_only
+    }
+
     /// Whether new data should be stored on this node.
     pub fn is_active(&self) -> bool {
-        self.is_up() && !self.is_draining
+        self.serves_data() && !self.is_draining
     }
 }
 
@@ -107,6 +118,16 @@ impl MembershipState {
         Ok(Self { moved_partition_count: 0, ..state })
     }
 
+    /// For tests: returns the state in which node `i`, named `node-i`, is in the zone that letter `i` of `zones` names.
+    #[doc(hidden)]
+    pub fn from_zone_letters(zones: &str) -> Self {
+        let describe_node = |(zone, id): (char, NodeId)| {
+            let profile = NodeProfile { zone: zone.into(), ..NodeProfile::default() };
+            NodeDescriptor { id, name: format!("node-{id}"), address: format!("host-{id}:1"), profile }
+        };
+        Self::from_nodes(zones.chars().zip(0..).map(describe_node).collect()).expect("the names are valid")
+    }
+
     pub fn get_address(&self, node: NodeId) -> Option<&str> {
         self.members.get(&node).map(|member| member.address.as_str())
     }
@@ -129,10 +150,40 @@ impl MembershipState {
         self.members.iter().filter(move |(_, member)| predicate(member)).map(|(&id, _)| id)
     }
 
+    pub fn get_zone(&self, node: NodeId) -> Option<&str> {
+        self.members.get(&node).map(|member| member.profile.zone.as_str())
+    }
+
+    /// Returns the zones of the members that store data, whether they are up or not.
+    pub fn list_storage_zones(&self) -> BTreeSet<&str> {
+        let profiles = self.members.values().map(|member| &member.profile);
+        profiles.filter(|profile| !profile.is_vote_only).map(|profile| profile.zone.as_str()).collect()
+    }
+
+    /// Whether the active ones of `nodes` are in at least two zones.
+    pub fn spans_zones(&self, nodes: impl IntoIterator<Item = NodeId>) -> bool {
+        let mut members =
+            nodes.into_iter().filter_map(|node| self.members.get(&node)).filter(|member| member.is_active());
+        members.next().is_some_and(|first| members.any(|member| member.profile.zone != first.profile.zone))
+    }
+
+    /// Whether new data can be stored in two zones.
+    pub fn has_two_zones(&self) -> bool {
+        self.spans_zones(self.members.keys().copied())
+    }
+
+    /// Whether data on `holders` is in two zones, or no second zone is available.
+    pub fn has_enough_zones(&self, holders: impl IntoIterator<Item = NodeId>) -> bool {
+        self.spans_zones(holders) || !self.has_two_zones()
+    }
+
     /// Fails if `node` may not join.
     pub(crate) fn check_registration(&self, node: &NodeDescriptor) -> Result<(), Rejection> {
         if [&node.name, &node.address].iter().any(|text| !(1..=MAX_NAME_BYTES).contains(&text.len())) {
             return Err(Rejection(format!("a node's name and address must have 1 to {MAX_NAME_BYTES} bytes")));
+        }
+        if node.profile.zone.len() > MAX_NAME_BYTES {
+            return Err(Rejection(format!("a node's zone must have at most {MAX_NAME_BYTES} bytes")));
         }
         if self.removed_nodes.contains(&node.id) {
             return Err(Rejection("an operator has removed it; to add it again, empty its data directory".into()));
@@ -154,13 +205,13 @@ impl MembershipState {
 
     fn register_node(&mut self, node: NodeDescriptor) -> Result<(), Rejection> {
         self.check_registration(&node)?;
-        let NodeDescriptor { id, name, address } = node;
+        let NodeDescriptor { id, name, address, profile } = node;
         let former = self.members.values().find(|member| member.name == name).cloned().unwrap_or_default();
         if let Some(partitions) = self.find_node(&name).and_then(|former_id| self.home_assignment.remove(&former_id)) {
             self.home_assignment.insert(id, partitions);
         }
         self.members.retain(|_, member| member.name != name && member.address != address);
-        self.members.insert(id, Member { name, address, status: MemberStatus::Up, ..former });
+        self.members.insert(id, Member { name, address, profile, status: MemberStatus::Up, ..former });
         Ok(())
     }
 
@@ -193,20 +244,28 @@ impl MembershipState {
         Ok(())
     }
 
+    /// All owners have equal weights until every member has stated its cores.
+    fn weigh_owners(&self, owners: impl IntoIterator<Item = NodeId>) -> BTreeMap<NodeId, usize> {
+        let is_known = self.members.values().all(|member| member.profile.core_count > 0);
+        let get_weight = |node| if is_known { self.members[&node].profile.core_count.into() } else { 1 };
+        owners.into_iter().map(|node| (node, get_weight(node))).collect()
+    }
+
     fn update_assignment(&mut self) -> Result<(), Rejection> {
-        let mut owners = [Member::is_active, Member::is_up]
+        let mut owners = [Member::is_active, Member::serves_data]
             .into_iter()
             .map(|predicate| self.select_nodes(predicate).collect::<BTreeSet<_>>())
             .find(|owners| !owners.is_empty())
             .ok_or_else(|| Rejection("no node would be left to own the partitions".into()))?;
-        let home_owners = self.select_nodes(|member| !member.is_draining).chain(owners.iter().copied()).collect();
+        let home_owners = self.select_nodes(|member| !member.is_draining && !member.profile.is_vote_only);
+        let home_owners = self.weigh_owners(home_owners.chain(owners.iter().copied()));
         self.home_assignment = assignment::assign_partitions(&self.home_assignment, &home_owners, &BTreeMap::new());
         // If most nodes have failed repeatedly, the cause is common to them, and the rest could not bear the load.
         let stable_owners = &owners - &self.select_nodes(|member| member.is_suppressed).collect();
         if 2 * stable_owners.len() >= owners.len() {
             owners = stable_owners;
         }
-        let next = assignment::assign_partitions(&self.assignment, &owners, &self.home_assignment);
+        let next = assignment::assign_partitions(&self.assignment, &self.weigh_owners(owners), &self.home_assignment);
         self.moved_partition_count += assignment::count_moved_partitions(&self.assignment, &next) as u64;
         self.assignment = next;
         Ok(())
@@ -228,7 +287,15 @@ pub(crate) fn apply(state: &mut ClusterState, command: MembershipCommand) -> Res
         }
         MembershipCommand::EndSuppression(node) => membership.get_member_mut(node)?.is_suppressed = false,
         MembershipCommand::ResetFailureCount(node) => membership.get_member_mut(node)?.recent_failure_count = 0,
-        MembershipCommand::SetDraining { nodes, is_draining } => membership.set_draining(nodes, is_draining)?,
+        MembershipCommand::SetDraining { nodes, is_draining } => {
+            let had_two_zones = membership.has_two_zones();
+            membership.set_draining(nodes, is_draining)?;
+            if had_two_zones && !membership.has_two_zones() {
+                return Err(Rejection(
+                    "all data would move to one zone; stop the nodes instead, or remove them".into(),
+                ));
+            }
+        }
         MembershipCommand::PrepareRemoval(nodes) => {
             for &node in &nodes {
                 membership.get_member_mut(node)?.voter_priority = VoterPriority::Excluded;
@@ -245,7 +312,7 @@ pub(crate) fn apply(state: &mut ClusterState, command: MembershipCommand) -> Res
             }
             membership.get_member_mut(former)?.voter_priority = VoterPriority::Avoided;
             let member = membership.get_member_mut(successor)?;
-            if !member.is_active() || member.is_suppressed {
+            if !member.is_up() || member.is_draining || member.is_suppressed {
                 return Err(Rejection(format!("node {:?} is down, draining or flapping", member.name)));
             }
             member.voter_priority = VoterPriority::Preferred;

@@ -14,7 +14,9 @@ struct Cluster(ClusterState);
 
 impl Cluster {
     fn new() -> Self {
-        let nodes = (1..=3).map(|id| NodeDescriptor { id, name: id.to_string(), address: id.to_string() }).collect();
+        let nodes = (1..=3)
+            .map(|id| NodeDescriptor { id, name: id.to_string(), address: id.to_string(), profile: Default::default() })
+            .collect();
         let mut cluster = Self(ClusterState::default());
         assert!(cluster.apply_command(Command::Initialize(Initialization { nodes, ..Initialization::default() })));
         cluster
