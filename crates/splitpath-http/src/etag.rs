@@ -10,6 +10,10 @@ use splitpath_record::Digest;
 
 use crate::error::ApiError;
 
+pub fn create_etag(body_digest: Digest) -> ETag {
+    format!("\"{body_digest:.32}\"").parse().expect("quoted hex is a valid ETag")
+}
+
 /// Gives each successful response the digest of its body as ETag, and answers a matching `If-None-Match` with 304.
 ///
 /// Caches must revalidate, because a correction can change the latest version of any hour.
@@ -20,8 +24,13 @@ pub async fn apply_etag(request: Request, next: Next) -> Result<Response, ApiErr
         return Ok(response);
     }
     let (mut parts, body) = response.into_parts();
-    let body = axum::body::to_bytes(body, usize::MAX).await.context("cannot buffer the response")?;
-    let etag: ETag = format!("\"{:.32}\"", Digest::from_content(&body)).parse().expect("quoted hex is a valid ETag");
+    let (etag, body) = match parts.headers.typed_get() {
+        Some(etag) => (etag, body),
+        None => {
+            let content = axum::body::to_bytes(body, usize::MAX).await.context("cannot buffer the response")?;
+            (create_etag(Digest::from_content(&content)), content.into())
+        }
+    };
     let is_unchanged = condition.is_some_and(|condition| !condition.precondition_passes(&etag));
     parts.headers.typed_insert(etag);
     parts.headers.typed_insert(CacheControl::new().with_private().with_no_cache());

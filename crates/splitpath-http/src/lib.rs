@@ -27,7 +27,7 @@ pub struct HttpState {
 
 /// Returns all routes of a node. Requests with the methods GET and HEAD only read.
 pub fn build_router(state: HttpState) -> Router {
-    api::build_routes()
+    api::build_routes(state.node.engine.memory_budget)
         .merge(dashboard::build_routes())
         .layer(middleware::from_fn(etag::apply_etag))
         .merge(monitoring::build_routes())

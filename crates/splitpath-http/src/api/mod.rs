@@ -1,6 +1,8 @@
 //! The routes under `/api`, and their OpenAPI description.
 
+mod admission;
 mod cluster;
+mod download;
 mod hours;
 mod parameters;
 mod ranges;
@@ -11,7 +13,8 @@ use std::sync::Arc;
 
 use axum::routing::get;
 use axum::{Json, Router, middleware};
-use tower::limit::GlobalConcurrencyLimitLayer;
+use splitpath_runtime::MemoryBudget;
+use tokio::sync::Semaphore;
 use utoipa::OpenApi;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -19,8 +22,8 @@ use utoipa_axum::routes;
 use crate::HttpState;
 use crate::error::ApiError;
 
-/// Bounds memory: rendering the largest traffic report takes several hundred megabytes.
-const MAX_CONCURRENT_TRAFFIC_REQUESTS: usize = 2;
+/// For traffic reports, and again for listings and statements. The largest take several hundred megabytes each.
+const MAX_CONCURRENT_REPORT_COUNT: usize = 2;
 
 #[derive(OpenApi)]
 #[openapi(
@@ -33,16 +36,20 @@ const MAX_CONCURRENT_TRAFFIC_REQUESTS: usize = 2;
 )]
 struct ApiDescription;
 
-pub fn build_routes() -> Router<HttpState> {
+pub fn build_routes(memory_budget: MemoryBudget) -> Router<HttpState> {
+    let create_admission = || {
+        middleware::from_fn_with_state(Arc::new(Semaphore::new(MAX_CONCURRENT_REPORT_COUNT)), admission::admit_request)
+    };
+    let download_budget = download::DownloadBudget::new(memory_budget.get_response_bytes());
     let (router, mut description) = OpenApiRouter::with_openapi(ApiDescription::openapi())
-        .routes(routes!(ranges::get_traffic))
-        .route_layer(GlobalConcurrencyLimitLayer::new(MAX_CONCURRENT_TRAFFIC_REQUESTS))
         .routes(routes!(hours::list_hours))
+        .routes(routes!(hours::list_versions))
+        .routes(routes!(ranges::get_statement))
+        .route_layer(create_admission())
+        .merge(OpenApiRouter::new().routes(routes!(ranges::get_traffic)).route_layer(create_admission()))
         .routes(routes!(hours::get_hour))
         .routes(routes!(hours::list_hour_versions))
         .routes(routes!(hours::diff_versions))
-        .routes(routes!(hours::list_versions))
-        .routes(routes!(ranges::get_statement))
         .routes(routes!(cluster::get_links, cluster::put_links))
         .routes(routes!(cluster::post_link_change))
         .routes(routes!(cluster::get_status))
@@ -52,5 +59,6 @@ pub fn build_routes() -> Router<HttpState> {
     let description = Arc::new(description);
     router
         .route_layer(middleware::from_fn_with_state(description.clone(), parameters::refuse_unknown_parameters))
+        .route_layer(middleware::map_response_with_state(download_budget, download::charge_download))
         .route("/api/v1/openapi.json", get(async || Json(description)))
 }

@@ -7,11 +7,12 @@ use axum::http::header::{CONTENT_DISPOSITION, CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::Deserialize;
-use splitpath_report::output::{Format, Report, render_selection};
+use splitpath_report::output::{Format, Report, write_selection};
 use splitpath_report::range::QueryError;
 use utoipa::IntoParams;
 use utoipa::openapi::{self, Content, OpenApi, RefOr};
 
+use super::download::Download;
 use super::parameters::list_query_parameters;
 use crate::error::ApiError;
 
@@ -44,8 +45,11 @@ impl OutputParameters {
         let name_parts =
             [vec![file_stem.to_owned()], report.borrow().list_name_parts(), self.table.iter().cloned().collect()]
                 .concat();
-        let body =
-            tokio::task::spawn_blocking(move || render_selection(report.borrow(), format, self.table.as_deref())).await;
+        let body = tokio::task::spawn_blocking(move || {
+            let mut download = Download::default();
+            write_selection(report.borrow(), format, self.table.as_deref(), &mut download).map(|()| download)
+        })
+        .await;
         let body = body.context("rendering was cancelled")?.map_err(|error| match error.downcast::<QueryError>() {
             Ok(invalid) => anyhow::Error::from(invalid),
             Err(error) => anyhow::Error::from(error).context("cannot render the report"),

@@ -9,6 +9,8 @@ mod statement;
 mod traffic;
 mod xlsx;
 
+use std::io::Write;
+
 use serde::{Deserialize, Serialize};
 
 use crate::range::{Coverage, QueryError};
@@ -79,37 +81,55 @@ implement_report_for_element!(HourDiff);
 
 /// Renders `report` in `format`.
 pub fn render_report(report: &(impl Report + ?Sized), format: Format) -> std::io::Result<Vec<u8>> {
-    Ok(match format {
-        Format::Table => report.to_text().into_bytes(),
-        Format::Json => (serde_json::to_string_pretty(report)? + "\n").into_bytes(),
-        Format::Csv => render_csv(report, &report.to_sheets()[0])?,
-        Format::Xlsx => xlsx::write_workbook(&report.to_sheets()).map_err(std::io::Error::other)?,
-    })
+    render_selection(report, format, None)
 }
 
-/// Renders the whole `report`, or only its table `table_name`. An unknown table fails with an inner [`QueryError`].
+/// Returns what [`write_selection`] writes.
 pub fn render_selection(
     report: &(impl Report + ?Sized),
     format: Format,
     table_name: Option<&str>,
 ) -> std::io::Result<Vec<u8>> {
-    let Some(table_name) = table_name else { return render_report(report, format) };
+    let mut output = Vec::new();
+    write_selection(report, format, table_name, &mut output).map(|()| output)
+}
+
+/// Writes the whole `report`, or only its table `table_name`. An unknown table fails with an inner [`QueryError`].
+pub fn write_selection(
+    report: &(impl Report + ?Sized),
+    format: Format,
+    table_name: Option<&str>,
+    output: &mut impl Write,
+) -> std::io::Result<()> {
+    let Some(table_name) = table_name else {
+        return match format {
+            Format::Table => output.write_all(report.to_text().as_bytes()),
+            Format::Json => {
+                serde_json::to_writer_pretty(&mut *output, report)?;
+                output.write_all(b"\n")
+            }
+            Format::Csv => write_csv(report, &report.to_sheets()[0], output),
+            Format::Xlsx => {
+                output.write_all(&xlsx::write_workbook(&report.to_sheets()).map_err(std::io::Error::other)?)
+            }
+        };
+    };
     let (sheets, create_error) = (report.to_sheets(), |cause| std::io::Error::other(QueryError(cause)));
     let sheet = sheets.iter().find(|sheet| sheet.name.eq_ignore_ascii_case(table_name)).ok_or_else(|| {
         let names: Vec<_> = sheets.iter().map(|sheet| sheet.name.to_lowercase()).collect();
         create_error(format!("there is no table {table_name:?}; the tables are {}", names.join(", ")))
     })?;
     match format {
-        Format::Table => Ok(sheet.to_text().into_bytes()),
-        Format::Csv => render_csv(report, sheet),
+        Format::Table => output.write_all(sheet.to_text().as_bytes()),
+        Format::Csv => write_csv(report, sheet, output),
         Format::Json | Format::Xlsx => {
             Err(create_error("only the formats csv and table can select a table".to_owned()))
         }
     }
 }
 
-fn render_csv(report: &(impl Report + ?Sized), sheet: &Sheet) -> std::io::Result<Vec<u8>> {
-    sheet.to_csv(&report.get_coverage().map(Coverage::list_provenance).unwrap_or_default())
+fn write_csv(report: &(impl Report + ?Sized), sheet: &Sheet, output: &mut dyn Write) -> std::io::Result<()> {
+    sheet.write_csv(&report.get_coverage().map(Coverage::list_provenance).unwrap_or_default(), output)
 }
 
 /// Escapes `text` for a terminal, and adds a newline.

@@ -101,20 +101,24 @@ impl Sheet {
     }
 
     /// Appends `csv_constants` to every row, and then those of `provenance` whose names are not yet columns.
-    pub(crate) fn to_csv(&self, provenance: &[(&str, Value)]) -> std::io::Result<Vec<u8>> {
+    pub(crate) fn write_csv(
+        &self,
+        provenance: &[(&str, Value)],
+        output: &mut dyn std::io::Write,
+    ) -> std::io::Result<()> {
         let constants = self.csv_constants.iter().map(|(name, value)| (name.as_str(), value));
         let (names, fields): (Vec<_>, Vec<_>) = constants
             .chain(provenance.iter().map(|(name, value)| (*name, value)))
             .map(|(name, value)| (name.to_owned(), value.to_csv_field()))
             .filter(|(name, _)| !self.columns.contains(name))
             .unzip();
-        let mut writer = csv::Writer::from_writer(Vec::new());
+        let mut writer = csv::Writer::from_writer(output);
         writer.write_record(self.columns.iter().chain(&names))?;
         for row in &self.rows {
             row.iter().try_for_each(|value| writer.write_field(value.to_csv_field()))?;
             writer.write_record(&fields)?;
         }
-        writer.into_inner().map_err(|error| error.into_error())
+        writer.flush()
     }
 }
 
