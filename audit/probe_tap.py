@@ -55,7 +55,7 @@ class ProbeTap:
         text = self.probes.format_round(self.name, round_index)
         command = [str(self.binary), "tap", "--cluster", str(self.cluster_path), "--name", self.name]
         command += ["--spool-dir", str(self.data_directory / "spool")]
-        command += ["--until", str(self.probes.schedule.get_watermark_ms(round_index))]
+        command += ["--allow-future", "--until", str(self.probes.schedule.get_watermark_ms(round_index))]
         if self.name == STDIN_TAP:
             # Records that are piped in twice count twice, so this command cannot be repeated.
             subprocess.run([*command, "--stdin"], input=text, text=True, check=True)

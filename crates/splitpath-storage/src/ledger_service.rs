@@ -2,12 +2,12 @@
 
 use crate::Storage;
 use crate::protocol::{ReadLedgerBlob, WriteLedgerBlob};
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use bytes::Bytes;
 use splitpath_control::ControlClient;
 use splitpath_control::state::file_ledger::LedgerState;
 use splitpath_record::{BlobRef, Digest, TapId};
-use splitpath_runtime::{Peer, Request, Router};
+use splitpath_runtime::{Peer, PermanentError, Request, Router};
 use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::Duration;
@@ -45,7 +45,11 @@ impl Storage {
         let ReadLedgerBlob { tap, version, digest } = request.header;
         let ledger = self.get_ledger(&request.peer, tap, version).await?;
         let blob = ledger.value.content.list_blobs().find(|blob| blob.digest == digest);
-        Ok(((), vec![self.get_blob(blob.with_context(|| format!("the ledger has no blob {digest}"))?).await?]))
+        let blob = blob.ok_or_else(|| PermanentError {
+            cause: format!("blob {digest} was removed from the tap's ledger"),
+            remedy: "start the tap again",
+        })?;
+        Ok(((), vec![self.get_blob(blob).await?]))
     }
 }
 

@@ -178,14 +178,16 @@ impl Inventories {
     }
 }
 
-/// Returns the earliest time from which a tap is awaited. If all are retired, that time closes their last hour.
+/// Returns the earliest time from which a tap is awaited. If all are retired or begin later, that time
+/// closes the hour of the latest watermark.
 fn combine_watermarks(state: &ClusterState, watermarks_ms: &BTreeMap<TapId, u64>) -> u64 {
     let awaited_ms =
         state.streams.taps.iter().filter_map(|(tap_id, tap)| tap.get_awaited_from_ms(watermarks_ms[tap_id]));
-    awaited_ms.min().unwrap_or_else(|| match watermarks_ms.values().copied().max() {
+    let closing_ms = match watermarks_ms.values().copied().max() {
         None | Some(0) => 0,
         Some(latest_ms) => align_down(latest_ms, HOUR_MS) + HOUR_MS + state.settings.join.get_lookahead_ms(),
-    })
+    };
+    awaited_ms.fold(closing_ms, u64::min)
 }
 
 impl Coordinator {

@@ -111,7 +111,10 @@ impl Maintainer<'_> {
             );
             return Some(TrackChange::Rewind { from_ms: withholding.from_ms });
         }
+        // Retired taps close their last hour early, so only a watermark is known to be behind the cluster's clock.
+        let watermarks_ms = self.coordinator.inventories.borrow().get_saved_input(state).watermarks_ms;
         let target_ms = self.find_expired_until_ms(state).max(self.find_excess_until_ms(state));
+        let target_ms = target_ms.min(watermarks_ms.into_values().max().unwrap_or(0));
         let late_from_ms = live.get_stale_from_ms(Cause::LateRecords);
         let expiring_from_ms = late_from_ms.filter(|&from_ms| from_ms < target_ms && !self.has_floor_waited);
         let changed_from_ms = find_requested_from_ms(state);

@@ -14,6 +14,7 @@ mod monitoring;
 mod overload;
 mod recovery;
 mod repair;
+mod repeated_input;
 mod replay;
 mod retention;
 mod rules;

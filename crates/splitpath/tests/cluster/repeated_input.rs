@@ -1,0 +1,63 @@
+//! The ledger of sent files, a file beside a live tap, and the cluster's clock as the bound of watermarks.
+
+use crate::support::{FINAL_WATERMARK, Process, TestCluster, TestTrace, expect_failure, expect_success, wait_until};
+use rustix::process::Signal;
+use std::fs;
+use std::path::Path;
+
+fn start_cluster() -> (TestTrace, TestCluster) {
+    let trace = TestTrace::generate("--taps 2 --rate 2 --duration 20m --start 2020-01-01T00:00:00Z");
+    let cluster = TestCluster::start(3, &trace.taps, &trace.get_rules_path());
+    (trace, cluster)
+}
+
+fn wait_for_file(path: &Path) {
+    wait_until(|| path.metadata().map_err(|error| format!("{}: {error}", path.display())));
+}
+
+#[test]
+fn a_command_beside_a_watching_tap_shares_its_ledger_across_crashes() {
+    let (trace, cluster) = start_cluster();
+    let (tap, watched) = (&trace.taps[0], trace.directory.path().join("watched"));
+    let text = fs::read_to_string(trace.get_tap_path(tap)).unwrap();
+    let mut rows: Vec<_> = text.split_inclusive('\n').collect();
+    fs::create_dir(&watched).unwrap();
+    fs::write(watched.join("first.csv"), rows[..100].concat()).unwrap();
+    let mut watcher = Process::spawn(cluster.build_tap_command(tap, "--watch").arg(&watched));
+    wait_for_file(&watched.join("sent/first.csv"));
+
+    let path = trace.directory.path().join("second.csv");
+    fs::write(&path, [&rows[..1], &rows[99..200]].concat().concat()).unwrap();
+    expect_success(cluster.build_tap_command(tap, "").arg(&path));
+    cluster.kill_node(1);
+    let mut command = cluster.build_tap_command(tap, "--rate 20 --report-progress");
+    let mut crashing = Process::spawn(command.arg(trace.get_tap_path(tap)).stdout(std::process::Stdio::piped()));
+    std::io::Read::read_exact(crashing.0.stdout.as_mut().unwrap(), &mut [0]).unwrap();
+    crashing.send_signal(Signal::KILL);
+
+    rows[1..].reverse();
+    fs::write(watched.join("reversed.csv"), rows.concat()).unwrap();
+    wait_for_file(&watched.join("sent/reversed.csv"));
+    fs::write(watched.join("doubled.csv"), text.repeat(2)).unwrap();
+    wait_for_file(&watched.join("refused/doubled.csv"));
+    wait_until(|| {
+        let alarms = cluster.fetch_status()["alarms"].to_string();
+        if alarms.contains("doubled.csv") { Ok(()) } else { Err(alarms) }
+    });
+    assert!(watcher.is_running());
+    trace.taps.iter().for_each(|tap| cluster.start_tap(&trace, tap, "").wait_for_success());
+    cluster.wait_for_truth(&trace);
+}
+
+#[test]
+fn a_final_watermark_after_the_cluster_clock_is_refused() {
+    let (trace, cluster) = start_cluster();
+    for options in ["", "--stdin"] {
+        let mut command = cluster.build_command(&format!("tap --name link01 --until 2099-01-01T00:00:00Z {options}"));
+        command.arg("--spool-dir").arg(trace.directory.path().join("spool"));
+        expect_failure(&mut command, &["after the cluster's clock", "--allow-future"]);
+        assert!(cluster.fetch_status()["taps"][0]["watermark"].is_null());
+    }
+    cluster.start_tap(&trace, "link01", "").wait_for_success();
+    assert_eq!(cluster.fetch_status()["taps"][0]["watermark"], FINAL_WATERMARK);
+}
