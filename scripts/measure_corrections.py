@@ -178,12 +178,7 @@ class Cluster:
         self.truth = extract_counters(json.loads((self.directory / "trace/expected.json").read_text()))
 
     def send_file(self, tap: str, path: Path, until_ms: int = FINAL_WATERMARK_MS) -> None:
-        assert (
-            self.spawn_command(
-                "tap", "--name", tap, "--spool-dir", self.directory / f"spool-{tap}", "--until", until_ms, path
-            ).wait()
-            == 0
-        )
+        assert self.spawn_command("tap", "--name", tap, "--allow-future", "--until", until_ms, path).wait() == 0
 
     def send_rows(self, rows: Iterable[Row], until_ms: int = FINAL_WATERMARK_MS) -> None:
         """Runs the first tap with some of the rows that `send_other_taps` returned."""
