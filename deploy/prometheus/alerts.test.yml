@@ -4,12 +4,12 @@ rule_files: [alerts.yml]
 tests:
   - interval: 1m
     input_series:
-      - series: splitpath_tap_watermark_timestamp_seconds{tap="east", instance="a"}
-        values: 60x17 stale
-      - series: splitpath_tap_watermark_timestamp_seconds{tap="east", instance="b"}
-        values: _x18 60x5
-      - series: splitpath_tap_watermark_timestamp_seconds{tap="west"}
-        values: 0+60x20
+      - series: splitpath_alarm{kind="stalled_tap", tap="east", instance="a"}
+        values: _x6 1x11 stale
+      - series: splitpath_alarm{kind="stalled_tap", tap="east", instance="b"}
+        values: _x18 1x5
+      - series: splitpath_alarm{kind="stalled_tap"}
+        values: 0x20
     alert_rule_test:
       - {eval_time: 4m, alertname: SplitpathTapStalled}
       - eval_time: 20m
@@ -20,10 +20,8 @@ tests:
               summary: The watermark of tap east has stopped, and reports wait for it.
   - interval: 1m
     input_series:
-      - series: splitpath_under_replicated_batches
-        values: 0x5 7x15
-      - series: splitpath_under_replicated_blobs
-        values: 0x20
+      - series: splitpath_alarm{kind="missing_copies"}
+        values: 0x5 1x15
     alert_rule_test:
       - {eval_time: 4m, alertname: SplitpathCopiesMissing}
       - eval_time: 20m

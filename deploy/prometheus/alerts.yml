@@ -9,9 +9,7 @@ groups:
             / (max by (job, tap) (splitpath_report_bytes) > 0)
 
       - alert: SplitpathTapStalled
-        expr: |
-          max by (job, tap) (splitpath_tap_watermark_timestamp_seconds)
-            == max by (job, tap) (splitpath_tap_watermark_timestamp_seconds offset 5m)
+        expr: max by (job, tap) (splitpath_alarm{kind="stalled_tap"}) > 0
         for: 1m
         labels: {severity: critical}
         annotations:
@@ -25,21 +23,21 @@ groups:
           summary: Node {{ $labels.instance }} has no leader or has not caught up.
 
       - alert: SplitpathNodeDown
-        expr: max by (job, node) (splitpath_member_up) == 0
+        expr: max by (job, node) (splitpath_alarm{kind="node_down"}) > 0
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: Node {{ $labels.node }} is down.
 
       - alert: SplitpathCopiesMissing
-        expr: max by (job) (splitpath_under_replicated_batches + splitpath_under_replicated_blobs) > 0
+        expr: max by (job) (splitpath_alarm{kind="missing_copies"}) > 0
         for: 10m
         labels: {severity: warning}
         annotations:
           summary: Some batches or blobs have fewer than two copies.
 
       - alert: SplitpathDataUnavailable
-        expr: max by (job) (splitpath_unavailable_batches + splitpath_unavailable_blobs) > 0
+        expr: max by (job) (splitpath_alarm{kind="unavailable_data"}) > 0
         for: 1m
         labels: {severity: critical}
         annotations:
@@ -84,3 +82,78 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Node {{ $labels.instance }} has disk errors or damaged files.
+
+      - alert: SplitpathQuietExporter
+        expr: max by (job, tap) (splitpath_alarm{kind="quiet_exporter"}) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: An exporter of tap {{ $labels.tap }} has stopped sending.
+
+      - alert: SplitpathLostInput
+        expr: max by (job, tap) (splitpath_alarm{kind="lost_input"}) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: Tap {{ $labels.tap }} has lost or rejected input.
+
+      - alert: SplitpathRefusedFile
+        expr: max by (job, tap) (splitpath_alarm{kind="refused_file"}) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: Tap {{ $labels.tap }} has refused a file.
+
+      - alert: SplitpathFencingTaps
+        expr: max by (job, tap) (splitpath_alarm{kind="fencing_taps"}) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: Several processes keep replacing each other as tap {{ $labels.tap }}.
+
+      - alert: SplitpathQuietStandby
+        expr: max by (job, tap) (splitpath_alarm{kind="quiet_standby"}) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: A standby of tap {{ $labels.tap }} lacks an export.
+
+      - alert: SplitpathLongRecords
+        expr: max by (job, tap) (splitpath_alarm{kind="long_records"}) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: The records of tap {{ $labels.tap }} are so long that they flatten the 5-minute rates.
+
+      - alert: SplitpathAmbiguousInput
+        expr: max by (job, tap) (splitpath_alarm{kind="ambiguous_input"}) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: The input of tap {{ $labels.tap }} needs an option that settles its meaning.
+
+      - alert: SplitpathImpossibleRecord
+        expr: max by (job, tap) (splitpath_alarm{kind="impossible_record"}) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: Link {{ $labels.tap }} counts records that cannot be real.
+
+      - alert: SplitpathAboveCapacity
+        expr: max by (job, tap) (splitpath_alarm{kind="above_capacity"}) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: Link {{ $labels.tap }} counts traffic above its capacity.
+
+      - alert: SplitpathStorageAlarm
+        expr: max by (job) (splitpath_alarm{kind="storage"}) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The status has an alarm about a disk or stored data.
+
+      - alert: SplitpathProcessingAlarm
+        expr: max by (job) (splitpath_alarm{kind="processing"}) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The status has an alarm about processing.
+
+      - alert: SplitpathZoneDependence
+        expr: max by (job) (splitpath_alarm{kind="zone_dependence"}) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: The cluster would not survive the loss of one of its zones.

@@ -92,6 +92,7 @@ pub fn register_handlers(archive: &Archive, router: &Router) {
     register_method(archive, router, |archive, CatchUp| async move { archive.synchronize_catalog().await.map(drop) });
     register_method(archive, router, |archive, VerifyArchive| async move { archive.verify_chain().await });
     register_method(archive, router, |archive, GetRepairAlarm| async move { Ok(archive.repair_alarm.read().clone()) });
+    crate::plausibility::register_handler(archive, router);
     register_query::<HourQuery>(archive, router);
     register_query::<VersionListQuery>(archive, router);
     register_query::<DiffQuery>(archive, router);

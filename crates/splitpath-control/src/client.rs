@@ -2,6 +2,7 @@
 
 pub(crate) mod clock;
 
+use crate::leader::diagnostics::{DiagnosticsReport, ListDiagnostics};
 use crate::locator::{Locator, REQUEST_TIMEOUT};
 use crate::protocol::{ListVoters, Propose, ReadState, VoterList};
 use crate::{ClusterState, Command, ControlError};
@@ -44,6 +45,15 @@ impl ControlClient {
 
     pub async fn fetch_voters(&self) -> Result<VoterList, ControlError> {
         self.locator.call_leader(&ListVoters, REQUEST_TIMEOUT).await
+    }
+
+    pub async fn report_diagnostics(&self, report: &DiagnosticsReport) -> Result<(), ControlError> {
+        self.locator.call_leader(report, REQUEST_TIMEOUT).await
+    }
+
+    /// Returns the latest report of each running tap process, and of those that have stopped within the last hour.
+    pub async fn fetch_diagnostics(&self) -> Result<Vec<DiagnosticsReport>, ControlError> {
+        self.locator.call_leader(&ListDiagnostics, REQUEST_TIMEOUT).await
     }
 
     pub(crate) fn list_addresses(&self) -> Vec<String> {

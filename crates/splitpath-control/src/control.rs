@@ -104,6 +104,7 @@ impl Control {
         });
         raft::network::register_handlers(&service, router);
         leader::handlers::register_handlers(&service, router);
+        leader::diagnostics::register_handlers(&service, router);
         follower::register_handlers(&service, router);
         bootstrap::register_handlers(&service, router);
         recovery::register_handlers(&service, router);

@@ -18,6 +18,7 @@ mod upgrade;
 pub use client::ControlClient;
 pub use control::{Control, ControlConfig, ControlError};
 pub use identity::IDENTITY_FILE_NAME;
+pub use leader::diagnostics::{DIAGNOSTICS_INTERVAL, DiagnosticsReport, ProcessRole};
 pub use leader::voters::choose_voters;
 pub use protocol::VoterList;
 pub use recovery::force::QuorumDiagnosis;

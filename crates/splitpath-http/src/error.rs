@@ -2,10 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use axum::Json;
 use axum::extract::rejection::{JsonRejection, PathRejection, QueryRejection};
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
+use axum::{Extension, Json};
 use serde::Serialize;
 use splitpath_control::ControlError;
 use splitpath_report::range::QueryError;
@@ -17,20 +17,27 @@ use utoipa::{IntoResponses, ToSchema};
 pub struct ApiError {
     #[serde(skip)]
     status: StatusCode,
+    #[serde(skip)]
+    is_leader_unavailable: bool,
     /// The cause.
     error: String,
 }
 
+/// Marks the response to a request that failed because no leader answered.
+#[derive(Clone)]
+pub struct LeaderUnavailable;
+
 impl ApiError {
     pub fn new(status: StatusCode, cause: impl ToString) -> Self {
-        Self { status, error: cause.to_string() }
+        Self { status, is_leader_unavailable: false, error: cause.to_string() }
     }
 }
 
 impl From<anyhow::Error> for ApiError {
     fn from(error: anyhow::Error) -> Self {
         let status = if error.is::<QueryError>() { StatusCode::BAD_REQUEST } else { StatusCode::SERVICE_UNAVAILABLE };
-        Self::new(status, format!("{error:#}"))
+        let is_leader_unavailable = matches!(error.downcast_ref(), Some(ControlError::Unavailable(_)));
+        Self { is_leader_unavailable, ..Self::new(status, format!("{error:#}")) }
     }
 }
 
@@ -80,6 +87,6 @@ impl IntoResponses for ApiError {
 
 impl IntoResponse for ApiError {
     fn into_response(self) -> Response {
-        (self.status, Json(self)).into_response()
+        (self.status, self.is_leader_unavailable.then_some(Extension(LeaderUnavailable)), Json(self)).into_response()
     }
 }

@@ -6,6 +6,7 @@ mod dashboard;
 mod error;
 mod etag;
 mod monitoring;
+mod quorum;
 mod server;
 
 use std::sync::Arc;
@@ -28,6 +29,7 @@ pub struct HttpState {
 /// Returns all routes of a node. Requests with the methods GET and HEAD only read.
 pub fn build_router(state: HttpState) -> Router {
     api::build_routes(state.node.engine.memory_budget)
+        .layer(middleware::from_fn_with_state(state.clone(), quorum::explain_missing_leader))
         .merge(dashboard::build_routes())
         .layer(middleware::from_fn(etag::apply_etag))
         .merge(monitoring::build_routes())

@@ -11,9 +11,13 @@ use axum::routing::get;
 use prometheus::core::Collector;
 use prometheus::{Counter, GaugeVec, Opts, Registry, TEXT_FORMAT, TextEncoder};
 use splitpath_archive::{HourQuery, VersionSelection};
+use splitpath_engine::EngineStatus;
 use splitpath_node::Node;
+use splitpath_node::alarms::AlarmInput;
+use splitpath_node::status::count_standbys;
 use splitpath_node::zones::fetch_zone_status;
-use splitpath_record::PartitionSet;
+use splitpath_record::{AlarmKind, PartitionSet};
+use splitpath_report::output::format_variant;
 use std::time::Duration;
 use tokio::time::timeout;
 
@@ -44,9 +48,10 @@ async fn serve_metrics(State(state): State<HttpState>) -> Result<impl IntoRespon
     if state.node.control.is_leader() {
         metrics.add_replication_metrics(&state.node);
         let add_remaining = async {
-            metrics.add_progress_metrics(&state).await?;
-            metrics.add_report_metrics(&state.node).await?;
-            metrics.add_zone_metrics(&state).await
+            let status = splitpath_engine::fetch_status(&state.client).await?;
+            metrics.add_progress_metrics(&status);
+            metrics.add_alarm_metrics(&state, &status).await?;
+            metrics.add_report_metrics(&state.node).await
         };
         if let Err(error) = timeout(CLUSTER_METRICS_TIMEOUT, add_remaining).await.map_err(Into::into).flatten() {
             tracing::warn!("cannot collect the cluster's metrics: {error:#}");
@@ -141,18 +146,41 @@ impl Metrics {
         }
     }
 
-    async fn add_zone_metrics(&mut self, HttpState { node, client, .. }: &HttpState) -> Result<()> {
+    async fn add_alarm_metrics(
+        &mut self,
+        HttpState { node, client, .. }: &HttpState,
+        engine: &EngineStatus,
+    ) -> Result<()> {
+        let (state, diagnostics) = (node.control.get_state(), client.fetch_diagnostics().await?);
+        let standbys =
+            engine.taps.iter().map(|tap| ([tap.name.as_str()], count_standbys(&diagnostics, &tap.name) as f64));
+        self.add_family("tap_standbys", "Running standby processes of the tap", ["tap"], standbys);
+        // The last periodic survey, so that a scrape does not wait for an unresponsive node.
         let Some(replication) = node.storage.get_replication_status() else { return Ok(()) };
-        let voters = client.fetch_voters().await?.voters;
-        if let Some(zones) = fetch_zone_status(client, &node.control.get_state(), &voters, &replication).await {
+        let zones = fetch_zone_status(client, &state, &client.fetch_voters().await?.voters, &replication).await;
+        if let Some(zones) = &zones {
             let help = "Whether the cluster survives the loss of any one zone";
             self.add_gauge("survives_zone_loss", help, zones.survives_zone_loss.into());
         }
+        let input = AlarmInput {
+            state: &state,
+            engine,
+            replication: &replication,
+            diagnostics: &diagnostics,
+            zones: zones.as_ref(),
+        };
+        let alarms = input.fetch_alarms(client).await?;
+        let kinds: Vec<_> = AlarmKind::ALL.iter().map(format_variant).collect();
+        let active = alarms.iter().map(|alarm| {
+            let [tap, node] = [&alarm.tap, &alarm.node].map(|name| name.as_deref().unwrap_or_default());
+            ([&kinds[alarm.kind as usize], tap, node], 1.0)
+        });
+        let samples = kinds.iter().map(|kind| ([kind, "", ""], 0.0)).chain(active);
+        self.add_family("alarm", "Whether the status lists the condition", ["kind", "tap", "node"], samples);
         Ok(())
     }
 
-    async fn add_progress_metrics(&mut self, state: &HttpState) -> Result<()> {
-        let status = splitpath_engine::fetch_status(&state.client).await?;
+    fn add_progress_metrics(&mut self, status: &EngineStatus) {
         for (name, help, time_ms) in [
             ("ready_timestamp_seconds", "Event time that all watermarks have reached", status.ready_until_ms),
             ("processed_timestamp_seconds", "Event time up to which totals are committed", status.processed_until_ms),
@@ -174,11 +202,20 @@ impl Metrics {
                 ("sequence_gap", tap.source_quality.sequence_gaps),
                 ("undecodable_set", tap.source_quality.undecodable_sets),
                 ("socket_drop", tap.source_quality.socket_drops),
+                ("listening_gap", tap.source_quality.listening_gaps),
+                ("lost_message", tap.source_quality.lost_messages),
+                ("lost_record", tap.source_quality.lost_records),
+                ("impossible_record", tap.source_quality.impossible_records),
             ];
             counts.map(|(kind, count)| ([name, kind], count as f64))
         });
         self.add_family("tap_input_defects", "Defects in all input that the tap has saved", ["tap", "kind"], defects);
-        Ok(())
+        let uncounted = taps().flat_map(|(name, tap)| {
+            let quality = &tap.source_quality;
+            [("rejected", quality.rejected_bytes), ("lost", quality.lost_bytes), ("filtered", quality.filtered_bytes)]
+                .map(|(kind, byte_count)| ([name, kind], byte_count as f64))
+        });
+        self.add_family("tap_uncounted_bytes", "Known bytes that are in no report row", ["tap", "kind"], uncounted);
     }
 
     async fn add_report_metrics(&mut self, node: &Node) -> Result<()> {

@@ -1,5 +1,6 @@
 //! Wires the services of one node together.
 
+pub mod alarms;
 pub mod backup;
 pub mod drain;
 pub mod status;

@@ -1,12 +1,13 @@
 //! The state of a whole cluster, as operators see it.
 
+use crate::alarms::{Alarm, AlarmInput};
 use crate::zones::{ZoneStatus, fetch_zone_status};
 use anyhow::Result;
 use serde::Serialize;
-use splitpath_control::{ControlClient, ControlError, QuorumDiagnosis};
+use splitpath_control::{ControlClient, ControlError, DiagnosticsReport, ProcessRole, QuorumDiagnosis};
 use splitpath_engine::CorrectionStatus;
-use splitpath_record::PartitionSet;
 use splitpath_record::time::format_time;
+use splitpath_record::{ExporterActivity, PartitionSet};
 use splitpath_storage::{ReplicationStatus, fetch_replication_status};
 
 /// Times are event times in RFC 3339, and `None` until there is one.
@@ -28,8 +29,13 @@ pub struct ClusterStatus {
     pub replication: ReplicationStatus,
     /// `None` if all nodes are in one zone.
     pub zones: Option<ZoneStatus>,
-    /// Conditions that need an operator's attention.
+    /// The messages of `conditions`.
     pub alarms: Vec<String>,
+    /// What needs an operator's attention, the critical conditions first.
+    pub conditions: Vec<Alarm>,
+    /// The number of the newest publication.
+    pub publication: u64,
+    pub links_version: u32,
 }
 
 #[derive(Debug, Serialize)]
@@ -63,16 +69,34 @@ pub struct TapStatus {
     pub last_change: Option<String>,
     /// By how much the tap's clock is ahead of the median tap's, estimated from split flows.
     pub clock_offset_ms: Option<i64>,
+    pub standby_count: usize,
+    /// What the tap's running or recently finished processes have received.
+    pub exporters: Vec<ExporterActivity>,
+}
+
+pub fn count_standbys(diagnostics: &[DiagnosticsReport], tap: &str) -> usize {
+    diagnostics.iter().filter(|report| report.tap == tap && matches!(report.role, ProcessRole::Standby { .. })).count()
 }
 
 pub async fn fetch_cluster_status(client: &ControlClient) -> Result<ClusterStatus> {
     let (state, voters) = match tokio::try_join!(biased; client.fetch_state(), client.fetch_voters()) {
-        Err(ControlError::Unavailable(cause)) => anyhow::bail!("{cause}; {}", QuorumDiagnosis::fetch(client).await),
+        Err(ControlError::Unavailable(cause)) => {
+            Err(ControlError::Unavailable(format!("{cause}; {}", QuorumDiagnosis::fetch(client).await)))?
+        }
         result => result?,
     };
     let replication = fetch_replication_status(client).await?;
     let zones = fetch_zone_status(client, &state, &voters.voters, &replication).await;
     let engine = splitpath_engine::fetch_status(client).await?;
+    let diagnostics = client.fetch_diagnostics().await?;
+    let input = AlarmInput {
+        state: &state,
+        engine: &engine,
+        replication: &replication,
+        diagnostics: &diagnostics,
+        zones: zones.as_ref(),
+    };
+    let conditions = input.fetch_alarms(client).await?;
     let format_known_time = |time_ms: u64| (time_ms > 0).then(|| format_time(time_ms));
     let nodes = state.membership.members.iter().map(|(id, member)| NodeStatus {
         name: member.name.clone(),
@@ -95,6 +119,11 @@ pub async fn fetch_cluster_status(client: &ControlClient) -> Result<ClusterStatu
     let mut nodes: Vec<_> = nodes.collect();
     nodes.sort_by_cached_key(|node| (node.name.len(), node.name.clone()));
     let taps = engine.taps.into_iter().map(|tap| TapStatus {
+        standby_count: count_standbys(&diagnostics, &tap.name),
+        exporters: (diagnostics.iter())
+            .filter(|report| report.tap == tap.name && matches!(report.role, ProcessRole::Writer(_)))
+            .flat_map(|report| report.diagnostics.exporters.clone())
+            .collect(),
         name: tap.name,
         source_quality: tap.source_quality,
         last_change: tap.last_change,
@@ -114,16 +143,12 @@ pub async fn fetch_cluster_status(client: &ControlClient) -> Result<ClusterStatu
             .iter()
             .map(|&(from_ms, digest)| RulePeriod { from: format_known_time(from_ms), digest: digest.to_string() })
             .collect(),
+        publication: state.archive.head.map_or(0, |head| head.sequence + 1),
+        links_version: state.links.get_current().version,
         is_caught_up: engine.is_caught_up,
         waiting_for: engine.waiting_for,
-        alarms: replication
-            .alarms
-            .iter()
-            .cloned()
-            .chain(zones.iter().filter(|zones| !zones.survives_zone_loss).map(ToString::to_string))
-            .chain(engine.alarms)
-            .chain(splitpath_archive::fetch_repair_alarm(client).await?)
-            .collect(),
+        alarms: conditions.iter().map(|alarm| alarm.message.clone()).collect(),
+        conditions,
         replication,
         zones,
     })

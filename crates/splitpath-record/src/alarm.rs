@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, strum::VariantArray)]
 #[serde(rename_all = "snake_case")]
 pub enum AlarmKind {
     /// A live exporter, or a watched directory, has delivered nothing for a while.
@@ -17,8 +17,42 @@ pub enum AlarmKind {
     AmbiguousInput,
     ImpossibleRecord,
     AboveCapacity,
-    /// An activity keeps failing, or has failed permanently.
-    FailingActivity,
     /// A standby tap lacks an export that the active tap receives.
     QuietStandby,
+    /// Reports wait for a tap whose watermark does not advance.
+    StalledTap,
+    NodeDown,
+    /// Some retained data has fewer than two copies.
+    MissingCopies,
+    /// Some retained data is on no reachable node.
+    UnavailableData,
+    /// The cluster would not survive the loss of one of its zones.
+    ZoneDependence,
+    /// A disk is full, failing or damaged, or data is lost.
+    Storage,
+    /// An activity keeps failing, classification is shed, or the join is threatened.
+    Processing,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum AlarmSeverity {
+    /// Reports are late or wrong until an operator acts.
+    Critical,
+    Warning,
+}
+
+impl AlarmKind {
+    pub const ALL: &[Self] = <Self as strum::VariantArray>::VARIANTS;
+
+    pub fn get_severity(self) -> AlarmSeverity {
+        match self {
+            Self::QuietExporter
+            | Self::FencingTaps
+            | Self::ImpossibleRecord
+            | Self::StalledTap
+            | Self::UnavailableData => AlarmSeverity::Critical,
+            _ => AlarmSeverity::Warning,
+        }
+    }
 }

@@ -9,8 +9,6 @@ pub struct TapDiagnostics {
     pub exporters: Vec<ExporterActivity>,
     /// The conditions that hold now, each with a sentence that gives the cause and the remedy.
     pub alarms: Vec<(AlarmKind, String)>,
-    /// The process receives and spools, and sends no batches.
-    pub is_standby: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

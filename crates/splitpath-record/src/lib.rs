@@ -20,7 +20,7 @@ mod source;
 pub mod time;
 mod timeline;
 
-pub use alarm::AlarmKind;
+pub use alarm::{AlarmKind, AlarmSeverity};
 pub use batch::{Batch, BatchHeader, BlockInfo, SavedPrefix, StreamTotals, TapCounters};
 pub use block::{Attributes, AttributesKey, BlockEntry, BlockError, BlockReader, BlockRecord, decode_block};
 pub use builder::BatchBuilder;

@@ -53,16 +53,19 @@ pub struct SourceQuality {
 impl SourceQuality {
     /// Whether input was lost or rejected.
     pub fn has_loss(&self) -> bool {
-        let Self { clock_steps, estimated_bytes, filtered_bytes, impossible_records, impossible_bytes, .. } = *self;
-        *self
-            != Self {
-                clock_steps,
-                estimated_bytes,
-                filtered_bytes,
-                impossible_records,
-                impossible_bytes,
-                ..Self::default()
-            }
+        self.to_losses() != Self::default()
+    }
+
+    /// Returns only the counters of lost or rejected input.
+    pub fn to_losses(self) -> Self {
+        Self {
+            clock_steps: 0,
+            estimated_bytes: 0,
+            filtered_bytes: 0,
+            impossible_records: 0,
+            impossible_bytes: 0,
+            ..self
+        }
     }
 }
 

@@ -236,3 +236,20 @@ fn defects_wait_for_a_batch_that_has_a_time() {
     });
     assert_eq!(gap_counts, [0, 0, 3, 1]);
 }
+
+#[test]
+fn loss_marks_every_interval_of_its_range_and_counts_once() {
+    use splitpath_record::SourceQuality;
+    use splitpath_record::time::{INTERVAL_MS, MIN_TIME_MS};
+    let list_marks = |time_ms| -> Vec<_> {
+        let mut builder = BatchBuilder::new(0);
+        builder.add_quality(time_ms, SourceQuality { lost_records: 7, ..Default::default() });
+        builder.finish(&SourceProgress::default()).header.quality[0].iter_slices().collect()
+    };
+    let marks = list_marks(MIN_TIME_MS + INTERVAL_MS - 1..MIN_TIME_MS + 3 * INTERVAL_MS);
+    let marks = marks
+        .iter()
+        .map(|(slice_ms, quality)| [(slice_ms - MIN_TIME_MS) / INTERVAL_MS, quality.loss_marks, quality.lost_records]);
+    assert_eq!(Vec::from_iter(marks), [[0, 1, 0], [1, 1, 0], [2, 1, 0], [2, 0, 7]]);
+    assert_eq!(list_marks(0..u64::MAX).len(), 2 * 31 * 288 + 1);
+}

@@ -5,6 +5,7 @@
 
 mod activity;
 mod config;
+mod diagnostics;
 mod eligible;
 mod ledger;
 mod observer;

@@ -5,9 +5,10 @@ use crate::watermark::{WatermarkBound, check_final_watermark};
 use crate::window::PendingBatch;
 use anyhow::Result;
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use splitpath_control::state::ClusterClock;
 use splitpath_control::state::streams::StreamKind;
-use splitpath_record::{Batch, BatchBuilder, Source, SourceProgress};
+use splitpath_record::{Batch, BatchBuilder, Source, SourceProgress, TapDiagnostics};
 use splitpath_runtime::{Environment, WorkClass};
 use splitpath_storage::protocol::SavedPrefix;
 use std::sync::Arc;
@@ -75,6 +76,15 @@ impl Reader {
         let input = Arc::new(Input { source, builder: BatchBuilder::resume_after(&resume_point) }.into());
         let end = (resume_point.watermark_ms, resume_point.source_position);
         Self { environment, input, end, sent_batch_count: 0, kind, saved_prefix, clock }
+    }
+
+    /// Returns a function that reads the source's diagnostics between two reads of its records.
+    pub fn create_diagnostics_reader(&self) -> impl Fn() -> BoxFuture<'static, TapDiagnostics> + use<> {
+        let (environment, input) = (self.environment.clone(), self.input.clone());
+        move || {
+            let input = input.clone();
+            Box::pin(environment.run_blocking(WorkClass::Io, move || input.lock().source.get_diagnostics()))
+        }
     }
 
     /// Sends batches to `output` until the source ends or fails, or `config.shutdown` is cancelled.

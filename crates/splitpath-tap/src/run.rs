@@ -1,6 +1,7 @@
 //! One run of a tap, from the seal of the previous stream to the seal of its own.
 
 use crate::activity::{WriterStatus, wait_for_writer};
+use crate::diagnostics::DiagnosticsReporter;
 use crate::eligible::maintain_eligible_set;
 use crate::ledger::ClusterLedgerStore;
 use crate::placement::{Placement, collect_nodes, collect_zones};
@@ -14,7 +15,7 @@ use anyhow::{Result, anyhow, ensure};
 use futures::FutureExt;
 use splitpath_control::state::ClusterClock;
 use splitpath_control::state::streams::{COPY_COUNT, StreamKind, StreamsCommand};
-use splitpath_control::{ClusterState, Command, ControlClient, ControlError};
+use splitpath_control::{ClusterState, Command, ControlClient, ControlError, DIAGNOSTICS_INTERVAL, ProcessRole};
 use splitpath_record::{JoinSettings, Source, StreamId, TapId};
 use splitpath_runtime::Environment;
 use splitpath_storage::protocol::SavedPrefix;
@@ -54,6 +55,9 @@ pub async fn run_tap(
     let (ledger_store, ledger_requests) = ClusterLedgerStore::new(client.clone(), stream, prefix_receiver.clone());
     source.attach_ledger(Box::new(ledger_store));
     let mut reader = Reader::new(environment.clone(), source, kind, prefix_receiver, clock_receiver);
+    let read_diagnostics = reader.create_diagnostics_reader();
+    let mut reporter =
+        DiagnosticsReporter::new(&client, &config.name, ProcessRole::Writer(kind), resume_point.cumulative_quality);
     let mut window = Window::new(stream, resume_point);
     window.set_destinations(&destinations, Instant::now());
     let (window, destinations_changed) = (window.into(), Notify::new());
@@ -65,11 +69,18 @@ pub async fn run_tap(
         sender.send_batches(batch_receiver),
     );
     let maintenance = maintain_eligible_set(&client, &sender, config.home_node.as_deref());
+    let report_periodically = async {
+        loop {
+            tokio::time::sleep(DIAGNOSTICS_INTERVAL).await;
+            reporter.update_losses(sender.saved_prefix.borrow().cumulative_quality);
+            reporter.send_report(read_diagnostics().await, true).await;
+        }
+    };
     let result = tokio::select! {
         biased;
         result = transfer => result,
         Err(error) = maintenance => Err(error),
-        (never, _) = futures::future::join(ledger_requests, refresh_clock(&client, clock)) => match never {},
+        (never, ..) = futures::future::join3(ledger_requests, refresh_clock(&client, clock), report_periodically) => match never {},
     };
     if result.as_ref().is_err_and(|error| error.is::<FencedError>()) {
         // The report only raises an alarm, so it does not delay the exit for long.
@@ -79,6 +90,8 @@ pub async fn run_tap(
 
     let command = StreamsCommand::Seal { stream, saved_prefix: sender.window.lock().saved_prefix().clone() };
     retry_operation("seal the stream", None, || client.propose(Command::Streams(command.clone()))).await?;
+    reporter.update_losses(sender.saved_prefix.borrow().cumulative_quality);
+    reporter.send_report(read_diagnostics().await, false).await;
     read_result.map(|()| summary)
 }
 

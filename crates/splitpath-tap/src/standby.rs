@@ -1,12 +1,13 @@
 //! A live tap that saves only while no other process of its name does.
 
 use crate::activity::{WriterStatus, wait_for_writer};
+use crate::diagnostics::DiagnosticsReporter;
 use crate::retry::retry_operation;
 use crate::run::find_tap;
 use crate::{FencedError, TapConfig, TapObserver, TapSummary, run_tap};
 use anyhow::Result;
-use splitpath_control::ControlClient;
 use splitpath_control::state::streams::StreamKind;
+use splitpath_control::{ControlClient, ProcessRole};
 use splitpath_record::Source;
 use splitpath_runtime::{Environment, WorkClass};
 use std::time::Duration;
@@ -29,9 +30,13 @@ pub async fn run_standby_tap(
     observer: TapObserver,
     stop_waiting: CancellationToken,
 ) -> Result<TapSummary> {
+    let role = ProcessRole::Standby { process_id: environment.host.generate_random() };
+    let mut reporter = DiagnosticsReporter::new(&client, &config.name, role, Default::default());
     loop {
-        let wait = follow_active_tap(&environment, &client, &config, create_source());
-        let Some(epoch) = stop_waiting.run_until_cancelled(wait).await.transpose()? else {
+        let wait = follow_active_tap(&environment, &client, &config, create_source(), &mut reporter);
+        let result = stop_waiting.run_until_cancelled(wait).await;
+        reporter.send_report(Default::default(), false).await;
+        let Some(epoch) = result.transpose()? else {
             return Ok(TapSummary::default());
         };
         tracing::info!("no other process saves tap {:?}, so this one takes over", config.name);
@@ -49,6 +54,7 @@ async fn follow_active_tap(
     client: &ControlClient,
     config: &TapConfig,
     mut source: Box<dyn Source>,
+    reporter: &mut DiagnosticsReporter<'_>,
 ) -> Result<u32> {
     let activity = format!("watch the active tap {:?}", config.name);
     // Only the time during which nodes report on the active tap counts, so an outage of the cluster causes no takeover.
@@ -78,6 +84,9 @@ async fn follow_active_tap(
             }
         } else {
             unchanged_duration = Duration::ZERO;
+        }
+        if reporter.is_due() {
+            reporter.send_report(source.get_diagnostics(), true).await;
         }
         sleep_until(polled_at + POLL_INTERVAL).await;
     }

@@ -74,7 +74,7 @@ pub(super) fn create_lease_policy() -> LinearizerOption {
     LinearizerOption::new(None, true)
 }
 
-fn create_redirection(service: &Service) -> NotLeader {
+pub(super) fn create_redirection(service: &Service) -> NotLeader {
     let followed = *service.leader.borrow();
     let leader_address =
         followed.and_then(|leader| service.state.borrow().membership.get_address(leader).map(Into::into));

@@ -1,6 +1,7 @@
 //! The tasks and request handlers of the Raft leader.
 
 pub mod detector;
+pub mod diagnostics;
 pub mod handlers;
 mod resignation;
 pub mod voters;

@@ -96,6 +96,16 @@ impl QuorumDiagnosis {
         Self(VoterStates::collect(client.environment(), client.list_addresses().into_iter().collect(), None).await)
     }
 
+    /// Returns the addresses of the voters that did not answer.
+    pub fn list_missing_addresses(&self) -> Vec<String> {
+        self.0.list_missing_addresses().iter().map(ToString::to_string).collect()
+    }
+
+    /// Whether at most half of the voters answered.
+    pub fn lacks_majority(&self) -> bool {
+        2 * self.0.list_missing_addresses().len() >= self.0.list_voters().len().max(1)
+    }
+
     /// Makes the voters that answered the only voters. Commands that only the others had stored are lost.
     pub async fn force_voters(&self, client: &ControlClient) -> Result<()> {
         let (address, request) = ForceVoters::from_states(&self.0)?;

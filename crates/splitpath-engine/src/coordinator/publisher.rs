@@ -134,10 +134,9 @@ pub(super) fn describe_hour(state: &ClusterState, is_incomplete: bool, mut hour:
     }
     mark_losses(state, &mut hour);
     super::withdrawal::add_withdrawal_notes(state, &mut hour);
-    HourContent {
-        tap_names: state.streams.taps.iter().map(|(&tap_id, tap)| (tap_id, tap.name.clone())).collect(),
-        ..hour
-    }
+    hour.tap_names = state.streams.taps.iter().map(|(&tap_id, tap)| (tap_id, tap.name.clone())).collect();
+    hour.update_plausibility_notes(&state.links.get_current());
+    hour
 }
 
 /// Divides `hours_ms` into the ranges that one span each has closed, so that only one is decoded at a time.

@@ -3,7 +3,7 @@
 use crate::arguments::{ClusterArguments, SummaryFormat};
 use anyhow::Result;
 use splitpath_node::status::{ClusterStatus, fetch_cluster_status};
-use splitpath_report::output::{Sheet, Value, describe_source_quality, format_bytes};
+use splitpath_report::output::{Sheet, Value, describe_source_quality, format_bytes, format_line};
 use splitpath_storage::DiskUsage;
 use std::io::{self, Write};
 
@@ -27,6 +27,26 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
 
 fn format_usage(usage: &DiskUsage) -> String {
     format!("{} of {}", format_bytes(usage.get_used_bytes().into()), format_bytes(usage.capacity_bytes.into()))
+}
+
+/// One row for each exporter, followed by one for each of its interfaces.
+fn build_exporter_sheet(status: &ClusterStatus) -> Sheet {
+    let mut rows = Vec::new();
+    for (tap, exporter) in status.taps.iter().flat_map(|tap| tap.exporters.iter().map(move |exporter| (tap, exporter)))
+    {
+        let names = [&tap.name, &exporter.exporter].map(Value::from);
+        let quiet = exporter.quiet_seconds.map_or(Value::Empty, |seconds| format!("{seconds} s").into());
+        rows.push(
+            [&names[..], &[const { Value::Empty }; 4], &[Value::Bytes(exporter.bytes.cast_signed()), quiet]].concat(),
+        );
+        rows.extend(exporter.interfaces.iter().map(|interface| {
+            let mapping =
+                [Value::from(&interface.interface), interface.link.as_ref().map_or(Value::Empty, Value::from)];
+            let bytes = [interface.in_bytes, interface.out_bytes].map(|bytes| Value::Bytes(bytes.cast_signed()));
+            [&names[..], &mapping, &bytes, &[const { Value::Empty }; 2]].concat()
+        }));
+    }
+    Sheet::new("exporters", &["tap", "exporter", "interface", "link", "in", "out", "total", "quiet_for"], rows)
 }
 
 fn write_status(output: &mut impl Write, status: &ClusterStatus) -> io::Result<()> {
@@ -54,14 +74,20 @@ fn write_status(output: &mut impl Write, status: &ClusterStatus) -> io::Result<(
             format_time(&tap.watermark).into(),
             unchanged.into(),
             tap.clock_offset_ms.map(|offset_ms| format!("{offset_ms:+} ms")).unwrap_or_default().into(),
+            Value::Count(tap.standby_count as i128),
             tap.last_change.clone().unwrap_or_default().into(),
         ]
     });
     writeln!(
         output,
         "{}",
-        Sheet::new("taps", &["tap", "watermark", "unchanged_for", "clock_offset", "last_change"], taps).to_text()
+        Sheet::new("taps", &["tap", "watermark", "unchanged_for", "clock_offset", "standbys", "last_change"], taps)
+            .to_text()
     )?;
+    let exporters = build_exporter_sheet(status);
+    if !exporters.rows.is_empty() {
+        writeln!(output, "{}", exporters.to_text())?;
+    }
     for tap in &status.taps {
         if let Some(description) = describe_source_quality(&tap.source_quality) {
             writeln!(output, "Input of tap {:?} so far: {description}", tap.name)?;
@@ -86,5 +112,5 @@ fn write_status(output: &mut impl Write, status: &ClusterStatus) -> io::Result<(
         writeln!(output, "Correction ({}): {:.0}% done", correction.reason, correction.completed_fraction * 100.0)?;
     }
     writeln!(output, "The next report waits for: {}", status.waiting_for)?;
-    status.alarms.iter().try_for_each(|alarm| writeln!(output, "Alarm: {alarm}"))
+    status.alarms.iter().try_for_each(|alarm| write!(output, "Alarm: {}", format_line(alarm)))
 }

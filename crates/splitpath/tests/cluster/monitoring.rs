@@ -1,6 +1,8 @@
 //! Health, readiness and metrics. The tests need `curl`, `prometheus` and `promtool`.
 
 use crate::support::*;
+use splitpath_record::AlarmKind;
+use splitpath_report::output::format_variant;
 use std::fs::{self, File};
 use std::net::TcpListener;
 use std::process::{Command, Stdio};
@@ -30,6 +32,8 @@ fn node_without_a_quorum_is_alive_but_not_ready() {
     wait_for_response(&format!("{address}/readyz"), "503");
     wait_for_response(&format!("{address}/healthz"), "200");
     wait_for_response(&format!("{address}/metrics"), "splitpath_ready 0");
+    let error = expect_success(&mut build_curl_command(&format!("--no-fail http://{address}/api/v1/statement")));
+    assert!(error.contains("no answer from node-2, node-3") && error.contains("force-quorum"), "{error}");
 }
 
 #[test]
@@ -81,4 +85,65 @@ fn prometheus_scrapes_every_metric_that_the_alert_rules_use() {
 #[test]
 fn alert_rules_pass_their_unit_tests() {
     expect_success(Command::new("promtool").args(["test", "rules", "alerts.test.yml"]).current_dir(RULES_DIRECTORY));
+}
+
+#[test]
+fn every_alarm_kind_has_an_alert_rule_of_its_severity() {
+    let rules = fs::read_to_string(format!("{RULES_DIRECTORY}/alerts.yml")).unwrap();
+    for kind in AlarmKind::ALL {
+        let selector = format!("splitpath_alarm{{kind={:?}}}", format_variant(kind));
+        let rule = rules.split("- alert:").find(|rule| rule.contains(&selector)).expect(&selector);
+        assert!(rule.contains(&format!("severity: {}", format_variant(&kind.get_severity()))), "{rule}");
+    }
+}
+
+/// Waits until `status` has exactly the conditions `expected`, each as "KIND SUBJECT", and the metrics have them too.
+fn wait_for_conditions(cluster: &TestCluster, expected: &[&str]) {
+    wait_until(|| {
+        let status = cluster.fetch_status();
+        let conditions = status["conditions"].as_array().unwrap().iter();
+        let labels: Vec<_> = conditions
+            .map(|alarm| ["kind", "node", "tap"].map(|name| alarm[name].as_str().unwrap_or_default()))
+            .collect();
+        let scrape = |number| {
+            build_curl_command(&format!("http://{}/metrics", get_http_address(cluster, number)))
+                .output()
+                .unwrap()
+                .stdout
+        };
+        let metrics = String::from_utf8([1, 2, 3].map(scrape).concat()).unwrap();
+        let is_exported = |[kind, node, tap]: &[&str; 3]| {
+            metrics.contains(&format!("splitpath_alarm{{kind={kind:?},node={node:?},tap={tap:?}}} 1"))
+        };
+        let actual: Vec<_> = labels.iter().map(|[kind, node, tap]| format!("{kind} {node}{tap}")).collect();
+        (actual == expected && labels.iter().all(is_exported)).then_some(()).ok_or(status["conditions"].to_string())
+    });
+}
+
+#[test]
+fn status_and_metrics_list_the_same_conditions_until_each_is_resolved() {
+    let trace = TestTrace::generate("--taps 2 --rate 1 --duration 1m");
+    let cluster = TestCluster::start(3, &["east", "west"].map(String::from), &trace.get_rules_path());
+    wait_for_conditions(&cluster, &[]);
+    let path = cluster.directory.path().join("exabyte.csv");
+    let record = "2026-01-05T10:07:00Z,2026-01-05T10:07:00Z,udp,10.0.0.1,1,10.0.0.2,2,1000000000000000000,1,in";
+    fs::write(&path, format!("start,end,protocol,src_ip,src_port,dst_ip,dst_port,bytes,packets,direction\n{record}\n"))
+        .unwrap();
+    expect_success(&mut cluster.build_command("links set-capacity 100G east"));
+    expect_success(cluster.build_tap_command("east", "--until 2026-01-05T12:00:00Z").arg(path));
+    wait_for_conditions(&cluster, &["stalled_tap west"]);
+
+    expect_success(&mut cluster.build_command("taps retire west"));
+    wait_for_conditions(&cluster, &["impossible_record east", "above_capacity east"]);
+    let withdrawal = "records withdraw --tap east --from 2026-01-05T10:05:00Z --to 2026-01-05T10:10:00Z --reason TEXT";
+    let statement = expect_success(&mut cluster.build_command("statement"));
+    for text in [cluster.fetch_status()["alarms"].to_string(), cluster.fetch_report(), statement] {
+        assert_eq!(text.matches(withdrawal).count(), 2, "{text}");
+    }
+    assert!(cluster.fetch_report().contains("\"total_bytes\": 1000000000000000000"));
+
+    expect_success(&mut cluster.build_command(&format!("{withdrawal} --confirm")));
+    wait_for_conditions(&cluster, &[]);
+    cluster.kill_node(3);
+    wait_for_conditions(&cluster, &["node_down node-3"]);
 }

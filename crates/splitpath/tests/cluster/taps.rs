@@ -89,3 +89,27 @@ fn status_warns_of_a_clock_offset() {
     assert!(first_ms.abs_diff(second_ms).abs_diff(12_000) < 100, "{status}");
     assert!(status["alarms"].to_string().contains("the clock of tap"), "{status}");
 }
+
+#[test]
+fn statement_follows_a_links_life_and_outages_and_stays_reproducible() {
+    let trace = TestTrace::generate(TRACE_OPTIONS);
+    let cluster = TestCluster::start(2, &trace.taps[..1], &trace.get_rules_path());
+    let link = &trace.taps[1];
+    let run_command = |arguments: &str| expect_success(&mut cluster.build_command(arguments));
+    run_command(&format!("taps add {link} --from 2027-01-04T00:00:00Z"));
+    trace.taps.iter().for_each(|tap| cluster.start_tap(&trace, tap, "").wait_for_success());
+    cluster.wait_for_truth(&trace);
+    let fetch_range = |options: &str| {
+        let statement = run_command(&format!("statement --format json --link {link} {options}"));
+        let range = &serde_json::from_str::<serde_json::Value>(&statement).unwrap()["range"];
+        ["measured_sample_count", "unmeasured_sample_count", "links_version"].map(|name| range[name].as_u64().unwrap())
+    };
+    assert_eq!(fetch_range("--from 2027-01-03 --to 2027-01-04T00:10"), [2, 0, 1]);
+    assert_eq!(fetch_range("--day 2027-01-06"), [0, 288, 1]);
+    run_command(&format!("links declare-outage {link} --from 2027-01-06 --to 2027-01-06T01:00"));
+    run_command("taps add late --from 2027-01-06T00:00:00Z");
+    assert_eq!(fetch_range("--day 2027-01-06"), [12, 276, 3]);
+    assert_eq!(fetch_range("--day 2027-01-06 --links-version 1"), [0, 288, 1]);
+    assert!(run_command("statement --format csv --day 2027-01-06").contains("link,late"));
+    assert!(!run_command("statement --format csv --day 2027-01-06 --links-version 2").contains("link,late"));
+}

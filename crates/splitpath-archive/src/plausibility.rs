@@ -1,0 +1,66 @@
+//! Finds the implausible traffic that the latest versions still count.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use serde::{Deserialize, Serialize};
+use splitpath_control::{ControlClient, PublicationId};
+use splitpath_record::time::DAY_MS;
+use splitpath_report::{ImplausibleTraffic, PlausibilityCheck, SectionReader};
+use splitpath_runtime::{Access, Lane, Request, Router, Rpc, WorkClass};
+use tokio::sync::Mutex;
+
+use crate::Archive;
+
+/// Covers a billing month until its bill is issued. A statement notes older traffic above a capacity.
+const CAPACITY_CHECK_DURATION_MS: u64 = 40 * DAY_MS;
+/// Bounds the memory of a check. The newest hours are kept.
+const MAX_HOUR_COUNT: usize = 1200;
+const TIMEOUT: Duration = Duration::from_secs(3);
+
+#[derive(Serialize, Deserialize)]
+struct ListImplausibleTraffic;
+
+impl Rpc for ListImplausibleTraffic {
+    const METHOD: u16 = 420;
+    const LANE: Lane = Lane::Bulk;
+    const ACCESS: Access = Access::Read;
+    type Response = Vec<ImplausibleTraffic>;
+}
+
+/// The last result, with the archive's head and the version of the link settings that it was computed from.
+type CachedFindings = ((Option<PublicationId>, u32), Vec<ImplausibleTraffic>);
+
+/// A node that times out still finishes its check, and answers the next call from its cache.
+pub async fn fetch_implausible_traffic(client: &ControlClient) -> Result<Vec<ImplausibleTraffic>> {
+    Ok(tokio::time::timeout(TIMEOUT, client.call_any(&ListImplausibleTraffic, TIMEOUT)).await??)
+}
+
+pub(crate) fn register_handler(archive: &Archive, router: &Router) {
+    let (archive, cache) = (archive.clone(), Arc::new(Mutex::default()));
+    router.register_handler(move |_: Request<ListImplausibleTraffic>| list_findings(archive.clone(), cache.clone()));
+}
+
+async fn list_findings(archive: Archive, cache: Arc<Mutex<CachedFindings>>) -> Result<Vec<ImplausibleTraffic>> {
+    let state = archive.synchronize_catalog().await?;
+    let (links, mut cache) = (state.links.get_current(), cache.lock().await);
+    let key = (state.archive.head, links.version);
+    if cache.0 != key {
+        let mut versions: Vec<_> = {
+            let catalog = archive.catalog.read();
+            let end_ms = catalog.get_stored_range().map_or(0, |stored_ms| stored_ms.end);
+            let latest = catalog.iter_hours(0..end_ms).filter_map(<[_]>::last).filter(|version| {
+                let header = version.get_header();
+                header.source_quality.impossible_records > 0
+                    || (!links.capacities.is_empty() && header.hour_start_ms + CAPACITY_CHECK_DURATION_MS >= end_ms)
+            });
+            latest.cloned().collect()
+        };
+        versions.drain(..versions.len().saturating_sub(MAX_HOUR_COUNT));
+        let check =
+            archive.fold_versions(versions, PlausibilityCheck::default(), PlausibilityCheck::add_version).await?;
+        *cache = (key, archive.environment.run_blocking(WorkClass::Io, move || check.finish(&links)).await);
+    }
+    Ok(cache.1.clone())
+}
