@@ -38,7 +38,7 @@ impl Continuation<'_> {
     #[inline(always)]
     pub fn convert_to_delta(&self, record: &mut Record, table: &mut InterimTable, profile: &mut ExporterProfile) {
         if self.counter_kind != CounterKind::Delta {
-            return self.subtract_counted(record, table);
+            return self.subtract_counted(record, table, profile);
         }
         let is_short = record.end_ms - record.start_ms < MIN_ACTIVE_TIMEOUT_MS;
         let end_reason = self.values.get_integer(Target::EndReason).unwrap_or(0);
@@ -97,7 +97,7 @@ impl Continuation<'_> {
         }
     }
 
-    fn subtract_counted(&self, record: &mut Record, table: &mut InterimTable) {
+    fn subtract_counted(&self, record: &mut Record, table: &mut InterimTable, profile: &mut ExporterProfile) {
         let half_hash = self.hash_half(record);
         // With the start in the key, overlapping or reordered flows on one key keep their own totals.
         let key = self.extend_key(half_hash, record, self.stated_start.filter(|_| !self.has_jitter).unwrap_or(0));
@@ -110,10 +110,15 @@ impl Continuation<'_> {
                     || self.counter_kind != CounterKind::Total
                     || previous.state.counted[0] <= stated[0]
             });
-        let TotalState { counted, is_final } = previous.map(|previous| previous.state).unwrap_or_default();
+        let new_state =
+            TotalState { lacks_history: record.start_ms <= table.evicted_until_ms, ..TotalState::default() };
+        let TotalState { counted, is_final, lacks_history } = previous.map_or(new_state, |previous| previous.state);
+        profile.has_updates |= self.counter_kind == CounterKind::Update;
         let deltas = [0, 1].map(|index| match self.counter_kind {
             _ if is_final => 0,
             CounterKind::Update => stated[index],
+            // The updates have counted the connection, and what they sum to is no longer known.
+            CounterKind::Teardown if lacks_history && profile.has_updates => 0,
             // A 4-byte total wraps, while the sum of its updates does not.
             CounterKind::Teardown if counted[index] >> 32 > 0 && stated[index] >> 32 == 0 => {
                 u64::try_from(stated[index].wrapping_sub(counted[index]) as i32).unwrap_or(0)
@@ -131,6 +136,7 @@ impl Continuation<'_> {
             let state = TotalState {
                 counted: [0, 1].map(|index| counted[index].saturating_add(deltas[index])),
                 is_final: is_final || self.counter_kind == CounterKind::Teardown,
+                lacks_history,
             };
             let (totals, key) = match self.values.template.definition.is_converted {
                 true => (&mut table.converted_totals, half_hash),
@@ -146,7 +152,7 @@ impl Continuation<'_> {
             None if self.counter_kind == CounterKind::Update => {
                 record.start_ms = record.start_ms.max(record.end_ms - MAX_ACTIVE_TIMEOUT_MS);
             }
-            None => record.is_estimate |= record.start_ms <= table.evicted_until_ms,
+            None => record.is_estimate |= lacks_history,
         }
         if record.end_ms - record.start_ms > MAX_RECORD_DURATION_MS {
             (record.start_ms, record.is_estimate) = (record.end_ms - MAX_RECORD_DURATION_MS, true);

@@ -52,6 +52,8 @@ pub(crate) struct TotalState {
     pub counted: [u64; 2],
     /// `counted` is the connection's final total, which includes any delta that arrives later.
     pub is_final: bool,
+    /// `counted` may lack updates whose entry was evicted.
+    pub lacks_history: bool,
 }
 
 /// A map that drops its older half when the newer one is old or full.

@@ -82,7 +82,7 @@ pub(crate) fn decode_state(encoded: &[u8]) -> anyhow::Result<(CollectorSettings,
     for (index, generation) in stored.generations.into_iter().enumerate() {
         for (key, OpenHalf { stated_start, end_ms, state: totals }) in generation {
             if let Some(counted) = totals {
-                let state = TotalState { counted, is_final: false };
+                let state = TotalState { counted, ..TotalState::default() };
                 table.converted_totals.maps[index].insert(key, OpenHalf { stated_start, end_ms, state });
             } else {
                 table.deltas.maps[index].insert(key, OpenHalf { stated_start, end_ms, state: DeltaState::default() });

@@ -88,6 +88,8 @@ pub(crate) struct ExporterProfile {
     pub has_repeated_starts: bool,
     /// A record after an active timeout has had a new start.
     pub has_new_starts: bool,
+    /// The firewall sends update events, not only teardowns.
+    pub has_updates: bool,
     /// Rises with each record whose elements 23/24 differ from 1/2, and falls slowly with each where they are equal.
     pub reply_score: i8,
     /// The current period, then the previous one.

@@ -123,3 +123,16 @@ fn long_records_raise_an_alarm_that_ends_an_hour_after_them() {
     fixture.decode_bytes(&[(1, 1000)]);
     assert!(fixture.collector.list_alarms().is_empty());
 }
+
+#[test]
+fn teardown_does_not_repeat_updates_that_were_evicted() {
+    let mut fixture = Fixture::new(9);
+    let build_event = |event, byte_count| [(233, event), (231, byte_count), (152, NOW_MS)];
+    assert_eq!(fixture.decode_bytes(&build_event(5, 100)), [(100, true)]);
+    for _ in 0..2 {
+        fixture.exporter.export_seconds += 3 * 3600;
+        fixture.send_set(&[], 0);
+    }
+    assert_eq!(fixture.decode_bytes(&build_event(5, 20)), [(20, true)]);
+    assert_eq!(fixture.decode_bytes(&build_event(2, 120)), []);
+}

@@ -196,6 +196,9 @@ fn parse_end<'a>(parser: &mut RecordParser, fields: &impl Fields<'a>) -> Result<
             .ok_or(FieldError { column: Column::End, expected });
     }
     match get_text(Column::Duration) {
+        b"" if get_text(Column::End).is_empty() && !fields.is_missing(Column::Duration) => {
+            Err(FieldError { column: Column::Duration, expected: "a duration in seconds" })
+        }
         b"" => parser.parse_time(fields, Column::End),
         text => Ok(start_ms
             + parse_duration(text)
