@@ -1,6 +1,9 @@
 //! Clusters whose disk budget is smaller than their input.
 
-use crate::support::{Process, TestCluster, TestTrace, wait_until};
+use crate::late_records::{START_MS, UnsentRows, fetch_hours};
+use serde_json::Value;
+use splitpath_record::time::HOUR_MS;
+use crate::support::{FINAL_WATERMARK, Process, TestCluster, TestTrace, expect_success, wait_until};
 
 fn start_cluster(trace: &TestTrace, budget_bytes: u64) -> TestCluster {
     let cluster = TestCluster::start(2, &trace.taps, &trace.get_rules_path());
@@ -36,11 +39,33 @@ fn log_shrinks_to_the_budget_and_all_reports_remain() {
     let cluster = start_cluster(&trace, BUDGET_BYTES);
     start_taps(&cluster, &trace, &trace.taps).iter_mut().for_each(Process::wait_for_success);
     assert_eq!(cluster.wait_for_truth(&trace), [1; 24]);
+    wait_until_within_budget(&cluster, BUDGET_BYTES);
+}
+
+fn wait_until_within_budget(cluster: &TestCluster, budget_bytes: u64) {
     wait_until(|| {
         let status = cluster.fetch_status();
         let disks = status["replication"]["disks"].as_object().unwrap().values();
         let used_bytes = disks.map(|disk| disk["log_bytes"].as_u64().unwrap() + disk["blob_bytes"].as_u64().unwrap());
-        let is_within_budget = used_bytes.max().is_some_and(|byte_count| byte_count < BUDGET_BYTES);
+        let is_within_budget = used_bytes.max().is_some_and(|byte_count| byte_count < budget_bytes);
         (is_within_budget && status["retained_from"].is_string()).then_some(()).ok_or(status.to_string())
     });
+}
+
+#[test]
+fn late_records_larger_than_the_budget_are_counted_and_deleted() {
+    const BUDGET_BYTES: u64 = 1 << 20;
+    let trace = TestTrace::generate("--taps 2 --rate 5 --duration 8h");
+    let cluster = start_cluster(&trace, BUDGET_BYTES);
+    cluster.reconfigure_nodes(2, "engine", "correction_interval_ms = 100");
+    expect_success(&mut cluster.build_tap_command(&trace.taps[0], &format!("--until {FINAL_WATERMARK}")));
+    let mut rows = UnsentRows::send_other_taps(&cluster, &trace);
+    for hour_count in 1..=9 {
+        rows.send_rows(&cluster, FINAL_WATERMARK, |start_ms| start_ms < START_MS + hour_count * HOUR_MS);
+    }
+    let sum_bytes = |hours: Vec<Value>| hours.iter().map(|hour| hour["total_bytes"].as_u64().unwrap()).sum::<u64>();
+    let expected = std::fs::read(trace.directory.path().join("expected.json")).unwrap();
+    let expected = sum_bytes(serde_json::from_slice(&expected).unwrap());
+    wait_until(|| (sum_bytes(fetch_hours(&cluster)) == expected).then_some(()).ok_or("bytes are missing".to_owned()));
+    wait_until_within_budget(&cluster, BUDGET_BYTES);
 }
