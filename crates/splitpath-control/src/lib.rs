@@ -26,5 +26,5 @@ pub use recovery::restore::RestoreMode;
 pub use state::archive::{ArchiveCommand, ArchiveState, PublicationId};
 pub use state::membership::{Member, MemberStatus, MembershipCommand, MembershipState, NodeDescriptor};
 pub use state::settings::{BootstrapConfig, ClusterSettings, Initialization};
-pub use state::{ClusterState, Command, Rejection};
+pub use state::{ClusterState, Command, Conflict, Rejection};
 pub use upgrade::finish_upgrade;

@@ -108,14 +108,14 @@ impl Locator {
 
     async fn call_candidate<T, R: Rpc<Response = LeaderResult<T>>>(&self, request: &R) -> Result<T, ControlError> {
         let address = self.candidates.lock().addresses.front().cloned();
-        let address = address.ok_or_else(|| Rejection("no node address is configured".into()))?;
+        let address = address.ok_or_else(|| Rejection::Invalid("no node address is configured".into()))?;
         let response = self.environment.call(&address, request, ATTEMPT_TIMEOUT).await;
         let mut candidates = self.candidates.lock();
         let cause = match response {
             Ok(Ok(response)) => return Ok(response),
             Err(error) if error.is_permanent() => {
                 candidates.skip_address(&address);
-                return Err(Rejection(error.to_string()).into());
+                return Err(Rejection::Invalid(error.to_string()).into());
             }
             Ok(Err(NotLeader { leader_address })) => {
                 candidates.skip_address(&address);

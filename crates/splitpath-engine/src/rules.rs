@@ -102,7 +102,7 @@ async fn change_rules(services: Arc<Services>, request: ChangeRules) -> Result<R
     let change = RuleChange { change_index: state.processing.rules.change_count, mode, text, from_ms, until_ms };
     match services.control.propose(Command::Processing(ProcessingCommand::ChangeRules(change))).await {
         Ok(()) => Ok(Ok(from_ms)),
-        Err(ControlError::Rejected(rejection)) => Ok(Err(rejection.0)),
+        Err(ControlError::Rejected(rejection)) => Ok(Err(rejection.to_string())),
         Err(error) => Err(error.into()),
     }
 }

@@ -62,6 +62,14 @@ impl std::ops::AddAssign for TapCounters {
     }
 }
 
+/// Saturates, so that an error shows as a mismatch with the rows and blocks the publication.
+impl std::ops::SubAssign for TapCounters {
+    fn sub_assign(&mut self, other: Self) {
+        *self =
+            Self { bytes: self.bytes.saturating_sub(other.bytes), packets: self.packets.saturating_sub(other.packets) };
+    }
+}
+
 /// The running totals of a stream. They tell what a range of batches held after all its copies are gone.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StreamTotals {

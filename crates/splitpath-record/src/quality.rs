@@ -91,6 +91,20 @@ impl std::ops::AddAssign for SourceQuality {
     }
 }
 
+/// Saturates, since the hours of an earlier release have no exact counters per interval.
+impl std::ops::SubAssign for SourceQuality {
+    fn sub_assign(&mut self, other: Self) {
+        macro_rules! subtract_fields {
+            ($($field:ident)*) => { Self { $($field: self.$field.saturating_sub(other.$field)),* } };
+        }
+        *self = subtract_fields!(
+            rejected_records rejected_bytes sequence_gaps undecodable_sets socket_drops clock_steps estimated_bytes
+            listening_gaps lost_messages lost_records lost_packets lost_bytes filtered_bytes impossible_records
+            impossible_bytes loss_marks
+        );
+    }
+}
+
 impl std::iter::Sum for SourceQuality {
     fn sum<I: Iterator<Item = Self>>(qualities: I) -> Self {
         let mut total = Self::default();

@@ -60,6 +60,12 @@ impl Totals {
         }
     }
 
+    /// Changes the sign of every cell.
+    pub fn negate_cells(&mut self) {
+        let traffic = self.runs.values_mut().flat_map(FxHashMap::values_mut);
+        traffic.chain(self.outcomes.values_mut()).for_each(|counters| *counters = -*counters);
+    }
+
     /// Removes the cells of each interval and tap for which `is_removed` holds.
     pub fn remove_cells(&mut self, is_removed: impl Fn(&(Interval, TapId)) -> bool) {
         self.runs.retain(|&(interval, tap, _), _| !is_removed(&(interval, tap)));

@@ -106,10 +106,10 @@ async fn wait_for_version_after(service: &Service, version: u64) {
 fn check_follower(applied: &AppliedState, request: &Follow) -> Result<(), Rejection> {
     let state = &applied.state;
     if request.cluster_id.is_some_and(|cluster_id| cluster_id != state.settings.cluster_id) {
-        return Err(Rejection("its data directory belongs to another cluster".into()));
+        return Err(Rejection::Invalid("its data directory belongs to another cluster".into()));
     }
     if applied.has_diverged_from(request.version, request.history_checksum) {
-        return Err(Rejection(
+        return Err(Rejection::Invalid(
             "it has applied commands that were lost in a forced quorum, and must be restarted".into(),
         ));
     }

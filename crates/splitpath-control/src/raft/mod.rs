@@ -38,7 +38,7 @@ impl EncodedCommand {
     pub fn from_command(command: &Command) -> Result<Self, Rejection> {
         let content = encode_with_version(command.get_required_version(), command);
         if content.len() > MAX_COMMAND_BYTES && !matches!(command, Command::InstallState(_)) {
-            return Err(Rejection(format!("command of {} bytes exceeds {MAX_COMMAND_BYTES}", content.len())));
+            return Err(Rejection::Invalid(format!("command of {} bytes exceeds {MAX_COMMAND_BYTES}", content.len())));
         }
         Ok(Self(content))
     }
@@ -48,7 +48,7 @@ impl EncodedCommand {
         // This precedes decoding, so a release that does not know the command rejects it like one that does.
         let (required, current) = (self.0.first().copied().unwrap_or(0), state.cluster_version);
         if state.is_initialized() && required > current {
-            return Ok(Err(Rejection(format!(
+            return Ok(Err(Rejection::Invalid(format!(
                 "the command needs cluster version {required}, but the cluster is at {current}; upgrade all nodes first"
             ))));
         }

@@ -48,7 +48,7 @@ impl ApplicationStoreBuilder<Types, Store, StateMachine, TempDir> for Builder {
     }
 
     fn expected_responses(&self) -> Vec<Outcome> {
-        let rejection = Rejection("no node would be left to own the partitions".into());
+        let rejection = Rejection::Invalid("no node would be left to own the partitions".into());
         [(1, Ok(())), (1, Err(rejection)), (2, Ok(()))].map(|(version, result)| Outcome { version, result }).into()
     }
 

@@ -34,7 +34,7 @@ pub struct ArchiveCommand {
 
 pub(crate) fn apply(state: &mut ClusterState, command: ArchiveCommand) -> Result<(), Rejection> {
     if state.archive != command.expected && state.archive != command.next {
-        return Err(Rejection(format!(
+        return Err(Rejection::Invalid(format!(
             "the publication was prepared for {:?}, but the archive is at {:?}",
             command.expected, state.archive
         )));

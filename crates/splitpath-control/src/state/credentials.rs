@@ -27,10 +27,10 @@ pub(crate) fn apply(state: &mut ClusterState, command: CredentialsCommand) -> Re
     let CredentialsState { revoked_ids, tokens } = &mut state.credentials;
     match command {
         CredentialsCommand::AddToken { id, .. } if revoked_ids.contains(&id) => {
-            return Err(Rejection(format!("token {id} is revoked")));
+            return Err(Rejection::Invalid(format!("token {id} is revoked")));
         }
         CredentialsCommand::AddToken { .. } if tokens.len() >= MAX_TOKEN_COUNT => {
-            return Err(Rejection(format!("the cluster has reached its limit of {MAX_TOKEN_COUNT} tokens")));
+            return Err(Rejection::Invalid(format!("the cluster has reached its limit of {MAX_TOKEN_COUNT} tokens")));
         }
         CredentialsCommand::AddToken { id, holder } => {
             Arc::make_mut(tokens).insert(id, holder);

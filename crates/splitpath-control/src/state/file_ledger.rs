@@ -65,7 +65,7 @@ impl LedgerState {
     /// Lets the records in `time_ms` be sent again. The withdrawal must cover all batches that were saved at `version`.
     pub fn record_withdrawal(&mut self, version: u64, time_ms: Range<u64>) -> Result<(), Rejection> {
         if (self.version, self.lock_holder) != (version, None) {
-            return Err(Rejection("the tap has sent files since the withdrawal was prepared".into()));
+            return Err(Rejection::Invalid("the tap has sent files since the withdrawal was prepared".into()));
         }
         Arc::make_mut(&mut self.value).withdrawals_ms.push(time_ms);
         Ok(())

@@ -43,10 +43,13 @@ pub(crate) fn apply(state: &mut ClusterState, settings: LinkSettings) -> Result<
     }
     let next_version = state.links.get_current().version + 1;
     if settings.version != next_version {
-        return Err(Rejection(format!("the link settings have version {}, expected {next_version}", settings.version)));
+        return Err(Rejection::Invalid(format!(
+            "the link settings have version {}, expected {next_version}",
+            settings.version
+        )));
     }
     let tap_names: BTreeSet<&str> = state.streams.taps.values().map(|tap| tap.name.as_str()).collect();
-    settings.check_names(|name| tap_names.contains(name)).map_err(|error| Rejection(error.to_string()))?;
+    settings.check_names(|name| tap_names.contains(name)).map_err(|error| Rejection::Invalid(error.to_string()))?;
     state.links.push_version(settings);
     Ok(())
 }

@@ -60,8 +60,33 @@ impl Command {
 
 /// The reason why the state machine refused a command.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
-#[error("{0}")]
-pub struct Rejection(pub String);
+pub enum Rejection {
+    /// The command is not allowed in the current state, for a reason that an operator can read.
+    #[error("{0}")]
+    Invalid(String),
+    /// The command was prepared from an earlier state. Its proposer starts again from the current one.
+    #[error(transparent)]
+    Conflict(#[from] Conflict),
+}
+
+/// What has changed since a processing command was prepared.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
+pub enum Conflict {
+    #[error("the revision has ended")]
+    Revision,
+    #[error("the plan or its input has changed")]
+    Plan,
+    #[error("the partitions are already committed or reassigned")]
+    Partitions,
+    #[error("the sums have changed")]
+    Sums,
+    #[error("the archive has changed")]
+    Archive,
+    #[error("the corrections or their phases have changed")]
+    Correction,
+    #[error("the checkpoint can no longer become the retention floor")]
+    Floor,
+}
 
 impl ClusterState {
     pub fn is_initialized(&self) -> bool {
@@ -106,12 +131,12 @@ impl ClusterState {
         match command {
             Command::Initialize(initialization) => settings::apply(self, initialization),
             Command::InstallState(_) if self.is_initialized() => {
-                Err(Rejection("the state is already installed".into()))
+                Err(Rejection::Invalid("the state is already installed".into()))
             }
             Command::InstallState(snapshot) => Self::decode_snapshot(&snapshot)
                 .map(|state| *self = state)
-                .map_err(|error| Rejection(error.to_string())),
-            _ if !self.is_initialized() => Err(Rejection("the cluster is not initialized".into())),
+                .map_err(|error| Rejection::Invalid(error.to_string())),
+            _ if !self.is_initialized() => Err(Rejection::Invalid("the cluster is not initialized".into())),
             Command::RaiseClusterVersion(version) => {
                 self.cluster_version = self.cluster_version.max(version);
                 Ok(())

@@ -33,7 +33,7 @@ pub struct Initialization {
 
 pub(crate) fn apply(state: &mut ClusterState, initialization: Initialization) -> Result<(), Rejection> {
     if state.is_initialized() {
-        return Err(Rejection("the cluster is already initialized".into()));
+        return Err(Rejection::Invalid("the cluster is already initialized".into()));
     }
     let Initialization { cluster_id, hash_seed, config, nodes } = initialization;
     state.processing.rules = super::processing::RulesState::new(&config.rules_text);

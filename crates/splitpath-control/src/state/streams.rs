@@ -191,7 +191,7 @@ impl StreamsState {
         const MAX_LISTED_COUNT: usize = 30;
         self.find_tap(name).ok_or_else(|| {
             let names: Vec<_> = self.taps.values().take(MAX_LISTED_COUNT).map(|tap| &tap.name).collect();
-            Rejection(format!("unknown tap {name:?}: the registered taps include {names:?}"))
+            Rejection::Invalid(format!("unknown tap {name:?}: the registered taps include {names:?}"))
         })
     }
 
@@ -222,23 +222,23 @@ impl StreamsState {
             return Ok(tap_id);
         }
         if name.is_empty() || name.len() > MAX_TAP_NAME_BYTES || name.contains(char::is_control) {
-            return Err(Rejection(format!(
+            return Err(Rejection::Invalid(format!(
                 "tap name {name:?} must have 1 to {MAX_TAP_NAME_BYTES} bytes and no control character"
             )));
         }
         let tap_id = TapId::try_from(self.taps.len())
-            .map_err(|_| Rejection(format!("the tap registry is full with {} taps", self.taps.len())))?;
+            .map_err(|_| Rejection::Invalid(format!("the tap registry is full with {} taps", self.taps.len())))?;
         self.taps.insert(tap_id, Tap { name: name.to_owned(), ..Tap::default() });
         Ok(tap_id)
     }
 
     pub(super) fn get_tap_mut(&mut self, tap: TapId) -> Result<&mut Tap, Rejection> {
-        self.taps.get_mut(&tap).ok_or_else(|| Rejection(format!("tap {tap} is not registered")))
+        self.taps.get_mut(&tap).ok_or_else(|| Rejection::Invalid(format!("tap {tap} is not registered")))
     }
 
     /// Returns `None` if the stream is sealed.
     fn get_unsealed_mut(&mut self, stream: StreamId) -> Result<Option<&mut Stream>, Rejection> {
-        self.get_status(stream).ok_or_else(|| Rejection(format!("stream {stream} has not been opened")))?;
+        self.get_status(stream).ok_or_else(|| Rejection::Invalid(format!("stream {stream} has not been opened")))?;
         Ok(self.streams.get_mut(&stream).filter(|stream| stream.status != StreamStatus::Sealed))
     }
 
@@ -253,7 +253,7 @@ impl StreamsState {
 
     fn get_open_mut(&mut self, stream: StreamId) -> Result<&mut Stream, Rejection> {
         let open = self.get_unsealed_mut(stream)?.filter(|stream| stream.status == StreamStatus::Open);
-        open.ok_or_else(|| Rejection(format!("stream {stream} is no longer open")))
+        open.ok_or_else(|| Rejection::Invalid(format!("stream {stream} is no longer open")))
     }
 
     fn open_stream(
@@ -271,7 +271,7 @@ impl StreamsState {
             self.list_unsealed_streams(stream.tap).any(|(_, other)| kind.conflicts_with(other.kind));
         let tap = self.get_tap_mut(stream.tap)?;
         if has_unsealed_stream || stream.epoch != tap.next_epoch {
-            return Err(Rejection(format!("another process has opened a stream of tap {:?}", tap.name)));
+            return Err(Rejection::Invalid(format!("another process has opened a stream of tap {:?}", tap.name)));
         }
         tap.next_epoch += 1;
         let saved_prefix = tap.get_resume_point();
@@ -287,13 +287,17 @@ fn check_eligible(eligible: &BTreeSet<NodeId>) -> Result<(), Rejection> {
         return Ok(());
     }
     let node_count = eligible.len();
-    Err(Rejection(format!("a stream needs {COPY_COUNT} to {MAX_ELIGIBLE_COUNT} eligible nodes, not {node_count}")))
+    Err(Rejection::Invalid(format!(
+        "a stream needs {COPY_COUNT} to {MAX_ELIGIBLE_COUNT} eligible nodes, not {node_count}"
+    )))
 }
 
 fn check_position(saved_prefix: &SavedPrefix) -> Result<(), Rejection> {
     match saved_prefix.source_position.len() {
         ..=MAX_POSITION_BYTES => Ok(()),
-        length => Err(Rejection(format!("source position of {length} bytes exceeds {MAX_POSITION_BYTES} bytes"))),
+        length => {
+            Err(Rejection::Invalid(format!("source position of {length} bytes exceeds {MAX_POSITION_BYTES} bytes")))
+        }
     }
 }
 
@@ -303,7 +307,7 @@ fn seal_stream(state: &mut ClusterState, stream_id: StreamId, saved_prefix: Save
     let Some(stream) = state.streams.get_unsealed_mut(stream_id)? else { return Ok(()) };
     let known_count = planned_count.max(stream.saved_prefix.batch_count);
     if saved_prefix.batch_count < known_count {
-        return Err(Rejection(format!(
+        return Err(Rejection::Invalid(format!(
             "stream {stream_id} cannot end after {} batches, because {known_count} are saved",
             saved_prefix.batch_count
         )));

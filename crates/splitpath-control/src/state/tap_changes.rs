@@ -84,7 +84,7 @@ pub(super) fn change_tap(
             return Ok(());
         }
     };
-    Err(Rejection(format!("tap {name:?} {cause}")))
+    Err(Rejection::Invalid(format!("tap {name:?} {cause}")))
 }
 
 #[cfg(test)]
@@ -113,13 +113,13 @@ mod tests {
     #[test]
     fn a_repeated_command_has_no_effect_and_a_conflicting_one_is_rejected() {
         let mut state = StreamsState::default();
-        assert!(apply_change(&mut state, 0, Retired, 1).unwrap_err().0.contains("unknown tap"));
+        assert!(apply_change(&mut state, 0, Retired, 1).unwrap_err().to_string().contains("unknown tap"));
         for (index, kind, hour) in [(0, Added, 1), (1, Retired, 2), (2, Restored, 3), (1, Retired, 2), (0, Added, 1)] {
             apply_change(&mut state, index, kind, hour).unwrap();
         }
         assert_eq!(state.taps[&0].changes.len(), 3);
-        assert!(apply_change(&mut state, 3, Added, 4).unwrap_err().0.contains("already registered"));
-        assert!(apply_change(&mut state, 3, Restored, 4).unwrap_err().0.contains("not retired"));
-        assert!(apply_change(&mut state, 2, Retired, 4).unwrap_err().0.contains("concurrent"));
+        assert!(apply_change(&mut state, 3, Added, 4).unwrap_err().to_string().contains("already registered"));
+        assert!(apply_change(&mut state, 3, Restored, 4).unwrap_err().to_string().contains("not retired"));
+        assert!(apply_change(&mut state, 2, Retired, 4).unwrap_err().to_string().contains("concurrent"));
     }
 }

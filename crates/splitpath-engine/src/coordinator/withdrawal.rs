@@ -74,7 +74,7 @@ impl Coordinator {
         let (state, Range { start, end }) = (self.services.control.fetch_state().await?, request.time_ms);
         let published_hours_ms = self.services.archive.list_stored_hours(align_down(start, HOUR_MS)..end).await?;
         if published_hours_ms.len() > MAX_HOUR_COUNT {
-            return Ok(Err(Rejection(format!(
+            return Ok(Err(Rejection::Invalid(format!(
                 "the range has {} published hours, and the limit is {MAX_HOUR_COUNT}; withdraw up to {} first",
                 published_hours_ms.len(),
                 format_time(published_hours_ms[MAX_HOUR_COUNT])

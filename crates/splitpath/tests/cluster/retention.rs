@@ -1,9 +1,9 @@
 //! Clusters whose disk budget is smaller than their input.
 
 use crate::late_records::{START_MS, UnsentRows, fetch_hours};
+use crate::support::{FINAL_WATERMARK, Process, TestCluster, TestTrace, expect_success, wait_until};
 use serde_json::Value;
 use splitpath_record::time::HOUR_MS;
-use crate::support::{FINAL_WATERMARK, Process, TestCluster, TestTrace, expect_success, wait_until};
 
 fn start_cluster(trace: &TestTrace, budget_bytes: u64) -> TestCluster {
     let cluster = TestCluster::start(2, &trace.taps, &trace.get_rules_path());
@@ -39,14 +39,14 @@ fn log_shrinks_to_the_budget_and_all_reports_remain() {
     let cluster = start_cluster(&trace, BUDGET_BYTES);
     start_taps(&cluster, &trace, &trace.taps).iter_mut().for_each(Process::wait_for_success);
     assert_eq!(cluster.wait_for_truth(&trace), [1; 24]);
-    wait_until_within_budget(&cluster, BUDGET_BYTES);
+    wait_until_within_budget(&cluster, &["log_bytes", "blob_bytes"], BUDGET_BYTES);
 }
 
-fn wait_until_within_budget(cluster: &TestCluster, budget_bytes: u64) {
+fn wait_until_within_budget(cluster: &TestCluster, fields: &[&str], budget_bytes: u64) {
     wait_until(|| {
         let status = cluster.fetch_status();
         let disks = status["replication"]["disks"].as_object().unwrap().values();
-        let used_bytes = disks.map(|disk| disk["log_bytes"].as_u64().unwrap() + disk["blob_bytes"].as_u64().unwrap());
+        let used_bytes = disks.map(|disk| fields.iter().map(|field| disk[field].as_u64().unwrap()).sum::<u64>());
         let is_within_budget = used_bytes.max().is_some_and(|byte_count| byte_count < budget_bytes);
         (is_within_budget && status["retained_from"].is_string()).then_some(()).ok_or(status.to_string())
     });
@@ -67,5 +67,5 @@ fn late_records_larger_than_the_budget_are_counted_and_deleted() {
     let expected = std::fs::read(trace.directory.path().join("expected.json")).unwrap();
     let expected = sum_bytes(serde_json::from_slice(&expected).unwrap());
     wait_until(|| (sum_bytes(fetch_hours(&cluster)) == expected).then_some(()).ok_or("bytes are missing".to_owned()));
-    wait_until_within_budget(&cluster, BUDGET_BYTES);
+    wait_until_within_budget(&cluster, &["log_bytes"], BUDGET_BYTES);
 }

@@ -180,24 +180,26 @@ impl MembershipState {
     /// Fails if `node` may not join.
     pub(crate) fn check_registration(&self, node: &NodeDescriptor) -> Result<(), Rejection> {
         if [&node.name, &node.address].iter().any(|text| !(1..=MAX_NAME_BYTES).contains(&text.len())) {
-            return Err(Rejection(format!("a node's name and address must have 1 to {MAX_NAME_BYTES} bytes")));
+            return Err(Rejection::Invalid(format!("a node's name and address must have 1 to {MAX_NAME_BYTES} bytes")));
         }
         if node.profile.zone.len() > MAX_NAME_BYTES {
-            return Err(Rejection(format!("a node's zone must have at most {MAX_NAME_BYTES} bytes")));
+            return Err(Rejection::Invalid(format!("a node's zone must have at most {MAX_NAME_BYTES} bytes")));
         }
         if self.removed_nodes.contains(&node.id) {
-            return Err(Rejection("an operator has removed it; to add it again, empty its data directory".into()));
+            return Err(Rejection::Invalid(
+                "an operator has removed it; to add it again, empty its data directory".into(),
+            ));
         }
         match self.members.iter().find(|(_, member)| member.name == node.name) {
             Some((_, member)) if member.is_up() && member.address != node.address => {
-                Err(Rejection(format!("node name {:?} is in use at {}", node.name, member.address)))
+                Err(Rejection::Invalid(format!("node name {:?} is in use at {}", node.name, member.address)))
             }
-            None if self.is_up(node.id) => Err(Rejection(format!(
+            None if self.is_up(node.id) => Err(Rejection::Invalid(format!(
                 "the data directory of node {:?} is a copy of that of the running node {:?}",
                 node.name, self.members[&node.id].name
             ))),
             None if self.members.len() >= MAX_MEMBER_COUNT => {
-                Err(Rejection(format!("the cluster already has the maximum of {MAX_MEMBER_COUNT} nodes")))
+                Err(Rejection::Invalid(format!("the cluster already has the maximum of {MAX_MEMBER_COUNT} nodes")))
             }
             _ => Ok(()),
         }
@@ -216,7 +218,7 @@ impl MembershipState {
     }
 
     fn get_member_mut(&mut self, node: NodeId) -> Result<&mut Member, Rejection> {
-        self.members.get_mut(&node).ok_or_else(|| Rejection(format!("node {node} is not a member")))
+        self.members.get_mut(&node).ok_or_else(|| Rejection::Invalid(format!("node {node} is not a member")))
     }
 
     fn set_draining(&mut self, nodes: Vec<NodeId>, is_draining: bool) -> Result<(), Rejection> {
@@ -229,7 +231,7 @@ impl MembershipState {
         }
         let active_count = self.select_nodes(Member::is_active).count();
         if is_draining && active_count < 2 {
-            return Err(Rejection(format!(
+            return Err(Rejection::Invalid(format!(
                 "saving needs 2 nodes that are up and not draining, but {active_count} would be left"
             )));
         }
@@ -238,7 +240,7 @@ impl MembershipState {
 
     fn remove_node(&mut self, node: NodeId) -> Result<(), Rejection> {
         if let Some(member) = self.members.remove(&node).filter(Member::is_active) {
-            return Err(Rejection(format!("node {:?} is up, and must be drained first", member.name)));
+            return Err(Rejection::Invalid(format!("node {:?} is up, and must be drained first", member.name)));
         }
         self.removed_nodes.insert(node);
         Ok(())
@@ -256,7 +258,7 @@ impl MembershipState {
             .into_iter()
             .map(|predicate| self.select_nodes(predicate).collect::<BTreeSet<_>>())
             .find(|owners| !owners.is_empty())
-            .ok_or_else(|| Rejection("no node would be left to own the partitions".into()))?;
+            .ok_or_else(|| Rejection::Invalid("no node would be left to own the partitions".into()))?;
         let home_owners = self.select_nodes(|member| !member.is_draining && !member.profile.is_vote_only);
         let home_owners = self.weigh_owners(home_owners.chain(owners.iter().copied()));
         self.home_assignment = assignment::assign_partitions(&self.home_assignment, &home_owners, &BTreeMap::new());
@@ -291,7 +293,7 @@ pub(crate) fn apply(state: &mut ClusterState, command: MembershipCommand) -> Res
             let had_two_zones = membership.has_two_zones();
             membership.set_draining(nodes, is_draining)?;
             if had_two_zones && !membership.has_two_zones() {
-                return Err(Rejection(
+                return Err(Rejection::Invalid(
                     "all data would move to one zone; stop the nodes instead, or remove them".into(),
                 ));
             }
@@ -313,7 +315,7 @@ pub(crate) fn apply(state: &mut ClusterState, command: MembershipCommand) -> Res
             membership.get_member_mut(former)?.voter_priority = VoterPriority::Avoided;
             let member = membership.get_member_mut(successor)?;
             if !member.is_up() || member.is_draining || member.is_suppressed {
-                return Err(Rejection(format!("node {:?} is down, draining or flapping", member.name)));
+                return Err(Rejection::Invalid(format!("node {:?} is down, draining or flapping", member.name)));
             }
             member.voter_priority = VoterPriority::Preferred;
         }

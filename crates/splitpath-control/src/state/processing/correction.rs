@@ -158,7 +158,7 @@ pub(super) fn start_correction(
 ) -> Result<(), Rejection> {
     let processing = &mut state.processing;
     if processing.correction.is_some() {
-        return Err(Rejection("a correction is running; `splitpath status` shows its progress".into()));
+        return Err(Rejection::Invalid("a correction is running; `splitpath status` shows its progress".into()));
     }
     let revision = processing.allocate_revision();
     let track = processing.live.branch_at(revision, from_ms, &state.settings.join);
@@ -180,7 +180,8 @@ pub(super) fn update_causes(processing: &mut ProcessingState) {
 pub(super) fn finish_correction(state: &mut ClusterState) -> Result<(), Rejection> {
     let correction = state.processing.correction.take();
     let correction = correction.filter(|correction| correction.dry_run.is_none() && correction.is_caught_up(state));
-    state.processing.live = correction.ok_or_else(|| Rejection("the correction cannot be published".into()))?.track;
+    state.processing.live =
+        correction.ok_or_else(|| Rejection::Invalid("the correction cannot be published".into()))?.track;
     Ok(())
 }
 

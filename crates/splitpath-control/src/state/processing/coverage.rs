@@ -36,7 +36,9 @@ impl Coverage {
     pub(super) fn add_parts(&mut self, owner: NodeId, parts: Vec<Part>) -> Result<(), Rejection> {
         let mut pending = self.pending.get(&owner).cloned().unwrap_or_default();
         if parts.iter().any(|part| part.partitions.is_empty() || !part.partitions.is_subset(&pending)) {
-            return Err(Rejection(format!("the partitions of node {owner} are already committed or reassigned")));
+            return Err(Rejection::Invalid(format!(
+                "the partitions of node {owner} are already committed or reassigned"
+            )));
         }
         for part in &parts {
             pending = pending.difference(&part.partitions);

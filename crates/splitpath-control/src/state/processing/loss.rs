@@ -140,7 +140,7 @@ impl LostData {
 /// Drops the correction, which starts again by itself, and makes the checkpoint at `floor_ms` the oldest one.
 fn discard_history(state: &mut ClusterState, lost: &LostData, floor_ms: u64) -> Result<(), Rejection> {
     if lost.revision != state.processing.live.revision {
-        return Err(Rejection("processing has restarted since the loss was found".into()));
+        return Err(Rejection::Invalid("processing has restarted since the loss was found".into()));
     }
     state.processing.correction = None;
     state.streams.taps.values_mut().for_each(|tap| tap.ledger.remove_lost_blobs(&lost.blobs));
@@ -151,7 +151,7 @@ fn discard_history(state: &mut ClusterState, lost: &LostData, floor_ms: u64) -> 
 /// Stops depending on `lost`. Rejected if that would change a report.
 pub(super) fn recompute_lost_data(state: &mut ClusterState, lost: &LostData) -> Result<(), Rejection> {
     let Remedy::Recompute { floor_ms, start_ms } = lost.find_remedy(state) else {
-        return Err(Rejection("the lost data cannot be recomputed".into()));
+        return Err(Rejection::Invalid("the lost data cannot be recomputed".into()));
     };
     discard_history(state, lost, floor_ms)?;
     if lost.contains_any(state.processing.list_recovery_blobs()) {
@@ -169,7 +169,7 @@ pub(super) fn release_lost_data(
     notes: Vec<LossNote>,
 ) -> Result<(), Rejection> {
     if lost.find_remedy(state) != (Remedy::Release { start_ms }) {
-        return Err(Rejection("the effect of the loss has changed since it was described".into()));
+        return Err(Rejection::Invalid("the effect of the loss has changed since it was described".into()));
     }
     let floor_ms = lost.find_floor_ms(state, start_ms);
     if lost.affects_published_hours(state, floor_ms) {

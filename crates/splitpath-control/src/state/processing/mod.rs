@@ -155,7 +155,7 @@ impl ProcessingState {
 
     fn get_track_mut(&mut self, revision: Revision) -> Result<&mut Track, Rejection> {
         let track = self.list_tracks_mut().find(|track| track.revision == revision);
-        track.ok_or_else(|| Rejection(format!("revision {revision} has been replaced")))
+        track.ok_or_else(|| Rejection::Invalid(format!("revision {revision} has been replaced")))
     }
 
     fn allocate_revision(&mut self) -> Revision {
@@ -180,7 +180,7 @@ fn record_position(state: &mut ClusterState, position: &LogPosition) -> Result<(
             stream.status != StreamStatus::Sealed || batch_count <= stream.saved_prefix.batch_count
         });
         if !is_readable {
-            return Err(Rejection(format!("stream {stream_id} does not have {batch_count} batches")));
+            return Err(Rejection::Invalid(format!("stream {stream_id} does not have {batch_count} batches")));
         }
         let planned_count = state.processing.planned_batch_counts.entry(stream_id).or_default();
         *planned_count = batch_count.max(*planned_count);
@@ -208,7 +208,7 @@ fn extend_plan(state: &mut ClusterState, revision: Revision, mut plan: Plan) -> 
     let first_open_hour_ms = get_closed_until_ms(processing.live.ready_until_ms, settings);
     let track = processing.get_track_mut(revision)?;
     if plan.plan_index != track.plan_count {
-        return Err(Rejection(format!("plan_index is {}, expected {}", plan.plan_index, track.plan_count)));
+        return Err(Rejection::Invalid(format!("plan_index is {}, expected {}", plan.plan_index, track.plan_count)));
     }
     track.plan_count += 1;
     if plan.late_slices_ms.as_ref().is_some_and(|slices_ms| *slices_ms.start() < first_open_hour_ms) {
@@ -253,7 +253,7 @@ fn change_track(state: &mut ClusterState, revision: Revision, change: TrackChang
         TrackChange::Sum(sum) => track.record_sum(sum, &state.settings.join)?,
         TrackChange::Publish { publication, unjoined_version } => {
             if unjoined_version != state.processing.unjoined.version {
-                return Err(Rejection("records past retention were counted meanwhile".into()));
+                return Err(Rejection::Invalid("records past retention were counted meanwhile".into()));
             }
             publish_hours(state, revision, publication)?;
         }
@@ -263,7 +263,7 @@ fn change_track(state: &mut ClusterState, revision: Revision, change: TrackChang
         TrackChange::AdvanceFloor { floor_ms }
             if track.get_stale_from_ms(Cause::ChangedRules).is_some_and(|from_ms| from_ms < floor_ms) =>
         {
-            return Err(Rejection(format!("a reclassification needs the log before floor_ms {floor_ms}")));
+            return Err(Rejection::Invalid(format!("a reclassification needs the log before floor_ms {floor_ms}")));
         }
         TrackChange::AdvanceFloor { floor_ms } => retention::advance_floor(state, floor_ms)?,
         TrackChange::DropSpareCheckpoints { until_ms } => {
@@ -275,7 +275,9 @@ fn change_track(state: &mut ClusterState, revision: Revision, change: TrackChang
 
 /// Fails unless `publication` was prepared from the current archive.
 fn check_archive(state: &ClusterState, publication: &ArchiveCommand) -> Result<(), Rejection> {
-    (publication.expected == state.archive).then_some(()).ok_or_else(|| Rejection("the archive has changed".into()))
+    (publication.expected == state.archive)
+        .then_some(())
+        .ok_or_else(|| Rejection::Invalid("the archive has changed".into()))
 }
 
 fn publish_hours(state: &mut ClusterState, revision: Revision, publication: ArchiveCommand) -> Result<(), Rejection> {
@@ -286,10 +288,12 @@ fn publish_hours(state: &mut ClusterState, revision: Revision, publication: Arch
     let until_ms = publication.next.published_until_ms;
     let limit_ms = get_publishable_until_ms(state);
     if until_ms > limit_ms {
-        return Err(Rejection(format!("published_until_ms is {until_ms}, but hours are complete until {limit_ms}")));
+        return Err(Rejection::Invalid(format!(
+            "published_until_ms is {until_ms}, but hours are complete until {limit_ms}"
+        )));
     }
     if !state.processing.live.has_summed_published_hours(state) {
-        return Err(Rejection("the track has not recomputed all published hours".into()));
+        return Err(Rejection::Invalid("the track has not recomputed all published hours".into()));
     }
     state.processing.unpublished = state.processing.live.skipped.clone();
     state.processing.unpublished.record_position(u64::MAX, &state.processing.live.position);

@@ -194,7 +194,8 @@ pub fn get_recomputable_from_ms(state: &ClusterState) -> u64 {
 pub(super) fn advance_floor(state: &mut ClusterState, floor_ms: u64) -> Result<(), Rejection> {
     let processing = &mut state.processing;
     let candidate = processing.list_floor_candidates().find(|&(time_ms, _)| time_ms == floor_ms);
-    let (_, floor) = candidate.ok_or_else(|| Rejection(format!("time {floor_ms} cannot be the retention floor")))?;
+    let (_, floor) =
+        candidate.ok_or_else(|| Rejection::Invalid(format!("time {floor_ms} cannot be the retention floor")))?;
     let position = floor.position.clone();
     if processing.live.get_stale_from_ms(Cause::LateRecords).is_some_and(|from_ms| from_ms < floor_ms) {
         for (stream, planned_count) in processing.planned_batch_counts.clone() {
@@ -211,7 +212,10 @@ pub(super) fn advance_floor(state: &mut ClusterState, floor_ms: u64) -> Result<(
 pub(super) fn count_unjoined(state: &mut ClusterState, count: UnjoinedCount) -> Result<(), Rejection> {
     let unjoined = &mut state.processing.unjoined;
     if count.expected_version != unjoined.version {
-        return Err(Rejection(format!("expected_version is {}, not {}", count.expected_version, unjoined.version)));
+        return Err(Rejection::Invalid(format!(
+            "expected_version is {}, not {}",
+            count.expected_version, unjoined.version
+        )));
     }
     for counted in count.counted {
         if let Some(pending) = unjoined.find_pending(counted.stream, &counted.time_ms) {

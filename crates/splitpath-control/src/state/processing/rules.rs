@@ -63,7 +63,7 @@ pub(super) fn check_step(schedule: &RuleSchedule, step: &Step, settings: &JoinSe
         [step.time_ms.start, step.time_ms.end].map(|time_ms| time_ms.saturating_sub(settings.get_lookahead_ms()));
     let is_uniform = schedule.range(from_ms + 1..).next().is_none_or(|(&time_ms, _)| time_ms >= until_ms);
     let is_valid = is_uniform && step.rules == get_rules_at(schedule, from_ms);
-    is_valid.then_some(()).ok_or_else(|| Rejection("the rules were changed while the step was planned".into()))
+    is_valid.then_some(()).ok_or_else(|| Rejection::Invalid("the rules were changed while the step was planned".into()))
 }
 
 /// Returns the first interval whose flows can still be reclassified.
@@ -99,11 +99,17 @@ impl RuleChange {
         let is_invalid = |time_ms: &u64| !time_ms.is_multiple_of(INTERVAL_MS) || *time_ms > MAX_TIME_MS;
         let (from, retained_from_ms) = (format_time(self.from_ms), get_reclassifiable_from_ms(state));
         if let Some(time_ms) = self.until_ms.into_iter().chain([self.from_ms]).find(is_invalid) {
-            Err(Rejection(format!("{} is not the start of a 5-minute interval before 2100", format_time(time_ms))))
+            Err(Rejection::Invalid(format!(
+                "{} is not the start of a 5-minute interval before 2100",
+                format_time(time_ms)
+            )))
         } else if let Some(until_ms) = self.until_ms.filter(|&until_ms| until_ms <= self.from_ms) {
-            Err(Rejection(format!("the end {} is not after the start {from}", format_time(until_ms))))
+            Err(Rejection::Invalid(format!("the end {} is not after the start {from}", format_time(until_ms))))
         } else if self.from_ms < retained_from_ms {
-            Err(Rejection(format!("{from} is past retention: the log starts at {}", format_time(retained_from_ms))))
+            Err(Rejection::Invalid(format!(
+                "{from} is past retention: the log starts at {}",
+                format_time(retained_from_ms)
+            )))
         } else {
             Ok(())
         }
@@ -138,7 +144,7 @@ pub(super) fn change_rules(state: &mut ClusterState, change: RuleChange) -> Resu
     let rules = &state.processing.rules;
     let text_bytes: usize = rules.texts.values().map(|text| text.len()).sum();
     if text_bytes > MAX_TEXT_BYTES || rules.schedule.len() > MAX_SCHEDULE_LENGTH {
-        return Err(Rejection(format!(
+        return Err(Rejection::Invalid(format!(
             "the retained log would have {} rule periods with {text_bytes} bytes of rules; the limits are \
              {MAX_SCHEDULE_LENGTH} and {MAX_TEXT_BYTES}",
             rules.schedule.len()
@@ -156,12 +162,12 @@ fn replace_schedule(state: &mut ClusterState, change: &RuleChange, schedule: Rul
     let affected_ms = get_first_affected_ms(state, change.from_ms);
     let processing = &mut state.processing;
     if change.change_index != processing.rules.change_count {
-        return Err(Rejection("the rules were changed concurrently".into()));
+        return Err(Rejection::Invalid("the rules were changed concurrently".into()));
     }
     let is_retroactive =
         affected_ms < processing.live.planned_until_ms || change.from_ms < state.archive.published_until_ms;
     if is_retroactive && change.mode == RuleChangeMode::Activate {
-        return Err(Rejection(format!(
+        return Err(Rejection::Invalid(format!(
             "flows from {} are already labelled; choose a later time, or use `splitpath rules reclassify`",
             format_time(change.from_ms)
         )));

@@ -154,7 +154,7 @@ impl Track {
         let Range { start, end } = step.time_ms;
         if start != self.planned_until_ms || end <= start || end > self.ready_until_ms {
             let (planned_ms, ready_ms) = (self.planned_until_ms, self.ready_until_ms);
-            return Err(Rejection(format!("step {start}..{end} is not a prefix of {planned_ms}..{ready_ms}")));
+            return Err(Rejection::Invalid(format!("step {start}..{end} is not a prefix of {planned_ms}..{ready_ms}")));
         }
         if self.spans.back().is_none_or(|span| span.is_ended) {
             let totals = Coverage::new(assignment);
@@ -196,7 +196,7 @@ impl Track {
                 self.checkpoints.get_mut(&output.time_ms).map(|checkpoint| &mut Arc::make_mut(checkpoint).live_flows)
             }
         };
-        coverage.ok_or_else(|| Rejection(format!("revision {} does not need {output:?}", self.revision)))
+        coverage.ok_or_else(|| Rejection::Invalid(format!("revision {} does not need {output:?}", self.revision)))
     }
 
     pub(super) fn reassign_pending(&mut self, assignment: &BTreeMap<NodeId, PartitionSet>) {
@@ -212,7 +212,7 @@ impl Track {
         let SpanSum { end_ms, open_hours, closed_hours } = sum;
         self.spans
             .pop_front_if(|span| span.time_ms.end == end_ms && span.totals.is_complete())
-            .ok_or_else(|| Rejection(format!("the oldest span is incomplete or does not end at {end_ms}")))?;
+            .ok_or_else(|| Rejection::Invalid(format!("the oldest span is incomplete or does not end at {end_ms}")))?;
         let until_ms = get_closed_until_ms(end_ms, settings);
         if until_ms > get_closed_until_ms(self.summed_until_ms, settings) {
             self.closed_hours.push_back(ClosedHours { until_ms, sums: closed_hours });

@@ -83,7 +83,7 @@ impl WithdrawalRequest {
         } else {
             return Ok(());
         };
-        Err(Rejection(cause))
+        Err(Rejection::Invalid(cause))
     }
 }
 
@@ -183,11 +183,13 @@ pub(super) fn withdraw_records(state: &mut ClusterState, command: WithdrawalComm
     if withdrawals.entries.iter().any(|withdrawal| withdrawal.request == request) {
         return Ok(());
     } else if withdrawal_index != withdrawals.total_count {
-        return Err(Rejection("records were withdrawn concurrently; repeat the command".into()));
+        return Err(Rejection::Invalid("records were withdrawn concurrently; repeat the command".into()));
     }
     remove_expired_withdrawals(state);
     if state.processing.withdrawals.entries.len() >= MAX_WITHDRAWAL_COUNT {
-        return Err(Rejection(format!("the retained log has reached the limit of {MAX_WITHDRAWAL_COUNT} withdrawals")));
+        return Err(Rejection::Invalid(format!(
+            "the retained log has reached the limit of {MAX_WITHDRAWAL_COUNT} withdrawals"
+        )));
     }
     let tap = state.streams.get_tap_mut(request.tap)?;
     tap.ledger.record_withdrawal(ledger_version, request.time_ms.clone())?;
