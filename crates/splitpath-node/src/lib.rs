@@ -24,7 +24,7 @@ use zone_traffic::ZoneTrafficMeter;
 
 const READY_TIMEOUT: Duration = Duration::from_millis(400);
 
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub struct NodeConfig {
     pub name: String,
     pub address: String,

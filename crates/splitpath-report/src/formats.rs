@@ -8,8 +8,13 @@ use crate::legacy::{HourSummaryV2, HourSumsV2, VersionHeaderV2};
 use crate::version::{CellSection, OutcomeSection, TapCounterSection};
 use crate::{HourContent, Totals, VersionHeader};
 
+/// Of totals, and of the sections of a report that hold the same tables.
+const TOTALS_FORMAT_VERSION: u8 = 2;
+const SUMS_FORMAT_VERSION: u8 = 3;
+const REPORT_FORMAT_VERSION: u8 = 3;
+
 macro_rules! declare_formats {
-    ($($stored:ty: $version:literal $(, $old_version:literal => $frozen:ty)*;)*) => {$(
+    ($($stored:ty: $version:ident $(, $old_version:literal => $frozen:ty)*;)*) => {$(
         impl Versioned for $stored {
             const FORMAT_VERSION: u8 = $version;
 
@@ -24,12 +29,12 @@ macro_rules! declare_formats {
 }
 
 declare_formats! {
-    Totals: 2;
-    CellSection: 2;
-    OutcomeSection: 2;
-    BTreeMap<u64, HourContent>: 3, 2 => HourSumsV2;
-    VersionHeader: 3, 2 => VersionHeaderV2;
-    HourSummary: 3, 2 => HourSummaryV2;
+    Totals: TOTALS_FORMAT_VERSION;
+    CellSection: TOTALS_FORMAT_VERSION;
+    OutcomeSection: TOTALS_FORMAT_VERSION;
+    BTreeMap<u64, HourContent>: SUMS_FORMAT_VERSION, 2 => HourSumsV2;
+    VersionHeader: REPORT_FORMAT_VERSION, 2 => VersionHeaderV2;
+    HourSummary: REPORT_FORMAT_VERSION, 2 => HourSummaryV2;
     // The conversion of version 2 needs the hour, so `read_tap_counters` does it.
-    TapCounterSection: 3;
+    TapCounterSection: REPORT_FORMAT_VERSION;
 }

@@ -19,4 +19,4 @@ pub use retry::{Backoff, PermanentError, RetryPolicy, is_permanent};
 pub use router::{AuditSink, Request, Router};
 pub use rpc::{Access, Lane, Message, Network, Peer, Rpc, RpcError};
 pub use splitpath_limits::{Limits, get_limits, set_thread_limits};
-pub use version::{ClusterVersion, SUPPORTED_CLUSTER_VERSIONS, check_cluster_version};
+pub use version::{ClusterVersion, SUPPORTED_CLUSTER_VERSIONS, VersionGate, check_cluster_version};

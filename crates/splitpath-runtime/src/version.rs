@@ -8,9 +8,11 @@ use std::sync::{Arc, Weak};
 
 pub type ClusterVersion = u8;
 
+const OLDEST_CLUSTER_VERSION: ClusterVersion = 2;
+const NEWEST_CLUSTER_VERSION: ClusterVersion = 2;
 /// The versions at which this program can take part in a cluster. It also converts the stored data of all older ones.
 pub const SUPPORTED_CLUSTER_VERSIONS: RangeInclusive<ClusterVersion> =
-    2..=2 + cfg!(feature = "next-cluster-version") as ClusterVersion;
+    OLDEST_CLUSTER_VERSION..=NEWEST_CLUSTER_VERSION + cfg!(feature = "next-cluster-version") as ClusterVersion;
 
 /// Fails, with the remedy, if a cluster or its data at `version` is too new for this program.
 pub fn check_cluster_version(version: ClusterVersion) -> anyhow::Result<()> {

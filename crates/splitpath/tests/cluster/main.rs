@@ -1,5 +1,6 @@
 //! Tests that run real node and tap processes through the command line.
 
+mod conversion_crashes;
 mod crashes;
 mod data_loss;
 mod demo;
@@ -17,7 +18,9 @@ mod repair;
 mod repeated_input;
 mod replay;
 mod retention;
+mod rolling_upgrade;
 mod rules;
+mod samples;
 mod security;
 mod support;
 mod taps;

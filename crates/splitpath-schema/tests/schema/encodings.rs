@@ -1,0 +1,68 @@
+//! Fixed records in each format whose encoder is written by hand.
+
+use splitpath_classify::RuleSet;
+use splitpath_join::{Joiner, Scatter, SlicePolicy};
+use splitpath_record::time::SLICE_MS;
+use splitpath_record::{BatchBuilder, Direction, Endpoint, JoinSettings, PartitionSet, Record, Role, SourceProgress};
+use splitpath_source::TraceWriter;
+use std::collections::BTreeMap;
+use std::net::IpAddr;
+
+const HASH_SEED: u64 = 1;
+const START_MS: u64 = 1_799_020_800_000;
+const RULES: &str = "[[rule]]\nlabel = 'video'\nserver_name = ['video.example']";
+
+/// Returns records that use every field, both address families, and flows with one half and with two.
+fn list_records(slice_index: u8) -> impl Iterator<Item = Record<'static>> {
+    (0..60).filter(|index| index % 7 != 0).map(move |index: u8| {
+        let (flow, side) = (index / 2 + 10 * slice_index, usize::from(index % 2));
+        let endpoints = [(flow, 40_000), (200, 443)].map(|(octet, port)| Endpoint {
+            address: [IpAddr::from([octet; 4]), IpAddr::from([octet; 16])][usize::from(flow % 3 == 0)].into(),
+            port,
+        });
+        let start_ms = START_MS + u64::from(slice_index) * SLICE_MS + u64::from(index) * 400;
+        Record {
+            start_ms,
+            end_ms: start_ms + u64::from(flow) * 500,
+            protocol: [6, 17][usize::from(flow % 2)],
+            source: endpoints[side],
+            destination: endpoints[1 - side],
+            byte_count: 3 << (index / 3),
+            packet_count: index.into(),
+            direction: [Direction::Out, Direction::In][side],
+            tcp_flags: [2, 0, 24, 0, 17, 0][usize::from(flow % 6)],
+            role: [Role::Client, Role::Server][side],
+            is_bypassed: flow % 11 == 0,
+            is_estimate: flow % 13 == 0,
+            app_protocol: b"tls",
+            server_name: [&b"cdn.video.example"[..], b"", b"other.example", b""][usize::from(index % 4)],
+            content_type: [&b""[..], b"video/mp4"][side],
+        }
+    })
+}
+
+/// Returns the bytes of each format, by its name.
+pub fn encode_examples() -> BTreeMap<&'static str, Vec<u8>> {
+    let mut examples = BTreeMap::<_, Vec<u8>>::new();
+    let mut append_example = |format, content: &[u8]| examples.entry(format).or_default().extend(content);
+    let policy = SlicePolicy { rules: RuleSet::parse(RULES).unwrap().into(), is_shed: false };
+    let mut joiner = Joiner::new(JoinSettings::default(), HASH_SEED, PartitionSet::all(), START_MS);
+    let mut trace = TraceWriter::new(Vec::new()).unwrap();
+    for slice_index in 0..4 {
+        let (mut builder, mut scatter) = (BatchBuilder::new(0), Scatter::new(HASH_SEED));
+        for record in list_records(slice_index) {
+            builder.push(&record);
+            trace.write_record(&record).unwrap();
+        }
+        let block = builder.finish(&SourceProgress::default()).payload;
+        scatter.add_block(slice_index.into(), &block).unwrap();
+        let frames = scatter.finish().extract(&PartitionSet::all()).concat();
+        append_example("block", &block);
+        append_example("cluster", &frames);
+        joiner.process_slices([(joiner.time_ms(), vec![frames.into()])].into(), &policy).unwrap();
+    }
+    append_example("totals", &joiner.take_totals().encode());
+    joiner.start_checkpoint().for_each(|(_, part)| append_example("checkpoint", &part));
+    append_example("trace", &trace.finish().unwrap());
+    examples
+}

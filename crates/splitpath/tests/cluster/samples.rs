@@ -1,0 +1,219 @@
+//! Opens the data that commit a523f5e stored. samples/README.md describes it.
+
+use crate::support::*;
+use serde_json::Value;
+use splitpath_record::framing;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::time::Duration;
+use tempfile::TempDir;
+
+const UPGRADE_TIME: &str = "2027-01-04T02:20:00Z";
+const CLOSE_TIME: &str = "2027-01-04T03:00:30Z";
+/// The last two options were the only behaviour of that release.
+const STATEMENT_ARGUMENTS: &str = "statement --from 2027-01-04 --to 2027-01-04T02:00 --as-of 3 --links-version 2 \
+    --missing zero --undirected third-direction";
+const RECORDED_ADDRESSES: [&str; 3] = ["127.0.0.1:21980", "127.0.0.1:21984", "127.0.0.1:21988"];
+
+fn get_sample_path(name: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../../samples/a523f5e").join(name)
+}
+
+pub fn unpack_sample(name: &str, directory: &Path) {
+    expect_success(Command::new("tar").arg("-xzf").arg(get_sample_path(name)).arg("-C").arg(directory));
+}
+
+fn read_expected(name: &str) -> Value {
+    serde_json::from_slice(&fs::read(get_sample_path("expected").join(name)).unwrap()).unwrap()
+}
+
+/// Fails unless `actual` equals `expected`, apart from the object keys that later releases have added.
+fn check_subset(expected: &Value, actual: &Value, path: &str) -> Result<(), String> {
+    match (expected, actual) {
+        (Value::Object(fields), _) => {
+            fields.iter().try_for_each(|(key, value)| check_subset(value, &actual[key], &format!("{path}.{key}")))
+        }
+        (Value::Array(items), Value::Array(others)) if items.len() == others.len() => (0..items.len())
+            .try_for_each(|index| check_subset(&items[index], &others[index], &format!("{path}[{index}]"))),
+        _ if expected == actual => Ok(()),
+        _ => Err(format!("{path} is {actual}, expected {expected}")),
+    }
+}
+
+/// The sample's input and spool, and a stopped cluster with new credentials, free ports and no data directories.
+struct SampleSite {
+    cluster: TestCluster,
+    tap_directory: TempDir,
+}
+
+impl SampleSite {
+    fn create() -> Self {
+        let tap_directory = TempDir::new().unwrap();
+        unpack_sample("taps.tar.gz", tap_directory.path());
+        let cluster = TestCluster::start(3, &["link01".to_owned()], &tap_directory.path().join("input/rules.toml"));
+        cluster.stop_nodes();
+        let site = Self { cluster, tap_directory };
+        (1..=3).for_each(|number| fs::remove_dir_all(site.get_node_path(number, "")).unwrap());
+        site
+    }
+
+    fn create_with_nodes() -> Self {
+        let site = Self::create();
+        unpack_sample("cluster.tar.gz", site.cluster.directory.path());
+        (1..=3).for_each(|number| site.replace_addresses(number));
+        site
+    }
+
+    fn get_node_path(&self, number: usize, suffix: &str) -> PathBuf {
+        self.cluster.directory.path().join(format!("node-{number}{suffix}"))
+    }
+
+    fn get_raft_path(&self, number: usize) -> PathBuf {
+        let mut entries = self.get_node_path(number, "/control").read_dir().unwrap().map(Result::unwrap);
+        entries.find(|entry| entry.file_name().to_string_lossy().starts_with("raft-")).unwrap().path()
+    }
+
+    /// Gives a Raft file this cluster's addresses, which have the length of the recorded ones.
+    fn replace_addresses(&self, number: usize) {
+        let addresses = [1, 2, 3].map(|number| read_setting(&self.get_node_path(number, ".toml"), "address"));
+        let file = fs::read(self.get_raft_path(number)).unwrap();
+        let (mut output, mut unread) = (file[..8].to_vec(), &file[8..]);
+        while let Some((content, rest)) = framing::split_frame(unread, 0) {
+            let mut replaced = content.to_vec();
+            for (recorded, address) in RECORDED_ADDRESSES.iter().zip(&addresses) {
+                for offset in (0..content.len()).filter(|&offset| content[offset..].starts_with(recorded.as_bytes())) {
+                    replaced[offset..][..recorded.len()].copy_from_slice(address.as_bytes());
+                }
+            }
+            framing::append_frame(&mut output, 0, |output| output.extend(replaced));
+            unread = rest;
+        }
+        fs::write(self.get_raft_path(number), output).unwrap();
+    }
+
+    fn spawn_node(&self, number: usize) -> Process {
+        Process::spawn(build_command("node --config").arg(self.get_node_path(number, ".toml")).stderr(Stdio::null()))
+    }
+
+    fn build_tap_command(&self, options: &str) -> Command {
+        let mut command = self.cluster.build_command(&format!("tap {options}"));
+        command.current_dir(&self.tap_directory);
+        command
+    }
+
+    fn check_output(&self, arguments: &str, expected: &Value) -> Result<(), String> {
+        let output = expect_success(&mut self.cluster.build_command(&format!("{arguments} --format json")));
+        check_subset(expected, &serde_json::from_str(&output).unwrap(), arguments)
+    }
+
+    fn assert_published_data(&self) {
+        let mut links = read_expected("links.json");
+        // The conversion adds a version with the life of link04.
+        links["version"] = 3.into();
+        let mut statement = read_expected("statement.json");
+        // That release also called a statement complete if a link had intervals without records, as link03 has.
+        statement["range"].as_object_mut().unwrap().remove("is_complete").unwrap();
+        for (arguments, expected) in [
+            ("report", read_expected("report.json")),
+            ("report --version 1", read_expected("report-version-1.json")),
+            ("report --hour 2027-01-03T12:00", read_expected("empty-hour.json")),
+            ("versions list", read_expected("versions.json")),
+            ("links list", links),
+            (STATEMENT_ARGUMENTS, statement),
+        ] {
+            self.check_output(arguments, &expected).unwrap();
+        }
+        let credentials = expect_success(&mut self.cluster.build_command("credential list"));
+        assert!(credentials.contains("planning"), "{credentials}");
+        expect_success(&mut self.cluster.build_command("versions verify"));
+    }
+
+    /// Sends the remaining input. The reports must equal those of a cluster that was never upgraded.
+    fn assert_exact_continuation(&self) {
+        let mut hours = read_expected("final-report.json");
+        for hour in &mut hours.as_array_mut().unwrap()[1..] {
+            hour.as_object_mut()
+                .unwrap()
+                .retain(|key, _| !["digest", "published_at", "batches"].contains(&key.as_str()));
+        }
+        for options in [
+            "--name link03 --spool-dir spool --field direction=61 --listen-udp 127.0.0.1:0",
+            "--name link01 input/link01-unsent.csv",
+            "--name link02 input/link02-unsent.csv",
+        ] {
+            expect_success(&mut self.build_tap_command(&format!("{options} --until {CLOSE_TIME}")));
+        }
+        wait_until(|| {
+            self.cluster.fetch_report().contains("T02:00:00Z").then_some(()).ok_or("the hour is open".into())
+        });
+        self.check_output("report --hour 2027-01-04T02:00", &Value::from(vec![hours[2].clone()])).unwrap();
+
+        expect_success(
+            &mut self.build_tap_command(&format!("--name link01 input/link01-late.csv --until {CLOSE_TIME}")),
+        );
+        wait_until(|| self.check_output("report --hour 2027-01-04T01:00", &serde_json::json!([{"version": 2}])));
+        self.check_output("report", &hours).unwrap();
+        expect_success(&mut self.cluster.build_command("versions verify"));
+    }
+}
+
+#[test]
+fn cluster_keeps_its_digests_and_continues_exactly() {
+    let site = SampleSite::create_with_nodes();
+    expect_success(&mut site.cluster.build_up_command(3));
+    site.assert_published_data();
+
+    let directory = site.tap_directory.path();
+    fs::copy(directory.join("input/link02-sent.csv"), directory.join("watched/again.csv")).unwrap();
+    for options in ["--name link01 input/link01-sent.csv", "--name link02 --spool-dir watch-spool --watch watched"] {
+        expect_success(&mut site.build_tap_command(&format!("{options} --until {UPGRADE_TIME}")));
+    }
+    assert!(!directory.join("watched/again.csv").exists());
+    site.assert_exact_continuation();
+}
+
+#[test]
+fn voter_with_an_old_disk_of_the_old_format_catches_up() {
+    let site = SampleSite::create_with_nodes();
+    let unconverted = fs::read(site.get_raft_path(3)).unwrap();
+    expect_success(&mut site.cluster.build_up_command(3));
+    site.cluster.stop_nodes();
+    fs::write(site.get_raft_path(3), unconverted).unwrap();
+    expect_success(&mut site.cluster.build_up_command(3));
+    site.assert_published_data();
+    site.assert_exact_continuation();
+}
+
+#[test]
+fn kills_during_the_conversion_lose_nothing() {
+    let site = SampleSite::create_with_nodes();
+    for round in 0..24 {
+        let _nodes = [1, 2, 3].map(|number| site.spawn_node(number));
+        std::thread::sleep(Duration::from_millis(2).mul_f64(1.35f64.powi(round)));
+    }
+    expect_success(&mut site.cluster.build_up_command(3));
+    site.assert_published_data();
+    site.assert_exact_continuation();
+}
+
+#[test]
+fn backup_is_restored() {
+    let site = SampleSite::create();
+    let mut restore = build_command("restore --config");
+    expect_success(restore.arg(site.get_node_path(3, ".toml")).arg(get_sample_path("backup.tar.gz")));
+    site.replace_addresses(3);
+    expect_success(&mut site.cluster.build_up_command(3));
+    site.check_output("report --to 2027-01-04T02:00", &read_expected("backup-report.json")).unwrap();
+    expect_success(&mut site.cluster.build_command("versions verify"));
+}
+
+#[test]
+fn binary_trace_gives_the_same_rows() {
+    let directory = TempDir::new().unwrap();
+    unpack_sample("taps.tar.gz", directory.path());
+    let mut replay = build_command("replay --format json --rules input/rules.toml");
+    let report = expect_success(replay.arg(get_sample_path("link01.trace")).current_dir(&directory));
+    let expected = read_expected("trace-report.json").to_string();
+    assert_eq!(splitpath_generator::compare_reports(&expected, &report).unwrap(), [""; 0]);
+}
