@@ -4,6 +4,7 @@ use crate::protocol::Page;
 use crate::services::Services;
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
+use splitpath_control::state::membership::MembershipState;
 use splitpath_control::state::streams::COPY_COUNT;
 use splitpath_record::{NodeId, SequenceSet, StreamId, TapId};
 use splitpath_runtime::{Rpc, RpcError};
@@ -28,6 +29,12 @@ impl HolderHistory {
     fn is_penalized(&self, node: NodeId) -> bool {
         self.penalty_deadlines.get(&node).is_some_and(|deadline| *deadline > Instant::now())
     }
+}
+
+/// Puts the holder in the zone of `owner` first. The owners in other zones are divided between both `holders`.
+pub(crate) fn sort_by_distance(membership: &MembershipState, owner: NodeId, mut holders: [NodeId; 2]) -> [NodeId; 2] {
+    holders.sort_by_key(|&holder| (membership.get_zone(holder) != membership.get_zone(owner), holder ^ owner));
+    holders
 }
 
 impl Services {

@@ -123,6 +123,8 @@ pub(crate) struct FetchRecords {
     pub partitions: PartitionSet,
     /// The owner is repeating past work or avoiding the step's holder, so the other owners will not ask for this selection.
     pub is_replay: bool,
+    /// The owners that are nearer to this node ask it for the same selection.
+    pub other_holder: Option<NodeId>,
 }
 
 #[derive(Serialize, Deserialize)]

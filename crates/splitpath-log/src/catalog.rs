@@ -95,6 +95,8 @@ pub(crate) struct Catalog {
     pub shrunk_segments: BTreeSet<SegmentId>,
     /// The segments whose last scan had read errors.
     pub unreadable_segments: BTreeSet<SegmentId>,
+    /// How often each of `unreadable_segments` has been scanned again.
+    pub rescan_counts: BTreeMap<SegmentId, u32>,
     /// See [`Log::subscribe`](crate::Log::subscribe).
     pub changes: watch::Sender<()>,
 }

@@ -11,6 +11,8 @@ use std::path::Path;
 
 /// Batches are moved in writes of this size, so that appends never wait long.
 const MOVE_BYTES: u64 = 2 << 20;
+/// Read errors count as permanent after this many scans.
+const MIN_RESCAN_COUNT: u32 = 16;
 
 /// What the log may delete.
 #[derive(Default)]
@@ -29,17 +31,21 @@ impl Shared {
             let mut catalog = catalog.write();
             catalog.remove_batches(&expiry.sequences);
             // An unreadable segment may hold more than is known. It stays until the rest of it has expired.
-            let is_known =
-                |id: &SegmentId| !catalog.unreadable_segments.contains(id) || catalog.shrunk_segments.contains(id);
+            let is_known = |id: &SegmentId| {
+                let is_permanent = catalog.rescan_counts.get(id) >= Some(&MIN_RESCAN_COUNT);
+                !catalog.unreadable_segments.contains(id) || (is_permanent && catalog.shrunk_segments.contains(id))
+            };
             let segments = catalog.segments.iter().filter(|(_, segment)| segment.list_held().is_empty());
             segments.map(|(id, _)| *id).filter(is_known).collect()
         };
         // Empty segments go first, because moving batches needs free space.
         empty_segments.into_iter().try_for_each(|id| self.vacate_segment(id, &expiry.unsealed_streams))?;
-        let shrunk_segments: BTreeSet<_> = catalog.read().shrunk_segments.clone();
+        let shrunk_segments: BTreeSet<_> = {
+            let catalog = catalog.read();
+            &catalog.shrunk_segments - &catalog.unreadable_segments
+        };
         for id in shrunk_segments {
-            let is_readable = !catalog.read().unreadable_segments.contains(&id);
-            if is_readable && self.is_mostly_expired(id)? {
+            if self.is_mostly_expired(id)? {
                 self.vacate_segment(id, &expiry.unsealed_streams)?;
             }
             catalog.write().shrunk_segments.remove(&id);

@@ -199,6 +199,9 @@ impl Log {
         for &id in &segments {
             self.run_blocking(move |shared| shared.rebuild_index(id)).await?;
         }
+        let mut catalog = self.shared.reader.catalog.write();
+        let count_rescans = |id: &SegmentId| (*id, catalog.rescan_counts.get(id).map_or(1, |count| count + 1));
+        catalog.rescan_counts = catalog.unreadable_segments.iter().map(count_rescans).collect();
         Ok(!segments.is_empty())
     }
 

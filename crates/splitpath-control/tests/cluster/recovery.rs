@@ -56,7 +56,7 @@ async fn forgotten_acknowledgement_does_not_complete_a_lost_commit() {
         sleep(Duration::from_millis(100)).await;
     };
     let image = cluster.copy_disk(1);
-    // Only node 1 acknowledges the command. It then loses it, and surveys the three voters that lack it.
+    // Only node 1 acknowledges the command. It then loses it, and asks the three voters that lack it.
     cluster.refuse_connections(2);
     connect_only(&cluster, &[0, 1, 2]).await;
     let leader = cluster.nodes[&0].clone();
@@ -78,7 +78,7 @@ async fn forgotten_acknowledgement_does_not_complete_a_lost_commit() {
     assert!(cluster.nodes[&2].fetch_state().await.unwrap().version >= 2);
 }
 
-/// Otherwise node 0, with an old disk, could survey nodes 1 and 2 and miss what nodes 0, 3 and 4 have committed.
+/// Otherwise node 0, with an old disk, could ask only nodes 1 and 2 and miss what nodes 0, 3 and 4 have committed.
 #[tokio::test(start_paused = true)]
 async fn adding_one_voter_needs_a_majority_of_the_former_voters() {
     let mut cluster = Cluster::start(4).await;
@@ -159,7 +159,7 @@ async fn diagnosis_names_a_restarted_voter_that_waits_for_lost_entries() {
     cluster.block_links(|source, target| source + target == 2);
     let image = cluster.copy_disk(1);
     cluster.commit_commands(0, 10).await;
-    // Node 0 loses its quorum, and still answers the survey of node 1.
+    // Node 0 loses its quorum, and still answers the state request of node 1.
     cluster.block_links(|source, _| source == 0);
     sleep(Duration::from_secs(2)).await;
     cluster.restore_disk(1, &image).await;

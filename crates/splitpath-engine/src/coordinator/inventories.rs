@@ -167,14 +167,33 @@ impl Inventories {
         sequences: &SequenceSet,
         loads: &BTreeMap<NodeId, u64>,
     ) -> NodeId {
-        let count_held = |node| {
-            let inventory = self.reports.get(&node)?.inventory.streams.get(&stream)?;
-            let held_count = inventory.held.intersection(sequences).len();
-            // Batches that are newer than all reports are most likely where the preceding ones are.
-            Some((held_count, if held_count == 0 { inventory.held.get_bounds().end } else { 0 }))
-        };
         let nodes = state.membership.select_nodes(Member::serves_data);
-        nodes.min_by_key(|&node| (Reverse(count_held(node)), loads.get(&node))).unwrap_or_default()
+        nodes
+            .min_by_key(|&node| (Reverse(self.rank_holder(node, stream, sequences)), loads.get(&node)))
+            .unwrap_or_default()
+    }
+
+    /// Returns a node outside the zone of `holder` that holds at least half of `sequences`.
+    pub fn choose_other_zone_holder(
+        &self,
+        state: &ClusterState,
+        stream: StreamId,
+        sequences: &SequenceSet,
+        holder: NodeId,
+    ) -> Option<NodeId> {
+        let zone = state.membership.get_zone(holder)?;
+        let nodes = state.membership.select_nodes(|member| member.serves_data() && member.profile.zone != zone);
+        let ((held_count, _), node) =
+            nodes.filter_map(|node| Some((self.rank_holder(node, stream, sequences)?, node))).max()?;
+        (2 * held_count >= sequences.len()).then_some(node)
+    }
+
+    /// Returns how many of `sequences` the `node` has reported, and a tie-breaker.
+    fn rank_holder(&self, node: NodeId, stream: StreamId, sequences: &SequenceSet) -> Option<(u64, u64)> {
+        let inventory = self.reports.get(&node)?.inventory.streams.get(&stream)?;
+        let held_count = inventory.held.intersection(sequences).len();
+        // Batches that are newer than all reports are most likely where the preceding ones are.
+        Some((held_count, if held_count == 0 { inventory.held.get_bounds().end } else { 0 }))
     }
 }
 

@@ -78,8 +78,11 @@ impl<'a> ReadPlanner<'a> {
         let inventories = self.coordinator.inventories.borrow();
         let reads = inputs.into_iter().map(|(stream, sequences, byte_count)| {
             let holder = inventories.choose_holder(state, stream, &sequences, &self.loads);
-            *self.loads.entry(holder).or_default() += byte_count;
-            StreamRead { stream, sequences, holder }
+            let other_zone_holder = inventories.choose_other_zone_holder(state, stream, &sequences, holder);
+            std::iter::once(holder)
+                .chain(other_zone_holder)
+                .for_each(|node| *self.loads.entry(node).or_default() += byte_count);
+            StreamRead { stream, sequences, holder, other_zone_holder }
         });
         reads.collect()
     }
@@ -117,8 +120,12 @@ mod tests {
     const STREAM: StreamId = StreamId { tap: 0, epoch: 0 };
 
     fn create_prefetch(sequences: &[Range<u64>]) -> Prefetch {
-        let create_read =
-            |range: &Range<u64>| StreamRead { stream: STREAM, sequences: range.clone().into(), holder: 1 };
+        let create_read = |range: &Range<u64>| StreamRead {
+            stream: STREAM,
+            sequences: range.clone().into(),
+            holder: 1,
+            other_zone_holder: None,
+        };
         Prefetch { time_ms: 0..SLICE_MS, reads: sequences.iter().map(create_read).collect() }
     }
 

@@ -224,9 +224,15 @@ impl Coordinator {
             for (stream, (sequences, _)) in streams {
                 let holder = self.inventories.borrow().choose_holder(state, stream, &sequences, &BTreeMap::new());
                 let selection = BlockSelection { stream, sequences: sequences.clone(), time_ms: start_ms..end_ms };
-                let request = FetchRecords { revision, selection, partitions: partitions.clone(), is_replay: true };
+                let request = FetchRecords {
+                    revision,
+                    selection,
+                    partitions: partitions.clone(),
+                    is_replay: true,
+                    other_holder: None,
+                };
                 records.append(read_records(services, request, holder, &quota).await?);
-                reads.push(StreamRead { stream, sequences, holder });
+                reads.push(StreamRead { stream, sequences, holder, other_zone_holder: None });
             }
             (joiner, records) = measure_heads(services, revision, (&reads, &(start_ms..end_ms)), joiner, records).await;
             let until_ms = if input.is_empty() { end_ms + settings.join.get_lookahead_ms() } else { end_ms };

@@ -217,7 +217,13 @@ mod tests {
     async fn request_chunk(cache: &ChunkCache<()>, sequence: u64, partitions: Range<u16>) -> bool {
         let stream = StreamId { tap: 0, epoch: 0 };
         let selection = BlockSelection { stream, sequences: (sequence..100).into(), time_ms: 0..1 };
-        let request = FetchRecords { revision: 0, selection, partitions: partitions.into(), is_replay: false };
+        let request = FetchRecords {
+            revision: 0,
+            selection,
+            partitions: partitions.into(),
+            is_replay: false,
+            other_holder: None,
+        };
         let mut is_loaded = false;
         let load = async {
             is_loaded = true;

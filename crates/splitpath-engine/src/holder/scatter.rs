@@ -1,12 +1,13 @@
 //! Hashes blocks once, and answers each owner with the records of its partitions.
 
 use super::Holder;
+use crate::holder_client::sort_by_distance;
 use crate::protocol::{FetchRecords, MeasureHeads, Page, RecordPage, SliceInput};
 use anyhow::Result;
 use bytes::Bytes;
 use splitpath_control::state::processing::BlockSelection;
 use splitpath_join::{HeadVolumes, JoinError, Scatter, ScatteredChunk, measure_heads};
-use splitpath_record::{BlockReader, PartitionSet, TapId};
+use splitpath_record::{BlockReader, NodeId, PartitionSet, TapId};
 use splitpath_runtime::{PermanentError, WorkClass, get_limits};
 use splitpath_storage::StoredBlock;
 use std::sync::Arc;
@@ -61,7 +62,14 @@ impl Holder {
         let work_class = self.services.get_work_class(request.revision);
         let chunk = self.cache.get_or_load(&request, self.load_chunk(&request.selection, work_class)).await?;
         let sequences = request.selection.sequences.difference(&(0..chunk.end_sequence).into());
-        if !sequences.is_empty() && !chunk.is_requested.swap(true, Ordering::Relaxed) {
+        let is_first_request = !chunk.is_requested.swap(true, Ordering::Relaxed);
+        if is_first_request && let Some(other_holder) = request.other_holder {
+            self.cache.mark_served(&FetchRecords {
+                partitions: self.list_partitions_served_by(other_holder),
+                ..request.clone()
+            });
+        }
+        if is_first_request && !sequences.is_empty() {
             let selection = BlockSelection { sequences, ..request.selection.clone() };
             tokio::spawn(
                 self.clone()
@@ -74,6 +82,16 @@ impl Holder {
             return Ok(chunk.extract_partitions(partitions));
         }
         Ok(self.services.environment.run_blocking(work_class, move || chunk.extract_partitions(partitions)).await)
+    }
+
+    fn list_partitions_served_by(&self, other_holder: NodeId) -> PartitionSet {
+        let (membership, holders) =
+            (&self.services.control.get_state().membership, [self.services.control.node_id(), other_holder]);
+        let shares = membership
+            .assignment
+            .iter()
+            .filter(|(owner, _)| sort_by_distance(membership, **owner, holders)[0] == other_holder);
+        shares.fold(PartitionSet::default(), |partitions, (_, share)| partitions.union(share))
     }
 
     /// Hashes the next chunk while the owners receive the current one. An owner's own request reports any error.

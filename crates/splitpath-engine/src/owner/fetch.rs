@@ -5,6 +5,7 @@
 
 use super::memory::InputQuota;
 use super::reads::read_records;
+use crate::holder_client::sort_by_distance;
 use crate::protocol::FetchRecords;
 use crate::services::{Services, spawn_task};
 use anyhow::{Context, Result};
@@ -157,13 +158,22 @@ impl ReadSet {
 
     fn start_read(&self, read: &StreamRead, time_ms: Range<u64>) -> ReadTask {
         let (services, partitions, quota) = (self.services.clone(), self.partitions.clone(), self.quota.clone());
-        let (revision, is_replay, StreamRead { stream, sequences, holder }) =
+        let (revision, is_replay, StreamRead { stream, sequences, holder, other_zone_holder }) =
             (self.revision, self.is_replay, read.clone());
+        let (membership, owner) = (&services.control.get_state().membership, services.control.node_id());
+        let holders = other_zone_holder.map(|other| sort_by_distance(membership, owner, [holder, other]));
+        let (holder, other_holder) = holders.map_or((holder, None), |[nearer, other]| (nearer, Some(other)));
         let (delay, pacing_end) = (self.get_pacing_delay(stream), self.pacing_end.clone());
         spawn_task(async move {
             _ = timeout(delay, pacing_end.cancelled()).await;
             let selection = BlockSelection { stream, sequences, time_ms };
-            read_records(&services, FetchRecords { revision, selection, partitions, is_replay }, holder, &quota).await
+            read_records(
+                &services,
+                FetchRecords { revision, selection, partitions, is_replay, other_holder },
+                holder,
+                &quota,
+            )
+            .await
         })
     }
 

@@ -96,7 +96,12 @@ impl From<CauseV1> for Cause {
 
 impl From<StepV1> for Step {
     fn from(StepV1 { time_ms, reads, byte_count, rules, is_shed, boundary }: StepV1) -> Self {
-        let convert_read = |StreamReadV1 { stream, sequences, holder }| StreamRead { stream, sequences, holder };
+        let convert_read = |StreamReadV1 { stream, sequences, holder }| StreamRead {
+            stream,
+            sequences,
+            holder,
+            other_zone_holder: None,
+        };
         let boundary = match boundary {
             BoundaryV1::None => Boundary::None,
             BoundaryV1::Commit => Boundary::Commit,

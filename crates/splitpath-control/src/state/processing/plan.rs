@@ -48,6 +48,8 @@ pub struct StreamRead {
     pub sequences: SequenceSet,
     /// The node that all owners ask first, so that the records are hashed once.
     pub holder: NodeId,
+    /// Serves the owners in its own zone instead. The records are then hashed twice, but cross no zone.
+    pub other_zone_holder: Option<NodeId>,
 }
 
 /// Reads that the next step will probably have. Owners fetch them early, and use only those that the step repeats.
