@@ -13,7 +13,7 @@ use std::collections::BTreeSet;
 struct ListPeerVersions;
 
 crate::protocol::declare_rpcs! {
-    140, Admin, ListPeerVersions => (ClusterVersion, Vec<(Peer, ClusterVersion)>);
+    180, Admin, ListPeerVersions => (ClusterVersion, Vec<(Peer, ClusterVersion)>);
 }
 
 pub fn register_handlers(router: &Router) {
