@@ -32,8 +32,8 @@ pub struct Collector {
     pub settings: CollectorSettings,
     /// Stored with the collector, and applied by the caller to its output.
     pub link_selector: LinkSelector,
-    sessions: SessionTable,
-    interim_table: InterimTable,
+    pub(crate) sessions: SessionTable,
+    pub(crate) interim_table: InterimTable,
     /// The latest end of a row from another collector.
     latest_row_ms: u64,
 }
@@ -148,6 +148,14 @@ impl Collector {
         }
     }
 
+    /// Reports the sequence gaps that still wait for reordered messages, because the tap has stopped listening.
+    pub fn report_open_gaps(&mut self, output: &mut dyn Output) {
+        for key in self.sessions.list_keys(|entry| entry.session.sequence.get_oldest_gap_ms().is_some()) {
+            let (session, mut context) = self.open_session(key, output);
+            session.report_gaps(u64::MAX, 0, &mut context.destination);
+        }
+    }
+
     /// Closes the streams that were open when the previous process ended. Sequence numbers start again in a new stream,
     /// so they cannot show what was lost in between. Each session therefore counts as one gap.
     pub fn close_interrupted_streams(&mut self, output: &mut dyn Output) {
@@ -183,7 +191,12 @@ impl Collector {
     }
 
     /// Returns the session that `message` continues or begins.
-    fn select_session(&mut self, exporter: Exporter, message: &Message, output: &mut dyn Output) -> SessionKey {
+    pub(crate) fn select_session(
+        &mut self,
+        exporter: Exporter,
+        message: &Message,
+        output: &mut dyn Output,
+    ) -> SessionKey {
         let Some(key) = self.sessions.find_session(exporter, message) else {
             self.limit_session_count(output);
             return self.sessions.begin_session(exporter, message, None);
@@ -231,7 +244,7 @@ impl Collector {
         }
     }
 
-    fn open_session<'a>(
+    pub(crate) fn open_session<'a>(
         &'a mut self,
         key: SessionKey,
         output: &'a mut dyn Output,

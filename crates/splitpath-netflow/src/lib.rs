@@ -12,6 +12,7 @@ mod exporter;
 mod flow;
 mod flow_set;
 mod flow_time;
+mod handover;
 mod interim;
 pub mod legacy;
 mod link;
@@ -30,6 +31,7 @@ pub mod testing;
 
 pub use collector::Collector;
 pub use exporter::Exporter;
+pub use handover::{AnchorSearch, ExportProgress, Handover, HandoverBounds};
 pub use link::{InterfaceMapping, LinkFindings, LinkOptions, LinkSelector};
 pub use message::{IpfixFrame, is_ipfix, read_ipfix_frame};
 pub use options::{CollectorSettings, ExporterOptions, FieldMapping};

@@ -64,6 +64,12 @@ pub struct FieldMapping {
     element: Element,
 }
 
+impl FieldMapping {
+    pub fn is_direction(&self) -> bool {
+        self.target == Target::Direction
+    }
+}
+
 fn get_column_name(target: &Target) -> Option<String> {
     Some(target.to_possible_value()?.get_name().to_owned())
 }

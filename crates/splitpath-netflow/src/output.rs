@@ -12,7 +12,7 @@ pub enum MeteringPoint {
 }
 
 /// Where the packets of one record were seen. A field is `None` if the input does not state it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Observation {
     pub exporter: Option<Address>,
     pub domain: u32,

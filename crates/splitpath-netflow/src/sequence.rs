@@ -88,6 +88,23 @@ impl SequenceTracker {
         Self { version, ..Self::default() }
     }
 
+    /// Returns the last message before which no gap is open.
+    pub fn get_settled(&self) -> Option<MessageSummary> {
+        self.settled
+    }
+
+    /// Returns whether the data message with the number `sequence` has arrived, or was reported as lost.
+    pub fn contains_number(&self, sequence: u32) -> bool {
+        let compare_with = |message: MessageSummary| sequence.wrapping_sub(message.sequence).cast_signed();
+        // An IPFIX message without records has the number of the next one.
+        let is_up_to = |last: MessageSummary| {
+            let has_own_number = self.version == 9 || last.counts.is_incomplete || last.counts.flow_count > 0;
+            compare_with(last) < i32::from(has_own_number)
+        };
+        self.settled.is_some_and(is_up_to)
+            || self.spans.iter().any(|span| compare_with(span.first) >= 0 && is_up_to(span.last))
+    }
+
     pub fn get_newest(&self) -> Option<MessageSummary> {
         self.spans.last().map(|span| span.last).or(self.settled)
     }

@@ -102,6 +102,20 @@ impl TestExporter {
         self.encode_message(&body, records.len())
     }
 
+    /// Returns the message with the template of [`Self::encode_interface_record`].
+    pub fn encode_interface_template(&mut self) -> Vec<u8> {
+        let fields = [(10, 4), (14, 4), (8, 4), (12, 4)].into_iter().chain(INTEGER_FIELDS);
+        let fields = Vec::from_iter(fields.map(|(id, length)| (0, id, length)));
+        self.encode_message(&self.encode_template(INTERFACE_TEMPLATE_ID, 0, &fields), 0)
+    }
+
+    /// Returns a message with the IPv4 `record`, without its evidence, and its ingress and egress `interfaces`.
+    pub fn encode_interface_record(&mut self, record: &Record, interfaces: [u32; 2]) -> Vec<u8> {
+        let mut content = interfaces.map(u32::to_be_bytes).concat();
+        append_fixed_fields(&mut content, record);
+        self.encode_message(&encode_set(INTERFACE_TEMPLATE_ID, &content), 1)
+    }
+
     fn append_v5_record(&self, body: &mut Vec<u8>, record: &Record) {
         let Record { source, destination, .. } = record;
         let boot_ms = u64::from(self.export_seconds) * 1000 - u64::from(self.uptime_ms);
@@ -116,10 +130,11 @@ impl TestExporter {
     }
 }
 
+const INTERFACE_TEMPLATE_ID: u16 = FIRST_DATA_SET_ID + 2;
 const INTEGER_FIELDS: [(u16, u16); 10] =
     [(152, 8), (153, 8), (1, 8), (2, 8), (7, 2), (11, 2), (4, 1), (6, 1), (239, 1), (30000, 1)];
 
-fn append_record(content: &mut Vec<u8>, record: &Record) {
+fn append_fixed_fields(content: &mut Vec<u8>, record: &Record) {
     let Record { source, destination, .. } = record;
     content.extend(source.address.as_octets().iter().chain(destination.address.as_octets()));
     [record.start_ms, record.end_ms, record.byte_count, record.packet_count]
@@ -132,6 +147,10 @@ fn append_record(content: &mut Vec<u8>, record: &Record) {
         Role::Server => 2,
     };
     content.extend([record.protocol, record.tcp_flags, biflow_direction, u8::from(!record.is_bypassed)]);
+}
+
+fn append_record(content: &mut Vec<u8>, record: &Record) {
+    append_fixed_fields(content, record);
     for text in [record.app_protocol, record.server_name, record.content_type] {
         content.put_u8(text.len() as u8);
         content.extend(text);

@@ -46,7 +46,7 @@ pub mod tcp_flags {
 }
 
 /// An IP address as 16 bytes in network order. An IPv4 address is stored IPv4-mapped.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Address(pub [u8; 16]);
 
 impl Address {

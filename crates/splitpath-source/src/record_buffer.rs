@@ -3,6 +3,7 @@
 use splitpath_netflow::{Observation, RecordOutput};
 use splitpath_record::Record;
 use std::collections::VecDeque;
+use std::ops::Range;
 
 /// A first-in, first-out queue of records.
 #[derive(Default)]
@@ -21,6 +22,12 @@ impl RecordBuffer {
 
     pub fn is_empty(&self) -> bool {
         self.len() == 0
+    }
+
+    /// Returns the range from the earliest start to the latest end.
+    pub fn get_time_range_ms(&self) -> Range<u64> {
+        let times_ms = self.records.iter().map(|(record, _)| record.start_ms..record.end_ms);
+        times_ms.reduce(|left, right| left.start.min(right.start)..left.end.max(right.end)).unwrap_or_default()
     }
 
     pub fn push_record(&mut self, record: &Record) {

@@ -77,6 +77,11 @@ impl Source for SharedPositionSource {
         Ok(SourceProgress { position: encode_position(POSITION_TAG, &self.positions), ..progress })
     }
 
+    fn follow_position(&mut self, position: &[u8]) -> Result<()> {
+        self.positions = decode_position(POSITION_TAG, position)?;
+        self.source.follow_position(self.positions.entry(self.kind).or_default())
+    }
+
     fn release_saved(&mut self, position: &[u8]) -> Result<()> {
         let positions: BTreeMap<SourceKind, Bytes> = decode_position(POSITION_TAG, position)?;
         positions.get(&self.kind).map_or(Ok(()), |position| self.source.release_saved(position))

@@ -5,6 +5,7 @@ mod client;
 mod commands;
 mod config;
 mod fault_test;
+mod live_tap;
 mod local;
 mod progress;
 mod security;

@@ -141,9 +141,31 @@ impl LinkOptions {
         mapping.link == self.selected_link
     }
 
+    /// Fails if there are mappings, and a record with `observation` lacks the fields that they need.
+    pub fn check_fields(&self, observation: &Observation) -> Result<()> {
+        if self.mappings.is_empty() {
+            Ok(())
+        } else {
+            self.find_mappings(observation).map(drop).map_err(anyhow::Error::msg)
+        }
+    }
+
+    /// Returns the mappings of the ingress and the egress interface.
+    #[inline]
+    pub(super) fn find_mappings(
+        &self,
+        observation: &Observation,
+    ) -> Result<[Option<&InterfaceMapping>; 2], &'static str> {
+        let find_mapping = |interface: Option<Interface>| interface.map_or(Ok(None), |key| self.find_mapping(&key));
+        match Interface::from_observation(observation) {
+            [None, None] => Err("--interface cannot take effect, because the records have no interface fields"),
+            [ingress, egress] => Ok([find_mapping(ingress)?, find_mapping(egress)?]),
+        }
+    }
+
     /// Returns the most specific mapping of `interface`, or the cause why the record's fields cannot decide it.
     #[inline]
-    pub(super) fn find_mapping(&self, interface: &Interface) -> Result<Option<&InterfaceMapping>, &'static str> {
+    fn find_mapping(&self, interface: &Interface) -> Result<Option<&InterfaceMapping>, &'static str> {
         for mapping in self.mappings.iter().filter(|mapping| mapping.index == interface.index) {
             let (exporters, vlans) = (mapping.exporter.zip(interface.exporter), mapping.vlan.zip(interface.vlan));
             if exporters.is_some_and(|(mapped, stated)| Address::from(mapped) != stated)

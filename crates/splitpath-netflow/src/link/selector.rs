@@ -2,7 +2,7 @@
 
 use super::activity::ActivityTable;
 use super::copy_filter::{CopyFilter, CopyStatus};
-use super::mapping::{Interface, InterfaceMapping, LinkOptions};
+use super::mapping::{Interface, LinkOptions};
 use crate::Observation;
 use serde::{Deserialize, Serialize};
 use splitpath_record::time::{SLICE_MS, align_down};
@@ -60,7 +60,7 @@ impl LinkSelector {
         let is_tap_link = options.extra_link_name().is_none();
         for (index, record) in records.iter().enumerate() {
             let mut observation = observations.get(index).copied().unwrap_or_default();
-            let mappings = match find_mappings(options, &observation) {
+            let mappings = match options.find_mappings(&observation) {
                 Ok(mappings) => mappings,
                 Err(cause) => {
                     findings.rejection_cause = Some(cause);
@@ -121,18 +121,5 @@ impl LinkSelector {
     /// Returns the exporters and interfaces seen since the process started, with their bytes as exported.
     pub fn list_exporters(&self, options: &LinkOptions, tap_name: &str) -> Vec<ExporterActivity> {
         self.activity.list_exporters(options, tap_name)
-    }
-}
-
-/// Returns the mappings of the ingress and the egress interface.
-#[inline]
-fn find_mappings<'a>(
-    options: &'a LinkOptions,
-    observation: &Observation,
-) -> Result<[Option<&'a InterfaceMapping>; 2], &'static str> {
-    let find_mapping = |interface: Option<Interface>| interface.map_or(Ok(None), |key| options.find_mapping(&key));
-    match Interface::from_observation(observation) {
-        [None, None] => Err("--interface cannot take effect, because the records have no interface fields"),
-        [ingress, egress] => Ok([find_mapping(ingress)?, find_mapping(egress)?]),
     }
 }

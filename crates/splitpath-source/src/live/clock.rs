@@ -1,7 +1,8 @@
 //! The time on which live watermarks are based.
 
 use splitpath_record::SourceQuality;
-use std::time::{Instant, SystemTime};
+use std::time::SystemTime;
+use tokio::time::Instant;
 
 /// NTP slews the monotonic clock along with the wall clock, so a larger difference is a step.
 const MAX_CLOCK_DIFFERENCE_MS: u64 = 2000;
@@ -20,7 +21,11 @@ pub(super) struct LiveClock {
 
 impl LiveClock {
     pub fn new() -> Self {
-        Self { started_at: Instant::now(), start_ms: read_wall_clock_ms(), has_stepped: false }
+        Self::starting_at(read_wall_clock_ms())
+    }
+
+    pub fn starting_at(start_ms: u64) -> Self {
+        Self { started_at: Instant::now(), start_ms, has_stepped: false }
     }
 
     pub fn get_time_ms(&self) -> u64 {

@@ -33,12 +33,6 @@ pub struct DirectorySource {
 }
 
 impl DirectorySource {
-    /// Returns the source of a single link, which never sends a refused file.
-    pub fn open(directory: &Path, link: LiveOptions) -> Result<Self> {
-        let options = FileOptions { tap_name: link.tap_name.clone(), ..FileOptions::default() };
-        Ok(Self::open_links(directory, vec![link], &options)?.remove(0))
-    }
-
     /// Returns a source for each of `links`. A file is moved once all of them have saved it.
     pub fn open_links(directory: &Path, links: Vec<LiveOptions>, options: &FileOptions) -> Result<Vec<Self>> {
         let directory =

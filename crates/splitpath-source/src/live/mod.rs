@@ -1,24 +1,32 @@
 //! Sources that do not end: sockets, standard input and a watched directory.
 //!
 //! Receiver threads append their input to the spool, whether or not the cluster is reachable. [`SpoolSource`] decodes
-//! the synced part of the spool, and deletes what is saved. These sources use the real clock, disk and sockets, and do
-//! not run in the simulator.
+//! the synced part of the spool, and deletes what is saved. Each link of a tap reads the spool with its own
+//! decoder and position. The simulator runs the spool without the threads, through [`SpoolWriter`].
 
 mod clock;
 mod directory_source;
 mod intake;
+mod intake_threads;
+mod receiver;
 mod reject_file;
+mod spool_cursor;
+mod spool_decoder;
 mod spool_directory;
 mod spool_entry;
 mod spool_position;
 mod spool_reader;
 mod spool_source;
+mod spool_writer;
 mod stream_receiver;
 mod udp_receiver;
 
 pub use directory_source::DirectorySource;
-pub use intake::{IntakeHandle, LiveInputs};
+pub use intake::IntakeHandle;
+pub use intake_threads::LiveInputs;
+pub use receiver::is_exporter_allowed;
 pub use spool_source::SpoolSource;
+pub use spool_writer::SpoolWriter;
 
 use crate::DecodeOptions;
 use std::path::PathBuf;
@@ -40,10 +48,17 @@ pub struct LiveOptions {
     pub template_timeout_ms: u64,
     /// The source ends when its watermark reaches this. A lone stream instead sets this watermark at its end.
     pub until_ms: Option<u64>,
+    /// Another process receives a copy of the same export, and either may be the one that saves it.
+    pub is_standby: bool,
     pub decode: DecodeOptions,
 }
 
 impl LiveOptions {
+    /// Returns the name of the link that the source feeds, unless it is `tap_name`.
+    fn get_extra_link_name(&self) -> Option<&str> {
+        self.decode.link.extra_link_name()
+    }
+
     fn compute_watermark_ms(&self, drained_ms: u64) -> u64 {
         drained_ms.saturating_sub(self.max_delay_ms).min(self.until_ms.unwrap_or(u64::MAX))
     }

@@ -1,14 +1,16 @@
 //! The file in which a live source keeps what it could not count.
 
 use super::clock::read_wall_clock_ms;
-use super::spool_directory::{SpoolDirectory, create_private_options};
+use super::spool_directory::SpoolDirectory;
 use crate::Defects;
 use crate::defects::DefectDescription;
 use serde::Serialize;
 use splitpath_record::SourceQuality;
 use splitpath_record::time::format_time;
-use std::io::{self, Write};
+use splitpath_runtime::{Disk, OpenMode};
+use std::io;
 use std::path::PathBuf;
+use std::sync::Arc;
 
 /// A larger file replaces the previous one, so the two take about twice this.
 const MAX_FILE_BYTES: u64 = 32 << 20;
@@ -21,13 +23,14 @@ struct RejectLine<'a> {
 }
 
 pub(super) struct RejectFile {
+    disk: Arc<dyn Disk>,
     path: PathBuf,
     has_warned: parking_lot::Mutex<bool>,
 }
 
 impl RejectFile {
     pub fn new(directory: &SpoolDirectory) -> Self {
-        Self { path: directory.path.join("rejected.jsonl"), has_warned: false.into() }
+        Self { disk: directory.disk.clone(), path: directory.path.join("rejected.jsonl"), has_warned: false.into() }
     }
 
     /// Appends the descriptions of `defects` and returns their counters. A failure to write never stops the source.
@@ -49,9 +52,10 @@ impl RejectFile {
             serde_json::to_writer(&mut lines, &RejectLine { time: &time, description })?;
             lines.push(b'\n');
         }
-        if self.path.metadata().is_ok_and(|metadata| metadata.len() > MAX_FILE_BYTES) {
-            std::fs::rename(&self.path, self.path.with_extension("previous.jsonl"))?;
+        if self.disk.open_file(&self.path, OpenMode::Create)?.get_length()? > MAX_FILE_BYTES {
+            self.disk.rename_file(&self.path, &self.path.with_extension("previous.jsonl"))?;
         }
-        create_private_options().append(true).open(&self.path)?.write_all(&lines)
+        let file = self.disk.open_file(&self.path, OpenMode::Create)?;
+        file.write_at(file.get_length()?, &lines)
     }
 }

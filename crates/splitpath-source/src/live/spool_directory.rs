@@ -1,131 +1,168 @@
-//! The files of a spool: segments of entries, and snapshots of the decoder's state at the start of some segments.
+//! The files of a spool: segments of entries, and snapshots of each link's decoder at the start of some segments.
 
-use super::spool_entry::compute_checksum;
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
-use splitpath_netflow::Collector;
+use splitpath_runtime::os::OsDisk;
+use splitpath_runtime::{Disk, OpenMode};
 use std::collections::BTreeMap;
-use std::fs::{self, DirBuilder, File, OpenOptions};
-use std::io::{self, ErrorKind, Write};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use xxhash_rust::xxh3::xxh3_64;
 
-/// Covers the frames, the entries and the snapshots.
-const FORMAT_VERSION: u32 = 1;
+/// Covers the frames, the entries and the snapshots. Those of format 1 are still read.
+const FORMAT_VERSION: u32 = 2;
 
 /// Each start of the tap is a run with its own segments, so that a restored disk never reuses a position.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct SegmentId {
-    /// The start time in microseconds, or more if an earlier run's id requires it.
+    /// Increases with the run's start time, and exceeds the id of every earlier run of the spool.
     pub run_id: u64,
     pub index: u32,
 }
 
-/// The files hold subscriber addresses.
-pub(super) fn create_private_options() -> OpenOptions {
-    File::options().create(true).write(true).mode(0o600).clone()
+impl SegmentId {
+    fn format_file_name(self, extension: &str) -> String {
+        format!("{}-{:08}.{extension}", self.run_id, self.index)
+    }
 }
 
 pub(super) fn ignore_not_found(result: io::Result<()>) -> io::Result<()> {
     result.or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) })
 }
 
+/// Returns the CRC-32 that ends a snapshot.
+fn compute_checksum(run_id: u64, content: &[u8]) -> [u8; 4] {
+    let [_, _, _, _, checksum @ ..] = splitpath_record::framing::encode_prefix(content, run_id as u32);
+    checksum
+}
+
+fn describe_failure(path: &Path) -> String {
+    format!("cannot use the spool directory {}", path.display())
+}
+
 pub(super) struct SpoolDirectory {
+    pub disk: Arc<dyn Disk>,
     pub path: PathBuf,
-    /// Holds the lock.
-    pub handle: File,
+    lock: Option<std::fs::File>,
 }
 
 impl SpoolDirectory {
+    /// Opens and locks a directory of the real file system.
     pub fn open(path: &Path, tap_name: &str) -> Result<Self> {
-        let open_directory = || {
-            DirBuilder::new().recursive(true).mode(0o700).create(path)?;
-            let directory = Self { path: path.to_owned(), handle: File::open(path)? };
-            directory.handle.try_lock().context("another process uses it")?;
-            let (identity_path, identity) =
-                (path.join("identity"), format!("format {FORMAT_VERSION} of tap {tap_name:?}"));
-            if !identity_path.try_exists()? {
-                directory.replace_file(&identity_path, identity.as_bytes())?;
-                File::open(path.join(".."))?.sync_all()?;
-            }
-            let stored_identity = fs::read_to_string(identity_path)?;
-            ensure!(stored_identity == identity, "it holds {stored_identity}, expected {identity}");
-            Ok(directory)
+        let lock_directory = || {
+            OsDisk.create_directory(path)?;
+            let lock = std::fs::File::open(path)?;
+            lock.try_lock().context("another process uses it").map(|()| lock)
         };
-        open_directory().with_context(|| format!("cannot use the spool directory {}", path.display()))
+        let lock = Some(lock_directory().with_context(|| describe_failure(path))?);
+        Ok(Self { lock, ..Self::open_unlocked(Arc::new(OsDisk), path, tap_name)? })
+    }
+
+    pub fn open_unlocked(disk: Arc<dyn Disk>, path: &Path, tap_name: &str) -> Result<Self> {
+        let directory = Self { disk, path: path.to_owned(), lock: None };
+        directory.establish_identity(tap_name).with_context(|| describe_failure(path))?;
+        Ok(directory)
+    }
+
+    /// Raises the format of an older spool, so that the older program refuses it from then on.
+    fn establish_identity(&self, tap_name: &str) -> Result<()> {
+        let [old_identity, identity] =
+            [1, FORMAT_VERSION].map(|version| format!("format {version} of tap {tap_name:?}"));
+        let path = self.path.join("identity");
+        self.disk.create_directory(&self.path)?;
+        match self.disk.read_file(&path).map(|content| String::from_utf8_lossy(&content).into_owned()) {
+            Ok(stored) if stored == identity => return Ok(()),
+            Ok(stored) => ensure!(stored == old_identity, "it holds {stored}, expected {identity}"),
+            Err(error) => ignore_not_found(Err(error))?,
+        }
+        Ok(self.disk.replace_file(&path, identity.as_bytes())?)
+    }
+
+    pub fn release_lock(&self) {
+        // Closing the file releases the lock too, only later.
+        let _ = self.lock.as_ref().map(std::fs::File::unlock);
     }
 
     pub fn get_segment_path(&self, segment: SegmentId) -> PathBuf {
-        self.path.join(format!("{}-{:08}.spool", segment.run_id, segment.index))
+        self.path.join(segment.format_file_name("spool"))
     }
 
-    pub fn get_snapshot_path(&self, segment: SegmentId) -> PathBuf {
-        self.get_segment_path(segment).with_extension("state")
+    /// `link` is `None` for the link that has the tap's name.
+    pub fn get_snapshot_path(&self, segment: SegmentId, link: Option<&str>) -> PathBuf {
+        let link_part = link.map(|name| format!("{:016x}.", xxh3_64(name.as_bytes()))).unwrap_or_default();
+        self.path.join(segment.format_file_name(&format!("{link_part}state")))
     }
 
     /// Returns the length of each segment. Syncs them, because the previous process may have been killed before it did.
     pub fn recover_segments(&self) -> io::Result<BTreeMap<SegmentId, u64>> {
-        let parse_name = |name: &str| {
+        let parse_name = |name: String| {
             let (run_id, index) = name.strip_suffix(".spool")?.split_once('-')?;
             Some(SegmentId { run_id: run_id.parse().ok()?, index: index.parse().ok()? })
         };
         let mut lengths = BTreeMap::new();
-        for entry in self.path.read_dir()? {
-            if let Some(segment) = entry?.file_name().to_str().and_then(parse_name) {
-                let file = File::open(self.get_segment_path(segment))?;
-                file.sync_data()?;
-                lengths.insert(segment, file.metadata()?.len());
-            }
+        for segment in self.disk.list_directory(&self.path)?.into_iter().filter_map(parse_name) {
+            let file = self.disk.open_file(&self.get_segment_path(segment), OpenMode::Existing)?;
+            file.sync_data()?;
+            lengths.insert(segment, file.get_length()?);
         }
-        self.handle.sync_all()?;
+        self.disk.sync_directory(&self.path)?;
         Ok(lengths)
     }
 
     /// Writes and syncs `frames`. After a failure, the same call rewrites them, which makes a new sync meaningful.
     pub fn write_frames(&self, segment: SegmentId, offset: u64, frames: &[u8]) -> io::Result<()> {
-        let file = create_private_options().open(self.get_segment_path(segment))?;
-        std::os::unix::fs::FileExt::write_all_at(&file, frames, offset)?;
+        let file = self.disk.open_file(&self.get_segment_path(segment), OpenMode::Create)?;
+        file.write_at(offset, frames)?;
         file.sync_data()?;
-        if offset == 0 { self.handle.sync_all() } else { Ok(()) }
+        if offset == 0 { self.disk.sync_directory(&self.path) } else { Ok(()) }
     }
 
-    /// Segments are deleted oldest first, each durably, so the remaining ones never have a gap.
+    /// Deletes the segment's snapshots first, and durably, so that no reader starts before a missing segment.
     pub fn delete_segment(&self, segment: SegmentId) -> io::Result<()> {
-        self.delete_snapshot(segment)?;
-        ignore_not_found(fs::remove_file(self.get_segment_path(segment)))
+        let [prefix, segment_name] = ["", "spool"].map(|extension| segment.format_file_name(extension));
+        for name in self.disk.list_directory(&self.path)? {
+            if name.starts_with(&prefix) && name != segment_name {
+                self.disk.remove_file(&self.path.join(name))?;
+            }
+        }
+        self.disk.sync_directory(&self.path)?;
+        ignore_not_found(self.disk.remove_file(&self.get_segment_path(segment)))
     }
 
-    pub fn delete_snapshot(&self, segment: SegmentId) -> io::Result<()> {
-        ignore_not_found(fs::remove_file(self.get_snapshot_path(segment)).and_then(|()| self.handle.sync_all()))
+    pub fn delete_snapshot(&self, segment: SegmentId, link: Option<&str>) -> io::Result<()> {
+        let result = self.disk.remove_file(&self.get_snapshot_path(segment, link));
+        ignore_not_found(result.and_then(|()| self.disk.sync_directory(&self.path)))
     }
 
-    /// Returns the snapshot's size.
-    pub fn write_snapshot(&self, segment: SegmentId, collector: &Collector) -> Result<u64> {
-        let mut content = Vec::new();
-        postcard::to_extend(collector, &mut content)?;
+    /// Returns the first of `segments` at which `link` has a snapshot.
+    pub fn find_snapshot(
+        &self,
+        segments: impl IntoIterator<Item = SegmentId>,
+        link: Option<&str>,
+    ) -> io::Result<Option<SegmentId>> {
+        for segment in segments {
+            match self.disk.open_file(&self.get_snapshot_path(segment, link), OpenMode::Existing) {
+                Ok(_) => return Ok(Some(segment)),
+                Err(error) => ignore_not_found(Err(error))?,
+            }
+        }
+        Ok(None)
+    }
+
+    pub fn write_snapshot(&self, segment: SegmentId, link: Option<&str>, mut content: Vec<u8>) -> io::Result<()> {
         content.extend(compute_checksum(segment.run_id, &content));
-        self.replace_file(&self.get_snapshot_path(segment), &content)?;
-        Ok(content.len() as u64)
+        self.disk.replace_file(&self.get_snapshot_path(segment, link), &content)
     }
 
-    pub fn read_snapshot(&self, segment: SegmentId) -> Result<Collector> {
-        let file = fs::read(self.get_snapshot_path(segment))?;
-        let (content, checksum) = file.split_last_chunk().context("the file is truncated")?;
-        ensure!(*checksum == compute_checksum(segment.run_id, content), "the checksum does not match");
-        Ok(postcard::from_bytes(content)?)
-    }
-
-    fn replace_file(&self, path: &Path, content: &[u8]) -> io::Result<()> {
-        let temporary_path = self.path.join("replacement.tmp");
-        let mut file = create_private_options().truncate(true).open(&temporary_path)?;
-        file.write_all(content)?;
-        file.sync_data()?;
-        fs::rename(temporary_path, path)?;
-        self.handle.sync_all()
+    /// Returns `None` if the file is damaged.
+    pub fn read_snapshot(&self, segment: SegmentId, link: Option<&str>) -> io::Result<Option<Vec<u8>>> {
+        let mut content = self.disk.read_file(&self.get_snapshot_path(segment, link))?;
+        let checksum = content.split_off(content.len().saturating_sub(4));
+        Ok((checksum == compute_checksum(segment.run_id, &content)).then_some(content))
     }
 
     pub fn get_available_bytes(&self) -> io::Result<u64> {
-        let statistics = rustix::fs::fstatvfs(&self.handle)?;
-        Ok(statistics.f_bavail * statistics.f_frsize)
+        self.disk.get_available_bytes(&self.path)
     }
 }

@@ -1,18 +1,31 @@
 //! The entries of the spool, and their frames: a marker, the length, a CRC-32 seeded by the run, and the entry.
 
 use serde::{Deserialize, Serialize};
-use splitpath_netflow::{CollectorSettings, Exporter};
-use splitpath_record::SourceQuality;
+use splitpath_netflow::legacy::CollectorSettingsV1;
+use splitpath_netflow::{CollectorSettings, Exporter, InterfaceMapping, Observation};
+use splitpath_record::framing;
+use splitpath_record::legacy::SourceQualityV1;
+use splitpath_record::{DatedQuality, SourceQuality};
 
 pub(super) const FRAME_MARKER: &[u8; 4] = b"\xf5SPL";
-const HEADER_BYTES: usize = 12;
 /// A receiver reads at most about 1 MiB at once, so a frame that states more is damaged.
 const MAX_FRAME_BYTES: usize = 16 << 20;
 
+/// The settings are spooled so that decoding a run again gives the same records.
+#[derive(Serialize, Deserialize)]
+pub(super) struct RunSettings {
+    pub collector: CollectorSettings,
+    pub mappings: Vec<InterfaceMapping>,
+    /// The run's sockets were listening at this time.
+    pub started_ms: u64,
+}
+
+/// A variant's index is stored, so new ones go last.
 #[derive(Serialize, Deserialize)]
 pub(super) enum Entry {
-    /// Begins each run. The settings are spooled so that decoding a run again gives the same records.
-    Start(CollectorSettings),
+    /// `Start` in format 1.
+    #[serde(skip_serializing)]
+    StartV1(CollectorSettingsV1),
     /// The payload is one IPFIX or NetFlow message.
     Message {
         exporter: Exporter,
@@ -21,38 +34,50 @@ pub(super) enum Entry {
     Closed(Exporter),
     /// The payload is a binary trace.
     Records,
-    Defects(SourceQuality),
+    /// `Defects` in format 1.
+    DefectsV1(SourceQualityV1),
     /// All input that arrived before this time precedes the entry.
     Drained(u64),
     /// The input has ended for good, with this watermark.
     End(u64),
+    /// Begins each run.
+    Start(RunSettings),
+    Defects(SourceQuality),
+    /// Like `Records`, with the observation of each.
+    ObservedRecords(Vec<Observation>),
+    DatedDefects(Vec<DatedQuality>),
+    /// The run has ended and no standby continues it, so missing messages are no longer awaited.
+    Stopped,
+}
+
+impl Entry {
+    pub fn into_current_format(self) -> Self {
+        match self {
+            Self::StartV1(old) => {
+                Self::Start(RunSettings { collector: old.into(), mappings: Vec::new(), started_ms: 0 })
+            }
+            Self::DefectsV1(old) => Self::Defects(old.into()),
+            current => current,
+        }
+    }
 }
 
 pub(super) fn append_frame(output: &mut Vec<u8>, run_id: u64, entry: &Entry, payload: &[u8]) {
-    let start = output.len();
-    output.resize(start + HEADER_BYTES, 0);
-    postcard::to_extend(entry, output).expect("an entry is serializable");
-    output.extend_from_slice(payload);
-    let (header, content) = output[start..].split_at_mut(HEADER_BYTES);
-    let words = [*FRAME_MARKER, (content.len() as u32).to_le_bytes(), compute_checksum(run_id, content)];
-    header.copy_from_slice(words.as_flattened());
-}
-
-pub(super) fn compute_checksum(run_id: u64, content: &[u8]) -> [u8; 4] {
-    let mut hasher = crc32fast::Hasher::new_with_initial(run_id as u32);
-    hasher.update(content);
-    hasher.finalize().to_le_bytes()
+    output.extend_from_slice(FRAME_MARKER);
+    framing::append_frame(output, run_id as u32, |content| {
+        postcard::to_extend(entry, content).expect("an entry is serializable");
+        content.extend_from_slice(payload);
+    });
 }
 
 /// Returns how many bytes [`parse_frame`] needs, as far as `input` tells.
 pub(super) fn get_frame_length(input: &[u8]) -> usize {
-    let length =
-        input.strip_prefix(FRAME_MARKER).and_then(<[u8]>::first_chunk).map_or(0, |word| u32::from_le_bytes(*word));
-    (HEADER_BYTES + length as usize).min(MAX_FRAME_BYTES)
+    let length = input.strip_prefix(FRAME_MARKER).and_then(framing::get_frame_length).unwrap_or(framing::PREFIX_BYTES);
+    (FRAME_MARKER.len() + length).min(MAX_FRAME_BYTES)
 }
 
 /// Returns the entry and the payload of the frame at the front of `input`, unless it is damaged or incomplete.
 pub(super) fn parse_frame(input: &[u8], run_id: u64) -> Option<(Entry, &[u8])> {
-    let (header, content) = input.get(..get_frame_length(input))?.split_at(HEADER_BYTES);
-    header.ends_with(&compute_checksum(run_id, content)).then(|| postcard::take_from_bytes(content).ok())?
+    let (content, _) = framing::split_frame(input.strip_prefix(FRAME_MARKER)?, run_id as u32)?;
+    postcard::take_from_bytes(content).ok()
 }

@@ -1,10 +1,17 @@
 //! How much of each run's spool is saved. The cluster keeps this, so it stays right if the spool is old or empty.
 
 use super::spool_directory::SegmentId;
+use crate::shared_position::{decode_position, encode_position};
+use anyhow::Result;
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use splitpath_netflow::{ExportProgress, Handover};
 use std::collections::BTreeMap;
+use std::ops::Range;
 
-pub(super) const POSITION_TAG: &[u8] = b"L\x01";
+const POSITION_TAG: &[u8] = b"L\x02";
+/// Version 1 has only the first three fields.
+const VERSION_1_TAG: &[u8] = b"L\x01";
 /// The number of runs that stay listed after their segments are deleted.
 const MAX_DELETED_RUN_COUNT: usize = 8;
 
@@ -15,6 +22,18 @@ pub(super) struct SpoolOffset {
     pub offset: u64,
 }
 
+/// The last frame that was read, if its records did not all fit in one batch.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct SplitFrame {
+    pub record_count: u64,
+    /// The number of its last records that are in no batch yet.
+    pub remaining_count: u64,
+    /// Covers the event times of those records.
+    pub time_ms: Range<u64>,
+    /// The watermark that holds after them, or 0.
+    pub watermark_ms: u64,
+}
+
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct SpoolPosition {
     /// The end of what was read of each run, in the order of reading.
@@ -23,11 +42,34 @@ pub(super) struct SpoolPosition {
     max_unlisted_run_id: u64,
     /// The frames before which the decoder's state was found to be out of date, with the time of that discovery.
     pub state_resets: BTreeMap<SpoolOffset, u64>,
+    pub split_frame: Option<SplitFrame>,
+    pub progress: ExportProgress,
+    /// The frame at which this spool took over from another, until a snapshot after it is the oldest one.
+    pub handover: Option<(SpoolOffset, Handover)>,
+    /// For each listed run that another spool took over from, the arrival time of that spool's first input, or 0.
+    pub successor_starts_ms: BTreeMap<u64, u64>,
 }
 
 impl SpoolPosition {
+    pub fn decode(encoded: &[u8]) -> Result<Self> {
+        if !encoded.starts_with(VERSION_1_TAG) {
+            return decode_position(POSITION_TAG, encoded);
+        }
+        let (run_ends, max_unlisted_run_id, state_resets) = decode_position(VERSION_1_TAG, encoded)?;
+        Ok(Self { run_ends, max_unlisted_run_id, state_resets, ..Self::default() })
+    }
+
+    pub fn encode(&self) -> Bytes {
+        encode_position(POSITION_TAG, self)
+    }
+
     pub fn get_last_offset(&self) -> Option<SpoolOffset> {
         self.run_ends.last().copied()
+    }
+
+    /// Returns whether the last frame that was read is missing from the spool with `segments`.
+    pub fn is_from_other_spool(&self, segments: &BTreeMap<SegmentId, u64>) -> bool {
+        self.get_last_offset().is_some_and(|end| segments.get(&end.segment) < Some(&end.offset))
     }
 
     fn find_run(&self, run_id: u64) -> Option<usize> {
@@ -42,6 +84,17 @@ impl SpoolPosition {
     /// Returns whether the first `offset` bytes of `segment` were read.
     pub fn covers_segment(&self, segment: SegmentId, offset: u64) -> bool {
         self.find_run(segment.run_id).is_some_and(|index| SpoolOffset { segment, offset } <= self.run_ends[index])
+    }
+
+    /// Returns the time before which the unread input of the spool with `segments` reached no spool that was read since.
+    pub fn get_exclusive_end_ms(&self, segments: &BTreeMap<SegmentId, u64>) -> u64 {
+        let last_index = segments.keys().filter_map(|segment| self.find_run(segment.run_id)).max();
+        let later_ends = &self.run_ends[last_index.unwrap_or(self.run_ends.len())..];
+        later_ends
+            .iter()
+            .filter_map(|end| self.successor_starts_ms.get(&end.segment.run_id).copied())
+            .min()
+            .unwrap_or(0)
     }
 
     /// Moves past the frame that ends at `end`. Returns false if the position was already past it.
@@ -60,6 +113,8 @@ impl SpoolPosition {
         let old_count = self.run_ends.len().saturating_sub(MAX_DELETED_RUN_COUNT);
         let removed = self.run_ends.extract_if(..old_count, |end| is_deleted(end));
         self.max_unlisted_run_id = removed.fold(self.max_unlisted_run_id, |max_id, end| max_id.max(end.segment.run_id));
-        self.state_resets.retain(|reset, _| self.run_ends.iter().any(|end| end.segment.run_id == reset.segment.run_id));
+        let is_listed = |run_id| self.run_ends.iter().any(|end| end.segment.run_id == run_id);
+        self.state_resets.retain(|reset, _| is_listed(reset.segment.run_id));
+        self.successor_starts_ms.retain(|&run_id, _| is_listed(run_id));
     }
 }

@@ -3,8 +3,9 @@
 use super::spool_directory::{SegmentId, SpoolDirectory};
 use super::spool_entry::{Entry, FRAME_MARKER, get_frame_length, parse_frame};
 use super::spool_position::SpoolOffset;
-use std::fs::File;
-use std::io::{self, Read};
+use splitpath_runtime::{File, OpenMode};
+use std::io;
+use std::sync::Arc;
 
 const READ_BYTES: usize = 256 << 10;
 
@@ -20,14 +21,14 @@ pub(super) struct SegmentReader {
     pub end: SpoolOffset,
     /// The number of bytes that may be read, which always ends at a frame boundary unless the segment is damaged.
     pub synced_length: u64,
-    file: File,
+    file: Arc<dyn File>,
     buffer: Vec<u8>,
     consumed_length: usize,
 }
 
 impl SegmentReader {
     pub fn open(directory: &SpoolDirectory, segment: SegmentId) -> io::Result<Self> {
-        let file = File::open(directory.get_segment_path(segment))?;
+        let file = directory.disk.open_file(&directory.get_segment_path(segment), OpenMode::Existing)?;
         Ok(Self {
             end: SpoolOffset { segment, offset: 0 },
             synced_length: 0,
@@ -67,11 +68,13 @@ impl SegmentReader {
 
     /// Returns false if the buffer already reaches `synced_length`.
     fn extend_buffer(&mut self) -> io::Result<bool> {
-        self.buffer.drain(..std::mem::take(&mut self.consumed_length));
-        let length = (self.synced_length - self.end.offset - self.buffer.len() as u64).min(READ_BYTES as u64);
-        if (&self.file).take(length).read_to_end(&mut self.buffer)? < length as usize {
-            return Err(io::ErrorKind::UnexpectedEof.into());
+        let (unread_length, remaining_length) =
+            (self.buffer.len() - self.consumed_length, self.synced_length - self.end.offset);
+        let length = (2 * unread_length).max(READ_BYTES).min(remaining_length as usize);
+        if length > unread_length {
+            // Reading the incomplete frame again costs less than copying the rest after it.
+            (self.buffer, self.consumed_length) = (self.file.read_at(self.end.offset, length)?, 0);
         }
-        Ok(length > 0)
+        Ok(length > unread_length)
     }
 }

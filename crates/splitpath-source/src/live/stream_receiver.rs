@@ -1,12 +1,14 @@
 //! Spools byte streams: IPFIX over TCP, and any format on standard input.
 
-use super::intake::{Intake, Readiness, Receiver};
+use super::intake::Intake;
+use super::receiver::{Readiness, Receiver};
 use super::spool_entry::Entry;
+use crate::decoder::create_format_decoder;
 use crate::record_file::HEAD_BYTES;
-use crate::{Decoder, Defects, InvalidRecord, MAX_UNIT_BYTES, TraceWriter, create_decoder};
+use crate::{Decoder, Defects, InvalidRecord, MAX_UNIT_BYTES, TraceWriter};
 use anyhow::{Context, Result, ensure};
 use rustix::net::sockopt::{set_socket_keepalive, set_tcp_keepidle};
-use splitpath_netflow::{Defect, Exporter, is_ipfix, read_ipfix_frame};
+use splitpath_netflow::{Defect, Exporter, Observation, RecordOutput, is_ipfix, read_ipfix_frame};
 use splitpath_record::{Record, SourceQuality};
 use std::fs::File;
 use std::io::Read;
@@ -31,8 +33,8 @@ pub(super) fn accept_connections(receiver: &Receiver, listener: TcpListener) -> 
     while receiver.wait_for_input(&listener, 0)? != Readiness::Stopped {
         // A failure concerns one connection, which its exporter opens again.
         let Ok((connection, peer)) = listener.accept() else { continue };
-        if receiver.intake.is_allowed(peer) && Arc::strong_count(&connection_counter) <= MAX_CONNECTION_COUNT {
-            receiver.intake.spawn_receiver((connection, peer, connection_counter.clone()), receive_connection);
+        if receiver.set.is_allowed(peer) && Arc::strong_count(&connection_counter) <= MAX_CONNECTION_COUNT {
+            receiver.set.spawn_receiver((connection, peer, connection_counter.clone()), receive_connection);
         } else {
             receiver.intake.append_defects(SourceQuality { socket_drops: 1, ..SourceQuality::default() });
         }
@@ -124,7 +126,7 @@ impl<'a, R: Read + AsFd> Stream<'a, R> {
         if self.unread.starts_with(UTF8_BYTE_ORDER_MARK) {
             self.unread.drain(..UTF8_BYTE_ORDER_MARK.len());
         }
-        let mut decoder = create_decoder(&self.unread, &self.receiver.intake.options.decode);
+        let mut decoder = create_format_decoder(&self.unread, &self.receiver.intake.options.decode);
         let mut has_more = true;
         while has_more {
             self.unread.drain(..spool_units(&self.receiver.intake, decoder.as_mut(), &self.unread, false)?);
@@ -148,13 +150,31 @@ impl<'a, R: Read + AsFd> Stream<'a, R> {
     }
 }
 
+/// The records of one spool entry.
+struct TraceOutput {
+    writer: TraceWriter<Vec<u8>>,
+    record_count: usize,
+    /// Ends at the last record that has an observation.
+    observations: Vec<Observation>,
+}
+
+impl RecordOutput for TraceOutput {
+    fn emit_records(&mut self, records: &[Record], observations: &[Observation]) {
+        if !observations.is_empty() {
+            self.observations.resize(self.record_count, Observation::default());
+            self.observations.extend_from_slice(observations);
+        }
+        self.record_count += records.len();
+        records.iter().for_each(|record| self.writer.write_record(record).expect("a Vec accepts all writes"));
+    }
+}
+
 /// Spools the complete units of `input`, and returns their length.
 fn spool_units(intake: &Intake, decoder: &mut dyn Decoder, input: &[u8], is_last: bool) -> Result<usize> {
-    let (mut writer, mut defects, mut rest) = (TraceWriter::new(Vec::new())?, Defects::default(), input);
+    let mut output = TraceOutput { writer: TraceWriter::new(Vec::new())?, record_count: 0, observations: Vec::new() };
+    let (mut defects, mut rest) = (Defects::default(), input);
     loop {
-        let result = decoder.decode_unit(rest, is_last, &mut |record: &Record| {
-            writer.write_record(record).expect("a Vec accepts all writes")
-        });
+        let result = decoder.decode_unit(rest, is_last, &mut output);
         let result = match result {
             Ok(0) if rest.len() > MAX_UNIT_BYTES => Err(Box::new(InvalidRecord {
                 location: "the current row".to_owned(),
@@ -173,7 +193,17 @@ fn spool_units(intake: &Intake, decoder: &mut dyn Decoder, input: &[u8], is_last
         }
         rest = rest.get(length..).unwrap_or_default();
     }
-    intake.append_entry(&Entry::Records, &writer.finish()?);
-    intake.append_defects(intake.reject_file.record_defects(defects));
+    let TraceOutput { writer, record_count, observations } = output;
+    if record_count > 0 {
+        intake.options.decode.link.check_fields(&observations.first().copied().unwrap_or_default())?;
+        let entry = if observations.is_empty() { Entry::Records } else { Entry::ObservedRecords(observations) };
+        intake.append_entry(&entry, &writer.finish()?);
+    }
+    for mut defects in [defects, decoder.take_defects()] {
+        if !defects.dated_quality.is_empty() {
+            intake.append_entry(&Entry::DatedDefects(std::mem::take(&mut defects.dated_quality)), &[]);
+        }
+        intake.append_defects(intake.reject_file.record_defects(defects));
+    }
     Ok(input.len() - rest.len())
 }

@@ -1,6 +1,6 @@
 //! Spools the datagrams of one socket, and counts those that were dropped.
 
-use super::intake::{Readiness, Receiver};
+use super::receiver::{Readiness, Receiver};
 use super::spool_entry::Entry;
 use anyhow::{Context, Result};
 use rustix::net::sockopt::{set_socket_recv_buffer_size, socket_recv_buffer_size};
@@ -16,7 +16,10 @@ const DROP_CHECK_INTERVAL_MS: u64 = 1000;
 
 pub(super) fn configure_socket(socket: &UdpSocket) -> Result<()> {
     socket.set_nonblocking(true)?;
-    set_socket_recv_buffer_size(socket, RECEIVE_BUFFER_BYTES)?;
+    // A service manager may have set a larger buffer than this process may request.
+    if socket_recv_buffer_size(socket)? < RECEIVE_BUFFER_BYTES {
+        set_socket_recv_buffer_size(socket, RECEIVE_BUFFER_BYTES)?;
+    }
     if let buffer_bytes @ ..RECEIVE_BUFFER_BYTES = socket_recv_buffer_size(socket)? {
         tracing::warn!(
             "the UDP receive buffer has {buffer_bytes} bytes; for bursts, set net.core.rmem_max to {RECEIVE_BUFFER_BYTES}"
@@ -25,16 +28,18 @@ pub(super) fn configure_socket(socket: &UdpSocket) -> Result<()> {
     Ok(())
 }
 
-pub(super) fn receive_datagrams(receiver: &Receiver, socket: UdpSocket) -> Result<()> {
+pub(super) fn receive_datagrams(receiver: &Receiver, (socket, is_inherited): (UdpSocket, bool)) -> Result<()> {
     let intake = &receiver.intake;
     let (mut datagram, buffer_bytes) = (vec![0; 1 << 16], socket_recv_buffer_size(&socket)?);
-    let (mut checked_ms, mut reported_drop_count, mut refused_count) = (0, 0, 0);
+    // Sequence numbers show what an inherited socket dropped between two processes.
+    let mut reported_drop_count = if is_inherited { read_drop_count(&socket)? } else { 0 };
+    let (mut checked_ms, mut refused_count) = (0, 0);
     loop {
         let readiness = receiver.wait_for_input(&socket, buffer_bytes)?;
         let received_ms = intake.clock.get_time_ms();
         for _ in 0..MAX_DATAGRAMS_PER_POLL {
             match socket.recv_from(&mut datagram) {
-                Ok((length, sender)) if intake.is_allowed(sender) => {
+                Ok((length, sender)) if receiver.set.is_allowed(sender) => {
                     intake.append_entry(
                         &Entry::Message { exporter: Exporter::Udp(sender), received_ms },
                         &datagram[..length],

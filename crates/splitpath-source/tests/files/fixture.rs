@@ -83,6 +83,7 @@ impl Fixture {
         file.write_all(content)?;
         file.set_modified(std::time::UNIX_EPOCH)?;
         let options = LiveOptions {
+            is_standby: false,
             tap_name: self.options.tap_name.clone(),
             spool_directory: directory.path().join("spool"),
             max_spool_bytes: 0,

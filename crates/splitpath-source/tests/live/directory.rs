@@ -15,7 +15,9 @@ fn append_to_file(fixture: &Fixture, name: &str, content: impl AsRef<[u8]>) {
 
 fn open_directory(fixture: &mut Fixture) -> DirectorySource {
     fixture.options.until_ms = Some(START_MS + 1);
-    fixture.resume_source(DirectorySource::open(fixture.directory.path(), fixture.options.clone()).unwrap())
+    let options = splitpath_source::FileOptions { tap_name: fixture.options.tap_name.clone(), ..Default::default() };
+    let sources = DirectorySource::open_links(fixture.directory.path(), vec![fixture.options.clone()], &options);
+    fixture.resume_source(sources.unwrap().remove(0))
 }
 
 #[test]

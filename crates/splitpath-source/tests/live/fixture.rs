@@ -57,6 +57,7 @@ impl Fixture {
             max_delay_ms: 60_000,
             template_timeout_ms: 600_000,
             until_ms: None,
+            is_standby: false,
             decode: Default::default(),
         };
         let (exporter, sender) = (TestExporter::new(10, START_MS), UdpSocket::bind("127.0.0.1:0").unwrap());
@@ -111,7 +112,8 @@ impl Fixture {
     /// Saves one batch without telling the source. Returns whether the source is finished.
     pub fn save_batch(&mut self, source: &mut dyn Source, max_record_count: usize) -> bool {
         let mut builder = BatchBuilder::new(self.watermark_ms);
-        let progress = source.read_records(&mut builder, max_record_count).unwrap();
+        let mut progress = source.read_records(&mut builder, max_record_count).unwrap();
+        self.quality += std::mem::take(&mut progress.quality);
         let mut batch = builder.finish(&progress);
         for block in &batch.header.blocks {
             decode_block(&batch.payload.split_to(block.length as usize), |record| {
@@ -120,7 +122,7 @@ impl Fixture {
             .unwrap();
         }
         self.saved_byte_counts.sort();
-        self.quality += progress.quality;
+        self.quality += batch.header.quality.iter().map(|dated| dated.quality).sum();
         (self.position, self.watermark_ms) = (progress.position, batch.header.watermark_ms);
         progress.is_finished
     }

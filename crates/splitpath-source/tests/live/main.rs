@@ -1,6 +1,9 @@
 //! Tests of the live sources, on loopback sockets, pipes and temporary directories.
 
+mod batching;
 mod directory;
 mod fixture;
 mod inputs;
 mod recovery;
+mod simulated_host;
+mod takeover;

@@ -82,7 +82,16 @@ fn damaged_frame_and_torn_tail_are_counted_and_the_rest_is_read() {
     fs::write(path, &content[..length - 500]).unwrap();
     fixture.stop_and_save(fixture.open_spool(fixture.bind_udp()));
     assert_eq!(fixture.saved_byte_counts, Vec::from_iter((0..80).chain(100..160)));
-    assert_eq!(fixture.quality, SourceQuality { undecodable_sets: 2, sequence_gaps: 1, ..SourceQuality::default() });
+    assert_eq!(
+        fixture.quality,
+        SourceQuality {
+            undecodable_sets: 2,
+            sequence_gaps: 1,
+            lost_records: 20,
+            listening_gaps: 1,
+            ..SourceQuality::default()
+        }
+    );
 }
 
 #[test]

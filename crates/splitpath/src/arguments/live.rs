@@ -1,12 +1,15 @@
 //! The options of a live tap.
 
+use super::decode::parse_prefix;
+use super::sockets::open_sockets;
 use anyhow::{Context, Result, ensure};
 use clap::ArgGroup;
 use ipnet::IpNet;
+use splitpath_netflow::InterfaceMapping;
 use splitpath_record::time::parse_duration_ms;
-use splitpath_source::live::{DirectorySource, IntakeHandle, LiveInputs, LiveOptions, SpoolSource};
-use splitpath_source::{FileOptions, SharedPositionSource, SourceKind};
-use std::net::{IpAddr, SocketAddr, TcpListener, UdpSocket};
+use splitpath_source::live::{DirectorySource, LiveInputs, LiveOptions, SpoolSource, is_exporter_allowed};
+use splitpath_source::{DecodeOptions, FileOptions};
+use std::net::SocketAddr;
 use std::os::fd::AsFd;
 use std::path::PathBuf;
 
@@ -26,6 +29,9 @@ pub struct LiveArguments {
     /// Send each complete file that appears in this directory, then move it to DIR/sent
     #[arg(long, value_name = "DIR", group = "live", conflicts_with_all = ["listen_udp", "listen_tcp", "stdin"])]
     watch: Option<PathBuf>,
+    /// Save only while no other live tap of this name does. The exporters must send the same messages to both
+    #[arg(long = "standby", conflicts_with = "stdin")]
+    is_standby: bool,
     /// Accept exporters from this address or prefix [default: loopback only]
     #[arg(long = "allow-exporter", value_name = "CIDR", value_parser = parse_prefix)]
     allowed_exporters: Vec<IpNet>,
@@ -43,15 +49,12 @@ pub struct LiveArguments {
     template_timeout_ms: u64,
 }
 
-fn parse_prefix(text: &str) -> Result<IpNet, ipnet::AddrParseError> {
-    text.parse::<IpAddr>().map(IpNet::from).or_else(|_| text.parse())
-}
-
-/// An open live source. Sockets and standard input are already being spooled.
-pub struct LiveInput {
-    pub source: SharedPositionSource,
-    /// A watched directory has none.
-    pub intake: Option<IntakeHandle>,
+/// An open live source.
+pub enum LiveInput {
+    /// Sockets and standard input, which are already being spooled.
+    Spool { source: Box<SpoolSource>, has_udp_socket: bool, is_standby: bool },
+    /// One source for each link.
+    Directory(Vec<DirectorySource>),
 }
 
 impl LiveArguments {
@@ -72,32 +75,34 @@ impl LiveArguments {
             max_delay_ms: self.max_delay_ms,
             template_timeout_ms: self.template_timeout_ms,
             until_ms: file_options.until_ms,
+            is_standby: self.is_standby,
             decode: file_options.decode.clone(),
         };
         if let Some(directory) = &self.watch {
-            let source = SharedPositionSource::new(SourceKind::Directory, DirectorySource::open(directory, options)?);
-            return Ok(LiveInput { source, intake: None });
+            let select_link =
+                |link| LiveOptions { decode: DecodeOptions { link, ..options.decode.clone() }, ..options.clone() };
+            let links = options.decode.link.split_by_link().into_iter().map(select_link).collect();
+            return Ok(LiveInput::Directory(DirectorySource::open_links(directory, links, file_options)?));
         }
-        let source = SpoolSource::open(options, self.bind_inputs()?)?;
-        let intake = Some(source.get_intake_handle());
-        Ok(LiveInput { source: SharedPositionSource::new(SourceKind::Spool, source), intake })
+        let inputs = LiveInputs {
+            stream: self.stdin.then(|| std::io::stdin().as_fd().try_clone_to_owned()).transpose()?.map(Into::into),
+            allowed_exporters: self.allowed_exporters.clone(),
+            ..open_sockets(&self.listen_udp, &self.listen_tcp)?
+        };
+        let source = Box::new(SpoolSource::open(options, inputs)?);
+        Ok(LiveInput::Spool { source, has_udp_socket: !self.listen_udp.is_empty(), is_standby: self.is_standby })
     }
 
-    fn bind_inputs(&self) -> Result<LiveInputs> {
-        let mut inputs = LiveInputs { allowed_exporters: self.allowed_exporters.clone(), ..LiveInputs::default() };
-        for address in &self.listen_udp {
-            let socket = UdpSocket::bind(address).with_context(|| format!("cannot listen on UDP {address}"))?;
-            tracing::info!("listening on UDP {}", socket.local_addr()?);
-            inputs.udp_sockets.push(socket);
+    /// Fails if an option cannot take effect for the input.
+    pub fn check_options(&self, mappings: &[InterfaceMapping]) -> Result<()> {
+        let has_socket = !self.listen_udp.is_empty() || !self.listen_tcp.is_empty();
+        ensure!(has_socket || !self.is_standby, "--standby needs --listen-udp or --listen-tcp");
+        for mapping in mappings.iter().filter(|_| has_socket && !self.stdin) {
+            ensure!(
+                mapping.exporter().is_none_or(|address| is_exporter_allowed(&self.allowed_exporters, address)),
+                "--interface {mapping} cannot take effect, because no --allow-exporter admits that exporter"
+            );
         }
-        for address in &self.listen_tcp {
-            let listener = TcpListener::bind(address).with_context(|| format!("cannot listen on TCP {address}"))?;
-            tracing::info!("listening on TCP {}", listener.local_addr()?);
-            inputs.tcp_listeners.push(listener);
-        }
-        if self.stdin {
-            inputs.stream = Some(std::io::stdin().as_fd().try_clone_to_owned()?.into());
-        }
-        Ok(inputs)
+        Ok(())
     }
 }

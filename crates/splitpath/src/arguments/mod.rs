@@ -6,6 +6,7 @@ mod hours;
 mod live;
 mod output;
 mod sender;
+mod sockets;
 
 pub use cluster::{CLUSTER_VARIABLE, ClusterArguments};
 pub use decode::DecodeArguments;

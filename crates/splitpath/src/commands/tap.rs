@@ -1,20 +1,22 @@
-//! `splitpath tap`: saves the flow records of one link in the cluster.
+//! `splitpath tap`: saves the flow records of one or more links in the cluster.
 
-use crate::arguments::{DecodeArguments, LiveArguments, LiveInput, SenderArguments};
+use crate::arguments::{DecodeArguments, LiveArguments, SenderArguments};
+use crate::live_tap::{TapLink, run_live_tap};
 use crate::signals::{run_interruptible, wait_for_termination};
-use anyhow::Result;
+use anyhow::{Result, ensure};
+use futures::future::{join_all, try_join_all};
 use splitpath_control::ControlClient;
+use splitpath_netflow::{FieldMapping, InterfaceMapping, LinkOptions};
 use splitpath_record::time::{HOUR_MS, align_down, format_time};
 use splitpath_runtime::WorkClass;
-use splitpath_source::{FileOptions, FileSource, SharedPositionSource, SourceKind};
+use splitpath_source::{DecodeOptions, FileOptions, FileSource, SharedPositionSource, SourceKind};
 use splitpath_tap::{
-    TapConfig, TapSummary, WatermarkOptions, check_final_watermark, fetch_clock, fetch_join_settings, run_tap,
+    TapConfig, TapObserver, TapSummary, WatermarkOptions, check_final_watermark, fetch_clock, fetch_join_settings,
+    run_tap,
 };
 use std::num::NonZeroU64;
 use std::path::PathBuf;
-use std::pin::pin;
 use std::sync::Arc;
-use std::time::Duration;
 
 /// Nothing waits for a batch of a single pass, and larger ones cost less CPU (journal/tap-speed.md).
 const SINGLE_PASS_BATCH_RECORD_COUNT: usize = 196_608;
@@ -39,6 +41,10 @@ pub struct Arguments {
     /// Read each file once instead of twice. Saves CPU, but no hour is processed until all files are sent
     #[arg(long, requires = "files")]
     single_pass: bool,
+    /// Traffic that enters the router by this interface is `in` on LINK, and traffic that leaves by it is `out`. Records
+    /// on no such interface are not saved [default LINK: --name]
+    #[arg(long = "interface", value_name = "[EXPORTER/]INDEX[.VLAN][=LINK]")]
+    interfaces: Vec<InterfaceMapping>,
     #[command(flatten)]
     decode: DecodeArguments,
     /// Flow records as CSV, JSON Lines, IPFIX or a binary trace, optionally compressed with gzip or zstd
@@ -50,7 +56,6 @@ pub struct Arguments {
 
 pub async fn run_command(arguments: Arguments) -> Result<()> {
     let client = arguments.sender.cluster.connect()?;
-    let environment = client.environment().clone();
     let mut config = TapConfig { records_per_second: arguments.rate, ..arguments.sender.build_config()? };
     if arguments.single_pass {
         config.max_batch_records = SINGLE_PASS_BATCH_RECORD_COUNT;
@@ -69,62 +74,78 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         is_single_pass: arguments.single_pass,
         decode: arguments.decode.to_options(),
     };
-    if config.is_live {
-        return run_live_tap(client, config, &arguments.live, &options).await;
+    options.decode.link = arguments.build_link_options(&options.decode)?;
+    let links = list_links(&config, &options.decode.link);
+    let holder = arguments.sender.cluster.read_credential()?.certificate.peer;
+    links.iter().try_for_each(|link| holder.authorize_tap(&link.config.name))?;
+    if !config.is_live {
+        return send_files(&client, &links, &arguments, options).await;
     }
-    let join_window_ms = fetch_join_settings(&client, &config).await?.join_window_ms;
-    if !arguments.allow_future {
-        let clock_ms = fetch_clock(&client, &config).await?.get_time_ms();
-        check_final_watermark(arguments.until.unwrap_or(0), clock_ms)?;
-        options.max_plausible_start_ms = Some(clock_ms);
-    }
-    let summary = run_interruptible(async {
-        let source =
-            environment.run_blocking(WorkClass::Io, move || FileSource::open(&arguments.files, options)).await?;
-        let source = SharedPositionSource::new(SourceKind::Files, source);
-        run_tap(environment, client, config, Box::new(source), arguments.sender.create_observer()).await
-    })
-    .await?;
-    log_summary(&arguments.sender.name, &summary);
-    if arguments.until.is_none() && summary.watermark_ms > 0 && summary.late_record_count == 0 {
-        let closing_time = format_time(align_down(summary.watermark_ms, HOUR_MS) + HOUR_MS + join_window_ms);
-        tracing::info!("the last hour stays open for more files; to close it, run again with --until {closing_time}");
+    // The handlers come first, so that a signal never discards what a socket has accepted.
+    let termination = wait_for_termination()?;
+    let input = arguments.live.open_input(&config.name, &options)?;
+    match run_live_tap(&client, &links, input, termination).await? {
+        Some(summaries) => {
+            links.iter().zip(&summaries).for_each(|(link, summary)| log_summary(&link.config.name, summary))
+        }
+        None => tracing::warn!("tap {:?} stopped with unsaved input on its disk; the next start sends it", config.name),
     }
     Ok(())
 }
 
-/// Runs until the input ends or a termination signal arrives, however long the cluster is unreachable.
-async fn run_live_tap(
-    client: ControlClient,
-    config: TapConfig,
-    arguments: &LiveArguments,
-    options: &FileOptions,
+impl Arguments {
+    fn build_link_options(&self, decode: &DecodeOptions) -> Result<LinkOptions> {
+        let has_direction_field = decode.exporter.field_mappings.iter().any(FieldMapping::is_direction);
+        ensure!(
+            self.interfaces.is_empty() || !has_direction_field && decode.subscriber_prefixes.is_none(),
+            "--interface gives every saved record its direction, so --subscriber-prefix and --field direction= cannot take effect"
+        );
+        self.live.check_options(&self.interfaces)?;
+        LinkOptions::new(&self.sender.name, &self.interfaces)
+    }
+}
+
+fn list_links(config: &TapConfig, options: &LinkOptions) -> Vec<TapLink> {
+    let create_link = |options: LinkOptions| {
+        let name = options.extra_link_name().unwrap_or(&config.name).to_owned();
+        TapLink { config: TapConfig { name, ..config.clone() }, options }
+    };
+    options.split_by_link().into_iter().map(create_link).collect()
+}
+
+async fn send_files(
+    client: &ControlClient,
+    links: &[TapLink],
+    arguments: &Arguments,
+    mut options: FileOptions,
 ) -> Result<()> {
-    const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(10);
-    // The handlers come first, so that a signal never discards what a socket has accepted.
-    let termination = wait_for_termination()?;
-    let LiveInput { source, intake } = arguments.open_input(&config.name, options)?;
-    let (environment, name, shutdown) = (client.environment().clone(), config.name.clone(), config.shutdown.clone());
-    let config = TapConfig { startup_timeout: None, ..config };
-    let mut tap = pin!(run_tap(environment, client, config, Box::new(source), Arc::new(|_| {})));
-    let stop_input = async || {
-        let Some(intake) = intake.clone() else {
-            shutdown.cancel();
-            return Ok(());
-        };
-        tokio::task::spawn_blocking(move || intake.stop_intake()).await?
+    // This also checks that all links are registered, before any of them saves a record.
+    let settings = try_join_all(links.iter().map(|link| fetch_join_settings(client, &link.config))).await?;
+    if !arguments.allow_future {
+        let clock_ms = fetch_clock(client, &links[0].config).await?.get_time_ms();
+        check_final_watermark(arguments.until.unwrap_or(0), clock_ms)?;
+        options.max_plausible_start_ms = Some(clock_ms);
+    }
+    let send_link_records = async |TapLink { config, options: link }: &TapLink| {
+        let (environment, files, mut options) =
+            (client.environment().clone(), arguments.files.clone(), options.clone());
+        options.decode.link = link.clone();
+        let source = environment.run_blocking(WorkClass::Io, move || FileSource::open(&files, options)).await?;
+        let source = Box::new(SharedPositionSource::new(SourceKind::Files, source));
+        let observer: TapObserver =
+            if link.extra_link_name().is_none() { arguments.sender.create_observer() } else { Arc::new(|_| {}) };
+        let summary = run_tap(environment, client.clone(), config.clone(), source, observer).await?;
+        log_summary(&config.name, &summary);
+        anyhow::Ok(summary)
     };
-    let result = tokio::select! {
-        result = &mut tap => Ok(result),
-        () = termination => {
-            stop_input().await?;
-            tokio::time::timeout(SHUTDOWN_TIMEOUT, tap).await
-        }
-    };
-    stop_input().await?;
-    match result {
-        Ok(summary) => log_summary(&name, &summary?),
-        Err(_) => tracing::warn!("tap {name:?} stopped with unsaved input on its disk; the next start sends it"),
+    // A link that fails does not interrupt the others, which then seal their streams.
+    let send_all = async { join_all(links.iter().map(&send_link_records)).await.into_iter().collect() };
+    let summaries: Vec<TapSummary> = run_interruptible(send_all).await?;
+    let open_watermarks_ms =
+        summaries.iter().filter(|summary| summary.late_record_count == 0).map(|summary| summary.watermark_ms);
+    if let (None, Some(watermark_ms @ 1..)) = (arguments.until, open_watermarks_ms.max()) {
+        let closing_time = format_time(align_down(watermark_ms, HOUR_MS) + HOUR_MS + settings[0].join_window_ms);
+        tracing::info!("the last hour stays open for more files; to close it, run again with --until {closing_time}");
     }
     Ok(())
 }

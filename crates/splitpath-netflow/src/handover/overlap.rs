@@ -1,0 +1,337 @@
+//! Tells which messages of this spool another process has saved from its own copy of the export.
+//!
+//! The two copies can differ in source port, in order and in what they lack. The *anchor* of a session is the last
+//! message of this spool that is among the other process's latest ones. Messages well before it are saved, and messages
+//! well after it are new, whatever their numbers say. Near it, the other process's sequence numbers decide.
+
+use super::progress::{ExportProgress, MessageDigest, SenderKey, SessionProgress, compute_digest};
+use crate::message::Message;
+use crate::sequence::MessageSummary;
+use crate::session_table::SessionKey;
+use crate::{Collector, Defect, Exporter, Observation, Output, RecordOutput};
+use serde::{Deserialize, Serialize};
+use splitpath_record::Record;
+use std::collections::BTreeSet;
+
+/// The largest difference between the delays of two copies of one message.
+const MAX_ARRIVAL_DIFFERENCE_MS: u64 = 5000;
+/// A standby keeps what arrived this long before the active tap's saved time, which allows for the hosts' clocks.
+const RETAINED_OVERLAP_MS: u64 = 20_000;
+
+/// Drops what saved messages give, and remembers whether this copy of them was incomplete.
+#[derive(Default)]
+struct DiscardingOutput {
+    has_loss: bool,
+}
+
+impl RecordOutput for DiscardingOutput {
+    fn emit_records(&mut self, _records: &[Record], _observations: &[Observation]) {}
+}
+
+impl Output for DiscardingOutput {
+    fn report_defect(&mut self, defect: &Defect) {
+        let quality = defect.to_quality();
+        self.has_loss |= quality.sequence_gaps > 0;
+    }
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Anchor {
+    key: SenderKey,
+    digest: MessageDigest,
+    received_ms: u64,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+enum Phase {
+    BeforeAnchor,
+    AfterAnchor,
+    /// The exporter has begun a new numbering since the anchor.
+    Renumbered,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct InheritedSession {
+    key: SenderKey,
+    saved: SessionProgress,
+    anchor: Option<Anchor>,
+    phase: Phase,
+    /// The sender whose session has taken over the saved sequence numbers.
+    successor: Option<SenderKey>,
+}
+
+impl InheritedSession {
+    /// `is_restart` says that the message has an initial number that this copy has already had.
+    fn is_saved(&mut self, message: &Message, digest: MessageDigest, received_ms: u64, is_restart: bool) -> bool {
+        let sequence = &self.saved.sequence;
+        let Some((settled, newest)) = sequence.get_settled().zip(sequence.get_newest()) else { return false };
+        let (is_older, is_newer) =
+            (message.time.unix_ms < settled.time.unix_ms, message.time.unix_ms > newest.time.unix_ms);
+        let has_saved_number = sequence.contains_number(message.sequence);
+        let Some(anchor) = self.anchor else { return is_older || !is_newer && has_saved_number };
+        if (digest == anchor.digest || received_ms > anchor.received_ms) && self.phase == Phase::BeforeAnchor {
+            self.phase = Phase::AfterAnchor;
+        }
+        match self.phase {
+            _ if self.saved.recent_digests.contains(&digest) => true,
+            _ if received_ms.abs_diff(anchor.received_ms) > MAX_ARRIVAL_DIFFERENCE_MS => {
+                self.phase == Phase::BeforeAnchor
+            }
+            // The digests still cover the whole session, whose first numbers can be ambiguous.
+            _ if self.saved.recent_digests.contains(&MessageDigest::default()) => false,
+            Phase::BeforeAnchor => is_older || has_saved_number,
+            Phase::AfterAnchor if is_restart && self.successor.is_none() => {
+                self.phase = Phase::Renumbered;
+                false
+            }
+            Phase::AfterAnchor => !is_newer && has_saved_number && self.saved.constant_sequence.is_none(),
+            Phase::Renumbered => false,
+        }
+    }
+}
+
+/// The arrival times, on this host's clock, of the messages that another process can have saved.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct HandoverBounds {
+    /// No other process was listening before this time.
+    pub shared_from_ms: u64,
+    /// A later message is new, unless it is near an anchor.
+    pub shared_until_ms: u64,
+    /// Whether exporters send to both processes over TCP too. Otherwise a connection's messages are all new.
+    pub includes_connections: bool,
+}
+
+/// The first pass over the unread messages of a spool, which finds the anchors.
+pub struct AnchorSearch(Handover);
+
+impl AnchorSearch {
+    /// `saved` is the progress of the other process, which was fenced before `now_ms`.
+    pub fn new(saved: &ExportProgress, bounds: HandoverBounds, now_ms: u64) -> Self {
+        let inherit_session = |(&key, saved): (_, &SessionProgress)| InheritedSession {
+            key,
+            saved: saved.clone(),
+            anchor: None,
+            phase: Phase::BeforeAnchor,
+            successor: None,
+        };
+        Self(Handover {
+            sessions: saved.sessions.iter().map(inherit_session).collect(),
+            bounds,
+            drained_ms: saved.drained_ms,
+            end_ms: now_ms + MAX_ARRIVAL_DIFFERENCE_MS,
+            following_keys: BTreeSet::new(),
+        })
+    }
+
+    /// Finds the anchors that precede the spool's messages, from the state that they left in `collector`.
+    pub fn add_snapshot(&mut self, collector: &Collector) {
+        for (&SessionKey { version, domain, .. }, entry) in &collector.sessions.entries {
+            let Some((exporter, newest)) = entry.transport.zip(entry.session.sequence.get_newest()) else { continue };
+            let (key, received_ms) = (SenderKey { version, domain, exporter }, entry.session.profile.last_received_ms);
+            let anchor = Anchor { key, digest: MessageDigest::default(), received_ms };
+            self.add_anchor(anchor, Phase::AfterAnchor, |saved| {
+                let identify_message = |message: MessageSummary| (message.sequence, message.time.unix_ms);
+                saved.sequence.get_newest().map(identify_message) == Some(identify_message(newest))
+            });
+        }
+    }
+
+    /// `is_read` says that this spool's own saved position is past the message, so the handover begins after it.
+    pub fn add_message(&mut self, exporter: Exporter, bytes: &[u8], received_ms: u64, is_read: bool) {
+        let Ok(message) = Message::parse(bytes) else { return };
+        let anchor = Anchor { key: SenderKey::new(exporter, &message), digest: compute_digest(bytes), received_ms };
+        let phase = if is_read { Phase::AfterAnchor } else { Phase::BeforeAnchor };
+        self.add_anchor(anchor, phase, |saved| saved.recent_digests.contains(&anchor.digest));
+    }
+
+    fn add_anchor(&mut self, anchor: Anchor, phase: Phase, is_latest: impl Fn(&SessionProgress) -> bool) {
+        for session in find_domain_sessions(&mut self.0.sessions, &anchor.key) {
+            // A router can send its copies from two addresses, but two routers can also send equal templates.
+            let has_same_origin = |anchor: &Anchor| anchor.key.has_same_origin(&session.key);
+            if is_latest(&session.saved)
+                && session.anchor.is_none_or(|previous| has_same_origin(&anchor) || !has_same_origin(&previous))
+            {
+                (session.anchor, session.phase) = (Some(anchor), phase);
+            }
+        }
+    }
+
+    pub fn into_handover(self) -> Handover {
+        self.0
+    }
+}
+
+/// Returns the sorted `sessions` that have the version and domain of `key`.
+fn find_domain_sessions<'a>(sessions: &'a mut [InheritedSession], key: &SenderKey) -> &'a mut [InheritedSession] {
+    let compare_domain =
+        |session: &InheritedSession| (session.key.version, session.key.domain).cmp(&(key.version, key.domain));
+    let start = sessions.partition_point(|session| compare_domain(session).is_lt());
+    let end = sessions.partition_point(|session| compare_domain(session).is_le());
+    &mut sessions[start..end]
+}
+
+/// Decodes the part of a spool that overlaps what another process has saved. Its results depend only on its input.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Handover {
+    sessions: Vec<InheritedSession>,
+    bounds: HandoverBounds,
+    /// The other process had read all input that reached it before this time.
+    drained_ms: u64,
+    end_ms: u64,
+    /// The collector's sessions whose latest message was a saved one, so that their gaps are no loss.
+    following_keys: BTreeSet<SessionKey>,
+}
+
+impl Handover {
+    /// Returns the time before which a standby's input is certainly older than what `saved` lacks.
+    pub fn get_overlap_start_ms(saved: &ExportProgress) -> u64 {
+        saved.drained_ms.saturating_sub(RETAINED_OVERLAP_MS)
+    }
+
+    /// Returns the handover of a standby, for which every message is saved.
+    pub fn for_standby() -> Self {
+        let bounds = HandoverBounds { shared_from_ms: 0, shared_until_ms: u64::MAX, includes_connections: true };
+        Self { sessions: Vec::new(), bounds, drained_ms: u64::MAX, end_ms: u64::MAX, following_keys: <_>::default() }
+    }
+
+    /// Makes `progress` that of this process, and reports what the other one had read and not saved.
+    pub fn inherit_progress(&self, progress: &mut ExportProgress, output: &mut dyn Output) {
+        progress.inherit_sessions(output);
+        // Nothing shows that this process receives the sessions without an anchor.
+        for session in self.sessions.iter().filter(|session| session.anchor.is_none()) {
+            progress.require_proof(&session.key, self.end_ms - MAX_ARRIVAL_DIFFERENCE_MS);
+        }
+    }
+
+    pub fn is_for_standby(&self) -> bool {
+        self.end_ms == u64::MAX
+    }
+
+    /// Returns this handover in place of `previous`, which has decoded the input so far.
+    pub fn continue_after(self, previous: Option<Self>) -> Self {
+        Self { following_keys: previous.map(|previous| previous.following_keys).unwrap_or_default(), ..self }
+    }
+
+    /// Returns whether the other process had read its own input at `time_ms`.
+    pub fn covers_arrival_time(&self, time_ms: u64) -> bool {
+        (self.bounds.shared_from_ms..self.bounds.shared_until_ms.min(self.drained_ms)).contains(&time_ms)
+    }
+
+    /// If the message is saved, updates only the collector's state with it, and returns true. Otherwise prepares the
+    /// collector to decode it after the saved ones.
+    pub fn skip_saved_message(
+        &mut self,
+        collector: &mut Collector,
+        progress: &mut ExportProgress,
+        (exporter, bytes, received_ms): (Exporter, &[u8], u64),
+        output: &mut dyn Output,
+    ) -> bool {
+        let is_shared = exporter != Exporter::Local && received_ms >= self.bounds.shared_from_ms;
+        let Some(message) = Message::parse(bytes).ok().filter(|_| is_shared) else { return false };
+        let key = SenderKey::new(exporter, &message);
+        let can_be_saved = received_ms < self.bounds.shared_until_ms
+            && (self.bounds.includes_connections || matches!(exporter, Exporter::Udp(_)));
+        let mut inherited = find_inherited_session(&mut self.sessions, key, &message);
+        let is_saved = match &mut inherited {
+            Some(session) if can_be_saved || session.anchor.is_some() => {
+                let sessions = &collector.sessions;
+                let has_number = |key| sessions.entries[&key].session.sequence.contains_number(message.sequence);
+                let is_restart =
+                    message.sequence <= 1 && sessions.find_session(exporter, &message).is_some_and(has_number);
+                session.is_saved(&message, compute_digest(bytes), received_ms, is_restart)
+            }
+            _ => can_be_saved && received_ms + RETAINED_OVERLAP_MS < self.drained_ms,
+        };
+        let discarded = &mut DiscardingOutput::default();
+        if is_saved {
+            let has_successor = inherited.is_some_and(|session| session.successor.is_some());
+            let session_key = collector.select_session(exporter, &message, discarded);
+            let session = collector.open_session(session_key, discarded).0;
+            if !has_successor {
+                self.following_keys.insert(session_key);
+            } else if session.pending_bytes > 0 {
+                // The message could release new data, which would be discarded with its own.
+                return true;
+            }
+            let continued_sequence = has_successor.then(|| session.sequence.clone());
+            let is_first_message = session.sequence.get_newest().is_none();
+            collector.decode_message(exporter, bytes, received_ms, discarded);
+            let (session, context) = collector.open_session(session_key, discarded);
+            let lacks_records = is_first_message && message.sequence > 0 || session.pending_bytes > 0;
+            session.discard_pending_sets(context.destination.output);
+            if let Some(sequence) = continued_sequence {
+                session.sequence = sequence;
+            }
+            if lacks_records {
+                collector.interim_table.evicted_until_ms =
+                    collector.interim_table.evicted_until_ms.max(message.time.unix_ms);
+            }
+        } else if let Some(inherited) = inherited.filter(|session| session.successor.is_none()) {
+            inherited.successor = Some(key);
+            progress.rename_session(&inherited.key, key);
+            let session_key = collector.select_session(exporter, &message, discarded);
+            self.following_keys.remove(&session_key);
+            let (session, mut context) = collector.open_session(session_key, discarded);
+            session.report_gaps(u64::MAX, 0, &mut context.destination);
+            let own_sequence = std::mem::replace(&mut session.sequence, inherited.saved.sequence.clone());
+            let [own_number, saved_number] =
+                [&own_sequence, &session.sequence].map(|sequence| Some(sequence.get_newest()?.sequence));
+            discarded.has_loss |= own_number != saved_number && inherited.phase != Phase::BeforeAnchor;
+            if inherited.anchor.is_none() {
+                discarded.has_loss = true;
+                if inherited.saved.sequence.measure_distance(&message).is_none() {
+                    inherited.saved.report_listening_gap(&inherited.key, received_ms, output);
+                }
+            }
+        }
+        if discarded.has_loss {
+            // A record that this copy lacks may have changed any flow's running total.
+            collector.interim_table.mark_incomplete(message.time.unix_ms);
+        }
+        is_saved
+    }
+
+    /// Must precede `Collector::expire_pending_sets` with the same `now_ms`. Returns false once the overlap has ended.
+    pub fn advance_to(
+        &mut self,
+        collector: &mut Collector,
+        progress: &mut ExportProgress,
+        now_ms: u64,
+        output: &mut dyn Output,
+    ) -> bool {
+        let discarded = &mut DiscardingOutput::default();
+        self.following_keys.retain(|key| collector.sessions.entries.contains_key(key));
+        for &key in &self.following_keys {
+            let (session, mut context) = collector.open_session(key, discarded);
+            session.report_gaps(now_ms, 0, &mut context.destination);
+            let export_ms = session.sequence.get_newest().map_or(0, |newest| newest.time.unix_ms);
+            if std::mem::take(&mut discarded.has_loss) {
+                collector.interim_table.mark_incomplete(export_ms);
+            }
+        }
+        if now_ms >= self.end_ms {
+            progress.report_inherited_gaps(output);
+        }
+        now_ms < self.end_ms
+    }
+}
+
+/// Returns the inherited session that the sender `key` continues.
+fn find_inherited_session<'a>(
+    sessions: &'a mut [InheritedSession],
+    key: SenderKey,
+    message: &Message,
+) -> Option<&'a mut InheritedSession> {
+    let rank_session = |session: &InheritedSession| match session.successor.or(session.anchor.map(|anchor| anchor.key))
+    {
+        Some(known_key) => (known_key == key).then_some((0, 0)),
+        None if session.key == key => Some((1, 0)),
+        None => {
+            let distance = session.saved.sequence.get_newest()?.sequence.wrapping_sub(message.sequence).cast_signed();
+            session.key.has_same_origin(&key).then_some((2, distance.unsigned_abs()))
+        }
+    };
+    let ranked =
+        find_domain_sessions(sessions, &key).iter_mut().filter_map(|session| Some((rank_session(session)?, session)));
+    ranked.min_by_key(|(rank, _)| *rank).map(|(_, session)| session)
+}

@@ -1,0 +1,81 @@
+//! Starts a thread for each input, and one that drives the spool's writer.
+
+use super::receiver::ReceiverSet;
+use super::spool_writer::SpoolWriter;
+use super::{POLL_TIMEOUT, stream_receiver, udp_receiver};
+use ipnet::IpNet;
+use std::fs::File;
+use std::net::{TcpListener, UdpSocket};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+/// A crash loses the input of at most this time plus one sync.
+const SYNC_INTERVAL: Duration = Duration::from_millis(20);
+const WRITE_RETRY_INTERVAL: Duration = Duration::from_secs(2);
+const WATERMARK_INTERVAL: Duration = Duration::from_secs(1);
+
+/// What a [`SpoolSource`](super::SpoolSource) receives from.
+#[derive(Default)]
+pub struct LiveInputs {
+    /// IPFIX, NetFlow v9 or NetFlow v5.
+    pub udp_sockets: Vec<UdpSocket>,
+    /// Like `udp_sockets`, but an earlier process may have used them, and has then counted their drops.
+    pub inherited_udp_sockets: Vec<UdpSocket>,
+    /// IPFIX.
+    pub tcp_listeners: Vec<TcpListener>,
+    /// Standard input or a pipe, in any uncompressed file format.
+    pub stream: Option<File>,
+    /// The senders that the sockets accept. If it is empty, they accept loopback addresses only.
+    pub allowed_exporters: Vec<IpNet>,
+}
+
+pub(super) fn start_threads(writer: SpoolWriter, inputs: LiveInputs) {
+    let LiveInputs { udp_sockets, inherited_udp_sockets, tcp_listeners, stream, allowed_exporters } = inputs;
+    let intake = writer.intake.clone();
+    let has_sockets = udp_sockets.len() + inherited_udp_sockets.len() + tcp_listeners.len() > 0;
+    let follows_clock = has_sockets || intake.options.until_ms.is_none();
+    intake.synced.lock().has_writer_thread = true;
+    let receivers = Arc::new(ReceiverSet { intake, allowed_exporters, drained_times_ms: Default::default() });
+    for (sockets, is_inherited) in [(udp_sockets, false), (inherited_udp_sockets, true)] {
+        for socket in sockets {
+            receivers.spawn_receiver((socket, is_inherited), udp_receiver::receive_datagrams);
+        }
+    }
+    for listener in tcp_listeners {
+        receivers.spawn_receiver(listener, stream_receiver::accept_connections);
+    }
+    if let Some(stream) = stream {
+        receivers.spawn_receiver(stream, stream_receiver::receive_local_stream);
+    }
+    std::thread::spawn(move || write_groups(writer, &receivers, follows_clock));
+}
+
+fn write_groups(mut writer: SpoolWriter, receivers: &ReceiverSet, follows_clock: bool) {
+    let (intake, mut watermark_at) = (&receivers.intake, Instant::now());
+    loop {
+        intake.buffer_changed.wait_while_for(
+            &mut intake.buffer.lock(),
+            |buffer| buffer.frames.is_empty(),
+            POLL_TIMEOUT,
+        );
+        std::thread::sleep(SYNC_INTERVAL);
+        let Some(drained_ms) = receivers.get_drained_ms() else { break };
+        if follows_clock && watermark_at.elapsed() >= WATERMARK_INTERVAL {
+            watermark_at = Instant::now();
+            writer.append_drained_time(drained_ms);
+        }
+        loop {
+            match writer.sync_group() {
+                Ok(true) => break,
+                Ok(false) => std::thread::sleep(POLL_TIMEOUT),
+                Err(_) if intake.is_stopping() => break,
+                Err(error) => {
+                    tracing::warn!("{error:#}");
+                    std::thread::sleep(WRITE_RETRY_INTERVAL);
+                }
+            }
+        }
+    }
+    // The intake keeps any failure for `stop_intake`.
+    let _ = writer.finish_input();
+}

@@ -1,0 +1,104 @@
+//! What the threads that read sockets and standard input share.
+
+use super::POLL_TIMEOUT;
+use super::intake::{Intake, MAX_SEGMENT_BYTES};
+use anyhow::Result;
+use ipnet::IpNet;
+use parking_lot::Mutex;
+use rustix::event::{PollFd, PollFlags, poll};
+use std::net::{IpAddr, SocketAddr};
+use std::os::fd::AsFd;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+/// The bytes of input that a kernel buffer must hold for each millisecond that its receiver pauses: one link's peak
+/// with a margin of 4, since the kernel counts its own overhead.
+const BUFFER_BYTES_PER_PAUSE_MS: usize = 64 << 10;
+const MAX_RECEIVE_PAUSE: Duration = Duration::from_millis(5);
+/// How long receivers go on reading queued input after a stop.
+const STOP_TIMEOUT_MS: u64 = 2000;
+
+/// An empty `allowed_exporters` admits loopback addresses only.
+pub fn is_exporter_allowed(allowed_exporters: &[IpNet], address: IpAddr) -> bool {
+    allowed_exporters.iter().any(|prefix| prefix.contains(&address))
+        || allowed_exporters.is_empty() && address.is_loopback()
+}
+
+/// The receivers of one spool.
+pub(super) struct ReceiverSet {
+    pub intake: Arc<Intake>,
+    pub allowed_exporters: Vec<IpNet>,
+    /// For each running receiver, the time before which it has appended all of its input.
+    pub drained_times_ms: Mutex<Vec<Weak<AtomicU64>>>,
+}
+
+impl ReceiverSet {
+    pub fn spawn_receiver<T: Send + 'static>(
+        self: &Arc<Self>,
+        input: T,
+        receive_input: fn(&Receiver, T) -> Result<()>,
+    ) {
+        let receiver = Receiver { intake: self.intake.clone(), set: self.clone(), drained_ms: Arc::default() };
+        self.drained_times_ms.lock().push(Arc::downgrade(&receiver.drained_ms));
+        std::thread::spawn(move || {
+            if let Err(error) = receive_input(&receiver, input) {
+                receiver.intake.record_failure(&error);
+            }
+        });
+    }
+
+    pub fn is_allowed(&self, exporter: SocketAddr) -> bool {
+        is_exporter_allowed(&self.allowed_exporters, exporter.ip().to_canonical())
+    }
+
+    /// Returns the time before which all input is appended, or `None` if all receivers have ended.
+    pub fn get_drained_ms(&self) -> Option<u64> {
+        let mut times_ms = self.drained_times_ms.lock();
+        times_ms.retain(|time_ms| time_ms.strong_count() > 0);
+        times_ms.iter().map(|time_ms| time_ms.upgrade().map_or(0, |time_ms| time_ms.load(Ordering::Acquire))).min()
+    }
+}
+
+/// One thread that reads one input.
+pub(super) struct Receiver {
+    pub intake: Arc<Intake>,
+    pub set: Arc<ReceiverSet>,
+    drained_ms: Arc<AtomicU64>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Readiness {
+    Readable,
+    Idle,
+    Stopped,
+}
+
+impl Receiver {
+    /// Waits for space in the buffer, then briefly for `input`. The caller must have appended all that it has read.
+    ///
+    /// After the input is drained, it pauses for as long as a kernel buffer of `buffer_bytes` allows, so that one wake-up
+    /// serves many messages.
+    pub fn wait_for_input(&self, input: impl AsFd, buffer_bytes: usize) -> Result<Readiness> {
+        let is_readable = |timeout: Duration| -> Result<bool> {
+            let timeout = timeout.try_into()?;
+            Ok(rustix::io::retry_on_intr(|| poll(&mut [PollFd::new(&input, PollFlags::IN)], Some(&timeout)))? > 0)
+        };
+        self.intake.wait_for_buffer_space();
+        let (now_ms, stopped_ms) = (self.intake.clock.get_time_ms(), self.intake.stopped_ms.get());
+        let is_buffer_full = || self.intake.buffer.lock().frames.len() as u64 >= MAX_SEGMENT_BYTES;
+        if stopped_ms.is_none_or(|time_ms| now_ms < time_ms + STOP_TIMEOUT_MS && !is_buffer_full())
+            && is_readable(Duration::ZERO)?
+        {
+            return Ok(Readiness::Readable);
+        }
+        if stopped_ms.is_some() {
+            return Ok(Readiness::Stopped);
+        }
+        self.drained_ms.store(now_ms, Ordering::Release);
+        std::thread::sleep(
+            MAX_RECEIVE_PAUSE.min(Duration::from_millis((buffer_bytes / BUFFER_BYTES_PER_PAUSE_MS) as u64)),
+        );
+        Ok(if is_readable(POLL_TIMEOUT)? { Readiness::Readable } else { Readiness::Idle })
+    }
+}

@@ -1,0 +1,311 @@
+//! One link's way through the spool. Entries that are already saved only rebuild the decoder's state.
+
+use super::intake::Intake;
+use super::spool_decoder::{EntryOutput, SpoolDecoder};
+use super::spool_directory::SegmentId;
+use super::spool_entry::Entry;
+use super::spool_position::{SplitFrame, SpoolPosition};
+use super::spool_reader::{Frame, SegmentReader};
+use super::{LiveOptions, POLL_TIMEOUT};
+use crate::Defects;
+use crate::defects::CollectorOutput;
+use crate::record_buffer::RecordBuffer;
+use anyhow::{Context, Result, bail};
+use splitpath_netflow::{
+    AnchorSearch, Defect, DefectKind, ExportProgress, Handover, HandoverBounds, Observation, Output, RecordOutput,
+};
+use splitpath_record::{BatchBuilder, Record, SourceProgress, SourceQuality};
+use std::collections::BTreeMap;
+use std::ops::Bound;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+/// A snapshot is due after this many times its own size of input.
+const SNAPSHOT_SPACING_FACTOR: u64 = 16;
+/// Bounds the time of a read that finds no records.
+const MAX_READ_FRAME_COUNT: usize = 8192;
+/// Bounds the time for which a standby discards input without watching the active tap.
+const MAX_DISCARDED_FRAME_COUNT: usize = 1 << 18;
+/// The presumed largest offset between the clocks of two hosts of one tap.
+const MAX_CLOCK_OFFSET_MS: u64 = 1000;
+
+/// Fills a batch up to the size that a node accepts, and keeps the other records for the next batches.
+struct BatchOutput<'a> {
+    builder: &'a mut BatchBuilder,
+    overflow: &'a mut RecordBuffer,
+    record_count: u64,
+}
+
+impl RecordOutput for BatchOutput<'_> {
+    fn emit_records(&mut self, records: &[Record], _observations: &[Observation]) {
+        self.record_count += records.len() as u64;
+        for record in records {
+            if self.builder.is_full(usize::MAX) { self.overflow.push_record(record) } else { self.builder.push(record) }
+        }
+    }
+}
+
+fn discard_record(_record: &Record) {}
+
+pub(super) struct SpoolCursor {
+    intake: Arc<Intake>,
+    options: LiveOptions,
+    reader: SegmentReader,
+    pub decoder: SpoolDecoder,
+    pub position: SpoolPosition,
+    watermark_ms: u64,
+    /// The remaining records of `position.split_frame`.
+    overflow: RecordBuffer,
+    /// The saved batches cover input that the decoder's state lacks. Takes effect at the first new frame.
+    is_state_stale: bool,
+    /// Takes effect at the first new frame.
+    next_handover: Option<Handover>,
+    bytes_until_snapshot: u64,
+    has_read_all: bool,
+}
+
+impl SpoolCursor {
+    /// Starts at the link's oldest snapshot.
+    pub fn open(intake: Arc<Intake>, options: LiveOptions, position: SpoolPosition) -> Result<Self> {
+        let (directory, lengths, link) = (&intake.directory, intake.list_segments(), options.get_extra_link_name());
+        let own_snapshot = directory.find_snapshot(lengths.keys().copied(), link)?.map(|segment| (segment, link));
+        // A link that is new to the spool begins with the state of the tap's own link.
+        let snapshot =
+            own_snapshot.or(directory.find_snapshot(lengths.keys().copied(), None)?.map(|segment| (segment, None)));
+        let (segment, decoder) = match snapshot {
+            // The segments before it are no longer needed, and their deletion was interrupted.
+            Some((segment, link)) => {
+                let content = directory.read_snapshot(segment, link)?.context("the checksum does not match");
+                (segment, content.and_then(|content| SpoolDecoder::from_snapshot(&content, &options)))
+            }
+            None => {
+                let mut unread =
+                    lengths.iter().filter(|&(&segment, &length)| !position.covers_segment(segment, length));
+                let (&segment, _) = unread.next().context("it has no segment")?;
+                let decoder = (!position.covers_segment(segment, 1)).then(|| SpoolDecoder::new(&options));
+                (segment, decoder.context("it does not exist"))
+            }
+        };
+        let is_state_stale = decoder.is_err();
+        let decoder = decoder.unwrap_or_else(|error| {
+            let path = directory.get_snapshot_path(segment, link);
+            tracing::error!("cannot read {}, so the templates must come again: {error:#}", path.display());
+            SpoolDecoder::new(&options)
+        });
+        if own_snapshot.is_none() && !is_state_stale {
+            directory.write_snapshot(segment, link, decoder.encode_snapshot())?;
+        }
+        Ok(Self {
+            reader: SegmentReader::open(directory, segment)?,
+            intake,
+            options,
+            decoder,
+            position,
+            watermark_ms: 0,
+            overflow: RecordBuffer::default(),
+            is_state_stale,
+            next_handover: None,
+            bytes_until_snapshot: 0,
+            has_read_all: false,
+        })
+    }
+
+    /// Prepares `read_records` to continue after the position, which was saved with `watermark_ms`.
+    pub fn resume_saving(&mut self, watermark_ms: u64) -> Result<()> {
+        let (lengths, is_standby) = (self.intake.list_segments(), self.options.is_standby);
+        let is_unidentified = |run_id: &u64| *run_id != self.intake.run_id && !self.position.identifies_run(*run_id);
+        // A standby's runs are expected to be unlisted, and its handover tells what is saved of them.
+        if !is_standby && let Some(run_id) = lengths.keys().map(|segment| segment.run_id).find(is_unidentified) {
+            bail!(
+                "the files {run_id}-* are older than the runs that the cluster lists for this tap, and may already be saved; move them away"
+            );
+        }
+        // After a restore of the cluster, a standby's snapshot can meet a position that no other spool has written.
+        let is_following = self.decoder.handover.as_ref().is_some_and(Handover::is_for_standby);
+        if self.position.is_from_other_spool(&lengths) || is_following && self.position.handover.is_none() {
+            self.next_handover = Some(self.create_handover(&lengths)?);
+            self.is_state_stale |= !is_standby;
+        }
+        self.position.remove_old_runs(&lengths);
+        self.watermark_ms = watermark_ms;
+        Ok(())
+    }
+
+    /// Scans the messages for those with which the other spool's saved input ends.
+    fn create_handover(&mut self, lengths: &BTreeMap<SegmentId, u64>) -> Result<Handover> {
+        let (Intake { directory, clock, started_ms, .. }, is_standby) = (&*self.intake, self.options.is_standby);
+        let bounds = HandoverBounds {
+            shared_from_ms: self.position.get_exclusive_end_ms(lengths).saturating_sub(MAX_CLOCK_OFFSET_MS),
+            shared_until_ms: if is_standby { u64::MAX } else { *started_ms },
+            includes_connections: is_standby,
+        };
+        let mut search = AnchorSearch::new(&self.position.progress, bounds, clock.get_time_ms());
+        let mut first_received_ms = *started_ms;
+        search.add_snapshot(&self.decoder.collector);
+        for (&segment, &length) in lengths.range(self.reader.end.segment..) {
+            let mut reader = SegmentReader::open(directory, segment)?;
+            reader.synced_length = length;
+            while let Some(Frame { end, entry, payload }) = reader.read_frame()? {
+                if let Some(Entry::Message { exporter, received_ms }) = entry {
+                    let is_read = self.position.covers_segment(segment, end.offset);
+                    search.add_message(exporter, payload, received_ms, is_read);
+                    first_received_ms = first_received_ms.min(received_ms);
+                }
+            }
+        }
+        let previous_run_id = self.position.get_last_offset().unwrap_or_default().segment.run_id;
+        // The other spool's unread input can also be saved if this spool has deleted input, or a third one preceded it.
+        let is_replacement = self.decoder.drained_ms == 0 && !self.position.progress.has_inherited_sessions();
+        self.position.successor_starts_ms.insert(previous_run_id, if is_replacement { first_received_ms } else { 0 });
+        Ok(search.into_handover())
+    }
+
+    pub fn read_records(&mut self, builder: &mut BatchBuilder, max_record_count: usize) -> Result<SourceProgress> {
+        let piece_limit = builder.record_count().saturating_add(max_record_count);
+        let (mut record_count, mut frame_count, mut defects) = (0, 0, Defects::default());
+        while !builder.is_full(piece_limit) && frame_count < MAX_READ_FRAME_COUNT {
+            if let Some(record) = self.overflow.pop_record() {
+                builder.push(&record);
+                record_count += 1;
+                let completed = self.position.split_frame.take_if(|split| {
+                    split.remaining_count -= 1;
+                    split.remaining_count == 0
+                });
+                self.watermark_ms = self.watermark_ms.max(completed.map_or(0, |split| split.watermark_ms));
+            } else if let Some(count) = self.read_frame(builder, &mut defects)? {
+                (record_count, frame_count) = (record_count + count, frame_count + 1);
+            } else if !self.find_more_input(frame_count == 0 && record_count == 0)? {
+                break;
+            }
+        }
+        self.position.progress.update_sequences(&self.decoder.collector);
+        for dated in defects.dated_quality.drain(..).chain(self.decoder.filter.findings.take_qualities()) {
+            builder.add_quality(dated.time_ms, dated.quality);
+        }
+        if self.options.get_extra_link_name().is_some() {
+            // The tap's own link describes the same defects.
+            defects.descriptions.clear();
+        }
+        Ok(SourceProgress {
+            record_count,
+            watermark_ms: self.watermark_ms,
+            position: self.position.encode(),
+            quality: self.intake.reject_file.record_defects(defects),
+            completed_fraction: None,
+            is_finished: self.has_read_all,
+        })
+    }
+
+    /// Returns the number of records that the next frame adds to `builder`, or `None` if the reader has no frame.
+    fn read_frame(&mut self, builder: &mut BatchBuilder, defects: &mut Defects) -> Result<Option<u64>> {
+        let Self { decoder, position, overflow, options, .. } = self;
+        let Some(Frame { end, entry, payload }) = self.reader.read_frame()? else { return Ok(None) };
+        let is_new = position.advance_to(end);
+        if !is_new {
+            defects.dated_quality.extend(decoder.filter.findings.take_qualities());
+        }
+        let defects = if is_new { defects } else { &mut Defects::default() };
+        let output = &mut CollectorOutput { records: &mut discard_record, defects, source: &"spool" };
+        if is_new {
+            position.split_frame.take().inspect(|split| report_lost_records(split, output));
+            if std::mem::take(&mut self.is_state_stale) {
+                position.state_resets.insert(end, self.intake.clock.get_time_ms());
+            }
+            if let Some(handover) = self.next_handover.take() {
+                handover.inherit_progress(&mut position.progress, output);
+                position.handover = Some((end, handover));
+            }
+        }
+        if let Some(&reset_ms) = position.state_resets.get(&end) {
+            decoder.collector.mark_history_incomplete(reset_ms, output);
+        }
+        if let Some((_, handover)) = position.handover.as_ref().filter(|(offset, _)| *offset == end) {
+            decoder.handover = Some(handover.clone().continue_after(decoder.handover.take()));
+        }
+        if is_new {
+            let mut records = BatchOutput { builder, overflow, record_count: 0 };
+            let output = EntryOutput { records: &mut records, defects, progress: &mut position.progress };
+            let watermark_ms = decoder.decode_entry(entry, payload, options, output)?;
+            let (record_count, remaining_count) = (records.record_count, overflow.len() as u64);
+            if remaining_count > 0 {
+                position.split_frame = Some(SplitFrame {
+                    record_count,
+                    remaining_count,
+                    time_ms: overflow.get_time_range_ms(),
+                    watermark_ms,
+                });
+            } else {
+                self.watermark_ms = self.watermark_ms.max(watermark_ms);
+            }
+            return Ok(Some(record_count - remaining_count));
+        }
+        let split = position.split_frame.as_ref().filter(|_| position.get_last_offset() == Some(end));
+        let records: &mut dyn RecordOutput = if split.is_some() { overflow } else { &mut discard_record };
+        let output = EntryOutput { records, defects, progress: &mut ExportProgress::default() };
+        decoder.decode_entry(entry, payload, options, output)?;
+        _ = decoder.filter.findings.take_qualities();
+        // With another number of records, the decoder's state has changed, and the remaining ones cannot be identified.
+        let split = split.filter(|split| split.record_count == overflow.len() as u64);
+        while overflow.len() as u64 > split.map_or(0, |split| split.remaining_count) {
+            overflow.pop_record();
+        }
+        Ok(Some(0))
+    }
+
+    /// Decodes, without output, the input that arrived before `end_ms`. Returns the segment that it has reached.
+    pub fn discard_input(&mut self, end_ms: u64) -> Result<SegmentId> {
+        self.decoder.handover = Some(Handover::for_standby().continue_after(self.decoder.handover.take()));
+        for _ in 0..MAX_DISCARDED_FRAME_COUNT {
+            if self.decoder.drained_ms >= end_ms {
+                break;
+            }
+            if let Some(Frame { entry, payload, .. }) = self.reader.read_frame()? {
+                let (defects, progress) = (&mut Defects::default(), &mut ExportProgress::default());
+                let output = EntryOutput { records: &mut discard_record, defects, progress };
+                self.decoder.decode_entry(entry, payload, &self.options, output)?;
+                _ = self.decoder.filter.findings.take_qualities();
+            } else if !self.find_more_input(false)? {
+                break;
+            }
+        }
+        Ok(self.reader.end.segment)
+    }
+
+    /// Extends the reader's segment or moves to the next one. Returns false if there is no more synced input.
+    fn find_more_input(&mut self, may_wait: bool) -> Result<bool> {
+        let segment = self.reader.end.segment;
+        let mut synced = self.intake.synced.lock();
+        let is_at_end = synced.segment_lengths.last_key_value() == Some((&segment, &self.reader.synced_length));
+        self.has_read_all = is_at_end && synced.is_finished;
+        if is_at_end && may_wait && !synced.is_finished && synced.has_writer_thread {
+            self.intake.synced_changed.wait_for(&mut synced, POLL_TIMEOUT);
+        }
+        let length = synced.segment_lengths[&segment];
+        let mut later_segments =
+            synced.segment_lengths.range((Bound::Excluded(segment), Bound::Unbounded)).map(|(&segment, _)| segment);
+        let (next_segment, is_next_last) = (later_segments.next(), later_segments.next().is_none());
+        drop(synced);
+        let has_grown = std::mem::replace(&mut self.reader.synced_length, length) < length;
+        let Some(next_segment) = next_segment.filter(|_| !has_grown) else { return Ok(has_grown) };
+
+        let (directory, link) = (&self.intake.directory, self.options.get_extra_link_name());
+        self.bytes_until_snapshot = self.bytes_until_snapshot.saturating_sub(length);
+        let needs_space = is_next_last && self.intake.is_spool_full.load(Ordering::Acquire);
+        if self.bytes_until_snapshot == 0 || next_segment.index == 0 || needs_space {
+            let snapshot = self.decoder.encode_snapshot();
+            self.bytes_until_snapshot = snapshot.len() as u64 * SNAPSHOT_SPACING_FACTOR;
+            directory.write_snapshot(next_segment, link, snapshot)?;
+        } else {
+            // An earlier run may have left one that lacks a state reset.
+            directory.delete_snapshot(next_segment, link)?;
+        }
+        self.reader = SegmentReader::open(directory, next_segment)?;
+        Ok(true)
+    }
+}
+
+fn report_lost_records(split: &SplitFrame, output: &mut dyn Output) {
+    let kind = DefectKind::Loss(&SourceQuality { lost_records: split.remaining_count, ..SourceQuality::default() });
+    let cause = "a message was saved in part, and the spool or the state that gives its other records is gone";
+    output.report_defect(&Defect { kind, cause, content: &[], time_ms: Some(split.time_ms.clone()) });
+}

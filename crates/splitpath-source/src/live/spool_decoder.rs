@@ -1,0 +1,160 @@
+//! Turns the spool's entries into the records of one link. Its output is a function of its snapshot and the entries.
+
+use super::LiveOptions;
+use super::spool_entry::{Entry, RunSettings};
+use crate::defects::CollectorOutput;
+use crate::link_decoder::{LinkFilter, LinkOutput};
+use crate::trace::TraceDecoder;
+use crate::{Decoder, Defects};
+use anyhow::Result;
+use serde::{Deserialize, Serialize};
+use splitpath_netflow::{
+    Collector, Defect, ExportProgress, Handover, InterfaceMapping, LinkSelector, Observation, Output, RecordOutput,
+};
+use splitpath_record::Record;
+
+/// Begins a snapshot of spool format 2. One of format 1 is a collector's state alone.
+const SNAPSHOT_MAGIC: &[u8] = b"\xff\xff\xff\xffSPS\x02";
+
+/// What a snapshot holds before the collector's state.
+#[derive(Default, Serialize, Deserialize)]
+struct SnapshotHeader {
+    mappings: Vec<InterfaceMapping>,
+    selector: LinkSelector,
+    handover: Option<Handover>,
+    drained_ms: u64,
+}
+
+/// Where the results of one entry go.
+pub(super) struct EntryOutput<'a> {
+    pub records: &'a mut dyn RecordOutput,
+    pub defects: &'a mut Defects,
+    pub progress: &'a mut ExportProgress,
+}
+
+pub(super) struct SpoolDecoder {
+    pub collector: Collector,
+    /// Has the mappings of the run that is being read.
+    pub filter: LinkFilter,
+    /// Present while the entries overlap what another process has saved.
+    pub handover: Option<Handover>,
+    /// The later entries arrived after this time.
+    pub drained_ms: u64,
+}
+
+impl SpoolDecoder {
+    pub fn new(options: &LiveOptions) -> Self {
+        let collector = Collector::new(options.to_collector_settings());
+        Self { collector, filter: LinkFilter::new(&options.decode), handover: None, drained_ms: 0 }
+    }
+
+    pub fn from_snapshot(snapshot: &[u8], options: &LiveOptions) -> Result<Self> {
+        let (SnapshotHeader { mappings, selector, handover, drained_ms }, state) =
+            match snapshot.strip_prefix(SNAPSHOT_MAGIC) {
+                Some(content) => postcard::take_from_bytes(content)?,
+                None => (SnapshotHeader::default(), snapshot),
+            };
+        let mut filter = LinkFilter { selector, ..LinkFilter::new(&options.decode) };
+        filter.options.set_mappings(mappings);
+        Ok(Self { collector: Collector::decode(state)?, filter, handover, drained_ms })
+    }
+
+    pub fn encode_snapshot(&self) -> Vec<u8> {
+        let header = SnapshotHeader {
+            mappings: self.filter.options.mappings().to_vec(),
+            selector: self.filter.selector.clone(),
+            handover: self.handover.clone(),
+            drained_ms: self.drained_ms,
+        };
+        let mut snapshot = SNAPSHOT_MAGIC.to_vec();
+        postcard::to_extend(&header, &mut snapshot).expect("a snapshot is serializable");
+        snapshot.append(&mut self.collector.encode());
+        snapshot
+    }
+
+    /// Returns the watermark that holds after `entry`, or 0 if it states none. `entry` is `None` for damaged bytes.
+    pub fn decode_entry(
+        &mut self,
+        entry: Option<Entry>,
+        payload: &[u8],
+        options: &LiveOptions,
+        EntryOutput { records, defects, progress }: EntryOutput,
+    ) -> Result<u64> {
+        let Self { collector, filter, handover, drained_ms } = self;
+        let entry = entry.map(Entry::into_current_format);
+        if let Some(Entry::Start(RunSettings { mappings, started_ms, .. })) = &entry {
+            filter.options.set_mappings(mappings.clone());
+            *drained_ms = *started_ms;
+        }
+        // The losses and watermarks of a run without this link say nothing about it.
+        let has_input = filter.options.has_input();
+        let (defects, progress) =
+            if has_input { (defects, progress) } else { (&mut Defects::default(), &mut ExportProgress::default()) };
+        // Where another process has saved its own copy of the input, only new messages can show a loss.
+        let is_in_overlap = handover.as_ref().is_some_and(|handover| handover.covers_arrival_time(*drained_ms));
+        let is_local_loss = matches!(entry, None | Some(Entry::Defects(_) | Entry::Start(_) | Entry::Stopped));
+        let defects = if is_in_overlap && is_local_loss { &mut Defects::default() } else { defects };
+        let records = &mut LinkOutput { filter, records };
+        let output = &mut CollectorOutput { records, defects, source: &"spool" };
+        let mut watermark_ms = 0;
+        match entry {
+            None => {
+                let cause = format!("{} bytes are damaged", payload.len());
+                output.report_defect(&Defect::from_undecodable(&cause, payload));
+            }
+            Some(Entry::Start(settings)) => {
+                progress.add_start(settings.started_ms, collector);
+                collector.close_interrupted_streams(output);
+                collector.settings = settings.collector;
+            }
+            Some(Entry::Message { exporter, received_ms }) => {
+                let output = &mut CollectorOutput { records, defects, source: &exporter };
+                let message = (exporter, payload, received_ms);
+                if handover
+                    .as_mut()
+                    .is_none_or(|handover| !handover.skip_saved_message(collector, progress, message, output))
+                {
+                    collector.decode_message(exporter, payload, received_ms, output);
+                    progress.add_message(exporter, payload, received_ms);
+                }
+            }
+            Some(Entry::Closed(exporter)) => {
+                progress.close_exporter(exporter, collector);
+                collector.close_exporter(exporter, output);
+            }
+            Some(Entry::Records) => decode_trace(payload, records)?,
+            Some(Entry::ObservedRecords(observations)) => decode_observed_trace(payload, &observations, records)?,
+            Some(Entry::Defects(quality)) => output.defects.quality += quality,
+            Some(Entry::Drained(time_ms)) => {
+                *drained_ms = time_ms;
+                handover.take_if(|handover| !handover.advance_to(collector, progress, time_ms, output));
+                let decoded_until_ms = collector.expire_pending_sets(time_ms, output);
+                watermark_ms = progress.advance_to(time_ms, options.compute_watermark_ms(decoded_until_ms), output);
+            }
+            Some(Entry::DatedDefects(qualities)) => output.defects.dated_quality.extend(qualities),
+            Some(Entry::Stopped) => {
+                collector.report_open_gaps(output);
+                progress.report_listening_gaps(output);
+            }
+            Some(Entry::End(final_watermark_ms)) => {
+                collector.expire_pending_sets(u64::MAX, output);
+                watermark_ms = final_watermark_ms;
+            }
+            Some(Entry::StartV1(_) | Entry::DefectsV1(_)) => unreachable!("into_current_format replaces these"),
+        }
+        Ok(if has_input { watermark_ms } else { 0 })
+    }
+}
+
+fn decode_trace(mut trace: &[u8], records: &mut dyn RecordOutput) -> Result<()> {
+    let mut decoder = TraceDecoder::default();
+    while let length @ 1.. = decoder.decode_unit(trace, true, records)? {
+        trace = &trace[length..];
+    }
+    Ok(())
+}
+
+fn decode_observed_trace(trace: &[u8], observations: &[Observation], output: &mut dyn RecordOutput) -> Result<()> {
+    let mut observations = observations.chunks(1);
+    decode_trace(trace, &mut |record: &Record| output.emit_records(&[*record], observations.next().unwrap_or_default()))
+}

@@ -1,0 +1,89 @@
+//! Frames that exceed a batch, links that share a spool, and a spool on a full disk.
+
+use crate::fixture::{Fixture, START_MS, create_record};
+use crate::simulated_host::SimulatedHost;
+use splitpath_netflow::testing::TestExporter;
+use splitpath_netflow::{Exporter, LinkOptions};
+use splitpath_record::{Source, SourceQuality};
+use splitpath_runtime::memory::DiskFaults;
+use splitpath_runtime::{Limits, set_thread_limits};
+
+const SENDER: Exporter =
+    Exporter::Udp(std::net::SocketAddr::new(std::net::IpAddr::V4(std::net::Ipv4Addr::LOCALHOST), 1));
+
+#[test]
+fn position_inside_a_frame_resumes_there_or_reports_the_remaining_records() {
+    set_thread_limits(Limits::DEFAULT.scale_down(Limits::MAX_DIVISOR));
+    for keeps_spool in [true, false] {
+        let (mut fixture, hosts) = (Fixture::new(), [0, 1].map(SimulatedHost::new));
+        let (source, mut writer) = hosts[0].open_spool(&fixture.options);
+        writer.append_message(SENDER, &fixture.exporter.encode_record_templates());
+        writer.append_message(SENDER, &fixture.encode_records(0..1000));
+        writer.sync_group().unwrap();
+        fixture.save_batch(&mut fixture.resume_source(source), usize::MAX);
+        assert!((1..500).contains(&fixture.saved_byte_counts.len()));
+        for _ in 0..8 {
+            let (source, _writer) = hosts[usize::from(!keeps_spool)].open_spool(&fixture.options);
+            let mut source = fixture.resume_source(source);
+            fixture.save_batch(&mut source, usize::MAX);
+            source.release_saved(&fixture.position).unwrap();
+        }
+        assert_eq!(fixture.saved_byte_counts, Vec::from_iter(0..1000 - fixture.quality.lost_records));
+        assert_eq!(fixture.quality == SourceQuality::default(), keeps_spool);
+    }
+}
+
+#[test]
+fn links_of_one_spool_resume_separately_and_the_slowest_one_keeps_its_segments() {
+    let (mut random, host, mut exporter) =
+        (fastrand::Rng::with_seed(1), SimulatedHost::new(0), TestExporter::new(10, START_MS));
+    let (mut fixtures, mut expected) = ([(); 3].map(|()| Fixture::new()), [const { Vec::new() }; 3]);
+    let mut options = fixtures[0].options.clone();
+    options.max_spool_bytes = 256 << 10;
+    for run_index in 0..20 {
+        // The third link is added later, and still needs no new template.
+        let mappings = ["0", "1=b", "2=c"].map(|text| text.parse().unwrap());
+        let mappings = &mappings[..2 + usize::from(run_index >= 10)];
+        options.decode.link = LinkOptions::new("link", mappings).unwrap();
+        let (source, mut writer) = host.open_spool(&options);
+        if run_index == 0 {
+            writer.append_message(SENDER, &exporter.encode_interface_template());
+        }
+        for byte_count in run_index * 400..(run_index + 1) * 400 {
+            let interfaces = [random.u32(..4), random.u32(..4)];
+            writer.append_message(SENDER, &exporter.encode_interface_record(&create_record(byte_count), interfaces));
+            assert!(writer.sync_group().unwrap());
+            for index in interfaces.into_iter().filter(|&index| (index as usize) < mappings.len()) {
+                expected[index as usize].push(byte_count);
+            }
+        }
+        writer.finish_input().unwrap();
+        for (link, fixture) in options.decode.link.split_by_link().into_iter().zip(&mut fixtures) {
+            let mut source = fixture.resume_source(source.create_link_source(link));
+            if run_index % 4 == 3 || random.bool() {
+                fixture.save_all(source);
+            } else {
+                fixture.save_batch(&mut source, random.usize(1..300));
+                source.release_saved(&fixture.position).unwrap();
+            }
+        }
+    }
+    assert_eq!(fixtures.map(|fixture| fixture.saved_byte_counts), expected);
+    assert!(host.get_segment_bytes() < 64 << 10);
+}
+
+#[test]
+fn small_spool_continues_on_a_disk_that_another_spool_has_filled() {
+    let (mut fixture, host) = (Fixture::new(), SimulatedHost::new(0));
+    host.disk.set_faults(DiskFaults { capacity_bytes: Some(3 << 19), ..DiskFaults::default() });
+    let (_busy_source, mut busy_writer) = host.open_spool(&fixture.options);
+    while host.sync_input(&mut busy_writer) {
+        busy_writer.append_message(SENDER, &fixture.encode_records(0..100));
+    }
+    assert!(host.get_segment_bytes() < fixture.options.max_spool_bytes);
+    fixture.options.spool_directory.set_file_name("late");
+    let (source, mut writer) = host.open_spool(&fixture.options);
+    assert!(host.sync_input(&mut writer));
+    fixture.save_batch(&mut fixture.resume_source(source), 1);
+    assert!(fixture.watermark_ms >= START_MS - fixture.options.max_delay_ms);
+}
