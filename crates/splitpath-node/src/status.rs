@@ -36,6 +36,8 @@ pub struct ClusterStatus {
     /// The number of the newest publication.
     pub publication: u64,
     pub links_version: u32,
+    /// `splitpath nodes finish-upgrade` raises it.
+    pub cluster_version: u8,
 }
 
 #[derive(Debug, Serialize)]
@@ -144,6 +146,7 @@ pub async fn fetch_cluster_status(client: &ControlClient) -> Result<ClusterStatu
             .map(|&(from_ms, digest)| RulePeriod { from: format_known_time(from_ms), digest: digest.to_string() })
             .collect(),
         publication: state.archive.head.map_or(0, |head| head.sequence + 1),
+        cluster_version: state.cluster_version,
         links_version: state.links.get_current().version,
         is_caught_up: engine.is_caught_up,
         waiting_for: engine.waiting_for,

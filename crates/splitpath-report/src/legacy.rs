@@ -168,3 +168,31 @@ pub(crate) fn encode_empty_version(hour_start_ms: u64) -> (Vec<u8>, Vec<u8>) {
     let header = VersionHeaderV2 { hour_start_ms, version: 1, reason, sections, ..VersionHeaderV2::default() };
     (encode_with_version(LEGACY_FORMAT_VERSION, &header), body)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{ReportVersion, SectionReader};
+
+    #[test]
+    fn old_loss_marks_its_whole_hour_and_recomputing_that_hour_makes_no_new_version() {
+        let gap = SourceQualityV1 { sequence_gaps: 1, ..SourceQualityV1::default() };
+        let counters = TapCounterSectionV2 { tap_counters: BTreeMap::new(), source_quality: [(0, gap)].into() };
+        let (mut old, encoded) =
+            (ReportVersion::new_empty(HOUR_MS), encode_with_version(LEGACY_FORMAT_VERSION, &counters));
+        old.header.sections[1] = Section::append_to(&mut old.body, SectionKind::TapCounters, &encoded);
+        let total: SourceQuality = old.read_content().unwrap().source_quality.into_values().sum();
+        assert_eq!(total, SourceQuality { loss_marks: 12, ..gap.into() });
+
+        for (sequence_gaps, filtered_bytes, is_same) in [(1, 0, true), (2, 0, false), (1, 5, false)] {
+            let quality = SourceQuality { sequence_gaps, filtered_bytes, loss_marks: 1, ..SourceQuality::default() };
+            let content = HourContent {
+                tap_names: [(0, "link01".to_owned())].into(),
+                source_quality: [((Interval::from_time_ms(HOUR_MS + INTERVAL_MS), 0), quality)].into(),
+                ..HourContent::new(HOUR_MS)
+            };
+            let recomputed = ReportVersion::new(&content, "late records", None).unwrap();
+            assert_eq!(recomputed.has_same_counters(&content, &old.header), is_same);
+        }
+    }
+}
