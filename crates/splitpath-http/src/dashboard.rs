@@ -19,18 +19,31 @@ macro_rules! embed_files {
 
 const FILES: &[(&str, &str, &str)] = embed_files! {
     "text/html; charset=utf-8" => ["index.html"],
-    "text/css; charset=utf-8" => ["style.css"],
+    "text/css; charset=utf-8" => ["style.css", "vendor/uplot.css"],
     "image/svg+xml" => ["icon.svg"],
     SCRIPT_TYPE => [
-        "api.js", "chart.js", "colors.js", "columns.js", "dom.js", "format.js", "main.js", "range.js", "route.js",
-        "series.js", "pages/cluster.js", "pages/hour.js", "pages/hours.js", "pages/links.js", "pages/traffic.js",
+        "api.js", "chart.js", "colors.js", "columns.js", "controls.js", "coverage.js", "dom.js", "form.js", "format.js",
+        "health.js", "link-settings.js", "loader.js", "main.js", "pages.js", "range.js", "route.js", "series.js",
+        "time.js", "pages/cluster.js", "pages/hour-versions.js", "pages/hour.js", "pages/hours.js", "pages/links.js",
+        "pages/settings.js", "pages/traffic.js", "vendor/preact.js", "vendor/uplot.js",
     ],
 };
 
 pub fn build_routes() -> Router<HttpState> {
-    FILES.iter().fold(Router::new(), |router, &(path, content_type, content)| {
+    let time_zones = get(([(CONTENT_TYPE, SCRIPT_TYPE)], format_time_zone_module()));
+    FILES.iter().fold(Router::new().route("/time-zones.js", time_zones), |router, &(path, content_type, content)| {
         router.route(path.trim_end_matches("index.html"), get(([(CONTENT_TYPE, content_type)], content)))
     })
+}
+
+/// Returns a JavaScript module with UTC and the zones that are named after a region and a city.
+fn format_time_zone_module() -> String {
+    const REGIONS: [&str; 9] =
+        ["Africa", "America", "Antarctica", "Asia", "Atlantic", "Australia", "Europe", "Indian", "Pacific"];
+    let has_region = |name: &String| name.split_once('/').is_some_and(|(region, _)| REGIONS.contains(&region));
+    let mut names: Vec<_> = jiff::tz::db().available().map(|name| name.to_string()).filter(has_region).collect();
+    names.sort_unstable();
+    format!("export const TIME_ZONES = [\"UTC\", ...{names:?}];")
 }
 
 /// Forbids inline scripts, requests to other origins, framing and content sniffing.

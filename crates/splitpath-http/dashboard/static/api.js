@@ -1,6 +1,11 @@
 // Requests to the node that served this page.
 
 const COUNTER_KEY = /(^|_)(bytes|packets|flows)$/;
+/** Longer than the node's own timeout of a request, whose error names the cause. */
+const DEFAULT_TIMEOUT_MS = 125_000;
+
+/** Authorizes changes. It is kept in memory only. */
+export const adminCredential = { token: "" };
 
 /**
  * Encodes the parameters that have a value.
@@ -10,11 +15,6 @@ const COUNTER_KEY = /(^|_)(bytes|packets|flows)$/;
 export function encodeQuery(parameters) {
   const entries = Object.entries(parameters).filter(([, value]) => (value ?? "") !== "");
   return entries.length ? `?${new URLSearchParams(entries.map(([name, value]) => [name, String(value)]))}` : "";
-}
-
-/** @type {(path: string, parameters: QueryParameters) => string} */
-export function buildApiUrl(path, parameters) {
-  return `api/v1/${path}${encodeQuery(parameters)}`;
 }
 
 /**
@@ -27,10 +27,47 @@ function reviveCounter(key, value, context) {
   return BigInt(context.source);
 }
 
+/** @type {(request: ApiRequest, timeoutMs?: number) => Promise<{content: Blob, headers: Headers}>} */
+async function sendRequest({ path, parameters = {}, method = "GET", body }, timeoutMs = DEFAULT_TIMEOUT_MS) {
+  const headers = new Headers();
+  if (method !== "GET" && adminCredential.token) headers.set("Authorization", `Bearer ${adminCredential.token}`);
+  const signal = AbortSignal.timeout(timeoutMs);
+  const throwNetworkError = () => {
+    const cause = signal.aborted ? `did not answer within ${timeoutMs / 1000} s` : "cannot be reached";
+    throw new Error(`the node at ${location.host} ${cause}; check that node, or open another node's dashboard`);
+  };
+  // An absolute URL, because `fetch` refuses one that inherits a token from the address bar.
+  const url = `${location.origin}${location.pathname}api/v1/${path}${encodeQuery(parameters)}`;
+  const response = await fetch(url, { method, body, headers, signal }).catch(throwNetworkError);
+  const content = await response.blob().catch(throwNetworkError);
+  if (response.ok) return { content, headers: response.headers };
+  const isFromNode = content.type === "application/json";
+  throw new Error(isFromNode ? JSON.parse(await content.text()).error : `HTTP status ${response.status}`);
+}
+
+/** @type {<T>(request: ApiRequest, timeoutMs?: number) => Promise<T>} */
+export async function requestJson(request, timeoutMs) {
+  const { content } = await sendRequest(request, timeoutMs);
+  return JSON.parse((await content.text()) || "null", reviveCounter);
+}
+
 /** @type {<T>(path: string, parameters?: QueryParameters) => Promise<T>} */
-export async function fetchJson(path, parameters = {}) {
-  const response = await fetch(buildApiUrl(path, parameters));
-  const body = JSON.parse(await response.text(), reviveCounter);
-  if (!response.ok) throw new Error(body.error);
-  return body;
+export function fetchJson(path, parameters) {
+  return requestJson({ path, parameters });
+}
+
+/** @type {(value: unknown) => Blob} */
+export function encodeJson(value) {
+  return new Blob([JSON.stringify(value)], { type: "application/json" });
+}
+
+/** Saves the response under the file name that the node gives it. @type {(request: ApiRequest) => Promise<void>} */
+export async function downloadFile(request) {
+  const { content, headers } = await sendRequest(request);
+  const link = document.createElement("a");
+  link.href = URL.createObjectURL(content);
+  // The last parameter is the name, percent-encoded unless it is ASCII.
+  link.download = decodeURIComponent(headers.get("Content-Disposition")?.match(/([^"']*)"?$/)?.[1] ?? "");
+  link.click();
+  URL.revokeObjectURL(link.href);
 }

@@ -1,132 +1,220 @@
-// An SVG chart of rates over time.
+// A chart of rates over time, which answers mouse, touch and keyboard.
 
-import { createElement, createGroup, createLegendEntry, fillElement } from "./dom.js";
-import { formatRate, formatTime } from "./format.js";
+import { createGroup, createLegendEntry } from "./dom.js";
+import { formatRate } from "./format.js";
+import { DAY_MS, formatTime, getTimeZone } from "./time.js";
+import { Component, createElement, createRef } from "./vendor/preact.js";
 
 /**
- * @typedef {{name: string, color: string, values: number[]}} Series One value per period, in bits per second.
- * @typedef {{name: string, color: string, value: number}} Threshold
- * @typedef {{fromMs: number, toMs: number, periods: {startMs: number, endMs: number}[], series: Series[]}} ChartData
- * @typedef {(value: number) => number} Scale
+ * @typedef {{startMs: number, endMs: number}} Period
+ * @typedef {{name: string, color: string, values: (number | null)[], isDashed?: boolean}} Series
+ *   One value per period, in bits per second, or null where there is no sample.
+ * @typedef {{name: string, color: string, value: number | null}} Threshold A horizontal line, unless its value is null.
+ * @typedef {{name: string, color: string, periods: Period[]}} Highlight
+ * @typedef {{fromMs: number, toMs: number, periods: Period[], series: Series[]}} ChartData
+ * @typedef {{isStacked?: boolean, thresholds?: Threshold[], highlights?: Highlight[]}} ChartOptions
+ * @typedef {ChartData & ChartOptions & {timeZone: string}} ChartProperties
  */
 
-/** Follows the window, so that the labels keep their size on a narrow screen. */
-const WIDTH = Math.min(1300, Math.max(320, innerWidth - 60));
-const HEIGHT = Math.max(220, Math.round(WIDTH / 4));
-const PLOT = { left: 82, right: WIDTH - 24, top: 16, bottom: HEIGHT - 26 };
-const HOUR_MS = 3_600_000;
-const TICK_HOURS = [1 / 12, 0.25, 0.5, 1, 2, 6, 12, 24, 72, 168, 336, 840, 2400];
-const MAX_TIME_TICK_COUNT = Math.max(3, WIDTH / 100);
-/** Keeps the date of a tick at local midnight unchanged when clocks go back. */
-const DATE_TICK_OFFSET_MS = 2 * HOUR_MS;
-
-/** @type {(tag: string, attributes: QueryParameters, ...children: Child[]) => SVGElement} */
-function createShape(tag, attributes, ...children) {
-  return fillElement(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
-}
+/** Legible on the light and on the dark background, since a canvas does not follow the theme. */
+const [AXIS_COLOR, GRID_COLOR] = ["#7a879b", "#7a879b30"];
+/** @type {Record<string, number>} */
+const KEY_STEPS = { ArrowLeft: -1, ArrowRight: 1, PageUp: -12, PageDown: 12, Home: -Infinity, End: Infinity };
 
 /** Returns the sum of all series in each period. @type {(data: ChartData) => number[]} */
 export function sumSeries({ periods, series }) {
-  return periods.map((_, index) => series.reduce((sum, { values }) => sum + values[index], 0));
+  return periods.map((_, index) => series.reduce((sum, { values }) => sum + (values[index] ?? 0), 0));
 }
 
-/** Returns round values from 0 to at least `maximum`. @type {(maximum: number) => number[]} */
-function listRateTicks(maximum) {
-  const magnitude = 10 ** Math.floor(Math.log10(maximum / 6));
-  const step = magnitude * ([1, 2, 5].find((factor) => factor * magnitude * 6 >= maximum) ?? 10);
-  return Array.from({ length: Math.ceil(maximum / step) + 1 }, (_, index) => index * step);
+/** Returns the series in drawing order. A stack is drawn from its top down. @type {(chart: ChartProperties) => Series[]} */
+function listDrawnSeries(chart) {
+  if (!chart.isStacked) return chart.series;
+  /** @type {(series: Series, index: number) => Series} */
+  const stackSeries = (series, index) => ({
+    ...series,
+    values: sumSeries({ ...chart, series: chart.series.slice(0, index + 1) }),
+  });
+  return chart.series.map(stackSeries).reverse();
 }
 
-/** @type {(data: ChartData, scaleTime: Scale) => SVGElement[]} */
-function drawTimeAxis({ fromMs, toMs }, scaleTime) {
-  const hourCount = (toMs - fromMs) / HOUR_MS;
-  const tickHours = TICK_HOURS.find((hours) => hourCount / hours <= MAX_TIME_TICK_COUNT) ?? hourCount;
-  return Array.from({ length: Math.floor(hourCount / tickHours) + 1 }, (_, index) => {
-    const timeMs = fromMs + Math.round(index * tickHours * HOUR_MS);
-    const text =
-      tickHours >= 24
-        ? formatTime(timeMs + DATE_TICK_OFFSET_MS, { day: "numeric", month: "short" })
-        : formatTime(timeMs, { weekday: hourCount > 25 ? "short" : undefined, hour: "2-digit", minute: "2-digit" });
-    return createShape("text", { x: scaleTime(timeMs), y: HEIGHT - 6, "text-anchor": "middle" }, text);
+/** Returns both ends of each period, and a point without a period in each gap. @type {(periods: Period[]) => [timeMs: number, periodIndex: number][]} */
+function listPoints(periods) {
+  return periods.flatMap(({ startMs, endMs }, index) => {
+    /** @type {[number, number][]} */
+    const points = [
+      [startMs, index],
+      [endMs - 1, index],
+    ];
+    return periods[index + 1]?.startMs > endMs ? [...points, [endMs, -1]] : points;
   });
 }
 
-/** @type {(rate: number, y: number) => SVGElement[]} */
-function drawRateTick(rate, y) {
-  return [
-    createShape("path", { class: "grid-line", d: `M${PLOT.left} ${y}H${PLOT.right}` }),
-    createShape("text", { x: PLOT.left - 8, y: y + 4, "text-anchor": "end" }, formatRate(rate)),
-  ];
-}
-
-/** @type {(threshold: Threshold, index: number, y: number) => SVGElement[]} */
-function drawThreshold({ name, color, value }, index, y) {
-  // Labels on alternate sides do not collide when the values are close.
-  const position = index % 2 === 0 ? { x: PLOT.left + 8 } : { x: PLOT.right - 8, "text-anchor": "end" };
-  const label = { class: "threshold-label", ...position, y: y - 5, fill: color };
-  return [
-    createShape("path", { d: `M${PLOT.left} ${y}H${PLOT.right}`, stroke: color, "stroke-dasharray": "6 4" }),
-    createShape("text", label, `${name} ${formatRate(value)}`),
-  ];
-}
-
-/** Draws each series from zero, the largest first. @type {(data: ChartData, isStacked: boolean, scaleTime: Scale, scaleRate: Scale) => SVGElement[]} */
-function drawSeries(data, isStacked, scaleTime, scaleRate) {
-  const areas = data.series.map(({ color, values }, seriesIndex) => {
-    const heights = isStacked ? sumSeries({ ...data, series: data.series.slice(0, seriesIndex + 1) }) : values;
-    const steps = data.periods.map(({ startMs, endMs }, index) => {
-      const gap = data.periods[index - 1]?.endMs === startMs ? "" : `V${PLOT.bottom}H${scaleTime(startMs)}`;
-      return `${gap}V${scaleRate(heights[index]).toFixed(1)}H${scaleTime(endMs).toFixed(2)}`;
-    });
-    const outline = isStacked ? {} : { stroke: color, "fill-opacity": 0.18 };
-    return createShape("path", {
-      class: "series",
-      d: `M${PLOT.left} ${PLOT.bottom}${steps.join("")}V${PLOT.bottom}`,
-      fill: color,
-      ...outline,
-    });
-  });
-  return isStacked ? areas.reverse() : areas;
-}
-
-/** Returns an element that shows the values under the pointer. @type {(svg: SVGElement, data: ChartData, scaleTime: Scale) => HTMLElement} */
-function attachTooltip(svg, { periods, series }, scaleTime) {
-  const tooltip = createGroup("tooltip");
-  const cursor = svg.appendChild(createShape("path", { class: "cursor", stroke: "currentColor" }));
-  svg.addEventListener("pointermove", (event) => {
-    const bounds = svg.getBoundingClientRect();
-    const offset = event.clientX - bounds.left;
-    const x = (offset / bounds.width) * WIDTH;
-    const index = periods.findIndex(({ startMs, endMs }) => scaleTime(startMs) <= x && x < scaleTime(endMs));
-    cursor.setAttribute("d", index < 0 ? "" : `M${x} ${PLOT.top}V${PLOT.bottom}`);
-    tooltip.replaceChildren();
-    if (index < 0) return;
-    tooltip.append(createElement("strong", {}, formatTime(periods[index].startMs)), createGroup(""));
-    for (const { name, color, values } of series) {
-      tooltip.append(createLegendEntry(color, name), createGroup("number", formatRate(values[index])));
+/** @type {(plot: import("uplot"), chart: ChartProperties) => void} */
+function drawAnnotations(plot, { thresholds = [], highlights = [] }) {
+  const { ctx: context, bbox: area } = plot;
+  context.save();
+  for (const { color, periods } of highlights) {
+    context.fillStyle = color;
+    for (const { startMs, endMs } of periods) {
+      const left = plot.valToPos(startMs, "x", true);
+      context.fillRect(left, area.top, Math.max(2, plot.valToPos(endMs, "x", true) - left), area.height);
     }
-    tooltip.style.left = `${x > WIDTH / 2 ? offset - tooltip.offsetWidth - 16 : offset + 16}px`;
-  });
-  return tooltip;
+  }
+  context.lineWidth = 1.5 * devicePixelRatio;
+  context.setLineDash([6 * devicePixelRatio, 4 * devicePixelRatio]);
+  for (const { color, value } of thresholds) {
+    if (value === null) continue;
+    context.strokeStyle = color;
+    context.stroke(new Path2D(`M${area.left} ${plot.valToPos(value, "y", true)}h${area.width}`));
+  }
+  context.restore();
 }
 
-/** @type {(data: ChartData, options: {isStacked: boolean, thresholds?: Threshold[]}) => HTMLElement} */
-export function createChart(data, { isStacked, thresholds = [] }) {
-  const rates = isStacked ? sumSeries(data) : data.series.flatMap(({ values }) => values);
-  const ticks = listRateTicks(Math.max(6, ...rates, ...thresholds.map(({ value }) => value)));
-  /** @type {Scale} */
-  const scaleTime = (timeMs) =>
-    PLOT.left + ((timeMs - data.fromMs) / (data.toMs - data.fromMs)) * (PLOT.right - PLOT.left);
-  /** @type {Scale} */
-  const scaleRate = (rate) => PLOT.bottom - (rate / ticks[ticks.length - 1]) * (PLOT.bottom - PLOT.top);
-  const svg = createShape(
-    "svg",
-    { viewBox: `0 0 ${WIDTH} ${HEIGHT}`, role: "img", "aria-label": "Rate over time" },
-    ...ticks.flatMap((rate) => drawRateTick(rate, scaleRate(rate))),
-    ...drawTimeAxis(data, scaleTime),
-    ...drawSeries(data, isStacked, scaleTime, scaleRate),
-    ...thresholds.flatMap((threshold, index) => drawThreshold(threshold, index, scaleRate(threshold.value))),
-  );
-  const legend = createGroup("legend", ...data.series.map(({ name, color }) => createLegendEntry(color, name)));
-  return createGroup("chart", svg, attachTooltip(svg, data, scaleTime), legend);
+/** @type {(container: HTMLElement) => {width: number, height: number}} */
+function computeSize({ clientWidth: width }) {
+  return { width, height: Math.max(220, Math.round(width / 4)) };
+}
+
+/** @type {(chart: ChartProperties, container: HTMLElement) => import("uplot")} */
+function createPlot(chart, container) {
+  const [series, points] = [listDrawnSeries(chart), listPoints(chart.periods)];
+  const maxThreshold = Math.max(10, ...(chart.thresholds ?? []).map(({ value }) => value ?? 0));
+  const axis = { stroke: AXIS_COLOR, grid: { stroke: GRID_COLOR, width: 1 }, ticks: { show: false } };
+  const weekday = chart.toMs - chart.fromMs > 2 * DAY_MS ? "short" : undefined;
+  /** @type {(timeMs: number, stepMs: number) => string} */
+  const formatTick = (timeMs, stepMs) => {
+    if (stepMs >= 28 * DAY_MS) return formatTime(timeMs, { month: "short", year: "numeric" });
+    if (stepMs >= DAY_MS) return formatTime(timeMs, { day: "numeric", month: "short" });
+    return formatTime(timeMs, { weekday, hour: "2-digit", minute: "2-digit" });
+  };
+  /** @type {import("uplot").Options} */
+  const options = {
+    ...computeSize(container),
+    ms: 1,
+    tzDate: (timeMs) => uPlot.tzDate(new Date(timeMs), chart.timeZone),
+    legend: { show: false },
+    cursor: { show: false },
+    scales: {
+      x: { range: [chart.fromMs, chart.toMs] },
+      y: { range: (_plot, _minimum, maximum) => [0, 1.05 * Math.max(maximum ?? 0, maxThreshold)] },
+    },
+    axes: [
+      { ...axis, space: 80, values: (_plot, ticks, _axis, _space, step) => ticks.map((ms) => formatTick(ms, step)) },
+      { ...axis, size: 76, values: (_plot, ticks) => ticks.map(formatRate) },
+    ],
+    series: [
+      {},
+      ...series.map(({ color, isDashed }) => ({
+        points: { show: false },
+        stroke: color,
+        width: chart.isStacked ? 0 : 1.2,
+        ...(isDashed ? { dash: [5, 5] } : { fill: chart.isStacked ? color : `${color}2e` }),
+      })),
+    ],
+    hooks: { draw: [(plot) => drawAnnotations(plot, chart)] },
+  };
+  const columns = series.map(({ values }) => points.map(([, index]) => values[index] ?? null));
+  return new uPlot(options, [points.map(([timeMs]) => timeMs), ...columns], container);
+}
+
+/** @typedef {{periodIndex: number}} ChartState */
+
+/** @extends {Component<ChartProperties, ChartState>} */
+class Chart extends Component {
+  state = { periodIndex: -1 };
+  container = createRef();
+  /** @type {import("uplot") | undefined} */
+  plot;
+  resizeObserver = new ResizeObserver(() => this.plot?.setSize(computeSize(this.container.current)));
+
+  componentDidMount() {
+    this.plot = createPlot(this.props, this.container.current);
+    this.resizeObserver.observe(this.container.current);
+  }
+
+  /** @param {ChartProperties} previous */
+  componentDidUpdate(previous) {
+    if (previous.series === this.props.series) return;
+    this.plot?.destroy();
+    this.plot = createPlot(this.props, this.container.current);
+  }
+
+  componentWillUnmount() {
+    this.resizeObserver.disconnect();
+    this.plot?.destroy();
+  }
+
+  /** @type {(event: PointerEvent) => void} */
+  selectAtPointer = ({ clientX }) => {
+    const timeMs = this.plot?.posToVal(clientX - this.plot.over.getBoundingClientRect().left, "x") ?? 0;
+    const periodIndex = this.props.periods.findIndex(({ startMs, endMs }) => startMs <= timeMs && timeMs < endMs);
+    this.setState({ periodIndex });
+  };
+
+  /** @type {(event: KeyboardEvent) => void} */
+  selectByKey = (event) => {
+    if (!(event.key in KEY_STEPS)) return;
+    event.preventDefault();
+    const lastIndex = this.props.periods.length - 1;
+    this.setState({ periodIndex: Math.max(0, Math.min(lastIndex, this.state.periodIndex + KEY_STEPS[event.key])) });
+  };
+
+  /** A lifted finger leaves the chart too, but its selection must stay readable. @type {(event: Event) => void} */
+  clearSelection = (event) => {
+    if (!(event instanceof PointerEvent && event.pointerType === "touch")) this.setState({ periodIndex: -1 });
+  };
+
+  /** @returns {Child} */
+  renderTooltip() {
+    const { periods, series, isStacked } = this.props;
+    const { periodIndex } = this.state;
+    if (!this.plot || !periods[periodIndex]) return null;
+    const { startMs, endMs } = periods[periodIndex];
+    const left = this.plot.over.offsetLeft + this.plot.valToPos((startMs + endMs) / 2, "x");
+    const rows = series.map(({ name, color, values }) => [
+      createLegendEntry(color, name),
+      createGroup("number", formatRate(values[periodIndex])),
+    ]);
+    const total = series.reduce((sum, { values }) => sum + (values[periodIndex] ?? 0), 0);
+    const tooltip = createElement(
+      "div",
+      { class: `tooltip ${left > this.plot.width / 2 ? "left" : "right"}`, role: "status" },
+      [createElement("strong", {}, formatTime(startMs)), createGroup("")],
+      rows,
+      isStacked && [
+        createElement("strong", {}, "Total"),
+        createElement("strong", { class: "number" }, formatRate(total)),
+      ],
+    );
+    return [createElement("div", { class: "cursor", style: { left: `${left}px` } }), tooltip];
+  }
+
+  render() {
+    const { series, thresholds = [], highlights = [] } = this.props;
+    const canvas = createElement("div", {
+      ref: this.container,
+      role: "img",
+      "aria-label": "Rate over time. The arrow keys select a period.",
+      tabIndex: 0,
+      onPointerDown: this.selectAtPointer,
+      onPointerMove: this.selectAtPointer,
+      onPointerLeave: this.clearSelection,
+      onBlur: this.clearSelection,
+      onKeyDown: this.selectByKey,
+    });
+    const entries = [
+      ...series,
+      ...thresholds
+        .filter(({ value }) => value !== null)
+        .map(({ name, color, value }) => ({ name: `${name} ${formatRate(value)}`, color })),
+      ...highlights.filter(({ periods }) => periods.length > 0),
+    ];
+    const legend = entries.map(({ name, color }) => createLegendEntry(color, name));
+    return [createGroup("chart", canvas, this.renderTooltip()), createGroup("legend", legend)];
+  }
+}
+
+/** @type {(data: ChartData, options?: ChartOptions) => Child} */
+export function createChart(data, options) {
+  return createElement(Chart, { ...data, ...options, timeZone: getTimeZone() });
 }

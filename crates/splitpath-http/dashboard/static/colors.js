@@ -29,6 +29,8 @@ const FIXED_COLORS = {
   ]),
 };
 export const REMAINDER_COLOR = "#b0b9c8";
+export const THRESHOLD_COLOR = "#8b5cd6";
+export const CAPACITY_COLOR = "#dc3d3d";
 
 /**
  * Returns the color function of a list of names. Names without a fixed color take the unused colors in order.

@@ -1,8 +1,9 @@
 // Table columns and figures that several pages share.
 
 /** @import {Column} from "./dom.js" */
-import { createBar } from "./dom.js";
+import { createBadge, createBar, createCaption, createLink, createSection, createTable } from "./dom.js";
 import { computePercent, formatBytes, formatCount, formatShare, sumBytes } from "./format.js";
+import { buildPageUrl, getRoute } from "./route.js";
 
 /** @type {<Row extends Counters>(totals: ReportTotals, getColor: (row: Row) => string) => Column<Row>[]} */
 export function listCounterColumns(totals, getColor) {
@@ -35,8 +36,10 @@ export const OUTCOME_COLUMNS = OUTCOME_TITLES.map(([title, key]) => ({
   render: (row) => formatShare(row.outcomes[key], row.bytes),
 }));
 
-export const OUTCOME_CAPTION =
-  "Shares of each link's bytes. Matched: both halves of the flow were found. Split: they crossed different links.";
+const OVERLOAD_CAPTION =
+  "Bypassed: the link's probe was overloaded and did not inspect the flow, which is final. Shed: a node lacked CPU " +
+  "to classify it, which a correction makes up for. Bypassed and shed bytes form the label unclassified-overload.";
+export const OUTCOME_CAPTION = `Shares of each link's bytes. Matched: both halves of the flow were found. Split: they crossed different links. ${OVERLOAD_CAPTION}`;
 
 /** @type {(label: string) => boolean} */
 export function isUnclassified(label) {
@@ -51,4 +54,34 @@ export function sumUnclassifiedBytes(report) {
 /** @type {(report: ReportTotals) => [string, string, string]} */
 export function describeVolume(report) {
   return ["Total volume", formatBytes(report.total_bytes), `${formatCount(report.total_bytes)} bytes`];
+}
+
+/** Lists the links behind the label unclassified-overload. @type {(links: {name: string, outcomes: Outcomes}[]) => Child} */
+export function createOverloadSection(links) {
+  const rows = links.filter(({ outcomes }) => outcomes.bypassed_bytes + outcomes.shed_bytes > 0);
+  const { as_of, links_version } = getRoute().parameters;
+  /** @type {(link: string) => string} */
+  const buildUrl = (link) => buildPageUrl("traffic", { as_of, links_version, link, label: "unclassified-overload" });
+  const table = createTable(rows, [
+    { title: "Link", isText: true, render: ({ name }) => createLink(name, buildUrl(name)) },
+    { title: "Bypassed at source", render: ({ outcomes }) => formatBytes(outcomes.bypassed_bytes) },
+    { title: "Shed by gateway", render: ({ outcomes }) => formatBytes(outcomes.shed_bytes) },
+  ]);
+  return rows.length > 0 && createSection("Causes of unclassified-overload", table, createCaption(OVERLOAD_CAPTION));
+}
+
+/** @type {(isEqual: boolean) => Child} */
+export function createEqualityBadge(isEqual) {
+  return isEqual ? createBadge("equal", "good") : createBadge("different", "bad");
+}
+
+const [HIGH_UTILISATION_PERCENT, CRITICAL_UTILISATION_PERCENT] = [60, 80];
+
+/** @type {(percent: number | null) => Child} */
+export function createUtilisationBar(percent) {
+  if (percent === null) return null;
+  let color = "#2fa56f";
+  if (percent >= HIGH_UTILISATION_PERCENT) color = "#f0a62b";
+  if (percent >= CRITICAL_UTILISATION_PERCENT) color = "#dc3d3d";
+  return createBar([{ percent, color }]);
 }

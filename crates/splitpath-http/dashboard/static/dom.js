@@ -1,49 +1,29 @@
 // Builders of page elements. Strings become text nodes and are never parsed as HTML.
 
-import { buildApiUrl } from "./api.js";
-import { changeParameters, getRoute } from "./route.js";
+import { localizeTimes } from "./time.js";
+import { createElement } from "./vendor/preact.js";
 
-/** @type {<T extends Element>(element: T, attributes: QueryParameters, children: Child[]) => T} */
-export function fillElement(element, attributes, children) {
-  for (const [name, value] of Object.entries(attributes)) {
-    if (value !== null && value !== undefined) element.setAttribute(name, String(value));
-  }
-  element.replaceChildren(...children.filter((child) => child !== null && child !== false));
-  return element;
-}
-
-/**
- * @template {keyof HTMLElementTagNameMap} Tag
- * @param {Tag} tag
- * @param {QueryParameters} attributes
- * @param {Child[]} children
- * @returns {HTMLElementTagNameMap[Tag]}
- */
-export function createElement(tag, attributes, ...children) {
-  return fillElement(document.createElement(tag), attributes, children);
-}
-
-/** @type {(className: string, ...children: Child[]) => HTMLElement} */
+/** @type {(className: string, ...children: Child[]) => Child} */
 export function createGroup(className, ...children) {
   return createElement("div", { class: className }, ...children);
 }
 
-/** @type {(text: string) => HTMLElement} */
-export function createCaption(text) {
-  return createElement("p", { class: "muted" }, text);
+/** @type {(...children: Child[]) => Child} */
+export function createCaption(...children) {
+  return createElement("p", { class: "muted" }, ...children);
 }
 
-/** @type {(title: string, subtitle: string, ...actions: Child[]) => HTMLElement} */
-export function createTitle(title, subtitle, ...actions) {
-  return createGroup("title", createGroup("", createElement("h1", {}, title), createCaption(subtitle)), ...actions);
+/** @type {(text: Child, href: string, className?: string) => Child} */
+export function createLink(text, href, className) {
+  return createElement("a", { href, class: className }, text);
 }
 
-/** @type {(title: string, ...children: Child[]) => HTMLElement} */
+/** @type {(title: string, ...children: Child[]) => Child} */
 export function createSection(title, ...children) {
   return createElement("section", { "aria-label": title }, createElement("h2", {}, title), ...children);
 }
 
-/** @type {(figures: [title: string, value: string, detail: string][]) => HTMLElement} */
+/** @type {(figures: [title: string, value: string, detail: Child][]) => Child} */
 export function createFigures(figures) {
   const sections = figures.map(([title, value, detail]) =>
     createElement(
@@ -54,36 +34,31 @@ export function createFigures(figures) {
       createGroup("muted", detail),
     ),
   );
-  return createGroup("figures", ...sections);
+  return createGroup("figures", sections);
 }
 
-/** @typedef {"" | "good" | "warning" | "bad"} Severity */
-
-/** @type {(text: string, severity: Severity) => HTMLElement} */
-export function createNotice(text, severity) {
-  return createElement("p", { class: `notice ${severity}`, role: severity === "bad" ? "alert" : "note" }, text);
+/** @type {(text: string, severity: Severity, action?: Child) => Child} */
+export function createNotice(text, severity, action) {
+  const role = severity === "bad" ? "alert" : "note";
+  return createElement("p", { class: `notice ${severity}`, role }, localizeTimes(text), action && " ", action);
 }
 
-/** @type {(text: string, severity: Severity) => HTMLElement} */
+/** @type {(text: string, severity: Severity) => Child} */
 export function createBadge(text, severity) {
   return createElement("span", { class: `badge ${severity}` }, text);
 }
 
-/** @type {(color: string, name: Child) => HTMLElement} */
+/** @type {(color: string, name: Child) => Child} */
 export function createLegendEntry(color, name) {
-  const swatch = createElement("span", { class: "swatch" });
-  swatch.style.background = color;
-  return createElement("span", {}, swatch, name);
+  return createElement("span", {}, createElement("span", { class: "swatch", style: { background: color } }), name);
 }
 
-/** @type {(segments: {percent: number, color: string, title?: string}[]) => HTMLElement} */
-export function createBar(segments) {
-  const parts = segments.map(({ percent, color, title }) => {
-    const part = createElement("span", { title });
-    Object.assign(part.style, { width: `${percent}%`, background: color });
-    return part;
-  });
-  return createGroup("bar", ...parts);
+/** @type {(parts: {percent: number, color: string, title?: string}[]) => Child} */
+export function createBar(parts) {
+  const elements = parts.map(({ percent, color, title }) =>
+    createElement("span", { title, style: { width: `${percent}%`, background: color } }),
+  );
+  return createGroup("bar", elements);
 }
 
 /**
@@ -91,73 +66,23 @@ export function createBar(segments) {
  * @typedef {{title: string, render: (row: Row) => Child, isText?: boolean, total?: string}} Column
  */
 
-/** @type {<Row>(rows: Row[], columns: Column<Row>[], isSelected?: (row: Row) => boolean) => HTMLElement} */
-export function createTable(rows, columns, isSelected = () => false) {
-  /** @type {(tag: "th" | "td", className: string, getContent: (column: (typeof columns)[0]) => Child) => HTMLElement} */
-  const createRow = (tag, className, getContent) => {
+/**
+ * With `getKey`, a row keeps its elements, and so the focus, when other rows come and go.
+ * @type {<Row>(rows: Row[], columns: Column<Row>[], options?: {selected?: Row, getKey?: (row: Row) => string}) => Child}
+ */
+export function createTable(rows, columns, { selected, getKey } = {}) {
+  /** @type {(tag: "th" | "td", className: string, getContent: (column: (typeof columns)[0]) => Child, key?: string) => Child} */
+  const createRow = (tag, className, getContent, key) => {
     const cells = columns.map((column) =>
       createElement(tag, { class: column.isText ? "" : "number" }, getContent(column)),
     );
-    return createElement("tr", { class: className }, ...cells);
+    return createElement("tr", { key, class: className }, cells);
   };
-  const body = rows.map((row) => createRow("td", isSelected(row) ? "selected" : "", (column) => column.render(row)));
-  const hasTotal = columns.some((column) => column.total);
-  return createElement(
-    "table",
-    {},
-    createElement(
-      "thead",
-      {},
-      createRow("th", "", (column) => column.title),
-    ),
-    createElement("tbody", {}, ...body),
-    hasTotal &&
-      createElement(
-        "tfoot",
-        {},
-        createRow("td", "total", (column) => column.total ?? ""),
-      ),
+  const header = createRow("th", "", (column) => column.title);
+  const body = rows.map((row) =>
+    createRow("td", row === selected ? "selected" : "", (column) => column.render(row), getKey?.(row)),
   );
-}
-
-/** @typedef {[value: string, text: string][]} SelectOptions */
-
-/** @type {(title: string, options: SelectOptions, value: string, onChange: (value: string) => void) => HTMLElement} */
-export function createSelect(title, options, value, onChange) {
-  const listed = options.some(([option]) => option === value) ? options : [...options, [value, value]];
-  const select = createElement(
-    "select",
-    { "aria-label": title },
-    ...listed.map(([value, text]) => new Option(text, value)),
-  );
-  select.value = value;
-  select.addEventListener("change", () => onChange(select.value));
-  return createElement("label", {}, title, select);
-}
-
-/**
- * Returns a control that edits the route parameter `name`. The first option is the default.
- * @type {(title: string, name: string, options: SelectOptions) => HTMLElement}
- */
-export function createParameterSelect(title, name, options) {
-  const value = getRoute().parameters[name] ?? options[0][0];
-  return createSelect(title, options, value, (selected) => changeParameters({ [name]: selected }));
-}
-
-/** @type {(values: string[]) => SelectOptions} */
-export function listOptions(values) {
-  return values.map((value) => [value, value]);
-}
-
-/** @type {(text: string, href: string) => HTMLElement} */
-export function createButtonLink(text, href) {
-  return createElement("a", { class: "button", href }, text);
-}
-
-/** @type {(path: string, parameters: QueryParameters) => HTMLElement[]} */
-export function createExportLinks(path, parameters) {
-  return [
-    createButtonLink("Export CSV", buildApiUrl(path, { ...parameters, format: "csv" })),
-    createButtonLink("Export Excel", buildApiUrl(path, { ...parameters, format: "xlsx" })),
-  ];
+  const footer = columns.some((column) => column.total) && createRow("td", "total", (column) => column.total);
+  const parts = [createElement("thead", {}, header), createElement("tbody", {}, body)];
+  return createGroup("table", createElement("table", {}, parts, footer && createElement("tfoot", {}, footer)));
 }

@@ -1,14 +1,15 @@
-// Formats of numbers and times.
+// Formats of numbers.
 
-import { getRoute } from "./route.js";
-
-/** @type {Intl.DateTimeFormatOptions} */
-const DATE_AND_MINUTES = { dateStyle: "medium", timeStyle: "short" };
 const PREFIXES = ["", "k", "M", "G", "T", "P", "E", "Z", "Y"];
 
 /** Formats every digit. @type {(count: bigint | number) => string} */
 export function formatCount(count) {
   return count.toLocaleString("en-US");
+}
+
+/** @type {(count: bigint | number, noun: string) => string} */
+export function formatQuantity(count, noun) {
+  return `${formatCount(count)} ${noun}${Number(count) === 1 ? "" : "s"}`;
 }
 
 /** Formats every digit and the sign. @type {(change: bigint) => string} */
@@ -18,8 +19,10 @@ export function formatChange(change) {
 
 /** @type {(value: number, unit: string) => string} */
 function formatWithPrefix(value, unit) {
-  const exponent = Math.min(Math.floor(Math.log10(Math.max(Math.abs(value), 1)) / 3), PREFIXES.length - 1);
-  return `${Number((value / 1000 ** exponent).toPrecision(3))} ${PREFIXES[exponent]}${unit}`;
+  // Rounding comes first, because it can carry into the next prefix.
+  const rounded = Number(value.toPrecision(3));
+  const exponent = Math.min(Math.floor(Math.log10(Math.max(Math.abs(rounded), 1)) / 3), PREFIXES.length - 1);
+  return `${Number((rounded / 1000 ** exponent).toPrecision(3))} ${PREFIXES[exponent]}${unit}`;
 }
 
 /** @type {(bytes: bigint) => string} */
@@ -50,19 +53,6 @@ export function formatShare(part, whole) {
 /** @type {(rows: {bytes: bigint}[]) => bigint} */
 export function sumBytes(rows) {
   return rows.reduce((sum, row) => sum + row.bytes, 0n);
-}
-
-/** @returns {string} */
-export function getTimeZone() {
-  return getRoute().parameters.time_zone ?? "UTC";
-}
-
-/**
- * Formats a time in the selected zone.
- * @type {(time: string | number | null, options?: Intl.DateTimeFormatOptions) => string}
- */
-export function formatTime(time, options = DATE_AND_MINUTES) {
-  return time === null ? "–" : new Date(time).toLocaleString("en-GB", { ...options, timeZone: getTimeZone() });
 }
 
 /** Lists the non-zero counters. @type {(quality: SourceQuality) => string} */

@@ -1,57 +1,86 @@
-// Renders the page that the URL fragment names.
+// Draws the frame around the current page, and redraws it when the route or the cluster changes.
 
-import { createButtonLink, createElement, createGroup, createNotice, fillElement } from "./dom.js";
-import { renderCluster } from "./pages/cluster.js";
-import { renderHour } from "./pages/hour.js";
-import { renderHours } from "./pages/hours.js";
-import { renderLinks } from "./pages/links.js";
-import { renderTraffic } from "./pages/traffic.js";
-import { buildPageUrl, getRoute } from "./route.js";
+import { createCaption, createGroup, createLink, createNotice } from "./dom.js";
+import { createHealthNotices, pollStatus } from "./health.js";
+import { exportView, isStale, loaded, loadPage } from "./loader.js";
+import { findPage, PAGES } from "./pages.js";
+import { createRangeControls } from "./range.js";
+import { buildPageUrl } from "./route.js";
+import { createElement, render } from "./vendor/preact.js";
 
-const PAGES = [
-  { name: "traffic", title: "Traffic", render: renderTraffic },
-  { name: "links", title: "Links and billing", render: renderLinks },
-  { name: "hours", title: "Hourly reports", render: renderHours },
-  { name: "hour", title: "Hourly report", render: renderHour, parent: "hours" },
-  { name: "cluster", title: "Cluster health", render: renderCluster, refreshMs: 5000 },
-];
+const EXPORT_FORMATS = { csv: "CSV", xlsx: "Excel" };
 
-const [main] = document.getElementsByTagName("main");
-const [navigation] = document.getElementsByTagName("nav");
-/** Identifies the newest rendering, so that a slow response cannot replace a later page. */
-let renderCount = 0;
-
-/** @returns {Promise<void>} */
-async function renderPage() {
-  const renderNumber = ++renderCount;
-  const route = getRoute();
-  const page = PAGES.find(({ name }) => name === route.page) ?? PAGES[0];
+/** @returns {Child} */
+function createHeader() {
+  const page = findPage();
   const tabs = PAGES.filter(({ parent }) => !parent).map(({ name, title }) => {
-    const isCurrent = name === (page.parent ?? page.name);
-    return createElement(
-      "a",
-      { class: "tab", href: buildPageUrl(name), "aria-current": isCurrent ? "page" : null },
-      title,
-    );
+    const current = name === (page.parent ?? page.name) ? "page" : undefined;
+    return createElement("a", { class: "tab", href: buildPageUrl(name), "aria-current": current }, title);
   });
-  navigation.replaceChildren(...tabs);
-  document.title = `${page.title} · splitpath`;
-  const children = await page
-    .render(route.parameters)
-    .catch((error) => [
-      createNotice(`This page cannot be shown: ${error.message}`, "bad"),
-      createGroup("controls", createButtonLink("Reset the selection", `#${page.parent ?? page.name}`)),
-    ]);
-  if (renderNumber !== renderCount) return;
-  const focusedLabel = document.activeElement?.ariaLabel;
-  if (main.dataset.page !== page.name) scrollTo(0, 0);
-  fillElement(main, { "aria-busy": "false", "data-page": page.name }, children);
-  [...main.getElementsByTagName("select")].find((select) => select.ariaLabel === focusedLabel)?.focus();
-  if (page.refreshMs) setTimeout(() => renderNumber === renderCount && renderPage(), page.refreshMs);
+  const icon = createElement("img", { src: "icon.svg", alt: "", width: 24, height: 24 });
+  const brand = createElement("span", { class: "brand" }, icon, "splitpath");
+  return createElement("header", {}, brand, createElement("nav", { "aria-label": "Pages" }, tabs));
 }
 
-addEventListener("hashchange", () => {
-  main.ariaBusy = "true";
-  renderPage();
+/** @type {(entry: [string, ApiRequest]) => Child[]} */
+function createExportButtons([name, { parameters }]) {
+  const formats = Object.entries(EXPORT_FORMATS).filter(([format]) => format === (parameters?.format ?? format));
+  return formats.map(([format, title]) => {
+    const onClick = () => exportView(name, format).then(drawFrame);
+    return createElement("button", { class: "button", onClick }, `${name} ${title}`);
+  });
+}
+
+/** @returns {void} */
+function drawFrame() {
+  const page = findPage();
+  const { view, error, exportError, isLoading, pageName } = loaded;
+  const shown = error ? undefined : view;
+  const heading = createGroup("", createElement("h1", {}, shown?.title ?? page.title), createCaption(shown?.subtitle));
+  const createControls = view?.createControls ?? (page.hasRange && createRangeControls);
+  const recoveryLinks = [
+    createLink("Retry", location.hash || "#"),
+    " · ",
+    createLink("Reset the selection", `#${page.parent ?? page.name}`),
+  ];
+  const main = createElement(
+    "main",
+    { key: pageName, "aria-busy": isLoading },
+    createHealthNotices(!page.showsStatus),
+    createGroup("title", heading, shown?.actions, Object.entries(view?.exports ?? {}).map(createExportButtons)),
+    createControls && createGroup("controls", createControls()),
+    exportError && createNotice(`The export failed: ${exportError.message}`, "bad"),
+    error && createNotice(`This page cannot be shown: ${error.message}`, "bad", recoveryLinks),
+    shown?.content,
+  );
+  document.title = `${page.title} · splitpath`;
+  render([createHeader(), main], document.body);
+}
+
+/** @returns {Promise<void>} */
+async function showRoute() {
+  const [previousPageName, savedScrollY] = [loaded.pageName, history.state?.scrollY];
+  Object.assign(loaded, { isLoading: true, exportError: undefined });
+  const load = loadPage();
+  drawFrame();
+  await load;
+  drawFrame();
+  if (savedScrollY !== undefined || loaded.pageName !== previousPageName) scrollTo(0, savedScrollY ?? 0);
+}
+
+// The browser would restore the position before the page's data has arrived.
+history.scrollRestoration = "manual";
+addEventListener("scrollend", () => loaded.isLoading || history.replaceState({ scrollY }, ""));
+addEventListener("click", ({ target }) => {
+  const link = target instanceof Element && target.closest("a");
+  if (!link) return;
+  history.replaceState({ scrollY }, "");
+  // A link to the current route fires no "hashchange".
+  if (link.hash === location.hash) showRoute();
 });
-renderPage();
+addEventListener("hashchange", showRoute);
+showRoute();
+pollStatus(() => {
+  drawFrame();
+  if (isStale()) loadPage().then(drawFrame);
+});

@@ -1,11 +1,19 @@
-// The controls that select a range, and the description of what a range covers.
+// The controls that select a range.
 
-import { createCaption, createElement, createNotice, createParameterSelect, createSelect, listOptions } from "./dom.js";
-import { formatCount, formatSourceQuality, formatTime } from "./format.js";
-import { changeParameters, getRoute } from "./route.js";
+import { createParameterInput, createSelect, listOptions } from "./controls.js";
+import { changeParameters, getRoute, NO_PERIOD } from "./route.js";
+import { DAY_MS, formatInputTime, getTimeZone } from "./time.js";
+import { TIME_ZONES } from "./time-zones.js";
 
-const DAY_MS = 86_400_000;
-const NO_PERIOD = { day: null, week: null, month: null, year: null, from: null, to: null };
+/** @type {import("./controls.js").SelectOptions} */
+const PERIOD_KINDS = [
+  ["", "Latest 24 hours"],
+  ["day", "Day"],
+  ["week", "Week"],
+  ["month", "Month"],
+  ["year", "Year"],
+  ["from", "Custom"],
+];
 const PERIOD_INPUTS = [
   { name: "day", title: "Day", type: "date" },
   { name: "week", title: "Week", type: "week" },
@@ -14,7 +22,6 @@ const PERIOD_INPUTS = [
   { name: "from", title: "From", type: "datetime-local" },
   { name: "to", title: "To", type: "datetime-local" },
 ];
-const LISTED_CORRECTION_COUNT = 10;
 
 /** Returns parameters that select the same range and versions again. @type {(range: Coverage) => QueryParameters} */
 export function pinRange({ from, to, time_zone, as_of, links_version }) {
@@ -30,91 +37,35 @@ function findIsoWeek(date) {
   return `${year}-W${String(week).padStart(2, "0")}`;
 }
 
-/** @type {(range: Coverage) => HTMLElement[]} */
+/** `range` is the one that is shown, if any. @type {(range?: TimeRange) => Child} */
+export function createTimeZoneSelect(range) {
+  // Local times would select other hours in the new zone, so they are replaced by the times that they stand for.
+  const bounds = range && getRoute().parameters.from ? { from: range.from, to: range.to } : {};
+  return createSelect("Time zone", listOptions(TIME_ZONES), getTimeZone(), (time_zone) =>
+    changeParameters({ ...bounds, time_zone }),
+  );
+}
+
+/** @type {(range?: TimeRange) => Child[]} */
 export function createRangeControls(range) {
   const { parameters } = getRoute();
-  const date = range.from.slice(0, 10);
+  const date = (range?.from ?? new Date().toISOString()).slice(0, 10);
   /** @type {Record<string, QueryParameters>} */
   const periodsAtStart = {
     day: { day: date },
     week: { week: findIsoWeek(date) },
     month: { month: date.slice(0, 7) },
     year: { year: date.slice(0, 4) },
-    from: { from: range.from.slice(0, 16), to: range.to.slice(0, 16) },
+    from: { from: range?.from ?? `${date}T00:00`, to: range?.to ?? `${date}T12:00` },
   };
   const activeInputs = PERIOD_INPUTS.filter(({ name }) => parameters[name]);
-  const inputs = activeInputs.map(({ name, title, type }) => {
-    const input = createElement("input", { type, value: parameters[name], "aria-label": title });
-    const applyValue = () => input.value && changeParameters({ [name]: input.value });
-    // Typing fires "change" for every digit, so typed values apply on Enter or when the focus leaves.
-    let isTyping = false;
-    input.addEventListener("keydown", (event) => {
-      isTyping = true;
-      if (event.key === "Enter") applyValue();
-    });
-    input.addEventListener("change", () => isTyping || applyValue());
-    input.addEventListener("blur", () => input.value !== parameters[name] && applyValue());
-    return createElement("label", {}, title, input);
-  });
   return [
-    createSelect(
-      "Period",
-      [
-        ["", "Latest 24 hours"],
-        ["day", "Day"],
-        ["week", "Week"],
-        ["month", "Month"],
-        ["year", "Year"],
-        ["from", "Custom"],
-      ],
-      activeInputs[0]?.name ?? "",
-      (kind) => changeParameters({ ...NO_PERIOD, ...periodsAtStart[kind] }),
+    createSelect("Period", PERIOD_KINDS, activeInputs[0]?.name ?? "", (kind) =>
+      changeParameters({ ...NO_PERIOD, ...periodsAtStart[kind] }),
     ),
-    ...inputs,
-    createParameterSelect("Time zone", "time_zone", listOptions(["UTC", ...Intl.supportedValuesOf("timeZone")])),
+    ...activeInputs.map(({ name, title, type }) =>
+      createParameterInput(title, name, type, formatInputTime(parameters[name])),
+    ),
+    createTimeZoneSelect(range),
   ];
-}
-
-/** @type {(range: Coverage) => string} */
-export function formatPeriod(range) {
-  return `${formatTime(range.from)} to ${formatTime(range.to)} (${range.time_zone})`;
-}
-
-/** @type {(report: {is_estimate: boolean, notes: string[]}) => Child[]} */
-export function createReportNotices({ is_estimate, notes }) {
-  return [
-    is_estimate && createNotice("Estimate: some bytes were scaled up from a sampled source.", "warning"),
-    ...notes.map((note) => createNotice(note, "")),
-  ];
-}
-
-/** @type {(range: Coverage) => Child[]} */
-export function createRangeNotices(range) {
-  const unpublished = range.unpublished_hours;
-  const quality = formatSourceQuality(range.source_quality);
-  return [
-    unpublished.length > 0 &&
-      createNotice(
-        `Incomplete: the ${formatCount(unpublished.length)} hours from ${formatTime(unpublished[0])} on are not yet published.`,
-        "warning",
-      ),
-    ...createReportNotices(range),
-    quality !== "" && createNotice(`The sources reported ${quality}.`, "warning"),
-  ];
-}
-
-/** @type {(range: Coverage) => HTMLElement} */
-export function createVersionCaption(range) {
-  const corrected = range.versions.filter(({ version }) => version > 1);
-  const parts = [
-    `${formatCount(range.versions.length - corrected.length)} hours at version 1`,
-    ...corrected
-      .slice(0, LISTED_CORRECTION_COUNT)
-      .map(({ hour, version }) => `${formatTime(hour)} at version ${version}`),
-    corrected.length > LISTED_CORRECTION_COUNT && `${corrected.length - LISTED_CORRECTION_COUNT} more corrected hours`,
-    range.empty_hour_count > 0 && `${formatCount(range.empty_hour_count)} hours without records, counted as zero`,
-  ];
-  return createCaption(
-    `Versions used: ${parts.filter(Boolean).join("; ")}. Reproduce this range with --as-of ${range.as_of} --links-version ${range.links_version}.`,
-  );
 }

@@ -2,6 +2,9 @@
 
 import { encodeQuery } from "./api.js";
 
+/** Clears the range's parameters. */
+export const NO_PERIOD = { day: null, week: null, month: null, year: null, from: null, to: null };
+
 /** @returns {{page: string, parameters: Record<string, string>}} */
 export function getRoute() {
   const [page, query] = location.hash.slice(1).split("?");
@@ -12,6 +15,12 @@ export function getRoute() {
 export function getRangeParameters() {
   const { day, week, month, year, from, to, time_zone } = getRoute().parameters;
   return { day, week, month, year, from, to, time_zone };
+}
+
+/** Returns the parameters that select the range and its versions. @returns {QueryParameters} */
+export function getSelectionParameters() {
+  const { as_of, links_version } = getRoute().parameters;
+  return { ...getRangeParameters(), as_of, links_version };
 }
 
 /** Returns the URL of another page. @type {(page: string, parameters?: QueryParameters) => string} */
@@ -28,4 +37,9 @@ export function buildChangedUrl(changes) {
 /** @type {(changes: QueryParameters) => void} */
 export function changeParameters(changes) {
   location.hash = buildChangedUrl(changes);
+}
+
+/** Loads the current page again, after a change to what it shows. @returns {void} */
+export function reloadRoute() {
+  dispatchEvent(new Event("hashchange"));
 }

@@ -1,16 +1,16 @@
 // Fetches time series for a chart.
 
-/** @import {ChartData, Series} from "./chart.js" */
+/** @import {ChartData, Highlight} from "./chart.js" */
 import { fetchJson } from "./api.js";
 import { REMAINDER_COLOR } from "./colors.js";
 import { pinRange } from "./range.js";
+import { DAY_MS, HOUR_MS, INTERVAL_MS } from "./time.js";
 
-const DAY_MS = 86_400_000;
 /** `maxLengthMs` allows for a day of 25 hours. */
 const STEPS = [
-  { step: "5m", description: "5-minute", maxLengthMs: 300_000 },
-  { step: "hour", description: "hourly", maxLengthMs: 3_600_000 },
-  { step: "day", description: "daily", maxLengthMs: DAY_MS + 3_600_000 },
+  { step: "5m", description: "5-minute", maxLengthMs: INTERVAL_MS },
+  { step: "hour", description: "hourly", maxLengthMs: HOUR_MS },
+  { step: "day", description: "daily", maxLengthMs: DAY_MS + HOUR_MS },
 ];
 
 /**
@@ -36,7 +36,7 @@ export async function fetchSeries({ range, filters, dimension, maxPeriodCount },
     endMs: Math.min(startMs + maxLengthMs, startsMs[index + 1] ?? publishedUntilMs),
   }));
 
-  /** @type {(name: string, color: string) => Series} */
+  /** @type {(name: string, color: string) => {name: string, color: string, values: number[]}} */
   const createSeries = (name, color) => ({ name, color, values: periods.map(() => 0) });
   const coloredNames = names.filter((name) => getColor(name) !== REMAINDER_COLOR);
   const named = new Map(coloredNames.map((name) => [name, createSeries(name, getColor(name))]));
@@ -46,4 +46,25 @@ export async function fetchSeries({ range, filters, dimension, maxPeriodCount },
   }
   const series = [...named.values(), remainder].filter(({ values }) => values.some((value) => value > 0));
   return { fromMs, toMs, periods, series, stepDescription: description };
+}
+
+/** Marks where a link's data is missing, so that it does not look like low traffic. @type {(range: Coverage) => Highlight[]} */
+export function listGapHighlights({ gaps }) {
+  /** @type {(coverage: string) => Highlight["periods"]} */
+  const listPeriods = (coverage) => {
+    const bounds = gaps.filter((gap) => gap.coverage === coverage).map(({ from, to }) => [from, to].map(Date.parse));
+    /** @type {Highlight["periods"]} */
+    const periods = [];
+    // The gaps of several links overlap, and would add up to an opaque color.
+    for (const [startMs, endMs] of bounds.sort(([left], [right]) => left - right)) {
+      const last = periods.at(-1);
+      if (last && startMs <= last.endMs) last.endMs = Math.max(last.endMs, endMs);
+      else periods.push({ startMs, endMs });
+    }
+    return periods;
+  };
+  return [
+    { name: "A link is unmeasured", color: "#7a879b38", periods: listPeriods("unmeasured") },
+    { name: "A link lost input", color: "#f0a62b48", periods: listPeriods("partial") },
+  ];
 }

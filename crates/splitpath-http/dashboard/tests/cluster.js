@@ -33,7 +33,13 @@ export class TestCluster {
   /** Runs the binary against this cluster and returns its output. @type {(...args: string[]) => Buffer} */
   runCommand(...args) {
     const env = { ...process.env, SPLITPATH_CLUSTER: "client.toml" };
-    return execFileSync(BINARY, args, { cwd: this.directory, env, stdio: "pipe", timeout: TIMEOUT_MS });
+    return execFileSync(BINARY, args, {
+      cwd: this.directory,
+      env,
+      stdio: "pipe",
+      timeout: TIMEOUT_MS,
+      maxBuffer: Infinity,
+    });
   }
 
   /** @type {(nodeNumber: number) => string} */
@@ -42,10 +48,15 @@ export class TestCluster {
     return `http://${config.match(/http_address = "(.*)"/)?.[1]}/`;
   }
 
-  /** @returns {void} */
-  startNodes() {
+  /** @type {(nodeNumber: number, signal: NodeJS.Signals) => void} */
+  signalNode(nodeNumber, signal) {
+    process.kill(Number(readFileSync(join(this.directory, `node-${nodeNumber}.pid`), "utf8")), signal);
+  }
+
+  /** @type {(taps?: string[]) => void} */
+  startNodes(taps = ["clients", HTML_TAP]) {
     writeFileSync(join(this.directory, "rules.toml"), RULES);
-    this.runCommand("cluster", "up", "--nodes=3", `--taps=clients,${HTML_TAP}`, "--rules=rules.toml", "--data-dir=.");
+    this.runCommand("cluster", "up", "--nodes=3", `--taps=${taps}`, "--rules=rules.toml", "--data-dir=.");
   }
 
   /** @returns {Promise<void>} */
@@ -57,19 +68,19 @@ export class TestCluster {
       ([, port], index) => `${times[index]}10.0.0.${index},192.0.2.1,50000,${port},out,101`,
     );
     const serverHalves = FLOWS.map(([, port], index) => `${times[index]}192.0.2.1,10.0.0.${index},${port},50000,in,`);
-    this.#sendRecords("clients", "clients.csv", clientHalves);
-    this.#sendRecords(
+    this.sendRecords("clients", "clients.csv", clientHalves);
+    this.sendRecords(
       HTML_TAP,
       "servers.csv",
       serverHalves.slice(0, -1).map((row) => row + LARGE_BYTES),
     );
-    await this.#waitForVersionCount(2);
-    this.#sendRecords(
+    await this.waitForVersionCount(2);
+    this.sendRecords(
       HTML_TAP,
       "late.csv",
       serverHalves.slice(-1).map((row) => row + LATE_BYTES),
     );
-    await this.#waitForVersionCount(3);
+    await this.waitForVersionCount(3);
   }
 
   /** @returns {void} */
@@ -78,15 +89,15 @@ export class TestCluster {
     rmSync(this.directory, { recursive: true });
   }
 
-  /** @type {(tap: string, fileName: string, rows: string[]) => void} */
-  #sendRecords(tap, fileName, rows) {
+  /** @type {(tap: string, fileName: string, rows: string[], until?: string) => void} */
+  sendRecords(tap, fileName, rows, until = "2027-01-04T12:01:00Z") {
     const header = "protocol,start,end,src_ip,dst_ip,src_port,dst_port,direction,bytes\n";
     writeFileSync(join(this.directory, fileName), header + rows.map((row) => `tcp,${row}\n`).join(""));
-    this.runCommand("tap", "--name", tap, "--until=2027-01-04T12:01:00Z", fileName);
+    this.runCommand("tap", "--name", tap, `--until=${until}`, fileName);
   }
 
   /** @type {(count: number) => Promise<void>} */
-  async #waitForVersionCount(count) {
+  async waitForVersionCount(count) {
     const signal = AbortSignal.timeout(TIMEOUT_MS);
     while (JSON.parse(this.runCommand("versions", "list", "--format=json").toString()).length < count) {
       await sleep(100, undefined, { signal });

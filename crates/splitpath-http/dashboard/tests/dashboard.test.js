@@ -1,11 +1,19 @@
-// The dashboard in headless Chromium against a real cluster. The tests run in order.
+// What the pages show and export, against a real cluster. The tests run in order.
 
 import assert from "node:assert/strict";
-import { execFileSync } from "node:child_process";
-import { readFileSync } from "node:fs";
-import { join } from "node:path";
-import { after, afterEach, before, test } from "node:test";
-import { chromium } from "playwright-core";
+import { before, test } from "node:test";
+import {
+  checkPageWidths,
+  clickLink,
+  cluster,
+  downloadExport,
+  getRegion,
+  openPage,
+  page,
+  readColumn,
+  submitForm,
+  sumColumn,
+} from "./browser.js";
 import {
   FIRST_HOUR,
   FORMULA_APPLICATION,
@@ -13,66 +21,16 @@ import {
   HTML_TAP,
   LARGE_BYTES,
   LATE_BYTES,
-  TestCluster,
-  TIMEOUT_MS,
   TOTAL_BYTES,
 } from "./cluster.js";
 
-const cluster = new TestCluster();
-const executablePath = process.env.CHROMIUM ?? execFileSync("which", ["chromium"]).toString().trim();
-const browser = await chromium.launch({ executablePath });
-const page = await browser.newPage();
-/** Script errors, dialogs and requests to other origins. @type {string[]} */
-const violations = [];
-
-before(() => {
-  cluster.startNodes();
-  const origin = cluster.getNodeUrl(2);
-  page.setDefaultTimeout(TIMEOUT_MS);
-  page.on("pageerror", (error) => violations.push(error.message));
-  page.on("dialog", (dialog) => violations.push(dialog.message()));
-  page.on("request", (request) => request.url().startsWith(origin) || violations.push(request.url()));
-  page.on("console", (message) => message.text().includes("Content Security") && violations.push(message.text()));
-});
-afterEach(async () => {
-  assert.deepEqual(violations, []);
-  assert.equal(await page.locator("main img, main b").count(), 0, "a name was parsed as HTML");
-});
-after(async () => {
-  await browser.close();
-  cluster.stopNodes();
-});
-
-/** @type {(fragment: string) => Promise<void>} */
-async function openPage(fragment) {
-  await page.goto("about:blank");
-  await page.goto(`${cluster.getNodeUrl(2)}#${fragment}`);
-  await page.locator("main[aria-busy=false]").waitFor();
-}
-
-/** @type {(name: string) => Promise<void>} */
-function clickLink(name) {
-  return page.getByRole("link", { name, exact: true }).first().click();
-}
-
-/** Waits for a table with `column` in `section`, and returns the column's cells. @type {(section: string, column: string) => Promise<string[]>} */
-async function readColumn(section, column) {
-  const has = page.locator("th").getByText(column, { exact: true });
-  const table = page.getByRole("region", { name: section, exact: true }).locator("table", { has }).first();
-  await table.waitFor();
-  const index = (await table.locator("th").allTextContents()).indexOf(column);
-  return table.locator(`tbody td:nth-child(${index + 1})`).allTextContents();
-}
-
-/** @type {(section: string, column: string) => Promise<bigint>} */
-async function sumColumn(section, column) {
-  return (await readColumn(section, column)).reduce((sum, text) => sum + BigInt(text.replaceAll(",", "")), 0n);
-}
+before(() => cluster.startNodes());
 
 test("every page renders before anything is published", async () => {
   for (const fragment of ["traffic", "links", "hours", "cluster"]) {
     await openPage(fragment);
-    assert.equal(await page.locator("h1").count(), 1, await page.locator("main").innerText());
+    await page.getByText(/No tap has sent records yet.*splitpath tap/).waitFor();
+    assert.doesNotMatch(await page.locator("main").innerText(), /cannot be shown|Incomplete|bit\/s|0 links/);
   }
   await cluster.publishHours();
 });
@@ -82,29 +40,30 @@ test("every grouping shows the exact total, above 2^64", async () => {
     await openPage(`traffic?group_by=${dimension}`);
     assert.equal(await sumColumn("Totals", "Bytes"), TOTAL_BYTES);
     assert.ok((await page.locator("tfoot").innerText()).includes(TOTAL_BYTES.toLocaleString("en-US")));
-    assert.equal(await page.locator(".chart .series").count(), 2);
+    await page.locator(".chart [role=img]").press("Home");
+    await page.locator(".tooltip").waitFor();
+    assert.equal(await page.locator(".tooltip .swatch").count(), 2);
   }
 });
 
 test("a label drills down to applications and links, and exports that view", async () => {
   await openPage("traffic");
-  await page.locator(".chart svg").hover({ position: { x: 90, y: 100 } });
+  await page.locator(".chart .u-over").hover({ position: { x: 5, y: 100 } });
   assert.ok((await page.locator(".tooltip").innerText()).includes(HTML_LABEL));
   await clickLink(HTML_LABEL);
   await clickLink(FORMULA_APPLICATION);
   assert.deepEqual(await readColumn("Totals", "Link"), [HTML_TAP, "clients"]);
-  const [download] = await Promise.all([page.waitForEvent("download"), clickLink("Export CSV")]);
-  assert.ok(readFileSync(await download.path(), "utf8").includes(`,${2n * LARGE_BYTES + LATE_BYTES},`));
+  assert.ok((await downloadExport("Export CSV")).text.includes(`,${2n * LARGE_BYTES + LATE_BYTES},`));
 });
 
 test("the period and the time zone select the range, which names its unpublished hours", async () => {
   await openPage("traffic");
   await page.getByLabel("Period").selectOption("Week");
-  await page.getByText("Incomplete: the 156 hours from 4 Jan 2027, 12:00 on").waitFor();
+  await page.getByText("Incomplete: 156 hours from 4 Jan 2027, 12:00 on").waitFor();
   await page.getByLabel("Time zone").selectOption("Asia/Shanghai");
-  await page.getByText("Incomplete: the 148 hours from 4 Jan 2027, 20:00 on").waitFor();
+  await page.getByText("Incomplete: 148 hours from 4 Jan 2027, 20:00 on").waitFor();
   await openPage("traffic?month=2027-13");
-  assert.match(await page.getByRole("alert").innerText(), /"2027-13" is not a month/);
+  assert.match(await page.getByRole("alert").last().innerText(), /"2027-13" is not a month/);
 });
 
 test("an hour shows its reconciliation, its diff and the drill-down of an old version", async () => {
@@ -137,23 +96,69 @@ test("links and groups are shown against their capacity", async () => {
     .waitFor();
 });
 
-test("no table overlaps its neighbor, and no page is wider than a narrow window", async () => {
-  for (const width of [390, 1280]) {
-    await page.setViewportSize({ width, height: 720 });
-    for (const fragment of ["traffic", "links", "hours", `hour?hour=${FIRST_HOUR}`, "cluster"]) {
-      await openPage(fragment);
-      const overflowCount = await page.locator("html, .columns > *").evaluateAll((elements) => {
-        const visible = elements.filter((element) => getComputedStyle(element).overflowX === "visible");
-        return visible.filter((element) => element.scrollWidth > element.clientWidth).length;
-      });
-      assert.equal(overflowCount, 0, `${fragment} at ${width} pixels`);
-    }
+test("the export of one link's statement names no other link", async () => {
+  await openPage("links");
+  await clickLink("clients");
+  for (const buttonName of ["Export CSV", "5-minute CSV"]) {
+    const { fileName, text } = await downloadExport(buttonName);
+    assert.match(fileName, /clients.*2027/);
+    assert.ok(text.includes("clients") && !text.includes(HTML_TAP) && !text.includes("peer"), text);
   }
 });
 
-test("the health page names what the next report waits for, and notices a killed node", async () => {
-  await openPage("cluster");
-  assert.match(await page.getByRole("region", { name: "The next report waits for" }).innerText(), /clients/);
-  process.kill(Number(readFileSync(join(cluster.directory, "node-3.pid"), "utf8")), "SIGKILL");
-  await page.getByRole("region", { name: "Nodes up" }).getByText("2 of 3").waitFor();
+test("the utilisation follows the direction rule", async () => {
+  await openPage(`links?link=peer&direction_rule=in`);
+  assert.doesNotMatch(await getRegion("Utilisation at the 95th percentile").innerText(), /\n0\.0%/);
+  await page.getByLabel("Direction rule").selectOption("Out only");
+  await getRegion("Utilisation at the 95th percentile").getByText("0.0%", { exact: true }).waitFor();
+});
+
+test("a range without samples shows no rate", async () => {
+  await openPage("links?day=2027-01-06");
+  assert.doesNotMatch(await page.locator("main > :not(.notice)").allInnerTexts().then(String), /bit\/s/);
+});
+
+test("a bookmark keeps its versions, and one of an unknown group is an error", async () => {
+  const { range } = JSON.parse(cluster.runCommand("traffic", "--format=json").toString());
+  await openPage(`traffic?as_of=${range.as_of - 1}`);
+  await page.getByText("This view is fixed to publication").waitFor();
+  assert.equal(await sumColumn("Totals", "Bytes"), TOTAL_BYTES - LATE_BYTES);
+  await openPage(`hours?as_of=${range.as_of - 1}`);
+  assert.equal(await sumColumn("Published hours", "Bytes"), TOTAL_BYTES - LATE_BYTES);
+  await openPage("links?link=removed");
+  await page.getByText(/This page cannot be shown.*removed/).waitFor();
+});
+
+test("an hour exports its tap counters and its diff, compares forwards, and links to no unpublished hour", async () => {
+  await openPage(`hour?hour=${FIRST_HOUR}&version=1`);
+  assert.match((await downloadExport("Tap counters CSV")).text, /clients,202,/);
+  await clickLink("Compare");
+  await getRegion("Changes from version 1 to version 2").waitFor();
+  assert.ok((await downloadExport("Changes CSV")).text.includes(String(LATE_BYTES)));
+  await clickLink("Next hour");
+  await page.getByText("Hour from 4 Jan 2027, 11:00").waitFor();
+  assert.equal(await page.getByText("Next hour").count(), 0);
+});
+
+test("the list of hours names those without records", async () => {
+  await openPage("hours?day=2027-01-04");
+  assert.equal((await readColumn("Published hours", "Version")).at(-1), "10 hours without records");
+});
+
+test("a change of the settings needs an admin token", async () => {
+  await openPage("settings");
+  const values = { Links: "clients", "Gbit/s": "999.9", "From (optional)": "2027-01-04T11:00" };
+  await (await submitForm("Set capacity", values)).getByText(/Set capacity failed/).waitFor();
+  const token = cluster.runCommand("credential", "token", "--role=admin", "--name=planner").toString();
+  await page.getByLabel("Admin token").fill(token);
+  await submitForm("Set capacity", values);
+  await getRegion("Capacities").getByRole("row", { name: "clients 1 Tbit/s 4 Jan 2027, 11:00" }).waitFor();
+  await submitForm("Set group", { Group: "single", Links: "clients" });
+  await getRegion("Groups").getByRole("cell", { name: "single" }).waitFor();
+  await openPage("links");
+  assert.ok((await readColumn("95th percentile statement", "Link or group")).includes("single 1 link"));
+});
+
+test("no page is wider than the window", async () => {
+  await checkPageWidths(["traffic", "links", "hours", `hour?hour=${FIRST_HOUR}`, "cluster", "settings"]);
 });

@@ -3,151 +3,190 @@
 /** @import {Column} from "../dom.js" */
 import { fetchJson } from "../api.js";
 import { createChart } from "../chart.js";
-import { assignColors } from "../colors.js";
-import { OUTCOME_CAPTION, OUTCOME_COLUMNS } from "../columns.js";
+import { assignColors, CAPACITY_COLOR, THRESHOLD_COLOR } from "../colors.js";
+import { createUtilisationBar, OUTCOME_CAPTION, OUTCOME_COLUMNS } from "../columns.js";
+import { createParameterSelect } from "../controls.js";
+import { createRangeFooter, createRangeNotices, formatPeriod } from "../coverage.js";
 import {
   createBadge,
-  createBar,
   createCaption,
-  createElement,
-  createExportLinks,
   createFigures,
-  createGroup,
+  createLink,
   createNotice,
-  createParameterSelect,
   createSection,
   createTable,
-  createTitle,
 } from "../dom.js";
-import { formatBytes, formatCount, formatPercent, formatRate, formatTime } from "../format.js";
-import { createRangeControls, createRangeNotices, createVersionCaption, formatPeriod, pinRange } from "../range.js";
-import { buildChangedUrl, getRangeParameters } from "../route.js";
-import { fetchSeries } from "../series.js";
+import { formatBytes, formatCount, formatPercent, formatQuantity, formatRate } from "../format.js";
+import { DIRECTION_RULES, fetchLinks } from "../link-settings.js";
+import { createRangeControls, pinRange } from "../range.js";
+import { buildChangedUrl, buildPageUrl, getSelectionParameters } from "../route.js";
+import { fetchSeries, listGapHighlights } from "../series.js";
+import { formatTime } from "../time.js";
 
 /** A month of 5-minute samples. */
 const MAX_PERIOD_COUNT = 9000;
 const DIRECTIONS = ["in", "out", "unknown"];
-const [HIGH_UTILISATION_PERCENT, CRITICAL_UTILISATION_PERCENT] = [60, 80];
 
 /** @type {Column<LinkUsage>} */
 const NAME_COLUMN = {
   title: "Link or group",
   isText: true,
-  render: ({ kind, name, links }) => {
-    const href = buildChangedUrl({ link: kind === "total" ? null : name });
-    return createGroup(
-      "",
-      createElement("a", { href, title: links.join(", ") }, name),
-      " ",
-      kind !== "link" && createBadge(`${links.length} links`, ""),
-    );
-  },
+  render: ({ kind, name, links }) => [
+    createLink(name, buildChangedUrl({ link: kind === "total" ? null : name })),
+    kind !== "link" && [" ", createBadge(formatQuantity(links.length, "link"), "")],
+  ],
 };
 
-/** @type {Column<LinkUsage>[]} */
-const STATEMENT_COLUMNS = [
-  NAME_COLUMN,
-  {
-    title: "Billable rate",
-    render: (usage) => createElement("strong", {}, formatRate(usage.billable_bits_per_second)),
-  },
-  { title: "95th in", render: (usage) => formatRate(usage.inbound.p95_bits_per_second) },
-  { title: "95th out", render: (usage) => formatRate(usage.outbound.p95_bits_per_second) },
-  { title: "Capacity", render: (usage) => formatRate(usage.capacity_bits_per_second) },
-  { title: "Utilisation", render: (usage) => formatPercent(usage.p95_utilisation_percent) },
-  { title: "", render: (usage) => createUtilisationBar(usage.p95_utilisation_percent ?? 0) },
-  { title: "At peak", render: (usage) => formatPercent(usage.peak_utilisation_percent) },
-  { title: "Busy hour", render: (usage) => formatTime(usage.busy_hour?.start ?? null) },
-];
-
-/** @type {(percent: number) => HTMLElement} */
-function createUtilisationBar(percent) {
-  let color = "#2fa56f";
-  if (percent >= HIGH_UTILISATION_PERCENT) color = "#f0a62b";
-  if (percent >= CRITICAL_UTILISATION_PERCENT) color = "#dc3d3d";
-  return createBar([{ percent, color }]);
+/**
+ * Returns the direction with the highest `rate` among those that the direction rule bills.
+ * @type {(usage: LinkUsage, rule: string, rate: `${"p95" | "peak"}_bits_per_second`) => DirectionUsage & {name: string}}
+ */
+function findBusiestDirection(usage, rule, rate) {
+  const directions = [
+    { ...usage.inbound, name: "in" },
+    { ...usage.outbound, name: "out" },
+    { ...usage.unknown_direction, name: "without direction" },
+  ];
+  return directions.find(({ name }) => name === rule) ?? directions.sort((left, right) => right[rate] - left[rate])[0];
 }
 
-/** @type {(parameters: Record<string, string>) => Promise<Child[]>} */
-export async function renderLinks({ link, direction_rule }) {
-  /** @type {Statement} */
-  const statement = await fetchJson("statement", { ...getRangeParameters(), direction_rule });
-  const { range, usage } = statement;
-  const total = usage[usage.length - 1];
-  const selected = usage.find(({ name }) => name === link) ?? total;
-  const unknownBytes = total.unknown_direction.bytes;
+/** A link without samples has no rate, which differs from a rate of zero. @type {(column: Column<LinkUsage>) => Column<LinkUsage>} */
+function requireSamples(column) {
+  return { ...column, render: (usage) => (usage.sample_count > 0 ? column.render(usage) : "–") };
+}
+
+/** @type {(rule: string) => Column<LinkUsage>[]} */
+function listStatementColumns(rule) {
+  /** @type {(usage: LinkUsage) => number | null} */
+  const getUtilisation = (usage) => findBusiestDirection(usage, rule, "p95_bits_per_second").p95_utilisation_percent;
+  /** @type {(usage: LinkUsage) => DirectionUsage} */
+  const getPeak = (usage) => findBusiestDirection(usage, rule, "peak_bits_per_second");
+  /** @type {Column<LinkUsage>[]} */
+  const rateColumns = [
+    { title: "Utilisation", render: (usage) => formatPercent(getUtilisation(usage)) },
+    { title: "", render: (usage) => createUtilisationBar(getUtilisation(usage)) },
+    { title: "Billable rate", render: (usage) => formatRate(usage.billable_bits_per_second) },
+    { title: "95th in", render: (usage) => formatRate(usage.inbound.p95_bits_per_second) },
+    { title: "95th out", render: (usage) => formatRate(usage.outbound.p95_bits_per_second) },
+    { title: "Peak", render: (usage) => formatRate(getPeak(usage).peak_bits_per_second) },
+    { title: "Time of the peak", render: (usage) => formatTime(getPeak(usage).peak_time) },
+  ];
   return [
-    createTitle(
-      "Links and billing",
-      formatPeriod(range),
-      ...createExportLinks("statement", { ...pinRange(range), direction_rule }),
-    ),
-    createGroup(
-      "controls",
+    NAME_COLUMN,
+    ...rateColumns.map(requireSamples),
+    { title: "Capacity", render: (usage) => formatRate(usage.capacity_bits_per_second) },
+  ];
+}
+
+/** @type {Column<LinkUsage>[]} */
+const COVERAGE_COLUMNS = [
+  NAME_COLUMN,
+  { title: "Measured", render: (usage) => formatCount(usage.measured_sample_count) },
+  { title: "Partial", render: (usage) => formatCount(usage.partial_sample_count) },
+  { title: "Unmeasured", render: (usage) => formatCount(usage.unmeasured_sample_count) },
+  {
+    title: "Rate with unmeasured as zero",
+    render: (usage) => formatRate(usage.billable_with_missing_as_zero_bits_per_second),
+  },
+];
+
+/** @type {(parameters: Record<string, string>) => Promise<View>} */
+export async function loadLinks({ link, direction_rule, missing, undirected }) {
+  const selection = { link, direction_rule, missing, undirected };
+  /** @type {Statement} */
+  const statement = await fetchJson("statement", { ...getSelectionParameters(), ...selection });
+  const { range } = statement;
+  const [{ options }, results] = await Promise.all([fetchLinks(), loadResults(statement)]);
+  const parameters = { ...pinRange(range), ...selection };
+  return {
+    title: link ? `Statement of ${link}` : "Links and billing",
+    subtitle: formatPeriod(range),
+    exports: {
+      Export: { path: "statement", parameters },
+      "5-minute": { path: "statement", parameters: { ...parameters, table: "samples", format: "csv" } },
+    },
+    createControls: () => [
       ...createRangeControls(range),
-      createParameterSelect("Direction rule", "direction_rule", [
-        ["max", "Higher direction"],
-        ["max-per-interval", "Higher in each interval"],
-        ["sum", "In plus out"],
-        ["in", "In only"],
-        ["out", "Out only"],
+      createParameterSelect("Link or group", "link", [["", "All links"], ...options]),
+      createParameterSelect("Direction rule", "direction_rule", DIRECTION_RULES),
+      createParameterSelect("Unmeasured intervals", "missing", [
+        ["", "Are no samples"],
+        ["zero", "Count as zero"],
       ]),
+    ],
+    content: [createRangeNotices(range), results],
+  };
+}
+
+/** @type {(statement: Statement) => Promise<Child>} */
+async function loadResults(statement) {
+  const { range, usage, link } = statement;
+  const selected = usage.at(-1);
+  if (!selected?.sample_count) return createCaption("This selection has no measured interval, and so no rate.");
+  const query = { range, filters: { link }, maxPeriodCount: MAX_PERIOD_COUNT };
+  const chart = await fetchSeries(
+    { ...query, dimension: "direction" },
+    DIRECTIONS,
+    assignColors("direction", DIRECTIONS),
+  );
+  const thresholds = [
+    { name: "Billable rate", color: THRESHOLD_COLOR, value: selected.billable_bits_per_second },
+    { name: "Capacity", color: CAPACITY_COLOR, value: selected.capacity_bits_per_second },
+  ];
+  const reasons = new Set(usage.map((row) => row.unbillable_reason));
+  const undirectedBytes = selected.unknown_direction.bytes;
+  const tableOptions = { getKey: (/** @type {LinkUsage} */ row) => `${row.kind} ${row.name}`, selected };
+  return [
+    [...reasons].map((reason) => reason && createNotice(`No billable rate: ${reason}`, "warning")),
+    undirectedBytes > 0 && createNotice(`${formatBytes(undirectedBytes)} have no direction.`, "warning"),
+    createUsageFigures(selected, statement.direction_rule),
+    createSection(
+      `Mean ${chart.stepDescription} rate of ${selected.name}`,
+      createChart(chart, { thresholds, highlights: listGapHighlights(range) }),
     ),
-    ...createRangeNotices(range),
-    unknownBytes > 0 &&
-      createNotice(`${formatBytes(unknownBytes)} have no direction, and count as a third direction.`, "warning"),
-    ...(await renderUsage(selected, range)),
     createSection(
       "95th percentile statement",
-      createTable(usage, STATEMENT_COLUMNS, (row) => row === selected),
+      createTable(usage, listStatementColumns(statement.direction_rule), tableOptions),
       createCaption(
-        `The highest ${formatCount(statement.discarded_sample_count)} of ${formatCount(statement.sample_count)} five-minute samples are discarded. Groups are summed per interval first.`,
+        `Of ${formatQuantity(statement.sample_count, "five-minute sample")}, the percentile ignores the highest ${formatCount(statement.discarded_sample_count)}. Groups are summed per interval first.`,
       ),
       createCaption(`Billable rate: ${statement.direction_rule_description}.`),
       createCaption(`Byte definition: ${statement.byte_definition}.`),
     ),
+    range.gaps.length > 0 && createSection("Samples", createTable(usage, COVERAGE_COLUMNS, tableOptions)),
     createSection(
       "Paths and inspection",
-      createTable(usage, [
-        NAME_COLUMN,
-        { title: "Bytes", render: (row) => formatCount(row.bytes) },
-        ...OUTCOME_COLUMNS,
-      ]),
+      createTable(
+        usage,
+        [NAME_COLUMN, { title: "Bytes", render: (row) => formatCount(row.bytes) }, ...OUTCOME_COLUMNS],
+        tableOptions,
+      ),
       createCaption(OUTCOME_CAPTION),
     ),
-    createVersionCaption(range),
+    createRangeFooter(range),
   ];
 }
 
-/** Returns the figures and the chart of one link or group. @type {(usage: LinkUsage, range: Coverage) => Promise<Child[]>} */
-async function renderUsage(usage, range) {
-  const filters = { link: usage.kind === "total" ? null : usage.name };
-  const chart = await fetchSeries(
-    { range, filters, dimension: "direction", maxPeriodCount: MAX_PERIOD_COUNT },
-    DIRECTIONS,
-    assignColors("direction", DIRECTIONS),
-  );
+/** @type {(usage: LinkUsage, rule: string) => Child} */
+function createUsageFigures(usage, rule) {
   const { capacity_bits_per_second: capacity, busy_hour: busyHour } = usage;
-  const thresholds = [{ name: "Billable rate", color: "var(--text)", value: usage.billable_bits_per_second }];
-  if (capacity !== null) thresholds.push({ name: "Capacity", color: "var(--bad)", value: capacity });
-  return [
-    createFigures([
-      ["Billable rate", formatRate(usage.billable_bits_per_second), usage.name],
-      [
-        "Utilisation at the 95th percentile",
-        formatPercent(usage.p95_utilisation_percent),
-        capacity === null ? "Use: splitpath links set-capacity" : `of ${formatRate(capacity)}`,
-      ],
-      [
-        "Busy hour",
-        formatRate(busyHour?.bits_per_second ?? null),
-        busyHour ? `${busyHour.direction}, from ${formatTime(busyHour.start)}` : "",
-      ],
-      ["Volume", formatBytes(usage.bytes), `${formatCount(usage.bytes)} bytes`],
-    ]),
-    createSection(
-      `Mean ${chart.stepDescription} rate of ${usage.name}`,
-      createChart(chart, { isStacked: false, thresholds }),
-    ),
-  ];
+  const busiest = findBusiestDirection(usage, rule, "p95_bits_per_second");
+  const peak = findBusiestDirection(usage, rule, "peak_bits_per_second");
+  return createFigures([
+    ["Billable rate", formatRate(usage.billable_bits_per_second), usage.name],
+    [
+      "Utilisation at the 95th percentile",
+      formatPercent(busiest.p95_utilisation_percent),
+      capacity === null
+        ? createLink("Set the capacities", buildPageUrl("settings"))
+        : `${busiest.name}, of ${formatRate(capacity)}`,
+    ],
+    ["Peak 5-minute rate", formatRate(peak.peak_bits_per_second), `${peak.name}, at ${formatTime(peak.peak_time)}`],
+    [
+      "Mean of the busiest hour",
+      formatRate(busyHour?.bits_per_second ?? null),
+      busyHour && `${busyHour.direction}, from ${formatTime(busyHour.start)}`,
+    ],
+    ["Volume", formatBytes(usage.bytes), formatQuantity(usage.bytes, "byte")],
+  ]);
 }

@@ -3,25 +3,22 @@
 import { fetchJson } from "../api.js";
 import { createChart, sumSeries } from "../chart.js";
 import { assignColors } from "../colors.js";
-import { describeVolume, isUnclassified, listCounterColumns, sumUnclassifiedBytes } from "../columns.js";
 import {
-  createButtonLink,
-  createCaption,
-  createElement,
-  createExportLinks,
-  createFigures,
-  createGroup,
-  createLegendEntry,
-  createParameterSelect,
-  createSection,
-  createTable,
-  createTitle,
-  listOptions,
-} from "../dom.js";
-import { formatBytes, formatRate, formatShare, formatTime } from "../format.js";
-import { createRangeControls, createRangeNotices, createVersionCaption, formatPeriod, pinRange } from "../range.js";
-import { buildChangedUrl, getRangeParameters } from "../route.js";
-import { fetchSeries } from "../series.js";
+  createOverloadSection,
+  describeVolume,
+  isUnclassified,
+  listCounterColumns,
+  sumUnclassifiedBytes,
+} from "../columns.js";
+import { createParameterSelect, listOptions } from "../controls.js";
+import { createRangeFooter, createRangeNotices, formatPeriod } from "../coverage.js";
+import { createCaption, createFigures, createLegendEntry, createLink, createSection, createTable } from "../dom.js";
+import { formatBytes, formatRate, formatShare } from "../format.js";
+import { fetchLinks } from "../link-settings.js";
+import { createRangeControls, pinRange } from "../range.js";
+import { buildChangedUrl, getSelectionParameters } from "../route.js";
+import { fetchSeries, listGapHighlights } from "../series.js";
+import { formatTime } from "../time.js";
 
 /** @type {Record<Dimension, {title: string, drillDown: Dimension}>} */
 const DIMENSIONS = {
@@ -32,40 +29,65 @@ const DIMENSIONS = {
 };
 const MAX_PERIOD_COUNT = 800;
 
-/** @type {(parameters: Record<string, string>) => Promise<Child[]>} */
-export async function renderTraffic({ label, application, link, direction, group_by = "label" }) {
+/** @type {(parameters: Record<string, string>) => Promise<View>} */
+export async function loadTraffic({ label, application, link, direction, group_by = "label" }) {
   const dimension = /** @type {Dimension} */ (group_by);
   const filters = { label, application, link, direction };
   /** @type {TrafficReport} */
-  const report = await fetchJson("traffic", { ...getRangeParameters(), ...filters, group_by });
+  const report = await fetchJson("traffic", { ...getSelectionParameters(), ...filters, group_by });
+  const { range } = report;
+  const [{ options }, results] = await Promise.all([fetchLinks(), loadResults(report, dimension, filters)]);
+  const activeFilters = Object.entries(filters).filter(([, value]) => value);
+  const parameters = { ...pinRange(range), ...filters, group_by };
+  return {
+    title: `Traffic by ${dimension}`,
+    subtitle: [formatPeriod(range), ...activeFilters.map((filter) => filter.join(" "))].join(" · "),
+    exports: {
+      Export: { path: "traffic", parameters },
+      "5-minute": { path: "traffic", parameters: { ...parameters, step: "5m" } },
+    },
+    createControls: () => [
+      ...createRangeControls(range),
+      createParameterSelect(
+        "Group by",
+        "group_by",
+        Object.entries(DIMENSIONS).map(([name, { title }]) => [name, title]),
+      ),
+      createParameterSelect("Link or group", "link", [["", "All links"], ...options]),
+      createParameterSelect("Direction", "direction", [
+        ["", "All directions"],
+        ...listOptions(["in", "out", "unknown"]),
+      ]),
+      Object.entries({ label, application }).map(
+        ([name, value]) =>
+          value && createLink(`${value} ×`, buildChangedUrl({ [name]: null, group_by: name }), "button"),
+      ),
+    ],
+    content: [createRangeNotices(range), results],
+  };
+}
+
+/** @type {(report: TrafficReport, dimension: Dimension, filters: QueryParameters) => Promise<Child>} */
+async function loadResults(report, dimension, filters) {
   const { range, rows } = report;
+  if (rows.length === 0) return createCaption("No published traffic matches this selection.");
   const names = rows.map((row) => row[dimension]);
   const getColor = assignColors(dimension, names);
   // On top of the stack, an overload does not distort the other series.
   const stackedNames = names.toSorted((left, right) => Number(isUnclassified(left)) - Number(isUnclassified(right)));
-  const [chart, labels, filterControls] = await Promise.all([
+  const [chart, labels] = await Promise.all([
     fetchSeries({ range, filters, dimension, maxPeriodCount: MAX_PERIOD_COUNT }, stackedNames, getColor),
     dimension === "label"
       ? report
       : /** @type {Promise<TrafficReport>} */ (fetchJson("traffic", { ...pinRange(range), ...filters })),
-    fetchFilterControls(range, filters),
   ]);
-  const header = [
-    createTitle(
-      `Traffic by ${dimension}`,
-      formatPeriod(range),
-      ...createExportLinks("traffic", { ...pinRange(range), ...filters, group_by }),
-    ),
-    createGroup("controls", ...createRangeControls(range), ...filterControls),
-    ...createRangeNotices(range),
-  ];
-  if (rows.length === 0) return [...header, createCaption("No published traffic matches this selection.")];
-
+  const hasOverload = labels.rows.some((row) => row.label === "unclassified-overload");
+  /** @type {Statement | null} */
+  const statement = hasOverload ? await fetchJson("statement", { ...pinRange(range), link: filters.link }) : null;
   const rates = sumSeries(chart);
   const peakIndex = rates.indexOf(Math.max(...rates));
   const unclassifiedBytes = sumUnclassifiedBytes(labels);
   return [
-    ...header,
     createFigures([
       describeVolume(report),
       [
@@ -80,35 +102,17 @@ export async function renderTraffic({ label, application, link, direction, group
         `${formatBytes(unclassifiedBytes)}, overload or one-sided`,
       ],
     ]),
-    createSection(`Mean ${chart.stepDescription} rate`, createChart(chart, { isStacked: true })),
+    createSection(
+      `Mean ${chart.stepDescription} rate`,
+      createChart(chart, { isStacked: true, highlights: listGapHighlights(range) }),
+    ),
     createSection("Totals", createTotalsTable(report, dimension, getColor)),
-    createVersionCaption(range),
+    statement && createOverloadSection(statement.usage.filter(({ kind }) => kind === "link")),
+    createRangeFooter(range),
   ];
 }
 
-/** @type {(range: Coverage, filters: Record<Dimension, string>) => Promise<Child[]>} */
-async function fetchFilterControls(range, { label, application }) {
-  const [links, settings] = await Promise.all([
-    /** @type {Promise<TrafficReport>} */ (fetchJson("traffic", { ...pinRange(range), group_by: "link" })),
-    /** @type {Promise<{groups: object}>} */ (fetchJson("links")),
-  ]);
-  const linkNames = [...Object.keys(settings.groups), ...links.rows.map((row) => row.link).sort()];
-  const activeFilters = Object.entries({ label, application }).filter(([, value]) => value);
-  return [
-    createParameterSelect(
-      "Group by",
-      "group_by",
-      Object.entries(DIMENSIONS).map(([name, { title }]) => [name, title]),
-    ),
-    createParameterSelect("Link or group", "link", [["", "All links"], ...listOptions(linkNames)]),
-    createParameterSelect("Direction", "direction", [["", "All directions"], ...listOptions(["in", "out", "unknown"])]),
-    ...activeFilters.map(([name, value]) =>
-      createButtonLink(`${value} ×`, buildChangedUrl({ [name]: null, group_by: name })),
-    ),
-  ];
-}
-
-/** @type {(report: TrafficReport, dimension: Dimension, getColor: (name: string) => string) => HTMLElement} */
+/** @type {(report: TrafficReport, dimension: Dimension, getColor: (name: string) => string) => Child} */
 function createTotalsTable(report, dimension, getColor) {
   const { title, drillDown } = DIMENSIONS[dimension];
   /** @type {(row: TrafficRow) => string} */
@@ -116,7 +120,7 @@ function createTotalsTable(report, dimension, getColor) {
   /** @type {(row: TrafficRow) => Child} */
   const renderName = (row) => {
     const href = buildChangedUrl({ [dimension]: row[dimension], group_by: drillDown });
-    return createLegendEntry(getRowColor(row), createElement("a", { href }, row[dimension]));
+    return createLegendEntry(getRowColor(row), createLink(row[dimension], href));
   };
   return createTable(report.rows, [
     { title, render: renderName, isText: true, total: "Total" },

@@ -15,12 +15,17 @@ interface ReportTotals {
 type SourceQuality = Record<string, number | bigint>;
 type Outcomes = Record<`${"matched" | "split" | "one_sided" | "bypassed" | "shed"}_bytes`, bigint>;
 type Dimension = "label" | "application" | "link" | "direction";
-type QueryParameters = Record<string, string | number | null | undefined>;
-type Child = Node | string | null | false;
 
-interface Coverage {
+interface TimeRange {
   from: string;
   to: string;
+}
+
+type SampleCounts = Record<`${"measured" | "partial" | "unmeasured"}_sample_count`, number>;
+
+interface Coverage extends TimeRange, SampleCounts {
+  is_complete: boolean;
+  gaps: (TimeRange & { link: string; coverage: "partial" | "unmeasured" })[];
   time_zone: string;
   as_of: number;
   links_version: number;
@@ -29,7 +34,7 @@ interface Coverage {
   notes: string[];
   empty_hour_count: number;
   unpublished_hours: string[];
-  versions: { hour: string; version: number }[];
+  versions: { hour: string; version: number; digest: string }[];
 }
 
 /** A column that the report is not grouped by is null, and is not read. */
@@ -42,23 +47,31 @@ interface TrafficReport extends ReportTotals {
   range: Coverage;
 }
 
-interface LinkUsage {
+interface DirectionUsage {
+  bytes: bigint;
+  p95_bits_per_second: number;
+  peak_bits_per_second: number;
+  peak_time: string | null;
+  p95_utilisation_percent: number | null;
+}
+
+interface LinkUsage extends SampleCounts, Record<"inbound" | "outbound" | "unknown_direction", DirectionUsage> {
   kind: "link" | "group" | "total";
   name: string;
   links: string[];
   bytes: bigint;
-  billable_bits_per_second: number;
-  inbound: { p95_bits_per_second: number };
-  outbound: { p95_bits_per_second: number };
-  unknown_direction: { bytes: bigint };
+  billable_bits_per_second: number | null;
+  billable_with_missing_as_zero_bits_per_second: number | null;
+  unbillable_reason: string | null;
+  sample_count: number;
   busy_hour: { start: string; direction: string; bits_per_second: number } | null;
   capacity_bits_per_second: number | null;
-  p95_utilisation_percent: number | null;
-  peak_utilisation_percent: number | null;
   outcomes: Outcomes;
 }
 
 interface Statement {
+  link: string | null;
+  direction_rule: string;
   direction_rule_description: string;
   byte_definition: string;
   sample_count: number;
@@ -82,6 +95,7 @@ interface TapRow {
   tap: string;
   bytes: bigint;
   packets: bigint;
+  withdrawn_bytes: bigint;
   row_bytes: bigint;
   row_packets: bigint;
   outcomes: Outcomes;
@@ -102,26 +116,4 @@ interface HourDiff extends Record<"labels" | "applications" | "links", Change[]>
   old_version: number;
   new_version: number;
   total: Change;
-}
-
-interface ClusterStatus {
-  nodes: { name: string; address: string; state: string; role: string; partitions: number }[];
-  taps: {
-    name: string;
-    watermark: string | null;
-    unchanged_seconds: number | null;
-    source_quality: SourceQuality;
-    last_change: string | null;
-    clock_offset_ms: number | null;
-  }[];
-  processed_until: string | null;
-  published_until: string | null;
-  correction: { reason: string; completed_fraction: number } | null;
-  replication: {
-    under_replicated_batch_count: number;
-    under_replicated_blob_count: number;
-    disks: Record<string, Record<`${"log" | "blob" | "capacity"}_bytes`, bigint> | undefined>;
-  };
-  waiting_for: string;
-  alarms: string[];
 }

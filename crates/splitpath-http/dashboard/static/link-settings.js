@@ -1,0 +1,22 @@
+// The links and groups that a page can select, and the rules for their directions.
+
+/** @import {SelectOptions} from "./controls.js" */
+import { fetchJson } from "./api.js";
+import { listOptions } from "./controls.js";
+
+/** @type {SelectOptions} */
+export const DIRECTION_RULES = [
+  ["max", "Higher direction"],
+  ["max-per-interval", "Higher in each interval"],
+  ["sum", "In plus out"],
+  ["in", "In only"],
+  ["out", "Out only"],
+];
+
+/** @returns {Promise<{settings: LinkSettings, links: string[], options: SelectOptions}>} */
+export async function fetchLinks() {
+  /** @type {[LinkSettings, ClusterStatus]} */
+  const [settings, status] = await Promise.all([fetchJson("links"), fetchJson("status")]);
+  const links = status.taps.map((tap) => tap.name);
+  return { settings, links, options: listOptions([...Object.keys(settings.groups), ...links]) };
+}

@@ -1,0 +1,64 @@
+// Loads the data of the page that the route names, and keeps it current.
+
+import { downloadFile } from "./api.js";
+import { health } from "./health.js";
+import { findPage } from "./pages.js";
+import { getRoute } from "./route.js";
+
+/**
+ * What the frame shows. After an error, `view` is the last one of the same page, whose controls stay in use.
+ * @type {{pageName: string, isLoading: boolean, view?: View, error?: Error, exportError?: Error}}
+ */
+export const loaded = { pageName: "", isLoading: true };
+
+/** Only the newest load takes effect, so that a slow response cannot replace a later page. @type {Promise<void> | undefined} */
+let pendingLoad;
+/** The versions of the cluster's data when the newest load began. */
+let loadedDataVersions = "";
+
+/** @returns {string} */
+function getDataVersions() {
+  const { publication, published_until, links_version, billing_version } = health.status ?? {};
+  return JSON.stringify([publication, published_until, links_version, billing_version]);
+}
+
+/** @returns {Promise<void>} */
+export function loadPage() {
+  const page = findPage();
+  loadedDataVersions = getDataVersions();
+  /** @type {(result: {view?: View, error?: Error}) => void} */
+  const storeResult = (result) => {
+    if (pendingLoad !== load) return;
+    const view = page.name === loaded.pageName ? loaded.view : undefined;
+    Object.assign(loaded, { pageName: page.name, isLoading: false, view, error: undefined }, result);
+    pendingLoad = undefined;
+  };
+  const load = page.load(getRoute().parameters).then(
+    (view) => storeResult({ view }),
+    (error) => storeResult({ error }),
+  );
+  pendingLoad = load;
+  return load;
+}
+
+/** Whether loading the same route again can give another result. @returns {boolean} */
+export function isStale() {
+  if (pendingLoad) return false;
+  return Boolean(
+    findPage().showsStatus || (!health.error && (loaded.error || loadedDataVersions !== getDataVersions())),
+  );
+}
+
+/** @type {(name: string, format: string) => Promise<void>} */
+export async function exportView(name, format) {
+  // A value that is still being typed applies when it loses the focus, and the route changes in a later task.
+  if (document.activeElement instanceof HTMLInputElement) document.activeElement.blur();
+  await new Promise((resolve) => setTimeout(resolve));
+  while (pendingLoad) await pendingLoad;
+  loaded.exportError = undefined;
+  const request = loaded.view?.exports?.[name];
+  if (!request || loaded.error) return;
+  await downloadFile({ ...request, parameters: { ...request.parameters, format } }).catch((error) => {
+    loaded.exportError = error;
+  });
+}

@@ -1,0 +1,75 @@
+// Times in the selected zone.
+
+import { getRoute } from "./route.js";
+import { TIME_ZONES } from "./time-zones.js";
+
+export const INTERVAL_MS = 300_000;
+export const HOUR_MS = 3_600_000;
+export const DAY_MS = 86_400_000;
+/** @type {Intl.DateTimeFormatOptions} */
+const WITH_MINUTES = { dateStyle: "medium", timeStyle: "short" };
+/** @type {Intl.DateTimeFormatOptions} */
+export const WITH_SECONDS = { dateStyle: "medium", timeStyle: "medium" };
+/** A UTC time that is not the value of a command's option, which must stay as the command accepts it. */
+const TIME_IN_TEXT = /(?<!--[\w-]+[ =])\d{4}-\d\d-\d\dT\d\d:\d\d:\d\d(\.\d+)?Z/g;
+
+/** Creating a formatter takes far longer than using it. @type {Map<string, Intl.DateTimeFormat>} */
+const formatters = new Map();
+
+/** @returns {string} */
+export function getTimeZone() {
+  return getRoute().parameters.time_zone ?? "UTC";
+}
+
+/** @type {(timeZone: string) => boolean} */
+function isKnownTimeZone(timeZone) {
+  try {
+    return TIME_ZONES.includes(timeZone) || Boolean(new Intl.DateTimeFormat("en", { timeZone }));
+  } catch {
+    return false;
+  }
+}
+
+/** @type {(options: Intl.DateTimeFormatOptions, locale?: string) => Intl.DateTimeFormat} */
+function getFormatter(options, locale = "en-GB") {
+  // The node refuses an unknown zone, and the frame must still be able to show that error.
+  const timeZone = isKnownTimeZone(getTimeZone()) ? getTimeZone() : "UTC";
+  const zonedOptions = { timeZone, ...options };
+  const key = JSON.stringify([locale, zonedOptions]);
+  const formatter = formatters.get(key) ?? new Intl.DateTimeFormat(locale, zonedOptions);
+  formatters.set(key, formatter);
+  return formatter;
+}
+
+/** @type {(timeMs: number) => string} */
+function formatOffset(timeMs) {
+  return getFormatter({ timeZoneName: "shortOffset" }).formatToParts(timeMs).at(-1)?.value ?? "";
+}
+
+/**
+ * Formats a time. Near a change of the zone's offset, where a local time can occur twice, it names the offset.
+ * @type {(time: string | number | null, options?: Intl.DateTimeFormatOptions) => string}
+ */
+export function formatTime(time, options = WITH_MINUTES) {
+  if (time === null) return "–";
+  const timeMs = new Date(time).getTime();
+  const isNearChange = options.timeStyle && formatOffset(timeMs - HOUR_MS) !== formatOffset(timeMs + HOUR_MS);
+  return getFormatter(options).format(timeMs) + (isNearChange ? ` ${formatOffset(timeMs)}` : "");
+}
+
+/** Converts the times in a node's message to the selected zone. @type {(text: string) => string} */
+export function localizeTimes(text) {
+  return text.replaceAll(TIME_IN_TEXT, (time) => formatTime(time, WITH_SECONDS));
+}
+
+/** Returns the value of a `datetime-local` input. A time without an offset is local already. @type {(time: string) => string} */
+export function formatInputTime(time) {
+  if (!/(Z|[+-]\d\d:\d\d)$/.test(time) || Number.isNaN(Date.parse(time))) return time;
+  // The Swedish format is that of ISO 8601.
+  return getFormatter({ dateStyle: "short", timeStyle: "short" }, "sv-SE").format(Date.parse(time)).replace(" ", "T");
+}
+
+/** @type {(range: {from: string, to: string}) => string} */
+export function formatTimeRange({ from, to }) {
+  return `${formatTime(from)} to ${formatTime(to)}`;
+}
