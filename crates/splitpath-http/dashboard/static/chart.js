@@ -194,7 +194,7 @@ class Chart extends Component {
     const canvas = createElement("div", {
       ref: this.container,
       role: "img",
-      "aria-label": "Rate over time. The arrow keys select a period.",
+      "aria-label": "Rate over time. The arrow keys select a time.",
       tabIndex: 0,
       onPointerDown: this.selectAtPointer,
       onPointerMove: this.selectAtPointer,

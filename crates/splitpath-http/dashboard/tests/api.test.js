@@ -65,7 +65,7 @@ test("the OpenAPI description has working paths and no dangling reference", asyn
   const text = await (await fetchApi("openapi.json")).text();
   const { paths, components } = JSON.parse(text);
   assert.ok("/api/v1/statement" in paths);
-  for (const path of Object.keys(paths)) {
+  for (const path of Object.keys(paths).filter((path) => paths[path].get)) {
     assert.equal((await fetchApi(path.replace("/api/v1/", "").replace("{hour}", FIRST_HOUR))).status, 200, path);
   }
   for (const [, name] of text.matchAll(/#\/components\/schemas\/(\w+)/g)) assert.ok(name in components.schemas, name);

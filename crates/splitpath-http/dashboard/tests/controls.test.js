@@ -68,6 +68,7 @@ test("Enter on a link keeps the focus on it", async () => {
 test("a refresh keeps the selected text and the scroll position, and so does Back", async () => {
   await page.setViewportSize({ width: 1280, height: 300 });
   await openPage("cluster");
+  await page.getByRole("cell", { name: "node-3" }).scrollIntoViewIfNeeded();
   await page.getByRole("cell", { name: "node-3" }).selectText();
   const readState = () => page.evaluate(() => [scrollY, getSelection()?.toString().trim()]);
   const [scrollPosition] = await readState();

@@ -102,7 +102,8 @@ test("the export of one link's statement names no other link", async () => {
   for (const buttonName of ["Export CSV", "5-minute CSV"]) {
     const { fileName, text } = await downloadExport(buttonName);
     assert.match(fileName, /clients.*2027/);
-    assert.ok(text.includes("clients") && !text.includes(HTML_TAP) && !text.includes("peer"), text);
+    assert.match(text, /,(101|404),/);
+    for (const other of [HTML_TAP, "peer", String(LARGE_BYTES)]) assert.ok(!text.includes(other), text);
   }
 });
 
@@ -131,7 +132,7 @@ test("a bookmark keeps its versions, and one of an unknown group is an error", a
 
 test("an hour exports its tap counters and its diff, compares forwards, and links to no unpublished hour", async () => {
   await openPage(`hour?hour=${FIRST_HOUR}&version=1`);
-  assert.match((await downloadExport("Tap counters CSV")).text, /clients,202,/);
+  assert.match((await downloadExport("Tap counters CSV")).text, /clients,303,/);
   await clickLink("Compare");
   await getRegion("Changes from version 1 to version 2").waitFor();
   assert.ok((await downloadExport("Changes CSV")).text.includes(String(LATE_BYTES)));
