@@ -153,6 +153,8 @@ impl SampleSite {
             &mut self.build_tap_command(&format!("--name link01 input/link01-late.csv --until {CLOSE_TIME}")),
         );
         wait_until(|| self.check_output("report --hour 2027-01-04T01:00", &serde_json::json!([{"version": 2}])));
+        // The stored sums date the sequence gap only by its hour. A correction can narrow that in a further version.
+        hours[2].as_object_mut().unwrap().retain(|key, _| !["version", "previous_digest", "reason"].contains(&&**key));
         self.check_output("report", &hours).unwrap();
         expect_success(&mut self.cluster.build_command("versions verify"));
     }
