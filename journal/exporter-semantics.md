@@ -57,6 +57,8 @@ a523f5e marked, is `--max-delay` too early.
   the exporter sends its template again, and the total would have counted twice.
 - "An ASA teardown without an entry is a whole new total." On a busy firewall an idle connection's entry is evicted
   long before its teardown.
+- "A first interim record of several hours must repeat its start, so it can be shortened to one." softflowd, reading a
+  capture, exports whole flows with the active timeout as their end reason. Shortening those would multiply the billed rate.
 
 ## Speed
 

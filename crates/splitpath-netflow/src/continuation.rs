@@ -6,7 +6,7 @@ use crate::interim::{DeltaState, HalfKey, InterimTable, OpenHalf, TotalState, ha
 use crate::profile::{ExporterProfile, MAX_SHORT_RECORD_MS, Warning};
 use crate::template::Values;
 use splitpath_record::tcp_flags::{FIN, RST, SYN};
-use splitpath_record::time::HOUR_MS;
+use splitpath_record::time::{DAY_MS, HOUR_MS};
 use splitpath_record::{MAX_RECORD_DURATION_MS, Record, protocol};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -14,8 +14,10 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 const MAX_CONTINUATION_GAP_MS: u64 = 60_000;
 /// A shorter record without an end reason was not cut by an active timeout.
 const MIN_ACTIVE_TIMEOUT_MS: u64 = 1000;
-/// The longest active timeout of routers. A delta of unknown duration is spread over at most this.
+/// The longest active timeout of routers.
 const MAX_ACTIVE_TIMEOUT_MS: u64 = HOUR_MS;
+/// Exceeds the default active timeout of softflowd and pmacct.
+const MAX_PROBE_RECORD_MS: u64 = 8 * DAY_MS;
 /// Times that are derived from a header in whole seconds vary by less than this.
 const HEADER_JITTER_MS: u64 = 1000;
 /// Values of element 136 (flowEndReason).
@@ -222,11 +224,16 @@ impl Continuation<'_> {
     }
 }
 
-/// Handles a delta that may cover only the end of its stated duration.
+/// Marks a delta that may cover only the end of its stated duration. It is shortened only if that duration is
+/// implausible, because shortening a true duration would invent a peak rate.
 #[cold]
 fn limit_unknown_duration(record: &mut Record, profile: &mut ExporterProfile) {
-    if record.end_ms - record.start_ms > MAX_SHORT_RECORD_MS {
-        (record.start_ms, record.is_estimate) = (record.start_ms.max(record.end_ms - MAX_ACTIVE_TIMEOUT_MS), true);
+    let duration_ms = record.end_ms - record.start_ms;
+    if duration_ms > MAX_SHORT_RECORD_MS {
+        record.is_estimate = true;
         profile.raise_warning(Warning::UnknownDuration);
+    }
+    if profile.has_repeated_starts || duration_ms > MAX_PROBE_RECORD_MS {
+        record.start_ms = record.end_ms - duration_ms.min(MAX_ACTIVE_TIMEOUT_MS);
     }
 }

@@ -97,7 +97,11 @@ fn repeated_start_may_have_any_age() {
                     false => [(152, NOW_MS - age_ms), (153, NOW_MS + elapsed_ms)],
                 };
                 let record = fixture.decode_flow(&times, &encode_integers(&[(1, 7), (136, 2)]))[0];
-                let expected = if elapsed_ms == 0 { (HOUR_MS, true) } else { (60_000, false) };
+                let expected = if elapsed_ms == 0 {
+                    (if age_ms == DAY_MS { DAY_MS } else { HOUR_MS }, true)
+                } else {
+                    (60_000, false)
+                };
                 assert_eq!((NOW_MS + elapsed_ms - record.start_ms, record.is_estimate), expected, "{age_ms}");
             }
         }

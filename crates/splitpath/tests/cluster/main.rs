@@ -5,6 +5,8 @@ mod crashes;
 mod data_loss;
 mod demo;
 mod errors;
+mod exporter_routes;
+mod exporter_styles;
 mod fault_harness;
 mod input_files;
 mod late_records;
