@@ -72,3 +72,17 @@ tests:
           - exp_labels: {severity: critical, instance: a}
             exp_annotations:
               summary: Node a uses over 80% of its space, and refuses batches at 85%.
+  - interval: 1m
+    input_series:
+      - series: splitpath_tap_standbys{tap="paired"}
+        values: 1x10 0x10
+      - series: splitpath_tap_standbys{tap="single"}
+        values: 0x20
+    alert_rule_test:
+      - {eval_time: 13m, alertname: SplitpathStandbyLost}
+      - eval_time: 20m
+        alertname: SplitpathStandbyLost
+        exp_alerts:
+          - exp_labels: {severity: warning, tap: paired}
+            exp_annotations:
+              summary: Tap paired no longer has a standby.

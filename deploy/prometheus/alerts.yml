@@ -113,6 +113,13 @@ groups:
         annotations:
           summary: A standby of tap {{ $labels.tap }} lacks an export.
 
+      - alert: SplitpathStandbyLost
+        expr: max by (job, tap) (splitpath_tap_standbys) == 0 and max by (job, tap) (max_over_time(splitpath_tap_standbys[1d])) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Tap {{ $labels.tap }} no longer has a standby.
+
       - alert: SplitpathLongRecords
         expr: max by (job, tap) (splitpath_alarm{kind="long_records"}) > 0
         labels: {severity: warning}
