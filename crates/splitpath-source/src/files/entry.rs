@@ -36,6 +36,8 @@ pub(super) struct FileSummary {
     pub content: Option<[Prefix; 2]>,
     /// The number of withdrawals before the file was sent. Only later ones apply to it.
     pub withdrawal_count: usize,
+    /// The `digest_sum` of each interrupted entry that this file continued, and makes obsolete.
+    pub continued_sums: Vec<u64>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -10,6 +10,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use splitpath_netflow::Collector;
 use splitpath_record::{Ledger, LedgerContent, LedgerPage, SequenceSet};
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -111,6 +112,12 @@ impl LedgerRound {
         for page in self.list_pages(time_ms) {
             entries.extend(pages.read_page(page)?.iter().filter(is_overlapping).cloned());
         }
+        let complete_entries = entries.iter().filter(|entry| entry.summary.kind == EntryKind::Complete);
+        let continued_sums =
+            BTreeSet::from_iter(complete_entries.flat_map(|entry| entry.summary.continued_sums.iter().copied()));
+        entries.retain(|entry| {
+            entry.summary.kind != EntryKind::Interrupted || !continued_sums.contains(&entry.summary.digest_sum)
+        });
         Ok(entries)
     }
 

@@ -5,7 +5,7 @@ use crate::input::Prefix;
 use crate::shared_position::decode_position;
 use anyhow::Result;
 use serde::Deserialize;
-use splitpath_record::time::{MAX_TIME_MS, MIN_TIME_MS};
+use splitpath_record::time::{DAY_MS, MIN_TIME_MS};
 use std::ops::Range;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -61,8 +61,10 @@ pub(super) fn list_legacy_files(position: &[u8], watermark_ms: u64) -> Result<Ve
         if prefixes.len() == MAX_DIRECTORY_PREFIX_COUNT {
             unidentified_until_ms = watermark_ms;
         }
+        // The list has no times. With an upper bound, later files are not compared with it for ever.
+        let end_ms = watermark_ms.max(jiff::Timestamp::now().as_millisecond() as u64) + DAY_MS;
         let prefixes = prefixes.into_iter().filter(|prefix| prefix.length > 0);
-        files.extend(prefixes.map(|prefix| describe_file(prefix, 0, MIN_TIME_MS..MAX_TIME_MS)));
+        files.extend(prefixes.map(|prefix| describe_file(prefix, 0, MIN_TIME_MS..end_ms)));
     }
     if unidentified_until_ms > MIN_TIME_MS {
         let time_ms = (MIN_TIME_MS..unidentified_until_ms).into();

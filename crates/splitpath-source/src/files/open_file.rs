@@ -54,6 +54,7 @@ impl OpenFile {
         let prefix = self.reader.records.input.compute_prefix();
         FileSummary {
             content: self.reader.overflow.is_empty().then(|| [self.head.compute_prefix(prefix.length), prefix]),
+            continued_sums: self.repeats.continued_sums.clone(),
             withdrawal_count: round.get_withdrawals_ms().len(),
             ..FileSummary::from_tally(&self.tally)
         }

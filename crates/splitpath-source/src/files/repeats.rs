@@ -60,7 +60,9 @@ pub(super) struct RepeatedRecords {
     /// The length of the file's beginning that was read before, in records and in bytes.
     pub prefix_count: u64,
     pub known_length: u64,
-    pub repeated_count: u64,
+    repeated_count: u64,
+    /// See [`FileSummary::continued_sums`].
+    pub continued_sums: Vec<u64>,
     /// The earliest time of which a related file's records were withdrawn.
     pub withdrawn_from_ms: Option<u64>,
     /// Reading the file would change nothing.
@@ -78,6 +80,7 @@ impl RepeatedRecords {
         for prefix in &survey.prefix_matches {
             let entry = &survey.entries[prefix.entry_index].summary;
             repeats.prefixes.push((prefix.record_count, entry.withdrawal_count));
+            repeats.continued_sums.extend((entry.kind == EntryKind::Interrupted).then_some(entry.digest_sum));
             repeats.prefix_count = repeats.prefix_count.max(prefix.record_count);
             repeats.is_file_known |= prefix.record_count == file.record_count
                 && !survey.is_invalid

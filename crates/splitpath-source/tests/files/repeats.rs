@@ -60,6 +60,15 @@ fn equal_rows_of_one_file_all_count_across_crashes() {
 }
 
 #[test]
+fn a_command_with_overlapping_files_resumes_after_crashes() {
+    let mut fixture = Fixture::new(3000);
+    let paths = [("a.csv", 0..7000), ("b.csv", 5000..15_000)]
+        .map(|(name, ids)| fixture.write_file(name, format_dense_file(ids)));
+    while !fixture.run_batches(&paths, 1).unwrap() {}
+    fixture.assert_saved_once_on_time(0..15_000);
+}
+
+#[test]
 fn only_the_withdrawn_pieces_of_a_long_record_are_sent_again() {
     let mut fixture = Fixture::new(100);
     let text = format!("{HEADER}{HOUR_START_MS},{},udp,192.0.2.1,192.0.2.2,1,2,900\n", HOUR_START_MS + 3 * INTERVAL_MS);
