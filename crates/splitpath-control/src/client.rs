@@ -1,7 +1,5 @@
 //! Access to the control state for taps and the command line.
 
-pub(crate) mod clock;
-
 use crate::leader::diagnostics::{DiagnosticsReport, ListDiagnostics};
 use crate::locator::{Locator, REQUEST_TIMEOUT};
 use crate::protocol::{ListVoters, Propose, ReadState, VoterList};

@@ -2,6 +2,7 @@
 
 mod bootstrap;
 mod client;
+mod clock;
 mod control;
 mod follower;
 mod identity;
@@ -16,6 +17,7 @@ pub mod state;
 mod upgrade;
 
 pub use client::ControlClient;
+pub use clock::ClusterClock;
 pub use control::{Control, ControlConfig, ControlError};
 pub use identity::IDENTITY_FILE_NAME;
 pub use leader::diagnostics::{DIAGNOSTICS_INTERVAL, DiagnosticsReport, ProcessRole};

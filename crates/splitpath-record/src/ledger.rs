@@ -63,6 +63,9 @@ pub trait LedgerStore: Send {
     /// Requires the lock.
     fn write_value(&mut self, value: Bytes) -> Result<Vec<BlobRef>>;
 
+    /// Returns the size that the nodes' disks allow the pages, as of the last write.
+    fn get_budget_bytes(&self) -> u64;
+
     /// Replaces the content, clears the uncommitted positions and releases the lock.
     fn commit_ledger(&mut self, content: LedgerContent) -> Result<()>;
 }

@@ -12,6 +12,7 @@ struct StoredLedger {
     ledger: Ledger,
     version: u64,
     is_locked: bool,
+    budget_bytes: Option<u64>,
     blobs: BTreeMap<Digest, Bytes>,
 }
 
@@ -30,6 +31,10 @@ impl MemoryLedger {
         }
         source.attach_ledger(Box::new(self.clone()));
         source.resume_from(position, watermark_ms)
+    }
+
+    pub fn set_budget_bytes(&self, budget_bytes: u64) {
+        self.0.lock().budget_bytes = Some(budget_bytes);
     }
 
     pub fn access_ledger<T>(&self, operation: impl FnOnce(&mut Ledger) -> T) -> T {
@@ -54,6 +59,10 @@ impl LedgerStore for MemoryLedger {
         let blob = BlobRef { digest: Digest::from_content(&value), length: value.len() as u64, holders: Vec::new() };
         self.0.lock().blobs.insert(blob.digest, value);
         Ok(vec![blob])
+    }
+
+    fn get_budget_bytes(&self) -> u64 {
+        self.0.lock().budget_bytes.unwrap_or(u64::MAX)
     }
 
     fn commit_ledger(&mut self, content: LedgerContent) -> Result<()> {

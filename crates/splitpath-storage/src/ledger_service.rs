@@ -6,6 +6,7 @@ use anyhow::{Result, ensure};
 use bytes::Bytes;
 use splitpath_control::ControlClient;
 use splitpath_control::state::file_ledger::LedgerState;
+use splitpath_control::state::streams::COPY_COUNT;
 use splitpath_record::{BlobRef, Digest, TapId};
 use splitpath_runtime::{Peer, PermanentError, Request, Router};
 use std::collections::BTreeSet;
@@ -13,6 +14,9 @@ use std::path::Path;
 use std::time::Duration;
 
 const READ_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Retention cannot free the ledgers, so together they get only this fraction of a node's capacity.
+const LEDGER_CAPACITY_DIVISOR: u64 = 10;
 
 pub(crate) fn register_handlers(storage: &Storage, router: &Router) {
     let (write_storage, read_storage) = (storage.clone(), storage.clone());
@@ -31,14 +35,19 @@ impl Storage {
         Ok(tap.ledger.clone())
     }
 
-    async fn write_ledger_blob(self, request: Request<WriteLedgerBlob>) -> Result<BlobRef> {
+    async fn write_ledger_blob(self, request: Request<WriteLedgerBlob>) -> Result<(BlobRef, u64)> {
         let WriteLedgerBlob { tap, version } = request.header;
         let ledger = self.get_ledger(&request.peer, tap, version).await?;
         ensure!(
             ledger.version == version && ledger.lock_holder.is_some(),
             "version {version} of the ledger is not locked"
         );
-        self.put_blob(request.body, ledger.get_blob_purpose(tap)).await
+        let state = self.control.get_state();
+        let tap_bytes =
+            self.get_disk_usage().capacity_bytes / LEDGER_CAPACITY_DIVISOR / state.streams.taps.len() as u64;
+        let budget_bytes =
+            tap_bytes.saturating_mul(state.membership.assignment.len().max(COPY_COUNT) as u64) / COPY_COUNT as u64;
+        Ok((self.put_blob(request.body, ledger.get_blob_purpose(tap)).await?, budget_bytes))
     }
 
     async fn read_ledger_blob(self, request: Request<ReadLedgerBlob>) -> Result<((), Vec<Bytes>)> {

@@ -136,7 +136,8 @@ impl Rpc for WriteLedgerBlob {
     const METHOD: u16 = 204;
     const LANE: Lane = Lane::Bulk;
     const ACCESS: Access = Access::Tap;
-    type Response = BlobRef;
+    /// The blob, and the number of bytes that the tap's ledger may take.
+    type Response = (BlobRef, u64);
 }
 
 /// Returns a blob of the locked `version` of the tap's ledger as the body.

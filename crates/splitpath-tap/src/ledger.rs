@@ -72,6 +72,7 @@ pub(crate) struct ClusterLedgerStore {
     saved_prefix: watch::Receiver<SavedPrefix>,
     requests: mpsc::Sender<BoxFuture<'static, ()>>,
     locked_version: u64,
+    budget_bytes: u64,
 }
 
 impl ClusterLedgerStore {
@@ -82,7 +83,7 @@ impl ClusterLedgerStore {
         saved_prefix: watch::Receiver<SavedPrefix>,
     ) -> (Self, impl Future<Output = Infallible>) {
         let (requests, mut receiver) = mpsc::channel(1);
-        (Self { client, stream, saved_prefix, requests, locked_version: 0 }, async move {
+        (Self { client, stream, saved_prefix, requests, locked_version: 0, budget_bytes: u64::MAX }, async move {
             while let Some(request) = receiver.recv().await {
                 request.await;
             }
@@ -128,12 +129,18 @@ impl LedgerStore for ClusterLedgerStore {
         let request = WriteLedgerBlob { tap: self.stream.tap, version: self.locked_version };
         let write_blob = |chunk| {
             let content = value.slice_ref(chunk);
-            self.run_request("write the ledger", move |client| {
+            let (blob, budget_bytes) = self.run_request("write the ledger", move |client| {
                 let body = vec![content.clone()];
                 async move { Ok(client.send_body_to_any(&request, body, BLOB_TIMEOUT).await?.0) }
-            })
+            })?;
+            self.budget_bytes = budget_bytes;
+            Ok(blob)
         };
         value.chunks(get_limits().target_page_bytes).map(write_blob).collect()
+    }
+
+    fn get_budget_bytes(&self) -> u64 {
+        self.budget_bytes
     }
 
     fn commit_ledger(&mut self, content: LedgerContent) -> Result<()> {

@@ -6,7 +6,7 @@ use crate::window::PendingBatch;
 use anyhow::Result;
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use splitpath_control::state::ClusterClock;
+use splitpath_control::ClusterClock;
 use splitpath_control::state::streams::StreamKind;
 use splitpath_record::{Batch, BatchBuilder, Source, SourceProgress, TapDiagnostics};
 use splitpath_runtime::{Environment, WorkClass};

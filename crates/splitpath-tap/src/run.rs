@@ -13,7 +13,7 @@ use crate::window::{Destination, Window};
 use crate::{TapConfig, TapEvent, TapObserver, TapSummary};
 use anyhow::{Result, anyhow, ensure};
 use futures::FutureExt;
-use splitpath_control::state::ClusterClock;
+use splitpath_control::ClusterClock;
 use splitpath_control::state::streams::{COPY_COUNT, StreamKind, StreamsCommand};
 use splitpath_control::{ClusterState, Command, ControlClient, ControlError, DIAGNOSTICS_INTERVAL, ProcessRole};
 use splitpath_record::{JoinSettings, Source, StreamId, TapId};

@@ -11,8 +11,6 @@ pub mod settings;
 pub mod streams;
 pub mod tap_changes;
 
-pub use crate::client::clock::ClusterClock;
-
 use processing::BlobPurpose;
 use serde::{Deserialize, Serialize};
 use splitpath_record::BlobRef;

@@ -14,6 +14,8 @@ const MAX_PAGE_COUNT: usize = 48;
 const MERGED_PAGE_COUNT: usize = 32;
 /// The newest pages never lose digests, since most repeats are recent.
 const RECENT_PAGE_COUNT: usize = 8;
+/// Above the usual size of an entry without its digests.
+const SUMMARY_BYTES: u64 = 160;
 
 pub(super) type Entries = Vec<Arc<FileEntry>>;
 
@@ -56,6 +58,7 @@ impl PageStore {
     pub fn append_entries(&mut self, pages: &[LedgerPage], entries: &[Arc<FileEntry>]) -> Result<Vec<LedgerPage>> {
         let mut pages = pages.to_vec();
         let mut entries = entries.iter().filter(|entry| !entry.summary.time_ms.is_empty()).cloned().peekable();
+        let has_new_page = entries.peek().is_some();
         while let Some(first) = entries.next() {
             let (mut digest_count, mut page) = (first.digests.len(), vec![first]);
             while let Some(entry) = entries.next_if(|entry| digest_count + entry.digests.len() <= MAX_PAGE_DIGEST_COUNT)
@@ -66,15 +69,29 @@ impl PageStore {
             pages.push(self.write_page(page)?);
         }
         if pages.len() >= MAX_PAGE_COUNT {
-            pages = group_pages(pages).iter().map(|group| self.merge_pages(group)).collect::<Result<_>>()?;
+            pages = group_pages(pages)
+                .iter()
+                .map(|group| self.merge_pages(group, MAX_PAGE_DIGEST_COUNT))
+                .collect::<Result<_>>()?;
+        }
+        // Only a commit that adds a page can exceed the budget. The oldest pages lose their digests first.
+        let budget_bytes = if has_new_page { self.store.get_budget_bytes() } else { u64::MAX };
+        let page_digest_count = budget_bytes as usize / size_of::<u64>() / MAX_PAGE_COUNT;
+        for index in 0..pages.len() {
+            if pages.iter().map(get_page_bytes).sum::<u64>() > budget_bytes {
+                pages[index] = self.merge_pages(&pages[index..=index], page_digest_count)?;
+            }
         }
         let recent_pages = pages.iter().rev().take(RECENT_PAGE_COUNT);
         self.cache.retain(|(blobs, _)| recent_pages.clone().any(|page| page.entries.as_ref() == Some(blobs)));
         Ok(pages)
     }
 
-    fn merge_pages(&mut self, pages: &[LedgerPage]) -> Result<LedgerPage> {
-        if let [page] = pages {
+    /// Returns one page with the entries of `pages`, and at most `digest_count` digests or one per entry.
+    fn merge_pages(&mut self, pages: &[LedgerPage], digest_count: usize) -> Result<LedgerPage> {
+        if let [page] = pages
+            && get_page_bytes(page) <= (digest_count * size_of::<u64>()) as u64 + page.file_count * SUMMARY_BYTES
+        {
             return Ok(page.clone());
         }
         let mut entries = Entries::new();
@@ -83,7 +100,7 @@ impl PageStore {
         }
         let mut max_count = MAX_PAGE_DIGEST_COUNT;
         while max_count > 1
-            && entries.iter().map(|entry| entry.digests.len().min(max_count)).sum::<usize>() > MAX_PAGE_DIGEST_COUNT
+            && entries.iter().map(|entry| entry.digests.len().min(max_count)).sum::<usize>() > digest_count
         {
             max_count /= 2;
         }

@@ -69,6 +69,20 @@ fn a_command_with_overlapping_files_resumes_after_crashes() {
 }
 
 #[test]
+fn the_ledger_stays_within_its_budget_and_still_identifies_every_file() {
+    let mut fixture = Fixture::new(5000);
+    fixture.ledger.set_budget_bytes(40_000);
+    for index in (0..60).chain(0..60) {
+        fixture.send_file(format_dense_file(index * 1000..(index + 1) * 1000));
+        assert!(
+            fixture.ledger.access_ledger(|ledger| ledger.content.list_blobs().map(|blob| blob.length).sum::<u64>())
+                <= 40_000
+        );
+    }
+    fixture.assert_saved_once_on_time(0..60_000);
+}
+
+#[test]
 fn only_the_withdrawn_pieces_of_a_long_record_are_sent_again() {
     let mut fixture = Fixture::new(100);
     let text = format!("{HEADER}{HOUR_START_MS},{},udp,192.0.2.1,192.0.2.2,1,2,900\n", HOUR_START_MS + 3 * INTERVAL_MS);
