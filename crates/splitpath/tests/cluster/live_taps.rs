@@ -1,5 +1,6 @@
 //! Live taps: a real exporter, an outage with restarts, and defects in `status` and the report.
 
+use crate::capture::TestCapture;
 use crate::support::{Process, TestCluster, TestTrace, expect_failure, expect_success, wait_until};
 use rustix::process::Signal;
 use serde_json::Value;
@@ -13,10 +14,15 @@ use std::time::{Duration, SystemTime};
 
 /// Some of these tests use the current time.
 const FINAL_WATERMARK: &str = "2099-01-01T00:00:00Z";
+const DEFAULT_MAX_DELAY_MS: u64 = 600_000;
 
 /// Starts a tap that listens on a free loopback port, and returns that address too.
 pub fn start_listening_tap(cluster: &TestCluster, tap: &str, transport: &str, options: &str) -> (Process, String) {
-    let mut command = cluster.build_tap_command(tap, &format!("--listen-{transport} 127.0.0.1:0 {options}"));
+    spawn_listener(cluster.build_tap_command(tap, &format!("--listen-{transport} 127.0.0.1:0 {options}")))
+}
+
+/// Starts the tap `command`, and returns the address on which it listens too.
+pub fn spawn_listener(mut command: Command) -> (Process, String) {
     let mut process = Process::spawn(command.env_remove("SPLITPATH_LOG").stderr(Stdio::piped()));
     let mut lines = BufReader::new(process.0.stderr.take().unwrap())
         .lines()
@@ -27,10 +33,26 @@ pub fn start_listening_tap(cluster: &TestCluster, tap: &str, transport: &str, op
     (process, line.rsplit(' ').next().unwrap().to_owned())
 }
 
+pub fn get_time_ms() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64
+}
+
+/// Waits until the watermark of the live `tap`, which has `max_delay_ms`, shows that all input so far is saved.
+pub fn wait_until_saved(cluster: &TestCluster, tap: &str, max_delay_ms: u64) {
+    let expected_ms = get_time_ms() - max_delay_ms;
+    wait_until(|| {
+        let status = cluster.fetch_status();
+        let status = status["taps"].as_array().unwrap().iter().find(|status| status["name"] == tap).unwrap();
+        let watermark_ms = status["watermark"].as_str().map(|text| splitpath_source::parse_time(text).unwrap());
+        (watermark_ms > Some(expected_ms)).then_some(()).ok_or(status.to_string())
+    });
+}
+
 fn stop_and_close_hours(cluster: &TestCluster, tap: &str, mut process: Process) {
+    wait_until_saved(cluster, tap, DEFAULT_MAX_DELAY_MS);
     process.send_signal(Signal::TERM);
     process.wait_for_success();
-    expect_success(&mut cluster.build_tap_command(tap, &format!("--stdin --until {FINAL_WATERMARK}")));
+    expect_success(&mut cluster.build_tap_command(tap, &format!("--until {FINAL_WATERMARK}")));
 }
 
 /// Returns the templates and one message for each record of a tap's file.
@@ -47,30 +69,16 @@ fn encode_messages(trace: &TestTrace, tap: &str) -> (Vec<u8>, Vec<Vec<u8>>) {
 
 /// Returns a pcap file of TCP connections to port 443, and the IP bytes of the client and server directions.
 fn generate_capture(connection_count: u16, start_seconds: u32) -> (Vec<u8>, [u64; 2]) {
-    let mut capture = [0xa1b2_c3d4, 0x0004_0002, 0, 0, 65_535, 1].map(u32::to_le_bytes).concat();
-    let mut byte_counts = [0; 2];
+    let mut capture = TestCapture::new();
     // The sender, TCP flags and payload length of each packet.
     let packets = [(0, 0x02, 0), (1, 0x12, 0), (0, 0x18, 200), (1, 0x18, 1000), (0, 0x11, 0), (1, 0x11, 0)];
-    for ((half, flags, payload_length), seconds) in packets.into_iter().zip(start_seconds..) {
+    for ((half, flags, payload_length), seconds) in packets.into_iter().zip(u64::from(start_seconds)..) {
         for index in 0..connection_count {
             let length: u16 = 40 + if payload_length > 0 { payload_length + index } else { 0 };
-            let (addresses, ports) =
-                ([[100, 64, 0, index as u8], [198, 18, 0, 1]], [40_000 + index, 443].map(u16::to_be_bytes));
-            let frame_length = 14 + u32::from(length);
-            capture
-                .extend([seconds, u32::from(index) * 1000, frame_length, frame_length].map(u32::to_le_bytes).concat());
-            let frame_end = capture.len() + frame_length as usize;
-            capture
-                .extend([&[0; 12][..], &[8, 0, 0x45, 0], &length.to_be_bytes(), &[0, 0, 0, 0, 64, 6, 0, 0]].concat());
-            capture.extend(
-                [&addresses[half][..], &addresses[1 - half], &ports[half], &ports[1 - half], &[0; 8], &[0x50, flags]]
-                    .concat(),
-            );
-            capture.resize(frame_end, 0);
-            byte_counts[half] += u64::from(length);
+            capture.add_packet(seconds * 1000 + u64::from(index), index, half, flags, length);
         }
     }
-    (capture, byte_counts)
+    (capture.content, capture.byte_counts)
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! Tests that run real node and tap processes through the command line.
 
+mod capture;
 mod conversion_crashes;
 mod crashes;
 mod data_loss;
@@ -10,11 +11,13 @@ mod exporter_styles;
 mod fault_harness;
 mod input_files;
 mod late_records;
+mod links;
 mod live_taps;
 mod membership;
 mod memory;
 mod monitoring;
 mod overload;
+mod recipes;
 mod recovery;
 mod repair;
 mod repeated_input;
@@ -24,6 +27,7 @@ mod rolling_upgrade;
 mod rules;
 mod samples;
 mod security;
+mod standby;
 mod support;
 mod taps;
 mod withdrawal;

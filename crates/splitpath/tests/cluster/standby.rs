@@ -1,0 +1,113 @@
+//! UDP exports that lose nothing when a tap fails or restarts: standby taps and socket activation.
+
+use crate::links::start_cluster;
+use crate::live_taps::{get_time_ms, spawn_listener, wait_until_saved};
+use crate::support::{Process, TestCluster, expect_success, wait_until};
+use rustix::process::Signal;
+use serde_json::Value;
+use splitpath_netflow::testing::TestExporter;
+use splitpath_record::time::HOUR_MS;
+use splitpath_record::{Endpoint, Record};
+use std::net::{IpAddr, UdpSocket};
+use std::os::fd::OwnedFd;
+use std::process::Command;
+
+/// Sends flows of 1,000 bytes each to all its destinations.
+struct ExportSender {
+    exporter: TestExporter,
+    socket: UdpSocket,
+    destinations: Vec<String>,
+    flow_count: u16,
+}
+
+impl ExportSender {
+    fn new(destinations: Vec<String>) -> Self {
+        let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+        Self { exporter: TestExporter::new(10, 0), socket, destinations, flow_count: 0 }
+    }
+
+    /// Sends few enough datagrams for the smallest default receive buffer.
+    fn send_flows(&mut self) {
+        let now_ms = get_time_ms();
+        self.exporter.export_seconds = (now_ms / 1000) as u32;
+        let mut messages = Vec::from_iter((self.flow_count == 0).then(|| self.exporter.encode_record_templates()));
+        for _ in 0..40 {
+            self.flow_count += 1;
+            let source = Endpoint { address: IpAddr::from([10, 0, 0, 1]).into(), port: self.flow_count };
+            let record = Record {
+                start_ms: now_ms,
+                end_ms: now_ms,
+                protocol: 17,
+                source,
+                destination: source,
+                byte_count: 1000,
+                ..<_>::default()
+            };
+            messages.push(self.exporter.encode_records(&[record]));
+        }
+        for destination in &self.destinations {
+            messages.iter().for_each(|message| _ = self.socket.send_to(message, destination).unwrap());
+        }
+    }
+
+    /// Sends more flows, and waits until a tap with `--max-delay 1h` has saved all input so far.
+    fn send_and_wait_until_saved(&mut self, cluster: &TestCluster) {
+        self.send_flows();
+        wait_until_saved(cluster, "a", HOUR_MS);
+    }
+
+    fn assert_all_counted_once(&self, cluster: &TestCluster) {
+        expect_success(&mut cluster.build_tap_command("a", "--until 2099-01-01T00:00:00Z"));
+        wait_until(|| (cluster.fetch_status()["is_caught_up"] == true).then_some(()).ok_or("no report".into()));
+        let hours: Vec<Value> = serde_json::from_str(&cluster.fetch_report()).unwrap();
+        let total_bytes: u64 = hours.iter().map(|hour| hour["total_bytes"].as_u64().unwrap()).sum();
+        assert_eq!(total_bytes, 1000 * u64::from(self.flow_count));
+        let quality = &cluster.fetch_status()["taps"][0]["source_quality"];
+        assert!(quality.as_object().unwrap().values().all(|counter| counter == 0), "{quality}");
+    }
+}
+
+#[test]
+fn standby_takes_over_from_a_paused_tap_and_from_a_killed_one() {
+    let cluster = start_cluster("a");
+    let start_standby = |index| {
+        let mut command = cluster.build_command("tap --name a --listen-udp 127.0.0.1:0 --standby --max-delay 1h");
+        command.arg("--spool-dir").arg(cluster.directory.path().join(format!("spool-{index}")));
+        spawn_listener(command)
+    };
+    let (first, first_address) = start_standby(0);
+    wait_until(|| cluster.fetch_status()["taps"][0]["watermark"].as_str().map(drop).ok_or("no watermark".into()));
+    let (second, second_address) = start_standby(1);
+    let mut sender = ExportSender::new(vec![first_address, second_address]);
+    sender.send_and_wait_until_saved(&cluster);
+    wait_until(|| (cluster.fetch_status()["taps"][0]["standby_count"] == 1).then_some(()).ok_or("no standby".into()));
+    sender.send_flows();
+    first.send_signal(Signal::STOP);
+    sender.send_and_wait_until_saved(&cluster);
+    first.send_signal(Signal::CONT);
+    sender.send_and_wait_until_saved(&cluster);
+    sender.send_flows();
+    drop(second);
+    sender.send_and_wait_until_saved(&cluster);
+    drop(first);
+    sender.assert_all_counted_once(&cluster);
+}
+
+#[test]
+fn inherited_socket_keeps_the_datagrams_between_two_processes() {
+    let (cluster, socket) = (start_cluster("a"), UdpSocket::bind("127.0.0.1:0").unwrap());
+    let address = socket.local_addr().unwrap().to_string();
+    let tap_command = cluster.build_tap_command("a", &format!("--listen-udp {address} --max-delay 1h"));
+    let mut sender = ExportSender::new(vec![address]);
+    for _ in 0..2 {
+        sender.send_flows();
+        let mut command = Command::new("sh");
+        command.args(["-c", r#"export LISTEN_PID=$$ LISTEN_FDS=1; exec "$@" 3<&0 </dev/null"#, "sh"]);
+        command.arg(tap_command.get_program()).args(tap_command.get_args());
+        let mut tap = Process::spawn(command.stdin(OwnedFd::from(socket.try_clone().unwrap())));
+        sender.send_and_wait_until_saved(&cluster);
+        tap.send_signal(Signal::TERM);
+        tap.wait_for_success();
+    }
+    sender.assert_all_counted_once(&cluster);
+}
