@@ -42,5 +42,6 @@ pub fn assert_valid_record(record: &Record) {
 pub fn scan_log_segment(entry: &[u8]) {
     let (length, checksum) = (entry.len() as u32, crc32fast::hash(entry));
     let segment = [&0u64.to_le_bytes()[..], &length.to_le_bytes(), &checksum.to_le_bytes(), entry, entry].concat();
-    log_frame::scan_frames(0, |content| log_frame::decode_checked(content), &segment).for_each(|(_, bounds)| assert!(bounds.end <= segment.len() as u64));
+    log_frame::scan_frames(0, |content| log_frame::decode_checked(content), &segment)
+        .for_each(|(_, bounds)| assert!(bounds.end <= segment.len() as u64));
 }
