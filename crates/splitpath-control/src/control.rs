@@ -205,7 +205,10 @@ fn check_config(config: &ControlConfig, node: &NodeDescriptor) -> anyhow::Result
     ensure!(!config.seeds.is_empty(), "seeds must list at least one node address");
     let config = config.bootstrap.clone().unwrap_or_default();
     config.join.check_limits()?;
-    let initialization = Initialization { config, nodes: vec![node.clone()], ..Initialization::default() };
+    // This trial cluster has no other node that could own the partitions.
+    let mut node = node.clone();
+    node.profile.is_vote_only = false;
+    let initialization = Initialization { config, nodes: vec![node], ..Initialization::default() };
     Ok(ClusterState::default().apply_command(Command::Initialize(initialization))?)
 }
 

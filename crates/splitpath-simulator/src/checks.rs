@@ -6,7 +6,7 @@ use crate::reference::compare_with_reference;
 use crate::scenario::Scenario;
 use crate::world::World;
 use splitpath_history::{Event, Promise, TimedEvent, check_history, is_shed, is_unjoined};
-use splitpath_record::time::{HOUR_MS, align_down, format_time};
+use splitpath_record::time::format_time;
 use splitpath_report::HourReport;
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -21,16 +21,20 @@ pub(crate) fn find_unfinished_work(cluster: &Cluster, finished_at_ms: &mut Optio
     }
     let states = cluster.list_running_nodes().map(|(_, node)| node.control.get_state());
     let state = states.max_by_key(|state| state.version).unwrap_or_default();
-    let world = cluster.world.lock();
+    let mut world = cluster.world.lock();
+    if cluster.scenario.features.disaster.is_some_and(|kind| !world.statistics.contains_key(&format!("{kind:?}"))) {
+        return Some("the cluster has not become ready for the disaster".into());
+    }
     let member_count =
         cluster.list_running_nodes().filter(|(_, node)| state.membership.is_up(node.control.node_id())).count();
-    if member_count + usize::from(world.destroyed_node.is_some()) < cluster.nodes.len() {
+    if member_count + world.destroyed_nodes.len() < cluster.nodes.len() {
         return Some("a node has not rejoined the cluster".into());
     }
     let finished_at_ms = *finished_at_ms.get_or_insert(world.now_ms);
     if world.caught_up_at_ms < finished_at_ms {
         return Some("the reports are not final".into());
     }
+    world.are_reports_final = true;
     (world.redundant_at_ms < finished_at_ms).then(|| "redundancy is not restored".into())
 }
 
@@ -47,8 +51,8 @@ fn get_last_reports(history: &[TimedEvent]) -> &[HourReport] {
 /// The rows of such a run are compared with the reference model alone.
 pub(crate) fn list_violations(world: &World, scenario: &Scenario) -> Vec<String> {
     let (reports, processing) = (get_last_reports(&world.history), &world.processing);
-    if world.statistics.contains_key(RELEASE_EVENT) {
-        return list_violations_after_release(world, scenario);
+    if world.statistics.contains_key(RELEASE_EVENT) || scenario.features.has_destructive_disaster() {
+        return list_violations_after_loss(world, scenario);
     }
     let hours = reports.chunk_by(|left, right| left.hour == right.hour);
     let has_shed_labels = hours.filter_map(<[_]>::last).any(is_shed);
@@ -61,11 +65,12 @@ pub(crate) fn list_violations(world: &World, scenario: &Scenario) -> Vec<String>
     {
         violations.retain(|violation| !violation.is_row_difference());
     }
-    if scenario.features.has_withdrawals {
+    if scenario.features.has_withdrawals || scenario.features.has_oversized_input {
         violations.retain(|violation| violation.promise != Promise::Joining);
     }
     let mut descriptions: Vec<_> = violations.iter().map(ToString::to_string).collect();
     descriptions.extend(compare_with_reference(world, reports));
+    descriptions.extend(compare_with_input(reports, scenario, false));
     if has_shed_labels && !has_expired {
         descriptions.push("the log is retained, but the shed labels are not restored".into());
     }
@@ -79,33 +84,36 @@ pub(crate) fn list_violations(world: &World, scenario: &Scenario) -> Vec<String>
     descriptions
 }
 
-/// Flows that lose records can get any label. No hour may gain bytes, and one may lack bytes only if its last version
-/// has a note.
-fn list_violations_after_release(world: &World, scenario: &Scenario) -> Vec<String> {
+/// Flows that lose records can get any label, and a tap whose last batches are lost resumes before them.
+fn list_violations_after_loss(world: &World, scenario: &Scenario) -> Vec<String> {
     let mut violations = check_history(&world.history, &scenario.expectation);
-    violations.retain(|violation| !matches!(violation.promise, Promise::Counting | Promise::Joining));
-    let mut descriptions: Vec<_> = violations.iter().map(ToString::to_string).collect();
-    let mut true_bytes = BTreeMap::<u64, i128>::new();
-    for tap_index in 0..scenario.taps.len() {
-        scenario.trace.generate_records(tap_index, 0..scenario.trace.settings().duration_ms, |record| {
-            record.cut_at_intervals(|piece| {
-                let is_resent = scenario.resent_ms[tap_index].iter().any(|time_ms| time_ms.contains(&piece.start_ms));
-                *true_bytes.entry(align_down(piece.start_ms, HOUR_MS)).or_default() +=
-                    i128::from(piece.byte_count) * (1 + i128::from(is_resent));
-            });
-        });
-    }
-    for (hour_ms, expected) in true_bytes {
-        let hour = format_time(hour_ms);
-        let report = get_last_reports(&world.history).iter().rfind(|report| report.hour == hour);
-        let has_note = report.iter().flat_map(|report| &report.notes).any(|note| note.starts_with("Data loss"));
-        let actual =
-            report.iter().flat_map(|report| &report.taps).map(|tap| tap.bytes + tap.withdrawn_bytes).sum::<i128>();
-        if actual > expected || (actual < expected && !has_note) {
-            descriptions.push(format!("after a release, {hour} has {actual} bytes, expected {expected}"));
+    violations.retain(|violation| match violation.promise {
+        Promise::Counting | Promise::Joining => false,
+        Promise::Saving => !scenario.features.has_destructive_disaster(),
+        Promise::Publication | Promise::Overload => true,
+    });
+    let differences = compare_with_input(get_last_reports(&world.history), scenario, true);
+    violations.iter().map(ToString::to_string).chain(differences).collect()
+}
+
+/// No tap may have more bytes in an hour than its input. It may have fewer only if the hour's last version marks a loss
+/// of that tap, and only if `is_loss_expected` may it mark one.
+fn compare_with_input(reports: &[HourReport], scenario: &Scenario, is_loss_expected: bool) -> Vec<String> {
+    let mut differences = Vec::new();
+    for (tap, input_bytes) in scenario.taps.iter().map(|tap| &tap.name).zip(&scenario.input_bytes) {
+        for (hour, &expected) in input_bytes.iter().map(|(&start_ms, byte_count)| (format_time(start_ms), byte_count)) {
+            let report = reports.iter().rfind(|report| report.hour == hour);
+            let row = report.and_then(|report| report.taps.iter().find(|row| row.tap == *tap));
+            let actual = row.map_or(0, |row| row.bytes + row.withdrawn_bytes);
+            let loss = row.map(|row| row.source_quality).filter(|quality| quality.has_loss());
+            if actual > expected || (actual < expected && loss.is_none()) {
+                differences.push(format!("{hour} has {actual} bytes of tap {tap}, but its input has {expected}"));
+            } else if let Some(loss) = loss.filter(|_| !is_loss_expected) {
+                differences.push(format!("{hour} marks a loss of tap {tap}: {loss:?}"));
+            }
         }
     }
-    descriptions
+    differences
 }
 
 fn find_missed_deadline(history: &[TimedEvent]) -> Option<String> {

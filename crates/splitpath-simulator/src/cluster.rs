@@ -3,11 +3,12 @@
 //! Machine `i` runs node `i` and tap `i`. The last machine runs the report reader and the operator.
 
 use crate::host::SimulatedHost;
+use crate::live_tap::LiveTap;
 use crate::logging::set_log_context;
 use crate::network::{Listener, SimulatedNetwork, deliver_packet, format_address};
 use crate::operator::Operator;
 use crate::process::Process;
-use crate::programs::{run_node_process, run_reader_process, run_tap_process};
+use crate::programs::{create_tap_observer, run_node_process, run_reader_process, run_tap_process};
 use crate::scenario::{Scenario, format_node_name};
 use crate::world::{MachineIndex, SharedWorld, Temporary, World};
 use anyhow::Result;
@@ -15,11 +16,14 @@ use splitpath_control::{BootstrapConfig, ControlClient};
 use splitpath_node::{Node, NodeConfig};
 use splitpath_runtime::memory::MemoryDisk;
 use splitpath_runtime::{Environment, Peer, Router};
+use std::collections::BTreeSet;
+use std::sync::atomic::AtomicUsize;
 use std::sync::{Arc, OnceLock};
 
 /// The time for which each process runs before packets are delivered again.
 const TICK_MS: u64 = 5;
 const RESTART_DELAY_MS: u64 = 500;
+pub(crate) const DATA_DIRECTORY: &str = "/data";
 
 struct RunningNode {
     process: Process,
@@ -61,14 +65,41 @@ struct TapSlot {
     start_at_ms: u64,
     /// An extra process under the tap's name. It is not restarted.
     is_duplicate: bool,
+    is_finished: bool,
+    /// Holds the spool.
+    disk: MemoryDisk,
+    /// See [`LiveTap::received_count`].
+    received_count: Arc<AtomicUsize>,
     process: Option<Process>,
+}
+
+impl TapSlot {
+    fn new(tap_index: usize, machine: MachineIndex, disk_seed: u64) -> Self {
+        let (disk, received_count) = (MemoryDisk::new(disk_seed), Arc::default());
+        Self {
+            tap_index,
+            machine,
+            start_at_ms: 0,
+            is_duplicate: false,
+            is_finished: false,
+            disk,
+            received_count,
+            process: None,
+        }
+    }
+}
+
+impl Outage {
+    /// Must be called before the process is dropped, because its destructors could still write.
+    fn copy_surviving_data(self, disk: &MemoryDisk) -> MemoryDisk {
+        if self.is_power_loss { disk.take_power_loss_snapshot() } else { disk.take_snapshot() }
+    }
 }
 
 pub(crate) struct Cluster {
     pub world: SharedWorld,
     pub scenario: Arc<Scenario>,
     pub nodes: Vec<NodeSlot>,
-    /// The taps that have not finished.
     taps: Vec<TapSlot>,
     clients: Vec<Process>,
     /// The operations that have not finished.
@@ -87,9 +118,11 @@ impl Cluster {
             running: None,
         };
         let nodes: Vec<_> = (0..scenario.node_count).map(create_node).collect();
-        let create_tap =
-            |tap_index| TapSlot { tap_index, machine: tap_index, start_at_ms: 0, is_duplicate: false, process: None };
-        let taps = (0..scenario.taps.len()).map(create_tap).collect();
+        let mut taps = Vec::new();
+        for (tap_index, input) in scenario.live_inputs.iter().enumerate() {
+            let machines = std::iter::once(tap_index).chain(input.as_ref().and_then(|input| input.standby_machine));
+            taps.extend(machines.map(|machine| TapSlot::new(tap_index, machine, random.u64(..))));
+        }
         let world = Arc::new(World::new(random, nodes.len() + 1, scenario.trace.get_final_watermark_ms()).into());
         let mut cluster = Self { world, scenario, nodes, taps, clients: Vec::new(), operations: Vec::new() };
         let environment =
@@ -115,7 +148,8 @@ impl Cluster {
     }
 
     pub fn list_unfinished_taps(&self) -> Vec<&str> {
-        self.taps.iter().map(|slot| self.scenario.taps[slot.tap_index].name.as_str()).collect()
+        let slots = self.taps.iter().filter(|slot| !slot.is_finished);
+        slots.map(|slot| self.scenario.taps[slot.tap_index].name.as_str()).collect()
     }
 
     /// Returns the nodes that have started their services.
@@ -135,7 +169,11 @@ impl Cluster {
         }
         (0..self.nodes.len()).for_each(|machine| self.supervise_node(machine, now_ms));
         let mut taps = std::mem::take(&mut self.taps);
-        taps.retain_mut(|slot| self.supervise_tap(slot, now_ms));
+        for slot in taps.iter_mut().filter(|slot| !slot.is_finished) {
+            if !self.supervise_tap(slot, now_ms) {
+                (slot.is_finished, slot.process) = (true, None);
+            }
+        }
         self.taps = taps;
         let run_client = |process: &mut Process| {
             let result = process.run_tick(now_ms, now_ms + TICK_MS);
@@ -151,7 +189,7 @@ impl Cluster {
     }
 
     fn supervise_node(&mut self, machine: MachineIndex, now_ms: u64) {
-        if self.world.lock().destroyed_node == Some(machine) {
+        if self.world.lock().destroyed_nodes.contains(&machine) {
             self.nodes[machine].running = None;
             return;
         }
@@ -179,14 +217,16 @@ impl Cluster {
         if now_ms < slot.start_at_ms {
             return true;
         }
-        let process = slot.process.get_or_insert_with(|| self.start_tap(slot.tap_index, slot.machine));
+        let process = slot.process.take().unwrap_or_else(|| self.start_tap(slot));
+        let process = slot.process.insert(process);
         match process.run_tick(now_ms, now_ms + TICK_MS) {
             None => true,
             Some(Ok(())) => false,
             Some(Err(error)) => {
                 tracing::info!("exited: {error:#}");
                 let mut world = self.world.lock();
-                if !self.scenario.features.has_retirement && !world.statistics.contains_key("DuplicateTap") {
+                let may_be_fenced = ["DuplicateTap", "Restore"].iter().any(|name| world.statistics.contains_key(*name));
+                if !self.scenario.features.has_retirement && !may_be_fenced {
                     world.failures.push(format!("{} failed without a competing process: {error:#}", process.name));
                 }
                 drop(world);
@@ -200,11 +240,10 @@ impl Cluster {
         let until_ms = self.now_ms() + outage.duration_ms;
         if outage.is_power_loss {
             self.world.lock().machines[machine].is_powered_off = Temporary { value: true, until_ms };
-            self.kill_taps(machine, until_ms);
+            self.kill_taps(machine, outage);
         }
         let slot = &mut self.nodes[machine];
-        // The copy is taken first, because destructors of the killed process could still write.
-        slot.disk = if outage.is_power_loss { slot.disk.take_power_loss_snapshot() } else { slot.disk.take_snapshot() };
+        slot.disk = outage.copy_surviving_data(&slot.disk);
         slot.running = None;
         slot.may_fail = false;
         slot.start_at_ms = slot.start_at_ms.max(until_ms);
@@ -223,10 +262,46 @@ impl Cluster {
         world.data_lost_at_ms = world.now_ms;
     }
 
-    pub fn kill_taps(&mut self, machine: MachineIndex, until_ms: u64) {
+    pub fn kill_taps(&mut self, machine: MachineIndex, outage: Outage) {
+        let until_ms = self.now_ms() + outage.duration_ms;
         for slot in self.taps.iter_mut().filter(|slot| slot.machine == machine) {
+            slot.disk = outage.copy_surviving_data(&slot.disk);
             (slot.process, slot.start_at_ms) = (None, slot.start_at_ms.max(until_ms));
         }
+    }
+
+    pub fn destroy_nodes(&self, machines: &BTreeSet<MachineIndex>) {
+        self.record_data_loss();
+        self.world.lock().destroyed_nodes.extend(machines);
+    }
+
+    /// Destroys the taps and spools on `machines`. A tap without a standby starts again on another machine.
+    pub fn destroy_tap_hosts(&mut self, machines: &BTreeSet<MachineIndex>) {
+        let replacement =
+            (0..self.nodes.len()).rfind(|machine| !machines.contains(machine)).expect("a machine remains");
+        let start_at_ms = self.now_ms() + RESTART_DELAY_MS;
+        for &machine in machines {
+            let mut world = self.world.lock();
+            let value = world.destroyed_nodes.contains(&machine);
+            world.machines[machine].is_powered_off = Temporary { value, until_ms: u64::MAX };
+        }
+        for slot in self.taps.iter_mut().filter(|slot| machines.contains(&slot.machine)) {
+            let has_standby = self.scenario.features.has_standbys && self.scenario.taps[slot.tap_index].is_live;
+            *slot = TapSlot {
+                start_at_ms,
+                is_finished: slot.is_finished || has_standby,
+                received_count: slot.received_count.clone(),
+                ..TapSlot::new(slot.tap_index, replacement, start_at_ms)
+            };
+        }
+    }
+
+    pub fn restart_finished_taps(&mut self) {
+        self.taps.iter_mut().for_each(|slot| slot.is_finished = false);
+    }
+
+    pub fn has_live_tap(&self, machine: MachineIndex) -> bool {
+        self.taps.iter().any(|slot| slot.machine == machine && self.scenario.taps[slot.tap_index].is_live)
     }
 
     pub fn start_shutdown(&mut self, machine: MachineIndex) {
@@ -252,7 +327,7 @@ impl Cluster {
 
     pub fn add_duplicate_tap(&mut self, tap_index: usize, machine: MachineIndex) {
         let start_at_ms = self.world.lock().machines[machine].is_powered_off.until_ms;
-        self.taps.push(TapSlot { tap_index, machine, start_at_ms, is_duplicate: true, process: None });
+        self.taps.push(TapSlot { start_at_ms, is_duplicate: true, ..TapSlot::new(tap_index, machine, 0) });
     }
 
     fn list_addresses(&self) -> Vec<String> {
@@ -283,10 +358,10 @@ impl Cluster {
         let config = NodeConfig {
             name: name.clone(),
             address: format_address(machine),
-            directory: "/data".into(),
+            directory: DATA_DIRECTORY.into(),
             seeds: (0..*founder_count).map(format_address).collect(),
             bootstrap: (machine < *founder_count).then_some(bootstrap),
-            profile: Default::default(),
+            profile: self.scenario.get_profile(machine),
             storage: storage.clone(),
             engine: engine.clone(),
         };
@@ -296,10 +371,15 @@ impl Cluster {
         RunningNode { process: self.start_process(&name, main), router, node }
     }
 
-    fn start_tap(&self, tap_index: usize, machine: MachineIndex) -> Process {
-        let name = &self.scenario.taps[tap_index].name;
-        let environment = self.create_environment(machine, Peer::Tap(name.clone()), MemoryDisk::new(0));
+    fn start_tap(&self, slot: &TapSlot) -> Process {
+        let (world, scenario, tap_index) = (&self.world, &self.scenario, slot.tap_index);
+        let name = &scenario.taps[tap_index].name;
+        let environment = self.create_environment(slot.machine, Peer::Tap(name.clone()), slot.disk.clone());
         let client = ControlClient::new(environment, self.list_addresses());
-        self.start_process(name, run_tap_process(self.world.clone(), client, self.scenario.clone(), tap_index))
+        let create_live_tap =
+            |input| LiveTap { world: world.clone(), input, received_count: slot.received_count.clone() };
+        let live_tap = scenario.live_inputs[tap_index].clone().map(create_live_tap);
+        let observer = create_tap_observer(world.clone(), name.clone(), slot.machine);
+        self.start_process(name, run_tap_process(client, scenario.clone(), tap_index, live_tap, observer))
     }
 }

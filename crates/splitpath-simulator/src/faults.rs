@@ -3,6 +3,7 @@
 //! Faults overlap freely, with one limit: one machine at a time loses synced data, since two copies survive no more.
 
 use crate::cluster::{Cluster, Outage};
+use crate::disaster::{Disaster, DisasterKind};
 use crate::operator::has_announced_prefix;
 use crate::scenario::{MAX_SEND_PERCENT, Scenario, choose_value};
 use crate::world::{MachineIndex, Temporary, World};
@@ -45,10 +46,14 @@ enum FaultKind {
     OldDisk,
     /// A voter returns with an old disk, and can reach only voters that have missed the entries it has forgotten.
     OldDiskInMinority,
+    /// A whole zone loses its power or is cut off.
+    ZoneOutage,
+    /// The active one of two standbys is killed, paused or cut off until the other takes over.
+    ActiveTapOutage,
     /// The end of `FullDisk` and `FailingDisk`.
     RepairDisk,
     /// The end of `OldDisk`.
-    RestoreBackup,
+    RestoreOldDisk,
 }
 
 use FaultKind::*;
@@ -81,6 +86,10 @@ const INITIAL_KINDS: [FaultKind; 25] = [
     OldDiskInMinority,
 ];
 
+/// The faults after a disaster. No node restarts: with lost voters, that can need the operator.
+const TRANSIENT_KINDS: [FaultKind; 9] =
+    [PauseNode, KillTap, PauseTap, Isolation, Partition, SlowNetwork, PacketLoss, SlowDisk, SlowProcessor];
+
 #[derive(Clone, Copy, Debug)]
 struct Fault {
     kind: FaultKind,
@@ -98,6 +107,7 @@ pub(crate) struct FaultInjector {
     unreliable_machine: MachineIndex,
     /// The later steps of faults that have started, with their times.
     scheduled_steps: Vec<(u64, Fault)>,
+    pending_disaster: Option<Disaster>,
 }
 
 impl FaultInjector {
@@ -110,15 +120,25 @@ impl FaultInjector {
         } else if scenario.features.has_short_retention || enabled_kinds.contains(&FullDisk) {
             enabled_kinds.retain(|kind| *kind != BlobLoss);
         }
+        if scenario.features.disaster.is_some() {
+            enabled_kinds = random.choose_multiple(TRANSIENT_KINDS, kind_count);
+        } else if scenario.features.has_zones {
+            enabled_kinds.push(ZoneOutage);
+        }
+        if scenario.features.disaster == Some(DisasterKind::Restore) {
+            enabled_kinds.extend([KillNode, PowerLoss, CrashDuringWrite]);
+        }
+        if scenario.features.has_standbys {
+            enabled_kinds.extend(std::iter::repeat_n(ActiveTapOutage, enabled_kinds.len().div_ceil(3)));
+        }
+        let create_disaster = |kind| Disaster::new(kind, random.u64(..scenario.fault_duration_ms));
         Self {
+            pending_disaster: scenario.features.disaster.map(create_disaster),
             enabled_kinds,
             max_gap_ms: choose_value(&mut random, &[1500, 4000, 8000]),
             next_fault_ms: if is_single_failure { u64::MAX } else { random.u64(..4000) },
             unreliable_machine: random.usize(..scenario.founder_count),
-            scheduled_steps: is_single_failure
-                .then(|| draw_single_failure(&mut random, scenario))
-                .into_iter()
-                .collect(),
+            scheduled_steps: if is_single_failure { draw_single_failure(&mut random, scenario) } else { Vec::new() },
             random,
         }
     }
@@ -129,8 +149,12 @@ impl FaultInjector {
 
     /// Applies the faults that are due.
     pub fn inject_faults(&mut self, cluster: &mut Cluster) {
+        self.pending_disaster.take_if(|disaster| disaster.apply_if_due(&mut self.random, cluster));
         let now_ms = cluster.now_ms();
-        if now_ms >= self.next_fault_ms && now_ms < cluster.scenario.fault_duration_ms {
+        if self.pending_disaster.is_none()
+            && now_ms >= self.next_fault_ms
+            && now_ms < cluster.scenario.fault_duration_ms
+        {
             // Some faults follow at once, to hit the recovery from the previous one.
             let max_gap_ms = choose_value(&mut self.random, &[100, self.max_gap_ms, self.max_gap_ms]);
             self.next_fault_ms = now_ms + self.random.u64(..max_gap_ms);
@@ -167,7 +191,7 @@ impl FaultInjector {
         let world = cluster.world.lock();
         world.redundant_at_ms > world.data_lost_at_ms
             && !cluster.nodes[self.unreliable_machine].is_disk_corrupt
-            && self.scheduled_steps.iter().all(|(_, step)| step.kind != RestoreBackup)
+            && self.scheduled_steps.iter().all(|(_, step)| step.kind != RestoreOldDisk)
     }
 
     fn apply_fault(&mut self, cluster: &mut Cluster, fault: Fault) {
@@ -194,9 +218,34 @@ impl FaultInjector {
                 cluster.stop_machine(machine, Outage { is_power_loss: true, duration_ms: random.u64(..=duration_ms) });
             }),
             PauseNode => cluster.pause_node(machine, until_ms),
-            KillTap => cluster.kill_taps(machine % cluster.scenario.taps.len(), until_ms),
+            KillTap => cluster.kill_taps(machine % cluster.scenario.taps.len(), outage),
             PauseTap => cluster.pause_taps(machine % cluster.scenario.taps.len(), until_ms),
-            DuplicateTap => cluster.add_duplicate_tap(random.usize(..cluster.scenario.taps.len()), machine),
+            DuplicateTap => {
+                let tap_index = random.usize(..cluster.scenario.taps.len());
+                if !cluster.scenario.taps[tap_index].is_live {
+                    cluster.add_duplicate_tap(tap_index, machine);
+                }
+            }
+            ActiveTapOutage => {
+                const TAKEOVER_DELAY_MS: u64 = 6000;
+                let machine = random.choice(world.lock().writers.values().copied()).unwrap_or(machine);
+                let duration_ms = TAKEOVER_DELAY_MS + duration_ms;
+                match random.u8(..3) {
+                    0 => cluster.kill_taps(machine, Outage { duration_ms, ..outage }),
+                    1 => cluster.pause_taps(machine, now_ms + duration_ms),
+                    _ => self.scheduled_steps.push((now_ms, Fault { kind: Isolation, machine, duration_ms })),
+                }
+            }
+            ZoneOutage => {
+                let zone = cluster.scenario.list_zone_machines(machine);
+                if outage.is_power_loss {
+                    zone.into_iter().for_each(|machine| cluster.stop_machine(machine, outage));
+                } else {
+                    block_links(cluster, until_ms, |source, destination| {
+                        zone.contains(&source) != zone.contains(&destination)
+                    });
+                }
+            }
             Isolation => {
                 block_links(cluster, until_ms, |source, destination| source == machine || destination == machine)
             }
@@ -213,6 +262,8 @@ impl FaultInjector {
             }
             SlowDisk => world.lock().machines[machine].max_disk_delay_ms = delay,
             SlowProcessor => world.lock().machines[machine].max_compute_delay_ms = delay,
+            // A live tap would hold its watermark until it restarts.
+            ClockStep if cluster.has_live_tap(machine) => {}
             ClockStep => {
                 let max_step_ms = choose_value(random, &[1000, 3_600_000, 400 * 86_400_000]);
                 world.lock().machines[machine].clock_offset_ms = random.i64(-max_step_ms..max_step_ms);
@@ -262,17 +313,18 @@ impl FaultInjector {
             }
             DestroyNode => {
                 let mut world = world.lock();
-                if cluster.scenario.has_spare_node() && world.destroyed_node.is_none() && world.have_all_nodes_joined {
-                    (world.destroyed_node, world.data_lost_at_ms) = (Some(machine), now_ms);
+                if cluster.scenario.has_spare_node() && world.destroyed_nodes.is_empty() && world.have_all_nodes_joined
+                {
+                    (world.destroyed_nodes, world.data_lost_at_ms) = ([machine].into(), now_ms);
                     world.count_event("destroyed machine");
                 }
             }
             OldDisk => {
                 let slot = &mut cluster.nodes[machine];
                 slot.backup = (!slot.is_disk_corrupt).then(|| slot.disk.take_power_loss_snapshot());
-                self.scheduled_steps.push((until_ms, Fault { kind: RestoreBackup, machine, duration_ms: 100 }));
+                self.scheduled_steps.push((until_ms, Fault { kind: RestoreOldDisk, machine, duration_ms: 100 }));
             }
-            RestoreBackup => {
+            RestoreOldDisk => {
                 cluster.record_data_loss();
                 cluster.stop_machine(machine, outage);
                 let slot = &mut cluster.nodes[machine];
@@ -324,14 +376,22 @@ fn count_fault(cluster: &Cluster, kind: FaultKind) {
     }
 }
 
-/// Returns a long failure of one node, while taps send or as the last hour closes.
-fn draw_single_failure(random: &mut Rng, scenario: &Scenario) -> (u64, Fault) {
+/// Returns a long failure of one node, while taps send or as the last hour closes. Another may be slow then.
+fn draw_single_failure(random: &mut Rng, scenario: &Scenario) -> Vec<(u64, Fault)> {
     let machine = random.usize(..scenario.founder_count);
     let has_tap = machine < scenario.taps.len();
     let kind = choose_value(random, if has_tap { &[KillNode, PauseNode] } else { &[PowerLoss, Isolation] });
     let last_send_ms = scenario.fault_duration_ms * MAX_SEND_PERCENT / 100;
     let earliest_ms = choose_value(random, &[2000, last_send_ms]);
-    (random.u64(earliest_ms..last_send_ms + 1000), Fault { kind, machine, duration_ms: 30_000 })
+    let start_ms = random.u64(earliest_ms..last_send_ms + 1000);
+    let mut steps = vec![(start_ms, Fault { kind, machine, duration_ms: 30_000 })];
+    if scenario.founder_count >= 4 {
+        steps.push((
+            start_ms,
+            Fault { kind: PauseNode, machine: random.usize(..scenario.founder_count), duration_ms: 900 },
+        ));
+    }
+    steps
 }
 
 fn draw_disk_faults(random: &mut Rng, kind: FaultKind, used_bytes: u64) -> DiskFaults {
@@ -346,7 +406,7 @@ fn draw_disk_faults(random: &mut Rng, kind: FaultKind, used_bytes: u64) -> DiskF
     faults
 }
 
-fn block_links(cluster: &Cluster, until_ms: u64, is_blocked: impl Fn(MachineIndex, MachineIndex) -> bool) {
+pub(crate) fn block_links(cluster: &Cluster, until_ms: u64, is_blocked: impl Fn(MachineIndex, MachineIndex) -> bool) {
     let mut world = cluster.world.lock();
     let machine_count = world.machines.len();
     for source in 0..machine_count {

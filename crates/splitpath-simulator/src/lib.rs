@@ -4,8 +4,12 @@
 
 mod checks;
 mod cluster;
+mod disaster;
+mod export;
 mod faults;
 mod host;
+mod input;
+mod live_tap;
 mod logging;
 mod network;
 mod operator;
@@ -19,4 +23,4 @@ mod withdrawal;
 mod world;
 
 pub use logging::install_logger;
-pub use simulation::{Outcome, run_seed};
+pub use simulation::{Outcome, describe_features, run_seed};

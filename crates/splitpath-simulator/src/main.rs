@@ -4,7 +4,7 @@ use anyhow::{Result, ensure};
 use clap::Parser;
 use indicatif::ProgressBar;
 use parking_lot::Mutex;
-use splitpath_simulator::{install_logger, run_seed};
+use splitpath_simulator::{describe_features, install_logger, run_seed};
 use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
 
@@ -16,9 +16,12 @@ struct Arguments {
     /// The first seed
     #[arg(long, default_value_t = 0)]
     seed: u64,
-    /// The number of consecutive seeds
+    /// The number of seeds
     #[arg(long, default_value_t = 1)]
     count: u64,
+    /// Skip the seeds whose features, as the log prints them, lack this text, such as "has_zones: true" or "Restore"
+    #[arg(long, value_name = "TEXT", default_value = "")]
+    feature: String,
     /// The number of threads [default: all cores]
     #[arg(long)]
     jobs: Option<NonZeroUsize>,
@@ -48,7 +51,14 @@ fn main() -> Result<()> {
     let arguments = Arguments::parse();
     arguments.log.as_deref().map(install_logger).transpose()?;
     let job_count = arguments.jobs.map_or_else(std::thread::available_parallelism, Ok)?;
-    let seeds = Mutex::new(arguments.seed..arguments.seed.saturating_add(arguments.count));
+    let has_feature = |seed: &u64| describe_features(*seed).contains(&arguments.feature);
+    ensure!(
+        (0..10_000).any(|seed| has_feature(&seed)),
+        "no seed has --feature {:?}; seed 0 has {}",
+        arguments.feature,
+        describe_features(0)
+    );
+    let seeds = Mutex::new((arguments.seed..=u64::MAX).filter(has_feature).take(arguments.count as usize));
     let summary = Mutex::new(Summary::default());
     let progress = ProgressBar::new(arguments.count);
     let take_seed = || seeds.lock().next().filter(|_| summary.lock().failed_count < arguments.max_failures);

@@ -1,5 +1,6 @@
 //! The simulated operator: carries out planned changes, and follows the documented recovery procedures.
 
+use crate::disaster::{Backup, DisasterKind};
 use crate::scenario::{MIN_NODE_COUNT, Scenario, choose_value, format_node_name};
 use crate::world::{MachineIndex, SharedWorld};
 use anyhow::{Context, Result, bail, ensure};
@@ -8,7 +9,9 @@ use splitpath_control::state::processing::{ProcessingCommand, RuleChange, RuleCh
 use splitpath_control::state::tap_changes::{TapChange, TapChangeKind};
 use splitpath_control::{Command, ControlClient, MembershipCommand, QuorumDiagnosis};
 use splitpath_history::{Event, TimedEvent};
+use splitpath_node::backup::copy_backup_files;
 use splitpath_node::drain::find_drain_blocker;
+use splitpath_node::zones::fetch_zone_status;
 use splitpath_record::StreamId;
 use splitpath_record::time::{INTERVAL_MS, align_down};
 use splitpath_storage::{BlockingLoss, fetch_replication_status, fetch_storage_status};
@@ -42,6 +45,7 @@ pub(crate) enum Operation {
     FillRaftLog,
     /// Replaces voters, and drains nodes for a moment.
     ReassignRoles,
+    TakeBackup,
 }
 
 pub(crate) struct Operator {
@@ -79,8 +83,20 @@ impl Operator {
             Operation::WithdrawRecords { tap_index } => self.withdraw_records(tap_index).await,
             Operation::FillRaftLog => self.fill_raft_log().await,
             Operation::ReassignRoles => self.reassign_roles().await,
+            Operation::TakeBackup => retry_until_success(|| self.take_backup()).await,
         }
         tracing::info!("finished {operation:?}");
+        Ok(())
+    }
+
+    async fn take_backup(&self) -> Result<()> {
+        let mut backup = Backup { started_at_ms: self.world.lock().now_ms, files: Vec::new() };
+        copy_backup_files(&self.client, |path, content| {
+            backup.files.push((path.to_owned(), content.to_vec()));
+            Ok(())
+        })
+        .await?;
+        self.world.lock().backup = Some(backup);
         Ok(())
     }
 
@@ -169,7 +185,7 @@ impl Operator {
         })
         .await;
         let mut world = self.world.lock();
-        world.destroyed_node = Some(machine);
+        world.destroyed_nodes.insert(machine);
         world.count_event("RemoveNode");
     }
 
@@ -193,19 +209,26 @@ impl Operator {
 
     /// Fails with the reason why the loss of another disk could lose data or the quorum.
     async fn restore_redundancy(&self) -> Result<()> {
+        let is_zone_lost = self.scenario.features.disaster == Some(DisasterKind::ZoneLoss);
+        let destroyed_machines = self.world.lock().destroyed_nodes.clone();
+        if is_zone_lost && !destroyed_machines.is_empty() {
+            ensure!(self.world.lock().are_reports_final, "the operator waits for the reports");
+        }
         let voters = match self.client.fetch_voters().await {
             Ok(list) => list.voters,
             Err(_) => return self.force_quorum().await,
         };
         let state = self.client.fetch_state().await?;
         self.world.lock().have_all_nodes_joined |= state.membership.members.len() == self.scenario.node_count;
-        let destroyed_node = self.world.lock().destroyed_node;
-        if let Some(node) = destroyed_node.and_then(|machine| state.membership.find_node(&format_node_name(machine))) {
-            self.propose_change(MembershipCommand::Remove(vec![node])).await?;
+        self.world.lock().voters.clone_from(&voters);
+        let find_node = |&machine: &_| state.membership.find_node(&format_node_name(machine));
+        let destroyed_nodes: Vec<_> = destroyed_machines.iter().filter_map(find_node).collect();
+        if !destroyed_nodes.is_empty() {
+            self.propose_change(MembershipCommand::Remove(destroyed_nodes)).await?;
             bail!("a destroyed node was a member");
         }
         ensure!(voters.iter().all(|voter| state.membership.is_up(*voter)), "a voter is not a running member");
-        if self.scenario.features.has_total_loss
+        if self.scenario.features.may_lose_data()
             && let (_, Some(loss)) = fetch_storage_status(&self.client).await?
         {
             return self.release_loss(loss).await;
@@ -218,6 +241,12 @@ impl Operator {
         let replication = fetch_replication_status(&self.client).await?;
         ensure!(replication.is_fully_replicated() && replication.unreachable_nodes.is_empty(), "{replication:?}");
         ensure!(splitpath_archive::is_archive_replicated(&self.client, &state).await, "reports lack copies");
+        if self.scenario.features.has_zones && destroyed_machines.is_empty() {
+            let status = fetch_zone_status(&self.client, &state, &voters, &replication)
+                .await
+                .context("a zone has not joined")?;
+            ensure!(status.survives_zone_loss, "{status}");
+        }
         Ok(())
     }
 

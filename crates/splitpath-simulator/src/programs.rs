@@ -1,7 +1,8 @@
 //! The programs that simulated processes run.
 
+use crate::live_tap::LiveTap;
 use crate::scenario::Scenario;
-use crate::world::SharedWorld;
+use crate::world::{MachineIndex, SharedWorld};
 use anyhow::{Result, bail};
 use splitpath_archive::{HourQuery, VersionSelection, fetch_reports};
 use splitpath_control::ControlClient;
@@ -9,7 +10,7 @@ use splitpath_engine::fetch_status;
 use splitpath_history::Event;
 use splitpath_node::{Node, NodeConfig};
 use splitpath_runtime::{Environment, Router};
-use splitpath_tap::{TapEvent, run_tap};
+use splitpath_tap::{TapEvent, TapObserver, run_tap};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -36,21 +37,33 @@ pub(crate) async fn run_node_process(
     bail!("{:#}", control.wait_for_failure().await)
 }
 
-pub(crate) async fn run_tap_process(
-    world: SharedWorld,
-    client: ControlClient,
-    scenario: Arc<Scenario>,
-    tap_index: usize,
-) -> Result<()> {
-    let config = scenario.taps[tap_index].clone();
-    let name = config.name.clone();
-    let observer = Arc::new(move |event: TapEvent| {
+/// Returns an observer that records the events of the tap `name` on `machine`.
+pub(crate) fn create_tap_observer(world: SharedWorld, name: String, machine: MachineIndex) -> TapObserver {
+    Arc::new(move |event: TapEvent| {
         let mut world = world.lock();
         if let TapEvent::BatchSent { stream, sequence, batch } = event {
             world.batches.insert((stream, sequence), batch.clone());
+            if !batch.payload.is_empty()
+                && world.writers.insert(stream.tap, machine).is_some_and(|last| last != machine)
+            {
+                world.count_event("takeover");
+            }
         }
         world.record_event(Event::from_tap_event(&name, event));
-    });
+    })
+}
+
+pub(crate) async fn run_tap_process(
+    client: ControlClient,
+    scenario: Arc<Scenario>,
+    tap_index: usize,
+    live_tap: Option<LiveTap>,
+    observer: TapObserver,
+) -> Result<()> {
+    let config = scenario.taps[tap_index].clone();
+    if let Some(live_tap) = live_tap {
+        return live_tap.run_process(client, config, observer).await;
+    }
     run_tap(client.environment().clone(), client, config, scenario.create_source(tap_index), observer).await?;
     Ok(())
 }

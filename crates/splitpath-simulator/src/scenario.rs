@@ -1,14 +1,22 @@
 //! The cluster, traffic and settings that a seed selects.
 
+use crate::disaster::DisasterKind;
+use crate::export::encode_bursts;
+use crate::input::{generate_oversized_input, read_groups, sum_bytes_by_hour};
+use crate::live_tap::LiveInput;
 use crate::operator::Operation;
 use crate::withdrawal::{ResendingSource, choose_intervals};
+use crate::world::MachineIndex;
 use fastrand::Rng;
+use splitpath_control::state::membership::NodeProfile;
 use splitpath_engine::EngineConfig;
 use splitpath_generator::{GeneratorSource, LateSource, Lateness, Trace, TraceSettings};
 use splitpath_history::Expectation;
+use splitpath_limits::Limits;
 use splitpath_record::{JoinSettings, Source};
 use splitpath_storage::StorageConfig;
 use splitpath_tap::TapConfig;
+use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroU64;
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,6 +26,8 @@ pub(crate) const MAX_SEND_PERCENT: u64 = 90;
 const MINUTE_MS: u64 = 60_000;
 /// The cluster never shrinks below this.
 pub(crate) const MIN_NODE_COUNT: usize = 3;
+/// The node in this zone only votes.
+const VOTE_ONLY_ZONE: &str = "v";
 
 pub(crate) struct Scenario {
     pub features: Features,
@@ -32,6 +42,13 @@ pub(crate) struct Scenario {
     pub lateness: Vec<Option<Lateness>>,
     /// By tap index, the intervals that the tap sends a second time.
     pub resent_ms: Vec<Option<std::ops::Range<u64>>>,
+    /// By tap index. The other taps read a finite source.
+    pub live_inputs: Vec<Option<Arc<LiveInput>>>,
+    /// By tap index and start of the hour.
+    pub input_bytes: Vec<BTreeMap<u64, i128>>,
+    /// The zone of each machine as a letter. Empty if the cluster has no zones.
+    pub zone_letters: &'static str,
+    pub limits: Limits,
     /// With their start times.
     pub operations: Vec<(u64, Operation)>,
     pub storage: StorageConfig,
@@ -67,28 +84,58 @@ pub(crate) struct Features {
     pub has_short_retention: bool,
     /// Faults may destroy every copy of data that cannot be recomputed, so that the operator must release it.
     pub has_total_loss: bool,
-    /// One node is killed, paused or cut off, and nothing else happens, so the latency targets apply.
+    /// One node fails, a second may be slow, and nothing else happens, so the latency targets apply.
     pub is_single_failure: bool,
+    pub has_zones: bool,
+    /// The first tap, and perhaps others, receives datagrams into a spool.
+    has_live_taps: bool,
+    /// Each live tap is a pair of standbys.
+    pub has_standbys: bool,
+    /// The first tap begins with input that exceeds the limits.
+    pub has_oversized_input: bool,
+    pub disaster: Option<DisasterKind>,
 }
 
 impl Features {
-    fn generate(random: &mut Rng) -> Self {
-        // A third of the seeds has no feature, so version 1 of each hour must be the ground truth.
+    pub fn generate(random: &mut Rng) -> Self {
+        // A third of the seeds has no cause for corrections, so version 1 of each hour must be the ground truth.
         let probability = choose_value(random, &[0.0, 0.3, 0.8]);
         let [has_late_records, has_retirement, has_rule_changes, has_shedding, has_short_retention] =
             std::array::from_fn(|_| random.f64() < probability);
         let is_single_failure = probability == 0.0 && random.u8(..4) == 0;
+        let disasters = [DisasterKind::ZoneLoss, DisasterKind::TapSiteLoss, DisasterKind::Restore];
+        let mut draw_feature = |probability| random.f64() < probability && !is_single_failure;
+        let [has_disaster, has_zones, has_live_taps, has_standbys, has_oversized_input] =
+            [0.25, 0.2, 0.4, 0.5, 0.3].map(&mut draw_feature);
+        let disaster = has_disaster.then(|| choose_value(random, &disasters));
+        let is_zone_lost = disaster == Some(DisasterKind::ZoneLoss);
+        // No mark covers late records in batches that the control state does not know. A restore also undoes operations.
+        let is_exact = disaster.is_none() || is_zone_lost;
         Self {
-            has_late_records,
-            has_retirement,
+            has_late_records: has_late_records && is_exact,
+            has_retirement: has_retirement && is_exact,
             has_rule_changes,
             restores_true_rules: !has_rule_changes || random.bool(),
             has_shedding,
-            has_withdrawals: random.f64() < probability / 2.0,
+            has_withdrawals: random.f64() < probability / 2.0 && is_exact,
             has_short_retention,
-            has_total_loss: random.f64() < probability / 4.0,
+            has_total_loss: random.f64() < probability / 4.0 && disaster.is_none(),
             is_single_failure,
+            has_zones: is_zone_lost || has_zones && disaster != Some(DisasterKind::TapSiteLoss),
+            has_live_taps,
+            has_standbys: has_live_taps && is_exact && (has_standbys || is_zone_lost),
+            has_oversized_input: has_live_taps && has_oversized_input && !has_short_retention,
+            disaster,
         }
+    }
+
+    /// Whether the operator may have to release lost data.
+    pub fn may_lose_data(self) -> bool {
+        self.has_total_loss || self.has_destructive_disaster()
+    }
+
+    pub fn has_destructive_disaster(self) -> bool {
+        matches!(self.disaster, Some(DisasterKind::TapSiteLoss | DisasterKind::Restore))
     }
 
     fn allows_corrections(self) -> bool {
@@ -97,13 +144,25 @@ impl Features {
             || self.has_rule_changes
             || self.has_shedding
             || self.has_withdrawals
+            || self.has_destructive_disaster()
     }
 }
 
 impl Scenario {
     pub fn generate(random: &mut Rng) -> Self {
         let features = Features::generate(random);
-        let founder_count = choose_value(random, &[3, 3, 3, 4, 4, 5, 6]);
+        let zone_letters =
+            if features.has_zones { choose_value(random, &["ababv", "ababv", "abababv", "abcabc", "abc"]) } else { "" };
+        let (founder_count, joining_count) = match features.disaster {
+            _ if features.has_zones => (zone_letters.len(), 0),
+            Some(DisasterKind::TapSiteLoss) => (7, 0),
+            _ => (choose_value(random, &[3, 3, 3, 4, 4, 5, 6]), choose_value(random, &[0, 0, 0, 1, 2])),
+        };
+        let divisor = if features.has_oversized_input {
+            Limits::MAX_DIVISOR
+        } else {
+            choose_value(random, &[1, 64, Limits::MAX_DIVISOR])
+        };
         let trace = Arc::new(Trace::new(generate_trace_settings(random)).expect("the trace settings are in range"));
         let expectation = Expectation {
             tap_names: trace.tap_names().to_vec(),
@@ -114,7 +173,7 @@ impl Scenario {
         let mut scenario = Self {
             features,
             founder_count,
-            node_count: founder_count + choose_value(random, &[0, 0, 0, 1, 2]),
+            node_count: founder_count + joining_count,
             fault_duration_ms: {
                 // Without this draw, every seed would select another scenario than in the recorded runs.
                 random.usize(1..=2);
@@ -124,6 +183,10 @@ impl Scenario {
             taps: Vec::new(),
             lateness: Vec::new(),
             resent_ms: Vec::new(),
+            live_inputs: Vec::new(),
+            input_bytes: Vec::new(),
+            zone_letters,
+            limits: Limits::DEFAULT.scale_down(divisor),
             operations: Vec::new(),
             storage: generate_storage_config(random, features),
             engine: generate_engine_config(random, features),
@@ -138,9 +201,11 @@ impl Scenario {
         let send_duration_ms =
             self.fault_duration_ms * choose_value(random, &[1, 50, 70, MAX_SEND_PERCENT, MAX_SEND_PERCENT]) / 100;
         let record_count = self.trace.compute_tap_truth(tap_index).record_count;
+        let is_live = self.features.has_live_taps && (tap_index == 0 || random.bool());
         self.taps.push(TapConfig {
+            is_live,
             home_node: random.bool().then(|| format_node_name(tap_index)),
-            records_per_second: NonZeroU64::new(record_count * 1000 / send_duration_ms),
+            records_per_second: NonZeroU64::new(record_count * 1000 / send_duration_ms).filter(|_| !is_live),
             max_batch_records: choose_value(random, &[20, 200]),
             batch_interval: Duration::from_millis(choose_value(random, &[100, 250, 500])),
             startup_timeout: None,
@@ -155,6 +220,18 @@ impl Scenario {
             divisor: choose_value(random, &[3, 31, 211]),
             delay_ms: random.u64(..self.trace.settings().duration_ms / 2),
         }));
+        let mut groups = read_groups(self.create_source(tap_index), choose_value(random, &[3, 10]));
+        if self.features.has_oversized_input && tap_index == 0 {
+            groups.splice(..0, generate_oversized_input(random, self.trace.settings().start_ms));
+        }
+        self.input_bytes.push(sum_bytes_by_hour(&groups));
+        let create_input = || LiveInput {
+            bursts: encode_bursts(random, &groups, send_duration_ms),
+            duration_ms: send_duration_ms,
+            max_spool_bytes: choose_value(random, &[64 << 10, 256 << 10, 16 << 20]),
+            standby_machine: self.features.has_standbys.then_some((tap_index + 1) % self.founder_count),
+        };
+        self.live_inputs.push(is_live.then(create_input).map(Arc::new));
     }
 
     fn add_operations(&mut self, random: &mut Rng) {
@@ -164,7 +241,14 @@ impl Scenario {
             (self.features.has_retirement, Operation::RetireTap { tap_index, duration_ms }),
             (self.features.has_rule_changes, Operation::ChangeRules { change_count: random.u64(..6) }),
             (!self.features.is_single_failure && random.u8(..6) == 0, Operation::FillRaftLog),
-            (!self.features.is_single_failure && self.node_count > 4 && random.bool(), Operation::ReassignRoles),
+            (
+                !self.features.is_single_failure
+                    && self.features.disaster.is_none()
+                    && self.node_count > 4
+                    && random.bool(),
+                Operation::ReassignRoles,
+            ),
+            (self.features.disaster == Some(DisasterKind::Restore), Operation::TakeBackup),
         ] {
             self.operations.extend(is_enabled.then(|| (random.u64(..self.fault_duration_ms), operation)));
         }
@@ -182,7 +266,20 @@ impl Scenario {
     /// Returns whether a fault may destroy a node for good.
     pub fn has_spare_node(&self) -> bool {
         let has_removal = self.operations.iter().any(|(_, operation)| matches!(operation, Operation::RemoveNode(_)));
-        self.node_count > MIN_NODE_COUNT && !has_removal && !self.features.is_single_failure
+        self.node_count > MIN_NODE_COUNT
+            && !has_removal
+            && !self.features.is_single_failure
+            && self.features.disaster.is_none()
+    }
+
+    pub fn get_profile(&self, machine: MachineIndex) -> NodeProfile {
+        let zone = self.zone_letters.get(machine..=machine).unwrap_or_default();
+        NodeProfile { zone: zone.into(), core_count: 1 + machine as u16 % 3, is_vote_only: zone == VOTE_ONLY_ZONE }
+    }
+
+    /// Returns the machines in the zone of `machine`.
+    pub fn list_zone_machines(&self, machine: MachineIndex) -> BTreeSet<MachineIndex> {
+        (0..self.node_count).filter(|&other| self.get_profile(other).zone == self.get_profile(machine).zone).collect()
     }
 
     pub fn create_source(&self, tap_index: usize) -> Box<dyn Source> {

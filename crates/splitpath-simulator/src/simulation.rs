@@ -3,7 +3,8 @@
 use crate::checks::{count_versions, find_unfinished_work, list_violations};
 use crate::cluster::Cluster;
 use crate::faults::FaultInjector;
-use crate::scenario::Scenario;
+use crate::scenario::{Features, Scenario};
+use splitpath_limits::{Limits, set_thread_limits};
 use std::collections::BTreeMap;
 use std::panic::catch_unwind;
 use std::sync::Arc;
@@ -28,16 +29,24 @@ pub fn run_seed(seed: u64) -> Outcome {
         .unwrap_or_else(|_| Outcome { failures: vec!["a simulated process panicked".into()], ..Outcome::default() })
 }
 
+/// Returns the optional parts of the scenario of `seed`, such as `has_zones: true, ..., disaster: Some(ZoneLoss)`.
+pub fn describe_features(seed: u64) -> String {
+    format!("{:?}", Features::generate(&mut fastrand::Rng::with_seed(seed)))
+}
+
 fn simulate_cluster(seed: u64) -> Outcome {
+    set_thread_limits(Limits::DEFAULT);
     let mut random = fastrand::Rng::with_seed(seed);
     let scenario = Arc::new(Scenario::generate(&mut random));
     tracing::info!(
-        "{} nodes, {:?}, {:?}, {:?}",
+        "{} nodes in the zones {:?}, {:?}, {:?}, {:?}",
         scenario.node_count,
+        scenario.zone_letters,
         scenario.features,
         scenario.storage,
         scenario.engine
     );
+    set_thread_limits(scenario.limits);
     let mut injector = FaultInjector::new(random.fork(), &scenario);
     let mut cluster = Cluster::new(scenario.clone(), random);
     let recovery_result = run_until_recovered(&mut cluster, &mut injector);

@@ -1,12 +1,13 @@
 //! The state that all simulated processes share: time, randomness, machine conditions, packets and the history.
 
+use crate::disaster::Backup;
 use crate::network::Packet;
 use crate::processing_log::ProcessingLog;
 use parking_lot::Mutex;
 use splitpath_control::ClusterState;
 use splitpath_history::{Event, TimedEvent};
-use splitpath_record::{Batch, StreamId};
-use std::collections::BTreeMap;
+use splitpath_record::{Batch, NodeId, StreamId, TapId};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
@@ -58,6 +59,8 @@ pub(crate) struct World {
     pub history: Vec<TimedEvent>,
     /// Every batch that a tap has sent, by stream and sequence.
     pub batches: BTreeMap<(StreamId, u64), Batch>,
+    /// The machine that has last sent records of each tap.
+    pub writers: BTreeMap<TapId, MachineIndex>,
     pub processing: ProcessingLog,
     /// The hash of each version of the control state that any node has had.
     pub state_hashes: BTreeMap<u64, u64>,
@@ -65,8 +68,13 @@ pub(crate) struct World {
     pub last_status: String,
     /// The start of the last read of the reports that `status` had declared final.
     pub caught_up_at_ms: u64,
-    /// The machine whose node never runs again. There is at most one.
-    pub destroyed_node: Option<MachineIndex>,
+    /// Every tap and operation has finished, and `caught_up_at_ms` is later than that.
+    pub are_reports_final: bool,
+    /// The machines whose nodes never run again. Only a disaster destroys more than one.
+    pub destroyed_nodes: BTreeSet<MachineIndex>,
+    /// As the operator has last seen them.
+    pub voters: BTreeSet<NodeId>,
+    pub backup: Option<Backup>,
     pub have_all_nodes_joined: bool,
     /// When a disk last lost synced data.
     pub data_lost_at_ms: u64,

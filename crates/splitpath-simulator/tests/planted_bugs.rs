@@ -1,4 +1,4 @@
-//! `check-planted-bugs` takes several builds, so the tests only keep it applicable.
+//! `check-planted-bugs` needs a build of its own, so the tests only keep it applicable.
 
 use std::process::Command;
 

@@ -4,8 +4,8 @@ use splitpath_simulator::run_seed;
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-/// Each occurs in more than a tenth of all seeds.
-const EXPECTED_EVENTS: [&str; 38] = [
+/// Each occurs in more than a twentieth of all seeds.
+const EXPECTED_EVENTS: [&str; 43] = [
     "KillNode",
     "StopNode",
     "PowerLoss",
@@ -29,8 +29,13 @@ const EXPECTED_EVENTS: [&str; 38] = [
     "BlobLoss",
     "EmptyDisk",
     "DestroyNode",
-    "RestoreBackup",
+    "RestoreOldDisk",
     "OldDiskInMinority",
+    "ZoneOutage",
+    "ZoneLoss",
+    "TapSiteLoss",
+    "Restore",
+    "takeover",
     "RemoveNode",
     "RetireTap",
     "FillRaftLog",

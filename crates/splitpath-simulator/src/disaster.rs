@@ -1,0 +1,113 @@
+//! The loss of several machines at once. It comes before all other faults, once the cluster is fully redundant.
+
+use crate::cluster::{Cluster, DATA_DIRECTORY, Outage};
+use crate::faults::block_links;
+use crate::scenario::choose_value;
+use crate::world::MachineIndex;
+use fastrand::Rng;
+use splitpath_history::Event;
+use splitpath_node::backup::write_backup_files;
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum DisasterKind {
+    /// Destroys the nodes and taps of one zone. The reports must become exact without the operator.
+    ZoneLoss,
+    /// Destroys the host of the first tap, and the nodes to which it has written.
+    TapSiteLoss,
+    /// Erases the disks of all nodes, and restores a backup on one.
+    Restore,
+}
+
+/// The result of `splitpath backup`.
+pub(crate) struct Backup {
+    pub started_at_ms: u64,
+    pub files: Vec<(PathBuf, Vec<u8>)>,
+}
+
+pub(crate) struct Disaster {
+    kind: DisasterKind,
+    due_ms: u64,
+    /// The zone is cut off for a while before it is destroyed, so that its taps try to save within it.
+    isolated_machines: BTreeSet<MachineIndex>,
+}
+
+impl Disaster {
+    pub fn new(kind: DisasterKind, due_ms: u64) -> Self {
+        Self { kind, due_ms, isolated_machines: BTreeSet::new() }
+    }
+
+    /// Returns whether the disaster has happened.
+    pub fn apply_if_due(&mut self, random: &mut Rng, cluster: &mut Cluster) -> bool {
+        let world = cluster.world.lock();
+        let lacks_backup = self.kind == DisasterKind::Restore && world.backup.is_none();
+        if world.now_ms < self.due_ms || world.redundant_at_ms == 0 || lacks_backup {
+            return false;
+        }
+        drop(world);
+        match self.kind {
+            DisasterKind::ZoneLoss if self.isolated_machines.is_empty() => {
+                let zone = cluster.scenario.list_zone_machines(random.usize(..cluster.nodes.len()));
+                self.due_ms = cluster.now_ms() + choose_value(random, &[0, 1500, 5000]);
+                block_links(cluster, self.due_ms, |source, destination| {
+                    zone.contains(&source) != zone.contains(&destination)
+                });
+                self.isolated_machines = zone;
+                return false;
+            }
+            DisasterKind::ZoneLoss => {
+                cluster.destroy_nodes(&self.isolated_machines);
+                cluster.destroy_tap_hosts(&self.isolated_machines);
+            }
+            DisasterKind::TapSiteLoss => {
+                cluster.destroy_nodes(&choose_tap_site(random, cluster));
+                cluster.destroy_tap_hosts(&[0].into());
+            }
+            DisasterKind::Restore => restore_cluster(random, cluster),
+        }
+        let mut world = cluster.world.lock();
+        tracing::info!("{:?}, with the destroyed nodes {:?}", self.kind, world.destroyed_nodes);
+        world.count_event(&format!("{:?}", self.kind));
+        true
+    }
+}
+
+/// Returns the holders of the first tap, and perhaps its other eligible nodes, as far as a majority of voters remains.
+fn choose_tap_site(random: &mut Rng, cluster: &Cluster) -> BTreeSet<MachineIndex> {
+    let (world, includes_eligible) = (cluster.world.lock(), random.bool());
+    let streams = &world.processing.state.streams;
+    let tap = streams.find_tap(&cluster.scenario.taps[0].name).expect("the cluster was created with its taps");
+    let holders = world.history.iter().rev().filter_map(|entry| match entry.event {
+        Event::Acknowledged { stream, node, .. } if stream.tap == tap => Some(node),
+        _ => None,
+    });
+    let eligible = streams.list_streams(tap).flat_map(|(_, stream)| &stream.eligible).filter(|_| includes_eligible);
+    let mut nodes = BTreeSet::new();
+    for node in holders.chain(eligible.copied()) {
+        if nodes.insert(node) && 2 * nodes.intersection(&world.voters).count() >= world.voters.len() {
+            nodes.remove(&node);
+        }
+    }
+    let running_nodes = cluster.list_running_nodes().filter(|(_, node)| nodes.contains(&node.control.node_id()));
+    running_nodes.map(|(machine, _)| machine).collect()
+}
+
+fn restore_cluster(random: &mut Rng, cluster: &mut Cluster) {
+    let is_power_loss = random.bool();
+    for machine in 0..cluster.nodes.len() {
+        cluster.stop_machine(machine, Outage { is_power_loss, duration_ms: random.u64(100..3000) });
+        cluster.erase_disk(machine);
+    }
+    cluster.restart_finished_taps();
+    let mut world = cluster.world.lock();
+    let Backup { started_at_ms, files } = world.backup.take().expect("a restore waits for the backup");
+    let disk = &cluster.nodes[random.usize(..cluster.scenario.founder_count)].disk;
+    write_backup_files(disk, Path::new(DATA_DIRECTORY), files.into_iter().map(Ok)).expect("the disk is empty");
+    // Only the versions that were published before the backup must remain.
+    world.history.retain(|entry| entry.time_ms < started_at_ms || !matches!(entry.event, Event::ReportsRead { .. }));
+    world.packets.clear();
+    world.responses.clear();
+    world.state_hashes.clear();
+    world.processing = Default::default();
+}

@@ -1,0 +1,133 @@
+//! A tap that receives datagrams into the real spool, and the same as one of a pair of standbys.
+//!
+//! A host's socket keeps every datagram until the spool has synced it, so the reports must still be exact.
+
+use crate::export::Burst;
+use crate::world::{MachineIndex, SharedWorld};
+use anyhow::Result;
+use splitpath_control::ControlClient;
+use splitpath_netflow::testing::INSPECTED_MAPPING;
+use splitpath_record::time::DAY_MS;
+use splitpath_record::{BatchBuilder, Source, SourceProgress, TapDiagnostics};
+use splitpath_source::DecodeOptions;
+use splitpath_source::live::{LiveOptions, SpoolSource, SpoolWriter};
+use splitpath_tap::{TapConfig, TapObserver, run_standby_tap, run_tap};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+const SYNC_INTERVAL: Duration = Duration::from_millis(100);
+const MAX_GROUP_BURST_COUNT: usize = 8;
+
+pub(crate) struct LiveInput {
+    pub bursts: Vec<Burst>,
+    /// The bursts after this time have no records.
+    pub duration_ms: u64,
+    pub max_spool_bytes: u64,
+    /// A second host that receives the same datagrams.
+    pub standby_machine: Option<MachineIndex>,
+}
+
+#[derive(Clone)]
+pub(crate) struct LiveTap {
+    pub world: SharedWorld,
+    pub input: Arc<LiveInput>,
+    /// The bursts that have left the host's socket. It outlives the process.
+    pub received_count: Arc<AtomicUsize>,
+}
+
+impl LiveTap {
+    pub async fn run_process(self, client: ControlClient, config: TapConfig, observer: TapObserver) -> Result<()> {
+        let (environment, is_standby) = (client.environment().clone(), self.input.standby_machine.is_some());
+        let mut decode = DecodeOptions::default();
+        decode.exporter.field_mappings.push(INSPECTED_MAPPING.parse().expect("the mapping is valid"));
+        let options = LiveOptions {
+            tap_name: config.name.clone(),
+            spool_directory: "/spool".into(),
+            max_spool_bytes: self.input.max_spool_bytes,
+            max_delay_ms: 0,
+            template_timeout_ms: 10_000,
+            until_ms: Some(self.world.lock().wall_start_ms + DAY_MS),
+            is_standby,
+            decode,
+        };
+        let (spool, writer) =
+            SpoolSource::open_unthreaded(options, environment.disk.clone(), environment.host.clone())?;
+        let (spool, tap) = (parking_lot::Mutex::new(spool), self.clone());
+        let create_source =
+            || Box::new(EventTimeSource { spool: spool.lock().clone(), tap: tap.clone() }) as Box<dyn Source>;
+        let save_records = async {
+            if is_standby {
+                run_standby_tap(environment, client, config, create_source, observer, Default::default()).await
+            } else {
+                run_tap(environment, client, config, create_source(), observer).await
+            }
+        };
+        futures::future::try_join(self.receive_datagrams(writer), save_records).await.map(drop)
+    }
+
+    async fn receive_datagrams(&self, mut writer: SpoolWriter) -> Result<()> {
+        let bursts = &self.input.bursts;
+        // One more burst proves to a restarted process that it has missed nothing.
+        let end_ms = self.input.duration_ms.max(self.world.lock().now_ms);
+        let last_index = bursts.partition_point(|burst| burst.sent_at_ms <= end_ms);
+        let mut received_count = self.received_count.load(Ordering::Relaxed);
+        while received_count <= last_index {
+            tokio::time::sleep(SYNC_INTERVAL).await;
+            received_count += self.append_due_bursts(&mut writer, &bursts[received_count..]);
+            while !writer.sync_group()? {
+                self.world.lock().count_event("full spool");
+                tokio::time::sleep(SYNC_INTERVAL).await;
+            }
+            self.received_count.store(received_count, Ordering::Relaxed);
+        }
+        writer.finish_input()
+    }
+
+    /// Returns how many of `bursts` it has appended.
+    fn append_due_bursts(&self, writer: &mut SpoolWriter, bursts: &[Burst]) -> usize {
+        let mut world = self.world.lock();
+        let due_count = bursts.partition_point(|burst| burst.sent_at_ms <= world.now_ms).min(MAX_GROUP_BURST_COUNT);
+        for burst in &bursts[..due_count] {
+            let mut datagrams = Vec::from_iter(&burst.datagrams);
+            world.random.shuffle(&mut datagrams);
+            datagrams.iter().for_each(|datagram| writer.append_message(datagram.exporter, &datagram.content));
+        }
+        let drained_ms = bursts.get(due_count).map_or(world.now_ms, |next| next.sent_at_ms.min(world.now_ms));
+        let wall_time_ms = world.wall_start_ms + drained_ms;
+        drop(world);
+        writer.append_drained_time(wall_time_ms);
+        due_count
+    }
+}
+
+/// A trace of many minutes is sent within seconds, so the spool's watermark, an arrival time, becomes an event time.
+struct EventTimeSource {
+    spool: SpoolSource,
+    tap: LiveTap,
+}
+
+impl Source for EventTimeSource {
+    fn resume_from(&mut self, position: &[u8], _watermark_ms: u64) -> Result<()> {
+        self.spool.resume_from(position, 0)
+    }
+
+    fn read_records(&mut self, builder: &mut BatchBuilder, max_record_count: usize) -> Result<SourceProgress> {
+        let progress = self.spool.read_records(builder, max_record_count)?;
+        let read_until_ms = progress.watermark_ms.saturating_sub(self.tap.world.lock().wall_start_ms);
+        let last_burst = self.tap.input.bursts.iter().rfind(|burst| burst.sent_at_ms < read_until_ms);
+        Ok(SourceProgress { watermark_ms: last_burst.map_or(0, |burst| burst.watermark_ms), ..progress })
+    }
+
+    fn release_saved(&mut self, position: &[u8]) -> Result<()> {
+        self.spool.release_saved(position)
+    }
+
+    fn follow_position(&mut self, position: &[u8]) -> Result<()> {
+        self.spool.follow_position(position)
+    }
+
+    fn get_diagnostics(&self) -> TapDiagnostics {
+        self.spool.get_diagnostics()
+    }
+}
