@@ -11,6 +11,9 @@ use splitpath_record::{Address, Direction, Endpoint, Record, Role, protocol};
 use std::hint::select_unpredictable;
 use std::net::{IpAddr, Ipv4Addr};
 
+/// The addresses of all clients, whose traffic is outbound. The last prefix is that of the hot keys.
+pub const CLIENT_PREFIXES: [&str; 3] = ["100.64.0.0/10", "3fff::/20", "192.0.2.0/24"];
+
 /// Indexes into the per-half arrays.
 pub(crate) const CLIENT: usize = 0;
 pub(crate) const SERVER: usize = 1;

@@ -1,6 +1,6 @@
 //! A source that delivers some of its records behind its watermark.
 
-use crate::{GeneratorSource, Trace};
+use crate::{GeneratorSource, Trace, TruthHandle};
 use anyhow::Result;
 use splitpath_record::{BatchBuilder, Record, Source, SourceProgress};
 use std::sync::Arc;
@@ -11,6 +11,12 @@ pub struct Lateness {
     /// One in this many records is late.
     pub divisor: u64,
     pub delay_ms: u64,
+}
+
+impl Lateness {
+    pub(crate) fn selects_record(&self, record: &Record) -> bool {
+        record.start_ms.is_multiple_of(self.divisor)
+    }
 }
 
 /// Reads one tap of a trace twice: once for the on-time records and the watermark, and with a delay for the rest.
@@ -25,6 +31,10 @@ impl LateSource {
         let [on_time, delayed] = [(); 2].map(|()| GeneratorSource::new(trace.clone(), tap_index));
         Self { on_time, delayed, lateness }
     }
+
+    pub fn get_truth_handle(&self) -> TruthHandle {
+        self.on_time.get_truth_handle()
+    }
 }
 
 impl Source for LateSource {
@@ -35,9 +45,9 @@ impl Source for LateSource {
     }
 
     fn read_records(&mut self, builder: &mut BatchBuilder, max_record_count: usize) -> Result<SourceProgress> {
-        let Lateness { divisor, delay_ms } = self.lateness;
+        let lateness @ Lateness { delay_ms, .. } = self.lateness;
         let mut push_record = |record: &Record, is_late: bool| {
-            if record.start_ms.is_multiple_of(divisor) == is_late {
+            if lateness.selects_record(record) == is_late {
                 builder.push(record);
             }
         };

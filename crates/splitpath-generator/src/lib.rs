@@ -5,6 +5,7 @@
 
 mod catalog;
 mod connection;
+mod export;
 mod late_source;
 mod load_curve;
 mod population;
@@ -17,6 +18,8 @@ mod trace;
 mod trace_files;
 mod truth;
 
+pub use connection::CLIENT_PREFIXES;
+pub use export::{EXPORT_TICK_MS, TraceExporter};
 pub use late_source::{LateSource, Lateness};
 pub use settings::TraceSettings;
 pub use source::{GeneratorSource, TruthHandle};

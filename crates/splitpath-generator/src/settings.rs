@@ -1,7 +1,7 @@
 //! The parameters of a trace, which are also its command-line options.
 
 use anyhow::{Context, Result, ensure};
-use clap::{Args, Command, FromArgMatches};
+use clap::{Arg, Args, Command, FromArgMatches};
 use serde::{Deserialize, Serialize};
 use splitpath_record::time::{DAY_MS, HOUR_MS, MAX_TIME_MS, MIN_TIME_MS, parse_duration_ms};
 use std::fmt::Debug;
@@ -12,10 +12,12 @@ pub(crate) const MAX_REPLY_DELAY_MS: u64 = 200;
 /// Both halves stay well inside the default join window, which the ground truth relies on.
 const MAX_CLOCK_SKEW_MS: u64 = 20_000;
 const MAX_DURATION_MS: u64 = 400 * DAY_MS;
+const PRESET_HELP: &str = "Use harder defaults: more two-way flows and interim records, hot keys and 3,500 rules";
 
 /// Equal settings give the same records on every machine.
 #[derive(Args, Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[command(next_help_heading = "Synthetic traffic", about = None, long_about = None)]
+#[command(arg = Arg::new("preset").long("preset").value_name("NAME").value_parser(["carrier"]).help(PRESET_HELP))]
 #[serde(default, deny_unknown_fields)]
 pub struct TraceSettings {
     /// Seed of all random choices
@@ -45,6 +47,7 @@ pub struct TraceSettings {
     pub split_share: f64,
     /// Share of connections with one half only
     #[arg(long, value_name = "SHARE", default_value_t = 0.35)]
+    #[arg(default_value_if("preset", "carrier", "0.2"))]
     pub one_way_share: f64,
     /// Share of two-way connections that run back to back on one flow key, four per key
     #[arg(long, value_name = "SHARE", default_value_t = 0.15)]
@@ -57,18 +60,21 @@ pub struct TraceSettings {
     pub unique_name_share: f64,
     /// Share of all records that belong to the hot keys, which are tunnels that last for the whole trace
     #[arg(long, value_name = "SHARE", default_value_t = 0.0)]
+    #[arg(default_value_if("preset", "carrier", "0.02"))]
     pub hot_key_share: f64,
     /// Number of hot keys
     #[arg(long = "hot-keys", value_name = "N", default_value_t = 4)]
     pub hot_key_count: u32,
     /// Approximate number of services, each with its own rule
     #[arg(long = "services", value_name = "N", default_value_t = 500)]
+    #[arg(default_value_if("preset", "carrier", "3500"))]
     pub service_count: u32,
     /// Share of named services whose rule is a regular expression
     #[arg(long, value_name = "SHARE", default_value_t = 0.0)]
     pub regex_share: f64,
     /// Time after which a tap exports an interim record of an open connection
     #[arg(long = "export-timeout", value_name = "DURATION", default_value = "60s", value_parser = parse_duration_ms)]
+    #[arg(default_value_if("preset", "carrier", "25s"))]
     pub export_timeout_ms: u64,
     /// Largest difference between two taps' clocks, at most 20s
     #[arg(long = "clock-skew", value_name = "DURATION", default_value = "20ms", value_parser = parse_duration_ms)]

@@ -35,6 +35,7 @@ pub async fn run_live_tap(
     client: &ControlClient,
     links: &[TapLink],
     input: LiveInput,
+    save_observer: TapObserver,
     termination: impl Future<Output = ()>,
 ) -> Result<Option<Vec<TapSummary>>> {
     let (intake, loses_datagrams) = match &input {
@@ -45,6 +46,7 @@ pub async fn run_live_tap(
     };
     let ((saved_sender, mut saved_at), stop_waiting) = (watch::channel(None), CancellationToken::new());
     let observer: TapObserver = Arc::new(move |event| {
+        save_observer(event);
         if matches!(event, TapEvent::StreamOpened { .. } | TapEvent::BatchSaved { .. }) {
             saved_sender.send_replace(Some(Instant::now()));
         }

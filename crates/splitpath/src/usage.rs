@@ -1,6 +1,8 @@
 //! The CPU time and memory that a process has used.
 
 use anyhow::Result;
+use procfs::process::Process;
+use rustix::process::{Pid, getpid};
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 use splitpath_runtime::{Access, Lane, Rpc};
@@ -27,6 +29,16 @@ pub struct ResourceUsage {
 pub fn measure_usage() -> Result<ResourceUsage> {
     Ok(ResourceUsage {
         cpu_seconds: Duration::try_from(clock_gettime(ClockId::ProcessCPUTime))?.as_secs_f64(),
-        peak_resident_bytes: procfs::process::Process::myself()?.status()?.vmhwm.unwrap_or(0) << 10,
+        peak_resident_bytes: read_peak_resident_bytes(getpid())?,
     })
+}
+
+pub fn read_peak_resident_bytes(process_id: Pid) -> Result<u64> {
+    Ok(Process::new(process_id.as_raw_pid())?.status()?.vmhwm.unwrap_or(0) << 10)
+}
+
+/// Returns the user and system time of the child processes that have ended.
+pub fn read_child_cpu_seconds() -> Result<f64> {
+    let statistics = Process::myself()?.stat()?;
+    Ok((statistics.cutime + statistics.cstime) as f64 / procfs::ticks_per_second() as f64)
 }

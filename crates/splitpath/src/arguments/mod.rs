@@ -13,4 +13,4 @@ pub use decode::DecodeArguments;
 pub use hours::HourArguments;
 pub use live::{LiveArguments, LiveInput};
 pub use output::{OutputArguments, SummaryFormat, print_report};
-pub use sender::SenderArguments;
+pub use sender::{SaveReport, SenderArguments};

@@ -3,7 +3,9 @@
 use super::ClusterArguments;
 use crate::progress::Progress;
 use anyhow::Result;
+use serde::{Deserialize, Serialize};
 use splitpath_tap::{DEFAULT_BATCH_INTERVAL_MS, TapConfig, TapEvent, TapObserver};
+use std::ffi::OsString;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -25,6 +27,31 @@ pub struct SenderArguments {
     /// Print the completed fraction on standard output, for a parent process
     #[arg(long, hide = true)]
     report_progress: bool,
+    /// Print a line of JSON for each batch that is saved, for a parent process
+    #[arg(long, hide = true, conflicts_with = "report_progress")]
+    report_saves: bool,
+}
+
+/// What a benchmark measures of one saved batch.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct SaveReport {
+    /// Wall time.
+    pub saved_at_ms: u64,
+    pub watermark_ms: u64,
+    pub latency_us: u64,
+    pub stored_bytes: u64,
+}
+
+impl SaveReport {
+    pub fn from_event(event: TapEvent) -> Option<Self> {
+        let TapEvent::BatchSaved { header, latency, .. } = event else { return None };
+        Some(Self {
+            saved_at_ms: jiff::Timestamp::now().as_millisecond() as u64,
+            watermark_ms: header.watermark_ms,
+            latency_us: latency.as_micros() as u64,
+            stored_bytes: header.blocks.iter().map(|block| u64::from(block.length)).sum(),
+        })
+    }
 }
 
 impl SenderArguments {
@@ -34,9 +61,29 @@ impl SenderArguments {
         Ok(TapConfig { home_node, batch_interval, ..TapConfig::new(&self.name) })
     }
 
+    /// Returns the options that give another tap process the same cluster, name and settings.
+    pub fn list_options(&self) -> Vec<OsString> {
+        let options = [format!("--name={}", self.name), format!("--batch-interval-ms={}", self.batch_interval_ms)];
+        let options = options.into_iter().chain(self.home_node.iter().map(|name| format!("--home-node={name}")));
+        options.map(OsString::from).chain(["--cluster".into(), self.cluster.cluster.clone().into()]).collect()
+    }
+
+    /// Returns an observer that reports each save to a parent process that asked for it.
+    pub fn create_save_observer(&self) -> TapObserver {
+        let is_enabled = self.report_saves;
+        Arc::new(move |event| {
+            if is_enabled && let Some(save) = SaveReport::from_event(event) {
+                println!("{}", serde_json::json!(save));
+            }
+        })
+    }
+
     /// Returns an observer that shows the progress of saving, or reports it to the parent process.
     pub fn create_observer(&self) -> TapObserver {
         const REPORTED_STEP_COUNT: f64 = 200.0;
+        if self.report_saves {
+            return self.create_save_observer();
+        }
         let progress = (!self.report_progress).then(|| Progress::new("saving"));
         let reported_step = AtomicU64::new(0);
         Arc::new(move |event| {

@@ -84,7 +84,7 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     // The handlers come first, so that a signal never discards what a socket has accepted.
     let termination = wait_for_termination()?;
     let input = arguments.live.open_input(&config.name, &options)?;
-    match run_live_tap(&client, &links, input, termination).await? {
+    match run_live_tap(&client, &links, input, arguments.sender.create_save_observer(), termination).await? {
         Some(summaries) => {
             links.iter().zip(&summaries).for_each(|(link, summary)| log_summary(&link.config.name, summary))
         }

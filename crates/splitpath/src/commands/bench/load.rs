@@ -1,21 +1,22 @@
-//! One tap of a benchmark: the real sender, with the generator as its source.
+//! Sends one tap's share of a workload, and measures its saves and the publication that follows.
 
-use crate::arguments::SenderArguments;
-use crate::config::write_text;
-use crate::usage::{ResourceUsage, measure_usage};
+use super::generated::send_generated_records;
+use super::live::send_through_live_tap;
+use super::workload::{BenchInput, Workload};
+use crate::arguments::{SaveReport, SenderArguments};
+use crate::config::{read_config, write_text};
+use crate::usage::ResourceUsage;
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use splitpath_control::ControlClient;
-use splitpath_generator::{GeneratorSource, GroundTruth, Trace};
+use splitpath_generator::GroundTruth;
+use splitpath_record::JoinSettings;
 use splitpath_record::time::{HOUR_MS, align_down};
-use splitpath_tap::{EventTimeSchedule, TapConfig, TapEvent, run_tap};
-use std::num::NonZeroU64;
 use std::path::PathBuf;
-use std::sync::{Arc, mpsc};
 use std::time::Duration;
-use tokio::time::{Instant, sleep};
+use tokio::sync::watch;
+use tokio::time::sleep;
 
-const GENERATOR_SAMPLE_RECORDS: f64 = 200_000.0;
 /// Each tap adds this much to the polling interval of all, which bounds the load on the leader.
 const POLL_INTERVAL_PER_TAP: Duration = Duration::from_millis(4);
 
@@ -25,7 +26,7 @@ pub struct Arguments {
     sender: SenderArguments,
     /// The workload.toml from `bench prepare`
     #[arg(long, value_name = "FILE")]
-    pub workload: PathBuf,
+    workload: PathBuf,
     /// Receives this tap's measurements, for `bench summarize`
     #[arg(long, value_name = "FILE")]
     result: PathBuf,
@@ -34,81 +35,68 @@ pub struct Arguments {
     real_time_from: Option<u64>,
 }
 
-/// Wall times are Unix times on the tap's own machine.
+pub type SaveSender = watch::Sender<Vec<SaveReport>>;
+
 #[derive(Serialize, Deserialize)]
-pub struct TapResult {
-    pub started_at_ms: u64,
-    pub saved_at_ms: u64,
-    pub published_at_ms: u64,
-    pub stored_bytes: u64,
-    pub latencies_us: Vec<u64>,
+pub struct SentLoad {
+    /// Of the tap, without a separate exporter.
     pub usage: ResourceUsage,
     /// The estimated part of `usage` that generating the records took.
     pub generator_cpu_seconds: f64,
     pub truth: GroundTruth,
 }
 
-pub async fn send_load(trace: Trace, arguments: Arguments) -> Result<()> {
-    let (client, mut config) = (arguments.sender.cluster.connect()?, arguments.sender.build_config()?);
-    let tap_index = trace.tap_names().iter().position(|name| *name == config.name);
-    let tap_index = tap_index.with_context(|| format!("the workload has no tap {:?}", config.name))?;
-    let (trace, environment) = (Arc::new(trace), client.environment().clone());
-    let now_ms = environment.host.get_wall_time_ms();
-    if let Some(start_ms) = arguments.real_time_from {
-        let start = Instant::now() + Duration::from_millis(start_ms) - Duration::from_millis(now_ms);
-        set_schedule(&mut config, &trace, tap_index, start);
-    }
+/// Wall times are Unix times on the tap's own machine.
+#[derive(Serialize, Deserialize)]
+pub struct TapResult {
+    pub started_at_ms: u64,
+    /// When the last hour was published.
+    pub published_at_ms: u64,
+    /// From this tap's watermark that closes the first hour to that hour's publication.
+    pub report_delay_ms: u64,
+    pub has_late_records: bool,
+    pub saves: Vec<SaveReport>,
+    pub load: SentLoad,
+}
 
-    let source = GeneratorSource::new(trace.clone(), tap_index);
-    let truth = source.get_truth_handle();
-    let (show_progress, (latency_sender, latencies)) = (arguments.sender.create_observer(), mpsc::channel());
-    let host = environment.host.clone();
-    let observer = Arc::new(move |event: TapEvent| {
-        show_progress(event);
-        if let TapEvent::BatchSaved { latency, .. } = event {
-            _ = latency_sender.send((latency.as_micros() as u64, host.get_wall_time_ms()));
+pub async fn send_load(arguments: Arguments) -> Result<()> {
+    let Arguments { sender, workload, result: result_path, real_time_from } = arguments;
+    let (workload, client): (Workload, _) = (read_config(&workload)?, sender.cluster.connect()?);
+    let ((trace, _), host) = (workload.find_tap(&sender.name)?, &client.environment().host);
+    let started_at_ms = real_time_from.unwrap_or(host.get_wall_time_ms());
+    let (save_sender, mut saves) = watch::channel(Vec::new());
+    let send = async {
+        if workload.input == BenchInput::Generator {
+            return send_generated_records(&client, &workload, &sender, real_time_from, save_sender).await;
         }
-    });
-    let summary = run_tap(environment.clone(), client.clone(), config, Box::new(source), observer).await?;
-    let (latencies_us, save_times_ms): (_, Vec<_>) = latencies.try_iter().unzip();
-    wait_for_publication(&client, &trace).await;
-    let (published_at_ms, usage, truth) =
-        (environment.host.get_wall_time_ms(), measure_usage()?, truth.compute_truth());
-    let result = TapResult {
-        started_at_ms: arguments.real_time_from.unwrap_or(now_ms),
-        saved_at_ms: save_times_ms.last().copied().unwrap_or(now_ms),
-        published_at_ms,
-        stored_bytes: summary.payload_bytes,
-        latencies_us,
-        usage,
-        generator_cpu_seconds: measure_seconds_per_record(&trace, tap_index)? * summary.record_count as f64,
-        truth,
+        let start_ms = real_time_from.context("a live input needs --real-time-from")?;
+        send_through_live_tap(&workload, &sender, &result_path.with_extension("spool"), start_ms, save_sender).await
     };
-    write_text(&arguments.result, &serde_json::to_string(&result)?)
+    let poll_interval = POLL_INTERVAL_PER_TAP * trace.tap_names().len() as u32;
+    let measure_report_delay = async {
+        let hour_end_ms = align_down(trace.settings().start_ms, HOUR_MS) + HOUR_MS;
+        let closes_hour =
+            |save: &&SaveReport| save.watermark_ms >= hour_end_ms + JoinSettings::default().join_window_ms;
+        let closing_save = saves.wait_for(|saves| saves.last().filter(closes_hour).is_some()).await.ok();
+        let closed_at_ms = closing_save.and_then(|saves| Some(saves.iter().find(closes_hour)?.saved_at_ms));
+        wait_for_publication(&client, hour_end_ms, poll_interval).await;
+        Ok(closed_at_ms.map_or(0, |time_ms| host.get_wall_time_ms().saturating_sub(time_ms)))
+    };
+    let (load, report_delay_ms) = tokio::try_join!(send, measure_report_delay)?;
+    wait_for_publication(&client, align_down(trace.get_final_watermark_ms(), HOUR_MS), poll_interval).await;
+    let result = TapResult {
+        started_at_ms,
+        published_at_ms: host.get_wall_time_ms(),
+        report_delay_ms,
+        has_late_records: workload.late_one_in.is_some(),
+        saves: saves.borrow().clone(),
+        load,
+    };
+    write_text(&result_path, &serde_json::to_string(&result)?)
 }
 
-fn set_schedule(config: &mut TapConfig, trace: &Trace, tap_index: usize, start: Instant) {
-    let settings = trace.settings();
-    config.records_per_second = NonZeroU64::new(trace.estimate_record_rate(tap_index).ceil() as u64);
-    let time_ms = settings.start_ms..settings.start_ms + settings.duration_ms;
-    config.event_time_schedule = Some(EventTimeSchedule { start, time_ms });
-}
-
-async fn wait_for_publication(client: &ControlClient, trace: &Trace) {
-    let end_ms = align_down(trace.get_final_watermark_ms(), HOUR_MS);
+async fn wait_for_publication(client: &ControlClient, end_ms: u64, poll_interval: Duration) {
     while !splitpath_engine::fetch_status(client).await.is_ok_and(|status| status.published_until_ms >= end_ms) {
-        sleep(POLL_INTERVAL_PER_TAP * trace.tap_names().len() as u32).await;
+        sleep(poll_interval).await;
     }
-}
-
-/// Generates a sample from the middle of the trace, without sending it.
-fn measure_seconds_per_record(trace: &Trace, tap_index: usize) -> Result<f64> {
-    let middle_ms = trace.settings().duration_ms / 2;
-    let length_ms = (GENERATOR_SAMPLE_RECORDS * 1000.0 / trace.estimate_record_rate(tap_index)) as u64;
-    let (start_seconds, mut record_count) = (measure_usage()?.cpu_seconds, 0u64);
-    trace.generate_records(tap_index, middle_ms..middle_ms + length_ms.min(middle_ms), |record| {
-        std::hint::black_box(record);
-        record_count += 1;
-    });
-    Ok((measure_usage()?.cpu_seconds - start_seconds) / record_count.max(1) as f64)
 }

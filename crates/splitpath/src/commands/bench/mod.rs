@@ -1,17 +1,22 @@
 //! `splitpath bench`: measures a cluster under synthetic load, and checks its reports.
 
+mod export;
+mod generated;
+mod live;
 mod load;
 mod summary;
+mod workload;
 
 use crate::arguments::{ClusterArguments, SummaryFormat};
 use crate::config::{read_config, write_config};
 use crate::local::{ClusterPlan, run_with_cluster};
 use anyhow::Result;
-use serde::{Deserialize, Serialize};
-use splitpath_generator::{Trace, TraceSettings};
+use splitpath_generator::Trace;
 use splitpath_runtime::Host;
 use splitpath_runtime::os::OsHost;
+use std::net::SocketAddr;
 use std::path::PathBuf;
+use workload::{BenchInput, Workload};
 
 /// The time that local tap processes get to start before their first batch is due.
 const LOCAL_START_DELAY_MS: u64 = 3000;
@@ -35,7 +40,7 @@ pub struct Arguments {
     #[arg(long, value_enum, default_value_t)]
     format: SummaryFormat,
     #[command(flatten)]
-    trace: TraceSettings,
+    workload: Workload,
 }
 
 #[derive(clap::Subcommand)]
@@ -46,10 +51,25 @@ enum Step {
         #[arg(long, value_name = "DIR")]
         output_dir: PathBuf,
         #[command(flatten)]
-        trace: TraceSettings,
+        workload: Workload,
     },
     /// Generate and send one tap's share of a workload
     Tap(load::Arguments),
+    /// Export one tap's share of a workload to any collectors in real time, and print its ground truth
+    Export {
+        /// The workload.toml from `bench prepare`
+        #[arg(long, value_name = "FILE")]
+        workload: PathBuf,
+        /// The tap whose records are sent
+        #[arg(long)]
+        name: String,
+        /// Receives every message. Repeat it for a standby
+        #[arg(long = "to", value_name = "ADDRESS", required = true)]
+        destinations: Vec<SocketAddr>,
+        /// The wall time at which the trace starts [default: now]
+        #[arg(long, value_name = "TIME", value_parser = splitpath_source::parse_time)]
+        real_time_from: Option<u64>,
+    },
     /// Combine the results of all taps with the nodes' usage, and check the reports
     Summarize {
         #[command(flatten)]
@@ -63,26 +83,23 @@ enum Step {
     },
 }
 
-/// `workload.toml`.
-#[derive(Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-struct Workload {
-    trace: TraceSettings,
-}
-
 pub async fn run_command(arguments: Arguments) -> Result<()> {
     match arguments.step {
         None => run_local_benchmark(arguments).await,
-        Some(Step::Prepare { output_dir, trace: settings }) => {
-            let trace = Trace::new(settings.clone())?;
+        Some(Step::Prepare { output_dir, workload }) => {
+            let trace = Trace::new(workload.trace.clone())?;
             crate::config::create_directory(&output_dir)?;
             crate::config::write_text(&output_dir.join("rules.toml"), &trace.format_rules())?;
-            write_config(&output_dir.join("workload.toml"), &Workload { trace: settings })?;
+            write_config(&output_dir.join("workload.toml"), &workload)?;
             println!("{}", trace.tap_names().join(","));
             Ok(())
         }
-        Some(Step::Tap(arguments)) => {
-            load::send_load(Trace::new(read_config::<Workload>(&arguments.workload)?.trace)?, arguments).await
+        Some(Step::Tap(arguments)) => load::send_load(arguments).await,
+        Some(Step::Export { workload, name, destinations, real_time_from }) => {
+            let start_ms = real_time_from.unwrap_or(OsHost::default().get_wall_time_ms());
+            let truth = export::export_workload(&read_config(&workload)?, &name, &destinations, start_ms)?;
+            println!("{}", serde_json::to_string(&truth)?);
+            Ok(())
         }
         Some(Step::Summarize { cluster, format, results }) => {
             summary::print_summary(&cluster.connect()?, &results, format).await
@@ -91,17 +108,18 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
 }
 
 async fn run_local_benchmark(arguments: Arguments) -> Result<()> {
-    let trace = Trace::new(arguments.trace.clone())?;
+    let trace = Trace::new(arguments.workload.trace.clone())?;
+    let is_real_time = arguments.real_time || arguments.workload.input != BenchInput::Generator;
     let (taps, rules_text) = (trace.tap_names().to_vec(), Some(trace.format_rules()));
     let plan = ClusterPlan { node_count: arguments.nodes, taps, rules_text, ..ClusterPlan::default() };
     run_with_cluster(arguments.data_dir.as_deref(), &plan, async |cluster| {
         let workload_path = cluster.layout.directory.join("workload.toml");
-        write_config(&workload_path, &Workload { trace: arguments.trace })?;
+        write_config(&workload_path, &arguments.workload)?;
         let results: Vec<_> = plan.taps.iter().map(|tap| workload_path.with_file_name(format!("{tap}.json"))).collect();
         let start_ms = OsHost::default().get_wall_time_ms() + LOCAL_START_DELAY_MS;
         let taps = plan.taps.iter().zip(&results).map(|(tap, result)| {
             let mut options = vec!["--workload".into(), (&workload_path).into(), "--result".into(), result.into()];
-            options.extend(arguments.real_time.then(|| format!("--real-time-from={start_ms}").into()));
+            options.extend(is_real_time.then(|| format!("--real-time-from={start_ms}").into()));
             (tap.clone(), options)
         });
         cluster.run_tap_commands(&["bench", "tap"], &taps.collect::<Vec<_>>()).await?;

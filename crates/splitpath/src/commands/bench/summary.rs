@@ -15,6 +15,7 @@ use std::fmt;
 use std::path::PathBuf;
 use std::time::Duration;
 
+const CORRECTION_POLL_INTERVAL: Duration = Duration::from_millis(250);
 const USAGE_TIMEOUT: Duration = Duration::from_secs(20);
 
 #[derive(Serialize)]
@@ -36,12 +37,13 @@ struct Summary {
     save_latency_p99_ms: f64,
     save_latency_p999_ms: f64,
     save_latency_max_ms: f64,
-    /// From the last tap's final watermark to the last report.
+    /// From the last watermark that the first hour needs to its report.
     report_delay_ms: u64,
+    max_version: u32,
     stored_bytes_per_flow: f64,
     max_node_memory_mib: u64,
     max_tap_memory_mib: u64,
-    /// The counters of version 1 of each hour that differ from the ground truth.
+    /// The counters of version 1 of each hour that differ from the ground truth. With late records, those of the last.
     differences: Vec<String>,
 }
 
@@ -60,24 +62,30 @@ pub async fn print_summary(client: &ControlClient, result_paths: &[PathBuf], for
 }
 
 async fn compute_summary(client: &ControlClient, taps: Vec<TapResult>) -> Result<Summary> {
+    let has_late_records = taps.iter().any(|tap| tap.has_late_records);
+    while has_late_records && !splitpath_engine::fetch_status(client).await?.is_caught_up {
+        tokio::time::sleep(CORRECTION_POLL_INTERVAL).await;
+    }
     let state = client.fetch_state().await?;
     let addresses = state.membership.list_up_members().map(|(_, member)| &member.address);
     let nodes =
         try_join_all(addresses.map(|address| client.environment().call(address, &GetResourceUsage, USAGE_TIMEOUT)));
     let nodes = nodes.await?;
-    let reports = fetch_reports(client, HourQuery { versions: Some(1).into(), ..HourQuery::default() }).await?;
-    let truth: GroundTruth = taps.iter().map(|tap| tap.truth.clone()).sum();
+    let reports =
+        fetch_reports(client, HourQuery { versions: (!has_late_records).then_some(1).into(), ..HourQuery::default() })
+            .await?;
+    let truth: GroundTruth = taps.iter().map(|tap| tap.load.truth.clone()).sum();
     let flows = truth.compute_total().flows;
 
-    let mut latencies_us: Vec<u64> = taps.iter().flat_map(|tap| &tap.latencies_us).copied().collect();
+    let mut latencies_us: Vec<u64> = taps.iter().flat_map(|tap| &tap.saves).map(|save| save.latency_us).collect();
     latencies_us.sort_unstable();
     ensure!(!latencies_us.is_empty(), "no batch was sent: the cluster had already saved this workload");
     let get_latency_ms =
         |per_mille: usize| latencies_us[(latencies_us.len() * per_mille).div_ceil(1000) - 1] as f64 / 1e3;
     let find_minimum = |get_value: fn(&TapResult) -> u64| taps.iter().map(get_value).min().unwrap_or(0);
     let wall_ms = find_minimum(|tap| tap.published_at_ms).saturating_sub(find_minimum(|tap| tap.started_at_ms));
-    let tap_cpu_seconds: f64 = taps.iter().map(|tap| tap.usage.cpu_seconds).sum();
-    let generator_cpu_seconds: f64 = taps.iter().map(|tap| tap.generator_cpu_seconds).sum();
+    let tap_cpu_seconds: f64 = taps.iter().map(|tap| tap.load.usage.cpu_seconds).sum();
+    let generator_cpu_seconds: f64 = taps.iter().map(|tap| tap.load.generator_cpu_seconds).sum();
     let node_cpu_seconds: f64 = nodes.iter().map(|node| node.cpu_seconds).sum();
     let cpu_seconds = tap_cpu_seconds + node_cpu_seconds;
     Ok(Summary {
@@ -97,10 +105,12 @@ async fn compute_summary(client: &ControlClient, taps: Vec<TapResult>) -> Result
         save_latency_p999_ms: get_latency_ms(999),
         save_latency_max_ms: get_latency_ms(1000),
         // The tap that finished last waited least. Each difference uses one machine's clock.
-        report_delay_ms: find_minimum(|tap| tap.published_at_ms.saturating_sub(tap.saved_at_ms)),
-        stored_bytes_per_flow: taps.iter().map(|tap| tap.stored_bytes).sum::<u64>() as f64 / flows as f64,
+        report_delay_ms: find_minimum(|tap| tap.report_delay_ms),
+        max_version: reports.iter().map(|report| report.version).max().unwrap_or(0),
+        stored_bytes_per_flow: taps.iter().flat_map(|tap| &tap.saves).map(|save| save.stored_bytes).sum::<u64>() as f64
+            / flows as f64,
         max_node_memory_mib: nodes.iter().map(|node| node.peak_resident_bytes >> 20).max().unwrap_or(0),
-        max_tap_memory_mib: taps.iter().map(|tap| tap.usage.peak_resident_bytes >> 20).max().unwrap_or(0),
+        max_tap_memory_mib: taps.iter().map(|tap| tap.load.usage.peak_resident_bytes >> 20).max().unwrap_or(0),
         differences: truth.find_differences(str::from_utf8(&render_report(&reports[..], output::Format::Json)?)?)?,
     })
 }

@@ -1,0 +1,48 @@
+//! Sends one tap's share of a workload as an exporter would, in real time.
+
+use super::workload::{BenchInput, Workload};
+use anyhow::{Result, bail};
+use splitpath_generator::{EXPORT_TICK_MS, GroundTruth, TraceExporter};
+use std::io::Write;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, TcpStream, UdpSocket};
+use std::time::{Duration, SystemTime};
+
+/// A sender that fell behind catches up at this multiple of real time. A burst would overflow the receiver's socket.
+const MAX_SPEEDUP: u32 = 4;
+
+/// Sends every message to all `destinations`, from the wall time `start_ms` on. Returns what the records hold.
+pub fn export_workload(
+    workload: &Workload,
+    tap_name: &str,
+    destinations: &[SocketAddr],
+    start_ms: u64,
+) -> Result<GroundTruth> {
+    let (version, udp_destinations, tcp_destinations) = match workload.input {
+        BenchInput::Ipfix => (10, destinations, &[][..]),
+        BenchInput::IpfixTcp => (10, &[][..], destinations),
+        BenchInput::Netflow9 => (9, destinations, &[][..]),
+        BenchInput::Generator => bail!("the workload has no export protocol; prepare it with --input ipfix"),
+    };
+    let (trace, tap_index) = workload.find_tap(tap_name)?;
+    let mut exporter = TraceExporter::new(trace, tap_index, version, workload.get_lateness());
+    let local_address: IpAddr = if destinations.iter().any(SocketAddr::is_ipv6) {
+        Ipv6Addr::UNSPECIFIED.into()
+    } else {
+        Ipv4Addr::UNSPECIFIED.into()
+    };
+    let socket = UdpSocket::bind((local_address, 0))?;
+    let mut streams = tcp_destinations.iter().map(TcpStream::connect).collect::<Result<Vec<_>, _>>()?;
+    let tick = Duration::from_millis(EXPORT_TICK_MS);
+    let (mut due_time, mut sent_at) = (SystemTime::UNIX_EPOCH + Duration::from_millis(start_ms), SystemTime::now());
+    while let Some(messages) = exporter.export_tick() {
+        due_time += tick;
+        let send_time = due_time.max(sent_at + tick / MAX_SPEEDUP);
+        std::thread::sleep(send_time.duration_since(SystemTime::now()).unwrap_or_default());
+        sent_at = SystemTime::now();
+        for message in &messages {
+            udp_destinations.iter().try_for_each(|destination| socket.send_to(message, destination).map(drop))?;
+        }
+        streams.iter_mut().try_for_each(|stream| stream.write_all(&messages.concat()))?;
+    }
+    Ok(exporter.get_truth_handle().compute_truth())
+}
