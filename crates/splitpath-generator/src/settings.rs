@@ -74,7 +74,7 @@ pub struct TraceSettings {
     pub regex_share: f64,
     /// Time after which a tap exports an interim record of an open connection
     #[arg(long = "export-timeout", value_name = "DURATION", default_value = "60s", value_parser = parse_duration_ms)]
-    #[arg(default_value_if("preset", "carrier", "25s"))]
+    #[arg(default_value_if("preset", "carrier", "15s"))]
     pub export_timeout_ms: u64,
     /// Largest difference between two taps' clocks, at most 20s
     #[arg(long = "clock-skew", value_name = "DURATION", default_value = "20ms", value_parser = parse_duration_ms)]

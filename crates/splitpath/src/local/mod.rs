@@ -9,5 +9,4 @@ mod scoped_cluster;
 pub use cluster::{ClusterPlan, check_children, start_nodes, stop_nodes};
 pub use layout::{Layout, find_base_port, format_node_name};
 pub use process::{Lifetime, build_command};
-pub use process::{Lifetime, build_command};
 pub use scoped_cluster::{LocalCluster, run_with_cluster};

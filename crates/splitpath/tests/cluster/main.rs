@@ -1,5 +1,6 @@
 //! Tests that run real node and tap processes through the command line.
 
+mod bench;
 mod capture;
 mod conversion_crashes;
 mod crashes;
