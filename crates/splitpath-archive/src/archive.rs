@@ -56,6 +56,19 @@ impl Archive {
         Ok(archive)
     }
 
+    pub fn get_control(&self) -> &Control {
+        &self.control
+    }
+
+    pub fn get_wall_time_ms(&self) -> u64 {
+        self.environment.host.get_wall_time_ms()
+    }
+
+    /// Runs a part of a query on a blocking thread.
+    pub async fn run_blocking<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
+        self.environment.run_blocking(WorkClass::Io, work).await
+    }
+
     /// Runs `operation` on a blocking thread.
     pub(crate) fn access_store<T: Send + 'static, O: FnOnce(&Store) -> T + Send + 'static>(
         &self,

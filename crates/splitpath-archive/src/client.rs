@@ -13,13 +13,18 @@ use crate::{ArchiveQuery, HourQuery};
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(1);
 const ALARM_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// Runs `query` on any node.
-pub async fn fetch_result<Q: ArchiveQuery>(client: &ControlClient, query: Q) -> Result<Q::Output> {
-    // The client prefers the node that answered last, so the query's long timeout applies to a responsive node.
+/// Makes `client` prefer a node that has caught up, so that a long timeout applies to a responsive node.
+pub async fn find_responsive_node(client: &ControlClient) -> Result<()> {
     if client.call_any(&CatchUp, CATCH_UP_TIMEOUT).await.is_err() {
         client.fetch_state().await?;
         client.call_any(&CatchUp, 10 * CATCH_UP_TIMEOUT).await?;
     }
+    Ok(())
+}
+
+/// Runs `query` on any node.
+pub async fn fetch_result<Q: ArchiveQuery>(client: &ControlClient, query: Q) -> Result<Q::Output> {
+    find_responsive_node(client).await?;
     let (validity, body) = client.call_any_with_body(&RunQuery(query), Q::TIMEOUT).await?;
     validity?;
     Ok(postcard::from_bytes_exact(&body)?)

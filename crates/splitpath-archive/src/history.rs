@@ -4,7 +4,7 @@ use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 use splitpath_record::time::format_time;
 use splitpath_report::range::QueryError;
-use splitpath_report::{HourDiff, SectionReader, VersionInfo};
+use splitpath_report::{HourDiff, SectionReader, VersionFeed, VersionInfo};
 use splitpath_runtime::WorkClass;
 
 use crate::{Archive, HourQuery, VersionSelection};
@@ -12,6 +12,15 @@ use crate::{Archive, HourQuery, VersionSelection};
 /// Asks for the [`VersionInfo`] of each selected version.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct VersionListQuery(pub HourQuery);
+
+/// A page of the feed ends with the publication that reaches this many versions.
+const FEED_PAGE_VERSION_COUNT: usize = 1000;
+
+/// Asks for the versions of the publications after number `since`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct FeedQuery {
+    pub since: u64,
+}
 
 /// Asks for the differences between two versions of the hour that contains `time_ms`.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -44,6 +53,25 @@ impl Archive {
             .iter()
             .map(|version| VersionInfo::new(version.get_header(), version.get_publication_number()))
             .collect())
+    }
+
+    pub(crate) async fn read_feed(&self, FeedQuery { since }: FeedQuery) -> Result<VersionFeed> {
+        let newest = self.synchronize_catalog().await?.archive.count_publications();
+        ensure!(since <= newest, QueryError(format!("since is {since}, but the newest publication is {newest}")));
+        let catalog = self.catalog.read();
+        let versions = catalog
+            .iter_hours(0..u64::MAX)
+            .flatten()
+            .map(|version| (version.get_publication_number(), version.get_header()));
+        let mut versions: Vec<_> = versions.filter(|(number, _)| (since + 1..=newest).contains(number)).collect();
+        versions.sort_by_key(|(number, _)| *number);
+        let next_since = versions.get(FEED_PAGE_VERSION_COUNT - 1).map_or(newest, |(number, _)| *number);
+        let page = versions.into_iter().take_while(|(number, _)| *number <= next_since);
+        Ok(VersionFeed {
+            versions: page.map(|(number, header)| VersionInfo::new(header, number)).collect(),
+            next_since,
+            has_more: next_since < newest,
+        })
     }
 
     pub(crate) async fn diff_versions(&self, query: DiffQuery) -> Result<HourDiff> {

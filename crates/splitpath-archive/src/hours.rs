@@ -23,6 +23,8 @@ pub enum VersionSelection {
     Latest,
     Number(u32),
     All,
+    /// The latest one among the publications up to this number.
+    AsOf(u64),
 }
 
 impl From<Option<u32>> for VersionSelection {
@@ -33,11 +35,12 @@ impl From<Option<u32>> for VersionSelection {
 
 impl VersionSelection {
     /// Selects from `versions`, whose element `i` is version `i + 1`.
-    pub(crate) fn select_from<T>(self, versions: &[T]) -> &[T] {
+    pub(crate) fn select_from(self, versions: &[Arc<ArchivedVersion>]) -> &[Arc<ArchivedVersion>] {
         let number = match self {
             Self::All => return versions,
             Self::Latest => versions.len(),
             Self::Number(number) => number as usize,
+            Self::AsOf(as_of) => versions.partition_point(|version| version.get_publication_number() <= as_of),
         };
         versions.get(number.wrapping_sub(1)..number).unwrap_or_default()
     }
@@ -111,7 +114,7 @@ impl Archive {
     }
 
     /// Reads the cluster state linearizably, and extends the catalog to it.
-    pub(crate) async fn synchronize_catalog(&self) -> Result<Arc<ClusterState>> {
+    pub async fn synchronize_catalog(&self) -> Result<Arc<ClusterState>> {
         let state = self.control.fetch_state().await.context("cannot confirm which versions are published")?;
         self.extend_catalog(state.archive.head).await?;
         Ok(state)

@@ -22,11 +22,12 @@ mod store;
 mod transfer;
 
 pub use archive::Archive;
-pub use client::{fetch_repair_alarm, fetch_reports, fetch_result};
+pub use client::{fetch_repair_alarm, fetch_reports, fetch_result, find_responsive_node};
 pub use copies::{is_archive_in_two_zones, is_archive_replicated};
-pub use history::{DiffQuery, Verification, VerifyArchive, VersionListQuery};
+pub use history::{DiffQuery, FeedQuery, Verification, VerifyArchive, VersionListQuery};
 pub use hours::{HourQuery, ReportPage, VersionSelection};
 pub use plausibility::fetch_implausible_traffic;
+pub use protocol::register_query;
 pub use publish::PublicationDraft;
 pub use query::ArchiveQuery;
 pub use transfer::copy_publications;

@@ -95,12 +95,14 @@ pub fn register_handlers(archive: &Archive, router: &Router) {
     crate::plausibility::register_handler(archive, router);
     register_query::<HourQuery>(archive, router);
     register_query::<VersionListQuery>(archive, router);
+    register_query::<crate::FeedQuery>(archive, router);
     register_query::<DiffQuery>(archive, router);
     register_query::<TrafficQuery>(archive, router);
     register_query::<StatementQuery>(archive, router);
 }
 
-fn register_query<Q: ArchiveQuery>(archive: &Archive, router: &Router) {
+/// Lets clients run `Q` with [`fetch_result`](crate::fetch_result).
+pub fn register_query<Q: ArchiveQuery>(archive: &Archive, router: &Router) {
     let archive = archive.clone();
     router.register_body_handler(move |request: Request<RunQuery<Q>>| {
         let archive = archive.clone();

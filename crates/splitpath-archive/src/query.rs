@@ -6,9 +6,9 @@ use anyhow::{Context, Result};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use splitpath_report::range::{Statement, StatementQuery, TrafficQuery, TrafficReport};
-use splitpath_report::{HourDiff, VersionInfo};
+use splitpath_report::{HourDiff, VersionFeed, VersionInfo};
 
-use crate::{Archive, DiffQuery, HourQuery, ReportPage, VersionListQuery};
+use crate::{Archive, DiffQuery, FeedQuery, HourQuery, ReportPage, VersionListQuery};
 
 /// Bounds the threads and the memory that readers take from a node.
 pub(crate) const MAX_CONCURRENT_QUERY_COUNT: usize = 3;
@@ -26,25 +26,28 @@ pub trait ArchiveQuery: Serialize + DeserializeOwned + Send + Sync + 'static {
     fn compute_output(self, archive: &Archive) -> impl Future<Output = Result<Self::Output>> + Send;
 }
 
+/// Implements [`ArchiveQuery`] with an async `function` of the archive and the query.
+#[macro_export]
 macro_rules! define_query {
-    ($query:ty => $output:ty, $function:ident, method = $method:literal, timeout_seconds = $timeout:literal) => {
-        impl ArchiveQuery for $query {
+    ($query:ty => $output:ty, $function:path, method = $method:literal, timeout_seconds = $timeout:literal) => {
+        impl $crate::ArchiveQuery for $query {
             const METHOD: u16 = $method;
-            const TIMEOUT: Duration = Duration::from_secs($timeout);
+            const TIMEOUT: std::time::Duration = std::time::Duration::from_secs($timeout);
             type Output = $output;
 
-            fn compute_output(self, archive: &Archive) -> impl Future<Output = Result<$output>> + Send {
-                archive.$function(self)
+            fn compute_output(self, archive: &$crate::Archive) -> impl Future<Output = anyhow::Result<$output>> + Send {
+                $function(archive, self)
             }
         }
     };
 }
 
-define_query!(HourQuery => ReportPage, query_hours, method = 410, timeout_seconds = 15);
-define_query!(VersionListQuery => Vec<VersionInfo>, list_versions, method = 411, timeout_seconds = 15);
-define_query!(DiffQuery => HourDiff, diff_versions, method = 412, timeout_seconds = 30);
-define_query!(TrafficQuery => TrafficReport, aggregate_range, method = 413, timeout_seconds = 300);
-define_query!(StatementQuery => Statement, aggregate_range, method = 414, timeout_seconds = 120);
+define_query!(HourQuery => ReportPage, Archive::query_hours, method = 410, timeout_seconds = 15);
+define_query!(VersionListQuery => Vec<VersionInfo>, Archive::list_versions, method = 411, timeout_seconds = 15);
+define_query!(DiffQuery => HourDiff, Archive::diff_versions, method = 412, timeout_seconds = 30);
+define_query!(TrafficQuery => TrafficReport, Archive::aggregate_range, method = 413, timeout_seconds = 300);
+define_query!(StatementQuery => Statement, Archive::aggregate_range, method = 414, timeout_seconds = 120);
+define_query!(FeedQuery => VersionFeed, Archive::read_feed, method = 421, timeout_seconds = 15);
 
 impl Archive {
     /// Answers `query` from everything that was published before the call. An invalid query fails with a

@@ -56,13 +56,22 @@ impl Archive {
         join_all(versions.chunks(READ_AHEAD_VERSION_COUNT / READER_COUNT).map(start_reader).collect::<Vec<_>>())
     }
 
+    /// Returns the context that a query of `parameters` would get. The catalog must have reached `state`.
+    pub fn resolve_context(
+        &self,
+        state: &ClusterState,
+        parameters: &RangeParameters,
+    ) -> Result<RangeContext, QueryError> {
+        Ok(self.select_range(state, parameters)?.0)
+    }
+
     /// Picks each hour's latest version among the publications up to `parameters.as_of`.
     fn select_range(
         &self,
         state: &ClusterState,
         parameters: &RangeParameters,
     ) -> Result<(RangeContext, Vec<Arc<ArchivedVersion>>), QueryError> {
-        let publication_count = state.archive.head.map_or(0, |head| head.sequence + 1);
+        let publication_count = state.archive.count_publications();
         let as_of = parameters.as_of.unwrap_or(publication_count);
         if as_of > publication_count {
             return Err(QueryError(format!("as_of is {as_of}, but the newest publication is {publication_count}")));

@@ -18,6 +18,8 @@ const MAX_BODY_BYTES: usize = 1 << 20;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
 /// Probes have no credential, and these responses hold no data.
 const PUBLIC_PATHS: [&str; 2] = ["/healthz", "/readyz"];
+/// A query that uses POST only because it has a body.
+const DISPUTE_PATH: &str = "/api/v1/dispute";
 
 #[derive(Clone)]
 pub struct AccessPolicy {
@@ -54,7 +56,7 @@ fn has_loopback_host(headers: &HeaderMap) -> bool {
 }
 
 async fn check_request(State(policy): State<AccessPolicy>, request: Request, next: Next) -> Response {
-    let is_read = matches!(*request.method(), Method::GET | Method::HEAD);
+    let is_read = matches!(*request.method(), Method::GET | Method::HEAD) || request.uri().path() == DISPUTE_PATH;
     if !(is_read && PUBLIC_PATHS.contains(&request.uri().path())) {
         let Some(peer) = policy.authenticate_request(request.headers()) else {
             let error = ApiError::new(StatusCode::UNAUTHORIZED, "the token is missing, unknown or revoked");

@@ -75,6 +75,7 @@ impl Node {
                 .await?;
         let archive =
             Archive::start(environment.clone(), directory.join(REPORTS_DIRECTORY), control.clone(), router).await?;
+        splitpath_planning::register_handlers(&archive, router);
         let engine = Engine::start(environment, engine, control.clone(), storage.clone(), archive.clone(), router)?;
         tokio::spawn(zone_traffic.clone().follow_membership(control.clone()));
         let node = Self { control: control.clone(), storage, archive, engine, zone_traffic };

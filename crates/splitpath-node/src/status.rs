@@ -36,6 +36,8 @@ pub struct ClusterStatus {
     /// The number of the newest publication.
     pub publication: u64,
     pub links_version: u32,
+    /// Grows with each change of a contract or bill.
+    pub billing_version: u64,
     /// `splitpath nodes finish-upgrade` raises it.
     pub cluster_version: u8,
 }
@@ -145,8 +147,9 @@ pub async fn fetch_cluster_status(client: &ControlClient) -> Result<ClusterStatu
             .iter()
             .map(|&(from_ms, digest)| RulePeriod { from: format_known_time(from_ms), digest: digest.to_string() })
             .collect(),
-        publication: state.archive.head.map_or(0, |head| head.sequence + 1),
+        publication: state.archive.count_publications(),
         cluster_version: state.cluster_version,
+        billing_version: state.billing.version,
         links_version: state.links.get_current().version,
         is_caught_up: engine.is_caught_up,
         waiting_for: engine.waiting_for,

@@ -26,6 +26,17 @@ pub struct VersionInfo {
     pub notes: Vec<String>,
 }
 
+/// The versions of some consecutive publications.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct VersionFeed {
+    /// By publication and hour. A version above 1 is a correction.
+    pub versions: Vec<VersionInfo>,
+    /// The `since` of the next request.
+    pub next_since: u64,
+    /// Whether later publications already exist.
+    pub has_more: bool,
+}
+
 impl VersionInfo {
     pub fn new(header: &VersionHeader, publication_number: u64) -> Self {
         Self {

@@ -29,7 +29,7 @@ pub use codec::{DecodeError, Versioned, decode_versioned, encode_versioned};
 pub use content::{BatchRange, CheckError, HourContent};
 pub use counters::Counters;
 pub use header::{Section, SectionKind, VersionHeader};
-pub use history::{Change, HourDiff, VersionInfo};
+pub use history::{Change, HourDiff, VersionFeed, VersionInfo};
 pub use hour_report::{CoveredBatches, HourReport, LabelRow, OutcomeBytes, TapRow};
 pub use legacy::take_legacy_header;
 pub use link_overview::{DateParameters, DatedLinkSetting, EffectivePeriod, LinkOverview, LinkSettingKind};

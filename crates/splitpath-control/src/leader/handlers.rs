@@ -52,6 +52,7 @@ pub fn register_handlers(service: &Arc<Service>, router: &Router) {
                 let mut state = Arc::unwrap_or_clone(state);
                 (state.settings.hash_seed, state.history_checksum) = (0, 0);
                 state.processing.remove_work_details();
+                state.billing.documents = Arc::default();
                 state
             })
         }))

@@ -25,6 +25,13 @@ pub struct ArchiveState {
     pub published_until_ms: u64,
 }
 
+impl ArchiveState {
+    /// Publications are numbered from 1, so this is also the number of the newest one.
+    pub fn count_publications(&self) -> u64 {
+        self.head.map_or(0, |head| head.sequence + 1)
+    }
+}
+
 /// Replaces the archive state with `next` if it equals `expected`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ArchiveCommand {

@@ -1,6 +1,7 @@
 //! The replicated state machine. Applying a command is deterministic and has no side effects.
 
 pub mod archive;
+pub mod billing;
 pub mod credentials;
 pub mod encoding;
 pub mod file_ledger;
@@ -32,6 +33,7 @@ pub struct ClusterState {
     pub archive: archive::ArchiveState,
     pub credentials: credentials::CredentialsState,
     pub links: links::LinksState,
+    pub billing: billing::BillingState,
 }
 
 /// A change of the [`ClusterState`]. Proposals are retried, so a command can be applied again at any later time.
@@ -47,6 +49,7 @@ pub enum Command {
     Archive(archive::ArchiveCommand),
     Credentials(credentials::CredentialsCommand),
     SetLinks(splitpath_record::LinkSettings),
+    WriteBilling(billing::BillingWrite),
 }
 
 impl Command {
@@ -150,6 +153,7 @@ impl ClusterState {
             Command::Archive(command) => archive::apply(self, command),
             Command::Credentials(command) => credentials::apply(self, command),
             Command::SetLinks(settings) => links::apply(self, settings),
+            Command::WriteBilling(write) => self.billing.apply_write(write),
         }?;
         self.version += 1;
         Ok(())

@@ -4,10 +4,10 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use axum::response::Response;
 use serde::Deserialize;
-use splitpath_archive::{DiffQuery, HourQuery, VersionListQuery, VersionSelection};
+use splitpath_archive::{DiffQuery, FeedQuery, HourQuery, VersionListQuery, VersionSelection};
 use splitpath_record::time::format_time;
 use splitpath_report::range::{QueryError, parse_utc_time};
-use splitpath_report::{HourDiff, HourReport, VersionInfo};
+use splitpath_report::{HourDiff, HourReport, VersionFeed, VersionInfo};
 use utoipa::IntoParams;
 
 use super::parameters::{Path, Query};
@@ -47,6 +47,14 @@ impl HourBounds {
 pub struct VersionParameter {
     /// Default: the latest version
     version: Option<u32>,
+    /// Ignore the versions published after this publication number. Has no effect together with `version`
+    as_of: Option<u64>,
+}
+
+impl VersionParameter {
+    fn to_selection(&self) -> VersionSelection {
+        self.version.map(VersionSelection::Number).or(self.as_of.map(VersionSelection::AsOf)).unwrap_or_default()
+    }
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -64,10 +72,10 @@ pub struct DiffParameters {
 pub async fn list_hours(
     State(state): State<HttpState>,
     Query(bounds): Query<HourBounds>,
-    Query(VersionParameter { version }): Query<VersionParameter>,
+    Query(selection): Query<VersionParameter>,
     Query(output): Query<OutputParameters>,
 ) -> Result<Response, ApiError> {
-    let (mut query, mut reports) = (bounds.build_query(version.into())?, Vec::new());
+    let (mut query, mut reports) = (bounds.build_query(selection.to_selection())?, Vec::new());
     for _ in 0..MAX_PAGE_COUNT {
         let page = state.node.archive.run_query(query).await?;
         reports.extend(page.reports);
@@ -84,12 +92,16 @@ pub async fn list_hours(
 pub async fn get_hour(
     State(state): State<HttpState>,
     Path(HourPath { hour }): Path<HourPath>,
-    Query(VersionParameter { version }): Query<VersionParameter>,
+    Query(selection): Query<VersionParameter>,
     Query(output): Query<OutputParameters>,
 ) -> Result<Response, ApiError> {
-    let query = HourQuery::for_hour(parse_utc_time(&hour)?, version.into());
+    let query = HourQuery::for_hour(parse_utc_time(&hour)?, selection.to_selection());
     let report = state.node.archive.run_query(query).await?.reports.pop().ok_or_else(|| {
-        let cause = format!("version {} of hour {} is not published", version.unwrap_or(1), format_time(query.from_ms));
+        let cause = format!(
+            "version {} of hour {} is not published",
+            selection.version.unwrap_or(1),
+            format_time(query.from_ms)
+        );
         ApiError::new(StatusCode::NOT_FOUND, cause)
     })?;
     output.build_response("hour", report).await
@@ -117,6 +129,27 @@ pub async fn list_versions(
 ) -> Result<Response, ApiError> {
     let query = VersionListQuery(bounds.build_query(VersionSelection::All)?);
     output.build_response::<[_]>("versions", state.node.archive.run_query(query).await?).await
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct FeedParameters {
+    /// The `next_since` of the previous response, or the `as_of` of a report. Default: 0
+    #[serde(default)]
+    since: u64,
+}
+
+/// The versions published after a publication, oldest first
+#[utoipa::path(get, path = "/api/v1/feed", params(FeedParameters, OutputParameters),
+    responses((status = OK, body = VersionFeed), ApiError))]
+pub async fn get_feed(
+    State(state): State<HttpState>,
+    Query(FeedParameters { since }): Query<FeedParameters>,
+    Query(output): Query<OutputParameters>,
+) -> Result<Response, ApiError> {
+    output
+        .build_response(&format!("feed_since-{since}"), state.node.archive.run_query(FeedQuery { since }).await?)
+        .await
 }
 
 /// What changed between two versions of an hour

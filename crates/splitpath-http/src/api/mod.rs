@@ -1,6 +1,7 @@
 //! The routes under `/api`, and their OpenAPI description.
 
 mod admission;
+mod billing;
 mod cluster;
 mod download;
 mod hours;
@@ -11,8 +12,10 @@ mod withdrawals;
 
 use std::sync::Arc;
 
+use axum::extract::DefaultBodyLimit;
 use axum::routing::get;
 use axum::{Json, Router, middleware};
+use splitpath_planning::dispute::MAX_SAMPLE_FILE_BYTES;
 use splitpath_runtime::MemoryBudget;
 use tokio::sync::Semaphore;
 use utoipa::OpenApi;
@@ -42,16 +45,25 @@ pub fn build_routes(memory_budget: MemoryBudget) -> Router<HttpState> {
     };
     let download_budget = download::DownloadBudget::new(memory_budget.get_response_bytes());
     let (router, mut description) = OpenApiRouter::with_openapi(ApiDescription::openapi())
+        .routes(routes!(ranges::post_dispute))
+        .route_layer(DefaultBodyLimit::max(MAX_SAMPLE_FILE_BYTES))
         .routes(routes!(hours::list_hours))
         .routes(routes!(hours::list_versions))
         .routes(routes!(ranges::get_statement))
+        .routes(routes!(ranges::get_capacity))
+        .routes(routes!(ranges::get_comparison))
+        .routes(routes!(billing::list_bills))
+        .routes(routes!(billing::get_bill, billing::issue_bill))
         .route_layer(create_admission())
         .merge(OpenApiRouter::new().routes(routes!(ranges::get_traffic)).route_layer(create_admission()))
         .routes(routes!(hours::get_hour))
         .routes(routes!(hours::list_hour_versions))
+        .routes(routes!(hours::get_feed))
         .routes(routes!(hours::diff_versions))
         .routes(routes!(cluster::get_links, cluster::put_links))
         .routes(routes!(cluster::post_link_change))
+        .routes(routes!(billing::list_contracts))
+        .routes(routes!(billing::put_contract, billing::end_contract))
         .routes(routes!(cluster::get_status))
         .routes(routes!(withdrawals::post_withdrawal))
         .split_for_parts();

@@ -1,7 +1,12 @@
 //! Reports over a range of time.
 
+use axum::body::Bytes;
 use axum::extract::State;
+use axum::extract::rejection::BytesRejection;
 use axum::response::Response;
+use splitpath_planning::capacity::{CapacityOptions, CapacityPlan, CapacityQuery};
+use splitpath_planning::comparison::{Comparison, ComparisonOptions, ComparisonQuery};
+use splitpath_planning::dispute::{Dispute, DisputeOptions, DisputeQuery, ImportOptions};
 use splitpath_report::range::{
     RangeParameters, Statement, StatementOptions, StatementQuery, TrafficOptions, TrafficQuery, TrafficReport,
 };
@@ -34,4 +39,52 @@ pub async fn get_statement(
 ) -> Result<Response, ApiError> {
     options.samples |= output.needs_all_tables();
     output.build_response("statement", state.node.archive.run_query(StatementQuery { range, options }).await?).await
+}
+
+/// Weekly 95th percentiles, trends, upgrade dates and failure loads. The default range is the last year
+#[utoipa::path(get, path = "/api/v1/capacity", params(RangeParameters, CapacityOptions, OutputParameters),
+    responses((status = OK, body = CapacityPlan), ApiError))]
+pub async fn get_capacity(
+    State(state): State<HttpState>,
+    Query(range): Query<RangeParameters>,
+    Query(options): Query<CapacityOptions>,
+    Query(output): Query<OutputParameters>,
+) -> Result<Response, ApiError> {
+    output.build_response("capacity", state.node.archive.run_query(CapacityQuery { range, options }).await?).await
+}
+
+/// The applications and links whose mean rates moved most between two periods
+#[utoipa::path(get, path = "/api/v1/comparison", params(RangeParameters, ComparisonOptions, OutputParameters),
+    responses((status = OK, body = Comparison), ApiError))]
+pub async fn get_comparison(
+    State(state): State<HttpState>,
+    Query(range): Query<RangeParameters>,
+    Query(options): Query<ComparisonOptions>,
+    Query(output): Query<OutputParameters>,
+) -> Result<Response, ApiError> {
+    output.build_response("comparison", state.node.archive.run_query(ComparisonQuery { range, options }).await?).await
+}
+
+/// Why a peer's billable rate differs from ours
+///
+/// The body is the peer's CSV or xlsx file, whose times are the default range. Nothing is stored, so a read credential
+/// is enough.
+#[utoipa::path(post, path = "/api/v1/dispute", params(RangeParameters, DisputeOptions, ImportOptions, OutputParameters),
+    request_body(content = String, content_type = "application/octet-stream"),
+    responses((status = OK, body = Dispute), ApiError))]
+pub async fn post_dispute(
+    State(state): State<HttpState>,
+    Query(range): Query<RangeParameters>,
+    Query(options): Query<DisputeOptions>,
+    Query(import): Query<ImportOptions>,
+    Query(output): Query<OutputParameters>,
+    content: Result<Bytes, BytesRejection>,
+) -> Result<Response, ApiError> {
+    let content = content.map_err(|rejection| ApiError::new(rejection.status(), rejection.body_text()))?;
+    output
+        .build_response(
+            "dispute",
+            state.node.archive.run_query(DisputeQuery { range, options, import, content }).await?,
+        )
+        .await
 }

@@ -17,6 +17,11 @@ impl Coverage {
 
     /// Names the versions, what is missing, and how to reproduce the result.
     pub fn format_footer(&self) -> String {
+        let options = format!("--as-of {} --links-version {}", self.as_of, self.links_version);
+        format!("{}Reproduce this range with {options}.\n{}", self.format_versions(), self.format_warnings())
+    }
+
+    pub fn format_versions(&self) -> String {
         let corrected: Vec<_> = self.versions.iter().filter(|reference| reference.version > 1).collect();
         let mut parts = vec![format_quantity((self.versions.len() - corrected.len()) as u64, "hour") + " at version 1"];
         let named = corrected.iter().take(TEXT_CORRECTION_COUNT);
@@ -24,13 +29,12 @@ impl Coverage {
         if corrected.len() > TEXT_CORRECTION_COUNT {
             parts.push(format_quantity((corrected.len() - TEXT_CORRECTION_COUNT) as u64, "more corrected hour"));
         }
-        let warnings: String = self.list_warnings().iter().map(|warning| format_line(warning)).collect();
-        format!(
-            "Versions used: {}.\nReproduce this range with --as-of {} --links-version {}.\n{warnings}",
-            parts.join(", "),
-            self.as_of,
-            self.links_version
-        )
+        format!("Versions used: {}.\n", parts.join(", "))
+    }
+
+    /// One line for each gap, defect or note.
+    pub fn format_warnings(&self) -> String {
+        self.list_warnings().iter().map(|warning| format_line(warning)).collect()
     }
 
     /// The columns that a CSV file repeats on every row.

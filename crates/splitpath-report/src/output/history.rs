@@ -2,7 +2,7 @@
 
 use super::{Report, Sheet, Value};
 use crate::units::shorten_time;
-use crate::{Change, HourDiff, VersionInfo};
+use crate::{Change, HourDiff, VersionFeed, VersionInfo};
 
 const SHORT_DIGEST_LENGTH: usize = 12;
 /// A terminal shows this many changes of each kind.
@@ -17,6 +17,22 @@ impl Report for [VersionInfo] {
 
     fn to_text(&self) -> String {
         build_version_sheet(self, SHORT_DIGEST_LENGTH).to_text()
+    }
+}
+
+impl Report for VersionFeed {
+    fn to_sheets(&self) -> Vec<Sheet> {
+        let mut sheet = build_version_sheet(&self.versions, usize::MAX);
+        sheet.append_constants([
+            ("next_since", Value::Count(self.next_since.into())),
+            ("has_more", self.has_more.to_string().into()),
+        ]);
+        vec![sheet]
+    }
+
+    fn to_text(&self) -> String {
+        let state = if self.has_more { "More versions follow" } else { "This is up to date" };
+        format!("{}{state}. Continue with --since {}.\n", self.versions.to_text(), self.next_since)
     }
 }
 

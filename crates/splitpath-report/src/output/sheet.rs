@@ -14,6 +14,8 @@ pub enum Value {
     /// Bits per second.
     Rate(i128),
     Percent(f64),
+    /// The digits of an exact decimal number.
+    Decimal(String),
 }
 
 impl<T: Into<String>> From<T> for Value {
@@ -26,7 +28,7 @@ impl Value {
     pub(super) fn get_integer(&self) -> Option<i128> {
         match self {
             Self::Count(integer) | Self::Bytes(integer) | Self::Rate(integer) => Some(*integer),
-            Self::Empty | Self::Text(_) | Self::Percent(_) => None,
+            Self::Empty | Self::Text(_) | Self::Percent(_) | Self::Decimal(_) => None,
         }
     }
 
@@ -38,6 +40,7 @@ impl Value {
             Self::Count(count) => format_count(*count),
             Self::Bytes(bytes) => format_bytes(*bytes),
             Self::Percent(percent) => format!("{percent:.1}%"),
+            Self::Decimal(digits) => digits.clone(),
         };
         Cell::new(number).set_alignment(CellAlignment::Right)
     }
@@ -46,7 +49,7 @@ impl Value {
         match self {
             // A spreadsheet evaluates a field that starts with one of these, unless an apostrophe precedes it.
             Self::Text(text) if text.trim_start().starts_with(['=', '+', '-', '@']) => format!("'{text}"),
-            Self::Text(text) => text.clone(),
+            Self::Text(text) | Self::Decimal(text) => text.clone(),
             Self::Empty => String::new(),
             Self::Count(integer) | Self::Bytes(integer) | Self::Rate(integer) => integer.to_string(),
             Self::Percent(percent) => format!("{percent:.3}"),
@@ -76,7 +79,7 @@ impl Sheet {
     }
 
     /// Appends the columns of `other`, which has the same number of rows.
-    pub(super) fn append_columns(&mut self, other: Self) {
+    pub fn append_columns(&mut self, other: Self) {
         self.columns.extend(other.columns);
         self.rows.iter_mut().zip(other.rows).for_each(|(row, values)| row.extend(values));
     }

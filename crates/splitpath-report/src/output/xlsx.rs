@@ -65,6 +65,10 @@ fn write_column<'a>(
             (Value::Percent(percent), _) => {
                 worksheet.write_number_with_format(row, column, *percent, &percent_format)?
             }
+            (Value::Decimal(digits), _) => match convert_decimal(digits) {
+                Some((number, format)) => worksheet.write_number_with_format(row, column, number, &format)?,
+                None => worksheet.write_string_with_format(row, column, digits, &digits_format)?,
+            },
             (_, Some(integer)) if style == IntegerStyle::Text => {
                 worksheet.write_string_with_format(row, column, integer.to_string(), &digits_format)?
             }
@@ -73,4 +77,11 @@ fn write_column<'a>(
         };
     }
     Ok(())
+}
+
+/// Returns `digits` as a number with a format that shows all its decimals, unless a spreadsheet would round it.
+fn convert_decimal(digits: &str) -> Option<(f64, Format)> {
+    digits.replace('.', "").parse::<i128>().ok().filter(|mantissa| mantissa.abs() <= MAX_EXACT_INTEGER)?;
+    let decimal_count = digits.split_once('.').map_or(0, |(_, decimals)| decimals.len());
+    Some((digits.parse().ok()?, Format::new().set_num_format(format!("{:.decimal_count$}", 0.0))))
 }

@@ -6,7 +6,7 @@ use jiff::civil::{Date, DateTime, ISOWeekDate};
 use jiff::tz::TimeZone;
 use jiff::{Span, Timestamp, ToSpan};
 use serde::{Deserialize, Serialize};
-use splitpath_record::time::{DAY_MS, HOUR_MS, INTERVAL_MS, MAX_TIME_MS, MIN_TIME_MS, align_down};
+use splitpath_record::time::{DAY_MS, HOUR_MS, INTERVAL_MS, MAX_TIME_MS, MIN_TIME_MS, align_down, format_time};
 
 use super::QueryError;
 
@@ -14,7 +14,7 @@ const MAX_RANGE_DAYS: u64 = 1100;
 
 /// Selects a range of time and the versions to read. Without a period, the range is the last 24 hours with records.
 #[derive(Clone, Debug, Default, clap::Args, Serialize, Deserialize, utoipa::IntoParams)]
-#[command(next_help_heading = "Range (default: the last 24 hours with records)", about = None, long_about = None)]
+#[command(next_help_heading = "Range (unless stated above, the default is the last 24 hours with records)", about = None, long_about = None)]
 #[into_params(parameter_in = Query)]
 pub struct RangeParameters {
     /// A calendar day, such as 2027-01-04
@@ -51,7 +51,7 @@ impl RangeParameters {
     pub fn resolve_range(&self, stored_ms: Range<u64>) -> Result<TimeRange, QueryError> {
         let zone = find_time_zone(self.time_zone.as_deref())?;
         let parse_bound = |text: &Option<String>| text.as_ref().map(|text| parse_time(text, &zone)).transpose();
-        let time_ms = match (self.resolve_period(&zone)?, parse_bound(&self.from)?, parse_bound(&self.to)?) {
+        let time_ms = match (self.resolve_period(&zone, 0)?, parse_bound(&self.from)?, parse_bound(&self.to)?) {
             (Some(period_ms), None, None) => period_ms,
             (Some(_), ..) => return Err(QueryError("from and to cannot be combined with a calendar period".into())),
             (None, None, None) => stored_ms.start.max(stored_ms.end.saturating_sub(DAY_MS))..stored_ms.end,
@@ -62,7 +62,40 @@ impl RangeParameters {
         Ok(range)
     }
 
-    fn resolve_period(&self, zone: &TimeZone) -> Result<Option<Range<u64>>, QueryError> {
+    pub fn has_calendar_period(&self) -> bool {
+        [&self.day, &self.week, &self.month, &self.year].iter().any(|period| period.is_some())
+    }
+
+    /// Returns parameters for `time_ms`, with the same zone and versions.
+    pub fn with_bounds(&self, time_ms: Range<u64>) -> Self {
+        self.with_period(&format!("{}/{}", format_time(time_ms.start), format_time(time_ms.end)))
+    }
+
+    /// Returns parameters for `period`, which is a day, week, month, year or `FROM/TO`, with the same zone and versions.
+    pub fn with_period(&self, period: &str) -> Self {
+        let Self { as_of, links_version, .. } = *self;
+        let (base, text) = (
+            Self { time_zone: self.time_zone.clone(), as_of, links_version, ..Self::default() },
+            Some(period.to_owned()),
+        );
+        match (period.split_once('/'), period.matches('-').count()) {
+            (Some((from, to)), _) => Self { from: Some(from.to_owned()), to: Some(to.to_owned()), ..base },
+            _ if period.contains(['W', 'w']) => Self { week: text, ..base },
+            (None, 0) => Self { year: text, ..base },
+            (None, 1) => Self { month: text, ..base },
+            (None, _) => Self { day: text, ..base },
+        }
+    }
+
+    /// Returns the calendar period before that of these parameters, or else the equally long time before `range`, which
+    /// they resolved to.
+    pub fn find_preceding_ms(&self, range: &TimeRange) -> Result<Range<u64>, QueryError> {
+        let Range { start, end } = range.time_ms;
+        Ok(self.resolve_period(&range.zone, -1)?.unwrap_or(start.saturating_sub(end - start)..start))
+    }
+
+    /// Returns the calendar period that is `offset` periods after the given one, if one is given.
+    fn resolve_period(&self, zone: &TimeZone, offset: i64) -> Result<Option<Range<u64>>, QueryError> {
         let (text, example, first_day, length) = match (&self.day, &self.week, &self.month, &self.year) {
             (None, None, None, None) => return Ok(None),
             (Some(day), None, None, None) => (day, "day such as 2027-01-04", day.parse(), 1.day()),
@@ -75,7 +108,9 @@ impl RangeParameters {
             (None, None, None, Some(year)) => (year, "year such as 2027", format!("{year}-01-01").parse(), 1.year()),
             _ => return Err(QueryError("only one of day, week, month and year can be given".into())),
         };
-        let period_ms = first_day.ok().and_then(|first_day| find_period_ms(first_day, length, zone));
+        let period_ms = first_day
+            .ok()
+            .and_then(|first_day: Date| find_period_ms(first_day.checked_add(length * offset).ok()?, length, zone));
         period_ms.map(Some).ok_or_else(|| QueryError(format!("{text:?} is not a {example}")))
     }
 }

@@ -15,11 +15,9 @@ use crate::{SectionKind, SectionReader};
 pub use calendar::{RangeParameters, Step, TimeRange, find_time_zone, parse_time, parse_utc_time};
 pub use context::{RangeContext, RegisteredTap};
 pub use coverage::{Coverage, CoverageGap, SampleCounts, SampleCoverage, VersionReference};
-pub use samples::{SampleQuery, SampleSet};
+pub use samples::{SampleQuery, SampleSet, UsageKind};
 pub use series::{DirectionRule, LinkSeries, MissingRule, Percentile, SampleRow};
-pub use statement::{
-    BusyHour, DirectionUsage, LinkUsage, Statement, StatementOptions, StatementQuery, UndirectedRule, UsageKind,
-};
+pub use statement::{BusyHour, DirectionUsage, LinkUsage, Statement, StatementOptions, StatementQuery, UndirectedRule};
 pub use traffic::{Dimension, TrafficOptions, TrafficQuery, TrafficReport, TrafficRow};
 
 /// The query is invalid or too large. Repeating it cannot succeed.

@@ -2,7 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use splitpath_record::{Direction, GroupMembers, TapId};
+use serde::{Deserialize, Serialize};
+use splitpath_record::{Direction, GroupMembers, TapId, Timeline};
+use utoipa::ToSchema;
 
 use super::coverage::CoverageCollector;
 use super::{Aggregator, Coverage, LinkSeries, QueryError, RangeContext, RangeParameters, RangeQuery, SampleCoverage};
@@ -14,6 +16,15 @@ use crate::{SectionKind, SectionReader};
 const MAX_SAMPLE_COUNT: usize = 1 << 23;
 /// A link has no billable rate if more than one in this many of its bytes has no direction.
 const UNDIRECTED_TOLERANCE_DIVISOR: i128 = 1000;
+
+/// What a row of a statement describes. The `link` rows sum to the total; groups can overlap.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum UsageKind {
+    Link,
+    Group,
+    Total,
+}
 
 /// Asks for a [`SampleSet`].
 #[derive(Clone, Debug, Default)]
@@ -33,8 +44,23 @@ pub struct SampleSet {
 }
 
 impl SampleSet {
-    pub fn iter_link_names(&self) -> impl Iterator<Item = &String> {
-        self.links.keys()
+    /// Returns the selected links, followed by the group `requested_name` or, without one, by all groups of the range.
+    pub fn iter_rows(&self, requested_name: Option<&str>) -> impl Iterator<Item = (UsageKind, &str, GroupMembers)> {
+        let links = self
+            .links
+            .keys()
+            .map(|link| (UsageKind::Link, link.as_str(), Timeline::new_constant([link.clone()].into())));
+        let groups = self
+            .context
+            .links
+            .groups
+            .keys()
+            .filter(move |name| requested_name.is_none_or(|requested| requested == *name));
+        links.chain(
+            groups.filter_map(|name| {
+                Some((UsageKind::Group, name.as_str(), self.context.select_links(Some(name)).ok()?))
+            }),
+        )
     }
 
     /// Sums, in each interval, the links that `members` has at that time.

@@ -4,14 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use splitpath_record::time::{HOUR_MS, INTERVAL_MS};
-use splitpath_record::{Direction, GroupMembers, TapId, Timeline};
+use splitpath_record::{Direction, GroupMembers, TapId};
 use utoipa::{IntoParams, ToSchema};
 
 use super::samples::SampleAggregator;
 use super::traffic::TrafficGroups;
 use super::{
     Aggregator, Coverage, Dimension, DirectionRule, LinkSeries, MissingRule, Percentile, QueryError, RangeContext,
-    RangeParameters, RangeQuery, SampleQuery, SampleRow, SampleSet, TrafficOptions, TrafficRow,
+    RangeParameters, RangeQuery, SampleQuery, SampleRow, SampleSet, TrafficOptions, TrafficRow, UsageKind,
 };
 use crate::units::{compute_percent, compute_rate, describe_variant};
 use crate::version::{OutcomeSection, decode_section};
@@ -115,15 +115,6 @@ pub struct BusyHour {
     pub start: String,
     pub direction: Direction,
     pub bits_per_second: i128,
-}
-
-/// What a row of a statement describes. The `link` rows sum to the total; groups can overlap.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(rename_all = "lowercase")]
-pub enum UsageKind {
-    Link,
-    Group,
-    Total,
 }
 
 /// The usage of one link, or of several links whose bytes are summed per interval first.
@@ -252,17 +243,13 @@ struct UsageInput<'a> {
 
 impl UsageInput<'_> {
     fn list_usage(&self) -> Vec<LinkUsage> {
-        let (context, requested_name) = (&self.samples.context, self.options.link.as_ref());
-        let links = self.samples.iter_link_names();
-        let links =
-            links.map(|link| self.compute_usage(UsageKind::Link, link, &Timeline::new_constant([link.clone()].into())));
-        let groups =
-            context.links.groups.keys().filter(|name| requested_name.is_none_or(|requested| requested == *name));
-        let groups = groups.filter_map(|name| {
-            Some(self.compute_usage(UsageKind::Group, name, &context.select_links(Some(name)).ok()?))
-        });
-        let compute_total = || self.compute_usage(UsageKind::Total, "all links", &self.samples.selection);
-        links.chain(groups).chain(requested_name.is_none().then(compute_total)).collect()
+        let requested_name = self.options.link.as_deref();
+        let total = requested_name.is_none().then(|| (UsageKind::Total, "all links", self.samples.selection.clone()));
+        self.samples
+            .iter_rows(requested_name)
+            .chain(total)
+            .map(|(kind, name, members)| self.compute_usage(kind, name, &members))
+            .collect()
     }
 
     fn compute_usage(&self, kind: UsageKind, name: &str, members: &GroupMembers) -> LinkUsage {

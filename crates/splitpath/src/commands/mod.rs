@@ -2,6 +2,7 @@
 
 mod backup;
 mod bench;
+mod billing;
 mod cluster;
 mod convert;
 mod credential;
@@ -51,6 +52,18 @@ pub enum Command {
     Traffic(range::TrafficArguments),
     /// Print the 95th percentile, utilisation and busy hour of each link and group
     Statement(range::StatementArguments),
+    /// Show or set the prices and billing terms of links and groups
+    #[command(subcommand)]
+    Contracts(billing::ContractCommand),
+    /// Draft, issue and adjust bills
+    #[command(subcommand)]
+    Bills(billing::BillCommand),
+    /// Explain why a peer's billable rate differs from ours. The default range is that of its file
+    Dispute(range::DisputeArguments),
+    /// Print each link's trend and upgrade date, and each group's load after a failure. The default range is a year
+    Capacity(range::CapacityArguments),
+    /// Rank the applications and links that moved most between two periods
+    Compare(range::ComparisonArguments),
     /// List, compare and verify the versions of published hours
     Versions(versions::Arguments),
     /// Show or set link capacities and groups of links
@@ -91,6 +104,11 @@ pub async fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Nodes(arguments) => nodes::run_command(arguments).await,
         Command::Traffic(arguments) => range::print_traffic(arguments).await,
         Command::Statement(arguments) => range::print_statement(arguments).await,
+        Command::Contracts(command) => billing::run_contract_command(command).await,
+        Command::Bills(command) => billing::run_bill_command(command).await,
+        Command::Dispute(arguments) => range::print_dispute(arguments).await,
+        Command::Capacity(arguments) => range::print_capacity(arguments).await,
+        Command::Compare(arguments) => range::print_comparison(arguments).await,
         Command::Versions(arguments) => versions::run_command(arguments).await,
         Command::Links(arguments) => links::run_command(arguments).await,
         Command::Backup(arguments) => backup::write_backup(arguments).await,

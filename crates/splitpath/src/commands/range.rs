@@ -1,8 +1,14 @@
-//! `splitpath traffic` and `splitpath statement`: reports over a range of time.
+//! `splitpath traffic`, `statement`, `capacity`, `compare` and `dispute`: reports over a range of time.
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use splitpath_archive::fetch_result;
+use splitpath_planning::capacity::{CapacityOptions, CapacityQuery};
+use splitpath_planning::comparison::{ComparisonOptions, ComparisonQuery};
+use splitpath_planning::dispute::{DisputeOptions, DisputeQuery, ImportOptions, MAX_SAMPLE_FILE_BYTES};
 use splitpath_report::range::{RangeParameters, StatementOptions, StatementQuery, TrafficOptions, TrafficQuery};
+use std::fs::File;
+use std::io::Read;
+use std::path::PathBuf;
 
 use crate::arguments::{ClusterArguments, OutputArguments};
 
@@ -20,6 +26,19 @@ pub struct Arguments<Options: clap::Args> {
 
 pub type TrafficArguments = Arguments<TrafficOptions>;
 pub type StatementArguments = Arguments<StatementOptions>;
+pub type CapacityArguments = Arguments<CapacityOptions>;
+pub type ComparisonArguments = Arguments<ComparisonOptions>;
+pub type DisputeArguments = Arguments<SampleFileArguments>;
+
+#[derive(clap::Args)]
+pub struct SampleFileArguments {
+    #[command(flatten)]
+    options: DisputeOptions,
+    /// The peer's 5-minute samples or octet counters, as CSV or xlsx
+    file: PathBuf,
+    #[command(flatten)]
+    import: ImportOptions,
+}
 
 pub async fn print_traffic(Arguments { cluster, output, range, options }: TrafficArguments) -> Result<()> {
     output.write_report(&fetch_result(&cluster.connect()?, TrafficQuery { range, options }).await?)
@@ -28,4 +47,22 @@ pub async fn print_traffic(Arguments { cluster, output, range, options }: Traffi
 pub async fn print_statement(Arguments { cluster, output, range, mut options }: StatementArguments) -> Result<()> {
     options.samples |= output.needs_all_tables();
     output.write_report(&fetch_result(&cluster.connect()?, StatementQuery { range, options }).await?)
+}
+
+pub async fn print_capacity(Arguments { cluster, output, range, options }: CapacityArguments) -> Result<()> {
+    output.write_report(&fetch_result(&cluster.connect()?, CapacityQuery { range, options }).await?)
+}
+
+pub async fn print_comparison(Arguments { cluster, output, range, options }: ComparisonArguments) -> Result<()> {
+    output.write_report(&fetch_result(&cluster.connect()?, ComparisonQuery { range, options }).await?)
+}
+
+pub async fn print_dispute(Arguments { cluster, output, range, options }: DisputeArguments) -> Result<()> {
+    let (SampleFileArguments { options, file, import }, mut content) = (options, Vec::new());
+    // One byte above the limit is enough for the node to refuse the file.
+    File::open(&file)
+        .and_then(|file| file.take(MAX_SAMPLE_FILE_BYTES as u64 + 1).read_to_end(&mut content))
+        .with_context(|| format!("cannot read {}", file.display()))?;
+    let query = DisputeQuery { range, options, import, content: content.into() };
+    output.write_report(&fetch_result(&cluster.connect()?, query).await?)
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use futures::future::join_all;
-use splitpath_archive::{DiffQuery, VerifyArchive, VersionListQuery, VersionSelection, fetch_result};
+use splitpath_archive::{DiffQuery, FeedQuery, VerifyArchive, VersionListQuery, VersionSelection, fetch_result};
 use splitpath_control::ControlClient;
 use splitpath_report::range::parse_utc_time;
 
@@ -27,6 +27,16 @@ enum Action {
         cluster: ClusterArguments,
         #[command(flatten)]
         hours: HourArguments,
+        #[command(flatten)]
+        output: OutputArguments,
+    },
+    /// List the versions published after a publication, so that a billing system learns of corrections
+    Feed {
+        #[command(flatten)]
+        cluster: ClusterArguments,
+        /// The number that the previous call printed, or the --as-of of a report
+        #[arg(long, value_name = "PUBLICATION", default_value_t = 0)]
+        since: u64,
         #[command(flatten)]
         output: OutputArguments,
     },
@@ -55,6 +65,9 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         Action::List { cluster, hours, output } => {
             let query = VersionListQuery(hours.build_query(VersionSelection::All));
             output.write_report(&fetch_result(&cluster.connect()?, query).await?[..])
+        }
+        Action::Feed { cluster, since, output } => {
+            output.write_report(&fetch_result(&cluster.connect()?, FeedQuery { since }).await?)
         }
         Action::Diff { cluster, hour, old_version, new_version, output } => {
             let query = DiffQuery { time_ms: hour, old_version, new_version };

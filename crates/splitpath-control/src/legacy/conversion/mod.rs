@@ -24,6 +24,7 @@ impl From<ClusterStateV1> for ClusterState {
             archive: old.archive.into(),
             credentials: settings::convert_credentials(old.revoked_ids, old.tokens),
             links: settings::convert_links(old.links),
+            billing: Default::default(),
         };
         crate::state::links::record_inactive_periods(&mut state);
         state

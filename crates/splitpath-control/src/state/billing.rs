@@ -1,0 +1,51 @@
+//! Contracts and issued bills. They are opaque documents here, with their own format versions.
+
+use super::Rejection;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+/// About 15,000 bills. The whole state must fit into one message.
+const MAX_TOTAL_BYTES: usize = 8 << 20;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct BillingState {
+    /// The number of writes so far.
+    pub version: u64,
+    /// Empty in the state that clients see.
+    pub documents: Arc<BTreeMap<String, Bytes>>,
+}
+
+/// Replaces one document, if none has changed since `expected_version`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BillingWrite {
+    pub expected_version: u64,
+    pub key: String,
+    pub content: Bytes,
+}
+
+impl BillingState {
+    pub(crate) fn apply_write(
+        &mut self,
+        BillingWrite { expected_version, key, content }: BillingWrite,
+    ) -> Result<(), Rejection> {
+        if self.documents.get(&key) == Some(&content) {
+            return Ok(());
+        }
+        if expected_version != self.version {
+            return Err(Rejection::Invalid(format!(
+                "the billing data has version {}, expected {expected_version}",
+                self.version
+            )));
+        }
+        Arc::make_mut(&mut self.documents).insert(key, content);
+        self.version += 1;
+        match self.documents.iter().map(|(key, content)| key.len() + content.len()).sum() {
+            ..=MAX_TOTAL_BYTES => Ok(()),
+            byte_count => Err(Rejection::Invalid(format!(
+                "{byte_count} bytes of contracts and bills exceed the limit of {MAX_TOTAL_BYTES}"
+            ))),
+        }
+    }
+}

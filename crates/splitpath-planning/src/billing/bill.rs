@@ -1,0 +1,143 @@
+//! Issued bills and their adjustments.
+
+use serde::{Deserialize, Serialize};
+use splitpath_record::time::format_time;
+use splitpath_report::range::{Coverage, SampleRow};
+use utoipa::ToSchema;
+
+use super::charges::Charges;
+use super::period::BillingBasis;
+use crate::money::Amount;
+
+/// The charges of a period at one time.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct IssuedCharges {
+    pub issued_at_ms: u64,
+    pub basis: BillingBasis,
+    pub charges: Charges,
+}
+
+/// The stored form of a bill. Its elements are only appended, and never change.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct IssuedBill {
+    /// Counts the cluster's bills from 1.
+    pub number: u64,
+    pub link: String,
+    pub month: String,
+    /// The bill itself, followed by one element for each adjustment.
+    pub issues: Vec<IssuedCharges>,
+}
+
+/// A change of an issued bill's total.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Adjustment {
+    /// Counts the bill's adjustments from 1.
+    pub number: u64,
+    /// Null while the adjustment is pending. It can change until it is issued.
+    pub issued_at: Option<String>,
+    /// What it adds to the bill and its earlier adjustments. Negative for a credit.
+    pub amount: Amount,
+    pub reason: String,
+    /// The whole period's charges after the adjustment.
+    pub charges: Charges,
+}
+
+/// The charges of one link or group in one billing period.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Bill {
+    pub link: String,
+    /// The month in which the period starts.
+    pub month: String,
+    /// Null for a draft, which follows the latest data.
+    pub number: Option<u64>,
+    pub issued_at: Option<String>,
+    /// As issued, without the adjustments.
+    pub charges: Charges,
+    pub adjustments: Vec<Adjustment>,
+    /// The total with the issued adjustments.
+    pub adjusted_total: Amount,
+    /// Why the latest data and terms cannot be compared with the issued bill.
+    pub adjustment_error: Option<String>,
+    /// The samples of the bill or of the selected adjustment, with framing, if they were asked for.
+    pub samples: Option<Vec<SampleRow>>,
+    /// The versions behind those samples.
+    pub range: Coverage,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct BillSummary {
+    pub number: u64,
+    pub link: String,
+    pub month: String,
+    pub issued_at: String,
+    pub currency: String,
+    /// As issued.
+    pub total: Amount,
+    /// The number of issued adjustments.
+    pub adjustment_count: u64,
+    pub adjusted_total: Amount,
+    /// The amount of the adjustment that `bills issue` would add now.
+    pub pending_adjustment: Option<Amount>,
+    /// That of the last issued charges.
+    pub is_complete: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct BillList {
+    /// The issued bills, by number.
+    pub bills: Vec<BillSummary>,
+}
+
+impl IssuedBill {
+    pub fn get_last_issue(&self) -> &IssuedCharges {
+        self.issues.last().expect("a bill has its first issue")
+    }
+
+    /// Returns the issued adjustments, followed by the one that `pending` would make.
+    pub fn list_adjustments(&self, pending: Option<(&BillingBasis, &Charges)>) -> Vec<Adjustment> {
+        let issued = self.issues[1..].iter().map(|issue| (Some(issue.issued_at_ms), &issue.basis, &issue.charges));
+        let successors = issued.chain(pending.map(|(basis, charges)| (None, basis, charges)));
+        let adjustments =
+            (1..).zip(&self.issues).zip(successors).map(|((number, previous), (issued_at_ms, basis, charges))| {
+                Adjustment {
+                    number,
+                    issued_at: issued_at_ms.map(format_time),
+                    amount: Amount(charges.total.0 - previous.charges.total.0),
+                    reason: describe_changes(&previous.basis, basis),
+                    charges: charges.clone(),
+                }
+            });
+        adjustments.collect()
+    }
+
+    pub fn to_summary(&self, pending: Option<&Charges>) -> BillSummary {
+        let (first, last) = (&self.issues[0], &self.get_last_issue().charges);
+        BillSummary {
+            number: self.number,
+            link: self.link.clone(),
+            month: self.month.clone(),
+            issued_at: format_time(first.issued_at_ms),
+            currency: first.charges.currency.clone(),
+            total: first.charges.total,
+            adjustment_count: self.issues.len() as u64 - 1,
+            adjusted_total: last.total,
+            pending_adjustment: pending.map(|charges| Amount(charges.total.0 - last.total.0)),
+            is_complete: last.is_complete,
+        }
+    }
+}
+
+fn describe_changes(old: &BillingBasis, new: &BillingBasis) -> String {
+    let (old_links, new_links) = (&old.links, &new.links);
+    let causes = [
+        (
+            (old.as_of, old.published_until_ms) != (new.as_of, new.published_until_ms),
+            format!("hours were published or corrected after publication {}", old.as_of),
+        ),
+        ((&old.contract, &old.period_ms) != (&new.contract, &new.period_ms), "the contract changed".to_owned()),
+        (old_links.groups != new_links.groups, "the group's members changed".to_owned()),
+        (old_links.outages != new_links.outages, "the declared outages changed".to_owned()),
+        (old_links.inactive_periods != new_links.inactive_periods, "a tap was retired or restored".to_owned()),
+    ];
+    Vec::from_iter(causes.into_iter().filter_map(|(is_changed, cause)| is_changed.then_some(cause))).join("; ")
+}

@@ -1,0 +1,175 @@
+//! Finds the time, inbound and outbound columns of a sample file, and their unit.
+
+use anyhow::{Result, bail};
+use heck::ToSnakeCase;
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use super::table::{SampleTable, TableRow};
+
+/// Titles and remarks can precede the header.
+const MAX_TITLE_ROW_COUNT: usize = 100;
+const TIME_WORDS: &[&str] = &["time", "timestamp", "datetime", "date", "start", "from", "epoch", "ts"];
+const IN_WORDS: &[&str] =
+    &["in", "inbound", "incoming", "ingress", "input", "rx", "received", "ifinoctets", "ifhcinoctets", "inoctets"];
+const OUT_WORDS: &[&str] = &[
+    "out",
+    "outbound",
+    "outgoing",
+    "egress",
+    "output",
+    "tx",
+    "sent",
+    "transmitted",
+    "ifoutoctets",
+    "ifhcoutoctets",
+    "outoctets",
+];
+/// Columns of a direction that are not its mean traffic.
+const IGNORED_WORDS: &[&str] = &[
+    "packets",
+    "pkts",
+    "pps",
+    "errors",
+    "discards",
+    "drops",
+    "max",
+    "peak",
+    "percent",
+    "95th",
+    "p95",
+    "zone",
+    "unpublished",
+];
+
+/// What the numbers of a sample file mean.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum SampleUnit {
+    /// Bits per second
+    Bps,
+    Kbps,
+    Mbps,
+    Gbps,
+    BytesPerSecond,
+    /// The bytes of each interval
+    Bytes,
+    /// A running count of octets, such as SNMP's ifHCInOctets
+    Counter,
+}
+
+/// Settles what the header of a sample file leaves open.
+#[derive(Clone, Debug, Default, clap::Args, Serialize, Deserialize, IntoParams)]
+#[command(next_help_heading = "Sample file (default: as its header says)", about = None, long_about = None)]
+#[into_params(parameter_in = Query)]
+pub struct ImportOptions {
+    /// What the file's numbers mean
+    #[arg(long)]
+    #[param(inline)]
+    pub unit: Option<SampleUnit>,
+    /// The name of the column with the times
+    #[arg(long, value_name = "NAME")]
+    pub time_column: Option<String>,
+    /// The name of the column with the inbound traffic
+    #[arg(long, value_name = "NAME")]
+    pub in_column: Option<String>,
+    /// The name of the column with the outbound traffic
+    #[arg(long, value_name = "NAME")]
+    pub out_column: Option<String>,
+}
+
+pub(super) struct SampleColumns {
+    pub header_index: usize,
+    /// One column, or a date and a time of day.
+    pub time: Vec<usize>,
+    /// The index and the unit of the inbound and the outbound column.
+    pub directions: [(usize, Option<SampleUnit>); 2],
+}
+
+/// Returns the index of the header row, and its candidates for the time, inbound and outbound columns.
+pub(super) fn find_header(table: &SampleTable, options: &ImportOptions) -> Option<(usize, [Vec<usize>; 3])> {
+    let roles = [(&options.time_column, TIME_WORDS), (&options.in_column, IN_WORDS), (&options.out_column, OUT_WORDS)];
+    let list_candidates = |row: &TableRow| {
+        roles.map(|(name, role_words)| {
+            let is_match = |text: &str| match name {
+                Some(name) => name.to_snake_case() == text.to_snake_case(),
+                // "Outbound in Mbps" and "Time in UTC" are not inbound.
+                None => {
+                    !has_word(text, IGNORED_WORDS)
+                        && [OUT_WORDS, TIME_WORDS, IN_WORDS].into_iter().find(|words| has_word(text, words))
+                            == Some(role_words)
+                }
+            };
+            Vec::from_iter(row.cells.iter().filter(|(_, text)| is_match(text)).map(|(index, _)| *index))
+        })
+    };
+    let mut candidates = table.rows.iter().take(MAX_TITLE_ROW_COUNT).map(list_candidates).enumerate();
+    candidates.find(|(_, columns)| columns.iter().all(|indexes| !indexes.is_empty()))
+}
+
+impl SampleColumns {
+    pub fn new(
+        table: &SampleTable,
+        (header_index, [times, inbound, outbound]): (usize, [Vec<usize>; 3]),
+    ) -> Result<Self> {
+        let header = &table.rows[header_index];
+        let find_only = |word, other| {
+            times
+                .iter()
+                .copied()
+                .find(|&index| has_word(header.get_cell(index), &[word]) && !has_word(header.get_cell(index), &[other]))
+        };
+        let time = match (find_only("date", "time"), find_only("time", "date")) {
+            (Some(date), Some(time_of_day)) => vec![date, time_of_day],
+            _ => vec![times[0]],
+        };
+        Ok(Self {
+            header_index,
+            time,
+            directions: [choose_column(header, &inbound, "in")?, choose_column(header, &outbound, "out")?],
+        })
+    }
+}
+
+/// Columns with different units give the same traffic, so any of them will do. Those with the same unit do not.
+fn choose_column(header: &TableRow, candidates: &[usize], direction: &str) -> Result<(usize, Option<SampleUnit>)> {
+    let columns = || candidates.iter().map(|&index| (index, find_unit(header.get_cell(index))));
+    let (index, unit) = columns().find(|(_, unit)| unit.is_some()).unwrap_or((candidates[0], None));
+    if let Some((other, _)) = columns().find(|&(other, other_unit)| other != index && other_unit == unit) {
+        let [first, second] = [index, other].map(|index| header.get_cell(index));
+        bail!(
+            "row {}: the columns {first:?} and {second:?} both fit; choose one with --{direction}-column",
+            header.number
+        );
+    }
+    Ok((index, unit))
+}
+
+fn has_word(name: &str, words: &[&str]) -> bool {
+    name.to_snake_case().split('_').any(|word| words.contains(&word))
+}
+
+/// Returns `None` for a unit that [`SampleUnit`] lacks, such as megabytes, so that it is never taken for another.
+fn find_unit(name: &str) -> Option<SampleUnit> {
+    let lowercase = name.to_lowercase();
+    let is_rate = has_word(name, &["s", "sec", "second"]);
+    let has_prefix = |short: &str, long: &str| {
+        ["bps", "bit"].iter().any(|unit| lowercase.contains(&format!("{short}{unit}")))
+            || lowercase.contains(&format!("{long}bit"))
+            || (lowercase.contains(&format!("{short}b/s")) && name.contains("b/s"))
+    };
+    let units = [
+        (name.contains("MBps") || name.contains("KBps") || name.contains("kBps") || name.contains("GBps"), None),
+        (has_prefix("k", "kilo"), Some(SampleUnit::Kbps)),
+        (has_prefix("m", "mega"), Some(SampleUnit::Mbps)),
+        (has_prefix("g", "giga"), Some(SampleUnit::Gbps)),
+        (has_word(name, &["bps"]) || (is_rate && has_word(name, &["bit", "bits"])), Some(SampleUnit::Bps)),
+        (is_rate && has_word(name, &["bytes", "octets"]), Some(SampleUnit::BytesPerSecond)),
+        (
+            has_word(name, &["counter"]) || (lowercase.contains("if") && lowercase.contains("octets")),
+            Some(SampleUnit::Counter),
+        ),
+        (has_word(name, &["bytes"]) || lowercase.contains("octets"), Some(SampleUnit::Bytes)),
+    ];
+    units.into_iter().find(|(is_match, _)| *is_match)?.1
+}

@@ -1,0 +1,32 @@
+//! Contracts, bills, disputes, capacity trends and comparisons of periods.
+//!
+//! Everything here is computed on request from published hours, so it adds no work per flow. Each result is one query
+//! that a node answers, for the command line and the HTTP API alike.
+
+pub mod billing;
+pub mod capacity;
+pub mod comparison;
+pub mod dispute;
+mod money;
+mod output;
+mod trend;
+
+use splitpath_archive::{Archive, register_query};
+use splitpath_runtime::{Request, Router};
+
+pub use money::Amount;
+pub use trend::GrowthModel;
+
+pub fn register_handlers(archive: &Archive, router: &Router) {
+    register_query::<billing::ContractListQuery>(archive, router);
+    register_query::<billing::BillListQuery>(archive, router);
+    register_query::<billing::BillQuery>(archive, router);
+    register_query::<dispute::DisputeQuery>(archive, router);
+    register_query::<capacity::CapacityQuery>(archive, router);
+    register_query::<comparison::ComparisonQuery>(archive, router);
+    let archive = archive.clone();
+    router.register_handler(move |request: Request<billing::BillingAction>| {
+        let archive = archive.clone();
+        async move { billing::separate_query_error(request.header.run_on(&archive).await) }
+    });
+}
