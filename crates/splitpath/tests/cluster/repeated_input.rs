@@ -23,7 +23,7 @@ fn a_command_beside_a_watching_tap_shares_its_ledger_across_crashes() {
     let mut rows: Vec<_> = text.split_inclusive('\n').collect();
     fs::create_dir(&watched).unwrap();
     fs::write(watched.join("first.csv"), rows[..100].concat()).unwrap();
-    let mut watcher = Process::spawn(cluster.build_tap_command(tap, "--watch").arg(&watched));
+    let mut watcher = Process::spawn(cluster.build_tap_command(tap, "").arg("--watch").arg(&watched));
     wait_for_file(&watched.join("sent/first.csv"));
 
     let path = trace.directory.path().join("second.csv");
