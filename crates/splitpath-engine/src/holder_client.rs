@@ -1,10 +1,11 @@
 //! Sends requests about a stream's batches to whichever nodes hold them.
 
-use crate::protocol::Page;
+use crate::protocol::{Page, ReadSliceIndex, SliceIndex};
 use crate::services::Services;
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
 use splitpath_control::state::membership::MembershipState;
+use splitpath_control::state::processing::BlockSelection;
 use splitpath_control::state::streams::COPY_COUNT;
 use splitpath_record::{NodeId, SequenceSet, StreamId, TapId};
 use splitpath_runtime::{Rpc, RpcError};
@@ -76,6 +77,30 @@ impl Services {
             pages.push((page.content, body));
         }
         pages
+    }
+
+    /// Returns what `selection` holds by slice, or from `bucketed_from_ms` on by bucket. An expired stream holds nothing.
+    pub async fn fetch_slice_index(
+        &self,
+        selection: BlockSelection,
+        holder: NodeId,
+        bucketed_from_ms: u64,
+    ) -> SliceIndex {
+        let BlockSelection { stream, sequences, time_ms } = selection;
+        let pages = self.fetch_pages(stream, sequences, holder, |sequences| ReadSliceIndex {
+            selection: BlockSelection { stream, sequences, time_ms: time_ms.clone() },
+            bucketed_from_ms,
+        });
+        let (mut index, mut states) = (SliceIndex::new(), self.control.subscribe());
+        let pages = tokio::select! {
+            biased;
+            _ = states.wait_for(|state| !state.streams.streams.contains_key(&stream)) => Vec::new(),
+            pages = pages => pages,
+        };
+        for (slice_start_ms, extent) in pages.into_iter().flat_map(|(page, _)| page) {
+            index.entry(slice_start_ms).or_default().merge(extent);
+        }
+        index
     }
 
     /// Returns the first page of those `sequences` that are not skipped, unless all are.

@@ -2,13 +2,16 @@
 //!
 //! Every node is a *holder*, which hashes the batches in its log and serves them by partition, and an *owner*, which
 //! joins and counts its partitions. The Raft leader is also the *coordinator*, which plans the work, sums the owners'
-//! commits and publishes closed hours. All three derive their work from the replicated state alone, so recovery,
-//! rebalancing and corrections need no path of their own.
+//! commits and publishes closed hours. As a *corrector*, a node joins past records again. All roles derive their work
+//! from the replicated state alone, so recovery and rebalancing need no path of their own.
 
+mod catalog;
 mod config;
 mod coordinator;
+mod corrector;
 mod holder;
 mod holder_client;
+mod live_flows;
 mod load;
 mod owner;
 mod protocol;
@@ -53,6 +56,9 @@ impl Engine {
         let services = Arc::new(Services {
             memory_budget,
             live_join_bytes: Default::default(),
+            compiled_rules: Default::default(),
+            key_sets: Default::default(),
+            segment_progress: Default::default(),
             environment,
             config,
             control,
@@ -65,9 +71,11 @@ impl Engine {
             report_version,
         });
         rules::register_handlers(&services, router);
+        live_flows::register_handler(services.clone(), router);
         let mut tasks = JoinSet::new();
         tasks.spawn(holder::start_holder(services.clone(), router));
         tasks.spawn(coordinator::start_coordinator(services.clone(), router));
+        tasks.spawn(corrector::run_corrector(services.clone()));
         tasks.spawn(owner::run_owner(services));
         Ok(Self { memory_budget, _tasks: tasks })
     }

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use splitpath_control::state::processing::{BlockSelection, InputCounters, Revision};
 use splitpath_join::{HeadRange, HeadVolumes};
 use splitpath_record::time::{HOUR_MS, INTERVAL_MS, align_down};
-use splitpath_record::{NodeId, PartitionSet, SourceQuality, TapCounters, TapId};
+use splitpath_record::{BlobRef, NodeId, PartitionSet, SourceQuality, TapCounters, TapId};
 use splitpath_runtime::{Access, Lane, Rpc};
 use splitpath_storage::Inventory;
 use std::collections::BTreeMap;
@@ -27,8 +27,12 @@ pub(crate) struct NodeReport {
     pub version: u64,
     pub inventory: Inventory,
     pub load: OwnerLoad,
+    pub segment_progress: SegmentProgress,
     pub alarms: Vec<String>,
 }
+
+/// For each correction, the end of the segment that a node is joining, and the share of its input that is done.
+pub(crate) type SegmentProgress = BTreeMap<Revision, (u64, f64)>;
 
 impl Rpc for PollNode {
     const METHOD: u16 = 300;
@@ -47,17 +51,17 @@ pub(crate) struct Page<T> {
 
 /// Describes batches from the log's index, without reading their records.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct SurveyBatches {
+pub(crate) struct ReadSliceIndex {
     pub selection: BlockSelection,
     /// A multiple of [`BUCKET_MS`]. The slices from this time on are combined into one entry per bucket.
-    pub horizon_ms: u64,
+    pub bucketed_from_ms: u64,
 }
 
 /// The unit of event time in which input that is far ahead of the plan is summarized.
 pub(crate) const BUCKET_MS: u64 = 6 * HOUR_MS;
 
 /// What some batches of a stream hold, by the start of the slice.
-pub(crate) type Survey = BTreeMap<u64, SliceExtent>;
+pub(crate) type SliceIndex = BTreeMap<u64, SliceExtent>;
 
 /// What some batches of a stream hold for one slice.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -65,6 +69,7 @@ pub(crate) struct SliceExtent {
     /// From the first to the last batch that contributes.
     pub sequences: Range<u64>,
     pub byte_count: u64,
+    pub record_count: u64,
     pub counters: TapCounters,
     pub quality: Option<Box<SourceQuality>>,
     /// Set by the coordinator, for blocks that no other field but `sequences` includes.
@@ -98,6 +103,7 @@ impl SliceExtent {
                 self.sequences.start.min(other.sequences.start)..self.sequences.end.max(other.sequences.end);
         }
         self.byte_count += other.byte_count;
+        self.record_count += other.record_count;
         self.counters += other.counters;
         if let Some(withdrawn) = other.withdrawn {
             **self.withdrawn.get_or_insert_default() += *withdrawn;
@@ -108,11 +114,11 @@ impl SliceExtent {
     }
 }
 
-impl Rpc for SurveyBatches {
+impl Rpc for ReadSliceIndex {
     const METHOD: u16 = 301;
     const LANE: Lane = Lane::Bulk;
     const ACCESS: Access = Access::Node;
-    type Response = Page<Survey>;
+    type Response = Page<SliceIndex>;
 }
 
 /// Returns the records of `selection` whose flow keys hash to `partitions`.
@@ -125,6 +131,8 @@ pub(crate) struct FetchRecords {
     pub is_replay: bool,
     /// The owners that are nearer to this node ask it for the same selection.
     pub other_holder: Option<NodeId>,
+    /// Unless empty, only the records of the keys in these lists are returned.
+    pub key_lists: Vec<BlobRef>,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -1,17 +1,15 @@
 //! The requests with which an operator changes the rules. Any node serves them.
 
-use crate::coordinator::publisher::{divide_hours, load_closed_hours};
 use crate::services::Services;
-use anyhow::{Context, Result};
+use anyhow::Result;
 use serde::{Deserialize, Serialize};
-use splitpath_archive::{HourQuery, VersionListQuery, VersionSelection};
 use splitpath_classify::RuleSet;
 use splitpath_control::state::processing::{
-    ProcessingCommand, RuleChange, RuleChangeMode, Track, get_reclassifiable_from_ms, get_rules_at,
+    ProcessingCommand, RuleChange, RuleChangeMode, get_reclassifiable_from_ms, get_rules_at,
 };
-use splitpath_control::{ClusterState, Command, ControlError};
+use splitpath_control::{Command, ControlError};
 use splitpath_record::time::INTERVAL_MS;
-use splitpath_report::{HourContent, HourDiff};
+use splitpath_report::HourDiff;
 use splitpath_runtime::{Access, Lane, Request, Router, Rpc, WorkClass};
 use std::sync::Arc;
 
@@ -78,8 +76,6 @@ pub(crate) fn register_handlers(services: &Arc<Services>, router: &Router) {
     router.register_handler(move |_: Request<GetRules>| get_rules(handle.clone()));
     let handle = services.clone();
     router.register_handler(move |request: Request<ChangeRules>| change_rules(handle.clone(), request.header));
-    let handle = services.clone();
-    router.register_handler(move |request: Request<GetDryRun>| get_dry_run(handle.clone(), request.header.id));
 }
 
 async fn get_rules(services: Arc<Services>) -> Result<Arc<str>> {
@@ -105,31 +101,4 @@ async fn change_rules(services: Arc<Services>, request: ChangeRules) -> Result<R
         Err(ControlError::Rejected(rejection)) => Ok(Err(rejection.to_string())),
         Err(error) => Err(error.into()),
     }
-}
-
-async fn get_dry_run(services: Arc<Services>, id: u64) -> Result<DryRunResult> {
-    let state = services.control.fetch_state().await?;
-    let Some(dry_run) = state.processing.find_dry_run(id) else { return Ok(DryRunResult::Discarded) };
-    if !dry_run.is_caught_up(&state) {
-        return Ok(DryRunResult::Running(dry_run.get_completed_fraction(&state.processing.live)));
-    }
-    Ok(DryRunResult::Finished(compare_hours(&services, &state, &dry_run.track).await?))
-}
-
-/// Compares the published hours that `track` has recomputed with their latest versions.
-async fn compare_hours(services: &Services, state: &ClusterState, track: &Track) -> Result<Vec<HourDiff>> {
-    let hours_ms = track.republication.as_ref().context("the dry run repeats no hours")?.get_hours_ms(state);
-    let mut diffs = Vec::new();
-    for hours_ms in divide_hours(track, hours_ms) {
-        for new in load_closed_hours(services, state, track, hours_ms).await? {
-            let query = VersionListQuery(HourQuery::for_hour(new.hour_start_ms, VersionSelection::Latest));
-            let version = services.archive.run_query(query).await?.last().map_or(1, |info| info.version);
-            let old = services.archive.read_latest_content(new.hour_start_ms).await?;
-            let old = old.unwrap_or_else(|| HourContent::new(new.hour_start_ms));
-            let compare = move || HourDiff::new((version, &old), (version + 1, &new));
-            diffs.push(services.environment.run_blocking(WorkClass::Io, compare).await);
-        }
-    }
-    diffs.retain(|diff| !diff.labels.is_empty() || !diff.applications.is_empty());
-    Ok(diffs)
 }

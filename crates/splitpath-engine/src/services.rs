@@ -3,17 +3,21 @@
 use crate::EngineConfig;
 use crate::holder_client::HolderHistory;
 use crate::load::OwnerLoad;
-use anyhow::Result;
+use crate::protocol::SegmentProgress;
+use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use splitpath_archive::Archive;
-use splitpath_control::state::processing::{ProcessingCommand, Revision, TrackChange};
-use splitpath_control::{ClusterState, Command, Control, ControlError};
-use splitpath_join::ClockSamples;
-use splitpath_record::PartitionSet;
+use splitpath_classify::RuleSet;
+use splitpath_control::state::processing::{
+    CorrectionChange, ProcessingCommand, Revision, TrackChange, get_closed_until_ms,
+};
+use splitpath_control::{ClusterState, Command, Conflict, Control, ControlError, Rejection};
+use splitpath_join::{ClockSamples, KeySet};
+use splitpath_record::{BlobRef, Digest, PartitionSet};
 use splitpath_runtime::{Backoff, Environment, MemoryBudget, RetryPolicy, WorkClass, is_permanent};
 use splitpath_storage::Storage;
-use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -31,6 +35,10 @@ pub(crate) struct Services {
     pub memory_budget: MemoryBudget,
     /// The memory that the owner needs for live work.
     pub live_join_bytes: Mutex<usize>,
+    pub compiled_rules: Mutex<BTreeMap<Digest, Weak<RuleSet>>>,
+    /// The keys by which corrections have last filtered this node's data, with the lists that they came from.
+    pub key_sets: tokio::sync::Mutex<VecDeque<(Vec<BlobRef>, Arc<KeySet>)>>,
+    pub segment_progress: Mutex<SegmentProgress>,
     pub holder_history: Mutex<HolderHistory>,
     pub load: Mutex<OwnerLoad>,
     /// From this node's partitions of live work, which are a random sample of all flows.
@@ -40,37 +48,70 @@ pub(crate) struct Services {
 }
 
 impl Services {
-    /// Proposes `change` and returns whether it was accepted. Either way, the local state then reflects the outcome.
-    pub async fn change_track(&self, revision: Revision, change: TrackChange) -> Result<bool> {
+    pub async fn change_track(&self, revision: Revision, change: TrackChange) -> Result<Result<(), Conflict>> {
         self.propose_command(ProcessingCommand::Track { revision, change }).await
     }
 
-    /// Proposes `command` and returns whether it was accepted.
-    pub async fn propose_command(&self, command: ProcessingCommand) -> Result<bool> {
+    pub async fn change_correction(
+        &self,
+        revision: Revision,
+        change: CorrectionChange,
+    ) -> Result<Result<(), Conflict>> {
+        self.propose_command(ProcessingCommand::Correction { revision, change }).await
+    }
+
+    /// Proposes `command`. After a success or a conflict, the local state reflects the outcome.
+    pub async fn propose_command(&self, command: ProcessingCommand) -> Result<Result<(), Conflict>> {
         // These results outlive the batches that they count.
-        if let ProcessingCommand::Track { change: TrackChange::Sum(_), .. } | ProcessingCommand::CountUnjoined(_) =
-            command
+        if let ProcessingCommand::Track { change: TrackChange::Sum { .. }, .. }
+        | ProcessingCommand::Correction { change: CorrectionChange::Publish(_), .. } = command
         {
             self.storage.commit_saved_prefixes().await?;
         }
         match self.control.propose(Command::Processing(command)).await {
-            Ok(()) => Ok(true),
-            Err(ControlError::Rejected(rejection)) => {
-                tracing::debug!(%rejection, "a processing command was rejected");
-                Ok(false)
-            }
-            Err(error) => Err(error.into()),
+            Err(ControlError::Rejected(Rejection::Conflict(conflict))) => Ok(Err(conflict)),
+            result => Ok(Ok(result?)),
         }
+    }
+
+    /// Returns the rules `digest`. They are compiled only if no other work on this node uses them.
+    pub async fn compile_rules(&self, digest: Digest, revision: Revision) -> Result<Arc<RuleSet>> {
+        if let Some(rules) = self.compiled_rules.lock().get(&digest).and_then(Weak::upgrade) {
+            return Ok(rules);
+        }
+        let text = self.control.get_state().processing.rules.texts.get(&digest).cloned();
+        let text = text.with_context(|| format!("rules {digest} are unknown"))?;
+        let rules = Arc::new(self.run_computation(revision, move || RuleSet::parse(&text)).await?);
+        let mut compiled = self.compiled_rules.lock();
+        compiled.retain(|_, rules| rules.strong_count() > 0);
+        compiled.insert(digest, Arc::downgrade(&rules));
+        Ok(rules)
+    }
+
+    /// Runs `computation` on a thread of the scheduling class of `revision`.
+    pub async fn run_computation<T: Send + 'static>(
+        &self,
+        revision: Revision,
+        computation: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        self.environment.run_blocking(self.get_work_class(revision), computation).await
     }
 
     pub fn notify_coordinator(&self) {
         self.report_version.send_modify(|version| *version += 1);
     }
 
-    /// Returns the scheduling class of the computations of `revision`: live work comes before a correction.
+    /// Returns the scheduling class of `revision`. A correction yields to live work, unless that or a report waits for it.
     pub fn get_work_class(&self, revision: Revision) -> WorkClass {
-        let is_live = self.control.get_state().processing.live.revision == revision;
-        if is_live { WorkClass::Compute } else { WorkClass::Background }
+        let state = self.control.get_state();
+        let closed_until_ms = get_closed_until_ms(state.processing.live.ready_until_ms, &state.settings.join);
+        let is_urgent = state
+            .processing
+            .find_correction(revision)
+            .map_or(state.processing.live.revision == revision, |correction| {
+                correction.pauses_live_track() || correction.delays_publication(closed_until_ms)
+            });
+        if is_urgent { WorkClass::Compute } else { WorkClass::Background }
     }
 
     /// Returns the memory in which work of `work_class` must join `partitions`. One partition cannot be divided, so it has no limit.
@@ -88,14 +129,12 @@ impl Services {
         }
     }
 
-    /// Keeps one task from `create_task` running for each track, until that track is replaced.
-    pub async fn run_for_each_track<F>(&self, create_task: impl Fn(Revision) -> F)
-    where
-        F: Future<Output = ()> + Send + 'static,
-    {
-        let list_revisions =
-            |state: &ClusterState| state.processing.list_tracks().map(|track| track.revision).collect();
-        self.run_for_each_key(list_revisions, create_task).await;
+    /// Keeps one task from `create_task` running for the live track, and replaces it when that track is restarted.
+    pub async fn run_for_live_track<F: Future<Output = ()> + Send + 'static>(
+        &self,
+        create_task: impl Fn(Revision) -> F,
+    ) {
+        self.run_for_each_key(|state| [state.processing.live.revision].into(), create_task).await;
     }
 
     /// Keeps one task from `create_task` running for each key that `list_keys` finds in the current state.

@@ -69,6 +69,9 @@ pub struct CorrectionStatus {
     pub completed_fraction: f64,
     pub processed_until_ms: u64,
     pub target_ms: u64,
+    /// The wall time that it will probably still take. `None` until there is progress.
+    pub estimated_remaining_ms: Option<u64>,
+    pub is_cancellable: bool,
 }
 
 /// Returns a status that reflects every command committed before this call.

@@ -1,7 +1,9 @@
 //! Follows the control state, which drops what has left retention.
 
 use splitpath_control::ClusterState;
-use splitpath_control::state::processing::{BlockSelection, Cause, Withdrawals};
+use splitpath_control::state::processing::{
+    BlockSelection, CorrectionKind, CorrectionPhase, Revision, Withdrawals, list_stale_policies,
+};
 use splitpath_record::time::HOUR_MS;
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -12,15 +14,15 @@ pub(crate) struct ProcessingLog {
     pub state: Arc<ClusterState>,
     /// The text of the rules in force from each event time on.
     pub schedule: BTreeMap<u64, Arc<str>>,
-    /// The blocks that arrived below the retention floor.
-    pub unjoined_blocks: Vec<BlockSelection>,
-    /// The same blocks, by the count that joined them with each other.
-    pub unjoined_groups: Vec<UnjoinedGroup>,
+    /// The blocks that arrived below the retention floor, by the correction that joined them with each other.
+    pub unjoined_blocks: Vec<UnjoinedGroup>,
     /// Oldest first, with those that have left the control state.
     pub withdrawals: Withdrawals,
 }
 
 pub(crate) struct UnjoinedGroup {
+    correction_id: Revision,
+    /// If the correction was dropped, a later group has them again.
     pub blocks: Vec<BlockSelection>,
     /// The withdrawals that preceded the count.
     pub withdrawals: Withdrawals,
@@ -36,18 +38,6 @@ impl ProcessingLog {
         if state.version <= self.state.version {
             return;
         }
-        let mut counted = self.state.processing.unjoined.pending.clone();
-        counted.retain_mut(|blocks| {
-            for pending in &state.processing.unjoined.pending {
-                if (pending.stream, &pending.time_ms) == (blocks.stream, &blocks.time_ms) {
-                    blocks.sequences = blocks.sequences.difference(&pending.sequences);
-                }
-            }
-            !blocks.sequences.is_empty()
-        });
-        if !counted.is_empty() {
-            self.unjoined_groups.push(UnjoinedGroup { blocks: counted, withdrawals: self.withdrawals.clone() });
-        }
         for withdrawal in &state.processing.withdrawals.entries {
             if self.withdrawals.entries.iter().all(|known| known.request != withdrawal.request) {
                 self.withdrawals.entries.push(withdrawal.clone());
@@ -60,24 +50,29 @@ impl ProcessingLog {
             let periods = [(&kept_from_ms, first_digest)].into_iter().chain(rules.schedule.range(kept_from_ms..));
             self.schedule.extend(periods.map(|(time_ms, digest)| (*time_ms, rules.texts[digest].clone())));
         }
-        for blocks in &state.processing.unjoined.pending {
-            if !self.unjoined_blocks.contains(blocks) {
-                self.unjoined_blocks.push(blocks.clone());
+        for correction in state.processing.corrections.iter().filter(|correction| correction.is_expired()) {
+            if self.unjoined_blocks.last().is_none_or(|group| group.correction_id != correction.id) {
+                let blocks = correction.get_late_blocks().iter().map(|late| late.blocks.clone()).collect();
+                let mut withdrawals = self.withdrawals.clone();
+                withdrawals.entries.retain(|withdrawal| withdrawal.index < correction.withdrawal_count);
+                self.unjoined_blocks.push(UnjoinedGroup { correction_id: correction.id, blocks, withdrawals });
             }
         }
     }
 
     /// Returns the names of the unfinished activities.
     pub fn list_activities(&self) -> Vec<&'static str> {
-        let processing = &self.state.processing;
-        let is_stale = |cause| processing.live.get_stale_from_ms(cause).is_some();
+        let (processing, stale) = (&self.state.processing, list_stale_policies(&self.state));
+        let is_running = |is_selected: fn(&CorrectionKind) -> bool| {
+            processing.corrections.iter().any(|correction| is_selected(&correction.kind))
+        };
         select_names([
-            ("a correction", processing.correction.as_ref().is_some_and(|correction| correction.dry_run.is_none())),
-            ("a dry run", processing.correction.as_ref().is_some_and(|correction| correction.dry_run.is_some())),
-            ("a reclassification", is_stale(Cause::ChangedRules)),
-            ("a count past retention", !processing.unjoined.pending.is_empty()),
-            ("a withdrawal", is_stale(Cause::Withdrawal)),
-            ("unrestored shedding", is_stale(Cause::ShedLabels)),
+            ("a correction", is_running(|kind| !matches!(kind, CorrectionKind::DryRun { .. }))),
+            ("a dry run", is_running(|kind| matches!(kind, CorrectionKind::DryRun { .. }))),
+            ("a reclassification", stale.iter().any(|(_, has_other_rules)| *has_other_rules)),
+            ("a count past retention", processing.list_uncounted_blocks().any(|late| late.is_expired)),
+            ("a withdrawal", processing.withdrawals.find_pending_from_ms().is_some()),
+            ("unrestored shedding", stale.iter().any(|(_, has_other_rules)| !has_other_rules)),
         ])
     }
 
@@ -87,19 +82,29 @@ impl ProcessingLog {
             return Vec::new();
         }
         let (old, new) = (&self.state.processing, &state.processing);
-        let has_grown = |cause| {
-            let [old_ms, new_ms] = [old, new].map(|processing| processing.live.stale_times_ms.get(&cause));
-            new_ms.is_some_and(|new_ms| {
-                old_ms.is_none_or(|old_ms| new_ms.start() < old_ms.start() || new_ms.end() > old_ms.end())
-            })
-        };
-        let was_correction =
-            old.correction.as_ref().is_some_and(|correction| correction.track.revision == new.live.revision);
+        let find_successor = |id| new.corrections.iter().find(|correction| correction.id == id);
+        let has_finished = old
+            .corrections
+            .iter()
+            .any(|old| matches!(old.phase, CorrectionPhase::Publishing) && find_successor(old.id).is_none());
+        let is_truncated =
+            old.corrections.iter().any(|old| find_successor(old.id).is_some_and(|new| new.revision != old.revision));
+        let mut new_segments = old
+            .corrections
+            .iter()
+            .filter(|old| old.get_segment().is_none())
+            .filter_map(|old| find_successor(old.id)?.get_segment());
+        let new_step = new.live.steps.back().filter(|_| new.counted_until_ms > old.counted_until_ms);
         select_names([
-            ("finished correction", was_correction),
-            ("rewind", new.live.revision != old.live.revision && !was_correction),
-            ("late records", has_grown(Cause::LateRecords)),
-            ("shedding", has_grown(Cause::ShedLabels)),
+            ("finished correction", has_finished),
+            ("interrupted correction", is_truncated),
+            ("filtered segment", new_segments.clone().any(|segment| segment.plan.is_filtered)),
+            ("distributed segment", new_segments.any(|segment| segment.plan.is_distributed)),
+            ("patched step", new_step.is_some_and(|step| !step.patches.is_empty())),
+            ("replay", new.live.revision != old.live.revision),
+            ("rebalancing", state.membership.assignment != self.state.membership.assignment),
+            ("late records", new.list_uncounted_blocks().count() > old.list_uncounted_blocks().count()),
+            ("shedding", new_step.is_some_and(|step| step.is_shed)),
             ("rule change", new.rules.change_count > old.rules.change_count),
             ("log expiry", new.live.get_floor().0 > old.live.get_floor().0),
         ])

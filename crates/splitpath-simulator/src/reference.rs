@@ -99,7 +99,7 @@ impl<'a> Reference<'a> {
                         && blocks.time_ms.contains(&slice_start_ms)
                 };
                 let unjoined_group =
-                    world.processing.unjoined_groups.iter().position(|group| group.blocks.iter().any(has_block));
+                    world.processing.unjoined_blocks.iter().rposition(|group| group.blocks.iter().any(has_block));
                 blocks.push(Block {
                     stream,
                     sequence,
@@ -149,7 +149,7 @@ impl<'a> Reference<'a> {
     fn compute_rows(&self, blocks: &[&Block]) -> BTreeMap<String, Rows> {
         let (processing, mut hours) = (&self.world.processing, BTreeMap::<String, Rows>::new());
         let groups =
-            processing.unjoined_groups.iter().enumerate().map(|(index, group)| (Some(index), &group.withdrawals));
+            processing.unjoined_blocks.iter().enumerate().map(|(index, group)| (Some(index), &group.withdrawals));
         for (group, earlier_withdrawals) in groups.chain([(None, &processing.withdrawals)]) {
             let is_joined = |block: &&&Block| {
                 let mut withdrawals = earlier_withdrawals.entries.iter().filter(|entry| {

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 /// Each occurs in more than a twentieth of all seeds.
-const EXPECTED_EVENTS: [&str; 43] = [
+const EXPECTED_EVENTS: [&str; 46] = [
     "KillNode",
     "StopNode",
     "PowerLoss",
@@ -47,7 +47,10 @@ const EXPECTED_EVENTS: [&str; 43] = [
     "fault during a correction",
     "fault during unrestored shedding",
     "late records during a correction",
-    "rewind during a correction",
+    "interrupted correction",
+    "filtered segment",
+    "patched step",
+    "rebalancing during a correction",
     "finished correction during a reclassification",
 ];
 

@@ -71,6 +71,12 @@ impl LedgerState {
         Ok(())
     }
 
+    /// Undoes the last `record_withdrawal`, if it had these arguments and no process has used the ledger since.
+    pub fn cancel_withdrawal(&mut self, version: u64, time_ms: &Range<u64>) -> bool {
+        self.version == version
+            && Arc::make_mut(&mut self.value).withdrawals_ms.pop_if(|last_ms| last_ms == time_ms).is_some()
+    }
+
     /// Drops the references to blobs that have no copy left.
     pub fn remove_lost_blobs(&mut self, lost: &BTreeSet<Digest>) {
         for stored in Arc::make_mut(&mut self.value).content.list_values_mut() {

@@ -69,8 +69,8 @@ impl Inventories {
         }
         self.capacities
             .entry(node)
-            .or_insert_with(|| CapacityHistory::new(&report.inventory.usage))
-            .record_capacity(report.inventory.usage.capacity_bytes);
+            .or_insert_with(|| CapacityHistory::new(&report.inventory.usage, Instant::now()))
+            .record_capacity(report.inventory.usage.capacity_bytes, Instant::now());
         self.reports.insert(node, report);
     }
 

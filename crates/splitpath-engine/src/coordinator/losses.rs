@@ -2,7 +2,7 @@
 
 use super::Coordinator;
 use super::sums::push_unique;
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use splitpath_control::ClusterState;
 use splitpath_control::state::processing::ProcessingCommand;
 use splitpath_record::time::{HOUR_MS, INTERVAL_MS, align_down};
@@ -52,7 +52,6 @@ impl Coordinator {
         }
         let (entry_count, publication) = (losses.entries.len(), draft.finish().await?);
         let command = ProcessingCommand::PublishLosses { entry_count, publication };
-        ensure!(self.services.propose_command(command).await?, "the publication was rejected");
-        Ok(())
+        Ok(self.services.propose_command(command).await??)
     }
 }

@@ -1,22 +1,22 @@
 //! The coordinator role, which runs on the Raft leader. It keeps nothing that a new leader cannot rebuild.
 
 mod capacity;
-mod catalog;
+mod corrections;
 mod inventories;
 mod losses;
-mod maintenance;
 mod overload;
 mod planner;
-pub(crate) mod publisher;
+mod publisher;
 mod reads;
 mod reduction;
+mod scheduler;
 mod status;
 mod steps;
 mod sums;
 mod throttle;
-mod unjoined;
 pub(crate) mod withdrawal;
 
+use crate::rules::GetDryRun;
 use crate::services::Services;
 use crate::status::GetStatus;
 use futures::future::{join, join4};
@@ -28,7 +28,7 @@ use tokio::sync::{Mutex, watch};
 struct Coordinator {
     services: Arc<Services>,
     inventories: watch::Sender<Inventories>,
-    /// Held from preparing a publication to committing it, so that frequent ones do not keep invalidating a long one.
+    /// Held from preparing a sum or a publication to committing it, so that frequent ones do not keep invalidating a long one.
     publication_lock: Mutex<()>,
 }
 
@@ -38,6 +38,8 @@ pub(crate) fn start_coordinator(services: Arc<Services>, router: &Router) -> imp
         Arc::new(Coordinator { services, inventories: watch::Sender::default(), publication_lock: Mutex::new(()) });
     reduction::register_handler(coordinator.services.clone(), router);
     withdrawal::register_handlers(&coordinator, router);
+    let handle = coordinator.clone();
+    router.register_handler(move |request: Request<GetDryRun>| handle.clone().get_dry_run(request.header.id));
     let handle = coordinator.clone();
     router.register_handler(move |request: Request<GetStatus>| handle.clone().serve_status(request.header));
     async move {
@@ -61,12 +63,12 @@ impl Coordinator {
     }
 
     async fn advance_tracks(self: &Arc<Self>) {
-        let tracks = self.services.run_for_each_track(|revision| {
+        let tracks = self.services.run_for_live_track(|revision| {
             let coordinator = self.clone();
             async move {
                 join(coordinator.plan_track(revision), coordinator.publish_track(revision)).await;
             }
         });
-        join4(tracks, self.maintain_live_track(), self.add_unjoined_records(), self.publish_losses()).await;
+        join4(tracks, self.run_scheduler(), self.drive_corrections(), self.publish_losses()).await;
     }
 }

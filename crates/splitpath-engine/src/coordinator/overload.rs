@@ -30,23 +30,23 @@ impl LagMeter {
         Self { max_lag, samples: VecDeque::new() }
     }
 
-    pub fn record_readiness(&mut self, ready_until_ms: u64, busy_times: BusyTimes) {
+    pub fn record_readiness(&mut self, ready_until_ms: u64, busy_times: BusyTimes, now: Instant) {
         let is_full = self.samples.len() >= MAX_SAMPLE_COUNT;
         let replaced =
-            self.samples.pop_back_if(|last| is_full || last.created_at.elapsed() < self.max_lag / SAMPLES_PER_LAG);
-        let created_at = replaced.map_or_else(Instant::now, |sample| sample.created_at);
-        self.samples.push_back(Sample { ready_until_ms, created_at, updated_at: Instant::now(), busy_times });
+            self.samples.pop_back_if(|last| is_full || now - last.created_at < self.max_lag / SAMPLES_PER_LAG);
+        let created_at = replaced.map_or(now, |sample| sample.created_at);
+        self.samples.push_back(Sample { ready_until_ms, created_at, updated_at: now, busy_times });
     }
 
     /// Whether an owner has been busy for more than the maximum lag since the slice at `time_ms` became ready.
     ///
     /// Time spent on waiting for a holder, a leader or a disk does not count, so a fault never changes a label.
-    pub fn is_overdue(&mut self, time_ms: u64, busy_times: &BusyTimes) -> bool {
+    pub fn is_overdue(&mut self, time_ms: u64, busy_times: &BusyTimes, now: Instant) -> bool {
         while self.samples.pop_front_if(|sample| sample.ready_until_ms <= time_ms).is_some() {}
         let Some(sample) = self.samples.front_mut() else { return false };
         let lags =
             busy_times.iter().map(|(&node, &time)| time.saturating_sub(*sample.busy_times.entry(node).or_insert(time)));
-        lags.max().is_some_and(|lag| lag.min(sample.updated_at.elapsed()) > self.max_lag)
+        lags.max().is_some_and(|lag| lag.min(now - sample.updated_at) > self.max_lag)
     }
 }
 
@@ -54,15 +54,16 @@ impl LagMeter {
 mod tests {
     use super::*;
 
-    #[tokio::test(start_paused = true)]
-    async fn only_time_spent_on_computing_makes_a_slice_overdue() {
+    #[test]
+    fn only_time_spent_on_computing_makes_a_slice_overdue() {
         let create_times = |seconds| BusyTimes::from([(1, Duration::ZERO), (2, Duration::from_secs(seconds))]);
         let mut meter = LagMeter::new(Duration::from_secs(600));
-        meter.record_readiness(100, create_times(1000));
-        tokio::time::sleep(Duration::from_secs(5000)).await;
-        assert!(!meter.is_overdue(0, &create_times(1600)));
-        meter.record_readiness(200, create_times(1600));
-        assert!(meter.is_overdue(99, &create_times(1601)));
-        assert!(!meter.is_overdue(100, &create_times(1601)));
+        let now = Instant::now();
+        meter.record_readiness(100, create_times(1000), now);
+        let now = now + Duration::from_secs(5000);
+        assert!(!meter.is_overdue(0, &create_times(1600), now));
+        meter.record_readiness(200, create_times(1600), now);
+        assert!(meter.is_overdue(99, &create_times(1601), now));
+        assert!(!meter.is_overdue(100, &create_times(1601), now));
     }
 }

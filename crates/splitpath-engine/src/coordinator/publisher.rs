@@ -4,14 +4,13 @@ use super::Coordinator;
 use super::losses::mark_losses;
 use super::reduction::sum_totals;
 use super::sums::{HourSums, SUM_WORK_CLASS, push_unique};
-use super::unjoined::delays_publication;
 use crate::services::{Retry, Services};
 use anyhow::{Context, Result, ensure};
 use futures::future::try_join;
 
 use splitpath_control::ClusterState;
 use splitpath_control::state::processing::{
-    BlobPurpose, Cause, Revision, Span, SpanSum, Track, TrackChange, get_closed_until_ms, get_publishable_until_ms,
+    BlobPurpose, LateBlocks, Revision, Span, SpanSum, Track, TrackChange, find_publishable_hours, get_closed_until_ms,
 };
 use splitpath_record::time::{HOUR_MS, format_time};
 use splitpath_report::HourContent;
@@ -36,20 +35,14 @@ impl Coordinator {
 
     /// Proposes the next publication or sum of `revision`, if one is possible.
     async fn advance_publication(&self, revision: Revision) -> Result<()> {
+        let _publication_guard = self.publication_lock.lock().await;
         let state = self.services.control.get_state();
         let track = state.processing.find_track(revision).context("the revision has been replaced")?;
-        if find_publication(&state, track).is_some() {
-            // The second count from now is the first that includes all blocks that are pending now.
-            let sufficient_version = state.processing.unjoined.version + 2;
-            let mut states = self.services.control.subscribe();
-            states
-                .wait_for(|state| !delays_publication(state) || state.processing.unjoined.version >= sufficient_version)
-                .await?;
-            self.publish_hours(revision).await?;
+        if let Some(hours_ms) = find_publishable_hours(&state) {
+            self.publish_hours(&state, hours_ms).await?;
         } else if let Some(span) = track.spans.front().filter(|span| span.totals.is_complete()) {
             let started_at = Instant::now();
-            let sum = self.sum_span(&state, track, span).await?;
-            ensure!(self.services.change_track(revision, sum).await?, "the sum was rejected");
+            self.services.change_track(revision, self.sum_span(&state, track, span).await?).await??;
             tracing::debug!(revision, until = format_time(span.time_ms.end), elapsed = ?started_at.elapsed(), "summed a span");
         }
         Ok(())
@@ -76,57 +69,46 @@ impl Coordinator {
         for step in track.steps.iter().filter(|step| span.time_ms.contains(&step.time_ms.start)) {
             closed.add_rules(get_labelled_ms(step.time_ms.start)..get_labelled_ms(step.time_ms.end), &step.rules);
         }
-        closed.add_position(&span.position);
+        span.position.iter().for_each(|(&stream, position)| closed.add_batches(stream, position.batch_count));
         let open = HourSums(closed.0.split_off(&get_closed_until_ms(span.time_ms.end, &state.settings.join)));
         let purpose = BlobPurpose { revision: track.revision, time_ms: span.time_ms.end };
         let (open_hours, closed_hours) =
             try_join(open.store_blobs(services, purpose), closed.store_blobs(services, purpose)).await?;
-        Ok(TrackChange::Sum(SpanSum { end_ms: span.time_ms.end, open_hours, closed_hours }))
+        Ok(TrackChange::Sum {
+            sum: SpanSum { end_ms: span.time_ms.end, open_hours, closed_hours },
+            sums_version: state.processing.sums_version,
+        })
     }
 
-    async fn publish_hours(&self, revision: Revision) -> Result<()> {
-        let started_at = Instant::now();
-        let _publication_guard = self.publication_lock.lock().await;
-        let state = self.services.control.get_state();
-        let track = state.processing.find_track(revision).context("the revision has been replaced")?;
-        let Some((hours_ms, reason)) = find_publication(&state, track) else { return Ok(()) };
-        let mut draft = self.services.archive.begin_publication(&state, &reason, hours_ms.end).await?;
-        for hours_ms in divide_hours(track, hours_ms.clone()) {
-            draft.add_hours(load_closed_hours(&self.services, &state, track, hours_ms).await?).await?;
+    async fn publish_hours(&self, state: &ClusterState, hours_ms: Range<u64>) -> Result<()> {
+        let (started_at, processing) = (Instant::now(), &state.processing);
+        let reason =
+            if processing.republished_from_ms.is_some() { "corrections pending at the upgrade" } else { "hour closed" };
+        let mut draft = self.services.archive.begin_publication(state, reason, hours_ms.end).await?;
+        for hours_ms in divide_hours(&processing.live, hours_ms.clone()) {
+            draft.add_hours(load_closed_hours(&self.services, state, &processing.live, hours_ms).await?).await?;
         }
-        let publication = draft.finish().await?;
-        let change = TrackChange::Publish { publication, unjoined_version: state.processing.unjoined.version };
-        ensure!(self.services.change_track(revision, change).await?, "the publication was rejected");
+        let change = TrackChange::Publish { publication: draft.finish().await?, sums_version: processing.sums_version };
+        self.services.change_track(processing.live.revision, change).await??;
         tracing::info!(until = format_time(hours_ms.end), reason, elapsed = ?started_at.elapsed(), "published");
         Ok(())
     }
 }
 
-/// Returns the hours that `track` can publish now, and the reason that their versions state.
-fn find_publication(state: &ClusterState, track: &Track) -> Option<(Range<u64>, String)> {
-    let published_until_ms = state.archive.published_until_ms;
-    let Some(republication) = &track.republication else {
-        let hours_ms = published_until_ms..get_publishable_until_ms(state);
-        return (!hours_ms.is_empty()).then(|| (hours_ms, "hour closed".to_owned()));
-    };
-    let is_ready = match &state.processing.correction {
-        Some(correction) if correction.track.revision == track.revision => {
-            correction.dry_run.is_none() && correction.is_caught_up(state)
-        }
-        _ => track.has_summed_published_hours(state),
-    };
-
-    is_ready.then(|| (republication.get_hours_ms(state), republication.format_reason(state)))
+/// Whether `hour` covers a batch of `late` that may have records of it.
+fn may_lack_blocks(hour: &HourContent, late: &LateBlocks) -> bool {
+    let first_sequence = late.blocks.sequences.get_bounds().start;
+    late.slices_ms.start < hour.hour_start_ms + HOUR_MS
+        && hour.hour_start_ms < late.slices_ms.end
+        && hour.batches.iter().any(|range| range.stream == late.blocks.stream && first_sequence < range.sequences.end)
 }
 
-/// Whether `track` may have skipped late records of the hour at `hour_start_ms`.
-pub(super) fn has_skipped_records(track: &Track, hour_start_ms: u64) -> bool {
-    let times_ms = track.stale_times_ms.get(&Cause::LateRecords);
-    times_ms.is_some_and(|times_ms| *times_ms.start() < hour_start_ms + HOUR_MS && hour_start_ms <= *times_ms.end())
-}
-
-/// Adds the tap names and notes. `is_incomplete`: `hour.batches` may have records of the hour that it does not count.
-pub(super) fn describe_hour(state: &ClusterState, is_incomplete: bool, mut hour: HourContent) -> HourContent {
+/// Adds the tap names and notes. `counted` are the late blocks that the version being prepared is the first to count.
+pub(super) fn describe_hour(state: &ClusterState, counted: &[LateBlocks], mut hour: HourContent) -> HourContent {
+    let count_lacking =
+        |late: &mut dyn Iterator<Item = &LateBlocks>| late.filter(|late| may_lack_blocks(&hour, late)).count();
+    let is_incomplete =
+        count_lacking(&mut state.processing.list_uncounted_blocks()) > count_lacking(&mut counted.iter());
     hour.notes.retain(|note| note != INCOMPLETE_NOTE);
     hour.notes.extend(is_incomplete.then(|| INCOMPLETE_NOTE.to_owned()));
     for note in state.streams.taps.values().flat_map(|tap| tap.list_hour_notes(hour.hour_start_ms)) {
@@ -140,14 +122,14 @@ pub(super) fn describe_hour(state: &ClusterState, is_incomplete: bool, mut hour:
 }
 
 /// Divides `hours_ms` into the ranges that one span each has closed, so that only one is decoded at a time.
-pub(crate) fn divide_hours(track: &Track, hours_ms: Range<u64>) -> Vec<Range<u64>> {
+fn divide_hours(track: &Track, hours_ms: Range<u64>) -> Vec<Range<u64>> {
     let mut start_ms = hours_ms.start;
     let ends_ms = track.closed_hours.iter().map(|closed| closed.until_ms.clamp(hours_ms.start, hours_ms.end));
     ends_ms.map(|end_ms| std::mem::replace(&mut start_ms, end_ms)..end_ms).filter(|range| !range.is_empty()).collect()
 }
 
 /// Returns the content of the hours that have records in `hours_ms`, which is a result of [`divide_hours`].
-pub(crate) async fn load_closed_hours(
+async fn load_closed_hours(
     services: &Services,
     state: &ClusterState,
     track: &Track,
@@ -158,11 +140,10 @@ pub(crate) async fn load_closed_hours(
         let sums = HourSums::load_blobs(services, &closed.sums).await?;
         hours.0.extend(sums.0.into_iter().filter(|(hour_start_ms, _)| hours_ms.contains(hour_start_ms)));
     }
+    for hour_start_ms in state.processing.losses.list_noted_hours(hours_ms.clone()) {
+        hours.get_hour_mut(hour_start_ms);
+    }
     hours.apply_masks(&state.processing.withdrawals.entries);
-    hours.merge_hours(&HourSums::load_blobs(services, &state.processing.unjoined.sums).await?, hours_ms);
-    let is_incomplete = |hour_start_ms| {
-        has_skipped_records(track, hour_start_ms)
-            || state.processing.unjoined.pending.iter().any(|pending| pending.time_ms.end > hour_start_ms)
-    };
-    Ok(hours.0.into_values().map(|hour| describe_hour(state, is_incomplete(hour.hour_start_ms), hour)).collect())
+    hours.merge_hours(&HourSums::load_blobs(services, &state.processing.expired.sums).await?, hours_ms);
+    Ok(hours.0.into_values().map(|hour| describe_hour(state, &[], hour)).collect())
 }

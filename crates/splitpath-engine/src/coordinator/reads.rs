@@ -2,14 +2,16 @@
 //!
 //! Without a prefetch, a whole slice would be hashed and sent between its last watermark and the report.
 
-use super::Coordinator;
-use super::catalog::{Catalog, StreamInput};
+use super::inventories::Inventories;
+use crate::EngineConfig;
+use crate::catalog::{Catalog, StreamInput};
 use splitpath_control::ClusterState;
-use splitpath_control::state::processing::{Prefetch, StreamRead, Track, get_closed_until_ms};
+use splitpath_control::state::processing::{Prefetch, StreamRead, get_closed_until_ms};
 use splitpath_record::time::SLICE_MS;
 use splitpath_record::{NodeId, SequenceSet, StreamId};
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use tokio::time::Instant;
 
 /// A prefetched read has at least a chunk. In the slice that a report waits for, this much per owner is enough.
 const MIN_CLOSING_BYTES_PER_OWNER: u64 = 32 << 10;
@@ -20,23 +22,28 @@ pub(super) fn is_closing_slice(state: &ClusterState, slice_ms: u64) -> bool {
     get_closed_until_ms(slice_ms + SLICE_MS, settings) > get_closed_until_ms(slice_ms, settings)
 }
 
-pub(super) struct ReadPlanner<'a> {
-    coordinator: &'a Coordinator,
+/// Everything outside the planner that its decisions depend on.
+pub(super) struct PlanContext<'a> {
+    pub state: &'a ClusterState,
+    pub config: &'a EngineConfig,
+    pub inventories: &'a Inventories,
+    pub now: Instant,
+}
+
+#[derive(Default)]
+pub(super) struct ReadPlanner {
     /// The bytes that each holder serves for the next step so far.
     loads: BTreeMap<NodeId, u64>,
 }
 
-impl<'a> ReadPlanner<'a> {
-    pub fn new(coordinator: &'a Coordinator) -> Self {
-        Self { coordinator, loads: BTreeMap::new() }
-    }
-
+impl ReadPlanner {
     /// Returns the track's prefetch with one more read of each stream that has enough new input, if any has.
-    pub fn extend_prefetch(&mut self, state: &ClusterState, track: &Track, catalog: &Catalog) -> Option<Prefetch> {
+    pub fn extend_prefetch(&mut self, context: &PlanContext, catalog: &Catalog) -> Option<Prefetch> {
+        let (state, track) = (context.state, &context.state.processing.live);
         let (slice_ms, inputs) = catalog.get_first_slice_input()?;
         let time_ms = track.planned_until_ms..slice_ms + SLICE_MS;
         let (mut reads, mut unread) = subtract_prefetch(track.prefetch.as_deref(), time_ms.end, inputs);
-        let mut min_bytes = self.coordinator.services.config.chunk_bytes;
+        let mut min_bytes = context.config.chunk_bytes;
         if is_closing_slice(state, slice_ms) {
             min_bytes = min_bytes.min(MIN_CLOSING_BYTES_PER_OWNER * state.membership.assignment.len() as u64);
         }
@@ -44,38 +51,32 @@ impl<'a> ReadPlanner<'a> {
         if unread.is_empty() {
             return None;
         }
-        reads.extend(self.assign_holders(state, unread));
+        reads.extend(self.assign_holders(context, unread));
         Some(Prefetch { time_ms, reads })
     }
 
     /// Returns the reads of the next step, which ends at `end_ms`. They cover each batch of `inputs` once.
-    pub fn create_reads(
-        &mut self,
-        state: &ClusterState,
-        track: &Track,
-        end_ms: u64,
-        inputs: Vec<StreamInput>,
-    ) -> Vec<StreamRead> {
-        let (mut reads, unread) = subtract_prefetch(track.prefetch.as_deref(), end_ms, inputs);
-        reads.extend(self.assign_holders(state, unread));
+    pub fn create_reads(&mut self, context: &PlanContext, end_ms: u64, inputs: Vec<StreamInput>) -> Vec<StreamRead> {
+        let (mut reads, unread) = subtract_prefetch(context.state.processing.live.prefetch.as_deref(), end_ms, inputs);
+        reads.extend(self.assign_holders(context, unread));
         self.loads.clear();
         reads
     }
 
     /// Spreads the inputs over their holders, largest first.
-    fn assign_holders(&mut self, state: &ClusterState, mut inputs: Vec<StreamInput>) -> Vec<StreamRead> {
+    fn assign_holders(&mut self, context: &PlanContext, mut inputs: Vec<StreamInput>) -> Vec<StreamRead> {
         // Both holders of a busy link serve half of it. Otherwise one node's network would limit the step.
         for index in 0..inputs.len() {
             let (stream, sequences, byte_count) = inputs[index].clone();
             let bounds = sequences.get_bounds();
-            if byte_count >= 2 * self.coordinator.services.config.chunk_bytes && sequences.len() > 1 {
+            if byte_count >= 2 * context.config.chunk_bytes && sequences.len() > 1 {
                 let first_half = (0..bounds.start.midpoint(bounds.end)).into();
                 inputs[index] = (stream, sequences.intersection(&first_half), byte_count / 2);
                 inputs.push((stream, sequences.difference(&first_half), byte_count / 2));
             }
         }
         inputs.sort_by_key(|(_, _, byte_count)| Reverse(*byte_count));
-        let inventories = self.coordinator.inventories.borrow();
+        let PlanContext { state, inventories, .. } = context;
         let reads = inputs.into_iter().map(|(stream, sequences, byte_count)| {
             let holder = inventories.choose_holder(state, stream, &sequences, &self.loads);
             let other_zone_holder = inventories.choose_other_zone_holder(state, stream, &sequences, holder);

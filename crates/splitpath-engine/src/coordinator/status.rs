@@ -1,11 +1,12 @@
 //! Computes the status on the leader.
 
 use super::Coordinator;
+use super::corrections::describe_correction;
 use super::planner::has_batches_beyond;
-use crate::status::{CorrectionStatus, EngineStatus, GetStatus, STATUS_TIMEOUT, TapStatus};
+use crate::status::{EngineStatus, GetStatus, STATUS_TIMEOUT, TapStatus};
 use anyhow::{Context, Result};
 use splitpath_control::ClusterState;
-use splitpath_control::state::processing::{Cause, get_closed_until_ms};
+use splitpath_control::state::processing::{TrackState, get_closed_until_ms, list_stale_policies};
 
 use splitpath_join::ClockOffset;
 use splitpath_record::time::{HOUR_MS, format_time};
@@ -45,12 +46,8 @@ impl Coordinator {
             let alarms = inventories.reports.get(&node).into_iter().flat_map(|report| &report.alarms);
             alarms.map(|alarm| format!("{}: {alarm}", member.name))
         });
-        let correction = state.processing.correction.as_ref().map(|correction| CorrectionStatus {
-            reason: (correction.track.republication.as_ref().filter(|_| correction.dry_run.is_none()))
-                .map_or_else(|| "dry run".to_owned(), |hours| hours.format_reason(&state)),
-            completed_fraction: correction.get_completed_fraction(live),
-            processed_until_ms: correction.track.summed_until_ms,
-            target_ms: correction.target_ms,
+        let correction = state.processing.corrections.first().map(|correction| {
+            describe_correction(&state, correction, &inventories, self.services.environment.host.get_wall_time_ms())
         });
         let ready_until_ms = saved.ready_until_ms.max(live.ready_until_ms);
         let taps: Vec<_> = taps.collect();
@@ -60,9 +57,7 @@ impl Coordinator {
             pending_bytes: live.spans.iter().map(|span| span.byte_count).sum(),
             published_until_ms: state.archive.published_until_ms,
             is_caught_up: state.archive.published_until_ms >= get_closed_until_ms(ready_until_ms, &state.settings.join)
-                && live.stale_times_ms.is_empty()
-                && live.republication.is_none()
-                && !state.processing.has_unjoined_changes()
+                && !has_pending_changes(&state)
                 && correction.is_none()
                 && !has_batches_beyond(&state, |stream| live.get_batch_count(stream)),
             waiting_for: describe_wait(&state, ready_until_ms, &taps),
@@ -79,13 +74,25 @@ impl Coordinator {
     }
 }
 
+/// Whether a change of the input or the rules has not reached the published hours yet.
+fn has_pending_changes(state: &ClusterState) -> bool {
+    let processing = &state.processing;
+    processing.get_track_state() == TrackState::Replaying
+        || !processing.late_blocks.is_empty()
+        || !list_stale_policies(state).is_empty()
+        || processing.withdrawals.entries.iter().any(|entry| entry.is_mask_pending || !entry.pending_ms.is_empty())
+        || !processing.losses.list_unpublished().is_empty()
+}
+
 fn list_warnings(state: &ClusterState) -> impl Iterator<Item = String> {
     let live = &state.processing.live;
     let (floor_ms, _) = live.get_floor();
     let retention = (floor_ms > get_closed_until_ms(live.ready_until_ms, &state.settings.join) + state.settings.join.get_lookahead_ms()).then(|| {
 format!("the disk budget or retention period holds less than the open hour: late records before {} cannot be joined", format_time(floor_ms))
 });
-    let overload = live.get_stale_from_ms(Cause::ShedLabels).map(|from_ms| {
+    let mut stale_starts_ms = list_stale_policies(state).into_iter().map(|(time_ms, _)| time_ms.start);
+    let shed_from_ms = stale_starts_ms.find(|&time_ms| state.processing.rules.applied.get_policy(time_ms).is_shed);
+    let overload = shed_from_ms.map(|from_ms| {
         format!(
             "classification was shed from {} on; a correction restores the labels when CPU is free",
             format_time(from_ms)
@@ -112,7 +119,11 @@ fn describe_wait(state: &ClusterState, ready_until_ms: u64, taps: &[TapStatus]) 
     } else if closed_until_ms <= state.archive.published_until_ms {
         let required_ms = closed_until_ms + HOUR_MS + settings.get_lookahead_ms();
         format!("watermark {} from {}", format_time(required_ms), describe_taps_before(taps, required_ms))
-    } else if live.is_blocked(settings) {
+    } else if state
+        .processing
+        .find_withheld_hour()
+        .is_some_and(|hour_ms| hour_ms < get_closed_until_ms(live.summed_until_ms, settings))
+    {
         "late records to be joined".to_owned()
     } else if let Some(span) = live.spans.front().filter(|span| !span.totals.is_complete()) {
         let members = span.totals.pending.keys().filter_map(|node| state.membership.members.get(node));

@@ -1,12 +1,12 @@
-//! Chooses a track's next step: where it ends, its holders and rules, and what owners store after it.
+//! Chooses the next step: where it ends, its holders and rules, and what owners store after it. No I/O and no clock.
 
-use super::Coordinator;
-use super::catalog::{Catalog, MAX_COUNTER_COUNT, StepContent};
+use super::inventories::Inventories;
 use super::overload::LagMeter;
-use super::reads::ReadPlanner;
-use splitpath_control::ClusterState;
+use super::reads::{PlanContext, ReadPlanner};
+use crate::EngineConfig;
+use crate::catalog::{Catalog, MAX_COUNTER_COUNT, StepContent};
 use splitpath_control::state::processing::{
-    BlockStatus, Boundary, InputCounters, Step, Track, get_closed_until_ms, get_rules_at,
+    BlockStatuses, Boundary, InputCounters, Step, Track, TrackState, get_closed_until_ms, get_next_step_policy,
 };
 use splitpath_control::state::streams::COPY_COUNT;
 use splitpath_record::time::HOUR_MS;
@@ -31,168 +31,148 @@ const CLOSING_CHECKPOINT_DIVISOR: u64 = 16;
 /// They are also skipped this soon after the last checkpoint or the planner's start, as in a replay of files.
 const MIN_CLOSING_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(15);
 
-pub(super) struct StepBuilder<'a> {
-    coordinator: &'a Coordinator,
+pub(super) struct StepBuilder {
     /// The catalog has all on-time input before this time.
     ready_until_ms: u64,
     lag_meter: LagMeter,
-    pub reads: ReadPlanner<'a>,
+    pub reads: ReadPlanner,
     commit_planned_at: Instant,
     checkpoint_planned_at: Instant,
 }
 
-impl<'a> StepBuilder<'a> {
-    pub fn new(coordinator: &'a Coordinator) -> Self {
-        let lag_meter = LagMeter::new(Duration::from_millis(coordinator.services.config.max_classification_lag_ms));
-        let now = Instant::now();
-        let reads = ReadPlanner::new(coordinator);
-        Self { coordinator, ready_until_ms: 0, lag_meter, reads, commit_planned_at: now, checkpoint_planned_at: now }
+impl StepBuilder {
+    pub fn new(config: &EngineConfig, now: Instant) -> Self {
+        let (lag_meter, reads) =
+            (LagMeter::new(Duration::from_millis(config.max_classification_lag_ms)), ReadPlanner::default());
+        Self { ready_until_ms: 0, lag_meter, reads, commit_planned_at: now, checkpoint_planned_at: now }
     }
 
     pub fn get_ready_until_ms(&self) -> u64 {
         self.ready_until_ms
     }
 
-    pub fn extend_ready_time(&mut self, ready_until_ms: u64) {
+    pub fn extend_ready_time(&mut self, ready_until_ms: u64, inventories: &Inventories, now: Instant) {
         if ready_until_ms > self.ready_until_ms {
             self.ready_until_ms = ready_until_ms;
-            self.lag_meter.record_readiness(ready_until_ms, self.coordinator.inventories.borrow().get_busy_times());
+            self.lag_meter.record_readiness(ready_until_ms, inventories.get_busy_times(), now);
         }
     }
 
     /// Takes the input of the next step from `catalog`. Returns `None` if no step is due.
-    pub fn create_step(
-        &mut self,
-        state: &ClusterState,
-        track: &Track,
-        catalog: &mut Catalog,
-    ) -> Option<(Step, InputCounters)> {
-        let (start_ms, lookahead_ms) = (track.planned_until_ms, state.settings.join.get_lookahead_ms());
-        let commit_time_ms = self.find_required_commit(state, track);
+    pub fn create_step(&mut self, context: &PlanContext, catalog: &mut Catalog) -> Option<(Step, InputCounters)> {
+        let (state, processing, track) = (context.state, &context.state.processing, &context.state.processing.live);
+        let (start_ms, commit_time_ms) = (track.planned_until_ms, self.find_required_commit(context));
         let has_unstored_input = list_unstored_steps(track).any(|step| step.byte_count > 0);
         // An empty step stores a checkpoint that had no space when the last input was planned.
         let is_due = commit_time_ms.is_some()
             || catalog.has_input_before(self.ready_until_ms)
-            || (start_ms < self.ready_until_ms && has_unstored_input && self.is_checkpoint_due(state, track, 0, false));
-        if !is_due || !has_capacity(state, track) {
+            || (start_ms < self.ready_until_ms && has_unstored_input && self.is_checkpoint_due(context, 0, false));
+        if !is_due || !has_capacity(track) || processing.get_track_state() == TrackState::Paused {
             return None;
         }
-        let schedule = state.processing.get_rule_schedule(track.revision);
-        let labelled_from_ms = start_ms.saturating_sub(lookahead_ms);
-        let rules_end_ms = schedule.range(labelled_from_ms + 1..).next().map(|(time_ms, _)| time_ms + lookahead_ms);
-        let limit_ms = commit_time_ms.unwrap_or(self.ready_until_ms).min(rules_end_ms.unwrap_or(u64::MAX));
+        let (policy, policy_end_ms) = get_next_step_policy(state);
+        let limit_ms = commit_time_ms
+            .unwrap_or(self.ready_until_ms)
+            .min(policy_end_ms)
+            .min(processing.get_status_end_ms(start_ms));
         let limit_ms = track.prefetch.as_ref().map_or(limit_ms, |prefetch| limit_ms.min(prefetch.time_ms.end));
-        let withdrawals = &state.processing.withdrawals;
-        let limit_ms = limit_ms.min(withdrawals.find_next_boundary(start_ms).unwrap_or(u64::MAX));
-        // A repeated hour that is already published must not lose labels.
-        let is_shed = track.revision == state.processing.live.revision
-            && labelled_from_ms >= state.archive.published_until_ms
-            && catalog.find_first_slice().filter(|&slice_ms| slice_ms < limit_ms).is_some_and(|slice_ms| {
-                self.lag_meter.is_overdue(slice_ms, &self.coordinator.inventories.borrow().get_busy_times())
-            });
-        let owner_count = state.membership.assignment.len() as u64;
-        let step_bytes = self.coordinator.services.config.step_bytes * owner_count;
-        let mut content = catalog.take_step(limit_ms, step_bytes.min(self.get_span_bytes(owner_count)));
+        let first_slice_ms = catalog.find_first_slice().filter(|&slice_ms| slice_ms < limit_ms);
+        let is_shed = match processing.get_track_state() {
+            TrackState::Replaying => policy.is_shed,
+            _ => first_slice_ms.is_some_and(|slice_ms| {
+                self.lag_meter.is_overdue(slice_ms, &context.inventories.get_busy_times(), context.now)
+            }),
+        };
+        let step_bytes = context.config.step_bytes * context.count_owners();
+        let mut content = catalog.take_step(limit_ms, step_bytes.min(context.get_span_bytes()));
         content.streams.retain_mut(|(stream, sequences, _)| {
-            let mut parts = withdrawals.divide_sequences(*stream);
-            parts.retain(|part| withdrawals.get_block_status(*stream, part.start, start_ms) == BlockStatus::Joined);
-            *sequences = sequences.intersection(&parts.into());
+            [*sequences, _] = BlockStatuses::new(processing, None, *stream, sequences.clone()).select_joined(start_ms);
             !sequences.is_empty()
         });
         let step = Step {
             time_ms: start_ms..content.end_ms,
             byte_count: content.byte_count,
-            rules: get_rules_at(schedule, labelled_from_ms),
+            rules: policy.rules,
             is_shed,
-            boundary: self.choose_boundary(state, track, &content, commit_time_ms == Some(content.end_ms)),
-            reads: self.reads.create_reads(state, track, content.end_ms, content.streams),
+            boundary: self.choose_boundary(context, &content, commit_time_ms == Some(content.end_ms)),
+            reads: self.reads.create_reads(context, content.end_ms, content.streams),
+            patches: Vec::new(),
         };
         Some((step, content.counters))
     }
 
-    /// Returns the next time at which a publication waits for totals: the last hour's close, or a correction's target.
-    fn find_required_commit(&self, state: &ClusterState, track: &Track) -> Option<u64> {
+    /// Returns the next time at which a publication waits for totals: the last hour's close, or the end of a replay.
+    fn find_required_commit(&self, PlanContext { state, .. }: &PlanContext) -> Option<u64> {
         let settings = &state.settings.join;
         let close_ms = get_closed_until_ms(self.ready_until_ms, settings) + settings.get_lookahead_ms();
-        let correction =
-            state.processing.correction.iter().filter(|correction| correction.track.revision == track.revision);
-        let times_ms = correction.map(|correction| correction.target_ms).chain([close_ms]);
-        times_ms.filter(|time_ms| (track.planned_until_ms + 1..=self.ready_until_ms).contains(time_ms)).min()
+        let unplanned_ms = state.processing.live.planned_until_ms + 1..=self.ready_until_ms;
+        [state.processing.counted_until_ms, close_ms].into_iter().filter(|time_ms| unplanned_ms.contains(time_ms)).min()
     }
 
     /// Whether a checkpoint is justified after a further step of `step_bytes`, and the disks have space for it.
-    fn is_checkpoint_due(&self, state: &ClusterState, track: &Track, step_bytes: u64, is_before_close: bool) -> bool {
-        let owner_count = state.membership.assignment.len() as u64;
-        let interval = Duration::from_millis(self.coordinator.services.config.checkpoint_interval_ms);
+    fn is_checkpoint_due(&self, context: &PlanContext, step_bytes: u64, is_before_close: bool) -> bool {
+        let track = &context.state.processing.live;
         let unstored_bytes = step_bytes + list_unstored_steps(track).map(|step| step.byte_count).sum::<u64>();
-        let is_justified = self.checkpoint_planned_at.elapsed() >= interval
-            || unstored_bytes >= self.get_checkpoint_bytes(track, owner_count, is_before_close) * owner_count;
-        is_justified && self.has_checkpoint_space(state, track)
+        let is_justified = context.now - self.checkpoint_planned_at
+            >= Duration::from_millis(context.config.checkpoint_interval_ms)
+            || unstored_bytes >= context.get_checkpoint_bytes(is_before_close) * context.count_owners();
+        // Disks keep space for one new checkpoint. Parts of two could fill it before either is complete.
+        is_justified && (context.inventories.get_excess_bytes() == 0 || count_unfinished_checkpoints(track) == 0)
+    }
+
+    fn choose_boundary(&mut self, context: &PlanContext, step: &StepContent, must_commit: bool) -> Boundary {
+        let (track, now) = (&context.state.processing.live, context.now);
+        // During a backlog the hour has closed already, so its report gains nothing.
+        let hour_end_ms = self.ready_until_ms.next_multiple_of(HOUR_MS);
+        let is_before_close = now - self.checkpoint_planned_at >= MIN_CLOSING_CHECKPOINT_INTERVAL
+            && CHECKPOINT_LEADS_MS.iter().any(|lead_ms| {
+                (track.planned_until_ms + 1..=step.end_ms).contains(&hour_end_ms.saturating_sub(*lead_ms))
+            });
+        if self.is_checkpoint_due(context, step.byte_count, is_before_close)
+            || list_unstored_steps(track).count() + 1 >= MAX_STEPS_PER_CHECKPOINT
+        {
+            (self.commit_planned_at, self.checkpoint_planned_at) = (now, now);
+            return Boundary::Checkpoint;
+        }
+        let span = track.spans.back().filter(|span| !span.is_ended);
+        if must_commit
+            || step.byte_count + span.map_or(0, |span| span.byte_count) >= context.get_span_bytes()
+            || step.counters.count_entries() + span.map_or(0, |span| span.counters.count_entries()) >= MAX_COUNTER_COUNT
+            || now - self.commit_planned_at >= context.config.get_commit_interval()
+        {
+            self.commit_planned_at = now;
+            return Boundary::Commit;
+        }
+        Boundary::None
+    }
+}
+
+impl PlanContext<'_> {
+    fn count_owners(&self) -> u64 {
+        self.state.membership.assignment.len() as u64
     }
 
     /// Returns the input of all owners that ends a span. With costly rules it is small, so that later input can be shed.
-    fn get_span_bytes(&self, owner_count: u64) -> u64 {
-        let (inventories, config) = (self.coordinator.inventories.borrow(), &self.coordinator.services.config);
-        let loads = inventories.reports.values().map(|report| report.load);
-        let estimates = loads.filter_map(|load| load.estimate_classified_bytes(config.get_max_span_duration()));
-        estimates.fold(config.get_commit_bytes() * owner_count, u64::min).max(1)
+    fn get_span_bytes(&self) -> u64 {
+        let loads = self.inventories.reports.values().map(|report| report.load);
+        let estimates = loads.filter_map(|load| load.estimate_classified_bytes(self.config.get_max_span_duration()));
+        estimates.fold(self.config.get_commit_bytes() * self.count_owners(), u64::min).max(1)
     }
 
     /// Returns the input per owner that justifies a checkpoint.
-    fn get_checkpoint_bytes(&self, track: &Track, owner_count: u64, is_before_close: bool) -> u64 {
-        let (inventories, config) = (self.coordinator.inventories.borrow(), &self.coordinator.services.config);
+    fn get_checkpoint_bytes(&self, is_before_close: bool) -> u64 {
+        let Self { inventories, config, .. } = self;
         let disk = inventories.list_disk_usages().min_by_key(|usage| usage.capacity_bytes);
         let budget_bytes = disk.map_or(u64::MAX, |usage| usage.capacity_bytes) / CHECKPOINTS_PER_DISK_BUDGET;
         let budget_bytes = if inventories.get_excess_bytes() > 0 { budget_bytes / 4 } else { budget_bytes };
         let base_bytes = config.checkpoint_bytes.min(budget_bytes);
-        let last_size = track.get_recovery_checkpoint().1.get_live_flow_bytes();
-        let scaled_bytes = base_bytes * (last_size / owner_count / LARGE_CHECKPOINT_BYTES).max(1);
+        let last_size = self.state.processing.live.get_recovery_checkpoint().1.get_live_flow_bytes();
+        let scaled_bytes = base_bytes * (last_size / self.count_owners() / LARGE_CHECKPOINT_BYTES).max(1);
         let space_bytes = disk.map_or(u64::MAX, |usage| usage.get_log_space_bytes()) / COPY_COUNT as u64;
         let scaled_bytes = scaled_bytes.min(space_bytes / MIN_CHECKPOINTS_PER_LOG_ROOM).max(base_bytes);
         scaled_bytes
             .min(if is_before_close { config.checkpoint_bytes / CLOSING_CHECKPOINT_DIVISOR } else { u64::MAX })
             .max(1)
-    }
-
-    /// Disks keep space for one new checkpoint. Parts of two could fill it before either is complete.
-    fn has_checkpoint_space(&self, state: &ClusterState, track: &Track) -> bool {
-        let inventories = self.coordinator.inventories.borrow();
-        let is_outgoing = state.processing.find_outgoing_track().is_some_and(|other| other.revision == track.revision);
-        inventories.get_excess_bytes() == 0
-            || (count_unfinished_checkpoints(track) == 0 && !(is_outgoing && inventories.has_full_disk()))
-    }
-
-    fn choose_boundary(
-        &mut self,
-        state: &ClusterState,
-        track: &Track,
-        step: &StepContent,
-        must_commit: bool,
-    ) -> Boundary {
-        let owner_count = state.membership.assignment.len() as u64;
-        let config = &self.coordinator.services.config;
-        // During a backlog the hour has closed already, so its report gains nothing.
-        let hour_end_ms = self.ready_until_ms.next_multiple_of(HOUR_MS);
-        let is_before_close = self.checkpoint_planned_at.elapsed() >= MIN_CLOSING_CHECKPOINT_INTERVAL
-            && CHECKPOINT_LEADS_MS.iter().any(|lead_ms| {
-                (track.planned_until_ms + 1..=step.end_ms).contains(&hour_end_ms.saturating_sub(*lead_ms))
-            });
-        if self.is_checkpoint_due(state, track, step.byte_count, is_before_close)
-            || list_unstored_steps(track).count() + 1 >= MAX_STEPS_PER_CHECKPOINT
-        {
-            (self.commit_planned_at, self.checkpoint_planned_at) = (Instant::now(), Instant::now());
-            return Boundary::Checkpoint;
-        }
-        let span = track.spans.back().filter(|span| !span.is_ended);
-        if must_commit
-            || step.byte_count + span.map_or(0, |span| span.byte_count) >= self.get_span_bytes(owner_count)
-            || step.counters.count_entries() + span.map_or(0, |span| span.counters.count_entries()) >= MAX_COUNTER_COUNT
-            || self.commit_planned_at.elapsed() >= config.get_commit_interval()
-        {
-            self.commit_planned_at = Instant::now();
-            return Boundary::Commit;
-        }
-        Boundary::None
     }
 }
 
@@ -205,10 +185,51 @@ fn count_unfinished_checkpoints(track: &Track) -> usize {
     track.checkpoints.range(track.get_recovery_checkpoint().0 + 1..).count()
 }
 
-/// Whether the owners are close enough to the end of the plan to extend it, and the result could be published.
-fn has_capacity(state: &ClusterState, track: &Track) -> bool {
-    let awaits_rewind = track.revision == state.processing.live.revision && track.is_blocked(&state.settings.join);
+/// Whether the owners are close enough to the end of the plan to extend it.
+fn has_capacity(track: &Track) -> bool {
     track.spans.iter().filter(|span| span.is_ended).count() < MAX_ENDED_SPAN_COUNT
         && count_unfinished_checkpoints(track) < MAX_ENDED_SPAN_COUNT
-        && !awaits_rewind
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::protocol::SliceExtent;
+    use splitpath_control::state::processing::testing::{STREAM, StateFixture, get_close_ms};
+    use splitpath_record::time::{INTERVAL_MS, SLICE_MS};
+
+    /// Returns the next step, `elapsed_seconds` after the planner's start. Batches 0 and 1 have a block of each slice.
+    fn create_step(fixture: &StateFixture, ready_until_ms: u64, elapsed_seconds: u64) -> Option<Step> {
+        let (config, inventories, started_at) = (&EngineConfig::default(), &Inventories::default(), Instant::now());
+        let mut catalog = Catalog::new(fixture.state.processing.live.planned_until_ms, Default::default());
+        let extent = SliceExtent { sequences: 0..2, byte_count: 1, ..SliceExtent::default() };
+        catalog.add_new_batches(STREAM, 2, (0..600).map(|index| (index * SLICE_MS, extent.clone())).collect());
+        let (mut builder, now) =
+            (StepBuilder::new(config, started_at), started_at + Duration::from_secs(elapsed_seconds));
+        builder.extend_ready_time(ready_until_ms, inventories, started_at);
+        Some(builder.create_step(&PlanContext { state: &fixture.state, config, inventories, now }, &mut catalog)?.0)
+    }
+
+    #[test]
+    fn boundary_follows_the_close_of_an_hour_and_the_elapsed_time() {
+        let (fixture, open_ms) = (StateFixture::with_hours(1), HOUR_MS + INTERVAL_MS);
+        assert_eq!(create_step(&fixture, get_close_ms(1), 600), None);
+        for (ready_until_ms, elapsed_seconds, expected) in [
+            (open_ms, 59, (open_ms, Boundary::None)),
+            (open_ms, 60, (open_ms, Boundary::Commit)),
+            (open_ms, 600, (open_ms, Boundary::Checkpoint)),
+            (open_ms + HOUR_MS, 0, (get_close_ms(2), Boundary::Commit)),
+        ] {
+            let step = create_step(&fixture, ready_until_ms, elapsed_seconds).unwrap();
+            assert_eq!((step.time_ms.end, step.boundary), expected);
+        }
+    }
+
+    #[test]
+    fn step_ends_with_a_withdrawal_and_leaves_out_its_batches() {
+        let mut fixture = StateFixture::with_hours(1);
+        fixture.withdraw_records(HOUR_MS..HOUR_MS + INTERVAL_MS);
+        let step = create_step(&fixture, 2 * HOUR_MS, 0).unwrap();
+        assert_eq!((step.time_ms.end, &step.reads[0].sequences), (HOUR_MS + INTERVAL_MS, &(1..2).into()));
+    }
 }

@@ -4,9 +4,9 @@ use crate::services::Services;
 use anyhow::Result;
 use bytes::Bytes;
 use futures::future::try_join_all;
-use splitpath_control::state::processing::{BlobPurpose, InputCounters, LogPosition, StoredSums, Withdrawal};
+use splitpath_control::state::processing::{BlobPurpose, InputCounters, StoredSums, Withdrawal, subtract_counters};
 use splitpath_record::time::{HOUR_MS, align_down};
-use splitpath_record::{BlobRef, Digest};
+use splitpath_record::{BlobRef, Digest, StreamId};
 use splitpath_report::{BatchRange, HourContent, Interval, Totals, decode_versioned, encode_versioned};
 use splitpath_runtime::WorkClass;
 use std::collections::BTreeMap;
@@ -16,7 +16,7 @@ use std::ops::Range;
 pub(super) const SUM_WORK_CLASS: WorkClass = WorkClass::Io;
 const MAX_PIECE_BYTES: usize = 8 << 20;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct HourSums(pub BTreeMap<u64, HourContent>);
 
 impl HourSums {
@@ -90,13 +90,18 @@ impl HourSums {
         }
     }
 
-    /// Records that all hours cover the batches of `position`. A stream stays covered after it has expired.
-    pub fn add_position(&mut self, position: &LogPosition) {
-        for hour in self.0.values_mut() {
-            for (&stream, position) in position {
-                cover_batches(hour, BatchRange { stream, sequences: 0..position.batch_count });
-            }
+    /// Subtracts the tap counters and defects of those hours of `removed` that start in `hours_ms`.
+    pub fn subtract_counters(&mut self, removed: &Self, hours_ms: Range<u64>) {
+        for (&hour_start_ms, removed) in removed.0.range(hours_ms) {
+            let hour = self.get_hour_mut(hour_start_ms);
+            subtract_counters(&mut hour.tap_counters, &removed.tap_counters);
+            subtract_counters(&mut hour.source_quality, &removed.source_quality);
         }
+    }
+
+    /// Records that all hours cover the first `batch_count` batches of `stream`. It stays covered after it has expired.
+    pub fn add_batches(&mut self, stream: StreamId, batch_count: u64) {
+        self.0.values_mut().for_each(|hour| cover_batches(hour, BatchRange { stream, sequences: 0..batch_count }));
     }
 
     /// Records that `rules` labelled the flows that start in `time_ms`.

@@ -17,8 +17,8 @@ pub(super) struct Throttle {
 }
 
 impl Throttle {
-    pub fn new(min_interval: Duration) -> Self {
-        Self { min_interval, event_count: 0, deadline: Instant::now() }
+    pub fn new(min_interval: Duration, now: Instant) -> Self {
+        Self { min_interval, event_count: 0, deadline: now }
     }
 
     /// Returns the earliest time of the next event.
@@ -26,14 +26,14 @@ impl Throttle {
         self.deadline
     }
 
-    pub fn record_event(&mut self) {
-        if self.deadline.elapsed() > self.min_interval * QUIET_FACTOR {
+    pub fn record_event(&mut self, now: Instant) {
+        if now - self.deadline > self.min_interval * QUIET_FACTOR {
             self.event_count = 0;
         }
         self.event_count += 1;
         let interval =
             self.min_interval.saturating_mul(2u32.saturating_pow(self.event_count.saturating_sub(BURST_COUNT)));
-        self.deadline = Instant::now() + interval.min(MAX_INTERVAL).max(self.min_interval);
+        self.deadline = now + interval.min(MAX_INTERVAL).max(self.min_interval);
     }
 }
 
@@ -41,14 +41,15 @@ impl Throttle {
 mod tests {
     use super::*;
 
-    #[tokio::test(start_paused = true)]
-    async fn events_slower_than_the_minimum_interval_are_throttled_too() {
-        let (mut throttle, started_at) = (Throttle::new(Duration::from_secs(10)), Instant::now());
-        let mut event_count = 0;
-        while started_at.elapsed() < 24 * MAX_INTERVAL {
-            throttle.record_event();
+    #[test]
+    fn events_slower_than_the_minimum_interval_are_throttled_too() {
+        let started_at = Instant::now();
+        let (mut throttle, mut now, mut event_count) =
+            (Throttle::new(Duration::from_secs(10), started_at), started_at, 0);
+        while now - started_at < 24 * MAX_INTERVAL {
+            throttle.record_event(now);
             event_count += 1;
-            tokio::time::sleep_until(throttle.deadline.max(Instant::now() + Duration::from_secs(15))).await;
+            now = throttle.deadline.max(now + Duration::from_secs(15));
         }
         assert_eq!(event_count, 36);
     }

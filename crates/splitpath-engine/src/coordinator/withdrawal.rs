@@ -101,9 +101,13 @@ impl Coordinator {
         for (stream, batch_count) in self.count_held_batches(&state, request.tap).await? {
             let sequences = floor.get_needed_sequences(stream).intersection(&(0..batch_count).into());
             let selection = BlockSelection { stream, sequences, time_ms: retained_from_ms..end };
-            let (_, survey) = self.survey_input(selection, u64::MAX).await;
-            for (&slice_ms, extent) in survey.range(retained_from_ms..).filter(|(_, extent)| extent.byte_count > 0) {
-                add_counters(slice_ms, extent.counters);
+            for (part, index) in self.fetch_divided_index(&state, selection, u64::MAX).await {
+                for (slice_ms, extent) in index.into_iter().filter(|(_, extent)| extent.byte_count > 0) {
+                    let mut withdrawals = state.processing.withdrawals.entries.iter();
+                    if !withdrawals.any(|withdrawal| withdrawal.has_block(stream, part.get_bounds().start, slice_ms)) {
+                        add_counters(slice_ms, extent.counters);
+                    }
+                }
             }
         }
         Ok(Ok(hours))
@@ -117,7 +121,7 @@ impl Coordinator {
             hours.merge_hours(&HourSums::load_blobs(&self.services, sums).await?, hours_ms.clone());
         }
         hours.apply_masks(&processing.withdrawals.entries);
-        hours.merge_hours(&HourSums::load_blobs(&self.services, &processing.unjoined.sums).await?, hours_ms);
+        hours.merge_hours(&HourSums::load_blobs(&self.services, &processing.expired.sums).await?, hours_ms);
         Ok(hours)
     }
 

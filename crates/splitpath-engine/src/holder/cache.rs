@@ -223,6 +223,7 @@ mod tests {
             partitions: partitions.into(),
             is_replay: false,
             other_holder: None,
+            key_lists: Vec::new(),
         };
         let mut is_loaded = false;
         let load = async {

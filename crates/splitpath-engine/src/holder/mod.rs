@@ -2,9 +2,9 @@
 
 mod cache;
 mod scatter;
-mod survey;
+mod slice_index;
 
-use crate::protocol::{FetchRecords, MeasureHeads, NodeReport, POLL_DURATION, PollNode, SurveyBatches};
+use crate::protocol::{FetchRecords, MeasureHeads, NodeReport, POLL_DURATION, PollNode, ReadSliceIndex};
 use crate::services::Services;
 use anyhow::{Result, ensure};
 use cache::ChunkCache;
@@ -30,7 +30,7 @@ pub(crate) fn start_holder(services: Arc<Services>, router: &Router) -> impl Fut
     let handle = holder.clone();
     router.register_handler(move |request: Request<PollNode>| handle.clone().report_node(request.header));
     let handle = holder.clone();
-    router.register_handler(move |request: Request<SurveyBatches>| handle.clone().survey_batches(request.header));
+    router.register_handler(move |request: Request<ReadSliceIndex>| handle.clone().read_slice_index(request.header));
     let handle = holder.clone();
     router.register_body_handler(move |request: Request<FetchRecords>| handle.clone().serve_records(request.header));
     let handle = holder.clone();
@@ -59,7 +59,13 @@ impl Holder {
         let inventory = self.services.storage.get_inventory();
         let alarms =
             self.services.alarms.lock().iter().map(|(activity, error)| format!("{activity}: {error}")).collect();
-        Ok(NodeReport { version, inventory, load: *self.services.load.lock(), alarms })
+        Ok(NodeReport {
+            version,
+            inventory,
+            load: *self.services.load.lock(),
+            segment_progress: self.services.segment_progress.lock().clone(),
+            alarms,
+        })
     }
 
     /// Returns the longest prefix of `sequences` that the local log holds. Fails if it is empty.

@@ -6,7 +6,7 @@ use crate::protocol::{FetchRecords, MeasureHeads, Page, RecordPage, SliceInput};
 use anyhow::Result;
 use bytes::Bytes;
 use splitpath_control::state::processing::BlockSelection;
-use splitpath_join::{HeadVolumes, JoinError, Scatter, ScatteredChunk, measure_heads};
+use splitpath_join::{HeadVolumes, JoinError, KeySet, Scatter, ScatteredChunk, measure_heads};
 use splitpath_record::{BlockReader, NodeId, PartitionSet, TapId};
 use splitpath_runtime::{PermanentError, WorkClass, get_limits};
 use splitpath_storage::StoredBlock;
@@ -60,7 +60,14 @@ impl Chunk {
 impl Holder {
     pub(super) async fn serve_records(self: Arc<Self>, request: FetchRecords) -> Result<Response> {
         let work_class = self.services.get_work_class(request.revision);
-        let chunk = self.cache.get_or_load(&request, self.load_chunk(&request.selection, work_class)).await?;
+        if !request.key_lists.is_empty() {
+            // No other node asks for these keys, so the chunk is not cached.
+            let keys = self.services.load_key_set(&request.key_lists).await?;
+            let (chunk, _) = self.load_chunk(&request.selection, Some(keys), work_class).await?;
+            let extract = move || chunk.extract_partitions(chunk.limit_partitions(request.partitions).0);
+            return Ok(self.services.environment.run_blocking(work_class, extract).await);
+        }
+        let chunk = self.cache.get_or_load(&request, self.load_chunk(&request.selection, None, work_class)).await?;
         let sequences = request.selection.sequences.difference(&(0..chunk.end_sequence).into());
         let is_first_request = !chunk.is_requested.swap(true, Ordering::Relaxed);
         if is_first_request && let Some(other_holder) = request.other_holder {
@@ -71,10 +78,10 @@ impl Holder {
         }
         if is_first_request && !sequences.is_empty() {
             let selection = BlockSelection { sequences, ..request.selection.clone() };
-            tokio::spawn(
-                self.clone()
-                    .read_ahead(FetchRecords { selection, partitions: PartitionSet::default(), ..request }, work_class),
-            );
+            tokio::spawn(self.clone().read_ahead(
+                FetchRecords { selection, partitions: PartitionSet::default(), ..request.clone() },
+                work_class,
+            ));
         }
         let (partitions, response_bytes) = chunk.limit_partitions(request.partitions);
         self.cache.mark_served(&FetchRecords { partitions: partitions.clone(), ..request });
@@ -96,7 +103,7 @@ impl Holder {
 
     /// Hashes the next chunk while the owners receive the current one. An owner's own request reports any error.
     async fn read_ahead(self: Arc<Self>, request: FetchRecords, work_class: WorkClass) {
-        drop(self.cache.get_or_load(&request, self.load_chunk(&request.selection, work_class)).await);
+        drop(self.cache.get_or_load(&request, self.load_chunk(&request.selection, None, work_class)).await);
         self.cache.mark_served(&request);
     }
 
@@ -116,11 +123,17 @@ impl Holder {
     }
 
     /// Returns the first chunk of `selection` and its size in memory.
-    async fn load_chunk(&self, selection: &BlockSelection, work_class: WorkClass) -> Result<(Chunk, usize)> {
+    async fn load_chunk(
+        &self,
+        selection: &BlockSelection,
+        keys: Option<Arc<KeySet>>,
+        work_class: WorkClass,
+    ) -> Result<(Chunk, usize)> {
         let (hash_seed, tap) = (self.get_hash_seed()?, selection.stream.tap);
         let _permit = self.get_load_permits(work_class).acquire().await?;
         let Page { end_sequence, content: blocks } = self.read_chunk(selection).await?;
-        let slices = self.services.environment.run_blocking(work_class, move || scatter_blocks(hash_seed, tap, blocks));
+        let slices =
+            self.services.environment.run_blocking(work_class, move || scatter_blocks(hash_seed, tap, keys, blocks));
         let chunk = Chunk {
             end_sequence,
             slices: slices.await.map_err(describe_invalid_block)?,
@@ -182,11 +195,13 @@ fn describe_invalid_block(error: JoinError) -> PermanentError {
 fn scatter_blocks(
     hash_seed: u64,
     tap: TapId,
+    keys: Option<Arc<KeySet>>,
     mut blocks: Vec<(u64, Bytes)>,
 ) -> Result<Vec<(u64, ScatteredChunk)>, JoinError> {
     blocks.sort_by_key(|(slice_start_ms, _)| *slice_start_ms);
     let scatter_slice = |blocks: &[(u64, Bytes)]| {
-        let mut scatter = Scatter::new(hash_seed).combine_hot_keys(get_limits().hot_key_entry_count);
+        let mut scatter =
+            Scatter::with_keys(hash_seed, keys.clone()).combine_hot_keys(get_limits().hot_key_entry_count);
         blocks.iter().try_for_each(|(_, block)| scatter.add_block(tap, block))?;
         Ok((blocks[0].0, scatter.finish()))
     };

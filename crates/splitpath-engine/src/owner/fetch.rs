@@ -169,7 +169,7 @@ impl ReadSet {
             let selection = BlockSelection { stream, sequences, time_ms };
             read_records(
                 &services,
-                FetchRecords { revision, selection, partitions, is_replay, other_holder },
+                FetchRecords { revision, selection, partitions, is_replay, other_holder, key_lists: Vec::new() },
                 holder,
                 &quota,
             )

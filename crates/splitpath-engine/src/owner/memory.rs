@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 /// The records that a step fetches exceed their quota.
 #[derive(Debug, thiserror::Error)]
 #[error("the input of a step exceeds {0} bytes of memory")]
-pub(crate) struct QuotaExceeded(usize);
+pub(crate) struct QuotaExceeded(pub usize);
 
 /// The memory for the input of one step.
 pub(crate) struct InputQuota {

@@ -8,8 +8,10 @@ mod shards;
 mod task;
 
 pub(crate) use memory::{InputQuota, QuotaExceeded};
+pub(crate) use outputs::encode_totals;
 pub(crate) use reads::{measure_heads, read_records};
 
+use crate::live_flows::FlowLoader;
 use crate::services::{Retry, ScopedAlarm, Services, spawn_task};
 use anyhow::{Context, Result};
 use fetch::Fetcher;
@@ -19,23 +21,19 @@ use splitpath_classify::RuleSet;
 use splitpath_control::ClusterState;
 use splitpath_control::state::processing::{Boundary, Output, OutputKind, Revision, Step};
 use splitpath_join::{JoinInput, SlicePolicy};
-use splitpath_record::Digest;
 use splitpath_record::time::format_time;
-use splitpath_runtime::{WorkClass, get_limits};
+use splitpath_runtime::WorkClass;
 use std::sync::Arc;
 use task::Task;
 use tokio::sync::watch;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
-/// An upper bound of an encoded cell of totals, whatever its counters are.
-const MAX_CELL_BYTES: usize = 128;
-
 type StateReceiver = watch::Receiver<Arc<ClusterState>>;
 
 pub(crate) async fn run_owner(services: Arc<Services>) {
     services.control.wait_until_ready().await;
-    services.run_for_each_track(|revision| run_worker(services.clone(), revision)).await;
+    services.run_for_live_track(|revision| run_worker(services.clone(), revision)).await;
 }
 
 /// This node's share of one track.
@@ -46,8 +44,8 @@ struct Worker {
     fetcher: Fetcher,
     partition_limit: PartitionLimit,
     memory_alarm: Option<ScopedAlarm>,
-    /// The rules of the last step.
-    rules: Option<(Digest, Arc<RuleSet>)>,
+    /// Keeps the rules of the last step compiled.
+    rules: Option<Arc<RuleSet>>,
     /// The furthest time that any shard has reached.
     processed_until_ms: u64,
     /// The live flows that are being stored in the background.
@@ -178,17 +176,19 @@ impl Worker {
 
     /// Advances the earliest shard of `task` by `step`, and commits its totals if that ends the task's span.
     async fn process_step(&mut self, task: &Task, step: Arc<Step>, input: JoinInput) -> Result<()> {
-        let policy = SlicePolicy { rules: self.compile_rules(step.rules).await?, is_shed: step.is_shed };
+        let rules = self.services.compile_rules(step.rules, self.revision).await?;
+        let policy = SlicePolicy { rules: self.rules.insert(rules).clone(), is_shed: step.is_shed };
         let (joiner, reads) = (self.shards.take_earliest(task).joiner, (&step.reads[..], &step.time_ms));
+        let loader = FlowLoader { services: &self.services, revision: self.revision, filter: None };
+        let joiner = loader.apply_patches(joiner, &step.patches).await?;
         let (mut joiner, input) = measure_heads(&self.services, self.revision, reads, joiner, input).await;
         let work_class = self.services.get_work_class(self.revision);
         let (end_ms, is_span_end) = (step.time_ms.end, step.boundary != Boundary::None);
         let is_committed = task.get_output() == Output { time_ms: end_ms, kind: OutputKind::Totals };
-        let max_cell_count = get_limits().max_body_bytes / MAX_CELL_BYTES;
         let process = move || -> Result<_> {
             joiner.process_input(input, end_ms, &policy)?;
             let totals = is_span_end.then(|| joiner.take_totals());
-            Ok((joiner, totals.filter(|_| is_committed).map(|totals| totals.encode_parts(max_cell_count))))
+            Ok((joiner, totals.filter(|_| is_committed).map(|totals| encode_totals(&totals))))
         };
         let started_at = Instant::now();
         let (joiner, totals) = self.services.environment.run_blocking(work_class, process).await?;
@@ -216,16 +216,5 @@ impl Worker {
         let upload = spawn_task(outputs::commit_output(self.services.clone(), self.revision, task.get_output(), parts));
         self.upload = Some((Task { partitions: shard.joiner.partitions().clone(), ..task }, upload));
         self.shards.insert_shard(shard)
-    }
-
-    async fn compile_rules(&mut self, digest: Digest) -> Result<Arc<RuleSet>> {
-        if let Some((_, rules)) = self.rules.as_ref().filter(|(compiled, _)| *compiled == digest) {
-            return Ok(rules.clone());
-        }
-        let text = self.services.control.get_state().processing.rules.texts.get(&digest).cloned();
-        let text = text.with_context(|| format!("rules {digest} are unknown"))?;
-        let work_class = self.services.get_work_class(self.revision);
-        let rules = self.services.environment.run_blocking(work_class, move || RuleSet::parse(&text)).await?;
-        Ok(self.rules.insert((digest, Arc::new(rules))).1.clone())
     }
 }

@@ -1,5 +1,6 @@
 //! Stores and commits an owner's outputs, and loads live flows from a checkpoint.
 
+use crate::live_flows::FlowLoader;
 use crate::services::Services;
 use anyhow::{Context, Result};
 use bytes::Bytes;
@@ -14,6 +15,13 @@ use tokio::time::{Instant, sleep};
 /// The pause after a part of a checkpoint is this multiple of its transfer time, which leaves links and disks to saving.
 const PAUSE_FACTOR: u32 = 2;
 const MAX_PAUSE: Duration = Duration::from_millis(250);
+/// An upper bound of an encoded cell of totals, whatever its counters are.
+const MAX_CELL_BYTES: usize = 128;
+
+/// Returns at least one part, each within the size limit of a blob.
+pub(crate) fn encode_totals(totals: &splitpath_report::Totals) -> Vec<Vec<u8>> {
+    totals.encode_parts(splitpath_runtime::get_limits().max_body_bytes / MAX_CELL_BYTES)
+}
 
 /// Stores `contents` on two nodes and commits them. Returns once the commit is accepted or rejected.
 pub(super) async fn commit_output(
@@ -42,7 +50,8 @@ pub(super) async fn commit_output(
         parts.push(Part { partitions, blob });
     }
     let commit = TrackChange::Commit { owner: services.control.node_id(), output, parts };
-    services.retry_until_success(activity, || services.change_track(revision, commit.clone())).await;
+    // After a conflict, another commit covers the partitions, or they are pending again.
+    _ = services.retry_until_success(activity, || services.change_track(revision, commit.clone())).await;
 }
 
 /// Whether the plan of `revision` may be waiting for the checkpoint that is being stored.
@@ -61,12 +70,8 @@ pub(super) async fn load_live_flows(
     partitions: PartitionSet,
 ) -> Result<Joiner> {
     let settings = services.control.get_state().settings.clone();
-    let mut joiner = Joiner::new(settings.join, settings.hash_seed, partitions.clone(), time_ms);
-    for part in checkpoint.live_flows.parts.iter().filter(|part| !part.partitions.is_disjoint(&partitions)) {
-        let content = services.storage.get_blob(&part.blob).await;
-        let content = content.with_context(|| format!("cannot read the checkpoint at {}", format_time(time_ms)))?;
-        let restore = move || joiner.restore(&content).map(|()| joiner);
-        joiner = services.environment.run_blocking(services.get_work_class(revision), restore).await?;
-    }
-    Ok(joiner)
+    let joiner = Joiner::new(settings.join, settings.hash_seed, partitions, time_ms);
+    let restored =
+        FlowLoader { services, revision, filter: None }.restore_parts(joiner, &checkpoint.live_flows.parts).await;
+    restored.with_context(|| format!("cannot read the checkpoint at {}", format_time(time_ms)))
 }

@@ -7,7 +7,7 @@ use crate::{Storage, fetch_saved_prefix};
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use splitpath_control::ClusterState;
-use splitpath_control::state::processing::{Cause, LostData, Remedy, ReportedLoss, get_closed_until_ms};
+use splitpath_control::state::processing::{LostData, RecoveryPlan, ReportedLoss, get_closed_until_ms};
 use splitpath_record::time::{HOUR_MS, format_time};
 use splitpath_record::{SavedPrefix, StreamId};
 
@@ -43,8 +43,7 @@ fn describe_lost_blobs(
     let (time, open_from_ms) = (format_time(start_ms), get_closed_until_ms(start_ms, settings));
     let mut notes = Vec::new();
     let closed_hours = processing.live.closed_hours.iter().filter(|hours| hours.until_ms <= open_from_ms);
-    let sums =
-        closed_hours.flat_map(|hours| &hours.sums).chain(&checkpoint.open_hours).chain(&processing.unjoined.sums);
+    let sums = closed_hours.flat_map(|hours| &hours.sums).chain(&checkpoint.open_hours).chain(&processing.expired.sums);
     if lost.contains_any(sums) {
         let from_ms = match state.archive.published_until_ms {
             0 => first_record_ms.min(open_from_ms.saturating_sub(HOUR_MS)),
@@ -62,20 +61,6 @@ fn describe_lost_blobs(
         notes.push(ReportedLoss { taps: Vec::new(), time_ms: open_from_ms..start_ms + settings.idle_timeout_ms, text });
     }
     notes
-}
-
-/// Late records below the floor that an unfinished republication has read exist only in its sums.
-fn describe_dropped_republication(state: &ClusterState, lost: &LostData, start_ms: u64) -> Option<ReportedLoss> {
-    let republication = state.processing.live.republication.as_ref()?;
-    let hours_ms = republication.get_hours_ms(state);
-    let time_ms = hours_ms.start..hours_ms.end.min(state.processing.get_joinable_from_ms());
-    let is_dropped =
-        republication.causes.contains(&Cause::LateRecords) && lost.affects_published_hours(state, start_ms);
-    (is_dropped && !time_ms.is_empty()).then(|| ReportedLoss {
-        taps: state.streams.taps.keys().copied().collect(),
-        text: format!("an unfinished correction with late records before {} is lost", format_time(time_ms.end)),
-        time_ms,
-    })
 }
 
 impl Storage {
@@ -125,7 +110,7 @@ impl Storage {
         inventories: &NodeInventories,
         lost: LostData,
     ) -> Result<Option<BlockingLoss>> {
-        let Remedy::Release { start_ms } = lost.find_remedy(state) else { return Ok(None) };
+        let RecoveryPlan::Release { start_ms } = lost.plan_recovery(state) else { return Ok(None) };
         let mut notes = Vec::new();
         for (&stream, sequences) in &lost.batches {
             let is_frozen = lost.affects_published_hours(state, start_ms);
@@ -143,7 +128,6 @@ impl Storage {
             state.streams.streams.keys().map(|&stream| find_saved_totals(state, inventories, stream).1.time_ms);
         let first_record_ms = times_ms.filter(|time_ms| !time_ms.is_empty()).map(|time_ms| time_ms.start).min();
         notes.extend(describe_lost_blobs(state, &lost, start_ms, first_record_ms.unwrap_or(start_ms)));
-        notes.extend(describe_dropped_republication(state, &lost, start_ms));
         Ok(Some(BlockingLoss { lost, start_ms, notes }))
     }
 }

@@ -110,11 +110,10 @@ fn find_counted_input(state: &ClusterState, stream: StreamId, start_ms: u64, is_
     let frozen_until_ms =
         if is_frozen { state.archive.published_until_ms } else { processing.released.frozen_until_ms };
     if is_frozen {
-        let read_count = processing.unpublished.find_read_count(stream, 0).unwrap_or(0);
+        let read_count = processing.get_published_batch_count(stream);
         batch_count = if frozen_until_ms >= start_ms { read_count } else { read_count.min(batch_count) };
     }
-    let pending = processing.unjoined.pending.iter().filter(|blocks| blocks.stream == stream);
-    let batch_count = pending.map(|blocks| blocks.sequences.get_bounds().start).fold(batch_count, u64::min);
+    let batch_count = processing.get_uncounted_sequences(stream).iter().take(1).fold(batch_count, u64::min);
     let awaited_from_ms =
         tap.get_retirement_ms().map_or(tap.changes.last().map_or(0, |change| change.time_ms), |_| u64::MAX);
     CountedInput { until_ms: start_ms.max(frozen_until_ms), batch_count, awaited_from_ms }

@@ -13,7 +13,7 @@ use anyhow::Result;
 use deficits::{Deficit, SavedData, find_deficits};
 use futures::future::join_all;
 use inventories::{NodeInventories, fetch_inventories};
-use splitpath_control::state::processing::{ProcessingCommand, Remedy};
+use splitpath_control::state::processing::{ProcessingCommand, RecoveryPlan};
 use splitpath_control::{ClusterState, Command, Member};
 use splitpath_record::NodeId;
 use splitpath_runtime::Router;
@@ -75,7 +75,7 @@ impl Repair {
         self.lost_since = lost.as_ref().map(|_| self.lost_since.unwrap_or_else(Instant::now));
         if let Some(lost) = lost
             && self.lost_since.is_some_and(|since| since.elapsed() >= RECOMPUTATION_DELAY)
-            && let remedy @ Remedy::Recompute { .. } = lost.find_remedy(&state)
+            && let remedy @ RecoveryPlan::Recompute { .. } = lost.plan_recovery(&state)
         {
             tracing::warn!(?lost, ?remedy, "continuing without lost data that can be recomputed");
             storage.control.propose(Command::Processing(ProcessingCommand::RecomputeLostData(lost))).await?;

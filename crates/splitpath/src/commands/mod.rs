@@ -5,6 +5,7 @@ mod bench;
 mod billing;
 mod cluster;
 mod convert;
+mod corrections;
 mod credential;
 mod demo;
 mod fault_test;
@@ -42,6 +43,8 @@ pub enum Command {
     Tap(tap::Arguments),
     /// Add, retire or restore a tap
     Taps(taps::Arguments),
+    /// Cancel a running reclassification or withdrawal
+    Corrections(corrections::Arguments),
     /// Withdraw saved records
     Records(records::Arguments),
     /// Check, export, activate or reapply classification rules
@@ -97,6 +100,7 @@ pub async fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Credential(arguments) => credential::run_command(arguments).await,
         Command::Node(arguments) => node::run_command(arguments).await,
         Command::Tap(arguments) => tap::run_command(arguments).await,
+        Command::Corrections(arguments) => corrections::run_command(arguments).await,
         Command::Records(arguments) => records::run_command(arguments).await,
         Command::Rules(arguments) => rules::run_command(arguments).await,
         Command::Taps(arguments) => taps::run_command(arguments).await,

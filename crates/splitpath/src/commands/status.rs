@@ -109,7 +109,15 @@ fn write_status(output: &mut impl Write, status: &ClusterStatus) -> io::Result<(
         )?;
     }
     if let Some(correction) = &status.correction {
-        writeln!(output, "Correction ({}): {:.0}% done", correction.reason, correction.completed_fraction * 100.0)?;
+        write!(output, "Correction ({}): {:.0}% done", correction.reason, correction.completed_fraction * 100.0)?;
+        if let Some(remaining_ms) = correction.estimated_remaining_ms {
+            write!(output, ", about {:#} left", jiff::SignedDuration::from_secs(remaining_ms.div_ceil(1000) as i64))?;
+        }
+        writeln!(
+            output,
+            "{}",
+            if correction.is_cancellable { "; `splitpath corrections cancel` undoes it" } else { "" }
+        )?;
     }
     writeln!(output, "The next report waits for: {}", status.waiting_for)?;
     status.alarms.iter().try_for_each(|alarm| write!(output, "Alarm: {}", format_line(alarm)))

@@ -13,6 +13,7 @@ use splitpath_runtime::SUPPORTED_CLUSTER_VERSIONS;
 
 impl From<ClusterStateV1> for ClusterState {
     fn from(old: ClusterStateV1) -> Self {
+        let archive = crate::ArchiveState::from(old.archive);
         let mut state = Self {
             version: old.version,
             history_checksum: old.history_checksum,
@@ -20,8 +21,8 @@ impl From<ClusterStateV1> for ClusterState {
             settings: ClusterSettings { cluster_id: old.cluster_id, hash_seed: old.hash_seed, join: old.join },
             membership: old.membership.into(),
             streams: old.streams.into(),
-            processing: old.processing.into(),
-            archive: old.archive.into(),
+            processing: processing::convert_processing(old.processing, &old.join, archive.published_until_ms),
+            archive,
             credentials: settings::convert_credentials(old.revoked_ids, old.tokens),
             links: settings::convert_links(old.links),
             billing: Default::default(),

@@ -1,48 +1,76 @@
 //! Converts the tracks, the rules and the records past retention. The blobs that they refer to stay as they are.
 
-use super::collections::{convert_items, convert_values};
-use crate::legacy::processing::{BlockSelectionV1, CorrectionV1, ProcessingStateV1, RulesStateV1, UnjoinedV1};
+use super::collections::convert_values;
+use crate::legacy::processing::{BlockSelectionV1, ProcessingStateV1, RulesStateV1, UnjoinedV1};
 use crate::legacy::track::{
-    BoundaryV1, CauseV1, CheckpointV1, ClosedHoursV1, CoverageV1, InputCountersV1, LogPositionV1, SpanV1, StepV1,
+    BoundaryV1, CheckpointV1, ClosedHoursV1, CoverageV1, InputCountersV1, LogPositionV1, SpanV1, StepV1,
     StreamPositionV1, StreamReadV1, TrackV1,
 };
 use crate::state::processing::{
-    BlockSelection, Boundary, Cause, Checkpoint, ClosedHours, Correction, Coverage, DryRun, InputCounters, LogPosition,
-    Part, ProcessingState, Republication, RulesState, Span, Step, StreamPosition, StreamRead, Track, Unjoined,
-    Withholding,
+    BlockSelection, Boundary, Checkpoint, ClosedHours, Coverage, ExpiredCounts, InputCounters, LateBlocks, LogPosition,
+    Part, PolicySchedule, ProcessingState, RulesState, Span, Step, StreamPosition, StreamRead, Track,
+    get_closed_until_ms,
 };
+use splitpath_record::JoinSettings;
 use std::sync::Arc;
 
-impl From<ProcessingStateV1> for ProcessingState {
-    fn from(old: ProcessingStateV1) -> Self {
-        let RulesStateV1 { change_count, schedule, texts } = old.rules;
-        let UnjoinedV1 { pending, sums, version } = old.unjoined;
-        Self {
-            live: old.live.into(),
-            correction: old.correction.map(Into::into),
-            rules: RulesState { change_count, schedule, texts },
-            unjoined: Unjoined { pending: convert_items(pending), sums, version, ..Unjoined::default() },
-            losses: (&old.released).into(),
-            released: old.released.into(),
-            last_revision: old.last_revision,
-            withdrawals: Default::default(),
-            unpublished: Default::default(),
-            planned_batch_counts: old.planned_batch_counts,
-        }
+/// The old state does not say which blocks and rules its stale results have, so no difference from them can be computed.
+/// The live track repeats that time once, with all saved blocks and the current rules, and replaces its hours.
+pub(super) fn convert_processing(
+    old: ProcessingStateV1,
+    settings: &JoinSettings,
+    published_until_ms: u64,
+) -> ProcessingState {
+    let stale_from_ms = find_stale_from_ms(&old);
+    let mut republished_from_ms = old.live.republication.as_ref().map_or(u64::MAX, |hours| hours.from_ms);
+    let RulesStateV1 { change_count, schedule, texts } = old.rules;
+    let applied = PolicySchedule::from_rules(&schedule, settings).drop_from(old.live.planned_until_ms);
+    let UnjoinedV1 { pending, sums, version } = old.unjoined;
+    let convert_pending = |BlockSelectionV1 { stream, sequences, time_ms }| LateBlocks {
+        withheld_hour_ms: (time_ms.end > published_until_ms).then_some(published_until_ms),
+        slices_ms: time_ms.clone(),
+        blocks: BlockSelection { stream, sequences, time_ms },
+        is_expired: true,
+        queued_at_ms: 0..=0,
+    };
+    let mut state = ProcessingState {
+        counted_until_ms: old.live.planned_until_ms,
+        live: old.live.into(),
+        late_blocks: Arc::new(pending.into_iter().map(convert_pending).collect()),
+        corrections: Vec::new(),
+        rules: RulesState { change_count, schedule, applied, replaced_schedule: None, texts },
+        expired: ExpiredCounts { sums, consumed: Default::default() },
+        losses: (&old.released).into(),
+        released: old.released.into(),
+        withdrawals: Default::default(),
+        sums_version: version,
+        republished_from_ms: None,
+        last_revision: old.last_revision,
+        published_batch_counts: old.planned_batch_counts.clone(),
+        planned_batch_counts: old.planned_batch_counts,
+    };
+    if let Some(from_ms) = stale_from_ms {
+        state.restart_live_track(from_ms, settings);
+        republished_from_ms = republished_from_ms.min(get_closed_until_ms(state.live.planned_until_ms, settings));
     }
+    republished_from_ms = republished_from_ms.max(state.released.frozen_until_ms);
+    if republished_from_ms < published_until_ms {
+        state.republished_from_ms = Some(republished_from_ms);
+    }
+    state
 }
 
-impl From<BlockSelectionV1> for BlockSelection {
-    fn from(BlockSelectionV1 { stream, sequences, time_ms }: BlockSelectionV1) -> Self {
-        Self { stream, sequences, time_ms }
-    }
-}
-
-impl From<CorrectionV1> for Correction {
-    fn from(CorrectionV1 { track, start_ms, target_ms, dry_run }: CorrectionV1) -> Self {
-        let dry_run = dry_run.map(|old| DryRun { id: old.id, schedule: old.schedule });
-        Self { track: track.into(), start_ms, target_ms, dry_run }
-    }
+/// Returns the first time for which the live track may lack late blocks, or have other policies than the schedule.
+fn find_stale_from_ms(old: &ProcessingStateV1) -> Option<u64> {
+    let tracks = || std::iter::once(&old.live).chain(old.correction.iter().map(|correction| &correction.track));
+    let has_unseen_batches = old.planned_batch_counts.iter().any(|(stream, &batch_count)| {
+        tracks().all(|track| track.position.get(stream).map_or(0, |position| position.batch_count) < batch_count)
+    });
+    let stale_starts_ms = tracks().flat_map(|track| track.stale_times_ms.values()).map(|times_ms| *times_ms.start());
+    stale_starts_ms
+        .chain(old.correction.iter().map(|correction| correction.start_ms))
+        .chain(has_unseen_batches.then_some(0))
+        .min()
 }
 
 impl From<TrackV1> for Track {
@@ -58,17 +86,11 @@ impl From<TrackV1> for Track {
             position: convert_position(old.position),
             steps: old.steps.into_iter().map(|step| Arc::new(step.into())).collect(),
             prefetch: None,
-            skipped: Default::default(),
             spans: old.spans.into_iter().map(|span| Arc::new(span.into())).collect(),
             checkpoints: old.checkpoints.into_iter().map(|(time_ms, old)| (time_ms, Arc::new(old.into()))).collect(),
             open_hours: old.open_hours,
             closed_hours: old.closed_hours.into_iter().map(convert_hours).collect(),
-            stale_times_ms: old.stale_times_ms.into_iter().map(|(cause, times_ms)| (cause.into(), times_ms)).collect(),
-            withholding: old.withholding.map(|old| Withholding { hour_ms: old.hour_ms, from_ms: old.from_ms }),
-            republication: old.republication.map(|old| Republication {
-                from_ms: old.from_ms,
-                causes: old.causes.into_iter().map(Into::into).collect(),
-            }),
+            patches: Vec::new(),
         }
     }
 }
@@ -80,17 +102,6 @@ fn convert_position(old: LogPositionV1) -> Arc<LogPosition> {
 impl From<StreamPositionV1> for StreamPosition {
     fn from(StreamPositionV1 { batch_count, remaining, consumed_bytes }: StreamPositionV1) -> Self {
         Self { batch_count, remaining, consumed_bytes }
-    }
-}
-
-impl From<CauseV1> for Cause {
-    fn from(old: CauseV1) -> Self {
-        match old {
-            CauseV1::LateRecords => Self::LateRecords,
-            CauseV1::ChangedRules => Self::ChangedRules,
-            CauseV1::ShedLabels => Self::ShedLabels,
-            CauseV1::DataLoss => Self::DataLoss,
-        }
     }
 }
 
@@ -107,7 +118,15 @@ impl From<StepV1> for Step {
             BoundaryV1::Commit => Boundary::Commit,
             BoundaryV1::Checkpoint => Boundary::Checkpoint,
         };
-        Self { time_ms, reads: reads.iter().cloned().map(convert_read).collect(), byte_count, rules, is_shed, boundary }
+        Self {
+            time_ms,
+            reads: reads.iter().cloned().map(convert_read).collect(),
+            byte_count,
+            rules,
+            is_shed,
+            boundary,
+            patches: Vec::new(),
+        }
     }
 }
 
@@ -128,9 +147,9 @@ impl From<InputCountersV1> for InputCounters {
 
 impl From<CheckpointV1> for Checkpoint {
     fn from(old: CheckpointV1) -> Self {
-        let CheckpointV1 { position, wall_time_ms, planned_bytes, has_all_records, live_flows, open_hours } = old;
+        let CheckpointV1 { position, wall_time_ms, planned_bytes, live_flows, open_hours, .. } = old;
         let (position, live_flows) = (convert_position(position), live_flows.into());
-        Self { position, wall_time_ms, planned_bytes, has_all_records, live_flows, open_hours }
+        Self { position, wall_time_ms, planned_bytes, live_flows, patches: Vec::new(), open_hours }
     }
 }
 

@@ -5,7 +5,7 @@ use crate::state::processing::{ReleasedLosses, ReportedLoss, ReportedLosses};
 
 impl From<ReleasedLossesV1> for ReleasedLosses {
     fn from(ReleasedLossesV1 { batches, unlabelled_times_ms, frozen_until_ms, .. }: ReleasedLossesV1) -> Self {
-        Self { batches, notes: Vec::new(), unlabelled_times_ms, frozen_until_ms }
+        Self { batches, unlabelled_times_ms, frozen_until_ms }
     }
 }
 

@@ -1,6 +1,6 @@
 //! A result that owners store in parts, each partition exactly once.
 
-use crate::Rejection;
+use crate::Conflict;
 use serde::{Deserialize, Serialize};
 use splitpath_record::{BlobRef, NodeId, PartitionSet};
 use std::collections::BTreeMap;
@@ -12,6 +12,25 @@ type Assignment = BTreeMap<NodeId, PartitionSet>;
 pub struct Part {
     pub partitions: PartitionSet,
     pub blob: BlobRef,
+}
+
+/// Replaces the live flows and the unjoined records of some keys, at one event time.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Patch {
+    /// Lists of the keys whose state is removed.
+    pub keys: Vec<Part>,
+    /// Their new state, as parts of a checkpoint.
+    pub flows: Vec<Part>,
+}
+
+impl Patch {
+    pub fn is_empty(&self) -> bool {
+        self.keys.is_empty()
+    }
+
+    pub(super) fn list_blobs(&self) -> impl Iterator<Item = &BlobRef> {
+        self.keys.iter().chain(&self.flows).map(|part| &part.blob)
+    }
 }
 
 /// Every partition is either in one of `parts` or pending with one owner.
@@ -32,13 +51,15 @@ impl Coverage {
         self.pending.is_empty()
     }
 
+    pub(super) fn list_blobs(&self) -> impl Iterator<Item = &BlobRef> {
+        self.parts.iter().map(|part| &part.blob)
+    }
+
     /// Adds all of `parts`, or none unless each of their partitions is pending with `owner`. The parts may overlap.
-    pub(super) fn add_parts(&mut self, owner: NodeId, parts: Vec<Part>) -> Result<(), Rejection> {
+    pub(super) fn add_parts(&mut self, owner: NodeId, parts: Vec<Part>) -> Result<(), Conflict> {
         let mut pending = self.pending.get(&owner).cloned().unwrap_or_default();
         if parts.iter().any(|part| part.partitions.is_empty() || !part.partitions.is_subset(&pending)) {
-            return Err(Rejection::Invalid(format!(
-                "the partitions of node {owner} are already committed or reassigned"
-            )));
+            return Err(Conflict::Partitions);
         }
         for part in &parts {
             pending = pending.difference(&part.partitions);

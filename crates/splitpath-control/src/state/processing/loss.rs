@@ -4,13 +4,11 @@
 //! reports cannot be exact, and processing waits until the operator releases the loss.
 
 use super::ProcessingState;
-use super::correction::{Cause, rewind_live_track};
 use super::reported_losses::{ReportedLoss, report_loss};
 use super::retention::advance_floor;
 use super::track::{Checkpoint, Revision, get_closed_until_ms};
 use crate::{ClusterState, Rejection};
 use serde::{Deserialize, Serialize};
-use splitpath_record::time::{HOUR_MS, align_down};
 use splitpath_record::{BlobRef, Digest, SavedPrefix, SequenceSet, StreamId};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -28,17 +26,14 @@ pub struct LostData {
     pub stream_ends: BTreeMap<StreamId, SavedPrefix>,
 }
 
-pub type LossNote = ReportedLoss;
-
 /// The losses that the operator has released.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ReleasedLosses {
     /// Tracks skip these batches.
     pub(crate) batches: BTreeMap<StreamId, SequenceSet>,
-    pub(crate) notes: Vec<LossNote>,
     /// Lost checkpoint parts held records of these times, which were counted but not yet labelled.
     pub unlabelled_times_ms: Vec<Range<u64>>,
-    /// The hours before this time were published before a release. No track republishes them, as it has less data.
+    /// The hours before this time were published before a release. The log lacks data of them, so no difference applies.
     pub frozen_until_ms: u64,
 }
 
@@ -46,19 +41,11 @@ impl ReleasedLosses {
     pub fn get_sequences(&self, stream: StreamId) -> SequenceSet {
         self.batches.get(&stream).cloned().unwrap_or_default()
     }
-
-    /// Returns each note with the start of each hour in `hours_ms` that it applies to.
-    pub fn list_notes(&self, hours_ms: Range<u64>) -> impl Iterator<Item = (u64, &String)> {
-        self.notes.iter().flat_map(move |LossNote { time_ms, text, .. }| {
-            let noted_ms = align_down(time_ms.start, HOUR_MS).max(hours_ms.start)..time_ms.end.min(hours_ms.end);
-            noted_ms.step_by(HOUR_MS as usize).map(move |hour_start_ms| (hour_start_ms, text))
-        })
-    }
 }
 
 /// How processing can continue after a loss.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Remedy {
+pub enum RecoveryPlan {
     /// The checkpoints at both times are intact: the first becomes the floor, and work resumes from the second.
     Recompute { floor_ms: u64, start_ms: u64 },
     /// After a release, work resumes from what is left of the checkpoint at `start_ms`.
@@ -86,8 +73,8 @@ impl LostData {
     pub fn affects_published_hours(&self, state: &ClusterState, checkpoint_ms: u64) -> bool {
         let (processing, published_until_ms) = (&state.processing, state.archive.published_until_ms);
         let checkpoint = &processing.live.checkpoints[&checkpoint_ms];
-        let sums = processing.live.closed_hours.iter().flat_map(|hours| &hours.sums).chain(&processing.unjoined.sums);
-        let get_read_count = |stream| processing.unpublished.find_read_count(stream, u64::MAX).unwrap_or(u64::MAX);
+        let sums = processing.live.closed_hours.iter().flat_map(|hours| &hours.sums).chain(&processing.expired.sums);
+        let get_read_count = |stream| processing.get_published_batch_count(stream);
         self.contains_any(sums)
             || get_closed_until_ms(checkpoint_ms, &state.settings.join) < published_until_ms
                 && (self.contains_any(checkpoint.list_blobs()) || self.has_read_batches(checkpoint, get_read_count))
@@ -96,8 +83,14 @@ impl LostData {
     /// Returns the oldest checkpoint from which a correction would keep all that the one at `start_ms` has counted.
     fn find_floor_ms(&self, state: &ClusterState, start_ms: u64) -> u64 {
         let (processing, start) = (&state.processing, &state.processing.live.checkpoints[&start_ms]);
-        let get_read_count = |stream| start.position.get(&stream).map_or(0, |position| position.batch_count);
-        let mut floors = std::iter::once(processing.live.get_floor()).chain(processing.list_floor_candidates());
+        let get_read_count = |stream| {
+            start
+                .position
+                .get(&stream)
+                .map_or(0, |position| position.batch_count)
+                .max(processing.get_published_batch_count(stream))
+        };
+        let mut floors = list_floors(processing);
         let floor = floors.find(|&(time_ms, checkpoint)| {
             !self.contains_any(checkpoint.list_blobs().chain(start.list_blobs()))
                 && !self.has_read_batches(checkpoint, get_read_count)
@@ -106,56 +99,58 @@ impl LostData {
         floor.map_or(start_ms, |(time_ms, _)| time_ms.min(start_ms))
     }
 
-    fn affects_unjoined_records(&self, processing: &ProcessingState) -> bool {
-        let mut pending = processing.unjoined.pending.iter();
-        self.contains_any(&processing.unjoined.sums)
-            || pending
-                .any(|blocks| self.batches.get(&blocks.stream).is_some_and(|lost| !lost.is_disjoint(&blocks.sequences)))
+    fn affects_late_records(&self, processing: &ProcessingState) -> bool {
+        self.contains_any(&processing.expired.sums)
+            || self.batches.iter().any(|(&stream, lost)| !lost.is_disjoint(&processing.get_uncounted_sequences(stream)))
     }
 
-    pub fn find_remedy(&self, state: &ClusterState) -> Remedy {
+    pub fn plan_recovery(&self, state: &ClusterState) -> RecoveryPlan {
         let (processing, live) = (&state.processing, &state.processing.live);
         let lost_hours = live.closed_hours.iter().find(|hours| self.contains_any(&hours.sums));
         let recomputes_lost_hours = |time_ms| {
             lost_hours.is_none_or(|hours| get_closed_until_ms(time_ms, &state.settings.join) < hours.until_ms)
         };
-        let list_floors = || {
-            std::iter::once(live.get_floor())
-                .chain(processing.list_floor_candidates())
-                .filter(|&(time_ms, _)| recomputes_lost_hours(time_ms))
-        };
+        let list_floors = || list_floors(processing).filter(|&(time_ms, _)| recomputes_lost_hours(time_ms));
         let mut starts = live.list_usable_checkpoints().filter(|&(time_ms, _)| recomputes_lost_hours(time_ms));
-        if !self.affects_unjoined_records(processing)
+        if !self.affects_late_records(processing)
             && self.stream_ends.is_empty()
             && let Some((floor_ms, _)) = list_floors().find(|(_, checkpoint)| self.is_intact(checkpoint))
             && let Some((start_ms, _)) = starts.rfind(|(_, checkpoint)| self.is_intact(checkpoint))
         {
-            return Remedy::Recompute { floor_ms, start_ms };
+            return RecoveryPlan::Recompute { floor_ms, start_ms };
         }
         let start = list_floors().rfind(|(_, checkpoint)| !self.contains_any(&checkpoint.open_hours));
-        Remedy::Release { start_ms: start.unwrap_or(live.get_floor()).0 }
+        RecoveryPlan::Release { start_ms: start.unwrap_or(live.get_floor()).0 }
     }
 }
 
-/// Drops the correction, which starts again by itself, and makes the checkpoint at `floor_ms` the oldest one.
+/// Returns the floor, and the checkpoints that can replace it once the running corrections are dropped.
+fn list_floors(processing: &ProcessingState) -> impl DoubleEndedIterator<Item = (u64, &Arc<Checkpoint>)> {
+    let limit_ms = processing.withdrawals.find_pending_from_ms().unwrap_or(u64::MAX);
+    processing.live.list_usable_checkpoints().filter(move |&(time_ms, _)| time_ms <= limit_ms)
+}
+
+/// Drops the corrections, which start again by themselves, and makes the checkpoint at `floor_ms` the oldest one.
 fn discard_history(state: &mut ClusterState, lost: &LostData, floor_ms: u64) -> Result<(), Rejection> {
     if lost.revision != state.processing.live.revision {
         return Err(Rejection::Invalid("processing has restarted since the loss was found".into()));
     }
-    state.processing.correction = None;
+    state.processing.drop_corrections(|_| true);
     state.streams.taps.values_mut().for_each(|tap| tap.ledger.remove_lost_blobs(&lost.blobs));
-    state.streams.taps.values_mut().for_each(|tap| tap.ledger.remove_lost_blobs(&lost.blobs));
-    if floor_ms > state.processing.live.get_floor().0 { advance_floor(state, floor_ms) } else { Ok(()) }
+    if floor_ms > state.processing.live.get_floor().0 {
+        advance_floor(state, floor_ms)?;
+    }
+    Ok(())
 }
 
 /// Stops depending on `lost`. Rejected if that would change a report.
 pub(super) fn recompute_lost_data(state: &mut ClusterState, lost: &LostData) -> Result<(), Rejection> {
-    let Remedy::Recompute { floor_ms, start_ms } = lost.find_remedy(state) else {
+    let RecoveryPlan::Recompute { floor_ms, start_ms } = lost.plan_recovery(state) else {
         return Err(Rejection::Invalid("the lost data cannot be recomputed".into()));
     };
     discard_history(state, lost, floor_ms)?;
     if lost.contains_any(state.processing.list_recovery_blobs()) {
-        rewind_live_track(state, start_ms, Cause::DataLoss);
+        state.processing.restart_live_track(start_ms, &state.settings.join);
     }
     state.processing.live.checkpoints.retain(|_, checkpoint| lost.is_intact(checkpoint));
     Ok(())
@@ -166,9 +161,9 @@ pub(super) fn release_lost_data(
     state: &mut ClusterState,
     lost: &LostData,
     start_ms: u64,
-    notes: Vec<LossNote>,
+    notes: Vec<ReportedLoss>,
 ) -> Result<(), Rejection> {
-    if lost.find_remedy(state) != (Remedy::Release { start_ms }) {
+    if lost.plan_recovery(state) != (RecoveryPlan::Release { start_ms }) {
         return Err(Rejection::Invalid("the effect of the loss has changed since it was described".into()));
     }
     let floor_ms = lost.find_floor_ms(state, start_ms);
@@ -176,21 +171,23 @@ pub(super) fn release_lost_data(
         freeze_published_hours(state);
     }
     discard_history(state, lost, floor_ms)?;
-    let ProcessingState { live, unjoined, released, .. } = &mut state.processing;
+    let ProcessingState { live, expired, released, sums_version, .. } = &mut state.processing;
     let checkpoint = Arc::make_mut(live.checkpoints.get_mut(&start_ms).expect("the floor is a checkpoint"));
     if lost.contains_any(checkpoint.list_blobs()) {
         released.unlabelled_times_ms.push(start_ms.saturating_sub(state.settings.join.get_lookahead_ms())..start_ms);
     }
-    // A late join moves bytes between the sums of open hours, so no live flow can outlast those sums.
-    let has_sums = !lost.contains_any(&checkpoint.open_hours);
-    checkpoint.live_flows.parts.retain(|part| has_sums && !lost.contains_any([&part.blob]));
+    // A late join moves bytes between the sums of open hours, so no live flow can outlast those sums or a patch.
+    if lost.contains_any(checkpoint.patches.iter().flat_map(|patch| patch.list_blobs()).chain(&checkpoint.open_hours)) {
+        (checkpoint.live_flows, checkpoint.patches) = Default::default();
+    }
+    checkpoint.live_flows.parts.retain(|part| !lost.contains_any([&part.blob]));
     let all_sums = live
         .closed_hours
         .iter_mut()
         .map(|hours| &mut hours.sums)
-        .chain([&mut unjoined.sums, &mut checkpoint.open_hours]);
+        .chain([&mut expired.sums, &mut checkpoint.open_hours]);
     all_sums.filter(|sums| lost.contains_any(sums.iter())).for_each(Vec::clear);
-    unjoined.version += 1;
+    *sums_version += 1;
     for (&stream, sequences) in &lost.batches {
         released.batches.insert(stream, released.get_sequences(stream).union(sequences));
     }
@@ -199,18 +196,17 @@ pub(super) fn release_lost_data(
         state.streams.extend_saved_prefix(stream, prefix)?;
     }
     notes.into_iter().for_each(|loss| report_loss(state, loss));
-    rewind_live_track(state, start_ms, Cause::DataLoss);
+    state.processing.restart_live_track(start_ms, &state.settings.join);
+    state.processing.extend_masks();
     Ok(())
 }
 
 /// Ends the recomputation of the published hours, and queues the late records that they still lack.
 fn freeze_published_hours(state: &mut ClusterState) {
     let processing = &mut state.processing;
-    let time_ms = processing.get_joinable_from_ms()..state.archive.published_until_ms;
-    for (&stream, &batch_count) in &processing.planned_batch_counts {
-        for blocks in processing.unpublished.select_blocks(stream, batch_count, time_ms.clone()) {
-            processing.unjoined.add_pending(stream, blocks.sequences.get_bounds(), blocks.time_ms);
-        }
-    }
-    processing.released.frozen_until_ms = time_ms.end;
+    let joinable_from_ms = processing.get_joinable_from_ms();
+    processing.drop_corrections(|_| true);
+    processing.released.frozen_until_ms = state.archive.published_until_ms;
+    processing.republished_from_ms = None;
+    processing.expire_late_blocks(joinable_from_ms);
 }

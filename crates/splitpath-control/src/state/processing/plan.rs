@@ -1,9 +1,10 @@
 //! What the coordinator decides: which saved batches form the input of which event time.
 
+use super::coverage::Patch;
 use serde::{Deserialize, Serialize};
 use splitpath_record::{Digest, NodeId, SequenceSet, SourceQuality, StreamId, TapCounters, TapId};
 use std::collections::BTreeMap;
-use std::ops::{Range, RangeInclusive};
+use std::ops::{Range, SubAssign};
 use std::sync::Arc;
 
 /// How much of each stream the steps up to some event time have consumed.
@@ -40,6 +41,8 @@ pub struct Step {
     /// Those flows get `unclassified-overload` instead of the result of the rules.
     pub is_shed: bool,
     pub boundary: Boundary,
+    /// Owners apply them in order, before the input. The state machine sets them.
+    pub patches: Vec<Arc<Patch>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -78,7 +81,27 @@ pub struct InputCounters {
     pub withdrawn: BTreeMap<(u64, TapId), TapCounters>,
 }
 
+/// Subtracts `removed` from `counters`, and drops the entries that this empties.
+pub fn subtract_counters<K: Ord, V: Copy + Default + PartialEq + SubAssign>(
+    counters: &mut BTreeMap<K, V>,
+    removed: &BTreeMap<K, V>,
+) {
+    for (key, &amount) in removed {
+        if let Some(value) = counters.get_mut(key) {
+            *value -= amount;
+            if *value == V::default() {
+                counters.remove(key);
+            }
+        }
+    }
+}
+
 impl InputCounters {
+    pub(super) fn subtract(&mut self, removed: &Self) {
+        subtract_counters(&mut self.traffic, &removed.traffic);
+        subtract_counters(&mut self.quality, &removed.quality);
+    }
+
     pub fn count_entries(&self) -> usize {
         self.traffic.len() + self.quality.len() + self.withdrawn.len()
     }
@@ -105,10 +128,8 @@ pub struct Plan {
     /// The smallest saved watermark of all taps at `position`, rounded down to a slice.
     pub ready_until_ms: u64,
     pub position: Arc<LogPosition>,
-    /// The first and last already planned slice for which the newly considered batches have records.
-    pub late_slices_ms: Option<RangeInclusive<u64>>,
-    /// Those batches also have records below the retention floor, which `late_slices_ms` leaves out.
-    pub has_expired_slices: bool,
+    /// For each stream, the event times in which the newly considered batches have blocks that no step will read.
+    pub late_slices_ms: BTreeMap<StreamId, SequenceSet>,
     /// `None` if the plan only records the position, the watermark, late input or a prefetch.
     pub step: Option<(Step, InputCounters)>,
     /// Replaces the track's prefetch. A step removes it.

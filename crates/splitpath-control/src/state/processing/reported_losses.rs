@@ -54,7 +54,7 @@ pub(super) fn report_loss(state: &mut ClusterState, loss: ReportedLoss) {
     if !loss.time_ms.is_empty() && !processing.losses.entries.contains(&loss) {
         processing.losses.entries.push(loss);
         // Rejects the publications that were prepared without the note.
-        processing.unjoined.version += 1;
+        processing.sums_version += 1;
     }
 }
 

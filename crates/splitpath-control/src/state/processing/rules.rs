@@ -1,11 +1,13 @@
 //! Which rules label the flows that start at each event time.
 
-use super::correction::{Cause, DryRun, start_correction};
-use super::{ProcessingState, Revision, Step};
+use super::ProcessingState;
+use super::correction::CorrectionKind;
+use super::correction_start::{list_stale_policies, start_dry_run};
+use super::policies::{LabelPolicy, PolicySchedule, RuleSchedule};
 use crate::{ClusterState, Rejection};
 use serde::{Deserialize, Serialize};
+use splitpath_record::Digest;
 use splitpath_record::time::{HOUR_MS, INTERVAL_MS, MAX_TIME_MS, format_time};
-use splitpath_record::{Digest, JoinSettings};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -13,13 +15,14 @@ use std::sync::Arc;
 const MAX_TEXT_BYTES: usize = 12 << 20;
 const MAX_SCHEDULE_LENGTH: usize = 256;
 
-/// The rules in force from each time on. It has an entry at time 0.
-pub type RuleSchedule = BTreeMap<u64, Digest>;
-
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct RulesState {
     pub change_count: u64,
     pub schedule: RuleSchedule,
+    /// How the counted event time was labelled. A correction follows where `schedule` says otherwise.
+    pub applied: PolicySchedule,
+    /// What `schedule` would be without the reclassification that is not published yet.
+    pub replaced_schedule: Option<RuleSchedule>,
     /// The TOML of every rule set that a schedule or a step refers to.
     pub texts: BTreeMap<Digest, Arc<str>>,
 }
@@ -48,7 +51,7 @@ pub struct RuleChange {
 impl RulesState {
     pub(crate) fn new(text: &str) -> Self {
         let digest = Digest::from_content(text.as_bytes());
-        Self { change_count: 0, schedule: [(0, digest)].into(), texts: [(digest, text.into())].into() }
+        Self { schedule: [(0, digest)].into(), texts: [(digest, text.into())].into(), ..Self::default() }
     }
 }
 
@@ -57,13 +60,15 @@ pub fn get_rules_at(schedule: &RuleSchedule, time_ms: u64) -> Digest {
     *schedule.range(..=time_ms).next_back().expect("a schedule starts at time 0").1
 }
 
-/// Fails unless `schedule` has the rules of `step` in force for all flows that the step labels.
-pub(super) fn check_step(schedule: &RuleSchedule, step: &Step, settings: &JoinSettings) -> Result<(), Rejection> {
-    let [from_ms, until_ms] =
-        [step.time_ms.start, step.time_ms.end].map(|time_ms| time_ms.saturating_sub(settings.get_lookahead_ms()));
-    let is_uniform = schedule.range(from_ms + 1..).next().is_none_or(|(&time_ms, _)| time_ms >= until_ms);
-    let is_valid = is_uniform && step.rules == get_rules_at(schedule, from_ms);
-    is_valid.then_some(()).ok_or_else(|| Rejection::Invalid("the rules were changed while the step was planned".into()))
+/// Returns the policy of the live track's next step, and the time by which that step must end. New time may be shed.
+pub fn get_next_step_policy(state: &ClusterState) -> (LabelPolicy, u64) {
+    let (ProcessingState { live, rules, counted_until_ms, .. }, settings) = (&state.processing, &state.settings.join);
+    let start_ms = live.planned_until_ms;
+    if start_ms < *counted_until_ms {
+        return (rules.applied.get_policy(start_ms), rules.applied.get_period_end_ms(start_ms).min(*counted_until_ms));
+    }
+    let policies = PolicySchedule::from_rules(&rules.schedule, settings);
+    (policies.get_policy(start_ms), policies.get_period_end_ms(start_ms))
 }
 
 /// Returns the first interval whose flows can still be reclassified.
@@ -73,23 +78,21 @@ pub fn get_reclassifiable_from_ms(state: &ClusterState) -> u64 {
 }
 
 impl ProcessingState {
-    /// Returns the schedule that the new steps of `revision` follow.
-    pub fn get_rule_schedule(&self, revision: Revision) -> &RuleSchedule {
-        let correction = self.correction.as_ref().filter(|correction| correction.track.revision == revision);
-        correction.and_then(|correction| correction.dry_run.as_ref()).map_or(&self.rules.schedule, |run| &run.schedule)
-    }
-
     /// Removes the rules that ended an hour before the retention floor, and the texts that nothing refers to.
     pub(super) fn drop_unused_rules(&mut self) {
         let (schedule, oldest_ms) = (&mut self.rules.schedule, self.live.get_floor().0.saturating_sub(HOUR_MS));
         let oldest_rules = get_rules_at(schedule, oldest_ms);
         *schedule = schedule.split_off(&(oldest_ms + 1));
         schedule.insert(0, oldest_rules);
-        let mut used = BTreeSet::new();
-        for track in self.list_tracks() {
-            used.extend(self.get_rule_schedule(track.revision).values().copied());
-            used.extend(track.steps.iter().map(|step| step.rules));
-        }
+        self.rules.applied.drop_before(oldest_ms);
+        let schedules = self.rules.replaced_schedule.iter().chain([&self.rules.schedule]);
+        let mut used: BTreeSet<_> = schedules.flat_map(RuleSchedule::values).copied().collect();
+        let corrected =
+            self.corrections.iter().filter_map(|correction| correction.get_new_policies(&self.rules.applied));
+        used.extend(
+            corrected.chain([self.rules.applied.clone()]).flat_map(|policies| policies.list_rules(0..u64::MAX)),
+        );
+        used.extend(self.live.steps.iter().map(|step| step.rules));
         self.rules.texts.retain(|digest, _| used.contains(digest));
     }
 }
@@ -132,13 +135,9 @@ pub(super) fn change_rules(state: &mut ClusterState, change: RuleChange) -> Resu
     let schedule = change.apply_to_schedule(&rules.schedule, digest);
     rules.texts.insert(digest, change.text.clone());
     if let RuleChangeMode::DryRun { id } = change.mode {
-        if state.processing.find_dry_run(id).is_none() {
-            state.processing.correction.take_if(|correction| correction.dry_run.is_some());
-            let from_ms = get_first_affected_ms(state, change.from_ms);
-            start_correction(state, from_ms, Some(DryRun { id, schedule }))?;
-        }
+        start_dry_run(state, id, PolicySchedule::from_rules(&schedule, &state.settings.join))?;
     } else if schedule != rules.schedule {
-        replace_schedule(state, &change, schedule)?;
+        replace_schedule(state, &change, digest)?;
     }
     state.processing.drop_unused_rules();
     let rules = &state.processing.rules;
@@ -158,29 +157,29 @@ fn get_first_affected_ms(state: &ClusterState, from_ms: u64) -> u64 {
     from_ms + state.settings.join.get_lookahead_ms()
 }
 
-fn replace_schedule(state: &mut ClusterState, change: &RuleChange, schedule: RuleSchedule) -> Result<(), Rejection> {
+fn replace_schedule(state: &mut ClusterState, change: &RuleChange, digest: Digest) -> Result<(), Rejection> {
     let affected_ms = get_first_affected_ms(state, change.from_ms);
     let processing = &mut state.processing;
     if change.change_index != processing.rules.change_count {
         return Err(Rejection::Invalid("the rules were changed concurrently".into()));
     }
-    let is_retroactive =
-        affected_ms < processing.live.planned_until_ms || change.from_ms < state.archive.published_until_ms;
+    let is_retroactive = affected_ms < processing.counted_until_ms || change.from_ms < state.archive.published_until_ms;
     if is_retroactive && change.mode == RuleChangeMode::Activate {
         return Err(Rejection::Invalid(format!(
             "flows from {} are already labelled; choose a later time, or use `splitpath rules reclassify`",
             format_time(change.from_ms)
         )));
     }
-    for track in processing.list_tracks_mut() {
-        if affected_ms < track.planned_until_ms {
-            track.mark_stale(Cause::ChangedRules, affected_ms..=track.planned_until_ms - 1);
-        }
-        if let Some(republication) = track.republication.as_mut().filter(|_| is_retroactive) {
-            republication.causes.insert(Cause::ChangedRules);
-        }
-    }
-    processing.rules.change_count += 1;
-    processing.rules.schedule = schedule;
+    let rules = &mut processing.rules;
+    let replaced_schedule = match rules.replaced_schedule.take() {
+        replaced if is_retroactive => replaced.or_else(|| Some(rules.schedule.clone())),
+        replaced => replaced.map(|schedule| change.apply_to_schedule(&schedule, digest)),
+    };
+    rules.change_count += 1;
+    rules.schedule = change.apply_to_schedule(&rules.schedule, digest);
+    // A running correction would publish labels that are already out of date.
+    processing.drop_corrections(|correction| is_retroactive && matches!(*correction.kind, CorrectionKind::Policies(_)));
+    let needs_correction = list_stale_policies(state).iter().any(|(_, has_other_rules)| *has_other_rules);
+    state.processing.rules.replaced_schedule = replaced_schedule.filter(|_| needs_correction);
     Ok(())
 }

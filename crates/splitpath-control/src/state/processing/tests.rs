@@ -1,106 +1,34 @@
+use super::testing::{STREAM, StateFixture, get_close_ms};
 use super::*;
-use crate::state::archive::ArchiveState;
-use crate::{Command, Initialization, MembershipCommand, NodeDescriptor};
-use splitpath_record::time::{HOUR_MS, SLICE_MS};
-use splitpath_record::{BlobRef, Digest, PartitionSet};
+use crate::{Command, MembershipCommand};
+use splitpath_record::PartitionSet;
+use splitpath_record::time::{HOUR_MS, INTERVAL_MS, SLICE_MS};
 
-/// Returns the time at which the hour before `hour_index` closes.
-fn get_close_ms(hour_index: u64) -> u64 {
-    hour_index * HOUR_MS + SLICE_MS
+/// Returns the batches whose blocks at `slice_ms` are joined, before and after the correction `id`.
+fn list_joined(fixture: &StateFixture, id: Option<Revision>, slice_ms: u64) -> [Vec<u64>; 2] {
+    let (processing, correction) = (&fixture.state.processing, id.map(|id| fixture.get_correction(id)));
+    let statuses = BlockStatuses::new(processing, correction, STREAM, (0..100).into());
+    statuses.select_joined(slice_ms).map(|sequences| sequences.iter().collect())
 }
 
-/// A cluster of the nodes 1, 2 and 3.
-struct Cluster(ClusterState);
-
-impl Cluster {
-    fn new() -> Self {
-        let nodes = (1..=3)
-            .map(|id| NodeDescriptor { id, name: id.to_string(), address: id.to_string(), profile: Default::default() })
-            .collect();
-        let mut cluster = Self(ClusterState::default());
-        assert!(cluster.apply_command(Command::Initialize(Initialization { nodes, ..Initialization::default() })));
-        cluster
-    }
-
-    /// Returns whether `command` was accepted.
-    fn apply_command(&mut self, command: Command) -> bool {
-        let mut next = self.0.clone();
-        next.apply_command(command).map(|()| self.0 = next).is_ok()
-    }
-
-    fn change_track(&mut self, revision: Revision, change: TrackChange) -> bool {
-        self.apply_command(Command::Processing(ProcessingCommand::Track { revision, change }))
-    }
-
-    fn get_track(&self, revision: Revision) -> &Track {
-        self.0.processing.find_track(revision).unwrap()
-    }
-
-    fn plan_step(&mut self, revision: Revision, end_ms: u64, boundary: Boundary) {
-        let track = self.get_track(revision);
-        let step = Step {
-            time_ms: track.planned_until_ms..end_ms,
-            boundary,
-            rules: Digest::from_content(b""),
-            ..Step::default()
-        };
-        let step = Some((step, InputCounters::default()));
-        // Each later revision plans a day later.
-        let wall_time_ms = end_ms + revision * 24 * HOUR_MS;
-        let plan = Plan { plan_index: track.plan_count, wall_time_ms, ready_until_ms: end_ms, step, ..Plan::default() };
-        assert!(self.change_track(revision, TrackChange::Plan(plan.clone())));
-        assert!(!self.change_track(revision, TrackChange::Plan(plan)));
-    }
-
-    fn add_late_slice(&mut self, revision: Revision, slice_ms: u64) {
-        let plan_index = self.get_track(revision).plan_count;
-        let plan = Plan { plan_index, late_slices_ms: Some(slice_ms..=slice_ms), ..Plan::default() };
-        assert!(self.change_track(revision, TrackChange::Plan(plan)));
-    }
-
-    fn commit_part(&mut self, revision: Revision, owner: NodeId, output: Output, partitions: PartitionSet) -> bool {
-        let blob = BlobRef { digest: Digest::default(), length: 0, holders: Vec::new() };
-        self.change_track(revision, TrackChange::Commit { owner, output, parts: vec![Part { partitions, blob }] })
-    }
-
-    /// Plans, commits, checkpoints and sums one span.
-    fn process_until(&mut self, revision: Revision, end_ms: u64) {
-        self.plan_step(revision, end_ms, Boundary::Checkpoint);
-        for (owner, partitions) in self.0.membership.assignment.clone() {
-            for kind in [OutputKind::Totals, OutputKind::LiveFlows] {
-                assert!(self.commit_part(revision, owner, Output { time_ms: end_ms, kind }, partitions.clone()));
-            }
-        }
-        assert!(self.change_track(
-            revision,
-            TrackChange::Sum(SpanSum { end_ms, open_hours: Vec::new(), closed_hours: Vec::new() })
-        ));
-    }
-
-    fn publish_until(&mut self, revision: Revision, hour_index: u64) -> bool {
-        let expected = self.0.archive.clone();
-        let next = ArchiveState { published_until_ms: hour_index * HOUR_MS, ..expected.clone() };
-        self.change_track(
-            revision,
-            TrackChange::Publish { publication: ArchiveCommand { expected, next }, unjoined_version: 0 },
-        )
-    }
+fn advance_floor(fixture: &mut StateFixture, hour_index: u64) -> Result<(), Rejection> {
+    fixture.change_track(TrackChange::AdvanceFloor { floor_ms: get_close_ms(hour_index) })
 }
 
 #[test]
 fn commits_cover_each_partition_once_whatever_a_stale_owner_does() {
-    let mut cluster = Cluster::new();
-    let original = cluster.0.membership.assignment.clone();
+    let mut fixture = StateFixture::default();
+    let original = fixture.state.membership.assignment.clone();
     let output = Output { time_ms: HOUR_MS, kind: OutputKind::Totals };
-    cluster.plan_step(0, HOUR_MS, Boundary::Commit);
-    assert!(cluster.commit_part(0, 1, output, original[&1].clone()));
-    assert!(!cluster.commit_part(0, 1, output, original[&1].clone()));
-    assert!(cluster.apply_command(Command::Membership(MembershipCommand::MarkDown(vec![3]))));
-    assert!(!cluster.commit_part(0, 3, output, original[&3].clone()));
-    for (owner, partitions) in cluster.get_track(0).spans[0].totals.pending.clone() {
-        assert!(cluster.commit_part(0, owner, output, partitions));
+    fixture.plan_step(HOUR_MS, Boundary::Commit).unwrap();
+    fixture.commit_part(1, output, original[&1].clone()).unwrap();
+    assert_eq!(fixture.commit_part(1, output, original[&1].clone()), Err(Conflict::Partitions.into()));
+    fixture.apply_command(Command::Membership(MembershipCommand::MarkDown(vec![3]))).unwrap();
+    assert_eq!(fixture.commit_part(3, output, original[&3].clone()), Err(Conflict::Partitions.into()));
+    for (owner, partitions) in fixture.state.processing.live.spans[0].totals.pending.clone() {
+        fixture.commit_part(owner, output, partitions).unwrap();
     }
-    let totals = &cluster.get_track(0).spans[0].totals;
+    let totals = &fixture.state.processing.live.spans[0].totals;
     let mut committed: Vec<_> = totals.parts.iter().flat_map(|part| part.partitions.iter()).collect();
     committed.sort_unstable();
     assert!(totals.is_complete() && PartitionSet::all().iter().eq(committed));
@@ -108,144 +36,155 @@ fn commits_cover_each_partition_once_whatever_a_stale_owner_does() {
 
 #[test]
 fn hour_is_published_only_after_its_join_window_is_summed() {
-    let mut cluster = Cluster::new();
-    cluster.process_until(0, HOUR_MS);
-    assert!(!cluster.publish_until(0, 1));
-    cluster.process_until(0, get_close_ms(1));
-    assert!(cluster.publish_until(0, 1));
-    assert!(cluster.get_track(0).steps.is_empty() && cluster.get_track(0).closed_hours.is_empty());
+    let mut fixture = StateFixture::default();
+    fixture.process_until(HOUR_MS);
+    assert_eq!(fixture.publish_until(1), Err(Conflict::Sums.into()));
+    fixture.process_until(get_close_ms(1));
+    fixture.publish_until(1).unwrap();
+    assert!(fixture.state.processing.live.steps.is_empty() && fixture.state.processing.live.closed_hours.is_empty());
 }
 
 #[test]
-fn late_record_of_an_open_hour_delays_it_by_one_correction() {
-    let mut cluster = Cluster::new();
-    cluster.process_until(0, 10 * SLICE_MS);
-    cluster.process_until(0, 20 * SLICE_MS);
-    cluster.add_late_slice(0, 19 * SLICE_MS);
-    cluster.process_until(0, get_close_ms(1));
-    assert!(!cluster.publish_until(0, 1));
-    assert!(cluster.change_track(0, TrackChange::StartCorrection { from_ms: 19 * SLICE_MS }));
-    assert_eq!(cluster.get_track(1).planned_until_ms, 10 * SLICE_MS);
-    assert!(!cluster.publish_until(1, 0));
-    cluster.process_until(1, get_close_ms(1));
-    cluster.add_late_slice(1, 19 * SLICE_MS);
-    assert!(cluster.publish_until(1, 1));
-    assert_eq!(
-        (cluster.0.processing.live.revision, cluster.0.processing.live.get_stale_from_ms(Cause::LateRecords)),
-        (1, Some(19 * SLICE_MS))
-    );
+fn only_late_records_saved_before_its_close_delay_an_hour() {
+    let mut fixture = StateFixture::default();
+    fixture.process_until(20 * SLICE_MS);
+    fixture.add_late_slice(9 * SLICE_MS);
+    fixture.process_until(get_close_ms(1));
+    let id = fixture.start_late_correction();
+    fixture.add_late_slice(9 * SLICE_MS);
+    assert_eq!(list_joined(&fixture, Some(id), 9 * SLICE_MS), [vec![0, 2], vec![0, 1, 2]]);
+    fixture.join_segment(id, 9 * SLICE_MS..20 * SLICE_MS, 0);
+    fixture.plan_segment(id, None).unwrap();
+    assert!(fixture.publish_until(1).is_err());
+    fixture.publish_correction(id).unwrap();
+    fixture.publish_until(1).unwrap();
+    assert_eq!(list_joined(&fixture, None, 9 * SLICE_MS)[0], [0, 1, 2]);
 }
 
 #[test]
-fn late_record_of_a_closed_hour_does_not_delay_later_hours() {
-    let mut cluster = Cluster::new();
-    cluster.process_until(0, get_close_ms(1));
-    cluster.add_late_slice(0, SLICE_MS);
-    cluster.process_until(0, get_close_ms(2));
-    assert!(cluster.publish_until(0, 2));
+fn differing_flows_are_patched_in_every_later_checkpoint_and_in_the_next_step() {
+    let mut fixture = StateFixture::with_hours(2);
+    fixture.add_late_slice(SLICE_MS);
+    let id = fixture.start_late_correction();
+    let across_checkpoint = SegmentPlan { time_ms: SLICE_MS..get_close_ms(2), ..SegmentPlan::default() };
+    assert_eq!(fixture.plan_segment(id, Some(across_checkpoint)), Err(Conflict::Plan.into()));
+    fixture.join_segment(id, SLICE_MS..get_close_ms(1), 7);
+    assert_eq!(fixture.plan_segment(id, None), Err(Conflict::Plan.into()));
+    fixture.join_segment(id, get_close_ms(1)..get_close_ms(2), 7);
+    fixture.plan_segment(id, None).unwrap();
+    assert_eq!(fixture.state.processing.get_track_state(), TrackState::Paused);
+    assert_eq!(fixture.plan_step(3 * HOUR_MS, Boundary::None), Err(Conflict::Plan.into()));
+
+    fixture.publish_correction(id).unwrap();
+    fixture.plan_step(3 * HOUR_MS, Boundary::None).unwrap();
+    let live = &fixture.state.processing.live;
+    assert!(live.checkpoints.values().map(|checkpoint| checkpoint.patches.len()).eq([0, 1, 1]));
+    assert_eq!((live.steps[0].patches.len(), live.patches.len()), (1, 0));
 }
 
 #[test]
-fn correction_keeps_the_unpublished_hours_before_its_checkpoint() {
-    let mut cluster = Cluster::new();
-    cluster.process_until(0, get_close_ms(1));
-    cluster.process_until(0, get_close_ms(2));
-    cluster.add_late_slice(0, get_close_ms(1));
-    assert!(cluster.change_track(0, TrackChange::StartCorrection { from_ms: get_close_ms(1) }));
-    assert!(cluster.get_track(1).closed_hours.iter().map(|hours| hours.until_ms).eq([HOUR_MS]));
+fn correction_repeats_only_the_segments_that_another_one_has_changed() {
+    let mut fixture = StateFixture::with_hours(3);
+    fixture.reclassify_flows(0..3 * HOUR_MS);
+    let long_id = fixture.start_correction(CorrectionScope::Policies);
+    fixture.join_segment(long_id, 0..get_close_ms(1), 7);
+    fixture.join_segment(long_id, get_close_ms(1)..get_close_ms(2), 7);
+    fixture.add_late_slice(get_close_ms(1));
+    let id = fixture.start_late_correction();
+    fixture.join_segment(id, get_close_ms(1)..get_close_ms(2), 0);
+    fixture.plan_segment(id, None).unwrap();
+    fixture.publish_correction(id).unwrap();
+    let long = fixture.get_correction(long_id);
+    assert_eq!((long.get_joined_until_ms(), long.revision > id), (get_close_ms(1), true));
 }
 
 #[test]
-fn rewinding_for_a_withheld_hour_keeps_the_older_work_of_a_correction() {
-    let mut cluster = Cluster::new();
-    cluster.process_until(0, get_close_ms(1));
-    assert!(cluster.publish_until(0, 1));
-    cluster.process_until(0, 2 * HOUR_MS);
-    cluster.add_late_slice(0, SLICE_MS);
-    assert!(cluster.change_track(0, TrackChange::StartCorrection { from_ms: SLICE_MS }));
-    cluster.process_until(1, get_close_ms(1));
-    cluster.plan_step(1, 2 * HOUR_MS, Boundary::Commit);
-
-    cluster.add_late_slice(0, get_close_ms(1));
-    assert!(cluster.change_track(0, TrackChange::Rewind { from_ms: get_close_ms(1) }));
-    let [live, correction] = [2, 3].map(|revision| cluster.get_track(revision));
-    assert_eq!([live.planned_until_ms, correction.planned_until_ms], [get_close_ms(1); 2]);
-    assert_eq!([live.withholding, correction.withholding], [None; 2]);
-    assert_eq!([live, correction].map(|track| track.get_stale_from_ms(Cause::LateRecords)), [Some(SLICE_MS), None]);
+fn floor_does_not_pass_a_correction_and_expires_the_queued_blocks() {
+    let mut fixture = StateFixture::with_hours(5);
+    fixture.add_late_slice(get_close_ms(2));
+    fixture.start_late_correction();
+    fixture.add_late_slice(SLICE_MS);
+    fixture.process_until(get_close_ms(6));
+    assert_eq!(advance_floor(&mut fixture, 3), Err(Conflict::Floor.into()));
+    advance_floor(&mut fixture, 2).unwrap();
+    assert!(fixture.state.processing.late_blocks.iter().map(|late| late.is_expired).eq([true]));
+    assert_eq!(fixture.state.processing.list_spare_checkpoints(), [3, 4, 5].map(get_close_ms));
 }
 
 #[test]
-fn floor_passes_neither_a_correction_nor_a_checkpoint_that_lacks_late_records() {
-    let mut cluster = Cluster::new();
-    let advance_floor = |cluster: &mut Cluster, hour_index| {
-        cluster.change_track(0, TrackChange::AdvanceFloor { floor_ms: get_close_ms(hour_index) })
-    };
-    cluster.process_until(0, get_close_ms(1));
-    cluster.process_until(0, get_close_ms(2));
-    cluster.add_late_slice(0, get_close_ms(1));
-    cluster.process_until(0, get_close_ms(3));
-    assert!(!advance_floor(&mut cluster, 3));
-    assert!(cluster.change_track(0, TrackChange::StartCorrection { from_ms: get_close_ms(1) }));
-    assert!(!advance_floor(&mut cluster, 2));
-    assert!(advance_floor(&mut cluster, 1));
-    assert_eq!(cluster.get_track(1).get_floor().0, get_close_ms(1));
+fn batch_stays_until_its_late_blocks_are_counted() {
+    let mut fixture = StateFixture::with_hours(1);
+    fixture.add_late_slice(SLICE_MS);
+    fixture.process_until(get_close_ms(2));
+    advance_floor(&mut fixture, 2).unwrap();
+    let id = fixture.start_correction(CorrectionScope::ExpiredRecords);
+    assert_eq!(list_joined(&fixture, Some(id), SLICE_MS), [vec![], vec![1]]);
+    assert!(fixture.state.processing.get_expired_sequences(STREAM).iter().eq([0, 2]));
+    fixture.plan_segment(id, None).unwrap();
+    fixture.publish_correction(id).unwrap();
+    assert!(fixture.state.processing.get_expired_sequences(STREAM).iter().eq([0, 1, 2]));
 }
 
 #[test]
-fn correction_states_a_cause_that_arises_while_it_runs() {
-    let mut cluster = Cluster::new();
-    cluster.process_until(0, get_close_ms(1));
-    assert!(cluster.change_track(0, TrackChange::StartCorrection { from_ms: 0 }));
-    cluster.add_late_slice(0, SLICE_MS);
-    assert_eq!(cluster.get_track(1).republication.as_ref().unwrap().format_reason(&cluster.0), "late records");
+fn floor_does_not_pass_an_accepted_reclassification_until_it_is_cancelled() {
+    let mut fixture = StateFixture::with_hours(2);
+    let schedule = fixture.state.processing.rules.schedule.clone();
+    fixture.reclassify_flows(HOUR_MS..9 * HOUR_MS);
+    assert_eq!(advance_floor(&mut fixture, 2), Err(Conflict::Floor.into()));
+    let id = fixture.start_correction(CorrectionScope::Policies);
+    fixture.process_until(get_close_ms(3));
+    fixture.apply_processing(ProcessingCommand::CancelCorrection { id }).unwrap();
+    assert_eq!(fixture.state.processing.rules.schedule, schedule);
+    assert_eq!(list_stale_policies(&fixture.state), [(get_close_ms(2)..get_close_ms(3), true)]);
+    advance_floor(&mut fixture, 2).unwrap();
 }
 
 #[test]
-fn floor_does_not_pass_an_accepted_reclassification() {
-    let mut cluster = Cluster::new();
-    cluster.process_until(0, get_close_ms(1));
-    cluster.process_until(0, get_close_ms(2));
-    let mode = RuleChangeMode::Reclassify;
-    let change = RuleChange { change_index: 0, mode, text: "# new".into(), from_ms: HOUR_MS, until_ms: None };
-    assert!(cluster.apply_command(Command::Processing(ProcessingCommand::ChangeRules(change))));
-    assert!(!cluster.change_track(0, TrackChange::AdvanceFloor { floor_ms: get_close_ms(2) }));
-    assert!(cluster.change_track(0, TrackChange::AdvanceFloor { floor_ms: get_close_ms(1) }));
+fn withdrawal_can_be_cancelled_until_a_step_has_skipped_its_blocks() {
+    for has_step in [false, true] {
+        let mut fixture = StateFixture::with_hours(1);
+        fixture.withdraw_records(INTERVAL_MS..2 * HOUR_MS);
+        let id = fixture.start_correction(CorrectionScope::Withdrawals);
+        assert_eq!(list_joined(&fixture, Some(id), INTERVAL_MS), [vec![0], vec![]]);
+        if has_step {
+            fixture.process_until(2 * HOUR_MS);
+        }
+        assert_eq!(fixture.apply_processing(ProcessingCommand::CancelCorrection { id }).is_err(), has_step);
+        assert_eq!(fixture.state.processing.withdrawals.entries.len(), usize::from(has_step));
+    }
 }
 
 #[test]
-fn spare_checkpoints_exclude_the_start_of_the_correction_and_the_newest_of_each_track() {
-    let mut cluster = Cluster::new();
-    let drop_spares = |cluster: &mut Cluster, revision, until_ms| {
-        assert!(cluster.change_track(revision, TrackChange::DropSpareCheckpoints { until_ms }));
-        Vec::from_iter(cluster.get_track(revision).checkpoints.keys().map(|time_ms| time_ms / HOUR_MS))
-    };
-    (1..=5).for_each(|hour_index| cluster.process_until(0, get_close_ms(hour_index)));
-    assert_eq!(drop_spares(&mut cluster, 0, u64::MAX), [0, 1, 2, 3, 4, 5]);
-    assert!(cluster.change_track(0, TrackChange::StartCorrection { from_ms: get_close_ms(1) }));
-    (2..=3).for_each(|hour_index| cluster.process_until(1, get_close_ms(hour_index)));
-    assert_eq!(drop_spares(&mut cluster, 0, get_close_ms(3)), [0, 1, 4, 5]);
-    assert_eq!(drop_spares(&mut cluster, 0, u64::MAX), [0, 1, 5]);
-    assert_eq!(drop_spares(&mut cluster, 1, u64::MAX), [0, 1, 3]);
+fn late_records_cannot_be_cancelled() {
+    let mut fixture = StateFixture::with_hours(1);
+    fixture.add_late_slice(SLICE_MS);
+    let id = fixture.start_late_correction();
+    assert!(fixture.apply_processing(ProcessingCommand::CancelCorrection { id }).is_err());
 }
 
 #[test]
-fn correction_keeps_the_age_of_the_time_that_it_repeats() {
-    let mut cluster = Cluster::new();
-    cluster.process_until(0, 2 * HOUR_MS);
-    assert!(cluster.change_track(0, TrackChange::StartCorrection { from_ms: 0 }));
-    (1..=3).for_each(|hour_count| cluster.process_until(1, hour_count * HOUR_MS));
-    let checkpoints = cluster.get_track(1).checkpoints.values();
-    assert_eq!(Vec::from_iter(checkpoints.map(|checkpoint| checkpoint.wall_time_ms / HOUR_MS)), [0, 2, 2, 27]);
+fn replay_keeps_the_counted_input_and_policies() {
+    let mut fixture = StateFixture::with_hours(2);
+    let (policy, _) = get_next_step_policy(&fixture.state);
+    fixture.add_late_slice(get_close_ms(1));
+    fixture.start_late_correction();
+    fixture.reclassify_flows(0..9 * HOUR_MS);
+    fixture.state.processing.restart_live_track(get_close_ms(1), &JoinSettings::default());
+    assert_eq!(fixture.state.processing.get_track_state(), TrackState::Replaying);
+    assert_eq!(get_next_step_policy(&fixture.state), (policy, get_close_ms(2)));
+    assert_eq!(list_joined(&fixture, None, get_close_ms(1))[0], [0, 1]);
 }
 
 #[test]
 fn state_does_not_grow_with_the_number_of_hours() {
-    let mut cluster = Cluster::new();
+    let mut fixture = StateFixture::default();
     let process_hour = |hour_index| {
-        cluster.process_until(0, get_close_ms(hour_index));
-        assert!(cluster.publish_until(0, hour_index));
-        postcard::to_vec(&cluster.0).unwrap().len()
+        fixture.wall_time_ms = get_close_ms(hour_index);
+        fixture.process_until(get_close_ms(hour_index));
+        fixture.publish_until(hour_index).unwrap();
+        postcard::to_vec(&fixture.state).unwrap().len()
     };
     let sizes: Vec<_> = (500_000..500_500).map(process_hour).collect();
-    assert_eq!(sizes[499], sizes[199]);
+    // Only the variable-length integers grow.
+    assert!(sizes[499] < sizes[199] + 64, "{} and {} bytes", sizes[199], sizes[499]);
 }

@@ -1,18 +1,16 @@
-//! One revision's progress through event time: its plan, commits and checkpoints.
+//! The live work's progress through event time: its plan, commits and checkpoints.
 
-use super::correction::{Cause, Republication, Withholding};
-use super::coverage::Coverage;
+use super::coverage::{Coverage, Patch};
 use super::plan::{Boundary, InputCounters, LogPosition, Prefetch, Step};
-use super::skipped::SkippedBlocks;
-use crate::Rejection;
+use crate::{Conflict, Rejection};
 use serde::{Deserialize, Serialize};
 use splitpath_record::time::{HOUR_MS, align_down};
 use splitpath_record::{BlobRef, JoinSettings, NodeId, PartitionSet, StreamId};
 use std::collections::{BTreeMap, VecDeque};
-use std::ops::{Range, RangeInclusive};
+use std::ops::Range;
 use std::sync::Arc;
 
-/// Identifies a track. It is never reused.
+/// Identifies the work of the live track or of a correction. It is never reused.
 pub type Revision = u64;
 
 /// The consecutive pieces of the encoded sums of some hours. Empty if those hours have no records.
@@ -44,9 +42,10 @@ pub struct Checkpoint {
     pub wall_time_ms: u64,
     /// The stored size of the input of all earlier steps.
     pub planned_bytes: u64,
-    /// Earlier steps have read every earlier block of the batches in `position`, late ones included.
-    pub has_all_records: bool,
+    /// As the live track had them at this time.
     pub live_flows: Coverage,
+    /// What corrections have changed in them since, in order. The live track's own steps carry the same changes.
+    pub patches: Vec<Arc<Patch>>,
     /// The sums of the hours that were open. Set when the span that ends here is summed.
     pub open_hours: StoredSums,
 }
@@ -80,12 +79,8 @@ pub struct Track {
     /// The sums of the hours that are open at `summed_until_ms`.
     pub open_hours: StoredSums,
     pub closed_hours: VecDeque<ClosedHours>,
-    /// For each cause, the bounds of the planned times whose steps must be repeated.
-    pub stale_times_ms: BTreeMap<Cause, RangeInclusive<u64>>,
-    /// Covers the closed hours. The open ones are withheld instead.
-    pub skipped: SkippedBlocks,
-    pub withholding: Option<Withholding>,
-    pub republication: Option<Republication>,
+    /// The patches at `planned_until_ms`, which the next step takes.
+    pub patches: Vec<Arc<Patch>>,
 }
 
 impl Default for Track {
@@ -96,7 +91,7 @@ impl Default for Track {
 
 impl Track {
     /// Returns a track that continues from the last of `checkpoints`, which must all be usable.
-    pub(super) fn from_checkpoints(revision: Revision, checkpoints: BTreeMap<u64, Arc<Checkpoint>>) -> Self {
+    fn from_checkpoints(revision: Revision, checkpoints: BTreeMap<u64, Arc<Checkpoint>>) -> Self {
         let (&time_ms, checkpoint) = checkpoints.last_key_value().expect("a track has a checkpoint");
         Self {
             revision,
@@ -111,12 +106,25 @@ impl Track {
             open_hours: checkpoint.open_hours.clone(),
             closed_hours: VecDeque::new(),
             planned_bytes: checkpoint.planned_bytes,
-            stale_times_ms: BTreeMap::new(),
-            skipped: SkippedBlocks::default(),
-            withholding: None,
-            republication: None,
+            patches: checkpoint.patches.clone(),
             checkpoints,
         }
+    }
+
+    /// Returns a track that continues from the checkpoint for `from_ms`, with the unpublished hours before it.
+    pub(super) fn restart_at(&self, revision: Revision, from_ms: u64, settings: &JoinSettings) -> Self {
+        let (start_ms, _) = self.find_checkpoint(from_ms);
+        let checkpoints = self.list_usable_checkpoints().filter(|&(time_ms, _)| time_ms <= start_ms);
+        let mut track =
+            Self::from_checkpoints(revision, checkpoints.map(|(key, value)| (key, value.clone())).collect());
+        (track.ready_until_ms, track.closed_hours) = (self.ready_until_ms, self.closed_hours.clone());
+        track.closed_hours.retain(|hours| hours.until_ms <= get_closed_until_ms(start_ms, settings));
+        track
+    }
+
+    /// Returns the newest usable checkpoint at or before `time_ms`, or else the oldest.
+    pub fn find_checkpoint(&self, time_ms: u64) -> (u64, &Arc<Checkpoint>) {
+        self.list_usable_checkpoints().rfind(|&(checkpoint_ms, _)| checkpoint_ms <= time_ms).unwrap_or(self.get_floor())
     }
 
     /// Returns the checkpoints that are completely stored, oldest first.
@@ -133,11 +141,6 @@ impl Track {
     /// Returns how many batches of `stream` the plan has taken into account.
     pub fn get_batch_count(&self, stream: StreamId) -> u64 {
         self.position.get(&stream).map_or(0, |position| position.batch_count)
-    }
-
-    /// Whether a summed hour is withheld, so that the track must be rewound before it can publish further hours.
-    pub fn is_blocked(&self, settings: &JoinSettings) -> bool {
-        self.withholding.is_some_and(|withheld| withheld.hour_ms < get_closed_until_ms(self.summed_until_ms, settings))
     }
 
     pub fn find_step(&self, start_ms: u64) -> Option<&Arc<Step>> {
@@ -172,21 +175,18 @@ impl Track {
                 position: self.position.clone(),
                 wall_time_ms,
                 planned_bytes: self.planned_bytes,
-                has_all_records: !self.stale_times_ms.contains_key(&Cause::LateRecords),
+                patches: Vec::new(),
                 live_flows: span.totals.clone(),
                 open_hours: Vec::new(),
             };
             self.checkpoints.insert(end, Arc::new(checkpoint));
         }
-        if step.is_shed {
-            self.mark_stale(Cause::ShedLabels, start..=end - 1);
-        }
         self.planned_until_ms = end;
-        self.steps.push_back(Arc::new(step));
+        self.steps.push_back(Arc::new(Step { patches: std::mem::take(&mut self.patches), ..step }));
         Ok(())
     }
 
-    pub(super) fn get_coverage_mut(&mut self, output: Output) -> Result<&mut Coverage, Rejection> {
+    pub(super) fn get_coverage_mut(&mut self, output: Output) -> Result<&mut Coverage, Conflict> {
         let coverage = match output.kind {
             OutputKind::Totals => {
                 let span = self.spans.iter_mut().find(|span| span.is_ended && span.time_ms.end == output.time_ms);
@@ -196,7 +196,7 @@ impl Track {
                 self.checkpoints.get_mut(&output.time_ms).map(|checkpoint| &mut Arc::make_mut(checkpoint).live_flows)
             }
         };
-        coverage.ok_or_else(|| Rejection::Invalid(format!("revision {} does not need {output:?}", self.revision)))
+        coverage.ok_or(Conflict::Partitions)
     }
 
     pub(super) fn reassign_pending(&mut self, assignment: &BTreeMap<NodeId, PartitionSet>) {
@@ -208,11 +208,11 @@ impl Track {
         }
     }
 
-    pub(super) fn record_sum(&mut self, sum: SpanSum, settings: &JoinSettings) -> Result<(), Rejection> {
+    pub(super) fn record_sum(&mut self, sum: SpanSum, settings: &JoinSettings) -> Result<(), Conflict> {
         let SpanSum { end_ms, open_hours, closed_hours } = sum;
         self.spans
             .pop_front_if(|span| span.time_ms.end == end_ms && span.totals.is_complete())
-            .ok_or_else(|| Rejection::Invalid(format!("the oldest span is incomplete or does not end at {end_ms}")))?;
+            .ok_or(Conflict::Sums)?;
         let until_ms = get_closed_until_ms(end_ms, settings);
         if until_ms > get_closed_until_ms(self.summed_until_ms, settings) {
             self.closed_hours.push_back(ClosedHours { until_ms, sums: closed_hours });

@@ -1,11 +1,11 @@
 //! Records that an operator has taken back.
 //!
-//! Within retention, the join is repeated without them. Before the floor that is impossible, so the tap's cells of
-//! those intervals are *masked*: removed from whatever a track has summed or will sum. The mask covers whole intervals,
+//! Within retention, a correction joins their keys without them. Before the floor that is impossible, so the tap's cells of
+//! those intervals are *masked*: removed from whatever the live track has summed or will sum. The mask covers whole intervals,
 //! so it can end after the floor. Later records of the tap for a masked interval are counted like those past retention.
 
 use super::ProcessingState;
-use super::correction::Cause;
+use super::retention::get_recomputable_from_ms;
 use crate::state::streams::StreamStatus;
 use crate::{ClusterState, Rejection};
 use serde::{Deserialize, Serialize};
@@ -41,6 +41,9 @@ pub struct WithdrawalCommand {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Withdrawal {
     pub request: WithdrawalRequest,
+    /// The number of withdrawals before it.
+    pub index: u64,
+    ledger_version: u64,
     /// The streams from this epoch on were opened after the withdrawal.
     next_epoch: u32,
     /// The withdrawn prefix of each stream that was unsealed. Other earlier streams are withdrawn whole.
@@ -49,8 +52,8 @@ pub struct Withdrawal {
     pub floor_ms: u64,
     /// The published hours and the counts past retention may still have the masked cells.
     pub is_mask_pending: bool,
-    /// The published hours may still have records from `floor_ms` on.
-    pub is_correction_pending: bool,
+    /// The retained time whose results have the records, until a correction removes them.
+    pub pending_ms: Range<u64>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -60,14 +63,14 @@ pub struct Withdrawals {
     pub entries: Vec<Withdrawal>,
 }
 
-/// What a track does with a block.
+/// What the retained results have of a block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum BlockStatus {
     Joined,
     /// Only its counters are summed, as withdrawn bytes.
     Withdrawn,
-    /// It was saved after its interval was masked, so the track ignores it.
-    Masked,
+    /// Nothing: it is late, or it was saved after its interval was masked.
+    Skipped,
 }
 
 impl WithdrawalRequest {
@@ -96,6 +99,10 @@ impl Withdrawal {
         self.batch_counts.get(&stream).copied().unwrap_or(u64::MAX)
     }
 
+    pub fn has_block(&self, stream: StreamId, sequence: u64, slice_ms: u64) -> bool {
+        sequence < self.get_batch_count(stream) && self.request.time_ms.contains(&slice_ms)
+    }
+
     /// Returns the withdrawn intervals that start before `floor_ms`.
     pub fn get_mask_ms(&self) -> Range<u64> {
         let Range { start, end } = self.request.time_ms;
@@ -113,39 +120,45 @@ impl Withdrawals {
         self.entries.iter().filter(move |withdrawal| withdrawal.request.tap == tap)
     }
 
-    /// Returns the number of batches of `stream` whose blocks of the slice at `slice_ms` are withdrawn.
-    pub fn get_withdrawn_batch_count(&self, stream: StreamId, slice_ms: u64) -> u64 {
-        let covering = self.entries.iter().filter(|withdrawal| withdrawal.request.time_ms.contains(&slice_ms));
-        covering.map(|withdrawal| withdrawal.get_batch_count(stream)).max().unwrap_or(0)
+    /// Returns the first time from which a correction has still to remove records.
+    pub fn find_pending_from_ms(&self) -> Option<u64> {
+        self.entries.iter().filter(|entry| !entry.pending_ms.is_empty()).map(|entry| entry.pending_ms.start).min()
     }
 
-    pub fn get_block_status(&self, stream: StreamId, sequence: u64, slice_ms: u64) -> BlockStatus {
+    /// Returns the status of a block that is not late. A withdrawal removes it only if it `is_applied`.
+    pub(super) fn get_block_status(
+        &self,
+        stream: StreamId,
+        sequence: u64,
+        slice_ms: u64,
+        is_applied: impl Fn(&Withdrawal) -> bool,
+    ) -> BlockStatus {
         // The order matters: a masked block that a later withdrawal covers is withdrawn from the counts past retention.
         let status = self.list_for_tap(stream.tap).find_map(|withdrawal| {
-            if sequence < withdrawal.get_batch_count(stream) {
-                withdrawal.request.time_ms.contains(&slice_ms).then_some(BlockStatus::Withdrawn)
+            if withdrawal.has_block(stream, sequence, slice_ms) {
+                is_applied(withdrawal).then_some(BlockStatus::Withdrawn)
             } else {
-                withdrawal.get_mask_ms().contains(&slice_ms).then_some(BlockStatus::Masked)
+                withdrawal.get_mask_ms().contains(&slice_ms).then_some(BlockStatus::Skipped)
             }
         });
         status.unwrap_or(BlockStatus::Joined)
     }
 
-    /// Divides the sequences of `stream` into ranges, in each of which the blocks of a slice have one status.
-    pub fn divide_sequences(&self, stream: StreamId) -> Vec<Range<u64>> {
-        let mut bounds = vec![0, u64::MAX];
-        bounds.extend(self.entries.iter().map(|withdrawal| withdrawal.get_batch_count(stream)));
+    /// Divides `sequences` of `stream` at the end of the batches of each withdrawal.
+    pub(super) fn divide_sequences(&self, stream: StreamId, sequences: Range<u64>) -> Vec<Range<u64>> {
+        let ends = self.entries.iter().map(|withdrawal| withdrawal.get_batch_count(stream));
+        let mut bounds: Vec<_> = ends.chain([sequences.start]).filter(|bound| sequences.contains(bound)).collect();
+        bounds.push(sequences.end);
         bounds.sort_unstable();
         bounds.dedup();
         bounds.windows(2).map(|pair| pair[0]..pair[1]).collect()
     }
 
-    /// Returns the first time after `time_ms` at which the status of a batch's blocks can change.
-    pub fn find_next_boundary(&self, time_ms: u64) -> Option<u64> {
-        let list_boundaries = |withdrawal: &Withdrawal| {
-            [withdrawal.request.time_ms.start, withdrawal.get_mask_ms().end, withdrawal.request.time_ms.end]
-        };
-        self.entries.iter().flat_map(list_boundaries).filter(|&boundary_ms| boundary_ms > time_ms).min()
+    /// Returns the end of the mask that contains `floor_ms` and applies to the batch `sequence`, or else `floor_ms`.
+    pub(super) fn extend_to_mask_end(&self, stream: StreamId, sequence: u64, floor_ms: u64) -> u64 {
+        let earlier = self.list_for_tap(stream.tap).filter(|withdrawal| withdrawal.get_batch_count(stream) <= sequence);
+        let masks_ms = earlier.map(Withdrawal::get_mask_ms).filter(|mask_ms| mask_ms.start < floor_ms);
+        masks_ms.fold(floor_ms, |end_ms, mask_ms| end_ms.max(mask_ms.end))
     }
 }
 
@@ -153,7 +166,7 @@ impl ProcessingState {
     /// Masks what a correction can no longer remove, because a release of lost data has frozen its hours.
     pub(super) fn extend_masks(&mut self) {
         let floor_ms = self.get_joinable_from_ms();
-        for withdrawal in self.withdrawals.entries.iter_mut().filter(|withdrawal| withdrawal.is_correction_pending) {
+        for withdrawal in self.withdrawals.entries.iter_mut().filter(|withdrawal| !withdrawal.pending_ms.is_empty()) {
             if floor_ms > withdrawal.floor_ms.max(withdrawal.request.time_ms.start) {
                 (withdrawal.floor_ms, withdrawal.is_mask_pending) = (floor_ms, true);
             }
@@ -163,13 +176,13 @@ impl ProcessingState {
 
 /// Removes the withdrawals that no track and no count past retention will need again.
 fn remove_expired_withdrawals(state: &mut ClusterState) {
-    let recomputable_from_ms = super::get_recomputable_from_ms(state);
+    let recomputable_from_ms = get_recomputable_from_ms(state);
     let mut entries = std::mem::take(&mut state.processing.withdrawals.entries);
     entries.retain(|withdrawal| {
         let has_uncounted_batches = state.streams.list_streams(withdrawal.request.tap).any(|(stream_id, stream)| {
             let end = if stream.status == StreamStatus::Sealed { stream.saved_prefix.batch_count } else { u64::MAX };
             state.processing.get_planned_batch_count(stream_id) < withdrawal.get_batch_count(stream_id).min(end)
-                || state.processing.unjoined.pending.iter().any(|blocks| blocks.stream == stream_id)
+                || state.processing.list_uncounted_blocks().any(|late| late.blocks.stream == stream_id)
         });
         withdrawal.is_mask_pending || withdrawal.request.time_ms.end > recomputable_from_ms || has_uncounted_batches
     });
@@ -200,26 +213,43 @@ pub(super) fn withdraw_records(state: &mut ClusterState, command: WithdrawalComm
         (stream_id, batch_counts.get(&stream_id).map_or(saved_count, |&held_count| held_count.max(saved_count)))
     });
     let (Range { start, end }, floor_ms) = (request.time_ms.clone(), processing.get_joinable_from_ms());
-    let retained_from_ms = start.max(processing.live.get_floor().0);
-    let counted_until_ms = processing.live.planned_until_ms.max(state.archive.published_until_ms);
     let withdrawal = Withdrawal {
         request,
+        index: withdrawal_index,
+        ledger_version,
         next_epoch,
         batch_counts: batch_counts.collect(),
         floor_ms,
         is_mask_pending: start < floor_ms,
-        is_correction_pending: retained_from_ms < end.min(counted_until_ms),
+        pending_ms: start.max(processing.live.get_floor().0)..end.min(processing.counted_until_ms),
     };
-    for track in processing.list_tracks_mut() {
-        // The planner sees a conflict, and describes the log again.
-        track.plan_count += 1;
-        if retained_from_ms < end.min(track.planned_until_ms) {
-            track.mark_stale(Cause::Withdrawal, retained_from_ms..=end.min(track.planned_until_ms) - 1);
-        }
-    }
-    processing.unjoined.version += 1;
+    // The planner sees a conflict, and reads the log's index again.
+    processing.live.plan_count += 1;
+    processing.sums_version += 1;
     processing.withdrawals.total_count += 1;
     processing.withdrawals.entries.push(withdrawal);
+    Ok(())
+}
+
+/// Undoes the withdrawals that await their correction. Fails if one of them has had any effect.
+pub(super) fn cancel_withdrawals(state: &mut ClusterState) -> Result<(), Rejection> {
+    let processing = &mut state.processing;
+    let cancelled = Vec::from_iter(processing.withdrawals.entries.extract_if(.., |entry| !entry.pending_ms.is_empty()));
+    for withdrawal in cancelled.iter().rev() {
+        let WithdrawalRequest { tap, time_ms, .. } = &withdrawal.request;
+        let is_unapplied = withdrawal.get_mask_ms().is_empty()
+            && withdrawal.pending_ms.end == time_ms.end.min(processing.counted_until_ms);
+        if !is_unapplied
+            || !state.streams.get_tap_mut(*tap)?.ledger.cancel_withdrawal(withdrawal.ledger_version, time_ms)
+        {
+            return Err(Rejection::Invalid(
+                "a part of the withdrawal is in effect, or files were sent since; send the records again instead"
+                    .into(),
+            ));
+        }
+    }
+    processing.live.plan_count += 1;
+    processing.sums_version += 1;
     Ok(())
 }
 
@@ -234,11 +264,13 @@ mod tests {
     fn create_withdrawal(batch_count: u64, floor_ms: u64) -> Withdrawal {
         Withdrawal {
             request: WithdrawalRequest { id: 0, tap: 0, time_ms: INTERVAL_MS..3 * INTERVAL_MS, reason: "test".into() },
+            index: 0,
+            ledger_version: 0,
             next_epoch: 2,
             batch_counts: [(STREAM, batch_count)].into(),
             floor_ms,
             is_mask_pending: false,
-            is_correction_pending: false,
+            pending_ms: 0..0,
         }
     }
 
@@ -254,7 +286,8 @@ mod tests {
             (0, 0, 0, 0, Joined),
             (0, 0, 0, 3, Joined),
         ] {
-            let actual = withdrawals.get_block_status(StreamId { tap, epoch }, sequence, interval * INTERVAL_MS);
+            let actual =
+                withdrawals.get_block_status(StreamId { tap, epoch }, sequence, interval * INTERVAL_MS, |_| true);
             assert_eq!(actual, expected, "tap {tap}, epoch {epoch}, sequence {sequence}, interval {interval}");
         }
     }
@@ -263,9 +296,10 @@ mod tests {
     fn later_batches_stay_masked_to_the_end_of_the_interval_of_the_floor() {
         let entries = [5, 9].map(|batch_count| create_withdrawal(batch_count, INTERVAL_MS + SLICE_MS)).into();
         let withdrawals = Withdrawals { total_count: 2, entries };
-        let list_statuses = |slice_ms| [4, 5, 9].map(|index| withdrawals.get_block_status(STREAM, index, slice_ms));
-        assert_eq!(list_statuses(2 * INTERVAL_MS - SLICE_MS), [Withdrawn, Masked, Masked]);
+        let list_statuses =
+            |slice_ms| [4, 5, 9].map(|index| withdrawals.get_block_status(STREAM, index, slice_ms, |_| true));
+        assert_eq!(list_statuses(2 * INTERVAL_MS - SLICE_MS), [Withdrawn, Skipped, Skipped]);
         assert_eq!(list_statuses(2 * INTERVAL_MS), [Withdrawn, Withdrawn, Joined]);
-        assert_eq!(withdrawals.divide_sequences(STREAM), [0..5, 5..9, 9..u64::MAX]);
+        assert_eq!(withdrawals.divide_sequences(STREAM, 2..12), [2..5, 5..9, 9..12]);
     }
 }

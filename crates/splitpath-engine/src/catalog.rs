@@ -1,31 +1,31 @@
-//! The saved input that a track has not planned yet, by slice.
+//! The saved input that is not divided into steps yet, by slice.
 
-use crate::protocol::{BUCKET_MS, SliceExtent, Survey};
+use crate::protocol::{BUCKET_MS, SliceExtent, SliceIndex};
 use splitpath_control::state::processing::{BlockSelection, InputCounters, LogPosition};
 
+use splitpath_record::time::align_down;
 use splitpath_record::{SequenceSet, StreamId};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 /// Bounds the (interval, tap) pairs of a step or span, and with them its totals and its share of the Raft state.
-pub(super) const MAX_COUNTER_COUNT: usize = 4096;
+pub(crate) const MAX_COUNTER_COUNT: usize = 4096;
 /// Gaps after this many ranges of a stream's remaining batches are not recorded, which bounds the Raft state.
 const MAX_REMAINING_RANGE_COUNT: usize = 8;
 
-pub(super) struct Catalog {
+pub(crate) struct Catalog {
     planned_until_ms: u64,
     position: LogPosition,
     /// The entries of `extents` from this time on are buckets, so that a long backlog takes little memory.
-    horizon_ms: u64,
+    bucketed_from_ms: u64,
     extents: BTreeMap<(u64, StreamId), SliceExtent>,
-    late_slices_ms: BTreeSet<u64>,
 }
 
 /// Some batches of a stream, and the size of their blocks in a range of time.
-pub(super) type StreamInput = (StreamId, SequenceSet, u64);
+pub(crate) type StreamInput = (StreamId, SequenceSet, u64);
 
 /// The input of one step.
 #[derive(Default)]
-pub(super) struct StepContent {
+pub(crate) struct StepContent {
     pub end_ms: u64,
     pub streams: Vec<StreamInput>,
     pub byte_count: u64,
@@ -33,14 +33,13 @@ pub(super) struct StepContent {
 }
 
 impl Catalog {
-    /// The caller must then add the surveys of the remaining batches of `position`.
+    /// The caller must then add the indexes of the remaining batches of `position`.
     pub fn new(planned_until_ms: u64, position: LogPosition) -> Self {
         Self {
             planned_until_ms,
-            horizon_ms: planned_until_ms.next_multiple_of(BUCKET_MS),
+            bucketed_from_ms: planned_until_ms.next_multiple_of(BUCKET_MS),
             position,
             extents: BTreeMap::new(),
-            late_slices_ms: BTreeSet::new(),
         }
     }
 
@@ -48,20 +47,21 @@ impl Catalog {
         &self.position
     }
 
-    pub fn get_horizon_ms(&self) -> u64 {
-        self.horizon_ms
+    pub fn get_bucketed_from_ms(&self) -> u64 {
+        self.bucketed_from_ms
     }
 
-    /// If the first entry is a bucket that starts before `time_ms`, moves the horizon past it and returns its blocks.
-    /// The caller must survey them and add them as remaining batches.
+    /// If the first entry is a bucket that starts before `time_ms`, moves `bucketed_from_ms` past it and returns its blocks.
+    /// The caller must read their index and add them as remaining batches.
     pub fn take_first_bucket(&mut self, time_ms: u64) -> Option<Vec<BlockSelection>> {
-        let start_ms = self.find_first_slice().filter(|start_ms| (self.horizon_ms..time_ms).contains(start_ms))?;
-        self.horizon_ms = start_ms + BUCKET_MS;
+        let start_ms =
+            self.find_first_slice().filter(|start_ms| (self.bucketed_from_ms..time_ms).contains(start_ms))?;
+        self.bucketed_from_ms = start_ms + BUCKET_MS;
         let mut selections = Vec::new();
         while let Some(entry) = self.extents.first_entry().filter(|entry| entry.key().0 == start_ms) {
             let ((_, stream), extent) = entry.remove_entry();
             let sequences = self.position[&stream].remaining.intersection(&extent.sequences.into());
-            selections.push(BlockSelection { stream, sequences, time_ms: start_ms..self.horizon_ms });
+            selections.push(BlockSelection { stream, sequences, time_ms: start_ms..self.bucketed_from_ms });
         }
         Some(selections)
     }
@@ -70,34 +70,38 @@ impl Catalog {
         self.position.get(&stream).map_or(0, |position| position.batch_count)
     }
 
-    /// Adds the survey of batches that the position already includes. Earlier steps read their planned slices.
-    pub fn add_remaining_batches(&mut self, stream: StreamId, mut survey: Survey) {
-        for (slice_start_ms, extent) in survey.split_off(&self.planned_until_ms) {
-            self.extents.entry((slice_start_ms, stream)).or_default().merge(extent);
+    /// Adds the index of batches that the position already includes. Earlier steps read their planned slices.
+    pub fn add_remaining_batches(&mut self, stream: StreamId, mut index: SliceIndex) {
+        for (slice_start_ms, extent) in index.split_off(&self.planned_until_ms) {
+            let start_ms = if slice_start_ms < self.bucketed_from_ms {
+                slice_start_ms
+            } else {
+                align_down(slice_start_ms, BUCKET_MS)
+            };
+            self.extents.entry((start_ms, stream)).or_default().merge(extent);
         }
     }
 
-    /// Extends `stream` to `batch_count` batches. `survey` describes the added ones.
-    pub fn add_new_batches(&mut self, stream: StreamId, batch_count: u64, survey: Survey) {
+    /// Extends `stream` to `batch_count` batches. `index` describes the added ones.
+    pub fn add_new_batches(&mut self, stream: StreamId, batch_count: u64, index: SliceIndex) {
         let position = self.position.entry(stream).or_default();
         position.remaining.insert_range(position.batch_count..batch_count);
         position.batch_count = batch_count;
-        self.late_slices_ms.extend(survey.range(..self.planned_until_ms).map(|(slice_ms, _)| slice_ms));
-        self.add_remaining_batches(stream, survey);
+        self.add_remaining_batches(stream, index);
     }
 
-    /// Returns the planned slices for which the batches added since the last call have input.
-    pub fn take_late_slices(&mut self) -> BTreeSet<u64> {
-        std::mem::take(&mut self.late_slices_ms)
+    /// Returns the stored size of the remaining input.
+    pub fn count_bytes(&self) -> u64 {
+        self.extents.values().map(|extent| extent.byte_count).sum()
     }
 
     pub fn find_first_slice(&self) -> Option<u64> {
         self.extents.first_key_value().map(|(&(slice_start_ms, _), _)| slice_start_ms)
     }
 
-    /// Returns the start of the first slice and its input so far, unless it is beyond the horizon.
+    /// Returns the start of the first slice and its input so far, unless it is in a bucket.
     pub fn get_first_slice_input(&self) -> Option<(u64, Vec<StreamInput>)> {
-        let slice_ms = self.find_first_slice().filter(|&slice_ms| slice_ms < self.horizon_ms)?;
+        let slice_ms = self.find_first_slice().filter(|&slice_ms| slice_ms < self.bucketed_from_ms)?;
         let extents = self.extents.iter().take_while(|((start_ms, _), _)| *start_ms == slice_ms);
         Some((slice_ms, extents.map(|(&(_, stream), extent)| self.get_stream_input(stream, extent)).collect()))
     }
@@ -124,7 +128,7 @@ impl Catalog {
         let mut last_slice_ms = None;
         while let Some(entry) = self.extents.first_entry().filter(|entry| entry.key().0 < limit_ms) {
             let (slice_ms, stream) = *entry.key();
-            let is_full = slice_ms >= self.horizon_ms
+            let is_full = slice_ms >= self.bucketed_from_ms
                 || step.byte_count >= target_bytes
                 || step.counters.count_entries() >= MAX_COUNTER_COUNT;
             if last_slice_ms.replace(slice_ms) != Some(slice_ms) && is_full {
@@ -142,7 +146,7 @@ impl Catalog {
             step.streams.push(self.get_stream_input(stream, &extent));
         }
         self.planned_until_ms = step.end_ms;
-        self.horizon_ms = self.horizon_ms.max(step.end_ms.next_multiple_of(BUCKET_MS));
+        self.bucketed_from_ms = self.bucketed_from_ms.max(step.end_ms.next_multiple_of(BUCKET_MS));
         self.shrink_remaining_batches();
         step
     }
@@ -170,19 +174,20 @@ mod tests {
     use super::*;
     use proptest::collection::{btree_set, vec};
     use splitpath_record::time::SLICE_MS;
+    use std::collections::BTreeSet;
 
     const STREAM: StreamId = StreamId { tap: 0, epoch: 0 };
 
     /// Each batch is the set of slice indexes for which it has a block of one byte.
-    fn survey_batches(batches: &[BTreeSet<u64>], sequences: &SequenceSet) -> Survey {
-        let mut survey = Survey::new();
+    fn read_slice_index(batches: &[BTreeSet<u64>], sequences: &SequenceSet) -> SliceIndex {
+        let mut index = SliceIndex::new();
         for sequence in sequences.iter() {
             for slice_index in &batches[sequence as usize] {
                 let extent = SliceExtent { sequences: sequence..sequence + 1, byte_count: 1, ..SliceExtent::default() };
-                survey.entry(slice_index * SLICE_MS).or_default().merge(extent);
+                index.entry(slice_index * SLICE_MS).or_default().merge(extent);
             }
         }
-        survey
+        index
     }
 
     proptest::proptest! {
@@ -194,13 +199,13 @@ mod tests {
         ) {
             let batch_count = batches.len() as u64;
             let mut catalog = Catalog::new(SLICE_MS, LogPosition::new());
-            catalog.add_new_batches(STREAM, batch_count, survey_batches(&batches, &(0..batch_count).into()));
+            catalog.add_new_batches(STREAM, batch_count, read_slice_index(&batches, &(0..batch_count).into()));
             let (mut unread, mut start_ms) = (batches.clone(), SLICE_MS);
             for step_index in 0.. {
                 let remaining = catalog.get_position()[&STREAM].remaining.clone();
                 if step_index % reload_period == 0 {
                     catalog = Catalog::new(start_ms, catalog.get_position().clone());
-                    catalog.add_remaining_batches(STREAM, survey_batches(&batches, &remaining));
+                    catalog.add_remaining_batches(STREAM, read_slice_index(&batches, &remaining));
                 }
                 if !catalog.has_input_before(60 * SLICE_MS) {
                     break;
@@ -215,15 +220,13 @@ mod tests {
                 start_ms = step.end_ms;
             }
             assert!(unread.iter().all(BTreeSet::is_empty));
-            assert!(catalog.take_late_slices().is_empty());
         }
     }
 
     #[test]
-    fn only_new_blocks_of_planned_slices_are_late() {
+    fn new_blocks_of_planned_slices_are_in_no_step() {
         let mut catalog = Catalog::new(5 * SLICE_MS, LogPosition::new());
-        catalog.add_new_batches(STREAM, 1, survey_batches(&[BTreeSet::from([2, 4, 5])], &(0..1).into()));
-        assert_eq!(catalog.take_late_slices(), [2 * SLICE_MS, 4 * SLICE_MS].into());
+        catalog.add_new_batches(STREAM, 1, read_slice_index(&[BTreeSet::from([2, 4, 5])], &(0..1).into()));
         assert_eq!(catalog.take_step(6 * SLICE_MS, 100).byte_count, 1);
     }
 }

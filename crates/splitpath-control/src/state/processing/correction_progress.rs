@@ -1,0 +1,224 @@
+//! The phases of a running correction, up to the entry that commits it.
+
+use super::ProcessingState;
+use super::correction::{Correction, CorrectionKind, CorrectionPhase, Segment, SegmentPlan, SegmentResult};
+use super::coverage::{Coverage, Part, Patch};
+use super::plan::InputCounters;
+use super::retention::record_expired_counts;
+use super::track::{Revision, StoredSums, get_closed_until_ms};
+use crate::state::archive::{self, ArchiveCommand};
+use crate::{ClusterState, Conflict, Rejection};
+use serde::{Deserialize, Serialize};
+use splitpath_record::{NodeId, PartitionSet, SequenceSet, StreamId};
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+/// A checkpoint with more patches is dropped, unless it is the floor or the newest. This bounds the Raft state.
+const MAX_PATCH_COUNT: usize = 16;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum CorrectionChange {
+    /// Adds the segment that follows `result_count` complete ones. `None` if there is no further one.
+    PlanSegment {
+        sums_version: u64,
+        result_count: usize,
+        wall_time_ms: u64,
+        plan: Option<SegmentPlan>,
+    },
+    /// The first commit of a partition by its pending owner wins.
+    CommitSegment {
+        end_ms: u64,
+        owner: NodeId,
+        totals: Vec<Part>,
+        patch: Patch,
+    },
+    Publish(Box<CorrectedSums>),
+}
+
+/// The stored sums and the published hours to which the coordinator has added a correction's differences.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CorrectedSums {
+    pub sums_version: u64,
+    pub summed_until_ms: u64,
+    pub replacements: Vec<(SumsLocation, StoredSums)>,
+    /// The counters of withdrawn blocks in the one span that is not summed yet.
+    pub removed_counters: InputCounters,
+    /// The counted batches past retention that have no block after the floor.
+    pub consumed: Vec<(StreamId, SequenceSet)>,
+    pub publication: ArchiveCommand,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum SumsLocation {
+    OpenHours,
+    ClosedHours { until_ms: u64 },
+    Checkpoint { time_ms: u64 },
+    ExpiredRecords,
+}
+
+/// Whether every checkpoint that `correction` changes has its sums, and the live track has summed the published hours.
+pub fn is_correction_publishable(state: &ClusterState, correction: &Correction) -> bool {
+    let (live, end_ms) = (&state.processing.live, correction.get_joined_until_ms().max(correction.time_ms.end));
+    let is_summed = live.spans.front().is_none_or(|span| !span.is_ended || span.time_ms.start >= end_ms)
+        && get_closed_until_ms(live.summed_until_ms, &state.settings.join) >= state.archive.published_until_ms;
+    matches!(correction.phase, CorrectionPhase::Publishing)
+        && correction.get_dry_run_id().is_none()
+        && (is_summed || correction.is_expired())
+}
+
+impl ProcessingState {
+    /// Frees the patches of complete segments that neither a checkpoint nor the next segment needs.
+    pub(super) fn drop_unused_patches(&mut self) {
+        for correction in &mut self.corrections {
+            for result in Arc::make_mut(correction).results.iter_mut().rev().skip(1) {
+                result.patch.take_if(|patch| !patch.is_empty() && !self.live.checkpoints.contains_key(&result.end_ms));
+            }
+        }
+    }
+
+    /// Discards the work of the running corrections that depends on the counted input from `time_ms` on.
+    fn truncate_corrections(&mut self, time_ms: u64) {
+        for index in 0..self.corrections.len() {
+            let correction = &self.corrections[index];
+            let end_ms =
+                correction.get_segment().map_or(correction.get_joined_until_ms(), |segment| segment.plan.time_ms.end);
+            if correction.is_expired()
+                || (end_ms <= time_ms && !matches!(correction.phase, CorrectionPhase::Publishing))
+            {
+                continue;
+            }
+            let revision = self.allocate_revision();
+            let correction = Arc::make_mut(&mut self.corrections[index]);
+            while correction.results.pop_if(|result| result.end_ms > time_ms || result.patch.is_none()).is_some() {}
+            (correction.revision, correction.phase) = (revision, CorrectionPhase::Planning { is_final: false });
+        }
+    }
+
+    fn replace_sums(&mut self, location: SumsLocation, sums: StoredSums) {
+        let live = &mut self.live;
+        let target = match location {
+            SumsLocation::OpenHours => Some(&mut live.open_hours),
+            SumsLocation::ClosedHours { until_ms } => {
+                live.closed_hours.iter_mut().find(|hours| hours.until_ms == until_ms).map(|hours| &mut hours.sums)
+            }
+            SumsLocation::Checkpoint { time_ms } => {
+                live.checkpoints.get_mut(&time_ms).map(|checkpoint| &mut Arc::make_mut(checkpoint).open_hours)
+            }
+            SumsLocation::ExpiredRecords => Some(&mut self.expired.sums),
+        };
+        if let Some(target) = target {
+            *target = sums;
+        }
+    }
+
+    fn attach_patches(&mut self, correction: &Correction) {
+        let live = &mut self.live;
+        for SegmentResult { end_ms, patch, .. } in &correction.results {
+            if let Some(checkpoint) = live.checkpoints.get_mut(end_ms) {
+                Arc::make_mut(checkpoint).patches.extend(patch.clone().filter(|patch| !patch.is_empty()));
+            }
+        }
+        live.patches.extend(correction.get_last_patch().cloned());
+        let spare_ms = live.get_floor().0 + 1..live.get_recovery_checkpoint().0;
+        live.checkpoints
+            .retain(|time_ms, checkpoint| checkpoint.patches.len() <= MAX_PATCH_COUNT || !spare_ms.contains(time_ms));
+    }
+}
+
+pub(super) fn change_correction(
+    state: &mut ClusterState,
+    revision: Revision,
+    change: CorrectionChange,
+) -> Result<(), Rejection> {
+    let index = state.processing.corrections.iter().position(|correction| correction.revision == revision);
+    let index = index.ok_or(Conflict::Revision)?;
+    let correction = Arc::make_mut(&mut state.processing.corrections[index]);
+    match (change, &mut correction.phase) {
+        (
+            CorrectionChange::PlanSegment { sums_version, result_count, wall_time_ms, plan },
+            CorrectionPhase::Planning { .. },
+        ) if (sums_version, result_count) == (state.processing.sums_version, correction.results.len()) => {
+            correction.started_at_ms.get_or_insert(wall_time_ms);
+            let phase = create_next_phase(state, &state.processing.corrections[index], plan)?;
+            Arc::make_mut(&mut state.processing.corrections[index]).phase = phase;
+        }
+        (CorrectionChange::CommitSegment { end_ms, owner, totals, patch }, CorrectionPhase::Joining(segment))
+            if end_ms == segment.plan.time_ms.end =>
+        {
+            segment.totals.add_parts(owner, totals)?;
+            segment.patch.keys.extend(patch.keys);
+            segment.patch.flows.extend(patch.flows);
+            if segment.totals.is_complete() {
+                let (totals, patch) = (segment.totals.list_blobs().cloned().collect(), segment.patch.clone());
+                correction.results.push(SegmentResult { end_ms, totals, patch: Some(Arc::new(patch)) });
+                correction.phase = CorrectionPhase::Planning { is_final: segment.plan.is_final };
+                state.processing.drop_unused_patches();
+            }
+        }
+        (CorrectionChange::Publish(sums), CorrectionPhase::Publishing) => publish_correction(state, index, *sums)?,
+        _ => return Err(Conflict::Correction.into()),
+    }
+    Ok(())
+}
+
+/// Fails if `plan` would leave a differing flow without a patch at a checkpoint, or in the live track.
+fn create_next_phase(
+    state: &ClusterState,
+    correction: &Correction,
+    plan: Option<SegmentPlan>,
+) -> Result<CorrectionPhase, Conflict> {
+    let (live, assignment) = (&state.processing.live, &state.membership.assignment);
+    let (joined_until_ms, has_patch) = (correction.get_joined_until_ms(), correction.get_last_patch().is_some());
+    let Some(plan) = plan else {
+        let is_complete =
+            !has_patch || joined_until_ms == live.planned_until_ms || correction.get_dry_run_id().is_some();
+        return is_complete.then_some(CorrectionPhase::Publishing).ok_or(Conflict::Plan);
+    };
+    let Range { start, end } = plan.time_ms;
+    let is_contiguous = if has_patch { start == joined_until_ms } else { start >= joined_until_ms };
+    let limit_ms = live.checkpoints.range(start + 1..).next().map_or(live.planned_until_ms, |(&time_ms, _)| time_ms);
+    if !is_contiguous || end <= start || (end > limit_ms && !correction.is_expired()) {
+        return Err(Conflict::Plan);
+    }
+    // The same node gets every segment, and so keeps the differing flows in memory.
+    let node = assignment.keys().nth(correction.id as usize % assignment.len().max(1)).ok_or(Conflict::Partitions)?;
+    let single_node = BTreeMap::from([(*node, PartitionSet::all())]);
+    let totals = Coverage::new(if plan.is_distributed { assignment } else { &single_node });
+    let batch_counts = state.processing.planned_batch_counts.clone();
+    Ok(CorrectionPhase::Joining(Box::new(Segment { plan, batch_counts, totals, patch: Patch::default() })))
+}
+
+fn publish_correction(state: &mut ClusterState, index: usize, sums: CorrectedSums) -> Result<(), Rejection> {
+    let correction = state.processing.corrections.remove(index);
+    let expected = (state.processing.sums_version, state.processing.live.summed_until_ms);
+    if (sums.sums_version, sums.summed_until_ms) != expected || correction.get_dry_run_id().is_some() {
+        return Err(Conflict::Sums.into());
+    }
+    super::check_archive(state, &sums.publication)?;
+    let processing = &mut state.processing;
+    processing.sums_version += 1;
+    processing.published_batch_counts.clone_from(&processing.planned_batch_counts);
+    sums.replacements.into_iter().for_each(|(location, sums)| processing.replace_sums(location, sums));
+    if let Some(span) = processing.live.spans.front_mut() {
+        Arc::make_mut(span).counters.subtract(&sums.removed_counters);
+    }
+    for entry in processing.withdrawals.entries.iter_mut().filter(|entry| entry.index < correction.withdrawal_count) {
+        match *correction.kind {
+            CorrectionKind::Withdrawals => entry.pending_ms = 0..0,
+            CorrectionKind::ExpiredRecords(_) => entry.is_mask_pending = false,
+            _ => {}
+        }
+    }
+    if let Some(policies) = correction.get_new_policies(&processing.rules.applied) {
+        (processing.rules.applied, processing.rules.replaced_schedule) = (policies, None);
+        processing.drop_unused_rules();
+    }
+    if correction.is_expired() {
+        record_expired_counts(state, sums.consumed);
+    } else {
+        processing.attach_patches(&correction);
+        processing.truncate_corrections(correction.time_ms.start);
+    }
+    archive::apply(state, sums.publication)
+}

@@ -1,0 +1,72 @@
+//! Leads each running correction through its phases.
+
+mod changed_input;
+mod differences;
+mod progress;
+mod publication;
+mod segments;
+
+pub(super) use progress::describe_correction;
+
+use super::Coordinator;
+use crate::services::Retry;
+use anyhow::{Context, Result};
+use changed_input::ChangedInput;
+use splitpath_control::ClusterState;
+use splitpath_control::state::processing::{
+    CorrectionChange, CorrectionPhase, Revision, SegmentPlan, is_correction_publishable,
+};
+use std::sync::Arc;
+
+impl Coordinator {
+    pub(super) async fn drive_corrections(self: &Arc<Self>) {
+        let list_revisions =
+            |state: &ClusterState| state.processing.corrections.iter().map(|correction| correction.revision).collect();
+        self.services.run_for_each_key(list_revisions, |revision| self.clone().drive_correction(revision)).await;
+    }
+
+    async fn drive_correction(self: Arc<Self>, revision: Revision) {
+        let (mut states, mut changes) = (self.services.control.subscribe(), None);
+        let mut retry = Retry::new(&self.services, format!("coordinating correction {revision}"));
+        loop {
+            states.mark_unchanged();
+            let is_successful =
+                retry.check_result(self.advance_correction(revision, &mut changes).await).await.is_some();
+            if is_successful && states.changed().await.is_err() {
+                return;
+            }
+        }
+    }
+
+    /// Proposes the next segment or the publication, if one is possible. `cached` keeps the changed input between calls.
+    async fn advance_correction(&self, revision: Revision, cached: &mut Option<ChangedInput>) -> Result<()> {
+        let state = self.services.control.get_state();
+        let correction = state.processing.find_correction(revision).context("the correction has ended")?;
+        let is_planning = matches!(correction.phase, CorrectionPhase::Planning { .. });
+        if !is_planning && !is_correction_publishable(&state, correction) {
+            return Ok(());
+        }
+        let sums_version = state.processing.sums_version;
+        let changes = match cached.take().filter(|changes| changes.sums_version == sums_version) {
+            Some(changes) => cached.insert(changes),
+            None => cached.insert(self.fetch_changed_input(&state, correction).await),
+        };
+        if !is_planning {
+            return self.publish_correction(revision, changes).await;
+        }
+        let plan =
+            segments::plan_segment(&state, correction, &changes.record_counts, &self.services.config).map(|plan| {
+                SegmentPlan {
+                    holders: segments::choose_holders(&state, plan.time_ms.start, &self.inventories.borrow()),
+                    ..plan
+                }
+            });
+        let change = CorrectionChange::PlanSegment {
+            sums_version,
+            result_count: correction.results.len(),
+            wall_time_ms: self.services.environment.host.get_wall_time_ms(),
+            plan,
+        };
+        Ok(self.services.change_correction(revision, change).await??)
+    }
+}

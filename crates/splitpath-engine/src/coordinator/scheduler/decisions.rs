@@ -1,0 +1,280 @@
+//! Decides when a correction starts, and when event time leaves retention. No I/O and no clock.
+
+use crate::EngineConfig;
+use crate::coordinator::throttle::Throttle;
+use splitpath_control::ClusterState;
+use splitpath_control::state::processing::{
+    Correction, CorrectionKind, CorrectionPhase, CorrectionScope, LateBlocks, ProcessingCommand, TrackChange,
+    TrackState, get_closed_until_ms, list_stale_policies,
+};
+use splitpath_control::state::streams::{COPY_COUNT, StreamStatus};
+use splitpath_record::time::HOUR_MS;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+use tokio::time::Instant;
+
+/// The CPU counts as free once no commit of the live track has been outstanding for this long.
+const IDLE_DURATION: Duration = Duration::from_secs(1);
+/// The time in which nodes delete what a new floor releases, and report their new disk usage.
+const DELETION_DURATION: Duration = Duration::from_secs(10);
+/// A finished dry run is discarded after this long, in case its client has been killed.
+const DRY_RUN_TIMEOUT: Duration = Duration::from_secs(120);
+/// While late records of a closed hour keep arriving, they wait for at most this multiple of `correction_interval_ms`.
+const MAX_DEBOUNCE_FACTOR: u64 = 200;
+/// The open hour's late records are corrected this long before its end, so that its close finds only recent ones.
+const CLOSING_LEAD_MS: u64 = 60_000;
+/// A longer queue of late blocks starts a correction at once, which bounds the Raft state.
+const MAX_QUEUE_LENGTH: usize = 4096;
+
+/// What the decisions depend on, beside the control state.
+#[derive(Clone, Copy)]
+pub(super) struct Conditions {
+    pub now: Instant,
+    pub wall_time_ms: u64,
+    /// How much the fullest node needs to delete.
+    pub excess_bytes: u64,
+    pub has_full_disk: bool,
+    pub max_watermark_ms: u64,
+}
+
+/// What earlier decisions have observed. A new leader starts without it.
+pub(super) struct Scheduler {
+    config: EngineConfig,
+    late_throttle: Throttle,
+    expired_throttle: Throttle,
+    /// When the live track last had an outstanding commit.
+    busy_at: Instant,
+    /// The time of the last advance of the floor, and the recovery checkpoint then.
+    last_advance: Option<(Instant, u64)>,
+    /// The floor has already waited for one correction of late records. It does not wait for a second one.
+    has_floor_waited: bool,
+    /// The last time at which there was no finished dry run.
+    dry_run_unfinished_at: Instant,
+}
+
+fn list_queued(state: &ClusterState, is_expired: bool) -> impl Iterator<Item = &LateBlocks> {
+    state.processing.late_blocks.iter().filter(move |late| late.is_expired == is_expired)
+}
+
+/// Returns the running corrections of the retained log.
+fn list_running(state: &ClusterState) -> impl Iterator<Item = &Correction> {
+    state.processing.corrections.iter().map(|correction| &**correction).filter(|correction| !correction.is_expired())
+}
+
+/// Returns the scope of the queued blocks within retention that `is_selected`, if there are any.
+fn select_late_blocks(state: &ClusterState, is_selected: impl Fn(&LateBlocks) -> bool) -> Option<CorrectionScope> {
+    let selected = list_queued(state, false).filter(|late| is_selected(late));
+    let starts_ms: BTreeSet<_> = selected.map(|late| late.blocks.time_ms.start).collect();
+    (!starts_ms.is_empty()).then_some(CorrectionScope::LateRecords(starts_ms))
+}
+
+/// Returns the first time that an operator's command has made stale, and the correction that it needs.
+fn find_requested_change(state: &ClusterState) -> Option<(u64, CorrectionScope)> {
+    let withdrawn =
+        state.processing.withdrawals.find_pending_from_ms().map(|from_ms| (from_ms, CorrectionScope::Withdrawals));
+    let reclassified = list_stale_policies(state).into_iter().find(|(_, has_other_rules)| *has_other_rules);
+    let from_ms = reclassified.map(|(time_ms, _)| time_ms.start);
+    match withdrawn {
+        Some((withdrawn_ms, scope)) => Some((withdrawn_ms.min(from_ms.unwrap_or(u64::MAX)), scope)),
+        None => Some((from_ms?, CorrectionScope::Policies)),
+    }
+}
+
+impl Scheduler {
+    pub fn new(config: EngineConfig, now: Instant) -> Self {
+        let create_throttle = || Throttle::new(Duration::from_millis(config.correction_interval_ms), now);
+        Self {
+            late_throttle: create_throttle(),
+            expired_throttle: create_throttle(),
+            config,
+            busy_at: now,
+            last_advance: None,
+            has_floor_waited: false,
+            dry_run_unfinished_at: now,
+        }
+    }
+
+    pub fn choose_command(&mut self, state: &ClusterState, conditions: &Conditions) -> Option<ProcessingCommand> {
+        let (processing, revision) = (&state.processing, state.processing.live.revision);
+        if processing.live.spans.front().is_some_and(|span| span.is_ended) {
+            self.busy_at = conditions.now;
+        }
+        if let Some(id) = self.find_abandoned_dry_run(state, conditions.now) {
+            return Some(ProcessingCommand::DiscardDryRun { id });
+        }
+        let target_ms = self.find_expired_until_ms(state, conditions).max(self.find_excess_until_ms(state, conditions));
+        // Retired taps close their last hour early, so only a watermark is known to be behind the cluster's clock.
+        let target_ms = target_ms.min(conditions.max_watermark_ms);
+        if let Some(floor_ms) = self.choose_floor(state, conditions.now, target_ms) {
+            return Some(ProcessingCommand::Track { revision, change: TrackChange::AdvanceFloor { floor_ms } });
+        }
+        if processing.get_track_state() != TrackState::Replaying
+            && let Some(scope) =
+                self.choose_correction(state, conditions, target_ms).or_else(|| self.choose_expired(state, conditions))
+        {
+            return Some(ProcessingCommand::StartCorrection(scope));
+        }
+        // A correction holds the floor back, so the checkpoints after it must free space for the log.
+        let needs_space =
+            conditions.has_full_disk && conditions.excess_bytes > 0 && !processing.list_spare_checkpoints().is_empty();
+        needs_space.then_some(ProcessingCommand::Track { revision, change: TrackChange::DropSpareCheckpoints })
+    }
+
+    /// Returns a dry run that has timed out, or that keeps an operator's correction from starting.
+    fn find_abandoned_dry_run(&mut self, state: &ClusterState, now: Instant) -> Option<u64> {
+        let dry_run = list_running(state).find(|correction| correction.get_dry_run_id().is_some());
+        if !dry_run.is_some_and(|dry_run| matches!(dry_run.phase, CorrectionPhase::Publishing)) {
+            self.dry_run_unfinished_at = now;
+        }
+        dry_run?
+            .get_dry_run_id()
+            .filter(|_| find_requested_change(state).is_some() || now - self.dry_run_unfinished_at > DRY_RUN_TIMEOUT)
+    }
+
+    /// Returns the first time whose shed labels can be restored now.
+    fn find_restorable_from_ms(&self, state: &ClusterState, now: Instant) -> Option<u64> {
+        list_stale_policies(state)
+            .first()
+            .map(|(time_ms, _)| time_ms.start)
+            .filter(|_| now - self.busy_at >= IDLE_DURATION)
+    }
+
+    fn choose_floor(&mut self, state: &ClusterState, now: Instant, target_ms: u64) -> Option<u64> {
+        let late_from_ms =
+            list_queued(state, false).map(|late| late.slices_ms.start).min().filter(|_| !self.has_floor_waited);
+        let requested_from_ms = find_requested_change(state).map(|(from_ms, _)| from_ms);
+        let limits_ms = [late_from_ms, requested_from_ms, self.find_restorable_from_ms(state, now)];
+        let limit_ms = limits_ms.into_iter().flatten().fold(target_ms, u64::min);
+        let (floor_ms, _) = state.processing.list_floor_candidates().rfind(|&(time_ms, _)| time_ms <= limit_ms)?;
+        self.last_advance = Some((now, state.processing.live.get_recovery_checkpoint().0));
+        self.has_floor_waited = false;
+        Some(floor_ms)
+    }
+
+    /// Chooses a correction of the retained log. The floor should advance to `floor_target_ms`.
+    fn choose_correction(
+        &mut self,
+        state: &ClusterState,
+        conditions: &Conditions,
+        floor_target_ms: u64,
+    ) -> Option<CorrectionScope> {
+        let ready_until_ms = state.processing.live.ready_until_ms;
+        let closed_until_ms = get_closed_until_ms(ready_until_ms, &state.settings.join);
+        let running_late: Vec<_> =
+            list_running(state).filter(|running| matches!(*running.kind, CorrectionKind::LateRecords(_))).collect();
+        // These records may interrupt other corrections, which then repeat their work for the same time.
+        let is_urgent = |late: &LateBlocks| {
+            let Some(hour_ms) = late.withheld_hour_ms else { return false };
+            hour_ms < closed_until_ms
+                || (late.blocks.time_ms.end + 1..=state.processing.live.planned_until_ms)
+                    .contains(&(hour_ms + HOUR_MS - CLOSING_LEAD_MS))
+                || state.processing.late_blocks.len() > MAX_QUEUE_LENGTH
+        };
+        if running_late.len() < 2
+            && !running_late.iter().any(|running| running.delays_publication(u64::MAX))
+            && let Some(scope) = select_late_blocks(state, is_urgent)
+        {
+            return Some(scope);
+        }
+        let (is_idle, requested) =
+            (list_running(state).next().is_none(), find_requested_change(state).map(|(_, scope)| scope));
+        // Records that replace withdrawn ones follow the withdrawal, so that no version has both.
+        if requested == Some(CorrectionScope::Withdrawals) {
+            return requested.filter(|_| is_idle);
+        }
+        let read_until_ms = list_running(state).map(|running| {
+            running.get_segment().map_or(running.get_joined_until_ms(), |segment| segment.plan.time_ms.end)
+        });
+        if running_late.is_empty()
+            && conditions.now >= self.late_throttle.get_deadline()
+            && let Some(scope) =
+                self.select_complete_hours(state, conditions.wall_time_ms, read_until_ms.max().unwrap_or(0))
+        {
+            self.late_throttle.record_event(conditions.now);
+            return Some(scope);
+        }
+        if !is_idle || requested.is_some() {
+            return requested.filter(|_| is_idle);
+        }
+        if let Some(scope) =
+            select_late_blocks(state, |late| late.slices_ms.start < floor_target_ms || conditions.has_full_disk)
+        {
+            self.has_floor_waited = floor_target_ms > state.processing.live.get_floor().0;
+            return Some(scope);
+        }
+        self.find_restorable_from_ms(state, conditions.now).map(|_| CorrectionScope::Policies)
+    }
+
+    /// Selects the hours from `from_ms` on whose late records have stopped arriving, or have waited long enough.
+    fn select_complete_hours(&self, state: &ClusterState, wall_time_ms: u64, from_ms: u64) -> Option<CorrectionScope> {
+        let mut hours = BTreeMap::<u64, Vec<&LateBlocks>>::new();
+        list_queued(state, false).for_each(|late| hours.entry(late.blocks.time_ms.start).or_default().push(late));
+        hours.retain(|_, queued| {
+            let is_complete = |late: &&LateBlocks| {
+                state.streams.get_status(late.blocks.stream) == Some(StreamStatus::Sealed)
+                    || wall_time_ms.abs_diff(*late.queued_at_ms.end()) >= self.config.correction_interval_ms / 2
+            };
+            // An open hour has no version that would be out of date.
+            let is_overdue =
+                |late: &&LateBlocks| late.withheld_hour_ms.is_none() && self.is_overdue(late, wall_time_ms);
+            (queued.iter().all(is_complete) || queued.iter().any(is_overdue))
+                && queued.iter().all(|late| late.slices_ms.start >= from_ms)
+        });
+        select_late_blocks(state, |late| hours.contains_key(&late.blocks.time_ms.start))
+    }
+
+    fn is_overdue(&self, late: &LateBlocks, wall_time_ms: u64) -> bool {
+        wall_time_ms.abs_diff(*late.queued_at_ms.start()) >= self.config.correction_interval_ms * MAX_DEBOUNCE_FACTOR
+    }
+
+    fn choose_expired(&mut self, state: &ClusterState, conditions: &Conditions) -> Option<CorrectionScope> {
+        let (processing, queued) = (&state.processing, Vec::from_iter(list_queued(state, true)));
+        let has_masks = processing.withdrawals.entries.iter().any(|withdrawal| withdrawal.is_mask_pending);
+        if processing.corrections.iter().any(|running| running.is_expired()) || (queued.is_empty() && !has_masks) {
+            return None;
+        }
+        let closed_until_ms = get_closed_until_ms(processing.live.ready_until_ms, &state.settings.join);
+        let delays_publication =
+            queued.iter().any(|late| late.withheld_hour_ms.is_some_and(|hour_ms| hour_ms < closed_until_ms));
+        if has_masks || delays_publication || conditions.has_full_disk {
+            return Some(CorrectionScope::ExpiredRecords);
+        }
+        // Records that are sent together, also by several taps, must be in one correction to meet each other.
+        let is_complete = queued.iter().all(|late| {
+            conditions.wall_time_ms.abs_diff(*late.queued_at_ms.end()) >= self.config.correction_interval_ms
+        });
+        let is_due = (is_complete || queued.iter().any(|late| self.is_overdue(late, conditions.wall_time_ms)))
+            && conditions.now >= self.expired_throttle.get_deadline();
+        is_due.then(|| self.expired_throttle.record_event(conditions.now)).map(|()| CorrectionScope::ExpiredRecords)
+    }
+
+    /// Returns the newest checkpoint that is older than the retention period in both wall time and event time.
+    ///
+    /// Event time alone would expire everything at a final watermark years ahead, and wall time alone at a clock step.
+    fn find_expired_until_ms(&self, state: &ClusterState, conditions: &Conditions) -> u64 {
+        let (live, retention_ms) = (&state.processing.live, self.config.retention_ms);
+        let expired = live.list_usable_checkpoints().rfind(|(time_ms, checkpoint)| {
+            checkpoint.wall_time_ms + retention_ms <= conditions.wall_time_ms
+                && time_ms + retention_ms <= live.ready_until_ms
+        });
+        expired.map_or(0, |(time_ms, _)| time_ms)
+    }
+
+    /// Returns the oldest checkpoint that releases enough of the log to bring every node within its disk budget.
+    fn find_excess_until_ms(&self, state: &ClusterState, conditions: &Conditions) -> u64 {
+        let live = &state.processing.live;
+        let (recovery_ms, _) = live.get_recovery_checkpoint();
+        let is_deleting = self.last_advance.is_some_and(|(advanced_at, checkpoint_ms)| {
+            conditions.now - advanced_at < DELETION_DURATION && checkpoint_ms == recovery_ms
+        });
+        if conditions.excess_bytes == 0 || is_deleting {
+            return 0;
+        }
+        let released_bytes =
+            (conditions.excess_bytes * state.membership.assignment.len() as u64).div_ceil(COPY_COUNT as u64);
+        let required_bytes = live.get_floor().1.planned_bytes + released_bytes;
+        let sufficient =
+            live.list_usable_checkpoints().find(|(_, checkpoint)| checkpoint.planned_bytes >= required_bytes);
+        sufficient.map_or(recovery_ms, |(time_ms, _)| time_ms)
+    }
+}

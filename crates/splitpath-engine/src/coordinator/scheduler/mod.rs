@@ -1,0 +1,60 @@
+//! Proposes what the scheduling decisions call for.
+
+mod decisions;
+#[cfg(test)]
+mod tests;
+
+use super::Coordinator;
+use crate::services::Retry;
+use decisions::{Conditions, Scheduler};
+use splitpath_control::ClusterState;
+use splitpath_control::state::processing::{ProcessingCommand, TrackChange};
+use splitpath_record::time::format_time;
+use std::time::Duration;
+use tokio::time::Instant;
+
+const TICK_INTERVAL: Duration = Duration::from_millis(500);
+
+impl Coordinator {
+    pub(super) async fn run_scheduler(&self) {
+        let mut scheduler = Scheduler::new(self.services.config.clone(), Instant::now());
+        let mut states = self.services.control.subscribe();
+        let mut retry = Retry::new(&self.services, "scheduling corrections and retention".to_owned());
+        loop {
+            let state = states.borrow_and_update().clone();
+            let conditions = self.observe_conditions(&state);
+            let command = scheduler.choose_command(&state, &conditions);
+            drop(state);
+            if let Some(command) = command {
+                match &command {
+                    ProcessingCommand::Track { change: TrackChange::AdvanceFloor { floor_ms }, .. } => {
+                        tracing::info!(
+                            floor = format_time(*floor_ms),
+                            conditions.excess_bytes,
+                            "advancing the retention floor"
+                        );
+                    }
+                    ProcessingCommand::StartCorrection(scope) => tracing::info!(?scope, "starting a correction"),
+                    _ => {}
+                }
+                retry.check_result(self.services.propose_command(command).await.and_then(|outcome| Ok(outcome?))).await;
+            } else {
+                retry.check_result(Ok(())).await;
+            }
+            if let Ok(Err(_)) = tokio::time::timeout(TICK_INTERVAL, states.changed()).await {
+                return;
+            }
+        }
+    }
+
+    fn observe_conditions(&self, state: &ClusterState) -> Conditions {
+        let inventories = self.inventories.borrow();
+        Conditions {
+            now: Instant::now(),
+            wall_time_ms: self.services.environment.host.get_wall_time_ms(),
+            excess_bytes: inventories.get_sustained_excess_bytes(),
+            has_full_disk: inventories.has_full_disk(),
+            max_watermark_ms: inventories.get_saved_input(state).watermarks_ms.into_values().max().unwrap_or(0),
+        }
+    }
+}

@@ -1,0 +1,107 @@
+use super::*;
+use crate::EngineConfig;
+use splitpath_control::state::processing::CorrectionScope::{self, *};
+use splitpath_control::state::processing::testing::{STEP_BYTES, StateFixture, get_close_ms};
+use splitpath_record::time::{HOUR_MS, INTERVAL_MS, SLICE_MS};
+
+/// A scheduler whose cluster has published three hours.
+struct SchedulerFixture {
+    cluster: StateFixture,
+    scheduler: Scheduler,
+    conditions: Conditions,
+}
+
+impl SchedulerFixture {
+    fn new() -> Self {
+        let now = Instant::now();
+        let conditions =
+            Conditions { now, wall_time_ms: 0, excess_bytes: 0, has_full_disk: false, max_watermark_ms: u64::MAX };
+        Self {
+            cluster: StateFixture::with_hours(3),
+            scheduler: Scheduler::new(EngineConfig::default(), now),
+            conditions,
+        }
+    }
+
+    /// Lets `seconds` pass, applies the next command, and returns its scope if it starts a correction.
+    fn apply_next_command(&mut self, seconds: u64) -> Option<CorrectionScope> {
+        self.cluster.wall_time_ms += seconds * 1000;
+        self.conditions.wall_time_ms = self.cluster.wall_time_ms;
+        self.conditions.now += Duration::from_secs(seconds);
+        let command = self.scheduler.choose_command(&self.cluster.state, &self.conditions)?;
+        self.cluster.apply_processing(command.clone()).unwrap();
+        if let ProcessingCommand::StartCorrection(scope) = command { Some(scope) } else { None }
+    }
+
+    fn finish_last_correction(&mut self) {
+        let id = self.cluster.state.processing.corrections.last().unwrap().id;
+        self.cluster.plan_segment(id, None).unwrap();
+        self.cluster.publish_correction(id).unwrap();
+    }
+
+    fn get_floor_ms(&self) -> u64 {
+        self.cluster.state.processing.live.get_floor().0
+    }
+}
+
+#[test]
+fn continual_late_records_of_one_hour_do_not_delay_those_of_another() {
+    let mut fixture = SchedulerFixture::new();
+    fixture.cluster.add_late_slice(SLICE_MS);
+    let mut starts = Vec::new();
+    for seconds in (2..=3600).step_by(2) {
+        fixture.cluster.add_late_slice(2 * HOUR_MS);
+        if let Some(scope) = fixture.apply_next_command(2) {
+            starts.push((seconds, scope));
+            fixture.finish_last_correction();
+        }
+    }
+    assert_eq!(starts, [(6, LateRecords([0].into())), (2000, LateRecords([2 * HOUR_MS].into()))]);
+}
+
+#[test]
+fn open_hour_is_corrected_before_and_at_its_close_beside_a_reclassification() {
+    let mut fixture = SchedulerFixture::new();
+    fixture.cluster.reclassify_flows(0..HOUR_MS);
+    assert_eq!(fixture.apply_next_command(0), Some(Policies));
+    let ends_ms = [120_000, 60_000, 30_000].map(|lead_ms| 4 * HOUR_MS - lead_ms).into_iter().chain([get_close_ms(4)]);
+    let has_started = ends_ms.map(|end_ms| {
+        fixture.cluster.add_late_slice(3 * HOUR_MS);
+        fixture.cluster.process_until(end_ms);
+        fixture.apply_next_command(0).map(|_| fixture.finish_last_correction()).is_some()
+    });
+    assert_eq!(has_started.collect::<Vec<_>>(), [false, true, false, true]);
+}
+
+#[test]
+fn resent_records_wait_for_the_withdrawal() {
+    let mut fixture = SchedulerFixture::new();
+    fixture.cluster.withdraw_records(0..INTERVAL_MS);
+    fixture.cluster.add_late_slice(SLICE_MS);
+    assert_eq!([60, 60].map(|seconds| fixture.apply_next_command(seconds)), [Some(Withdrawals), None]);
+    fixture.finish_last_correction();
+    assert_eq!(fixture.apply_next_command(0), Some(LateRecords([0].into())));
+}
+
+#[test]
+fn floor_waits_for_one_correction_of_late_records_but_not_for_two() {
+    let mut fixture = SchedulerFixture::new();
+    fixture.conditions.excess_bytes = STEP_BYTES;
+    fixture.cluster.add_late_slice(SLICE_MS);
+    assert_eq!([0, 0].map(|seconds| fixture.apply_next_command(seconds)), [Some(LateRecords([0].into())), None]);
+    assert_eq!(fixture.get_floor_ms(), 0);
+    fixture.cluster.add_late_slice(SLICE_MS);
+    fixture.finish_last_correction();
+    assert_eq!((fixture.apply_next_command(0), fixture.get_floor_ms()), (None, get_close_ms(2)));
+    fixture.conditions.excess_bytes = 0;
+    assert_eq!([9, 1].map(|seconds| fixture.apply_next_command(seconds)), [None, Some(ExpiredRecords)]);
+}
+
+#[test]
+fn full_disk_drops_the_checkpoints_that_a_correction_does_not_need() {
+    let mut fixture = SchedulerFixture::new();
+    fixture.cluster.reclassify_flows(0..HOUR_MS);
+    (fixture.conditions.excess_bytes, fixture.conditions.has_full_disk) = (STEP_BYTES, true);
+    assert_eq!([0, 0].map(|seconds| fixture.apply_next_command(seconds)), [Some(Policies), None]);
+    assert!(fixture.cluster.state.processing.live.checkpoints.keys().eq(&[0, get_close_ms(3)]));
+}

@@ -1,0 +1,227 @@
+//! Joins one segment without and with a correction, and stores the difference.
+
+use super::log_reader::{CorrectionStep, LogReader, ReadScope, SegmentJob};
+use crate::live_flows::{FlowLoader, KeyFilter};
+use crate::owner::{QuotaExceeded, encode_totals, measure_heads};
+use anyhow::Result;
+use bytes::Bytes;
+use splitpath_classify::RuleSet;
+use splitpath_control::state::processing::{BlobPurpose, CorrectionChange, Part, Patch};
+use splitpath_join::{ENCODED_KEY_BYTES, GapSearch, JoinDifference, Joiner, KeyHash, SlicePolicy, encode_keys};
+use splitpath_record::PartitionSet;
+use splitpath_record::time::format_time;
+use splitpath_runtime::get_limits;
+use std::ops::Range;
+use std::sync::Arc;
+use tokio::time::Instant;
+
+/// More keys than this almost surely include a long flow, so a search for their gaps would end at the checkpoint.
+const MAX_SEARCHED_KEY_COUNT: usize = 200;
+
+pub(super) struct SegmentJoin {
+    job: Arc<SegmentJob>,
+    /// Keeps the rules of the last step compiled.
+    rules: [Option<Arc<RuleSet>>; 2],
+}
+
+impl SegmentJoin {
+    pub fn new(job: Arc<SegmentJob>) -> Self {
+        Self { job, rules: [None, None] }
+    }
+
+    /// Commits the job's result, and returns the flows that still differ. `previous` has those of an earlier job.
+    pub async fn commit_difference(mut self, previous: Option<JoinDifference>) -> Result<JoinDifference> {
+        let (job, started_at) = (self.job.clone(), Instant::now());
+        let (services, revision, end_ms) = (&*job.services, job.correction.revision, job.segment.plan.time_ms.end);
+        let mut difference = self.join_segment(previous).await?;
+        // The flows of expired records never meet the retained log.
+        let needs_patch = !job.correction.is_expired();
+        let extract_result = move || {
+            let keys = if needs_patch { difference.list_differing_keys() } else { Vec::new() };
+            let totals = encode_totals(&difference.take_totals());
+            difference.retain_keys(&keys.iter().copied().collect());
+            (difference, keys, totals)
+        };
+        let (difference, keys, totals) = services.run_computation(revision, extract_result).await;
+        let mut patch = Patch { keys: self.store_keys(&keys).await?, flows: Vec::new() };
+        if !patch.is_empty() {
+            patch.flows = self.store_parts(difference.joiners[1].start_checkpoint()).await?;
+        }
+        let totals = Vec::from_iter(totals.into_iter().map(|content| (job.partitions.clone(), content.into())));
+        let totals = self.store_parts(totals.into_iter()).await?;
+        let commit = CorrectionChange::CommitSegment { end_ms, owner: services.control.node_id(), totals, patch };
+        let activity = format!("committing a segment of correction {revision}");
+        services.retry_until_success(activity, || services.change_correction(revision, commit.clone())).await?;
+        let (until, differing_key_count) = (format_time(end_ms), keys.len());
+        tracing::debug!(revision, until, differing_key_count, elapsed = ?started_at.elapsed(), "joined a segment");
+        Ok(difference)
+    }
+
+    async fn join_segment(&mut self, previous: Option<JoinDifference>) -> Result<JoinDifference> {
+        let job = self.job.clone();
+        let (services, revision, plan) = (&*job.services, job.correction.revision, &job.segment.plan);
+        let patches = Vec::from_iter(job.correction.get_last_patch().cloned());
+        let patched_keys = self.load_patched_keys(&patches).await?;
+        let (mut keys, mut filter) = (patched_keys.clone(), None);
+        if plan.is_filtered {
+            let changes = self.list_keys(plan.time_ms.start..plan.changes_until_ms, ReadScope::Changes).await?;
+            keys.extend(changes.into_iter().map(|(_, key)| key));
+            keys.sort_unstable();
+            keys.dedup();
+            if keys.is_empty() {
+                return Ok(JoinDifference::new(self.create_joiner(plan.time_ms.end))?);
+            }
+            filter = Some(self.store_filter(&keys).await?);
+        }
+        let is_sufficient = |JoinDifference { joiners: [old, _], .. }: &JoinDifference| {
+            (old.time_ms(), plan.changes_until_ms) == (plan.time_ms.start, plan.time_ms.start)
+                && *old.partitions() == job.partitions
+        };
+        let mut difference = match previous.filter(is_sufficient) {
+            Some(difference) => difference,
+            None => {
+                let old = self.load_counted_state(&keys, filter.as_ref()).await?;
+                let JoinDifference { joiners: [old, new], changed_input } =
+                    services.run_computation(revision, move || JoinDifference::new(old)).await?;
+                let new = FlowLoader { services, revision, filter: None }.apply_patches(new, &patches).await?;
+                let mut difference = JoinDifference { joiners: [old, new], changed_input };
+                difference.record_patched_keys(&patched_keys);
+                difference
+            }
+        };
+        drop((keys, patched_keys));
+        let mut reader = LogReader::start(&job, plan.time_ms.clone(), ReadScope::Keys(filter));
+        while let Some(step) = reader.read_step().await? {
+            step.changed.iter().for_each(|records| difference.record_changed_input(&records.input));
+            let JoinDifference { joiners: [old, new], changed_input } = difference;
+            let joiners = [self.advance_joiner(old, &step, 0).await?, self.advance_joiner(new, &step, 1).await?];
+            difference = JoinDifference { joiners, changed_input };
+            services.segment_progress.lock().insert(revision, (plan.time_ms.end, step.completed_fraction));
+            if plan.is_filtered && step.time_ms.end >= plan.changes_until_ms {
+                let compare = move || (difference.list_differing_keys().is_empty(), difference);
+                let has_converged;
+                (has_converged, difference) = services.run_computation(revision, compare).await;
+                if has_converged {
+                    break;
+                }
+            }
+        }
+        Ok(difference)
+    }
+
+    fn create_joiner(&self, time_ms: u64) -> Joiner {
+        Joiner::new(
+            self.job.state.settings.join,
+            self.job.state.settings.hash_seed,
+            self.job.partitions.clone(),
+            time_ms,
+        )
+    }
+
+    async fn load_patched_keys(&self, patches: &[Arc<Patch>]) -> Result<Vec<KeyHash>> {
+        let parts = patches
+            .iter()
+            .flat_map(|patch| &patch.keys)
+            .filter(|part| !part.partitions.is_disjoint(&self.job.partitions));
+        let key_lists: Vec<_> = parts.map(|part| part.blob.clone()).collect();
+        let mut keys = self.job.services.load_keys(&key_lists).await?;
+        keys.retain(|key| self.job.partitions.contains(key.partition));
+        Ok(keys)
+    }
+
+    /// Returns the distinct pairs of a slice and a key that has records of `scope` in it.
+    async fn list_keys(&self, time_ms: Range<u64>, scope: ReadScope) -> Result<Vec<(u64, KeyHash)>> {
+        let (mut reader, mut keys) = (LogReader::start(&self.job, time_ms, scope), Vec::new());
+        while let Some(step) = reader.read_step().await? {
+            let mut added = Vec::from_iter(
+                step.changed.iter().chain([&step.unchanged]).flat_map(|records| records.input.iter_keys()),
+            );
+            added.sort_unstable();
+            added.dedup();
+            keys.extend(added);
+        }
+        Ok(keys)
+    }
+
+    /// Returns the state at the start of the segment without the correction. With `filter`, it has only its `keys`.
+    async fn load_counted_state(&mut self, keys: &[KeyHash], filter: Option<&KeyFilter>) -> Result<Joiner> {
+        let (job, start_ms) = (self.job.clone(), self.job.segment.plan.time_ms.start);
+        if job.correction.is_expired() {
+            return Ok(self.create_joiner(start_ms));
+        }
+        let (checkpoint_ms, checkpoint) = job.state.processing.live.find_checkpoint(start_ms);
+        let is_searched = filter.is_some() && keys.len() <= MAX_SEARCHED_KEY_COUNT;
+        let gap_end_ms = if is_searched { self.find_gap_end(keys, checkpoint_ms..start_ms).await? } else { None };
+        let mut joiner = self.create_joiner(gap_end_ms.unwrap_or(checkpoint_ms));
+        if gap_end_ms.is_none() {
+            let loader = FlowLoader { services: &job.services, revision: job.correction.revision, filter };
+            joiner = loader.restore_parts(joiner, &checkpoint.live_flows.parts).await?;
+            joiner = loader.apply_patches(joiner, &checkpoint.patches).await?;
+        }
+        let mut reader = LogReader::start(&job, joiner.time_ms()..start_ms, ReadScope::Keys(filter.cloned()));
+        while let Some(step) = reader.read_step().await? {
+            joiner = self.advance_joiner(joiner, &step, 0).await?;
+        }
+        Ok(joiner)
+    }
+
+    /// Returns a time from which an empty joiner has the state of `keys` at the end of `time_ms`, if that range has one.
+    async fn find_gap_end(&self, keys: &[KeyHash], time_ms: Range<u64>) -> Result<Option<u64>> {
+        let mut search = GapSearch::new(&self.job.state.settings.join, keys, time_ms.end);
+        while let Some((scanned_ms, keys)) = search.start_next_scan() {
+            if scanned_ms.start < time_ms.start {
+                return Ok(None);
+            }
+            search
+                .finish_scan(self.list_keys(scanned_ms, ReadScope::Keys(Some(self.store_filter(&keys).await?))).await?);
+        }
+        Ok(search.get_start_ms())
+    }
+
+    /// Gives `joiner` the input of `step` without the correction if `side` is 0, and else with it.
+    async fn advance_joiner(&mut self, joiner: Joiner, step: &CorrectionStep, side: usize) -> Result<Joiner> {
+        let (services, revision, end_ms) = (&*self.job.services, self.job.correction.revision, step.time_ms.end);
+        let rules = services.compile_rules(step.policies[side].rules, revision).await?;
+        let policy =
+            SlicePolicy { rules: self.rules[side].insert(rules).clone(), is_shed: step.policies[side].is_shed };
+        let (reads, mut input) =
+            ([&step.unchanged.reads[..], &step.changed[side].reads].concat(), step.unchanged.input.clone());
+        input.append(step.changed[side].input.clone());
+        let (mut joiner, input) = measure_heads(services, revision, (&reads, &step.time_ms), joiner, input).await;
+        let join = move || joiner.process_input(input, end_ms, &policy).map(|()| joiner);
+        let (joiner, max_bytes) = (services.run_computation(revision, join).await?, self.job.get_budget_bytes() / 2);
+        if joiner.memory_bytes() > max_bytes { Err(QuotaExceeded(max_bytes).into()) } else { Ok(joiner) }
+    }
+
+    async fn store_filter(&self, keys: &[KeyHash]) -> Result<KeyFilter> {
+        let key_lists = self.store_keys(keys).await?.into_iter().map(|part| part.blob).collect();
+        Ok(KeyFilter { key_lists, partitions: keys.iter().map(|key| key.partition).collect() })
+    }
+
+    /// Stores the sorted `keys`, as lists of consecutive partitions.
+    async fn store_keys(&self, keys: &[KeyHash]) -> Result<Vec<Part>> {
+        let encode_list = |keys: &[KeyHash]| {
+            let partitions = (keys[0].partition..keys[keys.len() - 1].partition + 1).into();
+            (self.job.partitions.intersection(&partitions), encode_keys(keys).into())
+        };
+        let lists = Vec::from_iter(keys.chunks(get_limits().target_page_bytes / ENCODED_KEY_BYTES).map(encode_list));
+        self.store_parts(lists.into_iter()).await
+    }
+
+    async fn store_parts(
+        &self,
+        mut contents: impl Iterator<Item = (PartitionSet, Bytes)> + Send + 'static,
+    ) -> Result<Vec<Part>> {
+        let (services, revision, mut parts) = (&self.job.services, self.job.correction.revision, Vec::new());
+        let purpose = BlobPurpose { revision, time_ms: self.job.segment.plan.time_ms.end };
+        loop {
+            let next;
+            (next, contents) = services.run_computation(revision, move || (contents.next(), contents)).await;
+            let Some((partitions, content)) = next else { return Ok(parts) };
+            let activity = format!("storing a result of correction {revision}");
+            let blob =
+                services.retry_until_success(activity, || services.storage.put_blob(content.clone(), purpose)).await;
+            parts.push(Part { partitions, blob });
+        }
+    }
+}

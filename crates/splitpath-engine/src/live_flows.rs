@@ -1,0 +1,154 @@
+//! Loads stored live flows: checkpoints and patches, whole or for some keys.
+
+use crate::services::Services;
+use anyhow::{Result, ensure};
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use serde::{Deserialize, Serialize};
+use splitpath_control::state::processing::{Part, Patch, Revision};
+use splitpath_join::{Joiner, KeyHash, KeySet, decode_keys};
+use splitpath_record::{BlobRef, PartitionSet};
+use splitpath_runtime::{Access, Lane, Request, Router, Rpc, WorkClass};
+use std::sync::Arc;
+use std::time::Duration;
+
+/// Two corrections can run at once.
+const CACHED_KEY_SET_COUNT: usize = 2;
+const CONCURRENT_FILTER_COUNT: usize = 4;
+/// After this long, the caller reads a part and filters it itself.
+const FILTER_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// A stored set of keys.
+#[derive(Clone)]
+pub(crate) struct KeyFilter {
+    pub key_lists: Vec<BlobRef>,
+    pub partitions: PartitionSet,
+}
+
+/// Returns the state of some keys in one part of a checkpoint or patch, as parts whose lengths the response gives.
+#[derive(Serialize, Deserialize)]
+struct FilterLiveFlows {
+    revision: Revision,
+    time_ms: u64,
+    part: Part,
+    key_lists: Vec<BlobRef>,
+}
+
+impl Rpc for FilterLiveFlows {
+    const METHOD: u16 = 322;
+    const LANE: Lane = Lane::Bulk;
+    const ACCESS: Access = Access::Node;
+    type Response = Vec<usize>;
+}
+
+pub(crate) fn register_handler(services: Arc<Services>, router: &Router) {
+    router.register_body_handler(move |request: Request<FilterLiveFlows>| {
+        let services = services.clone();
+        async move {
+            let parts = services.filter_live_flows(request.header).await?;
+            Ok((parts.iter().map(Bytes::len).collect(), parts))
+        }
+    });
+}
+
+impl Services {
+    pub async fn load_keys(&self, key_lists: &[BlobRef]) -> Result<Vec<KeyHash>> {
+        let mut keys = Vec::new();
+        for blob in key_lists {
+            keys.extend(decode_keys(&self.storage.get_blob(blob).await?)?);
+        }
+        Ok(keys)
+    }
+
+    pub async fn load_key_set(&self, key_lists: &[BlobRef]) -> Result<Arc<KeySet>> {
+        let mut cache = self.key_sets.lock().await;
+        if let Some((_, keys)) = cache.iter().find(|(cached_lists, _)| cached_lists == key_lists) {
+            return Ok(keys.clone());
+        }
+        let keys = self.load_keys(key_lists).await?;
+        let keys = self.environment.run_blocking(WorkClass::Io, move || Arc::new(KeySet::from_iter(keys))).await;
+        cache.push_front((key_lists.to_vec(), keys.clone()));
+        cache.truncate(CACHED_KEY_SET_COUNT);
+        Ok(keys)
+    }
+
+    async fn filter_live_flows(&self, request: FilterLiveFlows) -> Result<Vec<Bytes>> {
+        let keys = self.load_key_set(&request.key_lists).await?;
+        let (content, state) = (self.storage.get_blob(&request.part.blob).await?, self.control.get_state());
+        ensure!(state.is_initialized(), "the node does not know the hash seed yet");
+        let mut joiner =
+            Joiner::new(state.settings.join, state.settings.hash_seed, request.part.partitions, request.time_ms);
+        let filter = move || {
+            joiner.restore(&content)?;
+            joiner.retain_keys(|key| keys.contains(key));
+            Ok(joiner.start_checkpoint().map(|(_, content)| content).collect())
+        };
+        self.run_computation(request.revision, filter).await
+    }
+}
+
+pub(crate) struct FlowLoader<'a> {
+    pub services: &'a Services,
+    pub revision: Revision,
+    pub filter: Option<&'a KeyFilter>,
+}
+
+impl FlowLoader<'_> {
+    /// Returns `parts` without the partitions that `joiner` does not need.
+    fn select_parts(&self, joiner: &Joiner, parts: &[Part]) -> Vec<Part> {
+        let needed = self.filter.map_or(joiner.partitions(), |filter| &filter.partitions);
+        let parts =
+            parts.iter().map(|part| Part { partitions: part.partitions.intersection(needed), blob: part.blob.clone() });
+        parts.filter(|part| !part.partitions.is_empty()).collect()
+    }
+
+    /// Adds the state in `parts` to `joiner`, which is at their time.
+    pub async fn restore_parts(&self, mut joiner: Joiner, parts: &[Part]) -> Result<Joiner> {
+        let time_ms = joiner.time_ms();
+        let reads = stream::iter(self.select_parts(&joiner, parts)).map(|part| self.read_part(part, time_ms));
+        let mut reads = reads.buffered(if self.filter.is_some() { CONCURRENT_FILTER_COUNT } else { 1 });
+        while let Some(contents) = reads.try_next().await? {
+            let restore = move || contents.iter().try_for_each(|content| joiner.restore(content)).map(|()| joiner);
+            joiner = self.services.run_computation(self.revision, restore).await?;
+        }
+        Ok(joiner)
+    }
+
+    pub async fn apply_patches(&self, mut joiner: Joiner, patches: &[Arc<Patch>]) -> Result<Joiner> {
+        for patch in patches {
+            for part in self.select_parts(&joiner, &patch.keys) {
+                let keys = self.services.load_keys(&[part.blob]).await?;
+                let remove_keys = move || {
+                    let keys = KeySet::from_iter(keys);
+                    joiner.retain_keys(|key| !keys.contains(key));
+                    joiner
+                };
+                joiner = self.services.run_computation(self.revision, remove_keys).await;
+            }
+            joiner = self.restore_parts(joiner, &patch.flows).await?;
+        }
+        Ok(joiner)
+    }
+
+    /// A node that holds the part filters it, so that the flows of other keys do not cross the network.
+    async fn read_part(&self, part: Part, time_ms: u64) -> Result<Vec<Bytes>> {
+        let services = self.services;
+        let Some(filter) = self.filter else { return Ok(vec![services.storage.get_blob(&part.blob).await?]) };
+        let holder =
+            part.blob.holders.iter().copied().find(|&node| services.control.get_state().membership.is_up(node));
+        let request = FilterLiveFlows { revision: self.revision, time_ms, part, key_lists: filter.key_lists.clone() };
+        match services.call_node(holder.unwrap_or(services.control.node_id()), &request, FILTER_TIMEOUT).await {
+            Ok((lengths, mut body)) => {
+                ensure!(
+                    lengths.iter().sum::<usize>() == body.len(),
+                    "the lengths of the parts do not add up to the body"
+                );
+                Ok(lengths.into_iter().map(|length| body.split_to(length)).collect())
+            }
+            Err(error) => {
+                tracing::debug!(%error, "a node failed to filter live flows");
+                services.filter_live_flows(request).await
+            }
+        }
+    }
+}

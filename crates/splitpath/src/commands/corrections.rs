@@ -1,0 +1,29 @@
+//! `splitpath corrections`: acts on a running correction.
+
+use crate::arguments::ClusterArguments;
+use anyhow::{Context, Result};
+use splitpath_control::Command;
+use splitpath_control::state::processing::ProcessingCommand;
+use std::io::{self, Write};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Stop the running reclassification, withdrawal or dry run, and undo the command that started it
+    Cancel(ClusterArguments),
+}
+
+pub async fn run_command(arguments: Arguments) -> Result<()> {
+    let Action::Cancel(cluster) = arguments.action;
+    let client = cluster.connect()?;
+    let processing = &client.fetch_state().await?.processing;
+    let correction = processing.corrections.iter().find(|correction| processing.is_cancellable(correction));
+    let correction = correction.context("no correction that an operator started is running")?;
+    client.propose(Command::Processing(ProcessingCommand::CancelCorrection { id: correction.id })).await?;
+    Ok(writeln!(io::stdout(), "cancelled the correction ({}), and undid its command", correction.reason)?)
+}
