@@ -149,7 +149,9 @@ impl Collector {
     }
 
     /// Reports the sequence gaps that still wait for reordered messages, because the tap has stopped listening.
+    /// Data whose template has just arrived is decoded first.
     pub fn report_open_gaps(&mut self, output: &mut dyn Output) {
+        self.expire_pending_sets(0, output);
         for key in self.sessions.list_keys(|entry| entry.session.sequence.get_oldest_gap_ms().is_some()) {
             let (session, mut context) = self.open_session(key, output);
             session.report_gaps(u64::MAX, 0, &mut context.destination);

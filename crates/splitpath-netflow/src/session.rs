@@ -287,6 +287,13 @@ impl Session {
         self.pending_sets.front().map(|set| set.received_ms).into_iter().chain(self.sequence.get_oldest_gap_ms()).min()
     }
 
+    /// Returns the event times that the records of the waiting sets can have.
+    pub fn estimate_pending_times(&self) -> Option<Range<u64>> {
+        let (oldest, newest) = (self.pending_sets.front()?, self.pending_sets.back()?);
+        let time_ms = self.profile.estimate_event_times(oldest.time.unix_ms..newest.time.unix_ms);
+        Some(time_ms.unwrap_or(oldest.received_ms..newest.received_ms + 1))
+    }
+
     /// Returns how long `set` may wait.
     fn get_timeout_ms(&self, set: &PendingSet, template_timeout_ms: u64) -> u64 {
         match self.templates.get(&set.template_id) {

@@ -125,7 +125,7 @@ pub enum Role {
 ///
 /// A record is normalised: ports are 0 unless the protocol has ports, `tcp_flags` is 0 unless it is TCP, and the
 /// evidence is in ASCII lower case with `server_name` trimmed.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Record<'a> {
     pub start_ms: u64,
     pub end_ms: u64,

@@ -99,6 +99,8 @@ pub struct ExportProgress {
     pub(super) sessions: BTreeMap<SenderKey, SessionProgress>,
     /// All input that arrived before this time is read.
     pub(super) drained_ms: u64,
+    /// The event times of the data that is read but waits for its template or options.
+    pub pending_times_ms: Option<Range<u64>>,
 }
 
 impl ExportProgress {
@@ -138,6 +140,9 @@ impl ExportProgress {
 
     /// Copies the sequence numbers from `collector`, which has decoded the added messages.
     pub fn update_sequences(&mut self, collector: &Collector) {
+        self.pending_times_ms = (collector.sessions.entries.values())
+            .filter_map(|entry| entry.session.estimate_pending_times())
+            .reduce(|left, right| left.start.min(right.start)..left.end.max(right.end));
         for (key, entry) in &collector.sessions.entries {
             let key = entry.transport.map(|exporter| SenderKey { version: key.version, domain: key.domain, exporter });
             let progress = key.and_then(|key| self.sessions.get_mut(&key)).filter(|progress| !progress.is_inherited);

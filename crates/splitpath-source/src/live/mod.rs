@@ -25,6 +25,7 @@ pub use directory_source::DirectorySource;
 pub use intake::IntakeHandle;
 pub use intake_threads::LiveInputs;
 pub use receiver::is_exporter_allowed;
+pub(crate) use spool_position::take_pending_times;
 pub use spool_source::SpoolSource;
 pub use spool_writer::SpoolWriter;
 

@@ -118,3 +118,9 @@ impl SpoolPosition {
         self.successor_starts_ms.retain(|&run_id, _| is_listed(run_id));
     }
 }
+
+/// Removes from the `encoded` position the event times of the data that waits in its spool, and returns them.
+pub(crate) fn take_pending_times(encoded: &mut Bytes) -> Result<Option<Range<u64>>> {
+    let mut position = SpoolPosition::decode(encoded)?;
+    Ok(position.progress.pending_times_ms.take().inspect(|_| *encoded = position.encode()))
+}

@@ -1,7 +1,7 @@
 //! Restarts with a spool that is intact, old, empty or damaged.
 
-use crate::fixture::{CSV_HEADER, Fixture, format_rows};
-use splitpath_record::{Source, SourceQuality};
+use crate::fixture::{CSV_HEADER, Fixture, START_MS, format_rows};
+use splitpath_record::{BatchBuilder, Source, SourceQuality};
 use splitpath_source::live::SpoolSource;
 use splitpath_source::{FileOptions, FileSource, SharedPositionSource, SourceKind};
 use std::fs;
@@ -38,7 +38,7 @@ fn restarts_at_any_batch_repeat_nothing_and_lose_nothing_unless_the_disk_is_repl
                     source.release_saved(&fixture.position).unwrap();
                 }
             }
-            source.read_records(&mut splitpath_record::BatchBuilder::new(0), 25).unwrap();
+            source.read_records(&mut BatchBuilder::new(0), 25).unwrap();
             drop(source);
             old_disks.push(copy_spool(&fixture));
             if replaces_disk && random.bool() {
@@ -140,4 +140,31 @@ fn stream_and_ipfix_file_alternate_under_one_name() {
         fixture.save_all(fixture.resume_source(SharedPositionSource::new(SourceKind::Files, files)));
     }
     assert_eq!((fixture.saved_byte_counts, fixture.quality.sequence_gaps), (vec![0, 1, 2, 3], 1));
+}
+
+#[test]
+fn final_watermark_marks_the_intervals_of_data_that_waits_in_the_spool() {
+    for has_template in [false, true] {
+        let mut fixture = Fixture::new();
+        let source = fixture.open_spool(fixture.bind_udp());
+        fixture.send_records([1]);
+        if has_template {
+            fixture.send_templates();
+        }
+        source.get_intake_handle().stop_intake().unwrap();
+        fixture.save_all(fixture.resume_source(SharedPositionSource::new(SourceKind::Spool, source)));
+        assert_eq!(fixture.quality, SourceQuality::default());
+        for (advance_ms, expects_loss) in [(0, false), (1000, !has_template), (1000, false)] {
+            let options = FileOptions { until_ms: Some(fixture.watermark_ms + advance_ms), ..FileOptions::default() };
+            let files = FileSource::open(Vec::<PathBuf>::new(), options).unwrap();
+            let mut source = fixture.resume_source(SharedPositionSource::new(SourceKind::Files, files));
+            let mut builder = BatchBuilder::new(fixture.watermark_ms);
+            let progress = source.read_records(&mut builder, 1).unwrap();
+            let header = builder.finish(&progress).header;
+            let has_loss =
+                header.quality.iter().any(|dated| dated.quality.has_loss() && dated.time_ms.contains(&START_MS));
+            assert_eq!(has_loss, expects_loss, "has_template {has_template}, advance_ms {advance_ms}");
+            (fixture.position, fixture.watermark_ms) = (header.source_position, header.watermark_ms);
+        }
+    }
 }

@@ -1,0 +1,112 @@
+//! Times a tap's computation from the messages of an IPFIX file in memory to finished batches.
+
+use anyhow::Result;
+use clap::Parser;
+use rustix::time::{ClockId, clock_gettime};
+use splitpath_netflow::{
+    Collector, CollectorSettings, Defect, Exporter, ExporterOptions, LinkOptions, LinkSelector, Observation, Output,
+    RecordOutput, read_ipfix_frame,
+};
+use splitpath_record::{Batch, BatchBuilder, BlockReader, Record, SourceProgress, decode_block};
+use std::hash::{Hash, Hasher};
+use std::io::Read;
+use std::path::PathBuf;
+use std::time::Duration;
+
+const READ_BYTES: u64 = 256 << 10;
+
+#[derive(Parser)]
+struct Arguments {
+    file: PathBuf,
+    /// Records per batch. The default is 250 ms of a busy link
+    #[arg(long, default_value_t = 37_500)]
+    batch_records: usize,
+    /// Decode the batches, and print their number of keys and a digest of their records
+    #[arg(long)]
+    verify: bool,
+    #[command(flatten)]
+    options: ExporterOptions,
+}
+
+struct BuilderOutput {
+    builder: BatchBuilder,
+    selector: LinkSelector,
+    record_count: usize,
+}
+
+impl RecordOutput for BuilderOutput {
+    fn emit_records(&mut self, records: &[Record], observations: &[Observation]) {
+        self.selector.count_activity(&LinkOptions::default(), records, observations);
+        self.record_count += records.len();
+        records.iter().for_each(|record| self.builder.push(record));
+    }
+}
+
+impl Output for BuilderOutput {
+    fn report_defect(&mut self, defect: &Defect) {
+        eprintln!("{}", defect.cause);
+    }
+}
+
+fn get_cpu_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("CPU time is not negative")
+}
+
+/// Returns the number of entries in `batch`, and the sum of its records' hashes.
+fn digest_batch(mut batch: Batch) -> Result<(usize, u64)> {
+    let (mut entry_count, mut digest) = (0, 0u64);
+    for block in &batch.header.blocks {
+        let block = batch.payload.split_to(block.length as usize);
+        entry_count += BlockReader::parse(&block)?.entry_count();
+        decode_block(&block, |record| {
+            let mut hasher = std::hash::DefaultHasher::new();
+            record.hash(&mut hasher);
+            digest = digest.wrapping_add(hasher.finish());
+        })?;
+    }
+    Ok((entry_count, digest))
+}
+
+fn main() -> Result<()> {
+    let Arguments { file, batch_records, verify, options } = Arguments::parse();
+    let mut collector = Collector::new(CollectorSettings { options, ..CollectorSettings::default() });
+    let mut output =
+        BuilderOutput { builder: BatchBuilder::new(0), selector: LinkSelector::default(), record_count: 0 };
+    let (mut file, mut buffer, exporter) =
+        (std::fs::File::open(file)?, Vec::new(), Exporter::Udp(([192, 0, 2, 1], 4739).into()));
+    let (mut cpu_time, mut stored_bytes, mut entry_count, mut digest) = (Duration::ZERO, 0, 0, 0u64);
+    loop {
+        let is_last = file.by_ref().take(READ_BYTES).read_to_end(&mut buffer)? == 0;
+        let (started_at, mut offset, mut batches) = (get_cpu_time(), 0, Vec::new());
+        while let Some(frame) = read_ipfix_frame(&buffer[offset..])? {
+            offset += frame.message.len();
+            collector.decode_message(exporter, frame.message, frame.export_ms, &mut output);
+            if output.builder.is_full(batch_records) {
+                batches.push(output.builder.finish(&SourceProgress::default()));
+            }
+        }
+        batches.extend(is_last.then(|| output.builder.finish(&SourceProgress::default())));
+        cpu_time += get_cpu_time() - started_at;
+        buffer.drain(..offset);
+        stored_bytes += batches.iter().map(|batch| batch.payload.len()).sum::<usize>();
+        for batch in batches.into_iter().filter(|_| verify) {
+            let (batch_entry_count, batch_digest) = digest_batch(batch)?;
+            (entry_count, digest) = (entry_count + batch_entry_count, digest.wrapping_add(batch_digest));
+        }
+        if is_last {
+            break;
+        }
+    }
+    let (started_at, state_bytes, record_count) =
+        (get_cpu_time(), collector.encode().len(), output.record_count as f64);
+    println!(
+        "{record_count} records: {:.1} ns and {:.2} stored bytes each; {state_bytes} bytes of state in {:.0?}",
+        cpu_time.as_nanos() as f64 / record_count,
+        stored_bytes as f64 / record_count,
+        get_cpu_time() - started_at
+    );
+    if verify {
+        println!("{:.3} keys per record, digest {digest:016x}", entry_count as f64 / record_count);
+    }
+    Ok(())
+}
