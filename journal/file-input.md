@@ -22,6 +22,8 @@ every hour before the tap found it invalid. The watermark now never passes the l
 
 ## The position
 
+This is the design of a523f5e. [repeated-input.md](repeated-input.md) describes what replaced it.
+
 It travels in every batch, so it must be small. A file index and offset cannot recognise a later command, and a list of
 all files grows without bound. We keep the length and XXH3 digest of the saved part of the last 128 files (under 4 KiB),
 one digest for the files that the latest command completed, and one time for everything older. Where that cannot

@@ -1,0 +1,70 @@
+# Repeated input: the ledger
+
+## Problem
+
+a523f5e identified a file by a digest of its bytes, in two lists in the source position: 128 files for commands, and 48
+for a watched directory. A sorted, saved-again, repaired or merged file counted twice. So did a file sent by both
+routes, and an `rsync` that copied 60 files again.
+
+## What identifies a record
+
+The directed flow key, `end` and `bytes`. `start` is left out because an interim record gets its start from the
+exporter state, which differs when a file is read again. Direction and evidence are left out because options change them.
+Running totals change `bytes` too, so an entry also keeps the digest of the file's bytes.
+
+Counting each distinct record once is not enough: a file in which 4000 was corrected to 400 would add both values. Hence
+the refusal of a file that has at least half of a sent file, lacks the rest, and has new records.
+
+## Where it is stored
+
+| option | outcome |
+|---|---|
+| the source position | every batch carries it, and it is limited to 1 MiB |
+| the Raft state | every command copies it, and every client fetches it. A year has 105,120 files per tap |
+| compare with the log on the nodes | exact, but only within retention, so a second mechanism is needed anyway |
+| every digest, for ever | 8 bytes per record is 95 GB per day for one link at full load |
+| **pages in blobs, listed in Raft; all digests of small and recent files, samples of the rest** | at most 48 pages of 2 MiB |
+
+Finding one repeated record in a file of any size needs space for each record, so large and old files are sampled, and
+`docs/input.md` states what that misses. The design proposed the smallest digests per interval. Because the new file is
+checked in full, the sample need not be consistent between files, and one digest per run of consecutive records is
+cheaper (no heap) and finds every contiguous overlap of two runs. A fixed stride would see only one direction of a file
+in which requests and replies alternate.
+
+Batches and pages cannot be saved atomically. So a stream locks the ledger, and its position summarises the files since
+the last commit. The seal of a stream that holds the lock hands that position to the next holder. The same lock orders
+a watched directory, a command beside it, and withdrawals. A withdrawal changes no page: each entry has the number of
+withdrawals before it, and only the pieces in later withdrawals are sent again.
+
+Two mistakes:
+- The sample of an interrupted file stayed in force after the file was completed, so a resumed command could refuse an
+  overlap that it accepted without a crash. A complete entry now names the entries that it continues.
+- A fixed bound per tap is not enough, since retention cannot free the ledger: with a small disk budget a node stayed
+  full with an empty log. All ledgers now share a tenth of the capacity, and the oldest pages lose digests first.
+
+## Measurements
+
+`scripts/measure_repeats.py`, release build of 048df27, on a 32-core guest with a load average of 30 to 45.
+
+With 105,120 files of 100 records behind it, a command with one file takes, from start to exit: 0.04 to 0.09 s for a new
+file, 0.04 to 0.11 s for a repeated one, and 0.07 to 0.22 s for a late one. The target is 2 s.
+
+Tap CPU-seconds for 4.9 million CSV records, as medians of five alternating runs, per round:
+
+| input | a523f5e | 048df27 | difference |
+|---|---|---|---|
+| one file | 0.94, 1.00, 0.98 | 0.98, 1.06, 1.05 | 4 to 7% |
+| six files, rotated by `end` | 0.98, 1.08, 1.29, 1.23 | 1.16, 1.09, 1.39, 1.43 | 1 to 19%, about 11% |
+
+**The target of 5% is missed for rotated files, and not shown for one file.** The difference includes all other changes
+to the tap between these commits, and single runs vary by 15%. One file pays for the digests. Rotated files overlap in
+`start` by the export timeout, and that part is parsed once more, so that a file is refused before any of it is saved.
+
+| further step | why it is not built |
+|---|---|
+| check while sending, and stop at the first repeat | free, but the records between two samples are saved before the refusal |
+| hold the overlap's batches in the sender until the check ends | sound and nearly free, but a source must be able to discard batches |
+| let the first pass read `end` too | only records that end within a sent file's time can repeat it, which leaves the idle timeout as the overlap. The next step; it changes every scanner |
+
+In 240 seeds of the property test, 10,648 overlapping files were accepted and 2,223 refused. No record counted twice.
+Its files have up to 6,000 records, so it does not test the sampling of large ones.
