@@ -13,6 +13,7 @@ const UPDATE_COMMAND: &str = "UPDATE_SCHEMA=1 cargo test -p splitpath-schema";
 /// Each stored format's name, its version constant, and its root types. The last two are parts of `PATH#NAME;`.
 /// Every other serialized type belongs to the cluster version.
 const STORED_FORMATS: &[(&str, &str, &[&str])] = &[
+    ("billing", "billing/store.rs#BILLING_FORMAT_VERSION;", &["#Contracts;", "#IssuedBill;"]),
     ("block", "block/layout.rs#FORMAT_VERSION;", &["record/src/block/"]),
     (
         "checkpoint",

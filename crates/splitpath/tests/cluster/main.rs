@@ -18,6 +18,7 @@ mod membership;
 mod memory;
 mod monitoring;
 mod overload;
+mod planning;
 mod recipes;
 mod recovery;
 mod repair;
