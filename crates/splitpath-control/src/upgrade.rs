@@ -34,7 +34,7 @@ pub async fn follow_cluster_version(service: &Service, router: &Router) -> Resul
 
 /// Raises the cluster version to the newest one that this program supports, and returns it.
 ///
-/// Fails if a member does not answer, or if that would make the cluster refuse a member or a connected tap.
+/// Fails if a member does not answer, or if that would make the cluster refuse a member or a connected process.
 pub async fn finish_upgrade(client: &ControlClient) -> Result<ClusterVersion> {
     let (state, target) = (client.fetch_state().await?, *SUPPORTED_CLUSTER_VERSIONS.end());
     if state.cluster_version >= target {
@@ -45,7 +45,7 @@ pub async fn finish_upgrade(client: &ControlClient) -> Result<ClusterVersion> {
         let response = client.environment().call(&member.address, &ListPeerVersions, REQUEST_TIMEOUT).await;
         let (version, mut peers) = response
             .with_context(|| format!("cannot check the release of node {:?}; start or remove it", member.name))?;
-        peers.retain(|(peer, _)| matches!(peer, Peer::Tap(_) | Peer::Taps(_)));
+        // Every role counts, because a tap can run with an administrator's credential.
         peers.push((Peer::Node(member.name.clone()), version));
         outdated.extend(peers.iter().filter(|(_, version)| *version < target).map(|(peer, _)| peer.to_string()));
     }

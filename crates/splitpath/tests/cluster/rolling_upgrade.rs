@@ -49,7 +49,8 @@ fn rolling_upgrade_changes_no_counter_and_then_refuses_the_old_build() {
         expect_success(&mut switch_to_next_build(&cluster.build_up_command(3)));
         wait_for_tap_progress(&cluster);
     }
-    expect_failure(&mut finish_upgrade, &["tap \"link01\", tap \"link02\""]);
+    // The taps of a local cluster use the administrator's credential.
+    expect_failure(&mut finish_upgrade, &["on: admin \"admin\"."]);
     restart_taps("--rate 3000");
     wait_for_tap_progress(&cluster);
     expect_success(&mut finish_upgrade);
