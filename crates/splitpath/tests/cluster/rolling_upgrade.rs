@@ -58,7 +58,14 @@ fn rolling_upgrade_changes_no_counter_and_then_refuses_the_old_build() {
     let refusal = ["cluster version 3, but this program supports at most 2"];
     expect_failure(&mut cluster.build_command("links set-capacity 1G link01"), &refusal);
     cluster.kill_node(2);
-    expect_failure(build_command("node --config").arg(cluster.directory.path().join("node-2.toml")), &refusal);
+    let [config_path, log_path] = ["node-2.toml", "refused.log"].map(|name| cluster.directory.path().join(name));
+    let log = std::fs::File::create(&log_path).unwrap();
+    let refused_node = Process::spawn(build_command("node --config").arg(config_path).stderr(log));
+    wait_until(|| {
+        let log = std::fs::read_to_string(&log_path).unwrap();
+        log.contains(refusal[0]).then_some(()).ok_or(log)
+    });
+    drop(refused_node);
     expect_success(&mut switch_to_next_build(&cluster.build_up_command(3)));
 
     restart_taps("");
