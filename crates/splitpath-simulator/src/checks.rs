@@ -70,7 +70,8 @@ pub(crate) fn list_violations(world: &World, scenario: &Scenario) -> Vec<String>
     }
     let mut descriptions: Vec<_> = violations.iter().map(ToString::to_string).collect();
     descriptions.extend(compare_with_reference(world, reports));
-    descriptions.extend(compare_with_input(reports, scenario, false));
+    // A full spool can delay the datagram which proves that nothing was missed.
+    descriptions.extend(compare_with_input(reports, scenario, world.statistics.contains_key("full spool")));
     if has_shed_labels && !has_expired {
         descriptions.push("the log is retained, but the shed labels are not restored".into());
     }

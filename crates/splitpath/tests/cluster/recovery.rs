@@ -181,3 +181,33 @@ fn backup_that_is_unpacked_by_hand_needs_a_forced_quorum() {
         startup.wait_for_success();
     });
 }
+
+fn sum_metric(cluster: &TestCluster, node_count: usize, name: &str) -> f64 {
+    let fetch_value = |number| {
+        let address = read_setting(&cluster.directory.path().join(format!("node-{number}.toml")), "http_address");
+        let metrics = expect_success(&mut build_curl_command(&format!("http://{address}/metrics")));
+        metrics.lines().find_map(|line| line.strip_prefix(name)?.trim().parse::<f64>().ok()).expect(name)
+    };
+    (1..=node_count).map(fetch_value).sum()
+}
+
+#[test]
+fn either_of_two_sites_is_destroyed_without_loss_or_operator() {
+    let trace = TestTrace::generate("--taps 2 --duration 20m --rate 100");
+    let count_crossed_bytes = |cluster: &TestCluster| sum_metric(cluster, 4, "splitpath_cross_zone_append_bytes_total");
+    for (tap_index, site) in [[1, 2], [3, 4]].iter().enumerate() {
+        let cluster = TestCluster::start_with_options(5, &trace.taps, &trace.get_rules_path(), "--zones a,a,b,b,c --vote-only 5");
+        wait_for_status(&cluster, |status| status["zones"]["survives_zone_loss"] == true);
+        let mut taps = [(0, 1), (1, 3)].map(|(index, number)| {
+            cluster.start_tap(&trace, &trace.taps[index], &format!("--rate 10000 --home-node node-{number}"))
+        });
+        wait_until(|| (count_crossed_bytes(&cluster) > 500_000.0).then_some(()).ok_or("few bytes have crossed".into()));
+        taps[tap_index].send_signal(Signal::KILL);
+        destroy_nodes(&cluster, site);
+        fs::remove_dir_all(cluster.directory.path().join(format!("spool-{}", trace.taps[tap_index]))).ok();
+        taps[tap_index] = cluster.start_tap(&trace, &trace.taps[tap_index], "");
+        taps.iter_mut().for_each(Process::wait_for_success);
+        assert_eq!(cluster.wait_for_truth(&trace), [1]);
+        assert_eq!(cluster.fetch_status()["zones"]["survives_zone_loss"], false);
+    }
+}

@@ -137,8 +137,13 @@ pub struct TestCluster {
 
 impl TestCluster {
     pub fn start(node_count: usize, taps: &[String], rules_path: &Path) -> Self {
+        Self::start_with_options(node_count, taps, rules_path, "")
+    }
+
+    /// `options` are further space-separated arguments of `cluster up`.
+    pub fn start_with_options(node_count: usize, taps: &[String], rules_path: &Path, options: &str) -> Self {
         let cluster = Self { directory: TempDir::new().unwrap(), taps: taps.join(",") };
-        expect_success(cluster.build_up_command(node_count).arg("--rules").arg(rules_path));
+        expect_success(cluster.build_up_command(node_count).arg("--rules").arg(rules_path).args(options.split_whitespace()));
         cluster
     }
 
