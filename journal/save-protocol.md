@@ -52,9 +52,9 @@ This costs one entry per tap restart, and removes a file format.
 
 **"Fence all eligible nodes but one", the original plan.** Batch n is saved on A and B. A returns with an old disk, and
 B is down. A and C both say that they lack n, so the seal drops a saved batch. A node cannot tell that its disk is old,
-but it can tell that it has restarted. So only a *witness* proves absence: a process that has run since the stream was
+but it can tell that it has restarted. So only an *authoritative* answer proves absence: that of a process that has run since the stream was
 opened, or whose incarnation number the tap has named in a request. Before the tap does so, it discards that node's
-earlier acknowledgements. For every pair of eligible nodes, the seal needs one witness or both answers. The cost: after
+earlier acknowledgements. For every pair of eligible nodes, the seal needs one authoritative answer or both answers. The cost: after
 a restart of the whole cluster with one node missing, a crashed tap waits until that node returns or is removed.
 
 **A new stream whenever the eligible set changes.** Seal and open are two Raft entries, during which nothing can be

@@ -30,16 +30,19 @@ a stream that expired before its hour, although flows of that stream continue in
 | bug | frequency | fix |
 |---|---|---|
 | **Wrong answer.** The coordinator chose a retention floor, a reclassification was committed first, and the floor then passed it. The command succeeded, and the hours kept their old labels. | 3 in 6,500 seeds | The state machine rejects that floor |
-| **Lost commit.** Four voters became five in one step, stored by only two of the four. One of those returned with an old disk, surveyed the other two, and helped to elect one. | 1 in about 60,000 | Always use a joint configuration; see voter-recovery.md |
+| **Lost commit.** Four voters became five in one step, stored by only two of the four. One of those returned with an old disk, asked the other two, and helped to elect one. | 1 in about 60,000 | Always use a joint configuration; see voter-recovery.md |
 | A draining leader transferred leadership to a dead voter. The transfer ended its term, it won the next election, and the failure detector started again from zero, forever. | 2 in 10,000 | Choose a voter that has acknowledged an entry of this term |
-| `force-quorum` continued from a learner that the restarted voters had never heard of, so their surveys never sufficed. | 1 in 10,000 | Also survey the sender of the last refused message |
+| `force-quorum` continued from a learner that the restarted voters had never heard of, so their quorum reads never sufficed. | 1 in 10,000 | Also ask the sender of the last refused message |
 | Only a learner had the last entry. It became the floor of the restarted voters, which none could reach, and `force-quorum` refuses while all voters answer. | 1 in 10,000 | Take the floor from voters and the last leader only |
 | A restarted voter waited for entries of a lost voter. That is correct, but the diagnosis gave no cause. | 1 in 6,500 | Count such a voter as recovering |
-| A version for records past retention lacked the note that other late records were pending, just after a correction had replaced the live track. | once | Add the note until the new track has surveyed all planned batches |
+| A version for records past retention lacked the note that other late records were pending, just after a correction had replaced the live track. | once | Add the note until the new track has listed all planned batches |
 | A correction that began for shed labels also joined records that came later, but its versions gave only the first reason. | once | Add the causes that arise while it runs |
 | After one timeout an owner avoided a holder for 120 s. The other holder reserved its chunks for owners that never came, so each full cache stalled all owners for 5 s. | 5 in 15,000 | Do not reserve for such requests |
 | A release dropped the pending corrections of published hours, and no report said so. | 4 in 80 releases | A note in the first unpublished hour. Adding it only while a correction was pending failed once more: late records arrived between the description and the release. |
 | Nodes over their disk budget refused even the slowest tap, so nothing could expire. | once | Accept that tap once processing has drained |
+| A node that only votes exited at its start, because the check of its settings built a cluster of that node alone. | always | Check it as a storing node |
+| **Unmarked loss.** An hour that had lost *all* its records got no version, and so no mark. | 3 in 600 | Publish each hour that a loss overlaps |
+| A segment with transient read errors was deleted when its readable batches expired, with the batches that the errors hid. | once | Keep it until 16 scans have failed |
 | A founder that was cut off at initialization became no member. | | Initialize only with all seeds |
 | A founder lost its disk between its votes and its first entry, and no cluster was created. | | See voter-recovery.md |
 
@@ -56,9 +59,17 @@ destroyed the last batches of a stream, together with the only record of its sav
 - Otherwise the seal is refused for good, since resuming earlier would count records twice. The operator must retire the
   tap at a time and continue under a new name.
 
-Committing the source position with every plan would remove the second case. It was not built: a position can have up
-to 1 MiB, and the case needs two lost disks and a tap restart at once. The fault now selects only batches that a later
-batch has declared saved, so the simulator does not cover these two cases.
+Both cases are now disasters of their own in the simulator. [data-loss.md](data-loss.md) has the fix.
+
+## The spool
+
+The simulator missed two stalls, because it had no spool and reached no size limit. The limits are now per thread, and a
+seed divides them by up to 1,024. A live tap's watermark follows its clock, and simulating 80 minutes of Raft heartbeats
+would cost 100 times a seed. So the trace is still sent within seconds, and a thin wrapper around the real spool source
+translates the arrival time that it has reached into the event time of that datagram.
+
+A simulated socket keeps each datagram until the spool has synced it. With loss, the checker could only require a mark,
+and a takeover that dropped records would pass.
 
 ## Determinism
 
@@ -71,6 +82,9 @@ Wrong guesses: the global random state of `futures::select!`, which nothing here
 
 At first any failing seed counted as a catch. "Let an old disk vote" was then caught by a stalled cluster, which an
 unrelated bug could also cause. Each bug must now show its own symptom.
+
+One optimized build and 300 seeds for each bug were too slow for CI. All bugs now go into one copy of the source, each
+behind an environment variable. The search skips the seeds without the needed feature, and stops at the first catch.
 
 ## Cost
 

@@ -8,20 +8,20 @@ test `random_old_disks_and_partitions_lose_no_commit` loses an acknowledged comm
 |---|---|
 | refuse votes until a leader has refilled the log | not built: after a restart of all nodes there is never a leader, and a deposed leader can do the refilling |
 | a new id on every start | not built: the old ids hold the majority, so a restart of all nodes never recovers |
-| survey n - majority + 1 other voters, adopt their highest term, vote for no log behind theirs | built; **loses a commit** in the case below |
+| a quorum read: ask n - majority + 1 other voters, adopt their highest term, vote for no log behind theirs | built; **loses a commit** in the case below |
 | the same, plus a fence unless all voters answer (chosen) | passes all cases |
 
-## Why the survey alone is not enough
+## Why the quorum read alone is not enough
 
-The survey finds what was committed *before* it. But an acknowledgement that the voter has forgotten is still in the
+The quorum read finds what was committed *before* it. But an acknowledgement that the voter has forgotten is still in the
 leader's memory, and can complete a majority *afterwards*. With voters A (leader), X, B, C and D:
 
 1. X acknowledges entry e. Only A and X have it.
-2. X restarts with an old disk, and surveys B, C and D. None has e.
+2. X restarts with an old disk, and asks B, C and D. None has e.
 3. B acknowledges e. A counts A, X and B, and tells the client that e is committed.
 4. A and B are cut off. X, C and D elect a leader without e.
 
-`forgotten_acknowledgement_does_not_complete_a_lost_commit` runs this sequence. It fails with the survey alone. The
+`forgotten_acknowledgement_does_not_complete_a_lost_commit` runs this sequence. It fails with the quorum read alone. The
 random test does not find the case in its five default seeds.
 
 If every voter answers, the leader is among them, and its log covers all that X ever acknowledged. That is the usual
@@ -31,16 +31,16 @@ A's term. The price is one election when a voter restarts while another is unrea
 
 The same hole exists for a forgotten vote, whose term X cannot know. The fence therefore skips 1,000 terms. This is an
 assumption, not a proof: a candidate would have to win 1,000 pre-votes in a row while none of its vote requests reached
-the surveyed voters.
+the voters that answered.
 
 ## Other findings
 
 - The floor can be an uncommitted entry whose only holder then dies, which would block every election. A voter that
-  is behind its floor and has no leader surveys again. Each survey is sufficient by itself, so it keeps the lowest floor.
-- The survey learns of a change of voters only if a majority of the *former* voters has stored it. openraft adds or
+  is behind its floor and has no leader reads again. Each quorum read is sufficient by itself, so it keeps the lowest floor.
+- The quorum read learns of a change of voters only if a majority of the *former* voters has stored it. openraft adds or
   removes a single voter without a joint configuration. The simulator grew four voters to five with only two of the four,
   restored the old disk of one of those, and lost a commit. Every change now passes through a joint configuration.
-- An old disk also has an old list of voters. The survey follows the list in the most advanced log that it has seen.
+- An old disk also has an old list of voters. The quorum read follows the list in the most advanced log that it has seen.
 - A first design for `has_joined` counted a stored vote. The simulator then wiped the founder between its votes and its
   first entry, and no cluster was ever created. Only a log entry or a cluster id counts now.
 - Removing the recovery makes five of the eight tests in `tests/cluster/recovery.rs` of that time fail; removing only
