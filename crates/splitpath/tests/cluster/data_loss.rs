@@ -28,8 +28,11 @@ fn send_without_final_watermark(trace: &TestTrace, cluster: &TestCluster) {
     });
 }
 
+/// Sends no file, because a tap refuses one that it cannot compare with its lost ledger.
 fn close_all_hours(trace: &TestTrace, cluster: &TestCluster) {
-    trace.taps.iter().for_each(|tap| cluster.start_tap(trace, tap, "").wait_for_success());
+    for tap in &trace.taps {
+        expect_success(&mut cluster.build_tap_command(tap, &format!("--stdin --until {FINAL_WATERMARK}")));
+    }
 }
 
 /// Restarts the cluster after calling `damage_file` with each file in `storage/{directory}` of every node.

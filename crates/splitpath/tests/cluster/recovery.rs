@@ -196,7 +196,8 @@ fn either_of_two_sites_is_destroyed_without_loss_or_operator() {
     let trace = TestTrace::generate("--taps 2 --duration 20m --rate 100");
     let count_crossed_bytes = |cluster: &TestCluster| sum_metric(cluster, 4, "splitpath_cross_zone_append_bytes_total");
     for (tap_index, site) in [[1, 2], [3, 4]].iter().enumerate() {
-        let cluster = TestCluster::start_with_options(5, &trace.taps, &trace.get_rules_path(), "--zones a,a,b,b,c --vote-only 5");
+        let cluster =
+            TestCluster::start_with_options(5, &trace.taps, &trace.get_rules_path(), "--zones a,a,b,b,c --vote-only 5");
         wait_for_status(&cluster, |status| status["zones"]["survives_zone_loss"] == true);
         let mut taps = [(0, 1), (1, 3)].map(|(index, number)| {
             cluster.start_tap(&trace, &trace.taps[index], &format!("--rate 10000 --home-node node-{number}"))

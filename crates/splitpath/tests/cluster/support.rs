@@ -143,7 +143,9 @@ impl TestCluster {
     /// `options` are further space-separated arguments of `cluster up`.
     pub fn start_with_options(node_count: usize, taps: &[String], rules_path: &Path, options: &str) -> Self {
         let cluster = Self { directory: TempDir::new().unwrap(), taps: taps.join(",") };
-        expect_success(cluster.build_up_command(node_count).arg("--rules").arg(rules_path).args(options.split_whitespace()));
+        expect_success(
+            cluster.build_up_command(node_count).arg("--rules").arg(rules_path).args(options.split_whitespace()),
+        );
         cluster
     }
 
