@@ -24,8 +24,9 @@ const FILES: &[(&str, &str, &str)] = embed_files! {
     SCRIPT_TYPE => [
         "api.js", "chart.js", "colors.js", "columns.js", "controls.js", "coverage.js", "dom.js", "form.js", "format.js",
         "health.js", "link-settings.js", "loader.js", "main.js", "pages.js", "range.js", "route.js", "series.js",
-        "time.js", "pages/cluster.js", "pages/hour-versions.js", "pages/hour.js", "pages/hours.js", "pages/links.js",
-        "pages/settings.js", "pages/traffic.js", "vendor/preact.js", "vendor/uplot.js",
+        "time.js", "pages/bill.js", "pages/bills.js", "pages/capacity.js", "pages/changes.js", "pages/cluster.js",
+        "pages/contracts.js", "pages/dispute.js", "pages/hour-versions.js", "pages/hour.js", "pages/hours.js",
+        "pages/links.js", "pages/settings.js", "pages/traffic.js", "vendor/preact.js", "vendor/uplot.js",
     ],
 };
 

@@ -4,6 +4,7 @@
 import { createBadge, createBar, createCaption, createLink, createSection, createTable } from "./dom.js";
 import { computePercent, formatBytes, formatCount, formatShare, sumBytes } from "./format.js";
 import { buildPageUrl, getRoute } from "./route.js";
+import { formatTime } from "./time.js";
 
 /** @type {<Row extends Counters>(totals: ReportTotals, getColor: (row: Row) => string) => Column<Row>[]} */
 export function listCounterColumns(totals, getColor) {
@@ -85,3 +86,9 @@ export function createUtilisationBar(percent) {
   if (percent >= CRITICAL_UTILISATION_PERCENT) color = "#dc3d3d";
   return createBar([{ percent, color }]);
 }
+
+/** @type {Column<{period: EffectivePeriod}>[]} */
+export const EFFECTIVE_PERIOD_COLUMNS = [
+  { title: "From", isText: true, render: ({ period }) => (period.from ? formatTime(period.from) : "the beginning") },
+  { title: "To", isText: true, render: ({ period }) => formatTime(period.to) },
+];

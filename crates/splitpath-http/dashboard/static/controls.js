@@ -45,7 +45,9 @@ class ParameterInput extends Component {
   /** @type {(input: HTMLInputElement) => void} */
   applyValue({ value }) {
     this.typedValue = null;
-    if (value && value !== this.props.value) changeParameters({ [this.props.name]: value });
+    // An unfinished date is empty too.
+    if ((value || this.props.type === "text") && value !== this.props.value)
+      changeParameters({ [this.props.name]: value });
   }
 
   /** @type {(event: Event) => void} */

@@ -1,8 +1,9 @@
 // Forms that send a request and show its outcome.
 
 /** @import {SelectOptions} from "./controls.js" */
-import { adminCredential } from "./api.js";
+import { adminCredential, requestJson } from "./api.js";
 import { createGroup, createNotice } from "./dom.js";
+import { reloadRoute } from "./route.js";
 import { Component, createElement } from "./vendor/preact.js";
 
 /**
@@ -81,4 +82,21 @@ export function createTokenInput() {
     "Admin token",
     createElement("input", { type: "password", ...attributes }),
   );
+}
+
+/** @type {(required: boolean) => Field[]} */
+export function listPeriodFields(required) {
+  const suffix = required ? "" : " (optional)";
+  return [
+    { name: "from", title: `From${suffix}`, type: "datetime-local", required },
+    { name: "to", title: `To${suffix}`, type: "datetime-local", required },
+  ];
+}
+
+/** Sends a change, and loads the page again. @type {(request: ApiRequest) => Promise<Child>} */
+export async function submitChange(request) {
+  /** @type {{message: string} | null} */
+  const response = await requestJson(request);
+  reloadRoute();
+  return createNotice(response?.message ?? "Saved.", "good");
 }

@@ -60,3 +60,25 @@ export function formatSourceQuality(quality) {
   const counters = Object.entries(quality).filter(([, count]) => count > 0);
   return counters.map(([name, count]) => `${formatCount(count)} ${name.replaceAll("_", " ")}`).join(", ");
 }
+
+/** @type {(change: number) => string} */
+export function formatRateChange(change) {
+  return `${change > 0 ? "+" : ""}${formatRate(change)}`;
+}
+
+/** @type {(percent: number | null, digitCount?: number) => string} */
+export function formatPercentChange(percent, digitCount = 2) {
+  const digits = { minimumFractionDigits: digitCount, maximumFractionDigits: digitCount };
+  return percent === null ? "–" : `${percent.toLocaleString("en-US", { ...digits, signDisplay: "exceptZero" })}%`;
+}
+
+/** Groups the digits of a decimal string, which never passes through a float. @type {(amount: string, currency: string) => string} */
+export function formatMoney(amount, currency) {
+  return `${amount.replace(/\d+/, (units) => formatCount(BigInt(units)))} ${currency}`;
+}
+
+/** Converts a number of Gbit/s to bit/s. @type {(text: string) => number} */
+export function parseGigabits(text) {
+  if (!/^\d+(\.\d+)?$/.test(text)) throw new Error(`"${text}" is not a number of Gbit/s, such as 2.5`);
+  return Math.round(Number(text) * 1e9);
+}

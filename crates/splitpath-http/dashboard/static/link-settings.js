@@ -13,10 +13,16 @@ export const DIRECTION_RULES = [
   ["out", "Out only"],
 ];
 
-/** @returns {Promise<{settings: LinkSettings, links: string[], options: SelectOptions}>} */
+/** @type {SelectOptions} */
+export const MISSING_RULES = [
+  ["exclude", "Are no samples"],
+  ["zero", "Count as zero"],
+];
+
+/** @returns {Promise<{settings: LinkSettings, status: ClusterStatus, links: string[], options: SelectOptions}>} */
 export async function fetchLinks() {
   /** @type {[LinkSettings, ClusterStatus]} */
   const [settings, status] = await Promise.all([fetchJson("links"), fetchJson("status")]);
   const links = status.taps.map((tap) => tap.name);
-  return { settings, links, options: listOptions([...Object.keys(settings.groups), ...links]) };
+  return { settings, status, links, options: listOptions([...Object.keys(settings.groups), ...links]) };
 }

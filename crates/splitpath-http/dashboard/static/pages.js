@@ -1,6 +1,12 @@
 // The list of pages.
 
+import { loadBill } from "./pages/bill.js";
+import { loadBills } from "./pages/bills.js";
+import { loadCapacity } from "./pages/capacity.js";
+import { loadChanges } from "./pages/changes.js";
 import { loadCluster } from "./pages/cluster.js";
+import { loadContracts } from "./pages/contracts.js";
+import { loadDispute } from "./pages/dispute.js";
 import { loadHour } from "./pages/hour.js";
 import { loadHours } from "./pages/hours.js";
 import { loadLinks } from "./pages/links.js";
@@ -21,7 +27,13 @@ import { getRoute } from "./route.js";
 /** @type {Page[]} */
 export const PAGES = [
   { name: "traffic", title: "Traffic", load: loadTraffic, hasRange: true },
-  { name: "links", title: "Links and billing", load: loadLinks, hasRange: true },
+  { name: "changes", title: "What changed", load: loadChanges, hasRange: true },
+  { name: "links", title: "Links", load: loadLinks, hasRange: true },
+  { name: "capacity", title: "Capacity", load: loadCapacity },
+  { name: "bills", title: "Bills", load: loadBills },
+  { name: "bill", title: "Bill", load: loadBill, parent: "bills" },
+  { name: "contracts", title: "Contracts", load: loadContracts, parent: "bills" },
+  { name: "dispute", title: "Disputes", load: loadDispute },
   { name: "hours", title: "Hourly reports", load: loadHours, hasRange: true },
   { name: "hour", title: "Hourly report", load: loadHour, parent: "hours" },
   { name: "cluster", title: "Cluster health", load: loadCluster, showsStatus: true },

@@ -68,3 +68,9 @@ export function listGapHighlights({ gaps }) {
     { name: "A link lost input", color: "#f0a62b48", periods: listPeriods("partial") },
   ];
 }
+
+/** `series` have one value for each of the 5-minute `samples`. @type {(samples: {time: string}[], series: ChartData["series"]) => ChartData} */
+export function buildSampleChart(samples, series) {
+  const periods = samples.map(({ time }) => ({ startMs: Date.parse(time), endMs: Date.parse(time) + INTERVAL_MS }));
+  return { fromMs: periods.at(0)?.startMs ?? 0, toMs: periods.at(-1)?.endMs ?? 0, periods, series };
+}

@@ -73,3 +73,10 @@ export function formatInputTime(time) {
 export function formatTimeRange({ from, to }) {
   return `${formatTime(from)} to ${formatTime(to)}`;
 }
+
+/** Adds to a month such as "2027-01". @type {(month: string, monthCount: number) => string} */
+export function addMonths(month, monthCount) {
+  const date = new Date(month);
+  date.setUTCMonth(date.getUTCMonth() + monthCount);
+  return date.toISOString().slice(0, 7);
+}

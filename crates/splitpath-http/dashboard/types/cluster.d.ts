@@ -35,13 +35,15 @@ interface ClusterStatus {
   alarms: string[];
 }
 
+type EffectivePeriod = Record<"from" | "to", string | null>;
+
 interface LinkSettings {
   version: number;
   groups: Record<string, string[]>;
   history: {
     kind: "capacity" | "group" | "outage";
     name: string;
-    period: Record<"from" | "to", string | null>;
+    period: EffectivePeriod;
     capacity_bits_per_second: number | null;
     links: string[] | null;
   }[];

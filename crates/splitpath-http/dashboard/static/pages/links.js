@@ -17,7 +17,7 @@ import {
   createTable,
 } from "../dom.js";
 import { formatBytes, formatCount, formatPercent, formatQuantity, formatRate } from "../format.js";
-import { DIRECTION_RULES, fetchLinks } from "../link-settings.js";
+import { DIRECTION_RULES, fetchLinks, MISSING_RULES } from "../link-settings.js";
 import { createRangeControls, pinRange } from "../range.js";
 import { buildChangedUrl, buildPageUrl, getSelectionParameters } from "../route.js";
 import { fetchSeries, listGapHighlights } from "../series.js";
@@ -99,7 +99,7 @@ export async function loadLinks({ link, direction_rule, missing, undirected }) {
   const [{ options }, results] = await Promise.all([fetchLinks(), loadResults(statement)]);
   const parameters = { ...pinRange(range), ...selection };
   return {
-    title: link ? `Statement of ${link}` : "Links and billing",
+    title: link ? `Statement of ${link}` : "Links",
     subtitle: formatPeriod(range),
     exports: {
       Export: { path: "statement", parameters },
@@ -109,10 +109,7 @@ export async function loadLinks({ link, direction_rule, missing, undirected }) {
       ...createRangeControls(range),
       createParameterSelect("Link or group", "link", [["", "All links"], ...options]),
       createParameterSelect("Direction rule", "direction_rule", DIRECTION_RULES),
-      createParameterSelect("Unmeasured intervals", "missing", [
-        ["", "Are no samples"],
-        ["zero", "Count as zero"],
-      ]),
+      createParameterSelect("Unmeasured intervals", "missing", MISSING_RULES),
     ],
     content: [createRangeNotices(range), results],
   };

@@ -1,24 +1,16 @@
 // Capacities, groups and declared outages, and the forms that change them.
 
 /** @import {Field} from "../form.js" */
-import { encodeJson, requestJson } from "../api.js";
+import { encodeJson } from "../api.js";
+import { EFFECTIVE_PERIOD_COLUMNS } from "../columns.js";
 import { listOptions } from "../controls.js";
-import { createCaption, createNotice, createSection, createTable } from "../dom.js";
-import { createForm, createTokenInput } from "../form.js";
-import { formatRate } from "../format.js";
+import { createCaption, createLink, createSection, createTable } from "../dom.js";
+import { createForm, createTokenInput, listPeriodFields, submitChange } from "../form.js";
+import { formatRate, parseGigabits } from "../format.js";
 import { fetchLinks } from "../link-settings.js";
 import { createTimeZoneSelect } from "../range.js";
-import { reloadRoute } from "../route.js";
-import { formatTime, getTimeZone } from "../time.js";
-
-/** @type {(required: boolean) => Field[]} */
-function listPeriodFields(required) {
-  const suffix = required ? "" : " (optional)";
-  return [
-    { name: "from", title: `From${suffix}`, type: "datetime-local", required },
-    { name: "to", title: `To${suffix}`, type: "datetime-local", required },
-  ];
-}
+import { buildPageUrl } from "../route.js";
+import { getTimeZone } from "../time.js";
 
 /** @type {(title: string, action: string, fields: Field[]) => Child} */
 function createChangeForm(title, action, fields) {
@@ -28,12 +20,10 @@ function createChangeForm(title, action, fields) {
       action,
       name,
       links: links?.split(",").map((link) => link.trim()),
-      bits_per_second: gigabits && Math.round(Number(gigabits) * 1e9),
+      bits_per_second: gigabits && parseGigabits(gigabits),
     };
     const parameters = { from, to, time_zone: getTimeZone() };
-    await requestJson({ path: "links/changes", method: "POST", parameters, body: encodeJson(change) });
-    reloadRoute();
-    return createNotice("Saved.", "good");
+    return submitChange({ path: "links/changes", method: "POST", parameters, body: encodeJson(change) });
   };
   return createForm({ action: title, fields, submit });
 }
@@ -49,8 +39,7 @@ function createHistoryTable({ history }, kind, valueTitle = "") {
       isText: true,
       render: (row) => (kind === "capacity" ? formatRate(row.capacity_bits_per_second) : row.links?.join(", ")),
     },
-    { title: "From", isText: true, render: ({ period }) => (period.from ? formatTime(period.from) : "the beginning") },
-    { title: "To", isText: true, render: ({ period }) => formatTime(period.to) },
+    ...EFFECTIVE_PERIOD_COLUMNS,
   ]);
 }
 
@@ -58,12 +47,13 @@ function createHistoryTable({ history }, kind, valueTitle = "") {
 export async function loadSettings() {
   const { settings, links } = await fetchLinks();
   const linksField = { name: "links", title: "Links", placeholder: links.slice(0, 2).join(", "), required: true };
-  const capacityField = { name: "gigabits", title: "Gbit/s", type: "number", step: "any", required: true };
+  const capacityField = { name: "gigabits", title: "Gbit/s", required: true };
   const groupField = { name: "name", title: "Group", required: true };
   const groupOptions = listOptions(Object.keys(settings.groups));
   return {
     title: "Settings",
     subtitle: `Version ${settings.version} of the links. A change needs a token from: splitpath credential token --role admin --name NAME`,
+    actions: createLink("Edit contracts", buildPageUrl("contracts"), "button"),
     createControls: () => [createTokenInput(), createTimeZoneSelect()],
     content: [
       createSection(

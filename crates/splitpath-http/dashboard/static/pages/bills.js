@@ -1,0 +1,68 @@
+// The issued bills, and the way to each contract's current draft.
+
+import { fetchJson } from "../api.js";
+import { createParameterSelect } from "../controls.js";
+import { createBadge, createCaption, createLink, createSection, createTable } from "../dom.js";
+import { formatMoney } from "../format.js";
+import { fetchLinks } from "../link-settings.js";
+import { buildPageUrl } from "../route.js";
+import { addMonths, formatTime } from "../time.js";
+
+/** @type {(link: string, month: string) => Child} */
+function createBillLink(link, month) {
+  return createLink(month, buildPageUrl("bill", { link, period: month }));
+}
+
+/** @type {(parameters: Record<string, string>) => Promise<View>} */
+export async function loadBills({ link }) {
+  /** @type {[{bills: BillSummary[]}, {contracts: DatedContract[]}]} */
+  const [{ bills }, { contracts }] = await Promise.all([
+    fetchJson("bills", { link }),
+    fetchJson("contracts", { link }),
+  ]);
+  const { options, status } = await fetchLinks();
+  const latestMonth = (status.published_until ?? new Date().toISOString()).slice(0, 7);
+  const issued = createTable(bills.toReversed(), [
+    { title: "Link or group", isText: true, render: (bill) => bill.link },
+    { title: "Period", isText: true, render: (bill) => createBillLink(bill.link, bill.month) },
+    { title: "With adjustments", render: (bill) => formatMoney(bill.adjusted_total, bill.currency) },
+    { title: "As issued", render: (bill) => formatMoney(bill.total, bill.currency) },
+    {
+      title: "Pending adjustment",
+      render: (bill) =>
+        bill.pending_adjustment && createBadge(formatMoney(bill.pending_adjustment, bill.currency), "warning"),
+    },
+    { title: "Number", render: (bill) => bill.number },
+    { title: "Issued", render: (bill) => formatTime(bill.issued_at) },
+    {
+      title: "Data",
+      render: (bill) => (bill.is_complete ? createBadge("complete", "good") : createBadge("incomplete", "warning")),
+    },
+  ]);
+  const periods = createTable(
+    [...new Set(contracts.map((contract) => contract.link))],
+    [
+      {
+        title: "Contract",
+        isText: true,
+        render: (name) => createLink(name, buildPageUrl("contracts", { link: name })),
+      },
+      { title: "This month", render: (name) => createBillLink(name, latestMonth) },
+      { title: "Previous month", render: (name) => createBillLink(name, addMonths(latestMonth, -1)) },
+    ],
+  );
+  return {
+    title: "Bills",
+    subtitle: "An issued bill never changes. A later correction becomes a numbered adjustment.",
+    actions: createLink("Edit contracts", buildPageUrl("contracts", { link }), "button"),
+    exports: { Export: { path: "bills", parameters: { link } } },
+    createControls: () => [createParameterSelect("Link or group", "link", [["", "All links"], ...options])],
+    content: [
+      createSection("Issued bills", bills.length > 0 ? issued : createCaption("No bill is issued yet.")),
+      createSection(
+        "Recent periods",
+        contracts.length > 0 ? periods : createCaption("A bill needs a contract, and there is none yet."),
+      ),
+    ],
+  };
+}

@@ -1,0 +1,148 @@
+// Each link's trend, the date of its next upgrade, and the load on a group that loses a link.
+
+/** @import {Series} from "../chart.js" */
+import { fetchJson } from "../api.js";
+import { createChart } from "../chart.js";
+import { CAPACITY_COLOR, REMAINDER_COLOR, THRESHOLD_COLOR } from "../colors.js";
+import { createUtilisationBar } from "../columns.js";
+import { createParameterInput, createParameterSelect } from "../controls.js";
+import { createRangeFooter, createRangeNotices, formatPeriod } from "../coverage.js";
+import { createCaption, createLink, createSection, createTable } from "../dom.js";
+import { formatPercent, formatPercentChange, formatRate } from "../format.js";
+import { fetchLinks } from "../link-settings.js";
+import { createTimeZoneSelect, pinRange } from "../range.js";
+import { buildChangedUrl, getRoute } from "../route.js";
+import { DAY_MS, formatTime } from "../time.js";
+
+const WEEK_MS = 7 * DAY_MS;
+const RATE_COLOR = "#2f6fde";
+
+/** The node gives a date in the selected zone already. @type {(date: string | null) => string} */
+function formatDate(date) {
+  return formatTime(date?.slice(0, 10) ?? null, { dateStyle: "medium", timeZone: "UTC" });
+}
+
+/** @type {(dates: CrossingDates) => string} */
+function formatUncertainty({ earliest, latest }) {
+  if (earliest === null) return "–";
+  return latest === null ? `from ${formatDate(earliest)}` : `${formatDate(earliest)} to ${formatDate(latest)}`;
+}
+
+/** @type {(outlook: LinkOutlook, thresholdPercent: number) => Child} */
+function createTrendSection({ name, weeks, trend, capacity_bits_per_second: capacity }, thresholdPercent) {
+  const forecast = trend?.forecast ?? [];
+  const startsMs = [...new Set([...weeks, ...forecast].map(({ start }) => Date.parse(start)))];
+  const periods = startsMs.map((startMs, index) => ({ startMs, endMs: startsMs[index + 1] ?? startMs + WEEK_MS }));
+  /** @type {<Row extends {start: string}>(rows: Row[], getRate: (row: Row) => number | null) => (number | null)[]} */
+  const alignRates = (rows, getRate) => {
+    const rates = new Map(rows.map((row) => [Date.parse(row.start), getRate(row)]));
+    return startsMs.map((startMs) => rates.get(startMs) ?? null);
+  };
+  /** @type {Series[]} */
+  const series = [
+    { name: "Measured", color: RATE_COLOR, values: alignRates(weeks, (week) => week.p95_bits_per_second) },
+    {
+      name: "Forecast",
+      color: RATE_COLOR,
+      isDashed: true,
+      values: alignRates(forecast, (week) => week.bits_per_second),
+    },
+    {
+      name: "High",
+      color: REMAINDER_COLOR,
+      isDashed: true,
+      values: alignRates(forecast, (week) => week.high_bits_per_second),
+    },
+    {
+      name: "Low",
+      color: REMAINDER_COLOR,
+      isDashed: true,
+      values: alignRates(forecast, (week) => week.low_bits_per_second),
+    },
+  ];
+  const thresholds = [
+    { name: "Capacity", color: CAPACITY_COLOR, value: capacity },
+    { name: `${thresholdPercent}%:`, color: THRESHOLD_COLOR, value: capacity && (capacity * thresholdPercent) / 100 },
+  ];
+  const chart = {
+    fromMs: startsMs[0],
+    toMs: periods[periods.length - 1].endMs,
+    periods,
+    series: trend ? series : series.slice(0, 1),
+  };
+  return createSection(`Weekly 95th percentile of ${name}`, createChart(chart, { thresholds }));
+}
+
+/** @type {(outlooks: LinkOutlook[]) => Child} */
+function createFailureSection(outlooks) {
+  const rows = outlooks.flatMap(({ name, failures }) => failures.map((failure) => ({ group: name, ...failure })));
+  const table = createTable(rows, [
+    { title: "Group", isText: true, render: (row) => `${row.group} without ${row.failed_link}` },
+    { title: "Load on the rest", render: (row) => formatPercent(row.utilisation_percent) },
+    { title: "", render: (row) => createUtilisationBar(row.utilisation_percent) },
+    { title: "Remaining capacity", render: (row) => formatRate(row.remaining_capacity_bits_per_second) },
+    { title: "Overloaded from", render: (row) => formatDate(row.overload.expected) },
+    { title: "Likely range", render: (row) => formatUncertainty(row.overload) },
+  ]);
+  return rows.length > 0 && createSection("If one link fails", table);
+}
+
+/** @type {(parameters: Record<string, string>) => Promise<View>} */
+export async function loadCapacity({ link, threshold, time_zone, as_of, links_version }) {
+  /** @type {CapacityPlan} */
+  const { outlooks, range, threshold_percent } = await fetchJson("capacity", {
+    link,
+    threshold,
+    time_zone,
+    as_of,
+    links_version,
+  });
+  const { options } = await fetchLinks();
+  const byUrgency = outlooks.toSorted((left, right) =>
+    (left.upgrade.expected ?? "9").localeCompare(right.upgrade.expected ?? "9"),
+  );
+  const selected = outlooks.find(({ name }) => name === link) ?? byUrgency.at(0);
+  const table = createTable(
+    outlooks,
+    [
+      { title: "Link or group", isText: true, render: ({ name }) => createLink(name, buildChangedUrl({ link: name })) },
+      { title: `Reaches ${threshold_percent}%`, render: (row) => formatDate(row.upgrade.expected) },
+      { title: "Utilisation", render: (row) => formatPercent(row.utilisation_percent) },
+      { title: "", render: (row) => createUtilisationBar(row.utilisation_percent) },
+      { title: "Likely range", render: (row) => formatUncertainty(row.upgrade) },
+      { title: "Growth per year", render: (row) => formatPercentChange(row.trend?.growth_percent_per_year ?? null, 0) },
+      { title: "Last week's 95th", render: (row) => formatRate(row.p95_bits_per_second) },
+      { title: "Capacity", render: (row) => formatRate(row.capacity_bits_per_second) },
+    ],
+    { selected, getKey: (row) => row.name },
+  );
+  const notes = Map.groupBy(
+    outlooks.flatMap(({ name, notes }) => notes.map((note) => ({ name, note }))),
+    (row) => row.note,
+  );
+  const captions = [...notes].map(([note, rows]) =>
+    createCaption(`${rows.map((row) => row.name).join(", ")}: ${note}`),
+  );
+  return {
+    title: "Capacity",
+    subtitle: `From the history of ${formatPeriod(range)}`,
+    exports: { Export: { path: "capacity", parameters: { ...pinRange(range), link, threshold } } },
+    createControls: () => [
+      createParameterSelect("Link or group", "link", [["", "All links"], ...options]),
+      createParameterInput(
+        "Upgrade at, in percent",
+        "threshold",
+        "number",
+        getRoute().parameters.threshold ?? `${threshold_percent}`,
+      ),
+      createTimeZoneSelect(),
+    ],
+    content: [
+      createRangeNotices(range),
+      selected && selected.weeks.length > 0 && createTrendSection(selected, threshold_percent),
+      createSection("Upgrades", table, captions),
+      createFailureSection(outlooks),
+      createRangeFooter(range),
+    ],
+  };
+}

@@ -1,0 +1,116 @@
+// The parts of contracts, bills, disputes and plans that the dashboard reads. Money is a decimal string.
+
+interface ContractTerms {
+  currency: string;
+  commit_bits_per_second: number;
+  price: string;
+  tiers: { above_bits_per_second: number; price: string }[];
+  billing_day: number;
+  billing_zone: string;
+  direction_rule: string;
+  percentile: string;
+  framing_bytes: bigint;
+  missing: string;
+  max_ratio: string | null;
+}
+
+interface DatedContract {
+  link: string;
+  period: EffectivePeriod;
+  terms: ContractTerms;
+}
+
+interface BillSummary {
+  number: number;
+  link: string;
+  month: string;
+  issued_at: string;
+  currency: string;
+  total: string;
+  adjusted_total: string;
+  pending_adjustment: string | null;
+  is_complete: boolean;
+}
+
+interface ChargeSegment extends TimeRange, SampleCounts {
+  terms: ContractTerms;
+  interval_count: number;
+  period_interval_count: number;
+  billable_bits_per_second: number | null;
+  ratio: string | null;
+  exceeds_max_ratio: boolean;
+  lines: { kind: string; above_bits_per_second: number; bits_per_second: number; price: string; amount: string }[];
+}
+
+interface Charges {
+  currency: string;
+  total: string;
+  is_complete: boolean;
+  samples_digest: string;
+  segments: ChargeSegment[];
+}
+
+interface Bill {
+  number: number | null;
+  issued_at: string | null;
+  charges: Charges;
+  adjustments: { number: number; issued_at: string | null; amount: string; reason: string; charges: Charges }[];
+  adjusted_total: string;
+  adjustment_error: string | null;
+  samples: { time: string; in_bits_per_second: number | null; out_bits_per_second: number | null }[];
+  range: Coverage;
+}
+
+type RatePair = [inbound: number, outbound: number] | null;
+
+interface Dispute extends Record<`${"own" | "peer" | "difference" | "unexplained"}_bits_per_second`, number> {
+  difference_percent: number;
+  unexplained_percent: number;
+  causes: { cause: string; description: string; bits_per_second: number; percent: number }[];
+  notes: string[];
+  differing_ranges: (TimeRange & { agreement: string; interval_count: number })[];
+  samples: { time: string; own: RatePair; peer: RatePair }[];
+  range: Coverage;
+}
+
+type CrossingDates = Record<"earliest" | "expected" | "latest", string | null>;
+
+interface LinkOutlook {
+  kind: string;
+  name: string;
+  capacity_bits_per_second: number | null;
+  p95_bits_per_second: number | null;
+  utilisation_percent: number | null;
+  trend: {
+    model: string;
+    growth_percent_per_year: number;
+    forecast: ({ start: string } & Record<`${"" | "low_" | "high_"}bits_per_second`, number>)[];
+  } | null;
+  upgrade: CrossingDates;
+  notes: string[];
+  weeks: { start: string; p95_bits_per_second: number | null }[];
+  failures: {
+    failed_link: string;
+    remaining_capacity_bits_per_second: number | null;
+    utilisation_percent: number | null;
+    overload: CrossingDates;
+  }[];
+}
+
+interface CapacityPlan {
+  threshold_percent: number;
+  outlooks: LinkOutlook[];
+  range: Coverage;
+}
+
+interface RateChange extends Record<`${"" | "baseline_" | "change_"}bits_per_second`, number> {
+  name: string;
+  label: string | null;
+  change_percent: number | null;
+}
+
+interface Comparison extends Record<"applications" | "labels" | "links", RateChange[]> {
+  total: RateChange;
+  baseline: Coverage;
+  range: Coverage;
+}
