@@ -65,8 +65,10 @@ test("the OpenAPI description has working paths and no dangling reference", asyn
   const text = await (await fetchApi("openapi.json")).text();
   const { paths, components } = JSON.parse(text);
   assert.ok("/api/v1/statement" in paths);
+  cluster.runCommand("contracts", "set", "clients", "--currency=USD", "--price=1");
   for (const path of Object.keys(paths).filter((path) => paths[path].get)) {
-    assert.equal((await fetchApi(path.replace("/api/v1/", "").replace("{hour}", FIRST_HOUR))).status, 200, path);
+    const example = path.replace("{hour}", FIRST_HOUR).replace("{link}", "clients").replace("{month}", "2027-01");
+    assert.equal((await fetchApi(example.replace("/api/v1/", ""))).status, 200, path);
   }
   for (const [, name] of text.matchAll(/#\/components\/schemas\/(\w+)/g)) assert.ok(name in components.schemas, name);
 });
