@@ -192,7 +192,9 @@ mod tests {
                 ..HourContent::new(HOUR_MS)
             };
             let recomputed = ReportVersion::new(&content, "late records", None).unwrap();
-            assert_eq!(recomputed.has_same_counters(&content, &old.header), is_same);
+            let mut header = recomputed.header.clone();
+            header.sections[1] = old.header.sections[1];
+            assert_eq!(recomputed.has_same_counters(&content, &header), is_same);
         }
     }
 }

@@ -24,7 +24,8 @@ async fn only_a_client_that_supports_the_cluster_version_reaches_the_router() {
         (&[3, 2], &[2], 2, ACCEPTED),
         (&[3, 2], &[3, 2], 3, ACCEPTED),
         (&[2], &[3, 2], 3, "needs cluster version 3, but this program supports at most 2"),
-        (&[], &[2], 0, "needs cluster version 2, but this program supports at most 1"),
+        // This client would itself refuse a connection without a name, so here both ends name version 1.
+        (&[1], &[2, 1], 0, "needs cluster version 2, but this program supports at most 1"),
         (&[2], &[], 1, INCOMPATIBLE),
         (&[2], &[4, 3], 3, INCOMPATIBLE),
     ];
