@@ -6,7 +6,7 @@ use std::io;
 
 const NAME_PREFIX: &str = "splitpath/";
 /// The version of a process that offers and selects no name.
-pub const UNNAMED_VERSION: ClusterVersion = 1;
+const UNNAMED_VERSION: ClusterVersion = 1;
 
 /// Returns the names of the supported versions, in the order of preference.
 pub fn list_protocol_names() -> Vec<Vec<u8>> {

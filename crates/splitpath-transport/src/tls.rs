@@ -1,9 +1,7 @@
 //! Mutual TLS 1.3 under the cluster's own certificate authority.
 
 use crate::CertificateInfo;
-use crate::negotiation::{
-    UNNAMED_VERSION, create_mismatch_error, get_negotiated_version, is_version_mismatch, list_protocol_names,
-};
+use crate::negotiation::{create_mismatch_error, is_version_mismatch, list_protocol_names};
 use crate::socket::configure_socket;
 use anyhow::{Context, Result};
 use parking_lot::RwLock;
@@ -76,7 +74,7 @@ impl Credential {
         let socket = configure_socket(timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??)?;
         let handshake = self.connector.connect(NODE_SERVER_NAME.try_into()?, socket);
         let mut stream = match timeout(HANDSHAKE_TIMEOUT, handshake).await? {
-            Ok(stream) if get_negotiated_version(stream.get_ref().1) != UNNAMED_VERSION => stream,
+            Ok(stream) if stream.get_ref().1.alpn_protocol().is_some() => stream,
             Err(error) if !is_version_mismatch(&error) => return Err(error.into()),
             _ => return Err(create_mismatch_error()),
         };
