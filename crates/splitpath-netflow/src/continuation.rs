@@ -2,9 +2,11 @@
 
 use crate::counters::CounterKind;
 use crate::element::Target;
-use crate::interim::{DeltaState, HalfKey, InterimTable, OpenHalf, TotalState, hash_half};
+use crate::half_map::HalfKey;
+use crate::interim::{DeltaState, InterimTable, OpenHalf, TotalState, hash_half};
 use crate::profile::{ExporterProfile, MAX_SHORT_RECORD_MS, Warning};
-use crate::template::Values;
+use crate::template::Template;
+use crate::values::Values;
 use splitpath_record::tcp_flags::{FIN, RST, SYN};
 use splitpath_record::time::{DAY_MS, HOUR_MS};
 use splitpath_record::{MAX_RECORD_DURATION_MS, Record, protocol};
@@ -24,50 +26,105 @@ const HEADER_JITTER_MS: u64 = 1000;
 const ACTIVE_TIMEOUT_REASON: u64 = 2;
 const END_OF_FLOW_REASON: u64 = 3;
 
-/// What the exporter says about a record, besides its columns.
-pub(crate) struct Continuation<'a> {
-    pub values: &'a Values<'a>,
+/// What the exporter says about a record that needs the interim table, besides its columns.
+#[derive(Clone, Copy)]
+pub(crate) struct HalfLookup {
+    key: HalfKey,
+    /// The first word of the key in `InterimTable::converted_totals`.
+    converted_key: u64,
+    stated_start: Option<u64>,
+    end_reason: u64,
+    pub counter_kind: CounterKind,
+}
+
+impl HalfLookup {
+    #[inline(always)]
+    pub fn prefetch_entry(&self, table: &InterimTable) {
+        match self.counter_kind {
+            CounterKind::Delta => table.deltas.prefetch_entry(self.key),
+            _ => table.totals.prefetch_entry(self.key),
+        }
+    }
+}
+
+/// What applies to the interim records of a whole set.
+#[derive(Clone, Copy)]
+pub(crate) struct InterimRules<'a> {
+    pub template: &'a Template,
     /// Separates the flows of different exporters.
     pub exporter_hash: u64,
-    pub stated_start: Option<u64>,
     /// A repeated `stated_start` may differ by up to `HEADER_JITTER_MS`.
     pub has_jitter: bool,
-    pub counter_kind: CounterKind,
     pub active_timeout_ms: Option<u64>,
 }
 
-impl Continuation<'_> {
+impl InterimRules<'_> {
+    /// Returns the look-up that `record` needs, if any, and prefetches its bucket.
     #[inline(always)]
-    pub fn convert_to_delta(&self, record: &mut Record, table: &mut InterimTable, profile: &mut ExporterProfile) {
-        if self.counter_kind != CounterKind::Delta {
-            return self.subtract_counted(record, table, profile);
+    pub fn prepare_lookup(
+        &self,
+        values: Values,
+        record: &Record,
+        stated_start: Option<u64>,
+        counter_kind: CounterKind,
+        table: &InterimTable,
+    ) -> Option<HalfLookup> {
+        let (is_delta, end_reason) = (counter_kind == CounterKind::Delta, values.get_or_zero(Target::EndReason));
+        // A short record without these flags has no earlier start or SYN to lose, and neither opens nor closes an
+        // entry. Adding the flags to the duration makes that one unpredictable branch instead of two.
+        let flag_ms = u64::from(record.tcp_flags & (SYN | FIN | RST)) * MIN_ACTIVE_TIMEOUT_MS;
+        if is_delta
+            && record.end_ms - record.start_ms + flag_ms < MIN_ACTIVE_TIMEOUT_MS
+            && end_reason != ACTIVE_TIMEOUT_REASON
+        {
+            return None;
         }
-        let is_short = record.end_ms - record.start_ms < MIN_ACTIVE_TIMEOUT_MS;
-        let end_reason = self.values.get_integer(Target::EndReason).unwrap_or(0);
-        let is_cut = end_reason == ACTIVE_TIMEOUT_REASON;
-        // Such a record has no earlier start or SYN to lose, and neither opens nor closes an entry.
-        if is_short && !is_cut && (record.tcp_flags & (SYN | FIN | RST) == 0 || table.deltas.is_empty()) {
-            return;
+        // A router meters a flow once for each interface that it enters.
+        let seed = self.exporter_hash.wrapping_add(values.get_or_zero(Target::IngressInterface));
+        let half_hash = hash_half(record, seed);
+        // With the start in the key, overlapping or reordered flows on one key keep their own totals.
+        let start = stated_start.filter(|_| !is_delta && !self.has_jitter).unwrap_or(0);
+        let key = extend_key(half_hash, values, record.protocol, start);
+        if is_delta {
+            table.deltas.prefetch_bucket(key)
+        } else {
+            table.totals.prefetch_bucket(key)
         }
-        let may_continue = is_cut || end_reason == 0 && !is_short && record.tcp_flags & (FIN | RST) == 0;
-        self.continue_delta(record, may_continue.then_some(DeltaState { is_cut }), table, profile);
+        Some(HalfLookup { key, converted_key: half_hash[0], stated_start, end_reason, counter_kind })
     }
 
-    /// `next_state` is `None` if `record` is the last of its half.
-    fn continue_delta(
+    #[inline(always)]
+    pub fn convert_to_delta(
         &self,
+        lookup: &HalfLookup,
         record: &mut Record,
-        next_state: Option<DeltaState>,
         table: &mut InterimTable,
         profile: &mut ExporterProfile,
     ) {
-        let key = self.extend_key(self.hash_half(record), record, 0);
+        match lookup.counter_kind {
+            CounterKind::Delta => self.continue_delta(lookup, record, table, profile),
+            _ => self.subtract_counted(lookup, record, table, profile),
+        }
+    }
+
+    #[inline(always)]
+    fn continue_delta(
+        &self,
+        &HalfLookup { key, stated_start, end_reason, .. }: &HalfLookup,
+        record: &mut Record,
+        table: &mut InterimTable,
+        profile: &mut ExporterProfile,
+    ) {
+        let (is_cut, is_long) =
+            (end_reason == ACTIVE_TIMEOUT_REASON, record.end_ms - record.start_ms >= MIN_ACTIVE_TIMEOUT_MS);
+        let may_continue = is_cut | (end_reason == 0) & is_long & (record.tcp_flags & (FIN | RST) == 0);
         let mut end_ms = record.end_ms;
         match table.deltas.remove_half(key) {
             // The same packets, metered at another point.
-            Some(previous) if self.repeats_start(&previous) && self.is_same_time(previous.end_ms, end_ms) => {}
-            Some(previous) if self.repeats_start(&previous) => {
-                profile.has_repeated_starts |= self.stated_start.is_some();
+            Some(previous)
+                if self.repeats_start(&previous, stated_start) && self.is_same_time(previous.end_ms, end_ms) => {}
+            Some(previous) if self.repeats_start(&previous, stated_start) => {
+                profile.has_repeated_starts |= stated_start.is_some();
                 record.tcp_flags &= !SYN;
                 if previous.end_ms < end_ms {
                     self.move_start(record, previous.end_ms);
@@ -84,8 +141,7 @@ impl Continuation<'_> {
             }
             _ if self.limit_to_active_timeout(record) => {}
             _ => {
-                let may_repeat_start = profile.has_repeated_starts
-                    || !profile.has_new_starts && next_state.is_some_and(|state| state.is_cut);
+                let may_repeat_start = profile.has_repeated_starts || !profile.has_new_starts && is_cut;
                 if may_repeat_start && record.start_ms < profile.complete_since_ms.max(table.evicted_until_ms) {
                     limit_unknown_duration(record, profile);
                 }
@@ -94,29 +150,32 @@ impl Continuation<'_> {
         if record.end_ms - record.start_ms > MAX_RECORD_DURATION_MS {
             limit_unknown_duration(record, profile);
         }
-        if let Some(state) = next_state {
-            table.deltas.insert_half(key, OpenHalf { stated_start: self.stated_start, end_ms, state });
+        if may_continue {
+            table.deltas.insert_half(key, OpenHalf { stated_start, end_ms, state: DeltaState { is_cut } });
         }
     }
 
-    fn subtract_counted(&self, record: &mut Record, table: &mut InterimTable, profile: &mut ExporterProfile) {
-        let half_hash = self.hash_half(record);
-        // With the start in the key, overlapping or reordered flows on one key keep their own totals.
-        let key = self.extend_key(half_hash, record, self.stated_start.filter(|_| !self.has_jitter).unwrap_or(0));
+    #[inline(never)]
+    fn subtract_counted(
+        &self,
+        &HalfLookup { key, converted_key, stated_start, end_reason, counter_kind }: &HalfLookup,
+        record: &mut Record,
+        table: &mut InterimTable,
+        profile: &mut ExporterProfile,
+    ) {
+        let half_hash = [converted_key, key[1]];
         let stated = [record.byte_count, record.packet_count];
         let previous = (table.totals.remove_half(key).or_else(|| table.converted_totals.remove_half(half_hash)))
-            .filter(|previous| self.repeats_start(previous))
+            .filter(|previous| self.repeats_start(previous, stated_start))
             // Without a start, only smaller totals show that a new flow has begun.
             .filter(|previous| {
-                self.stated_start.is_some()
-                    || self.counter_kind != CounterKind::Total
-                    || previous.state.counted[0] <= stated[0]
+                stated_start.is_some() || counter_kind != CounterKind::Total || previous.state.counted[0] <= stated[0]
             });
         let new_state =
             TotalState { lacks_history: record.start_ms <= table.evicted_until_ms, ..TotalState::default() };
         let TotalState { counted, is_final, lacks_history } = previous.map_or(new_state, |previous| previous.state);
-        profile.has_updates |= self.counter_kind == CounterKind::Update;
-        let deltas = [0, 1].map(|index| match self.counter_kind {
+        profile.has_updates |= counter_kind == CounterKind::Update;
+        let deltas = [0, 1].map(|index| match counter_kind {
             _ if is_final => 0,
             CounterKind::Update => stated[index],
             // The updates have counted the connection, and what they sum to is no longer known.
@@ -132,26 +191,26 @@ impl Continuation<'_> {
 
         let end_ms = previous.map_or(0, |previous| previous.end_ms).max(record.end_ms);
         // The entry outlives the last record of a long flow, which may have overtaken an interim one.
-        let is_only_record = self.values.get_integer(Target::EndReason) == Some(END_OF_FLOW_REASON)
-            && (self.stated_start.is_none() || record.end_ms - record.start_ms < MIN_ACTIVE_TIMEOUT_MS);
+        let is_only_record = end_reason == END_OF_FLOW_REASON
+            && (stated_start.is_none() || record.end_ms - record.start_ms < MIN_ACTIVE_TIMEOUT_MS);
         if !is_only_record {
             let state = TotalState {
                 counted: [0, 1].map(|index| counted[index].saturating_add(deltas[index])),
-                is_final: is_final || self.counter_kind == CounterKind::Teardown,
+                is_final: is_final || counter_kind == CounterKind::Teardown,
                 lacks_history,
             };
-            let (totals, key) = match self.values.template.definition.is_converted {
+            let (totals, key) = match self.template.definition.is_converted {
                 true => (&mut table.converted_totals, half_hash),
                 false => (&mut table.totals, key),
             };
-            totals.insert_half(key, OpenHalf { stated_start: self.stated_start, end_ms, state });
+            totals.insert_half(key, OpenHalf { stated_start, end_ms, state });
         }
         match previous {
             Some(previous) => {
                 record.tcp_flags &= !SYN;
                 self.move_start(record, previous.end_ms.min(record.end_ms));
             }
-            None if self.counter_kind == CounterKind::Update => {
+            None if counter_kind == CounterKind::Update => {
                 record.start_ms = record.start_ms.max(record.end_ms - MAX_ACTIVE_TIMEOUT_MS);
             }
             None => record.is_estimate |= lacks_history,
@@ -163,7 +222,7 @@ impl Continuation<'_> {
 
     /// A start in uptime is replaced even if it is later, because it wraps after 49.7 days.
     fn move_start(&self, record: &mut Record, previous_end_ms: u64) {
-        record.start_ms = if self.values.template.has_target(Target::StartUptime) {
+        record.start_ms = if self.template.has_target(Target::StartUptime) {
             previous_end_ms
         } else {
             previous_end_ms.max(record.start_ms)
@@ -184,44 +243,35 @@ impl Continuation<'_> {
         left == right || self.has_jitter && left.abs_diff(right) < HEADER_JITTER_MS
     }
 
-    fn repeats_start<T>(&self, previous: &OpenHalf<T>) -> bool {
-        match (previous.stated_start, self.stated_start) {
+    fn repeats_start<T>(&self, previous: &OpenHalf<T>, stated_start: Option<u64>) -> bool {
+        match (previous.stated_start, stated_start) {
             (Some(left), Some(right)) => self.is_same_time(left, right),
             (left, right) => left == right,
         }
     }
+}
 
-    /// A router meters a flow once for each interface that it enters.
-    #[inline]
-    fn hash_half(&self, record: &Record) -> HalfKey {
-        hash_half(
-            record,
-            self.exporter_hash.wrapping_add(self.values.get_integer(Target::IngressInterface).unwrap_or(0)),
-        )
+/// Adds `start` and the other fields by which exporters keep flows apart to `key`. Zeros leave it unchanged.
+#[inline(always)]
+fn extend_key(key: HalfKey, values: Values, protocol: u8, start: u64) -> HalfKey {
+    let direction = values.get_or_zero(Target::MeteringPoint) | values.get_or_zero(Target::Direction);
+    // On ingress, the egress interface is no key: it changes with the route.
+    let egress_interface = if direction == 1 { values.get_or_zero(Target::EgressInterface) } else { 0 };
+    // Exporters put the ICMP type or the IPsec SPI in the ports.
+    let pseudo_ports = match protocol::has_ports(protocol) {
+        true => 0,
+        false => values.get_or_zero(Target::SourcePort) << 16 | values.get_or_zero(Target::DestinationPort),
+    };
+    let words =
+        [start, egress_interface << 32 | pseudo_ports, values.get_or_zero(Target::IngressVlan) << 8 | direction];
+    let mut hash = key[0];
+    if words[0] | words[1] | words[2] != 0 {
+        hash = xxh3_64_with_seed(words.map(u64::to_le_bytes).as_flattened(), hash);
     }
-
-    /// Adds `start` and the other fields by which exporters keep flows apart to `key`. Zeros leave it unchanged.
-    #[inline]
-    fn extend_key(&self, key: HalfKey, record: &Record, start: u64) -> HalfKey {
-        let get_value = |target| self.values.get_integer(target).unwrap_or(0);
-        let direction = get_value(Target::MeteringPoint) | get_value(Target::Direction);
-        // On ingress, the egress interface is no key: it changes with the route.
-        let egress_interface = if direction == 1 { get_value(Target::EgressInterface) } else { 0 };
-        // Exporters put the ICMP type or the IPsec SPI in the ports.
-        let pseudo_ports = match protocol::has_ports(record.protocol) {
-            true => 0,
-            false => get_value(Target::SourcePort) << 16 | get_value(Target::DestinationPort),
-        };
-        let words = [start, egress_interface << 32 | pseudo_ports, get_value(Target::IngressVlan) << 8 | direction];
-        let mut hash = key[0];
-        if words != [0; 3] {
-            hash = xxh3_64_with_seed(words.map(u64::to_le_bytes).as_flattened(), hash);
-        }
-        if self.values.template.has_target(Target::OtherKey) {
-            hash = self.values.iter_fields(Target::OtherKey).fold(hash, |hash, field| xxh3_64_with_seed(field, hash));
-        }
-        [hash, key[1]]
+    if values.has_target(Target::OtherKey) {
+        hash = values.iter_fields(Target::OtherKey).fold(hash, |hash, field| xxh3_64_with_seed(field, hash));
     }
+    [hash, key[1]]
 }
 
 /// Marks a delta that may cover only the end of its stated duration. It is shortened only if that duration is

@@ -1,8 +1,8 @@
 //! Chooses a flow record's byte and packet counters among the several kinds that it may have.
 
-use crate::element::Target;
+use crate::element::{Target, TargetSet};
 use crate::profile::{ExporterProfile, Warning};
-use crate::template::{Template, Values};
+use crate::values::Values;
 
 /// Values of element 233 (firewallEvent).
 const DELETED_EVENT: u64 = 2;
@@ -46,10 +46,11 @@ pub(crate) struct CounterLayout {
 }
 
 impl CounterLayout {
-    /// Returns `None` if `template` has no byte counter.
-    pub fn from_template(template: &Template, has_running_totals: bool) -> Option<Self> {
+    /// Returns `None` if `targets` has no byte counter.
+    #[inline(always)]
+    pub fn from_targets(targets: TargetSet, has_running_totals: bool) -> Option<Self> {
         use Target::*;
-        let find_first = |targets: &[Target]| targets.iter().copied().find(|&target| template.has_target(target));
+        let find_first = |candidates: &[Target]| candidates.iter().copied().find(|&target| targets.contains(target));
         // Exporters that send several kinds count the same packets in each. IP bytes come first, and deltas among them.
         let bytes = find_first(&[Bytes, PostBytes, TotalBytes, FrameBytes, InitiatorBytes])?;
         let [packets, reverse_bytes, reverse_packets] = match bytes {
@@ -69,18 +70,19 @@ impl CounterLayout {
             forward: [bytes, packets.unwrap_or(if bytes == TotalBytes { TotalPackets } else { Packets })],
             reverse: reverse_bytes.map(|reverse_bytes| [reverse_bytes, reverse_packets.unwrap_or(ResponderPackets)]),
             has_totals: has_running_totals || bytes == TotalBytes,
-            has_post_counters: bytes == Bytes && reverse_bytes.is_none() && template.has_target(PostBytes),
+            has_post_counters: bytes == Bytes && reverse_bytes.is_none() && targets.contains(PostBytes),
         })
     }
 
     /// Returns whether the forward half is the one that opened the connection.
+    #[inline(always)]
     pub fn is_forward_initiator(&self) -> bool {
         self.forward[0] == Target::InitiatorBytes
     }
 
     /// `is_collected` says that another collector has stored both post counters and replies as elements 23/24.
     #[inline(always)]
-    pub fn read_counters(&self, values: &Values, is_collected: bool, profile: &mut ExporterProfile) -> FlowCounters {
+    pub fn read_counters(&self, values: Values, is_collected: bool, profile: &mut ExporterProfile) -> FlowCounters {
         let is_firewall_total = self.is_forward_initiator() && !self.has_totals;
         let mut counters = FlowCounters {
             halves: [
@@ -107,18 +109,18 @@ impl CounterLayout {
 }
 
 #[inline(always)]
-fn read_pair(values: &Values, [bytes, packets]: [Target; 2]) -> [u64; 2] {
+fn read_pair(values: Values, [bytes, packets]: [Target; 2]) -> [u64; 2] {
     [values.get_integer(bytes).unwrap_or(0), values.get_integer(packets).unwrap_or(0)]
 }
 
-pub(crate) fn is_from_fortigate(values: &Values) -> bool {
+pub(crate) fn is_from_fortigate(values: Values) -> bool {
     values.get_bytes(Target::ApplicationId).starts_with(FORTINET_APPLICATION_PREFIX)
 }
 
 /// The standard defines elements 23/24 as the same packets after the exporter's processing. nProbe puts the reply there.
 fn interpret_post_counters(
     counters: &mut FlowCounters,
-    values: &Values,
+    values: Values,
     is_collected: bool,
     profile: &mut ExporterProfile,
 ) {

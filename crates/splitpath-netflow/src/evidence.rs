@@ -1,20 +1,41 @@
 //! Normalises vendor fields into a record's evidence.
 
 use crate::element::Target;
-use crate::template::Values;
+use crate::values::{MARGIN_BYTES, Values};
 use splitpath_record::{MAX_SERVER_NAME_BYTES, Record, trim_server_name};
 use std::collections::BTreeMap;
+use wide::u8x16;
 use xxhash_rust::xxh3::xxh3_64;
 
 /// The application and sub-application ids of the HTTP Host header and of the TLS common name.
 const SERVER_NAME_TAGS: [&[u8]; 2] = [b"\x03\x00\x00\x50\x34\x02", b"\x0d\x00\x01\xc5\x34\x01"];
 
+/// Exporters' protocol names, and those that rules use instead.
+const PROTOCOL_SYNONYMS: [(&[u8], &[u8]); 6] = [
+    (b"ssl", b"tls"),
+    (b"secure-http", b"tls"),
+    (b"unknown", b""),
+    (b"unclassified", b""),
+    (b"failed", b""),
+    (b"being analyzed", b""),
+];
+/// For each first byte, a bit for the length of each of `PROTOCOL_SYNONYMS`. A match on the length would mispredict.
+static SYNONYM_LENGTHS: [u16; 256] = {
+    let (mut lengths, mut index) = ([0; _], 0);
+    while index < PROTOCOL_SYNONYMS.len() {
+        let name = PROTOCOL_SYNONYMS[index].0;
+        lengths[name[0] as usize] |= 1 << name.len();
+        index += 1;
+    }
+    lengths
+};
+
 /// Lower-case names by `hash_application_id`.
 pub(crate) type ApplicationNames = BTreeMap<u64, Vec<u8>>;
 
 #[inline]
-pub(crate) fn hash_application_id(values: &Values) -> Option<u64> {
-    values.template.has_target(Target::ApplicationId).then(|| xxh3_64(values.get_bytes(Target::ApplicationId)))
+pub(crate) fn hash_application_id(values: Values) -> Option<u64> {
+    values.has_target(Target::ApplicationId).then(|| xxh3_64(values.get_bytes(Target::ApplicationId)))
 }
 
 /// Removes the padding of a fixed-length string.
@@ -23,47 +44,71 @@ pub(crate) fn trim_text(field: &[u8]) -> &[u8] {
     field[..field.iter().position(|&byte| byte == 0).unwrap_or(field.len())].trim_ascii()
 }
 
-/// Returns `field` trimmed and in lower case. A copy, if one is needed, takes the front of `free_text`.
-#[inline(always)]
-fn normalize_text<'a>(field: &'a [u8], free_text: &mut &'a mut [u8]) -> &'a [u8] {
-    if field.iter().fold(true, |is_normalized, &byte| is_normalized & (byte > b' ') & !byte.is_ascii_uppercase()) {
-        return field;
-    }
+/// Returns a copy of `field`, trimmed and in lower case, which takes the front of `free_text`.
+#[inline(never)]
+fn normalize_text<'a>(field: &[u8], free_text: &mut &'a mut [u8]) -> &'a [u8] {
     let text = trim_text(field);
-    let copy = free_text.split_off_mut(..text.len()).expect("free_text is as long as the set that holds the fields");
+    let copy = free_text.split_off_mut(..text.len()).expect("free_text has space for every field of every half");
     copy.copy_from_slice(text);
     copy.make_ascii_lowercase();
     copy
 }
 
-/// Returns a record that has only the evidence of `values`.
+/// Returns the normalised field of `target`. One of under `WIDTH` bytes that needs no change costs no branch or copy.
+#[inline(always)]
+fn read_text<'a, const WIDTH: usize>(values: Values<'a>, target: Target, free_text: &mut &'a mut [u8]) -> &'a [u8] {
+    let Some((field, window)) = values.get_text(target) else { return &[] };
+    let mut stop_bits = 1u64 << field.len().min(WIDTH - 1);
+    for (index, &lanes) in window[..WIDTH].as_chunks().0.iter().enumerate() {
+        let lanes = u8x16::from_array(lanes);
+        let match_range = |low, high| lanes.max(u8x16::splat(low)).min(u8x16::splat(high)).simd_eq(lanes);
+        stop_bits |= u64::from((match_range(0, b' ') | match_range(b'A', b'Z')).to_bitmask()) << (16 * index);
+    }
+    let length = stop_bits.trailing_zeros() as usize;
+    let stop_byte = std::hint::select_unpredictable(length == field.len(), 0, window[length]);
+    if stop_byte == 0 { &window[..length] } else { normalize_text(field, free_text) }
+}
+
+/// Copies the evidence of `values` into `record`.
 #[inline(always)]
 pub(crate) fn read_evidence<'a>(
-    values: &Values<'a>,
+    values: Values<'a>,
     application_names: &'a ApplicationNames,
     free_text: &mut &'a mut [u8],
-) -> Record<'a> {
-    let mut server_name = normalize_text(values.get_bytes(Target::ServerName), free_text);
-    if server_name.is_empty() && values.template.has_target(Target::TaggedServerName) {
-        let tagged_name = (values.iter_fields(Target::TaggedServerName))
-            .filter_map(|field| SERVER_NAME_TAGS.iter().find_map(|tag| field.strip_prefix(*tag)))
-            .find(|name| !trim_text(name).is_empty());
-        server_name = normalize_text(tagged_name.unwrap_or_default(), free_text);
+    record: &mut Record<'a>,
+) {
+    let mut server_name = read_text::<MARGIN_BYTES>(values, Target::ServerName, free_text);
+    if values.has_target(Target::TaggedServerName) {
+        server_name = read_tagged_name(values, server_name, free_text);
     }
-    let app_protocol = Some(normalize_text(values.get_bytes(Target::AppProtocol), free_text))
-        .filter(|name| !name.is_empty())
-        .or_else(|| application_names.get(&hash_application_id(values)?).map(Vec::as_slice))
-        .or_else(|| values.get_integer(Target::ApplicationPort).map(get_protocol_of_port));
-    Record {
-        server_name: if server_name.len() <= MAX_SERVER_NAME_BYTES { trim_server_name(server_name) } else { b"" },
-        app_protocol: match app_protocol.unwrap_or_default() {
-            b"ssl" | b"secure-http" => b"tls",
-            b"unknown" | b"unclassified" | b"failed" | b"being analyzed" => b"",
-            name => name,
-        },
-        content_type: normalize_text(values.get_bytes(Target::ContentType), free_text),
-        ..Record::default()
+    record.server_name = if server_name.len() <= MAX_SERVER_NAME_BYTES { trim_server_name(server_name) } else { b"" };
+    record.content_type = read_text::<32>(values, Target::ContentType, free_text);
+    let mut name = read_text::<16>(values, Target::AppProtocol, free_text);
+    if values.has_target(Target::ApplicationId) || values.has_target(Target::ApplicationPort) {
+        name = read_numbered_protocol(values, name, application_names);
     }
+    let first_byte = std::hint::select_unpredictable(name.is_empty(), &[0][..], name)[0];
+    if SYNONYM_LENGTHS[usize::from(first_byte)] >> (name.len() % 16) & 1 != 0 {
+        name = PROTOCOL_SYNONYMS.iter().find(|synonym| synonym.0 == name).map_or(name, |synonym| synonym.1);
+    }
+    record.app_protocol = name;
+}
+
+/// Returns `plain_name` unless it is empty.
+#[inline(never)]
+fn read_tagged_name<'a>(values: Values<'a>, plain_name: &'a [u8], free_text: &mut &'a mut [u8]) -> &'a [u8] {
+    let tagged_name = (values.iter_fields(Target::TaggedServerName))
+        .filter_map(|field| SERVER_NAME_TAGS.iter().find_map(|tag| field.strip_prefix(*tag)))
+        .find(|name| !trim_text(name).is_empty());
+    tagged_name.filter(|_| plain_name.is_empty()).map_or(plain_name, |name| normalize_text(name, free_text))
+}
+
+/// Returns `stated_name` unless it is empty.
+#[inline(never)]
+fn read_numbered_protocol<'a>(values: Values, stated_name: &'a [u8], names: &'a ApplicationNames) -> &'a [u8] {
+    (Some(stated_name).filter(|name| !name.is_empty()))
+        .or_else(|| names.get(&hash_application_id(values)?).map(Vec::as_slice))
+        .unwrap_or_else(|| get_protocol_of_port(values.get_or_zero(Target::ApplicationPort)))
 }
 
 fn get_protocol_of_port(port: u64) -> &'static [u8] {

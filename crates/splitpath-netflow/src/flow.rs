@@ -2,20 +2,22 @@
 //!
 //! Messages of every version, and the rows of other collectors, all pass through here.
 
-use crate::continuation::Continuation;
+use crate::continuation::{HalfLookup, InterimRules};
 use crate::counters::{CounterKind, CounterLayout, FlowCounters, is_from_fortigate};
-use crate::element::Target;
+use crate::element::{Target, TargetSet};
 use crate::evidence::{ApplicationNames, read_evidence};
 use crate::flow_time::read_flow_times;
 use crate::interim::InterimTable;
 use crate::message::{ExportTime, is_padding};
 use crate::profile::ExporterProfile;
 use crate::sampling::Sampling;
-use crate::template::{Template, Values};
+use crate::values::{SetLayout, Values};
 use crate::{Defect, DefectKind, ExporterOptions, MeteringPoint, Observation, Output};
 use anyhow::{Context, Result, ensure};
 use splitpath_record::tcp_flags::SYN;
 use splitpath_record::{Address, Direction, Endpoint, Record, Role, protocol};
+use std::cell::Cell;
+use std::hint::select_unpredictable;
 use std::net::IpAddr;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -52,62 +54,89 @@ pub(crate) struct Scale {
     pub is_estimate: bool,
 }
 
+/// A record of the run that waits for the interim table.
+struct PendingLookup {
+    record_index: usize,
+    lookup: HalfLookup,
+    sampling: Sampling,
+}
+
+/// The records that are converted but not yet emitted.
+#[derive(Default)]
+struct RecordRun<'a> {
+    records: Vec<Record<'a>>,
+    /// For each record, its `Values::first_span_index` and whether it is the reverse half.
+    origins: Vec<(u32, bool)>,
+    observations: Vec<Observation>,
+    lookups: Vec<PendingLookup>,
+}
+
+thread_local! {
+    /// Keeps the allocations between sets.
+    static EMPTY_RUN: Cell<RecordRun<'static>> = Cell::default();
+}
+
 /// Converts the records of one set. `finish` emits the last run.
+///
+/// A look-up in the interim table waits twice for memory. So a run takes three passes, and each prefetches for the next:
+/// the fields from which keys are computed, then the other fields, then the look-ups.
 pub(crate) struct FlowConverter<'a, 'b> {
     destination: &'a mut FlowDestination<'b>,
     pub profile: &'a mut ExporterProfile,
     context: SetContext<'a>,
-    counter_layout: Option<CounterLayout>,
-    /// Excludes the port, so that a flow's records continue when its exporter reconnects.
-    exporter_hash: u64,
+    rules: InterimRules<'a>,
+    set: SetLayout<'a>,
     /// Space for lower-case copies of evidence.
     free_text: &'a mut [u8],
-    records: Vec<Record<'a>>,
-    observations: Vec<Observation>,
+    run: RecordRun<'a>,
 }
 
 impl<'a, 'b> FlowConverter<'a, 'b> {
-    /// `text_buffer` is as long as the set.
+    #[inline]
     pub fn new(
         destination: &'a mut FlowDestination<'b>,
         profile: &'a mut ExporterProfile,
         context: SetContext<'a>,
-        template: &Template,
-        text_buffer: &'a mut [u8],
+        set: SetLayout<'a>,
+        free_text: &'a mut [u8],
     ) -> Self {
-        let capacity = (text_buffer.len() / template.min_record_length).min(MAX_RUN_LENGTH) + 1;
-        Self {
-            counter_layout: CounterLayout::from_template(template, destination.options.has_running_totals),
+        let rules = InterimRules {
+            template: set.template,
+            // Excludes the port, so that a flow's records continue when its exporter reconnects.
             exporter_hash: xxh3_64_with_seed(&destination.exporter.unwrap_or_default().0, destination.domain.into()),
-            destination,
-            profile,
-            context,
-            free_text: text_buffer,
-            records: Vec::with_capacity(capacity),
-            observations: Vec::with_capacity(capacity),
-        }
+            has_jitter: context.is_collected || set.template.has_target(Target::StartDelta),
+            active_timeout_ms: context.active_timeout_ms,
+        };
+        Self { destination, profile, context, rules, set, free_text, run: EMPTY_RUN.take() }
     }
 
-    /// Adds the halves of the current record of `values` to the run. An invalid record adds none.
-    #[inline]
-    pub fn convert_record(&mut self, values: &Values<'a>, scale: Scale) -> Result<()> {
-        let Some(layout) = &self.counter_layout else {
+    #[inline(always)]
+    pub fn find_counter_layout(&self, targets: TargetSet) -> Option<CounterLayout> {
+        CounterLayout::from_targets(targets, self.destination.options.has_running_totals)
+    }
+
+    /// Adds the halves of `values` to the run. An invalid record adds none.
+    #[inline(always)]
+    pub fn convert_record(&mut self, values: Values, layout: Option<CounterLayout>, scale: Scale) -> Result<()> {
+        let Some(layout) = &layout else {
             // The creation or denial of a connection or translation carries no traffic.
-            let is_event =
-                [Target::FirewallEvent, Target::NatEvent].iter().any(|&event| values.template.has_target(event));
+            let is_event = [Target::FirewallEvent, Target::NatEvent].iter().any(|&event| values.has_target(event));
             ensure!(is_event, "the template has no byte counter; name one with --field bytes=ID");
             return Ok(());
         };
-        let SetContext { time, boot_ms, active_timeout_ms, application_names, is_collected, .. } = self.context;
+        let SetContext { time, boot_ms, is_collected, .. } = self.context;
         let counters = layout.read_counters(values, is_collected, self.profile);
         let max_count =
             scale.sampling.scale_count(counters.halves.as_flattened().iter().fold(0, |max, &count| count.max(max)));
-        ensure!(i64::try_from(max_count).is_ok(), "a counter of {max_count} exceeds 2^63 - 1");
+        // The messages take copies, so that the values need no address on the path without an error.
+        ensure!(i64::try_from(max_count).is_ok(), "a counter of {} exceeds 2^63 - 1", { max_count });
         let times = read_flow_times(values, time, boot_ms);
         let (start_ms, end_ms) = (times.start_ms, times.end_ms);
         ensure!(
             times.is_valid(),
-            "expected start <= end in the years 2000 to 2099, got {start_ms} and {end_ms} Unix ms"
+            "expected start <= end in the years 2000 to 2099, got {} and {} Unix ms",
+            { start_ms },
+            { end_ms }
         );
         let protocol = values.get_integer(Target::Protocol).context("the template has no protocol")?;
         let protocol = u8::try_from(protocol).context("the protocol exceeds 255")?;
@@ -122,57 +151,106 @@ impl<'a, 'b> FlowConverter<'a, 'b> {
             _ => [Direction::Unknown; 2],
         };
         let (tcp_flags, roles) = read_flags_and_roles(values, protocol, layout, &counters, is_collected);
-        let continuation = Continuation {
-            values,
-            exporter_hash: self.exporter_hash,
-            stated_start: times.stated_start,
-            has_jitter: is_collected || values.template.has_target(Target::StartDelta),
-            counter_kind: counters.kind,
-            active_timeout_ms,
+        let is_bypassed = values.get_integer(Target::Inspected).unwrap_or(1) != 1;
+        let create_half = |half: usize| Record {
+            start_ms,
+            end_ms,
+            protocol,
+            source: endpoints[half],
+            destination: endpoints[1 - half],
+            byte_count: counters.halves[half][0],
+            packet_count: counters.halves[half][1],
+            direction: directions[half],
+            tcp_flags: tcp_flags[half],
+            role: roles[half],
+            is_bypassed,
+            is_estimate: scale.is_estimate | !scale.sampling.is_exact() | counters.is_estimate[half],
+            ..Record::default()
         };
-        let evidence = read_evidence(values, application_names, &mut self.free_text);
-        let observation = self.read_observation(values);
-        for half in 0..1 + usize::from(counters.is_two_way) {
-            if counters.is_two_way && counters.halves[half] == [0; 2] {
-                continue;
-            }
-            let record = self.records.push_mut(Record {
-                start_ms,
-                end_ms,
-                protocol,
-                source: endpoints[half],
-                destination: endpoints[1 - half],
-                byte_count: counters.halves[half][0],
-                packet_count: counters.halves[half][1],
-                direction: directions[half],
-                tcp_flags: tcp_flags[half],
-                role: roles[half],
-                is_bypassed: values.get_integer(Target::Inspected).is_some_and(|value| value != 1),
-                is_estimate: scale.is_estimate || !scale.sampling.is_exact() || counters.is_estimate[half],
-                ..evidence
-            });
-            continuation.convert_to_delta(record, self.destination.interim_table, self.profile);
-            record.byte_count = scale.sampling.scale_count(record.byte_count) as u64;
-            record.packet_count = scale.sampling.scale_count(record.packet_count) as u64;
-            // A teardown can follow the last packet by an hour, and would then count as another flow.
-            if counters.kind == CounterKind::Teardown && record.byte_count | record.packet_count == 0 {
-                self.records.pop();
-            } else {
-                self.observations.push(if half == 0 { observation } else { observation.to_reverse() });
-            }
+        if !counters.is_two_way || counters.halves[0] != [0; 2] {
+            self.push_half(values, create_half(0), false, times.stated_start, counters.kind, scale.sampling);
         }
-        if self.records.len() >= MAX_RUN_LENGTH {
+        if counters.is_two_way && counters.halves[1] != [0; 2] {
+            self.push_half(values, create_half(1), true, times.stated_start, counters.kind, scale.sampling);
+        }
+        if self.run.records.len() >= MAX_RUN_LENGTH {
             self.emit_run();
         }
         Ok(())
     }
 
     #[inline(always)]
-    fn read_observation(&self, values: &Values) -> Observation {
+    fn push_half(
+        &mut self,
+        values: Values,
+        mut record: Record<'a>,
+        is_reverse: bool,
+        stated_start: Option<u64>,
+        kind: CounterKind,
+        sampling: Sampling,
+    ) {
+        if kind == CounterKind::Delta {
+            scale_counters(&mut record, sampling);
+        }
+        let record_index = self.run.records.len();
+        // Unlike `push`, this builds the record in the vector and not on the stack.
+        self.run.records.extend(std::iter::once_with(|| record));
+        self.run.origins.push((values.first_span_index as u32, is_reverse));
+        if let Some(lookup) =
+            self.rules.prepare_lookup(values, &record, stated_start, kind, self.destination.interim_table)
+        {
+            self.run.lookups.push(PendingLookup { record_index, lookup, sampling });
+        }
+    }
+
+    /// Adds the evidence and the observations to the run.
+    #[inline(never)]
+    fn complete_records(&mut self) {
+        let (mut records, mut observations) =
+            (std::mem::take(&mut self.run.records), std::mem::take(&mut self.run.observations));
+        for (index, (record, &(first_span_index, is_reverse))) in records.iter_mut().zip(&self.run.origins).enumerate()
+        {
+            if let Some(pending) = self.run.lookups.get(index) {
+                pending.lookup.prefetch_entry(self.destination.interim_table);
+            }
+            let values = self.set.get_values(first_span_index as usize);
+            read_evidence(values, self.context.application_names, &mut self.free_text, record);
+            let observation = observations.push_mut(self.read_observation(values));
+            if is_reverse {
+                *observation = observation.to_reverse();
+            }
+        }
+        (self.run.records, self.run.observations) = (records, observations);
+    }
+
+    #[inline(never)]
+    fn apply_lookups(&mut self) {
+        let RecordRun { records, observations, lookups, .. } = &mut self.run;
+        let (rules, table, mut removed_count) = (self.rules, &mut *self.destination.interim_table, 0);
+        for PendingLookup { record_index, lookup, sampling } in &*lookups {
+            let index = record_index - removed_count;
+            let record = &mut records[index];
+            rules.convert_to_delta(lookup, record, table, self.profile);
+            if lookup.counter_kind == CounterKind::Delta {
+                continue;
+            }
+            scale_counters(record, *sampling);
+            // A teardown can follow the last packet by an hour, and would then count as another flow.
+            if lookup.counter_kind == CounterKind::Teardown && record.byte_count | record.packet_count == 0 {
+                records.remove(index);
+                observations.remove(index);
+                removed_count += 1;
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn read_observation(&self, values: Values) -> Observation {
         Observation {
-            exporter: self.destination.exporter.or_else(|| {
-                values.get_address(Target::ExporterAddress).or(self.context.stated_exporter).map(Address::from)
-            }),
+            exporter: match self.destination.exporter {
+                None => values.get_address(Target::ExporterAddress).or(self.context.stated_exporter.map(Address::from)),
+                address => address,
+            },
             domain: self.destination.domain,
             ingress_interface: values.get_integer(Target::IngressInterface).map(|index| index as u32),
             egress_interface: values.get_integer(Target::EgressInterface).map(|index| index as u32),
@@ -186,10 +264,10 @@ impl<'a, 'b> FlowConverter<'a, 'b> {
         }
     }
 
-    /// Reports the current record of `values`, for which `convert_record` returned `error`.
+    /// Reports `values`, for which `convert_record` returned `error`.
     #[cold]
-    pub fn reject_record(&mut self, values: &Values, scale: Scale, error: &anyhow::Error) {
-        let byte_count = self.counter_layout.map(|layout| {
+    pub fn reject_record(&mut self, values: Values, scale: Scale, error: &anyhow::Error) {
+        let byte_count = self.find_counter_layout(values.targets).map(|layout| {
             let halves = layout.read_counters(values, self.context.is_collected, self.profile).halves;
             halves.iter().map(|half| scale.sampling.scale_count(half[0])).sum()
         });
@@ -205,16 +283,26 @@ impl<'a, 'b> FlowConverter<'a, 'b> {
     }
 
     fn emit_run(&mut self) {
-        if !self.records.is_empty() {
-            self.profile.add_records(&self.records, self.context.time.unix_ms);
-            self.destination.output.emit_records(&self.records, &self.observations);
-            self.records.clear();
-            self.observations.clear();
+        self.complete_records();
+        self.apply_lookups();
+        let RecordRun { records, origins, observations, lookups } = &mut self.run;
+        if !records.is_empty() {
+            self.profile.add_records(records, self.context.time.unix_ms);
+            self.destination.output.emit_records(records, observations);
         }
+        records.clear();
+        origins.clear();
+        observations.clear();
+        lookups.clear();
     }
 
+    #[inline]
     pub fn finish(mut self) {
         self.emit_run();
+        let RecordRun { records, origins, observations, lookups } = self.run;
+        // Collecting the empty vector changes its lifetime and keeps its allocation.
+        let records = records.into_iter().map(|_| Record::default()).collect();
+        EMPTY_RUN.set(RecordRun { records, origins, observations, lookups });
         for warning in self.profile.new_warnings.drain(..) {
             let defect =
                 Defect { kind: DefectKind::Warning, cause: warning.get_description(), content: &[], time_ms: None };
@@ -223,13 +311,19 @@ impl<'a, 'b> FlowConverter<'a, 'b> {
     }
 }
 
+#[inline(always)]
+fn scale_counters(record: &mut Record, sampling: Sampling) {
+    record.byte_count = sampling.scale_count(record.byte_count) as u64;
+    record.packet_count = sampling.scale_count(record.packet_count) as u64;
+}
+
 /// A NAT router meters packets as they arrive, so a request has the inside address and its reply the outside one. The
 /// original source and the translated destination are the true endpoints in both directions.
 ///
 /// FortiGate's replies already have the request's addresses. It leaves the side that it does not translate at zero.
 #[inline(always)]
-fn select_destination_target(values: &Values, counters: &FlowCounters) -> Target {
-    let is_translated = values.template.has_target(Target::TranslatedDestinationAddress)
+fn select_destination_target(values: Values, counters: &FlowCounters) -> Target {
+    let is_translated = values.has_target(Target::TranslatedDestinationAddress)
         && matches!(counters.kind, CounterKind::Delta | CounterKind::Total)
         && !is_padding(values.get_bytes(Target::TranslatedDestinationAddress))
         && !is_padding(values.get_bytes(Target::TranslatedSourceAddress))
@@ -238,44 +332,41 @@ fn select_destination_target(values: &Values, counters: &FlowCounters) -> Target
 }
 
 #[inline(always)]
-fn read_endpoint(values: &Values, address_target: Target, port_target: Target, protocol: u8) -> Result<Endpoint> {
-    let address =
-        values.get_address(address_target).context("the template lacks a source or destination address")?.into();
+fn read_endpoint(values: Values, address_target: Target, port_target: Target, protocol: u8) -> Result<Endpoint> {
+    let address = values.get_address(address_target).context("the template lacks a source or destination address")?;
     let mut port = values.get_integer(port_target);
     if address_target == Target::TranslatedDestinationAddress {
         port = values.get_integer(Target::TranslatedDestinationPort).filter(|&port| port > 0).or(port);
     }
-    let port = port.filter(|_| protocol::has_ports(protocol)).unwrap_or(0);
+    let port = select_unpredictable(protocol::has_ports(protocol), port.unwrap_or(0), 0);
     Ok(Endpoint { address, port: port.try_into().context("a port exceeds 65535")? })
 }
 
 /// Returns the TCP flags and the roles of the forward and the reverse half.
 #[inline(always)]
 fn read_flags_and_roles(
-    values: &Values,
+    values: Values,
     protocol: u8,
     layout: &CounterLayout,
     counters: &FlowCounters,
     has_merged_flags: bool,
 ) -> ([u8; 2], [Role; 2]) {
-    let mask = if protocol == protocol::TCP { u8::MAX } else { 0 };
-    let initial_flags = values.get_integer(Target::InitialTcpFlags).unwrap_or(0) as u8 & mask;
-    let mut forward_flags = values.get_integer(Target::TcpFlags).unwrap_or(0) as u8 & mask | initial_flags;
-    let mut reverse_flags = values.get_integer(Target::ReverseTcpFlags).unwrap_or(0) as u8 & mask;
+    let mask = select_unpredictable(protocol == protocol::TCP, u8::MAX, 0);
+    let initial_flags = values.get_flags(Target::InitialTcpFlags) & mask;
+    let mut forward_flags = values.get_flags(Target::TcpFlags) & mask | initial_flags;
+    let mut reverse_flags = values.get_flags(Target::ReverseTcpFlags) & mask;
     if has_merged_flags {
         reverse_flags = forward_flags;
         forward_flags = if counters.halves[0] == [0; 2] { 0 } else { forward_flags };
     }
     // Only a client's first packet has SYN without ACK.
     let is_opening = |flags: u8| flags & (SYN | ACK) == SYN;
-    let roles = match values.get_integer(Target::BiflowDirection) {
-        Some(1) => [Role::Client, Role::Server],
-        Some(2) => [Role::Server, Role::Client],
-        _ if layout.is_forward_initiator() | is_opening(initial_flags) | is_opening(forward_flags) => {
-            [Role::Client, Role::Server]
-        }
-        _ if is_opening(reverse_flags) => [Role::Server, Role::Client],
-        _ => [Role::Unknown; 2],
-    };
+    // Indexed by element 239 (biflowDirection).
+    const ROLES: &[[Role; 2]; 4] =
+        &[[Role::Unknown; 2], [Role::Client, Role::Server], [Role::Server, Role::Client], [Role::Unknown; 2]];
+    let is_forward_client = layout.is_forward_initiator() | is_opening(initial_flags) | is_opening(forward_flags);
+    let inferred = select_unpredictable(is_forward_client, 1, 2 * u64::from(is_opening(reverse_flags)));
+    let stated = values.get_or_zero(Target::BiflowDirection);
+    let roles = ROLES[select_unpredictable(stated.wrapping_sub(1) < 2, stated, inferred) as usize % ROLES.len()];
     ([forward_flags, reverse_flags], roles)
 }

@@ -2,7 +2,7 @@
 
 use crate::element::Target;
 use crate::message::ExportTime;
-use crate::template::Values;
+use crate::values::Values;
 use splitpath_record::time::{MAX_TIME_MS, MIN_TIME_MS};
 
 const START_TARGETS: [Target; 4] =
@@ -31,10 +31,10 @@ impl FlowTimes {
 
 /// `boot_ms` is the boot time from the exporter's options.
 #[inline(always)]
-pub(crate) fn read_flow_times(values: &Values, export: ExportTime, boot_ms: Option<u64>) -> FlowTimes {
+pub(crate) fn read_flow_times(values: Values, export: ExportTime, boot_ms: Option<u64>) -> FlowTimes {
     let (start_uptime, end_uptime) = (values.get_integer(Target::StartUptime), values.get_integer(Target::EndUptime));
-    let convert_uptime = |uptime: u64| {
-        let boot_ms = values.get_integer(Target::BootTime).filter(|&boot_ms| boot_ms > 0).or(boot_ms);
+    let boot_ms = values.get_integer(Target::BootTime).filter(|&boot_ms| boot_ms > 0).or(boot_ms);
+    let convert_uptime = move |uptime: u64| {
         let export_uptime = export.uptime_ms.or(boot_ms.map(|boot_ms| export.unix_ms.wrapping_sub(boot_ms) as u32));
         // With no other anchor, the flow is taken to end at the export time.
         let export_uptime = export_uptime.or(end_uptime.map(|end| end as u32))?;
@@ -51,9 +51,10 @@ pub(crate) fn read_flow_times(values: &Values, export: ExportTime, boot_ms: Opti
         None => convert_uptime(start_uptime?),
     });
     let duration_ms = values.get_integer(Target::DurationMilliseconds);
+    let event_ms = values.get_integer(Target::EventTime);
     let end_ms = end_ms
         .or_else(|| Some(start_ms?.saturating_add(duration_ms?)))
-        .unwrap_or_else(|| values.get_integer(Target::EventTime).unwrap_or(export.unix_ms).max(start_ms.unwrap_or(0)));
+        .unwrap_or_else(|| event_ms.unwrap_or(export.unix_ms).max(start_ms.unwrap_or(0)));
     FlowTimes {
         start_ms: match start_ms {
             Some(start_ms) if start_ms.wrapping_sub(end_ms) <= MAX_INVERSION_MS => end_ms,
@@ -66,12 +67,17 @@ pub(crate) fn read_flow_times(values: &Values, export: ExportTime, boot_ms: Opti
 }
 
 #[inline(always)]
-fn read_absolute_time(values: &Values, targets: [Target; 4], export: ExportTime) -> Option<u64> {
+fn read_absolute_time(values: Values, targets: [Target; 4], export: ExportTime) -> Option<u64> {
     let [milliseconds, ntp, seconds, delta] = targets;
-    (values.get_integer(milliseconds))
-        .or_else(|| values.get_integer(ntp).map(convert_ntp_time))
-        .or_else(|| Some(values.get_integer(seconds)?.saturating_mul(1000)))
-        .or_else(|| Some(export.unix_ms.saturating_sub(values.get_integer(delta)?.div_ceil(1000))))
+    if values.has_target(milliseconds) {
+        values.get_integer(milliseconds)
+    } else if values.has_target(ntp) {
+        values.get_integer(ntp).map(convert_ntp_time)
+    } else if values.has_target(seconds) {
+        Some(values.get_integer(seconds)?.saturating_mul(1000))
+    } else {
+        Some(export.unix_ms.saturating_sub(values.get_integer(delta)?.div_ceil(1000)))
+    }
 }
 
 fn convert_ntp_time(timestamp: u64) -> u64 {

@@ -3,8 +3,9 @@
 //! Exporters may repeat a flow's first start, its SYN flag or its counters in every record. A repeated SYN would look
 //! like port reuse, and repeated counters would be counted twice.
 
-use hashbrown::HashMap;
-use serde::{Deserialize, Serialize};
+use crate::half_map::{HalfKey, HalfMap};
+use serde::ser::SerializeSeq;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use splitpath_record::Record;
 use splitpath_record::time::HOUR_MS;
 use xxhash_rust::xxh3::xxh3_128_with_seed;
@@ -13,13 +14,10 @@ use xxhash_rust::xxh3::xxh3_128_with_seed;
 const DELTA_GENERATION_MS: u64 = HOUR_MS + 300_000;
 /// A firewall sends its last total when a connection times out, by default after an idle hour.
 const TOTAL_GENERATION_MS: u64 = 3 * HOUR_MS;
-/// Just below the size at which a table of 2^20 buckets would grow. All generations take at most 230 MB.
+/// Two generations fit in an index of 2^18 buckets. Deltas and totals together take at most 210 MB.
 const MAX_GENERATION_ENTRY_COUNT: usize = 900_000;
 
-/// A 128-bit hash of the exporter, the ingress interface and the directed flow key.
-pub(crate) type HalfKey = [u64; 2];
-
-#[inline]
+#[inline(always)]
 pub(crate) fn hash_half(record: &Record, seed: u64) -> HalfKey {
     let mut bytes = [record.protocol; 37];
     for (endpoint, bytes) in [record.source, record.destination].iter().zip(bytes.chunks_exact_mut(18)) {
@@ -56,37 +54,127 @@ pub(crate) struct TotalState {
     pub lacks_history: bool,
 }
 
-/// A map that drops its older half when the newer one is old or full.
-#[derive(Clone, Default, Serialize, Deserialize)]
+/// An `OpenHalf` without padding, so that a delta's entry takes half a cache line, and is serialized without varints.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct PackedHalf<T> {
+    stated_start: [u8; 8],
+    /// Record times have 42 bits.
+    end_ms: [u8; 6],
+    flags: u8,
+    state: T,
+}
+
+/// Flag of a `PackedHalf`: it was inserted before the latest rotation.
+const IS_OLD: u8 = 1;
+/// Flag of a `PackedHalf`: `stated_start` is present.
+const HAS_START: u8 = 2;
+
+impl<T: Copy> PackedHalf<T> {
+    #[inline(always)]
+    fn unpack(&self) -> OpenHalf<T> {
+        let mut end_ms = [0; 8];
+        end_ms[..6].copy_from_slice(&self.end_ms);
+        let stated_start = (self.flags & HAS_START != 0).then_some(u64::from_le_bytes(self.stated_start));
+        OpenHalf { stated_start, end_ms: u64::from_le_bytes(end_ms), state: self.state }
+    }
+}
+
+/// A map that drops its older generation when the newer one is old or full.
+#[derive(Clone, Default)]
 pub(crate) struct Generations<T> {
-    pub maps: [HashMap<HalfKey, OpenHalf<T>>; 2],
+    halves: HalfMap<PackedHalf<T>>,
+    old_count: usize,
     pub rotated_at_ms: u64,
 }
 
-impl<T> Generations<T> {
+impl<T: Copy> Generations<T> {
     #[inline]
     pub fn is_empty(&self) -> bool {
-        self.maps.iter().all(HashMap::is_empty)
+        self.halves.len() == 0
     }
 
-    #[inline]
+    #[inline(always)]
+    pub fn prefetch_bucket(&self, key: HalfKey) {
+        self.halves.prefetch_bucket(key);
+    }
+
+    #[inline(always)]
+    pub fn prefetch_entry(&self, key: HalfKey) {
+        self.halves.prefetch_entry(key);
+    }
+
+    #[inline(always)]
     pub fn remove_half(&mut self, key: HalfKey) -> Option<OpenHalf<T>> {
-        self.maps.iter_mut().find_map(|map| map.remove(&key))
+        let packed = self.halves.remove(key)?;
+        self.old_count -= usize::from(packed.flags & IS_OLD);
+        Some(packed.unpack())
     }
 
-    #[inline]
+    /// `key` must not be in the map.
+    #[inline(always)]
     pub fn insert_half(&mut self, key: HalfKey, half: OpenHalf<T>) {
-        self.maps[0].insert(key, half);
+        self.insert_into_generation(key, half, false);
+    }
+
+    #[inline(always)]
+    pub fn insert_into_generation(&mut self, key: HalfKey, half: OpenHalf<T>, is_old: bool) {
+        let [end_ms @ .., _, _] = half.end_ms.to_le_bytes();
+        let flags = u8::from(is_old) * IS_OLD + u8::from(half.stated_start.is_some()) * HAS_START;
+        let stated_start = half.stated_start.unwrap_or(0).to_le_bytes();
+        self.halves.insert_unique(key, PackedHalf { stated_start, end_ms, flags, state: half.state });
+        self.old_count += usize::from(is_old);
     }
 
     /// Returns the latest end among the evicted entries, or 0.
+    #[inline]
     fn evict_old_entries(&mut self, now_ms: u64, generation_ms: u64) -> u64 {
-        if now_ms.abs_diff(self.rotated_at_ms) < generation_ms && self.maps[0].len() < MAX_GENERATION_ENTRY_COUNT {
-            return 0;
+        let mut evicted_until_ms = 0;
+        if now_ms.abs_diff(self.rotated_at_ms) >= generation_ms
+            || self.halves.len() - self.old_count >= MAX_GENERATION_ENTRY_COUNT
+        {
+            self.halves.retain(|packed| {
+                let is_old = packed.flags & IS_OLD != 0;
+                evicted_until_ms = evicted_until_ms.max(if is_old { packed.unpack().end_ms } else { 0 });
+                packed.flags |= IS_OLD;
+                !is_old
+            });
+            (self.old_count, self.rotated_at_ms) = (self.halves.len(), now_ms);
         }
-        self.maps.swap(0, 1);
-        self.rotated_at_ms = now_ms;
-        std::mem::take(&mut self.maps[0]).into_values().map(|half| half.end_ms.min(now_ms)).max().unwrap_or(0)
+        evicted_until_ms.min(now_ms)
+    }
+}
+
+/// The stored form of an entry.
+type StoredHalf<T> = ([[u8; 8]; 2], PackedHalf<T>);
+
+impl<T: Copy + Serialize> Serialize for HalfMap<PackedHalf<T>> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let mut sequence = serializer.serialize_seq(Some(self.len()))?;
+        for (key, packed) in self.iter() {
+            sequence.serialize_element::<StoredHalf<T>>(&(key.map(u64::to_le_bytes), *packed))?;
+        }
+        sequence.end()
+    }
+}
+
+impl<T: Copy + Serialize> Serialize for Generations<T> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        (&self.halves, self.rotated_at_ms).serialize(serializer)
+    }
+}
+
+impl<'de, T: Copy + Default + Deserialize<'de>> Deserialize<'de> for Generations<T> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let (halves, rotated_at_ms) = <(Vec<StoredHalf<T>>, u64)>::deserialize(deserializer)?;
+        let mut generations = Self { rotated_at_ms, ..Self::default() };
+        for (key, packed) in halves {
+            generations.insert_into_generation(
+                key.map(u64::from_le_bytes),
+                packed.unpack(),
+                packed.flags & IS_OLD != 0,
+            );
+        }
+        Ok(generations)
     }
 }
 

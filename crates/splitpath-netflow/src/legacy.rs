@@ -3,7 +3,8 @@
 //! The types that are imported here have kept their encoding. A change to one of them must first copy it here.
 
 use crate::exporter::Exporter;
-use crate::interim::{DeltaState, HalfKey, InterimTable, OpenHalf, TotalState};
+use crate::half_map::HalfKey;
+use crate::interim::{DeltaState, InterimTable, OpenHalf, TotalState};
 use crate::message::ExportTime;
 use crate::sampling::{Sampling, SamplingScope};
 use crate::sequence::{MessageSummary, RecordCounts};
@@ -83,9 +84,10 @@ pub(crate) fn decode_state(encoded: &[u8]) -> anyhow::Result<(CollectorSettings,
         for (key, OpenHalf { stated_start, end_ms, state: totals }) in generation {
             if let Some(counted) = totals {
                 let state = TotalState { counted, ..TotalState::default() };
-                table.converted_totals.maps[index].insert(key, OpenHalf { stated_start, end_ms, state });
+                table.converted_totals.insert_into_generation(key, OpenHalf { stated_start, end_ms, state }, index > 0);
             } else {
-                table.deltas.maps[index].insert(key, OpenHalf { stated_start, end_ms, state: DeltaState::default() });
+                let state = DeltaState::default();
+                table.deltas.insert_into_generation(key, OpenHalf { stated_start, end_ms, state }, index > 0);
             }
         }
     }

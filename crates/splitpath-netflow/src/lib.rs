@@ -12,6 +12,7 @@ mod exporter;
 mod flow;
 mod flow_set;
 mod flow_time;
+mod half_map;
 mod handover;
 mod interim;
 pub mod legacy;
@@ -28,6 +29,7 @@ mod session;
 mod session_table;
 mod template;
 pub mod testing;
+mod values;
 
 pub use collector::Collector;
 pub use exporter::Exporter;

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) const IPFIX_VERSION: u16 = 10;
 pub(crate) const FIRST_DATA_SET_ID: u16 = 256;
+pub(crate) const MAX_SET_BYTES: usize = u16::MAX as usize;
 const IPFIX_HEADER_BYTES: usize = 16;
 const SET_HEADER_BYTES: usize = 4;
 const V5_RECORD_BYTES: usize = 48;
@@ -58,9 +59,10 @@ impl<'a> Message<'a> {
         let (sequence, domain) = (body.try_get_u32()?, body.try_get_u16()?.into());
         // The two high bits are the sampling mode, which some exporters leave at 0.
         let sampling_interval = body.try_get_u16()? & 0x3fff;
-        let body = (body.get(..length_or_count * V5_RECORD_BYTES)).with_context(|| {
-            format!("the header states {length_or_count} records, and the message has {} bytes", message.len())
-        })?;
+        let body = (body.get(..length_or_count * V5_RECORD_BYTES).filter(|body| body.len() <= MAX_SET_BYTES))
+            .with_context(|| {
+                format!("the header states {length_or_count} records, and the message has {} bytes", message.len())
+            })?;
         Ok(Self { version, time, sequence, domain, sampling_interval, body })
     }
 

@@ -3,7 +3,8 @@
 use crate::element::Target;
 use crate::evidence::{ApplicationNames, hash_application_id, trim_text};
 use crate::sampling::{Sampling, SamplingQuery, SamplingScope, SamplingTable, read_metering_interface};
-use crate::template::{Template, Values};
+use crate::template::Template;
+use crate::values::Values;
 use serde::{Deserialize, Serialize};
 use splitpath_record::SourceQuality;
 use std::collections::BTreeMap;
@@ -85,7 +86,7 @@ impl Metadata {
         }
     }
 
-    pub fn add_options_record(&mut self, values: &Values, domain: u32, process: &mut ProcessMetadata) {
+    pub fn add_options_record(&mut self, values: Values, domain: u32, process: &mut ProcessMetadata) {
         let get_positive = |target| values.get_integer(target).filter(|&value| value > 0);
         let scope_domain = values.get_integer(Target::DomainScope).map(|id| id as u32);
         let is_confined = scope_domain.is_some() || values.template.has_scope(Target::MeterScope);
@@ -94,8 +95,11 @@ impl Metadata {
         let boot_ms = get_positive(Target::BootTime);
         let active_timeout_ms =
             get_positive(Target::ActiveTimeoutSeconds).map(|seconds| u64::from(seconds as u32) * 1000);
-        process.address =
-            values.get_address(Target::ExporterAddress).filter(|address| !address.is_unspecified()).or(process.address);
+        process.address = values
+            .get_address(Target::ExporterAddress)
+            .map(IpAddr::from)
+            .filter(|address| !address.is_unspecified())
+            .or(process.address);
         self.boot_ms = boot_ms.or(self.boot_ms);
         self.active_timeout_ms = active_timeout_ms.or(self.active_timeout_ms);
         if is_process_wide {
@@ -103,7 +107,7 @@ impl Metadata {
             process.active_timeout_ms = active_timeout_ms.or(process.active_timeout_ms);
         }
 
-        if Sampling::TARGETS.iter().any(|&target| values.template.has_target(target)) {
+        if Sampling::TARGETS.iter().any(|&target| values.has_target(target)) {
             let sampling = Sampling::from_values(values).unwrap_or(Sampling::NONE);
             let create_template_scope =
                 |id| SamplingScope::Template { domain: scope_domain.unwrap_or(domain), template_id: id as u16 };
@@ -133,7 +137,7 @@ impl Metadata {
     /// totals that it is measured from.
     pub fn update_loss_totals(
         &mut self,
-        values: &Values,
+        values: Values,
         template_id: u16,
         export_ms: u64,
     ) -> Option<(SourceQuality, u64)> {
@@ -143,7 +147,7 @@ impl Metadata {
         let previous = self.loss_totals.get(&key).copied();
         let is_storable =
             previous.map_or(self.loss_totals.len() < MAX_LOSS_SCOPE_COUNT, |previous| previous.export_ms <= export_ms);
-        if !is_storable || !LOSS_TARGETS.iter().any(|&target| values.template.has_target(target)) {
+        if !is_storable || !LOSS_TARGETS.iter().any(|&target| values.has_target(target)) {
             return None;
         }
         let totals = LOSS_TARGETS.map(get_value);

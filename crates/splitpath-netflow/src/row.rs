@@ -7,8 +7,9 @@ use crate::flow::{FlowConverter, FlowDestination, Scale, SetContext};
 use crate::message::ExportTime;
 use crate::profile::ExporterProfile;
 use crate::sampling::Sampling;
-use crate::template::{Template, TemplateDefinition, Values};
-use anyhow::{Result, ensure};
+use crate::template::{Template, TemplateDefinition};
+use crate::values::read_set;
+use anyhow::{Context, Result, ensure};
 use splitpath_record::Address;
 
 const MAX_CACHED_TEMPLATE_COUNT: usize = 32;
@@ -70,8 +71,6 @@ impl CollectedRow {
         );
         let index = self.compile_template(destination.options);
         let template = &self.templates[index].1;
-        let mut values = Values::new(template, &self.content);
-        ensure!(!self.content.is_empty() && values.read_record(), "the row has no fields");
         let context = SetContext {
             time: ExportTime { unix_ms: self.end_ms, uptime_ms: None },
             stated_exporter: None,
@@ -80,11 +79,13 @@ impl CollectedRow {
             application_names: &ApplicationNames::new(),
             is_collected: true,
         };
-        let mut text_buffer = vec![0; self.content.len()];
-        let mut converter = FlowConverter::new(destination, profile, context, template, &mut text_buffer);
         let scale = Scale { sampling: stated_sampling.unwrap_or(Sampling::NONE), is_estimate: self.is_scaled };
-        converter.convert_record(&values, scale)?;
-        converter.finish();
-        Ok(())
+        read_set(template, &self.content, |mut reader| {
+            let values = reader.read_record().filter(|_| !self.content.is_empty()).context("the row has no fields")?;
+            let mut converter = FlowConverter::new(destination, profile, context, reader.layout, reader.free_text);
+            converter.convert_record(values, converter.find_counter_layout(values.targets), scale)?;
+            converter.finish();
+            Ok(())
+        })
     }
 }

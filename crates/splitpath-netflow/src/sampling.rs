@@ -1,7 +1,7 @@
 //! Packet sampling: its many encodings, and the scopes to which options records apply it.
 
 use crate::element::Target;
-use crate::template::Values;
+use crate::values::Values;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -41,7 +41,7 @@ impl Sampling {
     }
 
     /// Returns `None` if `values` has no sampling fields, or only zeros in them.
-    pub fn from_values(values: &Values) -> Option<Self> {
+    pub fn from_values(values: Values) -> Option<Self> {
         let get_count = |target| values.get_integer(target).map(|count| u32::try_from(count).unwrap_or(u32::MAX));
         let get_positive = |target| get_count(target).filter(|&count| count > 0);
         let read_cycle = |sampled_target, skipped_target| {
@@ -173,9 +173,9 @@ impl SamplingTable {
 }
 
 /// Returns the interface at which `values` says that packets are metered, and whether they are metered on egress.
-pub(crate) fn read_metering_interface(values: &Values) -> (Option<u64>, bool) {
-    let [ingress, egress] =
-        [Target::IngressInterface, Target::EgressInterface].map(|target| values.get_integer(target));
+#[inline(always)]
+pub(crate) fn read_metering_interface(values: Values) -> (Option<u64>, bool) {
+    let (ingress, egress) = (values.get_integer(Target::IngressInterface), values.get_integer(Target::EgressInterface));
     // An interface scope has the ingress interface's element in both directions.
     let is_egress = values.get_integer(Target::MeteringPoint) == Some(1) || ingress.is_none();
     (if is_egress { egress.or(ingress) } else { ingress }, is_egress)

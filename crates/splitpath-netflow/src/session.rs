@@ -8,7 +8,8 @@ use crate::metadata::{Metadata, ProcessMetadata};
 use crate::profile::ExporterProfile;
 use crate::sampling::{Sampling, SamplingScope};
 use crate::sequence::{MessageSummary, RecordCounts, SequenceTracker};
-use crate::template::{Template, TemplateDefinition, Values};
+use crate::template::{Template, TemplateDefinition};
+use crate::values::read_set;
 use crate::{Defect, DefectKind, Output};
 use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
@@ -123,8 +124,10 @@ impl Session {
                     self.retry_pending_sets(context);
                 }
                 let rest = self.decode_data_set(id, content, message.time, context, counts);
-                let (content, received_ms) = (Bytes::copy_from_slice(rest), self.profile.last_received_ms);
-                self.queue_set(PendingSet { template_id: id, content, time: message.time, received_ms });
+                if !rest.is_empty() {
+                    let (content, received_ms) = (Bytes::copy_from_slice(rest), self.profile.last_received_ms);
+                    self.queue_set(PendingSet { template_id: id, content, time: message.time, received_ms });
+                }
                 Ok(())
             }
             _ => Err(anyhow!("set id {id} is reserved")),
@@ -180,41 +183,45 @@ impl Session {
             return content;
         };
         let SessionContext { process, destination } = context;
-        let mut values = Values::new(template, content);
-        let mut waiting_length = 0;
-        if template.is_options() {
-            while values.read_record() {
-                counts.options_count += 1;
-                self.metadata.add_options_record(&values, destination.domain, process);
-                if let Some((quality, since_ms)) = self.metadata.update_loss_totals(&values, template_id, time.unix_ms)
-                {
-                    let SourceQuality { lost_records, lost_packets, lost_bytes, .. } = quality;
-                    let cause = format!(
-                        "the exporter reports {lost_records} records, {lost_packets} packets and {lost_bytes} bytes as lost"
-                    );
-                    self.report_loss(quality, &cause, since_ms..time.unix_ms, destination.output);
+        let mut waiting_offset = None;
+        let remaining_length = read_set(template, content, |mut reader| {
+            if template.is_options() {
+                while let Some(values) = reader.read_record() {
+                    counts.options_count += 1;
+                    self.metadata.add_options_record(values, destination.domain, process);
+                    if let Some((quality, since_ms)) =
+                        self.metadata.update_loss_totals(values, template_id, time.unix_ms)
+                    {
+                        let SourceQuality { lost_records, lost_packets, lost_bytes, .. } = quality;
+                        let cause = format!(
+                            "the exporter reports {lost_records} records, {lost_packets} packets and {lost_bytes} bytes as lost"
+                        );
+                        report_loss(&self.profile, quality, &cause, since_ms..time.unix_ms, destination.output);
+                    }
+                }
+            } else {
+                let flow_set = FlowSet {
+                    template_id,
+                    time,
+                    metadata: &self.metadata,
+                    process,
+                    is_unconfirmed: self.unconfirmed_ids.contains(&template_id),
+                    may_wait: !self.has_wait_timed_out,
+                };
+                waiting_offset =
+                    flow_set.convert_records(&mut reader, destination, &mut self.profile, &mut counts.flow_count);
+                if waiting_offset.is_some() {
+                    counts.flow_count += 1 + std::iter::from_fn(|| reader.read_record()).count() as u32;
                 }
             }
-        } else {
-            let flow_set = FlowSet {
-                template_id,
-                time,
-                metadata: &self.metadata,
-                process,
-                is_unconfirmed: self.unconfirmed_ids.contains(&template_id),
-                may_wait: !self.has_wait_timed_out,
-            };
-            if !flow_set.convert_records(&mut values, destination, &mut self.profile, &mut counts.flow_count) {
-                waiting_length = values.get_remaining_content().len();
-                counts.flow_count += 1 + std::iter::from_fn(|| values.read_record().then_some(())).count() as u32;
-            }
-        }
-        if waiting_length == 0 && values.get_remaining_content().len() >= template.min_record_length {
+            reader.get_remaining_length()
+        });
+        if waiting_offset.is_none() && remaining_length >= template.min_record_length {
             let cause = format!("a record of template {template_id} is longer than its set");
-            self.report_undecodable(&cause, values.get_remaining_content(), time, destination.output);
+            self.report_undecodable(&cause, &content[content.len() - remaining_length..], time, destination.output);
             counts.is_incomplete = true;
         }
-        &content[content.len() - waiting_length..]
+        &content[waiting_offset.unwrap_or(content.len())..]
     }
 
     fn report_undecodable(&self, cause: &str, content: &[u8], time: ExportTime, output: &mut dyn Output) {
@@ -222,17 +229,11 @@ impl Session {
         output.report_defect(&Defect { time_ms, ..Defect::from_undecodable(cause, content) });
     }
 
-    /// Reports the loss of records that would have been exported within `export_ms`.
-    fn report_loss(&self, quality: SourceQuality, cause: &str, export_ms: Range<u64>, output: &mut dyn Output) {
-        let time_ms = self.profile.estimate_event_times(export_ms);
-        output.report_defect(&Defect { kind: DefectKind::Loss(&quality), cause, content: &[], time_ms });
-    }
-
     /// Reports that an unknown number of records after the newest message will never arrive.
     pub fn report_interruption(&self, cause: &str, output: &mut dyn Output) {
         if let Some(MessageSummary { time, .. }) = self.sequence.get_newest() {
             let quality = SourceQuality { sequence_gaps: 1, ..SourceQuality::default() };
-            self.report_loss(quality, cause, time.unix_ms..time.unix_ms, output);
+            report_loss(&self.profile, quality, cause, time.unix_ms..time.unix_ms, output);
         }
     }
 
@@ -241,7 +242,7 @@ impl Session {
         while let Some(gap) = self.sequence.take_overdue_gap(now_ms, min_later_count) {
             self.profile.complete_since_ms = self.profile.complete_since_ms.max(gap.export_ms.end);
             let cause = format!("{} in domain {}", gap.cause, destination.domain);
-            self.report_loss(gap.quality, &cause, gap.export_ms, destination.output);
+            report_loss(&self.profile, gap.quality, &cause, gap.export_ms, destination.output);
         }
     }
 
@@ -325,4 +326,16 @@ impl Session {
             self.report_undecodable(&cause, &set.content, set.time, context.destination.output);
         }
     }
+}
+
+/// Reports the loss of records that would have been exported within `export_ms`.
+fn report_loss(
+    profile: &ExporterProfile,
+    quality: SourceQuality,
+    cause: &str,
+    export_ms: Range<u64>,
+    output: &mut dyn Output,
+) {
+    let time_ms = profile.estimate_event_times(export_ms);
+    output.report_defect(&Defect { kind: DefectKind::Loss(&quality), cause, content: &[], time_ms });
 }

@@ -1,17 +1,14 @@
-//! Templates compiled to field offsets, and the values of the records that they describe.
+//! Templates compiled to field offsets.
 
 use crate::ExporterOptions;
-use crate::element::{Element, Target, VARIABLE_LENGTH};
-use crate::message::is_padding;
+use crate::element::{Element, Target, TargetSet, VARIABLE_LENGTH};
 use anyhow::{Result, ensure};
 use bytes::Buf;
 use serde::{Deserialize, Serialize};
-use std::net::IpAddr;
-use std::ops::Range;
 use xxhash_rust::xxh3::xxh3_64;
 
 const ENTERPRISE_BIT: u16 = 0x8000;
-const MAX_FIELD_COUNT: u16 = 512;
+pub(crate) const MAX_FIELD_COUNT: u16 = 512;
 /// The IPFIX elements for the scope types of NetFlow v9: none, system, interface, line card, cache and template.
 const V9_SCOPE_ELEMENTS: [u16; 6] = [0, 144, 10, 141, 143, 145];
 
@@ -94,14 +91,16 @@ impl TemplateDefinition {
 
 /// Where a field is. Span 0 is empty and begins the record; span N is the value of its Nth variable-length field.
 #[derive(Clone, Copy, Default)]
-struct FieldLocation {
-    span_index: u16,
-    /// From the end of the span.
-    offset: u16,
+pub(crate) struct FieldLocation {
+    /// Selects an integer field from the 8 bytes that end with it.
+    pub integer_mask: u64,
+    pub span_index: u16,
+    /// From the end of the span to the end of the field.
+    pub end_offset: u16,
     /// `VARIABLE_LENGTH` selects the span itself.
-    length: u16,
+    pub length: u16,
     /// The template has further fields with the same target.
-    is_repeated: bool,
+    pub is_repeated: bool,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -113,12 +112,13 @@ pub(crate) struct Template {
     /// Fewer bytes than this at the end of a set are padding. At least 1.
     pub min_record_length: usize,
     /// The first field of each target. Its length is 0 if there is none.
-    locations: [FieldLocation; Target::COUNT],
-    repeated_locations: Vec<(Target, FieldLocation)>,
+    pub locations: [FieldLocation; Target::COUNT],
+    pub targets: TargetSet,
+    pub repeated_locations: Vec<(Target, FieldLocation)>,
     /// The length of the fixed fields before each variable-length field.
-    fixed_lengths: Vec<usize>,
+    pub fixed_lengths: Vec<usize>,
     /// The length of the fixed fields after the last one.
-    tail_length: usize,
+    pub tail_length: usize,
 }
 
 impl From<TemplateDefinition> for Template {
@@ -126,13 +126,18 @@ impl From<TemplateDefinition> for Template {
         let mut locations = [FieldLocation::default(); Target::COUNT];
         let (mut repeated_locations, mut fixed_lengths, mut tail_length) = (Vec::new(), Vec::new(), 0);
         for &Field { target, length } in definition.fields.iter().filter(|field| field.length > 0) {
-            // No set can hold a record with a larger offset, so a truncated one is never used.
-            let offset = tail_length as u16;
             match length {
                 VARIABLE_LENGTH => fixed_lengths.push(std::mem::take(&mut tail_length)),
                 _ => tail_length += usize::from(length),
             }
-            let location = FieldLocation { span_index: fixed_lengths.len() as u16, offset, length, is_repeated: false };
+            let location = FieldLocation {
+                integer_mask: u64::MAX >> (64 - 8 * length.min(8)),
+                span_index: fixed_lengths.len() as u16,
+                // No set can hold a record with a larger offset, so a truncated one is never used.
+                end_offset: tail_length as u16,
+                length,
+                is_repeated: false,
+            };
             let first_location = &mut locations[target as usize];
             if first_location.length == 0 {
                 *first_location = location;
@@ -144,7 +149,17 @@ impl From<TemplateDefinition> for Template {
         let encode_field = |field: &Field| [field.target as u8, (field.length >> 8) as u8, field.length as u8];
         let digest = xxh3_64(&Vec::from_iter(definition.fields.iter().flat_map(encode_field)));
         let min_record_length = fixed_lengths.iter().map(|length| length + 1).sum::<usize>() + tail_length;
-        Self { definition, digest, min_record_length, locations, repeated_locations, fixed_lengths, tail_length }
+        let targets = definition.fields.iter().filter(|field| field.length > 0).map(|field| field.target).collect();
+        Self {
+            definition,
+            digest,
+            min_record_length,
+            locations,
+            targets,
+            repeated_locations,
+            fixed_lengths,
+            tail_length,
+        }
     }
 }
 
@@ -157,7 +172,7 @@ impl From<Template> for TemplateDefinition {
 impl Template {
     #[inline(always)]
     pub fn has_target(&self, target: Target) -> bool {
-        self.locations[target as usize].length > 0
+        self.targets.contains(target)
     }
 
     /// Unlike `has_target`, also finds a field of length 0, which is how some exporters write the system scope.
@@ -167,111 +182,5 @@ impl Template {
 
     pub fn is_options(&self) -> bool {
         self.definition.is_options
-    }
-}
-
-/// A cursor over the records of one data set. A field is loaded only when it is asked for.
-pub(crate) struct Values<'a> {
-    pub template: &'a Template,
-    set: &'a [u8],
-    /// The offsets in `set` of the current record's spans.
-    spans: Vec<Range<usize>>,
-    record_end: usize,
-}
-
-impl<'a> Values<'a> {
-    pub fn new(template: &'a Template, set: &'a [u8]) -> Self {
-        Self { template, set, spans: vec![0..0; template.fixed_lengths.len() + 1], record_end: 0 }
-    }
-
-    /// Moves to the next record. Returns false at the end of the set, or if the record is truncated.
-    #[inline(always)]
-    pub fn read_record(&mut self) -> bool {
-        let mut offset = self.record_end;
-        self.spans[0] = offset..offset;
-        for (fixed_length, span) in self.template.fixed_lengths.iter().zip(&mut self.spans[1..]) {
-            let (prefix_length, length) = match self.set.get(offset + fixed_length..) {
-                Some(&[length @ ..=254, ..]) => (1, length.into()),
-                Some(&[_, high, low, ..]) => (3, u16::from_be_bytes([high, low])),
-                _ => return false,
-            };
-            let start = offset + fixed_length + prefix_length;
-            offset = start + usize::from(length);
-            *span = start..offset;
-        }
-        self.record_end = offset + self.template.tail_length;
-        self.record_end <= self.set.len()
-    }
-
-    pub fn get_record_content(&self) -> &'a [u8] {
-        &self.set[self.spans[0].start..self.record_end]
-    }
-
-    /// Returns the set from the current record on, or from where `read_record` failed.
-    pub fn get_remaining_content(&self) -> &'a [u8] {
-        &self.set[self.spans[0].start..]
-    }
-
-    #[inline(always)]
-    fn get_field(&self, location: FieldLocation) -> &'a [u8] {
-        let span = &self.spans[usize::from(location.span_index)];
-        match location.length {
-            VARIABLE_LENGTH => &self.set[span.clone()],
-            length => &self.set[span.end + usize::from(location.offset)..][..length.into()],
-        }
-    }
-
-    /// Returns every field of `target`.
-    pub fn iter_fields(&self, target: Target) -> impl Iterator<Item = &'a [u8]> {
-        let first = self.template.has_target(target).then_some(self.template.locations[target as usize]);
-        let others = self.template.repeated_locations.iter().filter(move |entry| entry.0 == target);
-        first.into_iter().chain(others.map(|entry| entry.1)).map(|location| self.get_field(location))
-    }
-
-    /// Returns `None` if the template has no such field.
-    ///
-    /// Of several fields with one target, flags are combined, and otherwise the first that is not zero applies.
-    #[inline(always)]
-    pub fn get_integer(&self, target: Target) -> Option<u64> {
-        let location = &self.template.locations[target as usize];
-        if location.length == 0 {
-            return None;
-        }
-        let offset = self.spans[usize::from(location.span_index)].end + usize::from(location.offset);
-        Some(match self.set.get(offset..).and_then(<[u8]>::first_chunk) {
-            // `accepts_length` limits an integer to 8 bytes.
-            Some(word) if !location.is_repeated => u64::from_be_bytes(*word) >> (64 - 8 * location.length),
-            _ => self.combine_integers(target),
-        })
-    }
-
-    #[inline(never)]
-    fn combine_integers(&self, target: Target) -> u64 {
-        let mut integers = self.iter_fields(target).map(|mut field| field.get_uint(field.len()));
-        match target {
-            Target::TcpFlags | Target::ReverseTcpFlags => integers.fold(0, |flags, more_flags| flags | more_flags),
-            _ => integers.find(|&integer| integer != 0).unwrap_or(0),
-        }
-    }
-
-    /// Returns an empty slice if the template has no such field. Of several fields, the first that is not zero applies.
-    #[inline(always)]
-    pub fn get_bytes(&self, target: Target) -> &'a [u8] {
-        match self.template.locations[target as usize] {
-            FieldLocation { length: 0, .. } => &[],
-            location if location.is_repeated => self.find_nonzero_field(target).unwrap_or(self.get_field(location)),
-            location => self.get_field(location),
-        }
-    }
-
-    #[inline(always)]
-    pub fn get_address(&self, target: Target) -> Option<IpAddr> {
-        let octets = self.get_bytes(target);
-        <[u8; 4]>::try_from(octets).map(IpAddr::from).or_else(|_| <[u8; 16]>::try_from(octets).map(IpAddr::from)).ok()
-    }
-
-    #[inline(never)]
-    fn find_nonzero_field(&self, target: Target) -> Option<&'a [u8]> {
-        self.iter_fields(target).find(|field| !is_padding(field))
     }
 }

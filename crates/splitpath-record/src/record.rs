@@ -189,6 +189,10 @@ impl Record<'_> {
 /// Removes a trailing `:port` from `name`, then a trailing dot.
 #[inline]
 pub fn trim_server_name(name: &[u8]) -> &[u8] {
+    // Most names are empty or end with a letter, and a branch between those two cases would mispredict.
+    if std::hint::select_unpredictable(name.is_empty(), &b"a"[..], name).last() > Some(&b'9') {
+        return name;
+    }
     let digit_count = name.iter().rev().take_while(|byte| byte.is_ascii_digit()).count();
     let host = match &name[..name.len() - digit_count] {
         [host @ .., b':'] if digit_count > 0 => host,
