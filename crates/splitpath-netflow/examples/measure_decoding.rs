@@ -38,7 +38,7 @@ impl RecordOutput for BuilderOutput {
     fn emit_records(&mut self, records: &[Record], observations: &[Observation]) {
         self.selector.count_activity(&LinkOptions::default(), records, observations);
         self.record_count += records.len();
-        records.iter().for_each(|record| self.builder.push(record));
+        assert_eq!(self.builder.push_records(records), records.len(), "--batch-records is too large");
     }
 }
 

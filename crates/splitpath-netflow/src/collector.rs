@@ -63,15 +63,27 @@ impl Collector {
 
     /// Returns the stored form of the whole state.
     pub fn encode(&self) -> Vec<u8> {
-        let mut encoded = [STATE_MAGIC, &[STATE_VERSION]].concat();
-        postcard::to_extend(self, &mut encoded).expect("a collector is serializable");
+        let mut encoded = Vec::new();
+        self.append_state(&mut encoded);
         encoded
+    }
+
+    /// Appends what `encode` returns to `output`.
+    pub fn append_state(&self, output: &mut Vec<u8>) {
+        output.reserve(self.interim_table.estimate_encoded_bytes());
+        output.extend([STATE_MAGIC, &[STATE_VERSION]].concat());
+        postcard::to_extend(self, output).expect("a collector is serializable");
+        self.interim_table.append_entries(output);
     }
 
     /// Inverts `encode`, of this or an earlier release.
     pub fn decode(encoded: &[u8]) -> Result<Self> {
         match encoded.strip_prefix(STATE_MAGIC) {
-            Some([STATE_VERSION, content @ ..]) => Ok(postcard::from_bytes(content)?),
+            Some([STATE_VERSION, content @ ..]) => {
+                let (mut collector, entries) = postcard::take_from_bytes::<Self>(content)?;
+                collector.interim_table.insert_entries(entries)?;
+                Ok(collector)
+            }
             Some(content) => bail!("expected exporter state version {STATE_VERSION}, got {:?}", content.first()),
             None => {
                 let (settings, sessions, interim_table) = legacy::decode_state(encoded)?;

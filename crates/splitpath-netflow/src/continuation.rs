@@ -3,7 +3,7 @@
 use crate::counters::CounterKind;
 use crate::element::Target;
 use crate::half_map::HalfKey;
-use crate::interim::{DeltaState, InterimTable, OpenHalf, TotalState, hash_half};
+use crate::interim::{DeltaState, DirectedKey, InterimTable, OpenHalf, TotalState, hash_half};
 use crate::profile::{ExporterProfile, MAX_SHORT_RECORD_MS, Warning};
 use crate::template::Template;
 use crate::values::Values;
@@ -26,18 +26,35 @@ const HEADER_JITTER_MS: u64 = 1000;
 const ACTIVE_TIMEOUT_REASON: u64 = 2;
 const END_OF_FLOW_REASON: u64 = 3;
 
-/// What the exporter says about a record that needs the interim table, besides its columns.
-#[derive(Clone, Copy)]
+/// What the exporter says about a record, besides its columns.
+#[derive(Clone, Copy, Default)]
 pub(crate) struct HalfLookup {
-    key: HalfKey,
+    pub key: HalfKey,
     /// The first word of the key in `InterimTable::converted_totals`.
-    converted_key: u64,
-    stated_start: Option<u64>,
-    end_reason: u64,
+    pub converted_key: u64,
+    pub stated_start: Option<u64>,
+    pub end_reason: u64,
     pub counter_kind: CounterKind,
 }
 
 impl HalfLookup {
+    /// Returns false for a record that has no earlier start or SYN to lose, and neither opens nor closes an entry.
+    #[inline(always)]
+    pub fn is_needed(&self, record: &Record) -> bool {
+        (self.counter_kind != CounterKind::Delta)
+            | (record.end_ms - record.start_ms >= MIN_ACTIVE_TIMEOUT_MS)
+            | (record.tcp_flags & (SYN | FIN | RST) != 0)
+            | (self.end_reason == ACTIVE_TIMEOUT_REASON)
+    }
+
+    #[inline(always)]
+    pub fn prefetch_bucket(&self, table: &InterimTable) {
+        match self.counter_kind {
+            CounterKind::Delta => table.deltas.prefetch_bucket(self.key),
+            _ => table.totals.prefetch_bucket(self.key),
+        }
+    }
+
     #[inline(always)]
     pub fn prefetch_entry(&self, table: &InterimTable) {
         match self.counter_kind {
@@ -59,38 +76,16 @@ pub(crate) struct InterimRules<'a> {
 }
 
 impl InterimRules<'_> {
-    /// Returns the look-up that `record` needs, if any, and prefetches its bucket.
+    /// Sets the keys of `lookup`, for the half of `values` that has `directed_key`.
     #[inline(always)]
-    pub fn prepare_lookup(
-        &self,
-        values: Values,
-        record: &Record,
-        stated_start: Option<u64>,
-        counter_kind: CounterKind,
-        table: &InterimTable,
-    ) -> Option<HalfLookup> {
-        let (is_delta, end_reason) = (counter_kind == CounterKind::Delta, values.get_or_zero(Target::EndReason));
-        // A short record without these flags has no earlier start or SYN to lose, and neither opens nor closes an
-        // entry. Adding the flags to the duration makes that one unpredictable branch instead of two.
-        let flag_ms = u64::from(record.tcp_flags & (SYN | FIN | RST)) * MIN_ACTIVE_TIMEOUT_MS;
-        if is_delta
-            && record.end_ms - record.start_ms + flag_ms < MIN_ACTIVE_TIMEOUT_MS
-            && end_reason != ACTIVE_TIMEOUT_REASON
-        {
-            return None;
-        }
+    pub fn compute_keys(&self, lookup: &mut HalfLookup, values: Values, directed_key @ &[.., protocol]: &DirectedKey) {
         // A router meters a flow once for each interface that it enters.
         let seed = self.exporter_hash.wrapping_add(values.get_or_zero(Target::IngressInterface));
-        let half_hash = hash_half(record, seed);
+        let half_hash = hash_half(directed_key, seed);
         // With the start in the key, overlapping or reordered flows on one key keep their own totals.
-        let start = stated_start.filter(|_| !is_delta && !self.has_jitter).unwrap_or(0);
-        let key = extend_key(half_hash, values, record.protocol, start);
-        if is_delta {
-            table.deltas.prefetch_bucket(key)
-        } else {
-            table.totals.prefetch_bucket(key)
-        }
-        Some(HalfLookup { key, converted_key: half_hash[0], stated_start, end_reason, counter_kind })
+        let start = lookup.stated_start.filter(|_| lookup.counter_kind != CounterKind::Delta && !self.has_jitter);
+        (lookup.key, lookup.converted_key) =
+            (extend_key(half_hash, values, protocol, start.unwrap_or(0)), half_hash[0]);
     }
 
     #[inline(always)]

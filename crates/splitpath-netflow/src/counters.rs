@@ -13,9 +13,10 @@ const FORTINET_APPLICATION_PREFIX: &[u8] = b"\x14\x00\x00\x30\x44";
 const MIN_TRUSTED_REPLY_SCORE: i8 = -16;
 
 /// What a record's counters cover.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) enum CounterKind {
     /// The packets since the flow's previous record.
+    #[default]
     Delta,
     /// The packets since the flow began.
     Total,

@@ -1,9 +1,11 @@
 //! Normalises vendor fields into a record's evidence.
 
 use crate::element::Target;
-use crate::values::{MARGIN_BYTES, Values};
+use crate::record_run::RecordOrigin;
+use crate::values::{MARGIN_BYTES, SetLayout, Values};
 use splitpath_record::{MAX_SERVER_NAME_BYTES, Record, trim_server_name};
 use std::collections::BTreeMap;
+use std::hint::select_unpredictable;
 use wide::u8x16;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -65,50 +67,64 @@ fn read_text<'a, const WIDTH: usize>(values: Values<'a>, target: Target, free_te
         stop_bits |= u64::from((match_range(0, b' ') | match_range(b'A', b'Z')).to_bitmask()) << (16 * index);
     }
     let length = stop_bits.trailing_zeros() as usize;
-    let stop_byte = std::hint::select_unpredictable(length == field.len(), 0, window[length]);
+    let stop_byte = select_unpredictable(length == field.len(), 0, window[length]);
     if stop_byte == 0 { &window[..length] } else { normalize_text(field, free_text) }
 }
 
-/// Copies the evidence of `values` into `record`.
-#[inline(always)]
+/// Sets the evidence of `records`, which have none yet.
+#[inline(never)]
 pub(crate) fn read_evidence<'a>(
-    values: Values<'a>,
+    set: &SetLayout<'a>,
+    origins: &[RecordOrigin],
     application_names: &'a ApplicationNames,
     free_text: &mut &'a mut [u8],
-    record: &mut Record<'a>,
+    records: &mut [Record<'a>],
 ) {
-    let mut server_name = read_text::<MARGIN_BYTES>(values, Target::ServerName, free_text);
-    if values.has_target(Target::TaggedServerName) {
-        server_name = read_tagged_name(values, server_name, free_text);
-    }
-    record.server_name = if server_name.len() <= MAX_SERVER_NAME_BYTES { trim_server_name(server_name) } else { b"" };
-    record.content_type = read_text::<32>(values, Target::ContentType, free_text);
-    let mut name = read_text::<16>(values, Target::AppProtocol, free_text);
-    if values.has_target(Target::ApplicationId) || values.has_target(Target::ApplicationPort) {
-        name = read_numbered_protocol(values, name, application_names);
-    }
-    let first_byte = std::hint::select_unpredictable(name.is_empty(), &[0][..], name)[0];
-    if SYNONYM_LENGTHS[usize::from(first_byte)] >> (name.len() % 16) & 1 != 0 {
-        name = PROTOCOL_SYNONYMS.iter().find(|synonym| synonym.0 == name).map_or(name, |synonym| synonym.1);
-    }
-    record.app_protocol = name;
+    set.read_column(Target::ServerName, origins, records, |values, target, record| {
+        record.server_name = limit_server_name(read_text::<MARGIN_BYTES>(values, target, free_text));
+    });
+    set.read_column(Target::TaggedServerName, origins, records, |values, target, record| {
+        let tagged_name = (values.iter_fields(target))
+            .filter_map(|field| SERVER_NAME_TAGS.iter().find_map(|tag| field.strip_prefix(*tag)))
+            .find(|name| !trim_text(name).is_empty());
+        if let Some(name) = tagged_name.filter(|_| trim_text(values.get_bytes(Target::ServerName)).is_empty()) {
+            record.server_name = limit_server_name(normalize_text(name, free_text));
+        }
+    });
+    set.read_column(Target::ContentType, origins, records, |values, target, record| {
+        // Few records have one, so this branch is predictable.
+        if !values.get_bytes(target).is_empty() {
+            record.content_type = read_text::<32>(values, target, free_text);
+        }
+    });
+    // Of these three, each overrides the ones before it.
+    set.read_column(Target::ApplicationPort, origins, records, |values, target, record| {
+        record.app_protocol = get_protocol_of_port(values.get_or_zero(target));
+    });
+    set.read_column(Target::ApplicationId, origins, records, |values, _, record| {
+        if let Some(name) = hash_application_id(values).and_then(|id| application_names.get(&id)) {
+            record.app_protocol = replace_synonym(name);
+        }
+    });
+    set.read_column(Target::AppProtocol, origins, records, |values, target, record| {
+        let name = read_text::<16>(values, target, free_text);
+        record.app_protocol = select_unpredictable(name.is_empty(), record.app_protocol, replace_synonym(name));
+    });
 }
 
-/// Returns `plain_name` unless it is empty.
-#[inline(never)]
-fn read_tagged_name<'a>(values: Values<'a>, plain_name: &'a [u8], free_text: &mut &'a mut [u8]) -> &'a [u8] {
-    let tagged_name = (values.iter_fields(Target::TaggedServerName))
-        .filter_map(|field| SERVER_NAME_TAGS.iter().find_map(|tag| field.strip_prefix(*tag)))
-        .find(|name| !trim_text(name).is_empty());
-    tagged_name.filter(|_| plain_name.is_empty()).map_or(plain_name, |name| normalize_text(name, free_text))
+#[inline(always)]
+fn limit_server_name(name: &[u8]) -> &[u8] {
+    if name.len() <= MAX_SERVER_NAME_BYTES { trim_server_name(name) } else { b"" }
 }
 
-/// Returns `stated_name` unless it is empty.
-#[inline(never)]
-fn read_numbered_protocol<'a>(values: Values, stated_name: &'a [u8], names: &'a ApplicationNames) -> &'a [u8] {
-    (Some(stated_name).filter(|name| !name.is_empty()))
-        .or_else(|| names.get(&hash_application_id(values)?).map(Vec::as_slice))
-        .unwrap_or_else(|| get_protocol_of_port(values.get_or_zero(Target::ApplicationPort)))
+#[inline(always)]
+fn replace_synonym(name: &[u8]) -> &[u8] {
+    let first_byte = select_unpredictable(name.is_empty(), &[0][..], name)[0];
+    if SYNONYM_LENGTHS[usize::from(first_byte)] >> (name.len() % 16) & 1 == 0 {
+        return name;
+    }
+    std::hint::cold_path();
+    PROTOCOL_SYNONYMS.iter().find(|synonym| synonym.0 == name).map_or(name, |synonym| synonym.1)
 }
 
 fn get_protocol_of_port(port: u64) -> &'static [u8] {

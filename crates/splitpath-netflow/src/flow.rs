@@ -2,7 +2,7 @@
 //!
 //! Messages of every version, and the rows of other collectors, all pass through here.
 
-use crate::continuation::{HalfLookup, InterimRules};
+use crate::continuation::InterimRules;
 use crate::counters::{CounterKind, CounterLayout, FlowCounters, is_from_fortigate};
 use crate::element::{Target, TargetSet};
 use crate::evidence::{ApplicationNames, read_evidence};
@@ -10,20 +10,28 @@ use crate::flow_time::read_flow_times;
 use crate::interim::InterimTable;
 use crate::message::{ExportTime, is_padding};
 use crate::profile::ExporterProfile;
+use crate::record_run::{RecordOrigin, RecordRun};
 use crate::sampling::Sampling;
 use crate::values::{SetLayout, Values};
 use crate::{Defect, DefectKind, ExporterOptions, MeteringPoint, Observation, Output};
 use anyhow::{Context, Result, ensure};
 use splitpath_record::tcp_flags::SYN;
 use splitpath_record::{Address, Direction, Endpoint, Record, Role, protocol};
-use std::cell::Cell;
 use std::hint::select_unpredictable;
 use std::net::IpAddr;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 const ACK: u8 = 16;
-/// A run of this many records stays in the L1 cache.
-const MAX_RUN_LENGTH: usize = 64;
+/// For each protocol, all ones if it has ports, and if it has TCP flags. The compiler turns a comparison into a branch.
+static PROTOCOL_MASKS: [(i8, u8); 256] = {
+    let (mut masks, mut number) = ([(0, 0); _], 0);
+    while number < masks.len() {
+        masks[number].0 = -(protocol::has_ports(number as u8) as i8);
+        number += 1;
+    }
+    masks[protocol::TCP as usize].1 = u8::MAX;
+    masks
+};
 
 /// Where the flows of one exporter's observation domain go.
 pub(crate) struct FlowDestination<'a> {
@@ -54,32 +62,7 @@ pub(crate) struct Scale {
     pub is_estimate: bool,
 }
 
-/// A record of the run that waits for the interim table.
-struct PendingLookup {
-    record_index: usize,
-    lookup: HalfLookup,
-    sampling: Sampling,
-}
-
-/// The records that are converted but not yet emitted.
-#[derive(Default)]
-struct RecordRun<'a> {
-    records: Vec<Record<'a>>,
-    /// For each record, its `Values::first_span_index` and whether it is the reverse half.
-    origins: Vec<(u32, bool)>,
-    observations: Vec<Observation>,
-    lookups: Vec<PendingLookup>,
-}
-
-thread_local! {
-    /// Keeps the allocations between sets.
-    static EMPTY_RUN: Cell<RecordRun<'static>> = Cell::default();
-}
-
 /// Converts the records of one set. `finish` emits the last run.
-///
-/// A look-up in the interim table waits twice for memory. So a run takes three passes, and each prefetches for the next:
-/// the fields from which keys are computed, then the other fields, then the look-ups.
 pub(crate) struct FlowConverter<'a, 'b> {
     destination: &'a mut FlowDestination<'b>,
     pub profile: &'a mut ExporterProfile,
@@ -107,7 +90,7 @@ impl<'a, 'b> FlowConverter<'a, 'b> {
             has_jitter: context.is_collected || set.template.has_target(Target::StartDelta),
             active_timeout_ms: context.active_timeout_ms,
         };
-        Self { destination, profile, context, rules, set, free_text, run: EMPTY_RUN.take() }
+        Self { destination, profile, context, rules, set, free_text, run: RecordRun::new() }
     }
 
     #[inline(always)]
@@ -152,12 +135,13 @@ impl<'a, 'b> FlowConverter<'a, 'b> {
         };
         let (tcp_flags, roles) = read_flags_and_roles(values, protocol, layout, &counters, is_collected);
         let is_bypassed = values.get_integer(Target::Inspected).unwrap_or(1) != 1;
+        let create_endpoint = |(bits, port): (u128, u16)| Endpoint { address: Address(bits.to_le_bytes()), port };
         let create_half = |half: usize| Record {
             start_ms,
             end_ms,
             protocol,
-            source: endpoints[half],
-            destination: endpoints[1 - half],
+            source: create_endpoint(endpoints[half]),
+            destination: create_endpoint(endpoints[1 - half]),
             byte_count: counters.halves[half][0],
             packet_count: counters.halves[half][1],
             direction: directions[half],
@@ -173,7 +157,7 @@ impl<'a, 'b> FlowConverter<'a, 'b> {
         if counters.is_two_way && counters.halves[1] != [0; 2] {
             self.push_half(values, create_half(1), true, times.stated_start, counters.kind, scale.sampling);
         }
-        if self.run.records.len() >= MAX_RUN_LENGTH {
+        if self.run.is_full() {
             self.emit_run();
         }
         Ok(())
@@ -183,85 +167,18 @@ impl<'a, 'b> FlowConverter<'a, 'b> {
     fn push_half(
         &mut self,
         values: Values,
-        mut record: Record<'a>,
+        record: Record<'a>,
         is_reverse: bool,
         stated_start: Option<u64>,
         kind: CounterKind,
         sampling: Sampling,
     ) {
-        if kind == CounterKind::Delta {
-            scale_counters(&mut record, sampling);
-        }
-        let record_index = self.run.records.len();
-        // Unlike `push`, this builds the record in the vector and not on the stack.
-        self.run.records.extend(std::iter::once_with(|| record));
-        self.run.origins.push((values.first_span_index as u32, is_reverse));
-        if let Some(lookup) =
-            self.rules.prepare_lookup(values, &record, stated_start, kind, self.destination.interim_table)
-        {
-            self.run.lookups.push(PendingLookup { record_index, lookup, sampling });
-        }
-    }
-
-    /// Adds the evidence and the observations to the run.
-    #[inline(never)]
-    fn complete_records(&mut self) {
-        let (mut records, mut observations) =
-            (std::mem::take(&mut self.run.records), std::mem::take(&mut self.run.observations));
-        for (index, (record, &(first_span_index, is_reverse))) in records.iter_mut().zip(&self.run.origins).enumerate()
-        {
-            if let Some(pending) = self.run.lookups.get(index) {
-                pending.lookup.prefetch_entry(self.destination.interim_table);
-            }
-            let values = self.set.get_values(first_span_index as usize);
-            read_evidence(values, self.context.application_names, &mut self.free_text, record);
-            let observation = observations.push_mut(self.read_observation(values));
-            if is_reverse {
-                *observation = observation.to_reverse();
-            }
-        }
-        (self.run.records, self.run.observations) = (records, observations);
-    }
-
-    #[inline(never)]
-    fn apply_lookups(&mut self) {
-        let RecordRun { records, observations, lookups, .. } = &mut self.run;
-        let (rules, table, mut removed_count) = (self.rules, &mut *self.destination.interim_table, 0);
-        for PendingLookup { record_index, lookup, sampling } in &*lookups {
-            let index = record_index - removed_count;
-            let record = &mut records[index];
-            rules.convert_to_delta(lookup, record, table, self.profile);
-            if lookup.counter_kind == CounterKind::Delta {
-                continue;
-            }
-            scale_counters(record, *sampling);
-            // A teardown can follow the last packet by an hour, and would then count as another flow.
-            if lookup.counter_kind == CounterKind::Teardown && record.byte_count | record.packet_count == 0 {
-                records.remove(index);
-                observations.remove(index);
-                removed_count += 1;
-            }
-        }
-    }
-
-    #[inline(always)]
-    fn read_observation(&self, values: Values) -> Observation {
-        Observation {
-            exporter: match self.destination.exporter {
-                None => values.get_address(Target::ExporterAddress).or(self.context.stated_exporter.map(Address::from)),
-                address => address,
-            },
-            domain: self.destination.domain,
-            ingress_interface: values.get_integer(Target::IngressInterface).map(|index| index as u32),
-            egress_interface: values.get_integer(Target::EgressInterface).map(|index| index as u32),
-            ingress_vlan: values.get_integer(Target::IngressVlan).map(|id| id as u16),
-            egress_vlan: values.get_integer(Target::EgressVlan).map(|id| id as u16),
-            metering_point: match values.get_integer(Target::MeteringPoint) {
-                Some(0) => Some(MeteringPoint::Ingress),
-                Some(1) => Some(MeteringPoint::Egress),
-                _ => None,
-            },
-        }
+        let origin = self.run.get_next_origin();
+        (origin.first_span_index, origin.is_reverse, origin.sampling) =
+            (values.first_span_index as u32, is_reverse, sampling);
+        (origin.lookup.stated_start, origin.lookup.counter_kind) = (stated_start, kind);
+        origin.lookup.end_reason = values.get_or_zero(Target::EndReason);
+        self.run.push_record(record);
     }
 
     /// Reports `values`, for which `convert_record` returned `error`.
@@ -283,26 +200,26 @@ impl<'a, 'b> FlowConverter<'a, 'b> {
     }
 
     fn emit_run(&mut self) {
-        self.complete_records();
-        self.apply_lookups();
-        let RecordRun { records, origins, observations, lookups } = &mut self.run;
-        if !records.is_empty() {
-            self.profile.add_records(records, self.context.time.unix_ms);
-            self.destination.output.emit_records(records, observations);
+        let Self { destination, profile, context, rules, set, free_text, run } = self;
+        // The other fields are read while the prefetches are under way.
+        run.prefetch_buckets(rules, set, destination.interim_table);
+        let (origins, records, _) = run.split_columns();
+        read_evidence(set, origins, context.application_names, free_text, records);
+        run.prefetch_entries(destination.interim_table);
+        let (origins, _, observations) = run.split_columns();
+        read_observations(set, origins, destination, context.stated_exporter, observations);
+        run.apply_lookups(rules, destination.interim_table, profile);
+        if !run.records.is_empty() {
+            profile.add_records(&run.records, context.time.unix_ms);
+            destination.output.emit_records(&run.records, &run.observations);
         }
-        records.clear();
-        origins.clear();
-        observations.clear();
-        lookups.clear();
+        run.clear();
     }
 
     #[inline]
     pub fn finish(mut self) {
         self.emit_run();
-        let RecordRun { records, origins, observations, lookups } = self.run;
-        // Collecting the empty vector changes its lifetime and keeps its allocation.
-        let records = records.into_iter().map(|_| Record::default()).collect();
-        EMPTY_RUN.set(RecordRun { records, origins, observations, lookups });
+        self.run.recycle_buffers();
         for warning in self.profile.new_warnings.drain(..) {
             let defect =
                 Defect { kind: DefectKind::Warning, cause: warning.get_description(), content: &[], time_ms: None };
@@ -311,10 +228,39 @@ impl<'a, 'b> FlowConverter<'a, 'b> {
     }
 }
 
-#[inline(always)]
-fn scale_counters(record: &mut Record, sampling: Sampling) {
-    record.byte_count = sampling.scale_count(record.byte_count) as u64;
-    record.packet_count = sampling.scale_count(record.packet_count) as u64;
+#[inline(never)]
+fn read_observations(
+    set: &SetLayout,
+    origins: &[RecordOrigin],
+    &FlowDestination { exporter, domain, .. }: &FlowDestination,
+    stated_exporter: Option<IpAddr>,
+    observations: &mut Vec<Observation>,
+) {
+    let common =
+        Observation { exporter: exporter.or(stated_exporter.map(Address::from)), domain, ..Observation::default() };
+    observations.resize(origins.len(), common);
+    set.read_column(Target::ExporterAddress, origins, observations, |values, target, observation| {
+        observation.exporter = exporter.or(values.get_address(target));
+    });
+    set.read_column(Target::IngressInterface, origins, observations, |values, target, observation| {
+        observation.ingress_interface = Some(values.get_or_zero(target) as u32);
+    });
+    set.read_column(Target::EgressInterface, origins, observations, |values, target, observation| {
+        observation.egress_interface = Some(values.get_or_zero(target) as u32);
+    });
+    set.read_column(Target::IngressVlan, origins, observations, |values, target, observation| {
+        observation.ingress_vlan = Some(values.get_or_zero(target) as u16);
+    });
+    set.read_column(Target::EgressVlan, origins, observations, |values, target, observation| {
+        observation.egress_vlan = Some(values.get_or_zero(target) as u16);
+    });
+    set.read_column(Target::MeteringPoint, origins, observations, |values, target, observation| {
+        let points = &[Some(MeteringPoint::Ingress), Some(MeteringPoint::Egress), None];
+        observation.metering_point = points[values.get_or_zero(target).min(2) as usize];
+    });
+    for (observation, _) in observations.iter_mut().zip(origins).filter(|(_, origin)| origin.is_reverse) {
+        *observation = observation.to_reverse();
+    }
 }
 
 /// A NAT router meters packets as they arrive, so a request has the inside address and its reply the outside one. The
@@ -331,15 +277,17 @@ fn select_destination_target(values: Values, counters: &FlowCounters) -> Target 
     if is_translated { Target::TranslatedDestinationAddress } else { Target::DestinationAddress }
 }
 
+/// Returns the address and the port as integers, because an `Endpoint` in a `Result` is copied in unaligned pieces.
 #[inline(always)]
-fn read_endpoint(values: Values, address_target: Target, port_target: Target, protocol: u8) -> Result<Endpoint> {
-    let address = values.get_address(address_target).context("the template lacks a source or destination address")?;
+fn read_endpoint(values: Values, address_target: Target, port_target: Target, protocol: u8) -> Result<(u128, u16)> {
+    let address =
+        values.get_address_bits(address_target).context("the template lacks a source or destination address")?;
     let mut port = values.get_integer(port_target);
     if address_target == Target::TranslatedDestinationAddress {
         port = values.get_integer(Target::TranslatedDestinationPort).filter(|&port| port > 0).or(port);
     }
-    let port = select_unpredictable(protocol::has_ports(protocol), port.unwrap_or(0), 0);
-    Ok(Endpoint { address, port: port.try_into().context("a port exceeds 65535")? })
+    let port = port.unwrap_or(0) & i64::from(PROTOCOL_MASKS[usize::from(protocol)].0) as u64;
+    Ok((address, port.try_into().context("a port exceeds 65535")?))
 }
 
 /// Returns the TCP flags and the roles of the forward and the reverse half.
@@ -351,7 +299,7 @@ fn read_flags_and_roles(
     counters: &FlowCounters,
     has_merged_flags: bool,
 ) -> ([u8; 2], [Role; 2]) {
-    let mask = select_unpredictable(protocol == protocol::TCP, u8::MAX, 0);
+    let mask = PROTOCOL_MASKS[usize::from(protocol)].1;
     let initial_flags = values.get_flags(Target::InitialTcpFlags) & mask;
     let mut forward_flags = values.get_flags(Target::TcpFlags) & mask | initial_flags;
     let mut reverse_flags = values.get_flags(Target::ReverseTcpFlags) & mask;

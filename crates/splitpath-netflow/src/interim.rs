@@ -4,8 +4,10 @@
 //! like port reuse, and repeated counters would be counted twice.
 
 use crate::half_map::{HalfKey, HalfMap};
-use serde::ser::SerializeSeq;
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use anyhow::Result;
+use bytes::{Buf, BufMut};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 use splitpath_record::Record;
 use splitpath_record::time::HOUR_MS;
 use xxhash_rust::xxh3::xxh3_128_with_seed;
@@ -17,14 +19,21 @@ const TOTAL_GENERATION_MS: u64 = 3 * HOUR_MS;
 /// Two generations fit in an index of 2^18 buckets. Deltas and totals together take at most 210 MB.
 const MAX_GENERATION_ENTRY_COUNT: usize = 900_000;
 
+/// The source, the destination and the protocol.
+pub(crate) type DirectedKey = [u8; 37];
+
 #[inline(always)]
-pub(crate) fn hash_half(record: &Record, seed: u64) -> HalfKey {
-    let mut bytes = [record.protocol; 37];
-    for (endpoint, bytes) in [record.source, record.destination].iter().zip(bytes.chunks_exact_mut(18)) {
+pub(crate) fn encode_directed_key(record: &Record, key: &mut DirectedKey) {
+    for (endpoint, bytes) in [&record.source, &record.destination].into_iter().zip(key.chunks_exact_mut(18)) {
         bytes[..16].copy_from_slice(&endpoint.address.0);
         bytes[16..].copy_from_slice(&endpoint.port.to_be_bytes());
     }
-    let hash = xxh3_128_with_seed(&bytes, seed);
+    key[36] = record.protocol;
+}
+
+#[inline(always)]
+pub(crate) fn hash_half(key: &DirectedKey, seed: u64) -> HalfKey {
+    let hash = xxh3_128_with_seed(key, seed);
     [hash as u64, (hash >> 64) as u64]
 }
 
@@ -54,8 +63,8 @@ pub(crate) struct TotalState {
     pub lacks_history: bool,
 }
 
-/// An `OpenHalf` without padding, so that a delta's entry takes half a cache line, and is serialized without varints.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+/// An `OpenHalf` without padding, so that a delta's entry takes half a cache line.
+#[derive(Clone, Copy)]
 struct PackedHalf<T> {
     stated_start: [u8; 8],
     /// Record times have 42 bits.
@@ -80,19 +89,16 @@ impl<T: Copy> PackedHalf<T> {
 }
 
 /// A map that drops its older generation when the newer one is old or full.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Generations<T> {
+    #[serde(skip)]
     halves: HalfMap<PackedHalf<T>>,
+    #[serde(skip)]
     old_count: usize,
     pub rotated_at_ms: u64,
 }
 
 impl<T: Copy> Generations<T> {
-    #[inline]
-    pub fn is_empty(&self) -> bool {
-        self.halves.len() == 0
-    }
-
     #[inline(always)]
     pub fn prefetch_bucket(&self, key: HalfKey) {
         self.halves.prefetch_bucket(key);
@@ -142,42 +148,40 @@ impl<T: Copy> Generations<T> {
         }
         evicted_until_ms.min(now_ms)
     }
-}
 
-/// The stored form of an entry.
-type StoredHalf<T> = ([[u8; 8]; 2], PackedHalf<T>);
-
-impl<T: Copy + Serialize> Serialize for HalfMap<PackedHalf<T>> {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let mut sequence = serializer.serialize_seq(Some(self.len()))?;
-        for (key, packed) in self.iter() {
-            sequence.serialize_element::<StoredHalf<T>>(&(key.map(u64::to_le_bytes), *packed))?;
+    /// Fields are copied whole, which is several times faster than serializing their bytes.
+    fn append_entries(&self, output: &mut Vec<u8>)
+    where
+        T: Serialize,
+    {
+        output.put_u32_le(self.halves.len() as u32);
+        for (key, PackedHalf { stated_start, end_ms, flags, state }) in self.halves.iter() {
+            output.extend_from_slice(key.map(u64::to_le_bytes).as_flattened());
+            output.extend_from_slice(stated_start);
+            output.extend_from_slice(end_ms);
+            output.push(*flags);
+            postcard::to_extend(state, output).expect("a state is serializable");
         }
-        sequence.end()
     }
-}
 
-impl<T: Copy + Serialize> Serialize for Generations<T> {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        (&self.halves, self.rotated_at_ms).serialize(serializer)
-    }
-}
-
-impl<'de, T: Copy + Default + Deserialize<'de>> Deserialize<'de> for Generations<T> {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let (halves, rotated_at_ms) = <(Vec<StoredHalf<T>>, u64)>::deserialize(deserializer)?;
-        let mut generations = Self { rotated_at_ms, ..Self::default() };
-        for (key, packed) in halves {
-            generations.insert_into_generation(
-                key.map(u64::from_le_bytes),
-                packed.unpack(),
-                packed.flags & IS_OLD != 0,
-            );
+    /// Inverts `append_entries`, consuming the front of `input`.
+    fn insert_entries(&mut self, input: &mut &[u8]) -> Result<()>
+    where
+        T: DeserializeOwned,
+    {
+        for _ in 0..input.try_get_u32_le()? {
+            let key = [input.try_get_u64_le()?, input.try_get_u64_le()?];
+            let (start, end_ms, flags) = (input.try_get_u64_le()?, input.try_get_uint_le(6)?, input.try_get_u8()?);
+            let state;
+            (state, *input) = postcard::take_from_bytes(input)?;
+            let half = OpenHalf { stated_start: (flags & HAS_START != 0).then_some(start), end_ms, state };
+            self.insert_into_generation(key, half, flags & IS_OLD != 0);
         }
-        Ok(generations)
+        Ok(())
     }
 }
 
+/// Its serialized form lacks the entries, which `append_entries` adds.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct InterimTable {
     pub deltas: Generations<DeltaState>,
@@ -190,6 +194,25 @@ pub(crate) struct InterimTable {
 }
 
 impl InterimTable {
+    pub fn estimate_encoded_bytes(&self) -> usize {
+        size_of::<(HalfKey, OpenHalf<DeltaState>)>() * self.deltas.halves.len()
+            + size_of::<(HalfKey, OpenHalf<TotalState>)>()
+                * (self.totals.halves.len() + self.converted_totals.halves.len())
+    }
+
+    pub fn append_entries(&self, output: &mut Vec<u8>) {
+        self.deltas.append_entries(output);
+        self.totals.append_entries(output);
+        self.converted_totals.append_entries(output);
+    }
+
+    /// Inverts `append_entries`.
+    pub fn insert_entries(&mut self, mut input: &[u8]) -> Result<()> {
+        self.deltas.insert_entries(&mut input)?;
+        self.totals.insert_entries(&mut input)?;
+        self.converted_totals.insert_entries(&mut input)
+    }
+
     pub fn evict_old_entries(&mut self, now_ms: u64) {
         self.deltas.evict_old_entries(now_ms, DELTA_GENERATION_MS);
         for totals in [&mut self.totals, &mut self.converted_totals] {

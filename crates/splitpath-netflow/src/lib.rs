@@ -22,6 +22,7 @@ mod metadata;
 mod options;
 mod output;
 mod profile;
+mod record_run;
 mod row;
 mod sampling;
 mod sequence;

@@ -235,13 +235,18 @@ impl<'a> Values<'a> {
 
     #[inline(always)]
     pub fn get_address(self, target: Target) -> Option<Address> {
+        self.get_address_bits(target).map(|bits| Address(bits.to_le_bytes()))
+    }
+
+    /// Returns the bytes of an `Address` as a little-endian integer.
+    #[inline(always)]
+    pub fn get_address_bits(self, target: Target) -> Option<u128> {
         // `accepts_length` limits an address to 4 or 16 bytes.
         let location = self.select_location(target)?;
-        let bits = match location.length {
+        Some(match location.length {
             4 => u128::from(u32::from_le_bytes(self.load_suffix(location))) << 96 | 0xffff << 80,
             _ => u128::from_le_bytes(self.load_suffix(location)),
-        };
-        Some(Address(bits.to_le_bytes()))
+        })
     }
 }
 

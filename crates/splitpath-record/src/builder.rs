@@ -88,6 +88,17 @@ impl BatchBuilder {
         self.push_with_key(record, AttributesKey::pack_record(record));
     }
 
+    /// Pushes `records` until the batch nears the largest size that a node accepts, and returns how many it has pushed.
+    pub fn push_records(&mut self, records: &[Record]) -> usize {
+        for (index, record) in records.iter().enumerate() {
+            if self.is_full(usize::MAX) {
+                return index;
+            }
+            self.push(record);
+        }
+        records.len()
+    }
+
     /// A faster `push` for a source that already has a key of the record's attributes.
     #[inline(always)]
     pub fn push_with_key(&mut self, record: &Record, key: Option<AttributesKey>) {

@@ -3,9 +3,8 @@
 //! Whether a record finds its partner is unpredictable, so the loops here have no branch on it. Their cache misses then
 //! overlap as well.
 
-use super::staging::{RingView, SECOND_HALF, StagedRecord, UNPAIRED};
+use super::staging::{RecordRing, SECOND_HALF, StagedRecord, UNPAIRED};
 use crate::prefetch::prefetch_element;
-use std::hint::select_unpredictable;
 use std::ops::Range;
 
 pub(super) const HASH_MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
@@ -83,26 +82,30 @@ impl PairingTable {
     }
 
     /// Pairs each record of `group` with an earlier one from `first_unpacked_index` on, if the table finds one.
-    pub fn pair_records(&mut self, records: &mut RingView, group: Range<usize>, first_unpacked_index: usize) {
-        let (mut distances, window_record_count) = ([0; GROUP_RECORD_COUNT], self.window_record_count);
-        for (index, distance) in group.clone().zip(&mut distances) {
+    pub fn pair_records(&mut self, ring: &mut RecordRing, group: Range<usize>, first_unpacked_index: usize) {
+        let (records, mut references) = ring.borrow_with_references();
+        let (mut candidates, mut candidate_count) = ([(0, 0); GROUP_RECORD_COUNT], 0);
+        let window_record_count = self.window_record_count;
+        for index in group {
             let record = &records[index];
             let key_hash = hash_key(record);
             let content = (key_hash >> 14) as u32 & 0xffff_0000 | u32::from(index as u16);
             let previous = std::mem::replace(&mut self.slots[get_slot_index(key_hash, window_record_count)], content);
-            let candidate = usize::from(content.wrapping_sub(previous) as u16);
-            let has_two_sides = record.ports[0] != record.ports[1] || record.addresses[0] != record.addresses[1];
-            let limit = select_unpredictable((content ^ previous) >> 16 == 0, index - first_unpacked_index, 0);
-            *distance = select_unpredictable(has_two_sides & (candidate <= limit), candidate, 0);
-            records.prefetch_record(index - *distance);
+            let distance = usize::from(content.wrapping_sub(previous) as u16);
+            candidates[candidate_count % GROUP_RECORD_COUNT] = (index.wrapping_sub(distance) as u32, index as u32);
+            let is_unpacked = distance.wrapping_sub(1) < index - first_unpacked_index;
+            candidate_count += usize::from(is_unpacked & ((content ^ previous) >> 16 == 0));
         }
-        for (index, &distance) in group.zip(&distances) {
-            let candidate = &records[index - distance];
-            let (old_distance, is_opposite) =
-                (candidate.partner_distance, are_opposite_halves(candidate, &records[index]));
-            let match_mask = u32::from(is_opposite & (old_distance == UNPAIRED) & (distance != 0)).wrapping_neg();
-            records[index - distance].partner_distance = old_distance | distance as u32 & match_mask;
-            records[index].partner_distance = SECOND_HALF & match_mask;
+        let candidates = candidates[..candidate_count].iter().map(|&(first, second)| (first as usize, second as usize));
+        candidates.clone().for_each(|(first_index, _)| records.prefetch_record(first_index));
+        for (first_index, index) in candidates {
+            let (record, old_distance) = (&records[index], references[first_index].partner_distance);
+            let has_two_sides = record.ports[0] != record.ports[1] || record.addresses[0] != record.addresses[1];
+            let is_match =
+                are_opposite_halves(&records[first_index], record) & (old_distance == UNPAIRED) & has_two_sides;
+            let match_mask = u32::from(is_match).wrapping_neg();
+            references[first_index].partner_distance = old_distance | (index - first_index) as u32 & match_mask;
+            references[index].partner_distance = SECOND_HALF & match_mask;
         }
     }
 

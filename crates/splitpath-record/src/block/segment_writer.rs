@@ -10,9 +10,12 @@ use super::layout::{
 };
 use super::mantissa::{MantissaWriter, PADDING_BYTES};
 use super::pairing::PairingTable;
-use super::staging::{RingView, SECOND_HALF, StagedRecord, UNPAIRED};
+use super::staging::{RecordRing, RingView, SECOND_HALF, StagedRecord, StagedReferences, UNPAIRED};
 use crate::Direction;
 use std::ops::Range;
+
+/// In records. Those that are packed have usually left the L2 cache.
+const PREFETCH_DISTANCE: usize = 64;
 
 /// Indexes into the ring.
 struct IndexLists {
@@ -44,28 +47,28 @@ impl SegmentWriter {
     /// their number.
     pub fn write_segment(
         &mut self,
-        records: &RingView,
+        ring: &mut RecordRing,
         unpacked: &mut Range<usize>,
         pairing: &mut PairingTable,
         output: &mut Vec<u8>,
     ) -> usize {
-        let mut entry_count = 0;
+        let ((records, references), mut entry_count) = (&ring.borrow_with_references(), 0);
         while entry_count < SEGMENT_ENTRY_COUNT
             && let Some(index) = unpacked.next()
         {
             self.lists.entries.set_value(entry_count, index as u32);
-            entry_count += usize::from(records[index].partner_distance != SECOND_HALF);
+            entry_count += usize::from(references[index].partner_distance != SECOND_HALF);
         }
         if entry_count == 0 {
             return 0;
         }
         let mut header = SegmentHeader::default();
         header.counts.entries = entry_count;
-        self.write_keys(records, &mut header.counts);
+        self.write_keys(records, references, &mut header.counts);
         self.write_times(records, &mut header);
         self.write_addresses(records, &header.counts);
-        self.write_pairs(records, header.counts.pairs, pairing);
-        self.write_records(records, &mut header);
+        self.write_pairs(records, references, header.counts.pairs, pairing);
+        self.write_records(records, references, &mut header);
         postcard::to_extend(&header, output).expect("a Vec accepts any header");
         for (column, value_count, encoding) in self.columns.iter_stored(&header.counts) {
             column.pack_values(value_count, encoding, output);
@@ -76,10 +79,17 @@ impl SegmentWriter {
 
     /// Writes the prefixes and ports, and fills the other index lists.
     #[inline(never)]
-    fn write_keys(&mut self, records: &RingView, total_counts: &mut ColumnCounts) {
+    fn write_keys(
+        &mut self,
+        records: &RingView,
+        references: &RingView<StagedReferences>,
+        total_counts: &mut ColumnCounts,
+    ) {
         let (lists, columns, mut counts) = (&mut *self.lists, &mut *self.columns, ColumnCounts::default());
         for &index in lists.entries.list_values(total_counts.entries) {
-            let record = &records[index as usize];
+            let (record, partner_distance) = (&records[index as usize], references[index as usize].partner_distance);
+            records.prefetch_record(index as usize + PREFETCH_DISTANCE);
+            records.prefetch_record((index + partner_distance) as usize);
             let ([source, destination], [source_port, destination_port]) = (&record.addresses, record.ports);
             let is_sender_second = if source_port == destination_port {
                 source.as_octets() > destination.as_octets()
@@ -90,7 +100,7 @@ impl SegmentWriter {
             let is_inside_second =
                 (record.direction == Direction::Unknown) | ((record.direction == Direction::Out) == is_sender_second);
             let is_ipv6 = !(source.is_ipv4() & destination.is_ipv4());
-            let is_pair = record.partner_distance != UNPAIRED;
+            let is_pair = partner_distance != UNPAIRED;
             let low_port = source_port.min(destination_port);
             let port_code: u32 = (0..).zip(COMMON_PORTS).map(|(code, port)| code * u32::from(port == low_port)).sum();
             let flags = u32::from(is_pair) * IS_PAIR
@@ -107,7 +117,7 @@ impl SegmentWriter {
             lists.addresses[1].set_value(counts.ipv6_entries, address_index);
             lists.pairs.set_value(counts.pairs, index);
             lists.records.set_value(counts.count_records(), index);
-            lists.records.set_value(counts.count_records() + 1, index + record.partner_distance);
+            lists.records.set_value(counts.count_records() + 1, index + partner_distance);
             counts.entries += 1;
             counts.explicit_ports += usize::from(port_code == 0);
             counts.ipv6_entries += usize::from(is_ipv6);
@@ -153,29 +163,41 @@ impl SegmentWriter {
     }
 
     #[inline(never)]
-    fn write_pairs(&mut self, records: &RingView, pair_count: usize, pairing: &mut PairingTable) {
+    fn write_pairs(
+        &mut self,
+        records: &RingView,
+        references: &RingView<StagedReferences>,
+        pair_count: usize,
+        pairing: &mut PairingTable,
+    ) {
         let [start_differences, duration_differences] = &mut self.columns.pair_differences;
         let (mut distances, window_record_count) = (pairing.distances, pairing.window_record_count);
         for (pair_index, &index) in self.lists.pairs.list_values(pair_count).iter().enumerate() {
-            let first = &records[index as usize];
-            let second = &records[(index + first.partner_distance) as usize];
+            let (first, partner_distance) = (&records[index as usize], references[index as usize].partner_distance);
+            let second = &records[(index + partner_distance) as usize];
             let start_difference = encode_difference(second.start_offset_ms.into(), first.start_offset_ms.into());
             start_differences.set_value(pair_index, start_difference);
             duration_differences.set_value(pair_index, encode_difference(second.duration_ms, first.duration_ms));
-            distances.count_pair(first.partner_distance as usize, window_record_count);
+            distances.count_pair(partner_distance as usize, window_record_count);
         }
         pairing.distances = distances;
     }
 
     #[inline(never)]
-    fn write_records(&mut self, records: &RingView, header: &mut SegmentHeader) {
+    fn write_records(
+        &mut self,
+        records: &RingView,
+        references: &RingView<StagedReferences>,
+        header: &mut SegmentHeader,
+    ) {
         let (columns, mut mantissas) = (&mut *self.columns, MantissaWriter::new(&mut *self.mantissas));
         let mut name_count = 0;
         for (record_index, &index) in self.lists.records.list_values(header.counts.count_records()).iter().enumerate() {
             let record = &records[index as usize];
-            let has_name = record.server_name_index != 0;
+            let name_index = references[index as usize].server_name_index;
+            let has_name = name_index != 0;
             columns.attributes.set_value(record_index, record.attributes_index << 1 | u32::from(has_name));
-            columns.server_name_indexes.set_value(name_count, record.server_name_index);
+            columns.server_name_indexes.set_value(name_count, name_index);
             name_count += usize::from(has_name);
             let (byte_length, packet_length) = mantissas.write_counters(record.byte_count, record.packet_count);
             columns.counter_lengths[0].set_value(record_index, byte_length);

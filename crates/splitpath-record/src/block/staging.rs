@@ -8,8 +8,9 @@ pub(super) const UNPAIRED: u32 = 0;
 /// `partner_distance` of a record that is stored in its earlier partner's entry.
 pub(super) const SECOND_HALF: u32 = u32::MAX;
 
+/// One cache line, because the ring of a busy link exceeds the L2 cache.
 #[derive(Clone, Copy, Default)]
-#[repr(C)]
+#[repr(C, align(64))]
 pub(super) struct StagedRecord {
     /// The source and the destination, like `ports`.
     pub addresses: [Address; 2],
@@ -18,18 +19,23 @@ pub(super) struct StagedRecord {
     pub direction: Direction,
     pub start_offset_ms: u16,
     pub duration_ms: u32,
-    /// The number of records from this one to its other half, `UNPAIRED` or `SECOND_HALF`.
-    pub partner_distance: u32,
     pub attributes_index: u32,
-    pub server_name_index: u32,
     pub byte_count: u64,
     pub packet_count: u64,
 }
 
+/// The fields of a staged record that are set later.
+#[derive(Clone, Copy, Default)]
+pub(super) struct StagedReferences {
+    /// The number of records from this one to its other half, `UNPAIRED` or `SECOND_HALF`.
+    pub partner_distance: u32,
+    pub server_name_index: u32,
+}
+
+const _: () = assert!(size_of::<StagedRecord>() == 64);
 const _: () = assert!(crate::time::SLICE_MS <= 1 << u16::BITS);
 
 impl StagedRecord {
-    /// The server name is set later.
     #[inline(always)]
     pub fn new(record: &Record, slice_start_ms: u64, attributes_index: u32) -> Self {
         Self {
@@ -39,9 +45,7 @@ impl StagedRecord {
             direction: record.direction,
             start_offset_ms: (record.start_ms - slice_start_ms) as u16,
             duration_ms: (record.end_ms - record.start_ms) as u32,
-            partner_distance: UNPAIRED,
             attributes_index,
-            server_name_index: 0,
             byte_count: record.byte_count,
             packet_count: record.packet_count,
         }
@@ -53,6 +57,7 @@ impl StagedRecord {
 pub(super) struct RecordRing {
     /// Its length is 0 or a power of two, and grows with the block.
     records: Vec<StagedRecord>,
+    references: Vec<StagedReferences>,
 }
 
 impl RecordRing {
@@ -64,6 +69,7 @@ impl RecordRing {
     /// `capacity` is 0 or a power of two. The records are preserved only if none has been overwritten yet.
     pub fn set_capacity(&mut self, capacity: usize) {
         self.records.resize(capacity, StagedRecord::default());
+        self.references.resize(capacity, StagedReferences::default());
     }
 
     /// Returns a view whose indexing needs no bounds check.
@@ -72,9 +78,16 @@ impl RecordRing {
         assert!(!self.records.is_empty());
         RingView(&mut self.records)
     }
+
+    #[inline(always)]
+    pub fn borrow_with_references(&mut self) -> (RingView<'_>, RingView<'_, StagedReferences>) {
+        assert!(!self.records.is_empty());
+        let references = RingView(&mut self.references[..self.records.len()]);
+        (RingView(&mut self.records), references)
+    }
 }
 
-pub(super) struct RingView<'a>(&'a mut [StagedRecord]);
+pub(super) struct RingView<'a, T = StagedRecord>(&'a mut [T]);
 
 impl RingView<'_> {
     #[inline(always)]
@@ -83,18 +96,18 @@ impl RingView<'_> {
     }
 }
 
-impl std::ops::Index<usize> for RingView<'_> {
-    type Output = StagedRecord;
+impl<T> std::ops::Index<usize> for RingView<'_, T> {
+    type Output = T;
 
     #[inline(always)]
-    fn index(&self, index: usize) -> &StagedRecord {
+    fn index(&self, index: usize) -> &T {
         &self.0[index & (self.0.len() - 1)]
     }
 }
 
-impl std::ops::IndexMut<usize> for RingView<'_> {
+impl<T> std::ops::IndexMut<usize> for RingView<'_, T> {
     #[inline(always)]
-    fn index_mut(&mut self, index: usize) -> &mut StagedRecord {
+    fn index_mut(&mut self, index: usize) -> &mut T {
         &mut self.0[index & (self.0.len() - 1)]
     }
 }

@@ -7,7 +7,7 @@ use super::mantissa::PADDING_BYTES;
 use super::names::{NameDictionary, NameTable};
 use super::pairing::{GROUP_RECORD_COUNT, HASH_MULTIPLIER, PairingTable};
 use super::segment_writer::SegmentWriter;
-use super::staging::{RecordRing, StagedRecord};
+use super::staging::{RecordRing, StagedRecord, StagedReferences};
 use super::{Attributes, AttributesKey};
 use crate::{BlockInfo, Record, TapCounters};
 
@@ -96,10 +96,11 @@ impl BlockWriter {
             self.info.estimated_bytes += u128::from(record.byte_count);
         }
         let (attributes_index, index) = (self.find_attributes(record, key, caches), self.record_count);
-        let (staged, mut records) =
-            (StagedRecord::new(record, self.info.slice_start_ms, attributes_index), self.records.borrow_records());
+        let staged = StagedRecord::new(record, self.info.slice_start_ms, attributes_index);
+        let (mut records, mut references) = self.records.borrow_with_references();
         caches.pairing.prefetch_slot(&staged);
         records[index] = staged;
+        references[index] = StagedReferences::default();
         records.prefetch_record(index + PREFETCH_DISTANCE);
         self.record_count += 1;
         index
@@ -107,7 +108,7 @@ impl BlockWriter {
 
     #[inline(always)]
     pub fn set_server_name(&mut self, record_index: usize, server_name_index: u32) {
-        self.records.borrow_records()[record_index].server_name_index = server_name_index;
+        self.records.borrow_with_references().1[record_index].server_name_index = server_name_index;
     }
 
     /// Pairs the latest records, and grows the ring or packs its oldest records until it has a free slot.
@@ -127,18 +128,18 @@ impl BlockWriter {
 
     fn pair_new_records(&mut self, caches: &mut WriterCaches) {
         let group = std::mem::replace(&mut self.paired_count, self.record_count)..self.record_count;
-        let (mut records, mut counters) = (self.records.borrow_records(), self.info.counters);
+        let (records, mut counters) = (self.records.borrow_records(), self.info.counters);
         for record in group.clone().map(|index| &records[index]) {
             counters += TapCounters { bytes: record.byte_count.into(), packets: record.packet_count.into() };
         }
         (self.info.counters, self.info.record_count) = (counters, self.record_count as u32);
-        caches.pairing.pair_records(&mut records, group, self.packed_count);
+        caches.pairing.pair_records(&mut self.records, group, self.packed_count);
     }
 
     fn pack_segment(&mut self, caches: &mut WriterCaches) {
-        let (records, mut unpacked) = (self.records.borrow_records(), self.packed_count..self.record_count);
+        let mut unpacked = self.packed_count..self.record_count;
         self.entry_count += caches.segment_writer.write_segment(
-            &records,
+            &mut self.records,
             &mut unpacked,
             &mut caches.pairing,
             &mut self.packed_segments,
