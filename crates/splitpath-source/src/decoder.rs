@@ -53,6 +53,12 @@ pub trait Decoder: Send {
     /// files, and after the last, to take the state back. Formats without such state leave `collector` as it is.
     fn swap_collector(&mut self, _collector: &mut Collector) {}
 
+    /// For a decoder that emits only one link's records, returns the latest start of all links that may become a
+    /// watermark, and the number of outliers after it. A link without records then delays no report.
+    fn find_latest_input_start(&self, _clock_ms: u64) -> Option<(u64, u64)> {
+        None
+    }
+
     /// Returns the defects since the last call that did not make their unit invalid.
     fn take_defects(&mut self) -> Defects {
         Defects::default()

@@ -1,6 +1,7 @@
 //! The last step of every format: selects the records of one link, and gives them a direction.
 
 use crate::record_buffer::RecordBuffer;
+use crate::tally::RecordTally;
 use crate::{DecodeOptions, DecodeResult, Decoder, Defects, InvalidRecord, RecordSink, SubscriberPrefixes};
 use splitpath_netflow::{Collector, LinkFindings, LinkOptions, LinkSelector, Observation, RecordOutput};
 use splitpath_record::Record;
@@ -14,6 +15,8 @@ pub(crate) struct LinkFilter {
     pub subscriber_prefixes: Option<SubscriberPrefixes>,
     pub selector: LinkSelector,
     pub findings: LinkFindings,
+    /// The times of all records, selected or not, if there are mappings and the input is a file.
+    pub all_records: Option<RecordTally>,
 }
 
 impl LinkFilter {
@@ -23,6 +26,7 @@ impl LinkFilter {
             subscriber_prefixes: options.subscriber_prefixes.clone(),
             selector: LinkSelector::default(),
             findings: LinkFindings::default(),
+            all_records: None,
         }
     }
 }
@@ -36,9 +40,12 @@ pub(crate) struct LinkOutput<'a> {
 impl RecordOutput for LinkOutput<'_> {
     #[inline]
     fn emit_records(&mut self, records: &[Record], observations: &[Observation]) {
-        let LinkFilter { options, subscriber_prefixes, selector, findings } = &mut *self.filter;
+        let LinkFilter { options, subscriber_prefixes, selector, findings, all_records } = &mut *self.filter;
         selector.count_activity(options, records, observations);
         if !options.mappings().is_empty() {
+            if let Some(tally) = all_records {
+                records.iter().for_each(|record| tally.add_times(record, 0));
+            }
             let emit_record = |record: &Record| self.records.emit_record(record);
             selector.select_records(options, records, observations, findings, emit_record);
         } else if let Some(prefixes) = subscriber_prefixes {
@@ -61,7 +68,8 @@ pub(crate) struct LinkDecoder {
 
 impl LinkDecoder {
     pub fn new(decoder: Box<dyn Decoder>, options: &DecodeOptions) -> Self {
-        let filter = LinkFilter::new(options);
+        let all_records = (!options.link.mappings().is_empty()).then(RecordTally::default);
+        let filter = LinkFilter { all_records, ..LinkFilter::new(options) };
         Self { decoder, filter, unit_records: RecordBuffer::default(), dated_quality: Vec::new(), offset: 0 }
     }
 }
@@ -115,6 +123,10 @@ impl Decoder for LinkDecoder {
         let selector = std::mem::take(&mut collector.link_selector);
         self.decoder.swap_collector(collector);
         collector.link_selector = std::mem::replace(&mut self.filter.selector, selector);
+    }
+
+    fn find_latest_input_start(&self, clock_ms: u64) -> Option<(u64, u64)> {
+        Some(self.filter.all_records.as_ref()?.find_latest_start(clock_ms))
     }
 
     fn take_defects(&mut self) -> Defects {

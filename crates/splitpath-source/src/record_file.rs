@@ -53,6 +53,10 @@ impl RecordFile {
         self.decoder.swap_collector(collector);
     }
 
+    pub fn find_latest_input_start(&self, clock_ms: u64) -> Option<(u64, u64)> {
+        self.decoder.find_latest_input_start(clock_ms)
+    }
+
     pub fn take_defects(&mut self) -> Defects {
         self.decoder.take_defects()
     }

@@ -98,6 +98,19 @@ impl RecordTally {
         self.digest_sum = self.digest_sum.wrapping_add(digest);
         self.last_digest = digest;
 
+        self.add_times(record, digest);
+        self.run_minimum = self.run_minimum.min(digest);
+        if self.record_count & self.run_mask == 0 {
+            self.digests.push(std::mem::replace(&mut self.run_minimum, u64::MAX));
+            if self.digests.len() == if self.run_mask == 0 { MAX_EXACT_RECORD_COUNT } else { 2 * MIN_SAMPLE_COUNT } {
+                self.lengthen_runs();
+            }
+        }
+    }
+
+    /// The part of `add_record` that `find_latest_start` needs.
+    #[inline(always)]
+    pub fn add_times(&mut self, record: &Record, digest: u64) {
         let start = u128::from(record.start_ms) << 64 | u128::from(digest);
         let group = StartGroup { earliest: start, latest: start, max_end_ms: record.end_ms, record_count: 1 };
         if self.current_group.is_near(&group) {
@@ -107,13 +120,6 @@ impl RecordTally {
         }
 
         self.record_count += 1;
-        self.run_minimum = self.run_minimum.min(digest);
-        if self.record_count & self.run_mask == 0 {
-            self.digests.push(std::mem::replace(&mut self.run_minimum, u64::MAX));
-            if self.digests.len() == if self.run_mask == 0 { MAX_EXACT_RECORD_COUNT } else { 2 * MIN_SAMPLE_COUNT } {
-                self.lengthen_runs();
-            }
-        }
     }
 
     #[cold]

@@ -265,9 +265,8 @@ impl FileSender {
     }
 
     fn complete_file(&mut self, tally: &RecordTally) {
+        let (latest_start_ms, outlier_count) = self.find_latest_start(tally);
         let version = self.remove_current_file().expect("the queue has a file");
-        let (latest_start_ms, outlier_count) =
-            tally.find_latest_start(self.options.max_plausible_start_ms.unwrap_or(u64::MAX));
         if outlier_count > 0 && self.options.until_ms.is_none() && !self.read_options.is_live {
             tracing::warn!(
                 "{}: {outlier_count} records start in the future, or over an hour after the others; they are counted in \
@@ -317,8 +316,14 @@ impl FileSender {
 
     /// Returns the latest start that was read, without outliers.
     pub fn get_latest_start_ms(&self) -> u64 {
+        self.open_file.as_ref().map_or(0, |file| self.find_latest_start(&file.tally).0).max(self.latest_start_ms)
+    }
+
+    /// `tally` has the link's own records of the current file.
+    fn find_latest_start(&self, tally: &RecordTally) -> (u64, u64) {
         let clock_ms = self.options.max_plausible_start_ms.unwrap_or(u64::MAX);
-        self.open_file.as_ref().map_or(0, |file| file.tally.find_latest_start(clock_ms).0).max(self.latest_start_ms)
+        (self.open_file.as_ref().and_then(|file| file.reader.records.find_latest_input_start(clock_ms)))
+            .unwrap_or_else(|| tally.find_latest_start(clock_ms))
     }
 
     /// Estimates how many stored bytes of the files were read.

@@ -86,6 +86,18 @@ fn one_process_feeds_two_links_by_every_route() {
 }
 
 #[test]
+fn link_without_records_gets_the_watermark_of_the_file() {
+    let cluster = start_cluster("a,b");
+    let path = cluster.directory.path().join("router.ipfix");
+    fs::write(&path, encode_router_messages().concat()).unwrap();
+    expect_success(cluster.build_tap_command("a", "--interface 11 --interface 99=b").arg(path));
+    wait_until(|| {
+        let tap = &cluster.fetch_status()["taps"][1];
+        (tap["watermark"] == "2020-01-01T00:00:00Z").then_some(()).ok_or(tap.to_string())
+    });
+}
+
+#[test]
 fn subscriber_prefix_applies_to_text_and_inapplicable_options_are_errors() {
     let cluster = start_cluster("a,b");
     let (csv_path, ipfix_path) = (cluster.directory.path().join("a.csv"), cluster.directory.path().join("a.ipfix"));
