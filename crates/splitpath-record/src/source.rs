@@ -13,7 +13,7 @@ pub trait Source: Send {
     /// and again if unsaved batches are discarded. `position` is empty and `watermark_ms` is 0 for a new tap.
     fn resume_from(&mut self, position: &[u8], watermark_ms: u64) -> Result<()>;
 
-    /// Pushes up to about `max_record_count` records into `builder`. A live source waits at most 100 ms for input.
+    /// Pushes up to about `max_record_count` records into `builder`. A live source waits at most 1 s for input.
     fn read_records(&mut self, builder: &mut BatchBuilder, max_record_count: usize) -> Result<SourceProgress>;
 
     /// Reports that all records up to `position` are saved, so that a spool can delete them.

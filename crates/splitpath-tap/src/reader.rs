@@ -28,8 +28,10 @@ struct Input {
 #[derive(Clone, Copy)]
 struct BatchLimits {
     max_record_count: u64,
-    is_interval_over: bool,
-    is_idle_interval_over: bool,
+    /// The first read that ends after this time completes a batch with records.
+    due_at: Instant,
+    /// The same for an empty batch.
+    idle_due_at: Instant,
     watermark_bound: WatermarkBound,
 }
 
@@ -43,8 +45,8 @@ impl Input {
         let is_complete = progress.is_finished
             || progress.record_count >= limits.max_record_count
             || self.builder.is_full(limits.max_record_count as usize)
-            || (progress.record_count > 0 && limits.is_interval_over)
-            || limits.is_idle_interval_over;
+            || (progress.record_count > 0 && Instant::now() >= limits.due_at)
+            || Instant::now() >= limits.idle_due_at;
         let watermark_ms = limits.watermark_bound.limit_watermark(progress.watermark_ms);
         let batch = is_complete.then(|| self.builder.finish(&SourceProgress { watermark_ms, ..progress.clone() }));
         Ok((progress, batch))
@@ -136,12 +138,14 @@ impl Reader {
         self.clock.borrow().map_or(u64::MAX, |clock| clock.get_time_ms())
     }
 
+    /// Returns the saved position if it has changed since the last call.
+    fn take_saved_position(&mut self) -> Result<Option<Bytes>> {
+        Ok(self.saved_prefix.has_changed()?.then(|| self.saved_prefix.borrow_and_update().source_position.clone()))
+    }
+
     /// Tells the source how far it is saved, if that has changed.
     async fn release_saved(&mut self) -> Result<()> {
-        if !self.saved_prefix.has_changed()? {
-            return Ok(());
-        }
-        let position = self.saved_prefix.borrow_and_update().source_position.clone();
+        let Some(position) = self.take_saved_position()? else { return Ok(()) };
         self.access_input(move |input| input.source.release_saved(&position)).await
     }
 
@@ -149,19 +153,23 @@ impl Reader {
         let started_at = Instant::now();
         let mut previous = SourceProgress::default();
         loop {
-            self.release_saved().await?;
-            let elapsed = started_at.elapsed();
+            let saved_position = self.take_saved_position()?;
             let limits = BatchLimits {
                 max_record_count,
-                is_interval_over: elapsed >= config.batch_interval,
-                is_idle_interval_over: elapsed >= IDLE_BATCH_INTERVAL.max(config.batch_interval),
+                // A spool delivers its input once per interval, and the margin makes each delivery one batch.
+                due_at: started_at + config.batch_interval * 3 / 4,
+                idle_due_at: started_at + IDLE_BATCH_INTERVAL.max(config.batch_interval) * 3 / 4,
                 watermark_bound: WatermarkBound {
                     options: config.watermark,
                     clock_ms: self.get_clock_ms(),
                     is_supplement: self.kind == StreamKind::Supplement,
                 },
             };
-            match self.access_input(move |input| input.read_once(&previous, limits)).await? {
+            let read_once = move |input: &mut Input| {
+                saved_position.iter().try_for_each(|position| input.source.release_saved(position))?;
+                input.read_once(&previous, limits)
+            };
+            match self.access_input(read_once).await? {
                 (progress, Some(batch)) => return Ok((progress, batch)),
                 (progress, None) => previous = progress,
             }

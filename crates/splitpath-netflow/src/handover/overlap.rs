@@ -20,15 +20,21 @@ const RETAINED_OVERLAP_MS: u64 = 20_000;
 
 /// Drops what saved messages give, and remembers whether this copy of them was incomplete.
 #[derive(Default)]
-struct DiscardingOutput {
+struct DiscardingOutput<'a> {
+    /// Gets the records of a message that was saved only in part.
+    records: Option<&'a mut dyn RecordOutput>,
     has_loss: bool,
 }
 
-impl RecordOutput for DiscardingOutput {
-    fn emit_records(&mut self, _records: &[Record], _observations: &[Observation]) {}
+impl RecordOutput for DiscardingOutput<'_> {
+    fn emit_records(&mut self, records: &[Record], observations: &[Observation]) {
+        if let Some(output) = &mut self.records {
+            output.emit_records(records, observations);
+        }
+    }
 }
 
-impl Output for DiscardingOutput {
+impl Output for DiscardingOutput<'_> {
     fn report_defect(&mut self, defect: &Defect) {
         let quality = defect.to_quality();
         self.has_loss |= quality.sequence_gaps > 0;
@@ -218,12 +224,13 @@ impl Handover {
     }
 
     /// If the message is saved, updates only the collector's state with it, and returns true. Otherwise prepares the
-    /// collector to decode it after the saved ones.
+    /// collector to decode it after the saved ones. `is_split` emits the records of a saved message too.
     pub fn skip_saved_message(
         &mut self,
         collector: &mut Collector,
         progress: &mut ExportProgress,
         (exporter, bytes, received_ms): (Exporter, &[u8], u64),
+        is_split: bool,
         output: &mut dyn Output,
     ) -> bool {
         let is_shared = exporter != Exporter::Local && received_ms >= self.bounds.shared_from_ms;
@@ -255,7 +262,9 @@ impl Handover {
             }
             let continued_sequence = has_successor.then(|| session.sequence.clone());
             let is_first_message = session.sequence.get_newest().is_none();
-            collector.decode_message(exporter, bytes, received_ms, discarded);
+            let mut saved_output = DiscardingOutput { records: is_split.then_some(output), has_loss: false };
+            collector.decode_message(exporter, bytes, received_ms, &mut saved_output);
+            discarded.has_loss |= saved_output.has_loss;
             let (session, context) = collector.open_session(session_key, discarded);
             let lacks_records = is_first_message && message.sequence > 0 || session.pending_bytes > 0;
             session.discard_pending_sets(context.destination.output);

@@ -45,6 +45,11 @@ pub(super) fn read_at(file: &File, offset: u64, length: usize) -> io::Result<Byt
 }
 
 pub(super) fn write_at(file: &File, mut offset: u64, parts: &[Bytes]) -> io::Result<()> {
+    if let [part] = parts
+        && (part.as_ptr().addr() | part.len()).is_multiple_of(ALIGNMENT)
+    {
+        return bypass_page_cache(file, || file.write_all_at(part, offset));
+    }
     let buffer_length = parts.iter().map(Bytes::len).sum::<usize>().next_multiple_of(ALIGNMENT).min(MAX_WRITE_BYTES);
     let mut allocation = Vec::<u8>::with_capacity(buffer_length + ALIGNMENT);
     let start = allocation.as_ptr().align_offset(ALIGNMENT);

@@ -1,37 +1,50 @@
 //! The state that the receivers, the writer and the readers of one spool share.
 
+mod frame_group;
+mod staging_file;
+
 use super::clock::LiveClock;
 use super::reject_file::RejectFile;
 use super::spool_directory::{SegmentId, SpoolDirectory};
-use super::spool_entry::{Entry, append_frame};
+use super::spool_entry::Entry;
+use super::spool_position::SpoolOffset;
 use super::{LiveOptions, POLL_TIMEOUT};
 use anyhow::{Result, ensure};
+use bytes::Bytes;
+pub(super) use frame_group::FrameGroup;
 use parking_lot::{Condvar, Mutex};
 use splitpath_netflow::Exporter;
 use splitpath_record::SourceQuality;
 use splitpath_runtime::Host;
-use std::collections::BTreeMap;
+use staging_file::{StagingFile, recover_staged_frames};
+use std::collections::{BTreeMap, VecDeque};
 use std::net::IpAddr;
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 
 const MIN_SPOOL_BYTES: u64 = 64 << 10;
 pub(super) const MAX_SEGMENT_BYTES: u64 = 32 << 20;
+/// A buffer of this size is written before its interval ends.
+const MAX_GROUP_BYTES: usize = 4 << 20;
 /// `status` lists no further exporters.
 const MAX_LISTED_EXPORTER_COUNT: usize = 512;
 
 /// What the readers may read.
 pub(super) struct SyncedState {
     pub segment_lengths: BTreeMap<SegmentId, u64>,
+    /// The latest writes by their start, so that a reader that keeps up does not read the disk.
+    pub recent_groups: VecDeque<(SpoolOffset, Bytes)>,
     /// Without one, nothing changes while a reader waits.
     pub has_writer_thread: bool,
     pub is_finished: bool,
 }
 
-#[derive(Default)]
 pub(super) struct IntakeBuffer {
     /// The frames that the writer has not taken yet.
-    pub frames: Vec<u8>,
+    pub group: FrameGroup,
+    /// The number of frames appended in this run.
+    pub frame_count: u64,
+    staging_file: Option<StagingFile>,
     /// The arrival time of each exporter's latest message.
     arrival_times_ms: BTreeMap<IpAddr, u64>,
 }
@@ -79,7 +92,8 @@ impl Intake {
             max_bytes >= MIN_SPOOL_BYTES,
             "the spool limit must be at least {MIN_SPOOL_BYTES} bytes, got {max_bytes}"
         );
-        let (segment_lengths, started_ms) = (directory.recover_segments()?, host.get_wall_time_ms());
+        let (mut segment_lengths, started_ms) = (directory.recover_segments()?, host.get_wall_time_ms());
+        recover_staged_frames(&directory, &mut segment_lengths)?;
         let min_run_id = segment_lengths.last_key_value().map_or(0, |(segment, _)| segment.run_id + 1);
         Ok(Self {
             options,
@@ -90,14 +104,39 @@ impl Intake {
             // The random bits tell apart the runs that two hosts of one tap start in the same millisecond.
             run_id: min_run_id.max(started_ms << 20) + host.generate_random() % (1 << 20),
             host,
-            buffer: Mutex::default(),
+            buffer: Mutex::new(IntakeBuffer {
+                group: FrameGroup::with_capacity(0),
+                frame_count: 0,
+                staging_file: None,
+                arrival_times_ms: BTreeMap::new(),
+            }),
             buffer_changed: Condvar::new(),
-            synced: Mutex::new(SyncedState { segment_lengths, has_writer_thread: false, is_finished: false }),
+            synced: Mutex::new(SyncedState {
+                segment_lengths,
+                recent_groups: VecDeque::new(),
+                has_writer_thread: false,
+                is_finished: false,
+            }),
             synced_changed: Condvar::new(),
             is_spool_full: AtomicBool::new(false),
             stopped_ms: OnceLock::new(),
             failure: OnceLock::new(),
         })
+    }
+
+    /// From here on, buffered input survives a crash of the process. Needs the real file system.
+    pub fn create_staging_file(&self) -> std::io::Result<()> {
+        self.buffer.lock().staging_file = Some(StagingFile::create(&self.directory, self.options.max_spool_bytes)?);
+        Ok(())
+    }
+
+    pub fn delete_staging_file(&self) -> std::io::Result<()> {
+        self.buffer.lock().staging_file.take().map_or(Ok(()), |file| file.delete(&self.directory))
+    }
+
+    /// Returns whether `buffer` must be written without waiting for the end of the sync interval.
+    pub fn is_group_full(&self, buffer: &IntakeBuffer) -> bool {
+        buffer.group.get_byte_count() >= MAX_GROUP_BYTES.min(self.get_segment_bytes() as usize)
     }
 
     pub fn request_stop(&self) {
@@ -132,17 +171,22 @@ impl Intake {
     /// Waits while the buffer is full. A receiver calls this before it reads more input.
     pub fn wait_for_buffer_space(&self) {
         let mut buffer = self.buffer.lock();
-        while buffer.frames.len() as u64 >= self.get_segment_bytes() && !self.is_stopping() {
+        while buffer.group.get_byte_count() as u64 >= self.get_segment_bytes() && !self.is_stopping() {
             self.buffer_changed.wait_for(&mut buffer, POLL_TIMEOUT);
         }
     }
 
     pub fn append_entry(&self, entry: &Entry, payload: &[u8]) {
-        let IntakeBuffer { frames, arrival_times_ms } = &mut *self.buffer.lock();
-        if frames.is_empty() {
+        let buffer = &mut *self.buffer.lock();
+        let frame = buffer.group.append_frame(self.run_id, entry, payload);
+        if let Some(file) = &mut buffer.staging_file {
+            file.append_frame(buffer.frame_count, frame);
+        }
+        buffer.frame_count += 1;
+        if self.is_group_full(buffer) {
             self.buffer_changed.notify_all();
         }
-        append_frame(frames, self.run_id, entry, payload);
+        let arrival_times_ms = &mut buffer.arrival_times_ms;
         if let Entry::Message { exporter: Exporter::Udp(sender) | Exporter::Tcp(sender), received_ms } = *entry
             && let address = sender.ip().to_canonical()
             && (arrival_times_ms.len() < MAX_LISTED_EXPORTER_COUNT || arrival_times_ms.contains_key(&address))

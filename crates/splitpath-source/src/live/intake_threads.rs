@@ -9,8 +9,7 @@ use std::net::{TcpListener, UdpSocket};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-/// A crash loses the input of at most this time plus one sync.
-const SYNC_INTERVAL: Duration = Duration::from_millis(20);
+const MIN_SYNC_INTERVAL: Duration = Duration::from_millis(20);
 const WRITE_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 const WATERMARK_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -27,10 +26,13 @@ pub struct LiveInputs {
     pub stream: Option<File>,
     /// The senders that the sockets accept. If it is empty, they accept loopback addresses only.
     pub allowed_exporters: Vec<IpNet>,
+    /// A power loss loses the input of this time plus one sync. It is kept between 20 ms and 1 s.
+    pub sync_interval: Duration,
 }
 
 pub(super) fn start_threads(writer: SpoolWriter, inputs: LiveInputs) {
-    let LiveInputs { udp_sockets, inherited_udp_sockets, tcp_listeners, stream, allowed_exporters } = inputs;
+    let LiveInputs { udp_sockets, inherited_udp_sockets, tcp_listeners, stream, allowed_exporters, sync_interval } =
+        inputs;
     let intake = writer.intake.clone();
     let has_sockets = udp_sockets.len() + inherited_udp_sockets.len() + tcp_listeners.len() > 0;
     let follows_clock = has_sockets || intake.options.until_ms.is_none();
@@ -47,21 +49,19 @@ pub(super) fn start_threads(writer: SpoolWriter, inputs: LiveInputs) {
     if let Some(stream) = stream {
         receivers.spawn_receiver(stream, stream_receiver::receive_local_stream);
     }
-    std::thread::spawn(move || write_groups(writer, &receivers, follows_clock));
+    let sync_interval = sync_interval.clamp(MIN_SYNC_INTERVAL, WATERMARK_INTERVAL);
+    std::thread::spawn(move || write_groups(writer, &receivers, follows_clock, sync_interval));
 }
 
-fn write_groups(mut writer: SpoolWriter, receivers: &ReceiverSet, follows_clock: bool) {
-    let (intake, mut watermark_at) = (&receivers.intake, Instant::now());
+fn write_groups(mut writer: SpoolWriter, receivers: &ReceiverSet, follows_clock: bool, sync_interval: Duration) {
+    let (intake, mut watermark_at, mut synced_at) = (&receivers.intake, Instant::now(), Instant::now());
     loop {
-        intake.buffer_changed.wait_while_for(
-            &mut intake.buffer.lock(),
-            |buffer| buffer.frames.is_empty(),
-            POLL_TIMEOUT,
-        );
-        std::thread::sleep(SYNC_INTERVAL);
+        let is_filling = |buffer: &mut _| !intake.is_group_full(buffer) && receivers.get_drained_ms().is_some();
+        intake.buffer_changed.wait_while_until(&mut intake.buffer.lock(), is_filling, synced_at + sync_interval);
+        synced_at = Instant::now();
         let Some(drained_ms) = receivers.get_drained_ms() else { break };
-        if follows_clock && watermark_at.elapsed() >= WATERMARK_INTERVAL {
-            watermark_at = Instant::now();
+        if follows_clock && synced_at >= watermark_at + WATERMARK_INTERVAL {
+            watermark_at = synced_at;
             writer.append_drained_time(drained_ms);
         }
         loop {

@@ -1,6 +1,5 @@
 //! What the threads that read sockets and standard input share.
 
-use super::POLL_TIMEOUT;
 use super::intake::{Intake, MAX_SEGMENT_BYTES};
 use anyhow::Result;
 use ipnet::IpNet;
@@ -15,7 +14,10 @@ use std::time::Duration;
 /// The bytes of input that a kernel buffer must hold for each millisecond that its receiver pauses: one link's peak
 /// with a margin of 4, since the kernel counts its own overhead.
 const BUFFER_BYTES_PER_PAUSE_MS: usize = 64 << 10;
-const MAX_RECEIVE_PAUSE: Duration = Duration::from_millis(5);
+/// A crash of the process loses the input of this time, which is still in the kernel's buffer.
+const MAX_RECEIVE_PAUSE: Duration = Duration::from_millis(20);
+/// How long an idle receiver takes to notice a stop.
+const IDLE_TIMEOUT: Duration = Duration::from_millis(250);
 /// How long receivers go on reading queued input after a stop.
 const STOP_TIMEOUT_MS: u64 = 2000;
 
@@ -45,6 +47,10 @@ impl ReceiverSet {
             if let Err(error) = receive_input(&receiver, input) {
                 receiver.intake.record_failure(&error);
             }
+            drop(receiver.drained_ms);
+            // The writer checks for running receivers under this lock.
+            let _buffer = receiver.intake.buffer.lock();
+            receiver.intake.buffer_changed.notify_all();
         });
     }
 
@@ -76,17 +82,14 @@ pub(super) enum Readiness {
 
 impl Receiver {
     /// Waits for space in the buffer, then briefly for `input`. The caller must have appended all that it has read.
-    ///
-    /// After the input is drained, it pauses for as long as a kernel buffer of `buffer_bytes` allows, so that one wake-up
-    /// serves many messages.
-    pub fn wait_for_input(&self, input: impl AsFd, buffer_bytes: usize) -> Result<Readiness> {
+    pub fn wait_for_input(&self, input: impl AsFd) -> Result<Readiness> {
         let is_readable = |timeout: Duration| -> Result<bool> {
             let timeout = timeout.try_into()?;
             Ok(rustix::io::retry_on_intr(|| poll(&mut [PollFd::new(&input, PollFlags::IN)], Some(&timeout)))? > 0)
         };
         self.intake.wait_for_buffer_space();
         let (now_ms, stopped_ms) = (self.intake.clock.get_time_ms(), self.intake.stopped_ms.get());
-        let is_buffer_full = || self.intake.buffer.lock().frames.len() as u64 >= MAX_SEGMENT_BYTES;
+        let is_buffer_full = || self.intake.buffer.lock().group.get_byte_count() as u64 >= MAX_SEGMENT_BYTES;
         if stopped_ms.is_none_or(|time_ms| now_ms < time_ms + STOP_TIMEOUT_MS && !is_buffer_full())
             && is_readable(Duration::ZERO)?
         {
@@ -96,9 +99,16 @@ impl Receiver {
             return Ok(Readiness::Stopped);
         }
         self.drained_ms.store(now_ms, Ordering::Release);
-        std::thread::sleep(
-            MAX_RECEIVE_PAUSE.min(Duration::from_millis((buffer_bytes / BUFFER_BYTES_PER_PAUSE_MS) as u64)),
-        );
-        Ok(if is_readable(POLL_TIMEOUT)? { Readiness::Readable } else { Readiness::Idle })
+        Ok(if is_readable(IDLE_TIMEOUT)? { Readiness::Readable } else { Readiness::Idle })
+    }
+
+    /// Records that all input before `drained_ms` is appended. Then pauses for as long as a kernel buffer of
+    /// `buffer_bytes` allows, so that one wake-up serves many messages.
+    pub fn pause_after_drain(&self, drained_ms: u64, buffer_bytes: usize) {
+        self.drained_ms.store(drained_ms, Ordering::Release);
+        if !self.intake.is_stopping() {
+            let pause = Duration::from_millis((buffer_bytes / BUFFER_BYTES_PER_PAUSE_MS) as u64);
+            std::thread::sleep(pause.min(MAX_RECEIVE_PAUSE));
+        }
     }
 }

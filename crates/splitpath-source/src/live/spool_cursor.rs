@@ -19,7 +19,11 @@ use std::collections::BTreeMap;
 use std::ops::Bound;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
+use xxhash_rust::xxh3::xxh3_64;
 
+/// The longest wait of a read. It exceeds the sync interval, so that one batch needs one read.
+const INPUT_TIMEOUT: Duration = Duration::from_secs(1);
 /// A snapshot is due after this many times its own size of input.
 const SNAPSHOT_SPACING_FACTOR: u64 = 16;
 /// Bounds the time of a read that finds no records.
@@ -54,7 +58,7 @@ pub(super) struct SpoolCursor {
     pub decoder: SpoolDecoder,
     pub position: SpoolPosition,
     watermark_ms: u64,
-    /// The remaining records of `position.split_frame`.
+    /// The remaining records of the last of `position.split_frames`.
     overflow: RecordBuffer,
     /// The saved batches cover input that the decoder's state lacks. Takes effect at the first new frame.
     is_state_stale: bool,
@@ -167,7 +171,7 @@ impl SpoolCursor {
             if let Some(record) = self.overflow.pop_record() {
                 builder.push(&record);
                 record_count += 1;
-                let completed = self.position.split_frame.take_if(|split| {
+                let completed = self.position.split_frames.pop_if(|split| {
                     split.remaining_count -= 1;
                     split.remaining_count == 0
                 });
@@ -201,13 +205,14 @@ impl SpoolCursor {
         let Self { decoder, position, overflow, options, .. } = self;
         let Some(Frame { end, entry, payload }) = self.reader.read_frame()? else { return Ok(None) };
         let is_new = position.advance_to(end);
-        if !is_new {
-            defects.dated_quality.extend(decoder.filter.findings.take_qualities());
-        }
         let defects = if is_new { defects } else { &mut Defects::default() };
         let output = &mut CollectorOutput { records: &mut discard_record, defects, source: &"spool" };
         if is_new {
-            position.split_frame.take().inspect(|split| report_lost_records(split, output));
+            if decoder.handover.is_none() && self.next_handover.is_none()
+                || matches!(entry, Some(Entry::Stopped)) && end.segment.run_id == self.intake.run_id
+            {
+                position.split_frames.drain(..).for_each(|split| report_lost_records(&split, output));
+            }
             if std::mem::take(&mut self.is_state_stale) {
                 position.state_resets.insert(end, self.intake.clock.get_time_ms());
             }
@@ -222,34 +227,47 @@ impl SpoolCursor {
         if let Some((_, handover)) = position.handover.as_ref().filter(|(offset, _)| *offset == end) {
             decoder.handover = Some(handover.clone().continue_after(decoder.handover.take()));
         }
-        if is_new {
-            let mut records = BatchOutput { builder, overflow, record_count: 0 };
-            let output = EntryOutput { records: &mut records, defects, progress: &mut position.progress };
-            let watermark_ms = decoder.decode_entry(entry, payload, options, output)?;
-            let (record_count, remaining_count) = (records.record_count, overflow.len() as u64);
-            if remaining_count > 0 {
-                position.split_frame = Some(SplitFrame {
-                    record_count,
-                    remaining_count,
-                    time_ms: overflow.get_time_range_ms(),
-                    watermark_ms,
-                });
-            } else {
-                self.watermark_ms = self.watermark_ms.max(watermark_ms);
-            }
-            return Ok(Some(record_count - remaining_count));
+        let is_shared = (!is_new || decoder.handover.is_some()) && matches!(entry, Some(Entry::Message { .. }));
+        let is_this_frame =
+            |split: &SplitFrame| split.end == end || is_shared && split.payload_hash == xxh3_64(payload);
+        let split_index = position.split_frames.iter().position(is_this_frame);
+        let mut batch = BatchOutput { builder, overflow, record_count: 0 };
+        let records: &mut dyn RecordOutput = match split_index {
+            Some(_) => batch.overflow,
+            None if is_new => &mut batch,
+            None => &mut discard_record,
+        };
+        let progress = if is_new { &mut position.progress } else { &mut ExportProgress::default() };
+        // The findings of a frame that was read before are already reported.
+        let findings = (!is_new || split_index.is_some()).then(|| std::mem::take(&mut decoder.filter.findings));
+        let output = EntryOutput { records, defects, progress, is_split: split_index.is_some() };
+        let watermark_ms = decoder.decode_entry(entry, payload, options, output)?;
+        if let Some(findings) = findings {
+            decoder.filter.findings = findings;
         }
-        let split = position.split_frame.as_ref().filter(|_| position.get_last_offset() == Some(end));
-        let records: &mut dyn RecordOutput = if split.is_some() { overflow } else { &mut discard_record };
-        let output = EntryOutput { records, defects, progress: &mut ExportProgress::default() };
-        decoder.decode_entry(entry, payload, options, output)?;
-        _ = decoder.filter.findings.take_qualities();
-        // With another number of records, the decoder's state has changed, and the remaining ones cannot be identified.
-        let split = split.filter(|split| split.record_count == overflow.len() as u64);
-        while overflow.len() as u64 > split.map_or(0, |split| split.remaining_count) {
-            overflow.pop_record();
+        let (record_count, remaining_count) = (batch.record_count, overflow.len() as u64);
+        if let Some(index) = split_index {
+            let split = SplitFrame { end, ..position.split_frames.remove(index) };
+            // With another number of records, the decoder's state differs, and the remaining ones cannot be identified.
+            let kept_count = if split.record_count == remaining_count { split.remaining_count } else { 0 };
+            (kept_count..remaining_count).for_each(|_| _ = overflow.pop_record());
+            position.split_frames.push(split);
+            return Ok(Some(0));
         }
-        Ok(Some(0))
+        if remaining_count > 0 {
+            let (payload_hash, time_ms) = (xxh3_64(payload), overflow.get_time_range_ms());
+            position.split_frames.push(SplitFrame {
+                end,
+                payload_hash,
+                record_count,
+                remaining_count,
+                time_ms,
+                watermark_ms,
+            });
+        } else if is_new {
+            self.watermark_ms = self.watermark_ms.max(watermark_ms);
+        }
+        Ok(Some(record_count - remaining_count))
     }
 
     /// Decodes, without output, the input that arrived before `end_ms`. Returns the segment that it has reached.
@@ -261,7 +279,7 @@ impl SpoolCursor {
             }
             if let Some(Frame { entry, payload, .. }) = self.reader.read_frame()? {
                 let (defects, progress) = (&mut Defects::default(), &mut ExportProgress::default());
-                let output = EntryOutput { records: &mut discard_record, defects, progress };
+                let output = EntryOutput { records: &mut discard_record, defects, progress, is_split: false };
                 self.decoder.decode_entry(entry, payload, &self.options, output)?;
                 _ = self.decoder.filter.findings.take_qualities();
             } else if !self.find_more_input(false)? {
@@ -278,7 +296,13 @@ impl SpoolCursor {
         let is_at_end = synced.segment_lengths.last_key_value() == Some((&segment, &self.reader.synced_length));
         self.has_read_all = is_at_end && synced.is_finished;
         if is_at_end && may_wait && !synced.is_finished && synced.has_writer_thread {
-            self.intake.synced_changed.wait_for(&mut synced, POLL_TIMEOUT);
+            // A full spool gets no input until the caller releases what is saved.
+            let is_full = self.intake.is_spool_full.load(Ordering::Acquire);
+            self.intake.synced_changed.wait_for(&mut synced, if is_full { POLL_TIMEOUT } else { INPUT_TIMEOUT });
+        }
+        if let Some((_, frames)) = synced.recent_groups.iter().find(|(start, _)| *start == self.reader.end) {
+            self.reader.add_synced_frames(frames.clone());
+            return Ok(true);
         }
         let length = synced.segment_lengths[&segment];
         let mut later_segments =

@@ -30,6 +30,8 @@ pub(super) struct EntryOutput<'a> {
     pub records: &'a mut dyn RecordOutput,
     pub defects: &'a mut Defects,
     pub progress: &'a mut ExportProgress,
+    /// The entry is saved only in part, so its records are needed even if another process saved it.
+    pub is_split: bool,
 }
 
 pub(super) struct SpoolDecoder {
@@ -78,7 +80,7 @@ impl SpoolDecoder {
         entry: Option<Entry>,
         payload: &[u8],
         options: &LiveOptions,
-        EntryOutput { records, defects, progress }: EntryOutput,
+        EntryOutput { records, defects, progress, is_split }: EntryOutput,
     ) -> Result<u64> {
         let Self { collector, filter, handover, drained_ms } = self;
         let entry = entry.map(Entry::into_current_format);
@@ -112,7 +114,7 @@ impl SpoolDecoder {
                 let message = (exporter, payload, received_ms);
                 if handover
                     .as_mut()
-                    .is_none_or(|handover| !handover.skip_saved_message(collector, progress, message, output))
+                    .is_none_or(|handover| !handover.skip_saved_message(collector, progress, message, is_split, output))
                 {
                     collector.decode_message(exporter, payload, received_ms, output);
                     progress.add_message(exporter, payload, received_ms);
@@ -140,6 +142,7 @@ impl SpoolDecoder {
                 collector.expire_pending_sets(u64::MAX, output);
                 watermark_ms = final_watermark_ms;
             }
+            Some(Entry::Group { .. } | Entry::Padding) => {}
             Some(Entry::StartV1(_) | Entry::DefectsV1(_)) => unreachable!("into_current_format replaces these"),
         }
         Ok(if has_input { watermark_ms } else { 0 })

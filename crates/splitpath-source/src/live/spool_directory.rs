@@ -1,9 +1,10 @@
 //! The files of a spool: segments of entries, and snapshots of each link's decoder at the start of some segments.
 
 use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use splitpath_runtime::os::OsDisk;
-use splitpath_runtime::{Disk, OpenMode};
+use splitpath_runtime::{DIRECT_IO_ALIGNMENT, Disk, OpenMode};
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
@@ -111,9 +112,13 @@ impl SpoolDirectory {
     }
 
     /// Writes and syncs `frames`. After a failure, the same call rewrites them, which makes a new sync meaningful.
-    pub fn write_frames(&self, segment: SegmentId, offset: u64, frames: &[u8]) -> io::Result<()> {
+    pub fn write_frames(&self, segment: SegmentId, offset: u64, frames: &Bytes) -> io::Result<()> {
         let file = self.disk.open_file(&self.get_segment_path(segment), OpenMode::Create)?;
-        file.write_at(offset, frames)?;
+        if (offset | frames.len() as u64).is_multiple_of(DIRECT_IO_ALIGNMENT) {
+            file.write_direct_at(offset, std::slice::from_ref(frames))?;
+        } else {
+            file.write_at(offset, frames)?;
+        }
         file.sync_data()?;
         if offset == 0 { self.disk.sync_directory(&self.path) } else { Ok(()) }
     }

@@ -48,6 +48,13 @@ pub(super) enum Entry {
     DatedDefects(Vec<DatedQuality>),
     /// The run has ended and no standby continues it, so missing messages are no longer awaited.
     Stopped,
+    /// Begins each write. The little-endian count covers the run's frames to the end of the write, without `Start`,
+    /// `Group` and `Padding`.
+    Group {
+        frame_count: [u8; 8],
+    },
+    /// Ends a large write at a block boundary.
+    Padding,
 }
 
 impl Entry {

@@ -22,9 +22,12 @@ pub(super) struct SpoolOffset {
     pub offset: u64,
 }
 
-/// The last frame that was read, if its records did not all fit in one batch.
+/// A frame that was read, and whose records did not all fit in one batch.
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct SplitFrame {
+    pub end: SpoolOffset,
+    /// Identifies the message in another spool.
+    pub payload_hash: u64,
     pub record_count: u64,
     /// The number of its last records that are in no batch yet.
     pub remaining_count: u64,
@@ -42,7 +45,8 @@ pub(super) struct SpoolPosition {
     max_unlisted_run_id: u64,
     /// The frames before which the decoder's state was found to be out of date, with the time of that discovery.
     pub state_resets: BTreeMap<SpoolOffset, u64>,
-    pub split_frame: Option<SplitFrame>,
+    /// More than one only if a process has not yet reached that of its predecessor.
+    pub split_frames: Vec<SplitFrame>,
     pub progress: ExportProgress,
     /// The frame at which this spool took over from another, until a snapshot after it is the oldest one.
     pub handover: Option<(SpoolOffset, Handover)>,

@@ -3,6 +3,7 @@
 use super::spool_directory::{SegmentId, SpoolDirectory};
 use super::spool_entry::{Entry, FRAME_MARKER, get_frame_length, parse_frame};
 use super::spool_position::SpoolOffset;
+use bytes::Bytes;
 use splitpath_runtime::{File, OpenMode};
 use std::io;
 use std::sync::Arc;
@@ -22,7 +23,7 @@ pub(super) struct SegmentReader {
     /// The number of bytes that may be read, which always ends at a frame boundary unless the segment is damaged.
     pub synced_length: u64,
     file: Arc<dyn File>,
-    buffer: Vec<u8>,
+    buffer: Bytes,
     consumed_length: usize,
 }
 
@@ -33,9 +34,15 @@ impl SegmentReader {
             end: SpoolOffset { segment, offset: 0 },
             synced_length: 0,
             file,
-            buffer: Vec::new(),
+            buffer: Bytes::new(),
             consumed_length: 0,
         })
+    }
+
+    /// Extends `synced_length` by `frames`, which are then read from memory. The reader must be at `synced_length`.
+    pub fn add_synced_frames(&mut self, frames: Bytes) {
+        self.synced_length += frames.len() as u64;
+        (self.buffer, self.consumed_length) = (frames, 0);
     }
 
     /// Returns `None` at `synced_length`. Damage extends to the next marker, so the frames after it are still read.
@@ -73,7 +80,7 @@ impl SegmentReader {
         let length = (2 * unread_length).max(READ_BYTES).min(remaining_length as usize);
         if length > unread_length {
             // Reading the incomplete frame again costs less than copying the rest after it.
-            (self.buffer, self.consumed_length) = (self.file.read_at(self.end.offset, length)?, 0);
+            (self.buffer, self.consumed_length) = (self.file.read_at(self.end.offset, length)?.into(), 0);
         }
         Ok(length > unread_length)
     }

@@ -51,6 +51,7 @@ impl SpoolSource {
         inputs.udp_sockets.iter().chain(&inputs.inherited_udp_sockets).try_for_each(udp_receiver::configure_socket)?;
         let directory = SpoolDirectory::open(&options.spool_directory, &options.tap_name)?;
         let (source, writer) = Self::open_directory(options, directory, Arc::new(OsHost::default()))?;
+        writer.intake.create_staging_file().with_context(|| source.describe_failure())?;
         start_threads(writer, inputs);
         Ok(source)
     }

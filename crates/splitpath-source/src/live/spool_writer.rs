@@ -1,10 +1,12 @@
 //! Syncs the intake's buffer to segments, in groups. No method waits, so a thread or the simulator can drive it.
 
 use super::clock::LiveClock;
-use super::intake::Intake;
+use super::intake::{FrameGroup, Intake};
 use super::spool_directory::SegmentId;
 use super::spool_entry::{Entry, RunSettings, append_frame};
+use super::spool_position::SpoolOffset;
 use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
 use splitpath_netflow::Exporter;
 use splitpath_record::SourceQuality;
 use std::sync::Arc;
@@ -15,6 +17,7 @@ const RESERVED_DISK_BYTES: u64 = 512 << 20;
 /// A smaller spool may use the reserve. Otherwise the full spool of a tap that is ahead would stop the tap that the
 /// cluster waits for, and neither could ever continue.
 const GUARANTEED_SPOOL_BYTES: u64 = 8 << 20;
+const RECENT_GROUP_COUNT: usize = 2;
 
 /// The writing side of a spool.
 pub struct SpoolWriter {
@@ -22,10 +25,10 @@ pub struct SpoolWriter {
     clock: LiveClock,
     segment: SegmentId,
     length: u64,
-    /// The frames that are taken from the buffer, and not yet synced.
-    group: Vec<u8>,
-    /// A failed write may have left a part of `group` in the segment, so the group must not move to another one.
-    is_group_placed: bool,
+    /// What belongs at `length`. A failed write may have left a part of it there, so it must not move or change.
+    unsynced_frames: Bytes,
+    /// The number of frames taken from the buffer.
+    frame_count: u64,
     has_reached_until: bool,
 }
 
@@ -34,17 +37,18 @@ impl SpoolWriter {
         let Intake { options, clock, run_id, started_ms, .. } = &*intake;
         let (collector, mappings) = (options.to_collector_settings(), options.decode.link.mappings().to_vec());
         let entry = Entry::Start(RunSettings { collector, mappings, started_ms: *started_ms });
-        let (clock, segment) = (*clock, SegmentId { run_id: *run_id, index: 0 });
+        let (clock, segment, mut frame) = (*clock, SegmentId { run_id: *run_id, index: 0 }, Vec::new());
+        append_frame(&mut frame, *run_id, &entry, &[]);
         let mut writer = Self {
             intake,
             clock,
             segment,
             length: 0,
-            group: Vec::new(),
-            is_group_placed: false,
+            unsynced_frames: frame.into(),
+            frame_count: 0,
             has_reached_until: false,
         };
-        writer.sync_entry(&entry)?;
+        writer.sync_frames()?;
         Ok(writer)
     }
 
@@ -71,37 +75,35 @@ impl SpoolWriter {
         intake.append_defects(quality);
     }
 
-    /// Syncs the group that an earlier call left, or else the buffer. Returns false, and keeps the group, while the spool
-    /// is full. After an error, the next call writes the group again.
+    /// Syncs the buffer. Returns false while the spool is full. After an error, the next call repeats the write.
     pub fn sync_group(&mut self) -> Result<bool> {
-        if self.group.is_empty() {
-            std::mem::swap(&mut self.group, &mut self.intake.buffer.lock().frames);
-            self.intake.buffer_changed.notify_all();
-        }
-        if self.group.is_empty() {
+        self.sync_frames()?;
+        let byte_count = self.intake.buffer.lock().group.get_byte_count();
+        if byte_count == 0 {
             return Ok(true);
         }
-        if !self.is_group_placed
-            && let Err(error) = self.check_space()
-        {
-            if !self.intake.is_spool_full.swap(true, Ordering::AcqRel) {
+        let space = self.check_space();
+        let was_full = self.intake.is_spool_full.swap(space.is_err(), Ordering::AcqRel);
+        let group = match &space {
+            Err(_) if was_full => return Ok(false),
+            Err(error) => {
                 tracing::warn!("the spool is full: {error:#}; streams wait, and datagrams are dropped and counted");
-                self.end_segment();
-            }
-            if self.length == 0 {
                 // A segment can be deleted only when an entry of a later one is saved.
-                self.sync_entry(&Entry::Defects(SourceQuality::default()))?;
+                FrameGroup::with_capacity(0)
             }
-            return Ok(false);
+            Ok(()) => {
+                let next_group = FrameGroup::with_capacity(byte_count + byte_count / 2);
+                let mut buffer = self.intake.buffer.lock();
+                self.intake.buffer_changed.notify_all();
+                self.frame_count = buffer.frame_count;
+                std::mem::replace(&mut buffer.group, next_group)
+            }
+        };
+        if space.is_err() || self.length >= self.intake.get_segment_bytes() {
+            (self.segment.index, self.length) = (self.segment.index + 1, 0);
         }
-        self.intake.is_spool_full.store(false, Ordering::Release);
-        if self.length >= self.intake.get_segment_bytes() {
-            self.end_segment();
-        }
-        self.is_group_placed = true;
-        (self.length, self.is_group_placed) = (self.sync_frames(&self.group)?, false);
-        self.group.clear();
-        Ok(true)
+        self.unsynced_frames = group.into_bytes(self.segment.run_id, self.frame_count, self.length);
+        self.sync_frames().map(|()| space.is_ok())
     }
 
     /// Syncs the rest of the input, whatever the limits, and ends the sources. Unless the intake was stopped early, the
@@ -116,11 +118,13 @@ impl SpoolWriter {
             self.intake.append_entry(&Entry::End(until_ms), &[]);
         }
         self.intake.request_stop();
-        self.group.append(&mut self.intake.buffer.lock().frames);
-        let result = self.sync_group().inspect_err(|error| self.intake.record_failure(error));
+        let result = self
+            .sync_group()
+            .and_then(|_| Ok(self.intake.delete_staging_file()?))
+            .inspect_err(|error| self.intake.record_failure(error));
         self.intake.synced.lock().is_finished = true;
         self.intake.synced_changed.notify_all();
-        result.map(drop)
+        result
     }
 
     /// A tap that is stopping may exceed the limits, so that it loses nothing that it has received.
@@ -140,27 +144,21 @@ impl SpoolWriter {
         Ok(())
     }
 
-    fn end_segment(&mut self) {
-        if self.length > 0 {
-            (self.segment.index, self.length) = (self.segment.index + 1, 0);
+    /// Writes and syncs `unsynced_frames`, and passes them to the readers.
+    fn sync_frames(&mut self) -> Result<()> {
+        if self.unsynced_frames.is_empty() {
+            return Ok(());
         }
-    }
-
-    fn sync_entry(&mut self, entry: &Entry) -> Result<()> {
-        let mut frame = Vec::new();
-        append_frame(&mut frame, self.segment.run_id, entry, &[]);
-        self.length = self.sync_frames(&frame)?;
-        Ok(())
-    }
-
-    /// Returns the new length of the segment.
-    fn sync_frames(&self, frames: &[u8]) -> Result<u64> {
         let Intake { directory, synced, synced_changed, .. } = &*self.intake;
-        (directory.write_frames(self.segment, self.length, frames))
+        (directory.write_frames(self.segment, self.length, &self.unsynced_frames))
             .with_context(|| format!("cannot write to the spool {}", directory.path.display()))?;
-        let length = self.length + frames.len() as u64;
-        synced.lock().segment_lengths.insert(self.segment, length);
+        let start = SpoolOffset { segment: self.segment, offset: self.length };
+        self.length += self.unsynced_frames.len() as u64;
+        let mut synced = synced.lock();
+        synced.segment_lengths.insert(self.segment, self.length);
+        synced.recent_groups.push_front((start, std::mem::take(&mut self.unsynced_frames)));
+        synced.recent_groups.truncate(RECENT_GROUP_COUNT);
         synced_changed.notify_all();
-        Ok(length)
+        Ok(())
     }
 }

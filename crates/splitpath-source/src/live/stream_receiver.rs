@@ -7,11 +7,11 @@ use crate::decoder::create_format_decoder;
 use crate::record_file::HEAD_BYTES;
 use crate::{Decoder, Defects, InvalidRecord, MAX_UNIT_BYTES, TraceWriter};
 use anyhow::{Context, Result, ensure};
-use rustix::net::sockopt::{set_socket_keepalive, set_tcp_keepidle};
+use rustix::net::sockopt::{set_socket_keepalive, set_tcp_keepidle, socket_recv_buffer_size};
+use rustix::pipe::{fcntl_getpipe_size, fcntl_setpipe_size};
 use splitpath_netflow::{Defect, Exporter, Observation, RecordOutput, is_ipfix, read_ipfix_frame};
 use splitpath_record::{Record, SourceQuality};
 use std::fs::File;
-use std::io::Read;
 use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::os::fd::AsFd;
 use std::sync::Arc;
@@ -21,16 +21,15 @@ const MAX_CONNECTION_COUNT: usize = 64;
 /// Frees the connection of an exporter that disappeared without closing it.
 const KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(60);
 const READ_BYTES: usize = 128 << 10;
-const PIPE_BUFFER_BYTES: usize = 64 << 10;
-/// The kernel enlarges the buffer of a busy connection beyond this.
-const TCP_BUFFER_BYTES: usize = 256 << 10;
+/// The default limit for unprivileged processes.
+const PIPE_BUFFER_BYTES: usize = 1 << 20;
 const UTF8_BYTE_ORDER_MARK: &[u8] = b"\xef\xbb\xbf";
 
 pub(super) fn accept_connections(receiver: &Receiver, listener: TcpListener) -> Result<()> {
     listener.set_nonblocking(true)?;
     // Each connection holds a reference.
     let connection_counter = Arc::new(());
-    while receiver.wait_for_input(&listener, 0)? != Readiness::Stopped {
+    while receiver.wait_for_input(&listener)? != Readiness::Stopped {
         // A failure concerns one connection, which its exporter opens again.
         let Ok((connection, peer)) = listener.accept() else { continue };
         if receiver.set.is_allowed(peer) && Arc::strong_count(&connection_counter) <= MAX_CONNECTION_COUNT {
@@ -55,6 +54,8 @@ fn receive_connection(
 }
 
 pub(super) fn receive_local_stream(receiver: &Receiver, input: File) -> Result<()> {
+    // This fails unless the input is a pipe, and then only shortens the pauses.
+    _ = fcntl_setpipe_size(&input, PIPE_BUFFER_BYTES);
     let mut stream = Stream::new(receiver, input, Exporter::Local);
     let has_head = |head: &[u8]| is_ipfix(head) || head.len() >= HEAD_BYTES || head.trim_ascii_start().contains(&b'\n');
     while !has_head(&stream.unread) && stream.read_more()? {}
@@ -69,27 +70,34 @@ struct Stream<'a, R> {
     receiver: &'a Receiver,
     input: R,
     exporter: Exporter,
-    read_buffer: Vec<u8>,
+    /// The time before the latest read, if that emptied the input.
+    drained_ms: Option<u64>,
     unread: Vec<u8>,
     /// The sender has closed the stream. After a stop, in contrast, the last row may be cut short.
     is_at_end: bool,
 }
 
-impl<'a, R: Read + AsFd> Stream<'a, R> {
+impl<'a, R: AsFd> Stream<'a, R> {
     fn new(receiver: &'a Receiver, input: R, exporter: Exporter) -> Self {
-        Self { receiver, input, exporter, read_buffer: vec![0; READ_BYTES], unread: Vec::new(), is_at_end: false }
+        Self { receiver, input, exporter, drained_ms: None, unread: Vec::new(), is_at_end: false }
     }
 
     /// Extends `unread`. Returns false at the end of the input or after a stop.
     fn read_more(&mut self) -> Result<bool> {
-        let buffer_bytes = if self.exporter == Exporter::Local { PIPE_BUFFER_BYTES } else { TCP_BUFFER_BYTES };
+        if let Some(drained_ms) = self.drained_ms.take() {
+            // The kernel adapts a connection's buffer to its rate.
+            let buffer_bytes = socket_recv_buffer_size(&self.input).or_else(|_| fcntl_getpipe_size(&self.input));
+            self.receiver.pause_after_drain(drained_ms, buffer_bytes.unwrap_or(0));
+        }
         while !self.is_at_end {
-            match self.receiver.wait_for_input(&self.input, buffer_bytes)? {
+            match self.receiver.wait_for_input(&self.input)? {
                 Readiness::Idle => {}
                 Readiness::Stopped => break,
                 Readiness::Readable => {
-                    let length = self.input.read(&mut self.read_buffer)?;
-                    self.unread.extend_from_slice(&self.read_buffer[..length]);
+                    self.unread.reserve(READ_BYTES);
+                    let now_ms = self.receiver.intake.clock.get_time_ms();
+                    let length = rustix::io::read(&self.input, rustix::buffer::spare_capacity(&mut self.unread))?;
+                    self.drained_ms = (self.unread.len() < self.unread.capacity()).then_some(now_ms);
                     self.is_at_end = length == 0;
                     return Ok(length > 0);
                 }

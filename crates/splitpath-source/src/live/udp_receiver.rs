@@ -11,7 +11,7 @@ use std::net::UdpSocket;
 
 /// About two seconds of one link's peak.
 const RECEIVE_BUFFER_BYTES: usize = 16 << 20;
-const MAX_DATAGRAMS_PER_POLL: usize = 64;
+const MAX_DATAGRAMS_PER_POLL: usize = 512;
 const DROP_CHECK_INTERVAL_MS: u64 = 1000;
 
 pub(super) fn configure_socket(socket: &UdpSocket) -> Result<()> {
@@ -35,8 +35,8 @@ pub(super) fn receive_datagrams(receiver: &Receiver, (socket, is_inherited): (Ud
     let mut reported_drop_count = if is_inherited { read_drop_count(&socket)? } else { 0 };
     let (mut checked_ms, mut refused_count) = (0, 0);
     loop {
-        let readiness = receiver.wait_for_input(&socket, buffer_bytes)?;
-        let received_ms = intake.clock.get_time_ms();
+        let readiness = receiver.wait_for_input(&socket)?;
+        let (received_ms, mut is_drained) = (intake.clock.get_time_ms(), false);
         for _ in 0..MAX_DATAGRAMS_PER_POLL {
             match socket.recv_from(&mut datagram) {
                 Ok((length, sender)) if receiver.set.is_allowed(sender) => {
@@ -46,7 +46,10 @@ pub(super) fn receive_datagrams(receiver: &Receiver, (socket, is_inherited): (Ud
                     );
                 }
                 Ok(_) => refused_count += 1,
-                Err(error) if error.kind() == ErrorKind::WouldBlock => break,
+                Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                    is_drained = true;
+                    break;
+                }
                 Err(error) => return Err(error).context("cannot receive a datagram"),
             }
         }
@@ -56,8 +59,10 @@ pub(super) fn receive_datagrams(receiver: &Receiver, (socket, is_inherited): (Ud
             intake.append_defects(SourceQuality { socket_drops, ..SourceQuality::default() });
             (checked_ms, reported_drop_count, refused_count) = (received_ms, drop_count, 0);
         }
-        if readiness == Readiness::Stopped {
-            return Ok(());
+        match readiness {
+            Readiness::Stopped => return Ok(()),
+            Readiness::Readable if is_drained => receiver.pause_after_drain(received_ms, buffer_bytes),
+            _ => {}
         }
     }
 }

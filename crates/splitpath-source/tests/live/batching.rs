@@ -23,14 +23,34 @@ fn position_inside_a_frame_resumes_there_or_reports_the_remaining_records() {
         fixture.save_batch(&mut fixture.resume_source(source), usize::MAX);
         assert!((1..500).contains(&fixture.saved_byte_counts.len()));
         for _ in 0..8 {
-            let (source, _writer) = hosts[usize::from(!keeps_spool)].open_spool(&fixture.options);
+            let (source, mut writer) = hosts[usize::from(!keeps_spool)].open_spool(&fixture.options);
+            writer.finish_input().unwrap();
             let mut source = fixture.resume_source(source);
             fixture.save_batch(&mut source, usize::MAX);
             source.release_saved(&fixture.position).unwrap();
         }
         assert_eq!(fixture.saved_byte_counts, Vec::from_iter(0..1000 - fixture.quality.lost_records));
-        assert_eq!(fixture.quality == SourceQuality::default(), keeps_spool);
+        assert_eq!(fixture.quality.lost_records == 0, keeps_spool);
     }
+}
+
+#[test]
+fn standbys_continue_inside_a_message() {
+    set_thread_limits(Limits::DEFAULT.scale_down(Limits::MAX_DIVISOR));
+    let mut fixture = Fixture::new();
+    fixture.options.is_standby = true;
+    let messages =
+        [fixture.exporter.encode_record_templates(), fixture.encode_records(0..900), fixture.encode_records(900..1800)];
+    let sources = [[0, 1, 2], [0, 2, 1]].map(|order| {
+        let (source, mut writer) = SimulatedHost::new(order[1] as u64).open_spool(&fixture.options);
+        order.into_iter().for_each(|index| writer.append_message(SENDER, &messages[index]));
+        writer.sync_group().unwrap();
+        source
+    });
+    for source in sources.iter().cycle().take(12) {
+        fixture.save_batch(&mut fixture.resume_source(source.clone()), usize::MAX);
+    }
+    assert_eq!((fixture.saved_byte_counts, fixture.quality), (Vec::from_iter(0..1800), SourceQuality::default()));
 }
 
 #[test]

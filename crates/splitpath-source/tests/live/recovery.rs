@@ -168,3 +168,27 @@ fn final_watermark_marks_the_intervals_of_data_that_waits_in_the_spool() {
         }
     }
 }
+
+#[test]
+fn input_that_a_crash_leaves_unsynced_is_recovered_once() {
+    for is_old_copy in [false, true] {
+        let mut fixture = Fixture::new();
+        let mut source = fixture.open_spool(fixture.bind_udp());
+        fixture.send_templates();
+        fixture.send_records(0..10);
+        fixture.save_until(&mut source, |fixture| fixture.saved_byte_counts.len() == 10);
+        let (mut crashed_disk, staging_path) = (copy_spool(&fixture), fixture.options.spool_directory.join("staging"));
+        let saved_state = (fixture.position.clone(), fixture.saved_byte_counts.clone());
+        fixture.send_records(10..20);
+        fixture.save_until(&mut source, |fixture| fixture.saved_byte_counts.len() == 20);
+        crashed_disk.push((staging_path.clone(), fs::read(&staging_path).unwrap()));
+        drop(source);
+        assert!(!staging_path.exists());
+        if !is_old_copy {
+            (fixture.position, fixture.saved_byte_counts) = saved_state;
+        }
+        restore_spool(&fixture, &crashed_disk);
+        fixture.stop_and_save(fixture.open_spool(fixture.bind_udp()));
+        assert_eq!(fixture.saved_byte_counts, Vec::from_iter(0..20));
+    }
+}

@@ -62,14 +62,14 @@ impl LiveArguments {
         !self.listen_udp.is_empty() || !self.listen_tcp.is_empty() || self.stdin || self.watch.is_some()
     }
 
-    pub fn open_input(&self, tap_name: &str, file_options: &FileOptions) -> Result<LiveInput> {
+    pub fn open_input(&self, config: &splitpath_tap::TapConfig, file_options: &FileOptions) -> Result<LiveInput> {
         let mut addresses = self.listen_udp.iter().chain(&self.listen_tcp);
         ensure!(
             !self.allowed_exporters.is_empty() || addresses.all(|address| address.ip().is_loopback()),
             "flow export has no authentication, so listening beyond loopback needs --allow-exporter"
         );
         let options = LiveOptions {
-            tap_name: tap_name.to_owned(),
+            tap_name: config.name.clone(),
             spool_directory: self.spool_dir.clone().context("a live tap needs --spool-dir")?,
             max_spool_bytes: u64::from(self.spool_limit_mib) << 20,
             max_delay_ms: self.max_delay_ms,
@@ -87,6 +87,7 @@ impl LiveArguments {
         let inputs = LiveInputs {
             stream: self.stdin.then(|| std::io::stdin().as_fd().try_clone_to_owned()).transpose()?.map(Into::into),
             allowed_exporters: self.allowed_exporters.clone(),
+            sync_interval: config.batch_interval,
             ..open_sockets(&self.listen_udp, &self.listen_tcp)?
         };
         let source = Box::new(SpoolSource::open(options, inputs)?);

@@ -83,7 +83,7 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     }
     // The handlers come first, so that a signal never discards what a socket has accepted.
     let termination = wait_for_termination()?;
-    let input = arguments.live.open_input(&config.name, &options)?;
+    let input = arguments.live.open_input(&config, &options)?;
     match run_live_tap(&client, &links, input, arguments.sender.create_save_observer(), termination).await? {
         Some(summaries) => {
             links.iter().zip(&summaries).for_each(|(link, summary)| log_summary(&link.config.name, summary))

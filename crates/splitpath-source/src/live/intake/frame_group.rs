@@ -1,0 +1,53 @@
+//! The frames that one write adds to a segment. The same memory is then decoded, so it is never copied or read back.
+
+use crate::live::spool_entry::{Entry, append_frame};
+use bytes::Bytes;
+use splitpath_runtime::DIRECT_IO_ALIGNMENT;
+
+const ALIGNMENT: usize = DIRECT_IO_ALIGNMENT as usize;
+/// A smaller group goes through the page cache, because padding would be a large part of it.
+const MIN_ALIGNED_BYTES: usize = 64 << 10;
+/// The frame of an `Entry::Group`.
+const HEADER_BYTES: usize = 21;
+/// The frame of an `Entry::Padding` without a payload.
+const MIN_PADDING_BYTES: usize = 13;
+
+pub(in crate::live) struct FrameGroup {
+    /// From `start` on, space for the header and then the frames.
+    content: Vec<u8>,
+    /// Aligned in memory for direct I/O, unless `content` has outgrown its first allocation.
+    start: usize,
+}
+
+impl FrameGroup {
+    pub fn with_capacity(byte_count: usize) -> Self {
+        let mut content = Vec::<u8>::with_capacity((byte_count + MIN_ALIGNED_BYTES).next_power_of_two());
+        let start = content.as_ptr().align_offset(ALIGNMENT);
+        content.resize(start + HEADER_BYTES, 0);
+        Self { content, start }
+    }
+
+    pub fn get_byte_count(&self) -> usize {
+        self.content.len() - self.start - HEADER_BYTES
+    }
+
+    /// Returns the new frame.
+    #[inline]
+    pub fn append_frame(&mut self, run_id: u64, entry: &Entry, payload: &[u8]) -> &[u8] {
+        let offset = self.content.len();
+        append_frame(&mut self.content, run_id, entry, payload);
+        &self.content[offset..]
+    }
+
+    /// Returns what to write at `offset` of a segment. The run has `frame_count` frames up to the end of this group.
+    pub fn into_bytes(mut self, run_id: u64, frame_count: u64, offset: u64) -> Bytes {
+        let mut header = Vec::with_capacity(HEADER_BYTES);
+        append_frame(&mut header, run_id, &Entry::Group { frame_count: frame_count.to_le_bytes() }, &[]);
+        self.content[self.start..][..HEADER_BYTES].copy_from_slice(&header);
+        if self.get_byte_count() >= MIN_ALIGNED_BYTES {
+            let end = offset as usize + self.content.len() - self.start + MIN_PADDING_BYTES;
+            self.append_frame(run_id, &Entry::Padding, &[0; ALIGNMENT][..end.next_multiple_of(ALIGNMENT) - end]);
+        }
+        Bytes::from(self.content).slice(self.start..)
+    }
+}

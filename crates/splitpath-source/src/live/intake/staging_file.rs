@@ -1,0 +1,119 @@
+//! Keeps the frames that are not yet in a segment across a crash of the process, without a system call.
+//!
+//! The file is a memory-mapped ring of tagged frames, and is never synced. After a power loss, any of its pages can be
+//! old, so each frame proves its own number, and recovery only ever appends to a segment.
+
+use super::frame_group::FrameGroup;
+use crate::live::spool_directory::{SegmentId, SpoolDirectory};
+use crate::live::spool_entry::{Entry, FRAME_MARKER, get_frame_length, parse_frame};
+use crate::live::spool_reader::{Frame, SegmentReader};
+use memmap2::MmapMut;
+use std::collections::BTreeMap;
+use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::PathBuf;
+
+/// Holds a group that is being written and the next one.
+const MAX_FILE_BYTES: usize = 2 * super::MAX_GROUP_BYTES;
+const TAG_BYTES: usize = size_of::<u64>();
+
+fn get_path(directory: &SpoolDirectory) -> PathBuf {
+    directory.path.join("staging")
+}
+
+/// Turns the number of `frame` into its tag, and back. The tag of another frame gives a number that is out of range.
+fn toggle_tag(value: u64, frame: &[u8]) -> u64 {
+    value ^ frame[FRAME_MARKER.len()..].first_chunk().map_or(0, |prefix| u64::from_le_bytes(*prefix))
+}
+
+pub(in crate::live) struct StagingFile {
+    content: MmapMut,
+    offset: usize,
+}
+
+impl StagingFile {
+    /// `directory` must be locked, and its earlier staging file recovered.
+    pub fn create(directory: &SpoolDirectory, max_spool_bytes: u64) -> io::Result<Self> {
+        let mut options = std::fs::File::options();
+        let mut file =
+            options.read(true).write(true).create(true).truncate(true).mode(0o600).open(get_path(directory))?;
+        // A write allocates the blocks, so that a full disk is an error here instead of a signal later.
+        file.write_all(&vec![0; MAX_FILE_BYTES.min(max_spool_bytes as usize / 2)])?;
+        // SAFETY: the directory's lock excludes other taps, so nothing else changes or truncates the file.
+        Ok(Self { content: unsafe { MmapMut::map_mut(&file)? }, offset: 0 })
+    }
+
+    /// Overwrites the oldest frames with `frame`, which has `number` earlier ones in its run.
+    #[inline]
+    pub fn append_frame(&mut self, number: u64, frame: &[u8]) {
+        let length = TAG_BYTES + frame.len();
+        let start = if self.offset + length <= self.content.len() { self.offset } else { 0 };
+        if let Some(destination) = self.content.get_mut(start..start + length) {
+            destination[..TAG_BYTES].copy_from_slice(&toggle_tag(number, frame).to_le_bytes());
+            destination[TAG_BYTES..].copy_from_slice(frame);
+            self.offset = start + length;
+        }
+    }
+
+    /// Deletes the file, once all its frames are in segments. It holds subscriber addresses.
+    pub fn delete(self, directory: &SpoolDirectory) -> io::Result<()> {
+        directory.disk.remove_file(&get_path(directory))
+    }
+}
+
+/// Appends the staged frames that the last run did not write to its last segment, and updates `segment_lengths`.
+pub(in crate::live) fn recover_staged_frames(
+    directory: &SpoolDirectory,
+    segment_lengths: &mut BTreeMap<SegmentId, u64>,
+) -> io::Result<()> {
+    let content = match directory.disk.read_file(&get_path(directory)) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
+        result => result?,
+    };
+    let Some((&segment, &length)) = segment_lengths.last_key_value() else { return Ok(()) };
+    let Some(written_count) = count_written_frames(directory, segment.run_id, segment_lengths)? else { return Ok(()) };
+    let (mut frames, mut offset) = (BTreeMap::new(), TAG_BYTES);
+    while let Some(distance) = content.get(offset..).and_then(|rest| memchr::memmem::find(rest, FRAME_MARKER)) {
+        let (preceding, frame) = content.split_at(offset + distance);
+        offset += distance + 1;
+        if let Some((tag, parsed)) = preceding.last_chunk().zip(parse_frame(frame, segment.run_id)) {
+            frames.insert(toggle_tag(u64::from_le_bytes(*tag), frame), parsed);
+            offset += get_frame_length(frame) - 1;
+        }
+    }
+    let (mut group, mut frame_count) = (FrameGroup::with_capacity(0), written_count);
+    for (number, (entry, payload)) in frames.range(written_count..written_count + u64::from(u32::MAX)) {
+        group.append_frame(segment.run_id, entry, payload);
+        frame_count = number + 1;
+    }
+    if frame_count > written_count {
+        // No frame ends later than it did in the run itself, so an old copy of the spool repeats no saved frame.
+        let group = group.into_bytes(segment.run_id, frame_count, length);
+        directory.write_frames(segment, length, &group)?;
+        segment_lengths.insert(segment, length + group.len() as u64);
+    }
+    Ok(())
+}
+
+/// Returns the number of frames of the run that were written to segments, or `None` if damage may hide a later group.
+fn count_written_frames(
+    directory: &SpoolDirectory,
+    run_id: u64,
+    segment_lengths: &BTreeMap<SegmentId, u64>,
+) -> io::Result<Option<u64>> {
+    for (&segment, &length) in segment_lengths.range(SegmentId { run_id, index: 0 }..).rev() {
+        let (mut reader, mut result) = (SegmentReader::open(directory, segment)?, None);
+        reader.synced_length = length;
+        while let Some(Frame { entry, .. }) = reader.read_frame()? {
+            match entry {
+                Some(Entry::Group { frame_count }) => result = Some(Some(u64::from_le_bytes(frame_count))),
+                None => result = Some(None),
+                Some(_) => {}
+            }
+        }
+        if let Some(frame_count) = result {
+            return Ok(frame_count);
+        }
+    }
+    Ok(segment_lengths.contains_key(&SegmentId { run_id, index: 0 }).then_some(0))
+}
