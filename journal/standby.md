@@ -27,7 +27,9 @@ Three exporters, shuffled and lossy copies, wrapping numbers and about 25 takeov
 - A returning host took its unread input as unsaved, although a third run had saved it.
 - A standby that received nothing took over without any mark.
 
-The simulator found that a takeover inside a message that spans batches dropped the rest of it.
+The simulator found that a takeover inside a message that spans batches dropped the rest of it. It also found
+two double counts: equal template messages of two routers gave one the other's anchor, and saved messages that a full spool
+delayed by over 5 s looked new.
 
 ## Under load
 140,000 records/s for 70 s to two taps on one busy host, one run: the active tap was paused, resumed, and its successor was

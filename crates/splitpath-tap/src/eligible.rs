@@ -2,10 +2,10 @@
 
 use crate::placement::{HEDGE_COUNT, Placement, collect_nodes, collect_zones};
 use crate::retry::retry_operation;
-use crate::sender::Sender;
+use crate::sender::{FencedError, Sender};
 use crate::window::Destination;
 use anyhow::Result;
-use splitpath_control::state::streams::{COPY_COUNT, EligibleZones, StreamsCommand};
+use splitpath_control::state::streams::{COPY_COUNT, EligibleZones, StreamStatus, StreamsCommand};
 use splitpath_control::{Command, ControlClient, MembershipState};
 use splitpath_record::NodeId;
 use std::collections::{BTreeMap, BTreeSet};
@@ -67,8 +67,16 @@ impl CommittedSet<'_> {
         let (stream, saved_prefix) = (self.sender.stream, self.sender.window.lock().saved_prefix().clone());
         let command =
             StreamsCommand::SetEligible { stream, eligible_version: self.version, eligible, zones, saved_prefix };
-        retry_operation("change the eligible nodes", None, || self.client.propose(Command::Streams(command.clone())))
-            .await
+        let propose_change = || self.client.propose(Command::Streams(command.clone()));
+        let Err(error) = retry_operation("change the eligible nodes", None, propose_change).await else {
+            return Ok(());
+        };
+        let state = retry_operation("read the stream's status", None, || self.client.fetch_state()).await?;
+        Err(if state.streams.get_status(stream) == Some(StreamStatus::Open) {
+            error
+        } else {
+            FencedError(stream).into()
+        })
     }
 }
 

@@ -2,7 +2,7 @@
 //!
 //! The two copies can differ in source port, in order and in what they lack. The *anchor* of a session is the last
 //! message of this spool that is among the other process's latest ones. Messages well before it are saved, and messages
-//! well after it are new, whatever their numbers say. Near it, the other process's sequence numbers decide.
+//! well after the first new one are new, whatever their numbers say. In between, the saved sequence numbers decide.
 
 use super::progress::{ExportProgress, MessageDigest, SenderKey, SessionProgress, compute_digest};
 use crate::message::Message;
@@ -64,6 +64,8 @@ struct InheritedSession {
     phase: Phase,
     /// The sender whose session has taken over the saved sequence numbers.
     successor: Option<SenderKey>,
+    /// The arrival time of its first new message.
+    continued_ms: u64,
 }
 
 impl InheritedSession {
@@ -80,9 +82,9 @@ impl InheritedSession {
         }
         match self.phase {
             _ if self.saved.recent_digests.contains(&digest) => true,
-            _ if received_ms.abs_diff(anchor.received_ms) > MAX_ARRIVAL_DIFFERENCE_MS => {
-                self.phase == Phase::BeforeAnchor
-            }
+            Phase::BeforeAnchor if received_ms + MAX_ARRIVAL_DIFFERENCE_MS < anchor.received_ms => true,
+            // A pause of this process can delay the saved messages after the anchor, but not beyond the new ones.
+            _ if self.successor.is_some() && received_ms > self.continued_ms + MAX_ARRIVAL_DIFFERENCE_MS => false,
             // The digests still cover the whole session, whose first numbers can be ambiguous.
             _ if self.saved.recent_digests.contains(&MessageDigest::default()) => false,
             Phase::BeforeAnchor => is_older || has_saved_number,
@@ -119,6 +121,7 @@ impl AnchorSearch {
             anchor: None,
             phase: Phase::BeforeAnchor,
             successor: None,
+            continued_ms: 0,
         };
         Self(Handover {
             sessions: saved.sessions.iter().map(inherit_session).collect(),
@@ -151,8 +154,11 @@ impl AnchorSearch {
     }
 
     fn add_anchor(&mut self, anchor: Anchor, phase: Phase, is_latest: impl Fn(&SessionProgress) -> bool) {
-        for session in find_domain_sessions(&mut self.0.sessions, &anchor.key) {
-            // A router can send its copies from two addresses, but two routers can also send equal templates.
+        // A router can send its copies from two ports or addresses, but two senders can also send equal templates.
+        let measure_similarity = |key: &SenderKey| (key.has_same_origin(&anchor.key), *key == anchor.key);
+        let sessions = find_domain_sessions(&mut self.0.sessions, &anchor.key);
+        let max_similarity = sessions.iter().map(|session| measure_similarity(&session.key)).max();
+        for session in sessions.iter_mut().filter(|session| Some(measure_similarity(&session.key)) == max_similarity) {
             let has_same_origin = |anchor: &Anchor| anchor.key.has_same_origin(&session.key);
             if is_latest(&session.saved)
                 && session.anchor.is_none_or(|previous| has_same_origin(&anchor) || !has_same_origin(&previous))
@@ -276,7 +282,7 @@ impl Handover {
                     collector.interim_table.evicted_until_ms.max(message.time.unix_ms);
             }
         } else if let Some(inherited) = inherited.filter(|session| session.successor.is_none()) {
-            inherited.successor = Some(key);
+            (inherited.successor, inherited.continued_ms) = (Some(key), received_ms);
             progress.rename_session(&inherited.key, key);
             let session_key = collector.select_session(exporter, &message, discarded);
             self.following_keys.remove(&session_key);

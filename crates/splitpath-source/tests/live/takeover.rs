@@ -155,6 +155,31 @@ async fn running_totals_and_an_exporter_restart_continue_across_a_takeover() {
     assert_eq!(fixture.saved_byte_counts, [100; 40]);
 }
 
+#[tokio::test(start_paused = true)]
+async fn paused_standby_repeats_nothing_of_routers_with_equal_templates() {
+    let mut fixture = Fixture::new();
+    fixture.options.is_standby = true;
+    let [mut active, mut standby] = [0, 1].map(|index| TapHost::start(&SimulatedHost::new(index), &fixture));
+    active.take_over(&fixture);
+    let mut messages = Vec::new();
+    for (index, byte_counts) in [0..20, 20..40].into_iter().enumerate() {
+        let mut exporter = TestExporter::new(10, START_MS);
+        let encode_pair =
+            |count| [exporter.encode_record_templates(), exporter.encode_records(&[create_record(count)])];
+        messages.extend(byte_counts.flat_map(encode_pair).map(|message| (create_sender(index, 9000), message)));
+    }
+    messages.iter().for_each(|(sender, message)| active.writer.append_message(*sender, message));
+    active.save_after(&mut fixture, 1).await;
+    let (early_messages, delayed_messages) = messages.split_at(36);
+    early_messages.iter().for_each(|(sender, message)| standby.writer.append_message(*sender, message));
+    standby.writer.sync_group().unwrap();
+    advance(Duration::from_secs(30)).await;
+    standby.take_over(&fixture);
+    delayed_messages.iter().for_each(|(sender, message)| standby.writer.append_message(*sender, message));
+    standby.save_after(&mut fixture, 1).await;
+    assert_eq!(fixture.saved_byte_counts, Vec::from_iter(0..40));
+}
+
 /// Sends the messages `0..5` to one process and `next_indexes` to the next one, and returns the resulting defects.
 async fn restart_tap(keeps_spool: bool, next_indexes: std::ops::Range<usize>) -> SourceQuality {
     let (mut fixture, hosts) = (Fixture::new(), [0, 1].map(SimulatedHost::new));
