@@ -80,17 +80,18 @@ fn compute_t_quantile(degrees_of_freedom: f64) -> f64 {
     [2.5558, 2.8225, 2.3723, 1.95996].into_iter().fold(0.0, |sum, coefficient| sum / degrees_of_freedom + coefficient)
 }
 
-/// The growth models that fit some weeks, the best one first.
+/// The plausible growth models of some weeks. If both are, the exponential one is first and gives the trend: a short
+/// history favours either by chance, and a date that is too late costs more than one that is too early.
 pub(crate) struct GrowthFit(Vec<Regression>);
 
 impl GrowthFit {
     /// `points` has each week's middle, in days, and its rate. Returns `None` for too few weeks.
     pub fn new(points: &[(f64, f64)]) -> Option<Self> {
         let models =
-            [GrowthModel::Linear, GrowthModel::Exponential].into_iter().filter(|_| points.len() >= MIN_WEEK_COUNT);
+            [GrowthModel::Exponential, GrowthModel::Linear].into_iter().filter(|_| points.len() >= MIN_WEEK_COUNT);
         let mut regressions: Vec<_> = models.filter_map(|model| Regression::new(model, points)).collect();
-        regressions.sort_by(|left, right| right.log_likelihood.total_cmp(&left.log_likelihood));
-        let min_log_likelihood = regressions.first()?.log_likelihood - MAX_LOG_LIKELIHOOD_DEFICIT;
+        let min_log_likelihood = regressions.iter().map(|regression| regression.log_likelihood).reduce(f64::max)?
+            - MAX_LOG_LIKELIHOOD_DEFICIT;
         regressions.retain(|regression| regression.log_likelihood >= min_log_likelihood);
         Some(Self(regressions))
     }
@@ -99,7 +100,7 @@ impl GrowthFit {
         self.0[0].model
     }
 
-    /// Returns the best model's rate at `day`, between the widest 95% prediction bounds of all plausible models.
+    /// Returns the first model's rate at `day`, between the widest 95% prediction bounds of all plausible models.
     pub fn predict_rates(&self, day: f64) -> [f64; 3] {
         let predictions = self.0.iter().map(|regression| regression.predict_rates(day));
         predictions

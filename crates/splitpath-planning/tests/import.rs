@@ -25,6 +25,8 @@ fn every_spelling_gives_the_same_samples() {
     let expected = build_samples("2027-01-14T09:00", &[[1200, 2], [3, 4]]);
     for content in [
         CLEAN_FILE,
+        &CLEAN_FILE.replace('\n', "\r\n"),
+        CLEAN_FILE.replace('\n', "\r").trim_end(),
         "\u{feff}Traffic in and out, by time\r\n\r\nTIME;Out (Mbit/s);In (Mbit/s)\r\n14.01.2027 10:05;4,0;3\r\n;;\r\n14.01.2027 10:00;2;1.200,0\r\n95th percentile;4;1200\r\n",
         "Date,Time,Rx kbps,Rx packets,Tx Gbps\n1/14/27,10:00 AM,\"1,200,000\",7,0.002\n1/14/27,10:05:01 am,3000,7,4e-3\nTotal,,1,2,3\n",
         "timestamp\tin\tout\n1799917200\t1.2 Gbit/s\t2M\n1799917500000\t3 Mbps\t4000 kbps\n1799917800\tNaN\tU\n",

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-/// About 15,000 bills. The whole state must fit into one message.
+/// The whole state must fit into one message.
 const MAX_TOTAL_BYTES: usize = 8 << 20;
 
 #[derive(Clone, Default, Serialize, Deserialize)]

@@ -10,8 +10,19 @@ use super::table::{SampleTable, TableRow};
 /// Titles and remarks can precede the header.
 const MAX_TITLE_ROW_COUNT: usize = 100;
 const TIME_WORDS: &[&str] = &["time", "timestamp", "datetime", "date", "start", "from", "epoch", "ts"];
-const IN_WORDS: &[&str] =
-    &["in", "inbound", "incoming", "ingress", "input", "rx", "received", "ifinoctets", "ifhcinoctets", "inoctets"];
+const IN_WORDS: &[&str] = &[
+    "in",
+    "inbound",
+    "incoming",
+    "ingress",
+    "input",
+    "rx",
+    "received",
+    "ifinoctets",
+    "ifhcinoctets",
+    "inoctets",
+    "hcin",
+];
 const OUT_WORDS: &[&str] = &[
     "out",
     "outbound",
@@ -24,6 +35,7 @@ const OUT_WORDS: &[&str] = &[
     "ifoutoctets",
     "ifhcoutoctets",
     "outoctets",
+    "hcout",
 ];
 /// Columns of a direction that are not its mean traffic.
 const IGNORED_WORDS: &[&str] = &[

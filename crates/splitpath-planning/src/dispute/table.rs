@@ -60,6 +60,8 @@ pub(super) fn find_table(content: &[u8], has_header: impl Fn(&SampleTable) -> bo
         return find_worksheet(content, has_header).context("as an xlsx workbook");
     }
     let (text, ..) = encoding_rs::UTF_8.decode(content);
+    // Rows are numbered by the line feeds that end them.
+    let text = text.replace("\r\n", "\n").replace('\r', "\n") + "\n";
     let mut tables = DELIMITERS.into_iter().map(|delimiter| read_csv(&text, delimiter));
     tables.find(|table| table.as_ref().map_or(true, &has_header)).transpose()
 }
@@ -68,9 +70,9 @@ fn read_csv(text: &str, delimiter: u8) -> Result<SampleTable> {
     let mut table = SampleTable { decimal_separator: (delimiter == b',').then_some('.'), ..SampleTable::default() };
     let mut reader =
         csv::ReaderBuilder::new().delimiter(delimiter).has_headers(false).flexible(true).from_reader(text.as_bytes());
-    for record in reader.records() {
-        let record = record?;
-        let number = record.position().map_or(0, csv::Position::line);
+    let mut record = csv::StringRecord::new();
+    while reader.read_record(&mut record)? {
+        let number = reader.position().line() - 1;
         record.iter().enumerate().try_for_each(|(column, text)| table.push_cell(number, column, text))?;
     }
     Ok(table)

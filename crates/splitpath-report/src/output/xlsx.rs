@@ -33,7 +33,11 @@ pub(super) fn write_workbook(sheets: &[Sheet]) -> Result<Vec<u8>, XlsxError> {
 fn write_worksheet(worksheet: &mut Worksheet, sheet: &Sheet) -> Result<(), XlsxError> {
     let (mut columns, mut rounded_columns) = (Vec::new(), Vec::new());
     for (index, name) in sheet.columns.iter().enumerate() {
-        let magnitude: i128 = sheet.rows.iter().filter_map(|row| row[index].get_integer()).map(i128::abs).sum();
+        // Rates are ranked and charted, but not summed.
+        let magnitude = sheet.rows.iter().fold(0, |magnitude: i128, row| match &row[index] {
+            Value::Rate(rate) => magnitude.max(rate.abs()),
+            value => magnitude + value.get_integer().map_or(0, i128::abs),
+        });
         if magnitude > MAX_EXACT_INTEGER {
             columns.push((name.clone(), index, IntegerStyle::Text));
             rounded_columns.push((format!("{name}_rounded"), index, IntegerStyle::Number));

@@ -78,3 +78,23 @@ fn label_that_looks_like_a_formula_stays_text() {
     assert_eq!(read_xlsx_column(&report, "Traffic", "label")[1], Data::String(FORMULA_LABEL.to_owned()));
     assert_eq!(read_csv_column(&report, "label")[1], format!("'{FORMULA_LABEL}"));
 }
+
+#[test]
+fn export_has_its_range_filters_completeness_and_numeric_samples() {
+    let report = query_traffic(1, "--link link1 --label web");
+    for (column, expected) in [
+        ("link_filter", "link1"),
+        ("label_filter", "web"),
+        ("to", "2027-01-01T02:00:00Z"),
+        ("time_zone", "UTC"),
+        ("is_complete", "false"),
+        ("unmeasured_sample_count", "20"),
+    ] {
+        assert_eq!(read_csv_column(&report, column), [expected]);
+    }
+    let query = StatementQuery { options: parse_options("--link link0 --samples"), ..Default::default() };
+    let statement =
+        run_query(query, &build_versions(create_hours(7_500_000_000_000_000)), LinkSettings::default()).unwrap();
+    let rates = read_xlsx_column(&statement, "Samples", "in_bits_per_second");
+    assert_eq!((rates.len(), &rates[..2]), (24, &[Data::Float(4e14), Data::Empty][..]));
+}

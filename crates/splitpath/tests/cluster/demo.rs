@@ -12,7 +12,16 @@ fn demo_prints_a_corrected_day_and_serves_the_dashboard_until_interrupted() {
     let mut demo = Process::spawn(build_command("demo").env("TMPDIR", directory.path()).stdout(Stdio::piped()));
     let lines = BufReader::new(demo.0.stdout.take().unwrap()).lines().map(Result::unwrap);
     let output = lines.take_while(|line| !line.contains("Ctrl-C")).collect::<Vec<_>>().join("\n");
-    for expected in ["video-streaming", "all 24 hours equals the generator's ground truth", "made version 2"] {
+    for expected in [
+        "video-streaming",
+        "all 24 hours equals the generator's ground truth",
+        "made version 2",
+        "add adjustment 1",
+        "framing +3.7",
+        "unexplained 0.00%",
+        "link03 is the first",
+        "films1 moved most",
+    ] {
         assert!(output.contains(expected), "expected {expected:?} in: {output}");
     }
     let address = output.split("http://").nth(1).unwrap().split('/').next().unwrap();

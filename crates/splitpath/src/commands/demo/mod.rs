@@ -1,5 +1,7 @@
 //! `splitpath demo`: a day of synthetic traffic, with an overload and a correction, through a real local cluster.
 
+mod planning;
+
 use crate::arguments::print_report;
 use crate::local::{ClusterPlan, LocalCluster, run_with_cluster};
 use crate::progress::Progress;
@@ -44,6 +46,7 @@ pub struct Arguments {
 pub async fn run_command(arguments: Arguments) -> Result<()> {
     let trace = Arc::new(Trace::new(TraceSettings {
         tap_count: LINKS.len(),
+        start_ms: planning::HISTORY_END_MS,
         duration_ms: DAY_MS,
         flows_per_second: 30.0,
         flow_weight: std::num::NonZero::new(FLOW_WEIGHT),
@@ -62,6 +65,7 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         configure_links(cluster, &trace).await?;
         let truth = send_traffic(cluster, &trace).await?;
         print_summary(cluster, &trace, &truth).await?;
+        planning::print_planning_summary(cluster).await?;
         if arguments.no_dashboard { Ok(()) } else { serve_dashboard(cluster).await }
     })
     .await
@@ -76,7 +80,7 @@ async fn configure_links(cluster: &LocalCluster<'_>, trace: &Trace) -> Result<()
     Ok(cluster.client.propose(Command::SetLinks(LinkSettings::from_undated(1, capacities, groups))).await?)
 }
 
-/// Sends the on-time records and then the late ones, and waits for the reports after each.
+/// Sends the on-time records, issues the bills, and then sends the late records, which correct reports and one bill.
 async fn send_traffic(cluster: &mut LocalCluster<'_>, trace: &Arc<Trace>) -> Result<GroundTruth> {
     let (directory, written_trace) = (cluster.layout.directory.join("trace"), trace.clone());
     let write_files = move || {
@@ -89,18 +93,30 @@ async fn send_traffic(cluster: &mut LocalCluster<'_>, trace: &Arc<Trace>) -> Res
         anyhow::Ok((files, late_path))
     };
     let (files, late_path) = tokio::task::spawn_blocking(write_files).await??;
-    let until = format!("--until={}", trace.get_final_watermark_ms());
-    let describe_tap = |(index, path): (usize, &PathBuf)| {
-        (trace.tap_names()[index].clone(), vec![until.clone().into(), "--allow-future".into(), path.into()])
-    };
-    for taps in [
-        files.tap_paths.iter().enumerate().map(describe_tap).collect(),
-        vec![describe_tap((LATE_TAP_INDEX, &late_path))],
-    ] {
-        cluster.run_taps(&taps).await?;
-        cluster.wait_for_reports().await?;
-    }
+    send_files(cluster, trace, files.tap_paths.iter().enumerate(), false).await?;
+    planning::issue_bills(&cluster.client).await?;
+    send_files(cluster, trace, [(LATE_TAP_INDEX, &late_path)], true).await?;
     Ok(files.truth)
+}
+
+/// Sends each tap's file of the detailed day together with its history, and waits for the reports.
+async fn send_files(
+    cluster: &mut LocalCluster<'_>,
+    trace: &Trace,
+    paths: impl IntoIterator<Item = (usize, &PathBuf)>,
+    is_late: bool,
+) -> Result<()> {
+    let (until, mut taps) = (format!("--until={}", trace.get_final_watermark_ms()), Vec::new());
+    for (index, path) in paths {
+        let history_path = path.with_extension("history.csv");
+        planning::write_history(&history_path, index, is_late)?;
+        taps.push((
+            trace.tap_names()[index].clone(),
+            vec![until.clone().into(), "--allow-future".into(), history_path.into(), path.into()],
+        ));
+    }
+    cluster.run_taps(&taps).await?;
+    cluster.wait_for_reports().await
 }
 
 /// Moves the records that start in `period_ms` from the generated CSV file `path` to a new file, and returns its path.
@@ -122,7 +138,9 @@ fn extract_records(path: &Path, period_ms: Range<u64>) -> Result<PathBuf> {
 }
 
 async fn print_summary(cluster: &LocalCluster<'_>, trace: &Trace, truth: &GroundTruth) -> Result<()> {
-    let reports = fetch_reports(&cluster.client, HourQuery::default()).await?;
+    let reports =
+        fetch_reports(&cluster.client, HourQuery { from_ms: trace.settings().start_ms, ..HourQuery::default() })
+            .await?;
     let differences = truth.find_differences(str::from_utf8(&render_report(&reports[..], Format::Json)?)?)?;
     ensure!(differences.is_empty(), "the report differs from the ground truth: {}", differences.join("; "));
     print_report(&reports[PEAK_HOUR], Format::Table)?;
@@ -151,7 +169,7 @@ async fn print_summary(cluster: &LocalCluster<'_>, trace: &Trace, truth: &Ground
 async fn serve_dashboard(cluster: &LocalCluster<'_>) -> Result<()> {
     let termination = wait_for_termination()?;
     println!("\nDashboard: {}", cluster.layout.read_dashboard_url()?);
-    println!("Also try:  splitpath statement --cluster {}", cluster.layout.get_client_path().display());
+    println!("For the commands: export SPLITPATH_CLUSTER={}", cluster.layout.get_client_path().display());
     println!("Press Ctrl-C to stop the cluster and delete its data.");
     termination.await;
     Ok(())

@@ -1,0 +1,124 @@
+//! Times the planning queries on two nodes with a year of 24 links. The last two months have 400 applications.
+//!
+//! The other months have 2 applications, which saves 58 GB. A trend reads only each hour's sums per link, whose size
+//! does not depend on that. Run with `cargo run --release -p splitpath-planning --example measure_planning`; it writes
+//! about 12 GB to the temporary directory.
+
+use std::path::Path;
+use std::time::Instant;
+
+use anyhow::Result;
+use splitpath_archive::{Archive, ArchiveQuery, fetch_result};
+use splitpath_control::{BootstrapConfig, Command, Control, ControlClient, ControlConfig};
+use splitpath_planning::billing::{BillOptions, BillQuery, BillingAction, ContractChange};
+use splitpath_planning::capacity::CapacityQuery;
+use splitpath_planning::comparison::{ComparisonOptions, ComparisonQuery};
+use splitpath_planning::dispute::{DisputeOptions, DisputeQuery};
+use splitpath_record::LinkSettings;
+use splitpath_record::time::{DAY_MS, HOUR_MS};
+use splitpath_report::range::{RangeParameters, StatementQuery, TrafficQuery};
+use splitpath_report::testing::{START_MS, create_dense_hour, list_tap_names};
+use splitpath_runtime::{Environment, Router};
+use splitpath_transport::testing::start_endpoint;
+
+const FIRST_DENSE_DAY: u64 = 365 - 61;
+
+async fn start_node(
+    (environment, router, address): &(Environment, Router, String),
+    seeds: &[String],
+    directory: &Path,
+) -> Result<Archive> {
+    let name = address.replace([':', '.'], "-");
+    let directory = directory.join(&name);
+    let config = ControlConfig {
+        name,
+        address: address.clone(),
+        directory: directory.join("control"),
+        seeds: seeds.to_vec(),
+        bootstrap: Some(BootstrapConfig { taps: list_tap_names().collect(), ..Default::default() }),
+        profile: Default::default(),
+    };
+    let control = Control::start(environment.clone(), config, router).await?;
+    let archive = Archive::start(environment.clone(), directory.join("archive"), control.clone(), router).await?;
+    splitpath_planning::register_handlers(&archive, router);
+    control.wait_until_ready().await;
+    Ok(archive)
+}
+
+#[tokio::main(flavor = "current_thread")]
+async fn main() -> Result<()> {
+    let (endpoints, directory) = ([start_endpoint().await, start_endpoint().await], tempfile::tempdir()?);
+    let seeds = endpoints.each_ref().map(|(.., address)| address.clone());
+    let archives =
+        futures::future::try_join_all(endpoints.iter().map(|endpoint| start_node(endpoint, &seeds, directory.path())))
+            .await?;
+    let (archive, control) = (&archives[0], archives[0].get_control());
+    for day in 0..365 {
+        let (start_ms, application_count) = (START_MS + day * DAY_MS, if day < FIRST_DENSE_DAY { 2 } else { 400 });
+        let mut draft = archive.begin_publication(&*control.fetch_state().await?, "closed", start_ms + DAY_MS).await?;
+        let create_hours =
+            move || (0..24).map(|hour| create_dense_hour(start_ms + hour * HOUR_MS, 24, application_count)).collect();
+        draft.add_hours(archive.run_blocking(create_hours).await).await?;
+        control.propose(Command::Archive(draft.finish().await?)).await?;
+    }
+    measure_queries(&ControlClient::new(endpoints[0].0.clone(), seeds.into())).await
+}
+
+async fn measure_queries(client: &ControlClient) -> Result<()> {
+    let (link, month) = ("all".to_owned(), "2027-12".to_owned());
+    let capacities = list_tap_names().map(|name| (name, 100_000_000_000)).collect();
+    client
+        .propose(Command::SetLinks(LinkSettings::from_undated(
+            1,
+            capacities,
+            [(link.clone(), list_tap_names().collect())].into(),
+        )))
+        .await?;
+    let change = ContractChange {
+        currency: Some("USD".to_owned()),
+        price: "0.2".parse().ok(),
+        framing_bytes: Some(18),
+        ..Default::default()
+    };
+    BillingAction::SetContract { link: link.clone(), dates: Default::default(), change: change.into() }
+        .send_to(client)
+        .await?;
+
+    let options = BillOptions { samples: true, adjustment: None };
+    let bill =
+        measure_query(client, "bill, month", BillQuery { link: link.clone(), month: month.clone(), options }).await?;
+    let rows = bill
+        .samples
+        .iter()
+        .flatten()
+        .map(|sample| format!("{},{},{}\n", sample.time, sample.in_bytes, sample.out_bytes));
+    let content = format!("time,in_bytes,out_bytes\n{}", String::from_iter(rows)).into();
+    let options = DisputeOptions { link: link.clone(), ..Default::default() };
+    measure_query(client, "dispute, month", DisputeQuery { options, content, ..Default::default() }).await?;
+    let range = RangeParameters { month: Some(month), ..Default::default() };
+    for (name, link) in [("comparison, months", None), ("comparison of a group, months", Some(link))] {
+        measure_query(
+            client,
+            name,
+            ComparisonQuery { range: range.clone(), options: ComparisonOptions { link, baseline: None } },
+        )
+        .await?;
+    }
+    measure_query(client, "capacity, year", CapacityQuery::default()).await?;
+    measure_query(client, "statement, month", StatementQuery { range: range.clone(), ..Default::default() }).await?;
+    measure_query(client, "traffic by label, month", TrafficQuery { range, ..Default::default() }).await.map(drop)
+}
+
+/// Prints the seconds of five runs, and returns the last result.
+async fn measure_query<Q: ArchiveQuery + Clone>(client: &ControlClient, name: &str, query: Q) -> Result<Q::Output> {
+    let mut seconds = Vec::new();
+    loop {
+        let started_at = Instant::now();
+        let output = fetch_result(client, query.clone()).await?;
+        seconds.push(started_at.elapsed().as_secs_f64());
+        if seconds.len() == 5 {
+            println!("{name}: {seconds:.3?}");
+            return Ok(output);
+        }
+    }
+}
