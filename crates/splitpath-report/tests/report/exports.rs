@@ -94,7 +94,7 @@ fn export_has_its_range_filters_completeness_and_numeric_samples() {
     }
     let query = StatementQuery { options: parse_options("--link link0 --samples"), ..Default::default() };
     let statement =
-        run_query(query, &build_versions(create_hours(7_500_000_000_000_000)), LinkSettings::default()).unwrap();
+        run_query(query, &build_versions(create_hours(22_500_000_000_000_000)), LinkSettings::default()).unwrap();
     let rates = read_xlsx_column(&statement, "Samples", "in_bits_per_second");
-    assert_eq!((rates.len(), &rates[..2]), (24, &[Data::Float(4e14), Data::Empty][..]));
+    assert_eq!((rates.len(), &rates[..2]), (24, &[Data::Float(6e14), Data::Empty][..]));
 }
