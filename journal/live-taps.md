@@ -52,6 +52,51 @@ which alone saves 5% on an `.ipfix` file. Together, alternating runs on that gue
 
 About 40% of the decoder's time is now cache misses in the interim table, which has no prefetch interface. `recvmmsg` was not tried.
 
+## A cheaper spool
+Receiving, spooling and sending took over 400 ns per record, most of it in about 650 wake-ups per second. A crash of the
+process may lose only 20 ms of input, and a power loss one batch interval.
+
+`experiments/spool-writes` writes 20 ms of one link's peak at a time. CPU ns per record, three runs on ext4:
+
+| method | ns per record |
+|---|---|
+| the wake-up alone | 23, 23, 25 |
+| append, sync every 20 ms (commit a523f5e) | 203, 220, 205 |
+| append, sync every 240 ms | 135, 145, 132 |
+| append, no sync | 102, 127, 103 |
+| overwrite a reused file, sync every 240 ms | 106, 107, 107 |
+| the same with direct I/O | 93, 98, 96 |
+| overwrite, no sync | 67, 69, 68 |
+
+The first idea was to skip the sync while the cluster keeps up. It would have gained 30 ns, and lost running totals at a
+power loss. Any write every 20 ms is too dear, so the receiver now copies each frame into a memory-mapped ring that is never
+synced. Segments get one direct write per batch interval, and the decoder reads that same memory. The next start appends the
+ring's frames that no segment has. Its costs: an 8 MiB file, and a signal instead of an error if a copy-on-write file system
+runs out of space.
+
+CPU ns per record by thread, at 140,000 IPFIX records/s of 71 bytes over UDP, three alternating runs at load averages of 30
+to 45. Each change acts on its own thread, which separates their gains:
+
+| thread | change | a523f5e | d2b3143 |
+|---|---|---|---|
+| writer | one direct write and sync per 250 ms | 224, 197, 197 | 26, 25, 22 |
+| receiver | drain every 20 ms instead of 5, plus the copy to the ring | 209, 184, 181 | 159, 151, 148 |
+| receiver, IPFIX on standard input | the same, with a pipe of 1 MiB | 364, 328, 306 | 114, 91, 103 |
+| sender | one read of the source per batch | 76, 67, 60 | 50, 43, 41 |
+
+Two further steps, in simultaneous runs at load averages of 66 to 81:
+
+| receiver | before | after |
+|---|---|---|
+| UDP: prefetch the next frame's two destinations | 150, 135, 138 | 131, 119, 128 |
+| TCP: the same, and a fixed receive buffer ("before" is from the earlier runs) | 205, 194, 149 | 91, 71, 84 |
+
+The kernel's own tuning kept the TCP buffer so small that the receiver still woke up to 187 times per second.
+
+The three threads now take 180 to 200 ns per record for UDP on that busy machine, against a target of 150. They took 162 at
+a load average of 19, before the prefetch. About two thirds of the receiver's time is the kernel's. Not tried: `recvmmsg`,
+and receiving straight into the ring, which would save one copy.
+
 ## What went wrong
 - 10 of 18 UDP runs lost 22 to 109 datagrams, each correctly counted. The machine's load looked like the cause. It was the
   order at start-up: the socket had its default buffer while the spool's first syncs ran. With the buffer enlarged first,

@@ -7,7 +7,9 @@ use crate::decoder::create_format_decoder;
 use crate::record_file::HEAD_BYTES;
 use crate::{Decoder, Defects, InvalidRecord, MAX_UNIT_BYTES, TraceWriter};
 use anyhow::{Context, Result, ensure};
-use rustix::net::sockopt::{set_socket_keepalive, set_tcp_keepidle, socket_recv_buffer_size};
+use rustix::net::sockopt::{
+    set_socket_keepalive, set_socket_recv_buffer_size, set_tcp_keepidle, socket_recv_buffer_size,
+};
 use rustix::pipe::{fcntl_getpipe_size, fcntl_setpipe_size};
 use splitpath_netflow::{Defect, Exporter, Observation, RecordOutput, is_ipfix, read_ipfix_frame};
 use splitpath_record::{Record, SourceQuality};
@@ -23,6 +25,8 @@ const KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(60);
 const READ_BYTES: usize = 128 << 10;
 /// The default limit for unprivileged processes.
 const PIPE_BUFFER_BYTES: usize = 1 << 20;
+/// Allows the longest pause between reads, and one link's peak over a long path.
+const TCP_BUFFER_BYTES: usize = 4 << 20;
 const UTF8_BYTE_ORDER_MARK: &[u8] = b"\xef\xbb\xbf";
 
 pub(super) fn accept_connections(receiver: &Receiver, listener: TcpListener) -> Result<()> {
@@ -47,6 +51,11 @@ fn receive_connection(
 ) -> Result<()> {
     set_socket_keepalive(&connection, true)?;
     set_tcp_keepidle(&connection, KEEPALIVE_IDLE_TIME)?;
+    // A fixed size ends the kernel's own tuning, so it is set only if the kernel grants all of it.
+    let max_buffer_bytes = std::fs::read_to_string("/proc/sys/net/core/rmem_max").unwrap_or_default();
+    if max_buffer_bytes.trim().parse().is_ok_and(|byte_count: usize| byte_count >= TCP_BUFFER_BYTES) {
+        set_socket_recv_buffer_size(&connection, TCP_BUFFER_BYTES)?;
+    }
     if let Err(error) = Stream::new(receiver, connection, Exporter::Tcp(peer)).spool_messages() {
         tracing::warn!("closed an exporter's connection: {error:#}");
     }
@@ -85,7 +94,7 @@ impl<'a, R: AsFd> Stream<'a, R> {
     /// Extends `unread`. Returns false at the end of the input or after a stop.
     fn read_more(&mut self) -> Result<bool> {
         if let Some(drained_ms) = self.drained_ms.take() {
-            // The kernel adapts a connection's buffer to its rate.
+            // The kernel may adapt a connection's buffer to its rate.
             let buffer_bytes = socket_recv_buffer_size(&self.input).or_else(|_| fcntl_getpipe_size(&self.input));
             self.receiver.pause_after_drain(drained_ms, buffer_bytes.unwrap_or(0));
         }

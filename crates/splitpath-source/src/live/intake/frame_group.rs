@@ -12,6 +12,13 @@ const HEADER_BYTES: usize = 21;
 /// The frame of an `Entry::Padding` without a payload.
 const MIN_PADDING_BYTES: usize = 13;
 
+/// Fetches the first `length` bytes of `destination`, for the next frame, while its datagram is received.
+#[inline]
+pub(super) fn prefetch_destination<Byte>(destination: &[Byte], length: usize) {
+    const CACHE_LINE_BYTES: usize = 64;
+    (0..length).step_by(CACHE_LINE_BYTES).for_each(|index| splitpath_record::prefetch_element(destination, index));
+}
+
 pub(in crate::live) struct FrameGroup {
     /// From `start` on, space for the header and then the frames.
     content: Vec<u8>,
@@ -36,6 +43,8 @@ impl FrameGroup {
     pub fn append_frame(&mut self, run_id: u64, entry: &Entry, payload: &[u8]) -> &[u8] {
         let offset = self.content.len();
         append_frame(&mut self.content, run_id, entry, payload);
+        let length = self.content.len() - offset;
+        prefetch_destination(self.content.spare_capacity_mut(), length);
         &self.content[offset..]
     }
 

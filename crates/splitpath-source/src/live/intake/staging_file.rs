@@ -3,7 +3,7 @@
 //! The file is a memory-mapped ring of tagged frames, and is never synced. After a power loss, any of its pages can be
 //! old, so each frame proves its own number, and recovery only ever appends to a segment.
 
-use super::frame_group::FrameGroup;
+use super::frame_group::{FrameGroup, prefetch_destination};
 use crate::live::spool_directory::{SegmentId, SpoolDirectory};
 use crate::live::spool_entry::{Entry, FRAME_MARKER, get_frame_length, parse_frame};
 use crate::live::spool_reader::{Frame, SegmentReader};
@@ -52,6 +52,7 @@ impl StagingFile {
             destination[..TAG_BYTES].copy_from_slice(&toggle_tag(number, frame).to_le_bytes());
             destination[TAG_BYTES..].copy_from_slice(frame);
             self.offset = start + length;
+            prefetch_destination(&self.content[self.offset..], length);
         }
     }
 
