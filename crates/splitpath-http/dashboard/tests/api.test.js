@@ -68,7 +68,8 @@ test("the OpenAPI description has working paths and no dangling reference", asyn
   cluster.runCommand("contracts", "set", "clients", "--currency=USD", "--price=1");
   for (const path of Object.keys(paths).filter((path) => paths[path].get)) {
     const example = path.replace("{hour}", FIRST_HOUR).replace("{link}", "clients").replace("{month}", "2027-01");
-    assert.equal((await fetchApi(example.replace("/api/v1/", ""))).status, 200, path);
+    const query = path.endsWith("/comparison") ? "?from=2027-01-04T11:00&to=2027-01-04T12:00" : "";
+    assert.equal((await fetchApi(example.replace("/api/v1/", "") + query)).status, 200, path);
   }
   for (const [, name] of text.matchAll(/#\/components\/schemas\/(\w+)/g)) assert.ok(name in components.schemas, name);
 });
