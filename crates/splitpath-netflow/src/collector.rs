@@ -70,10 +70,15 @@ impl Collector {
 
     /// Appends what `encode` returns to `output`.
     pub fn append_state(&self, output: &mut Vec<u8>) {
-        output.reserve(self.interim_table.estimate_encoded_bytes());
         output.extend([STATE_MAGIC, &[STATE_VERSION]].concat());
         postcard::to_extend(self, output).expect("a collector is serializable");
         self.interim_table.append_entries(output);
+    }
+
+    /// Returns whether `other` would give the same output for any input.
+    pub fn has_same_state(&self, other: &Self) -> bool {
+        postcard::to_vec(self).ok() == postcard::to_vec(other).ok()
+            && self.interim_table.digest_entries() == other.interim_table.digest_entries()
     }
 
     /// Inverts `encode`, of this or an earlier release.

@@ -54,14 +54,6 @@ impl HalfLookup {
             _ => table.totals.prefetch_bucket(self.key),
         }
     }
-
-    #[inline(always)]
-    pub fn prefetch_entry(&self, table: &InterimTable) {
-        match self.counter_kind {
-            CounterKind::Delta => table.deltas.prefetch_entry(self.key),
-            _ => table.totals.prefetch_entry(self.key),
-        }
-    }
 }
 
 /// What applies to the interim records of a whole set.
@@ -114,7 +106,7 @@ impl InterimRules<'_> {
             (end_reason == ACTIVE_TIMEOUT_REASON, record.end_ms - record.start_ms >= MIN_ACTIVE_TIMEOUT_MS);
         let may_continue = is_cut | (end_reason == 0) & is_long & (record.tcp_flags & (FIN | RST) == 0);
         let mut end_ms = record.end_ms;
-        match table.deltas.remove_half(key) {
+        match table.deltas.remove_half(key, stated_start, end_ms) {
             // The same packets, metered at another point.
             Some(previous)
                 if self.repeats_start(&previous, stated_start) && self.is_same_time(previous.end_ms, end_ms) => {}

@@ -2,7 +2,7 @@
 
 use crate::element::Target;
 use crate::record_run::RecordOrigin;
-use crate::values::{MARGIN_BYTES, SetLayout, Values};
+use crate::values::{FieldValue, MARGIN_BYTES, SetLayout};
 use splitpath_record::{MAX_SERVER_NAME_BYTES, Record, trim_server_name};
 use std::collections::BTreeMap;
 use std::hint::select_unpredictable;
@@ -36,8 +36,8 @@ static SYNONYM_LENGTHS: [u16; 256] = {
 pub(crate) type ApplicationNames = BTreeMap<u64, Vec<u8>>;
 
 #[inline]
-pub(crate) fn hash_application_id(values: Values) -> Option<u64> {
-    values.has_target(Target::ApplicationId).then(|| xxh3_64(values.get_bytes(Target::ApplicationId)))
+pub(crate) fn hash_application_id(field: &[u8]) -> u64 {
+    xxh3_64(field)
 }
 
 /// Removes the padding of a fixed-length string.
@@ -56,10 +56,10 @@ fn normalize_text<'a>(field: &[u8], free_text: &mut &'a mut [u8]) -> &'a [u8] {
     copy
 }
 
-/// Returns the normalised field of `target`. One of under `WIDTH` bytes that needs no change costs no branch or copy.
+/// Returns `field` normalised. One of under `WIDTH` bytes that needs no change costs no branch or copy.
 #[inline(always)]
-fn read_text<'a, const WIDTH: usize>(values: Values<'a>, target: Target, free_text: &mut &'a mut [u8]) -> &'a [u8] {
-    let Some((field, window)) = values.get_text(target) else { return &[] };
+fn read_text<'a, const WIDTH: usize>(field: FieldValue<'a>, free_text: &mut &'a mut [u8]) -> &'a [u8] {
+    let (field, window) = (field.as_bytes(), field.get_window());
     let mut stop_bits = 1u64 << field.len().min(WIDTH - 1);
     for (index, &lanes) in window[..WIDTH].as_chunks().0.iter().enumerate() {
         let lanes = u8x16::from_array(lanes);
@@ -67,8 +67,11 @@ fn read_text<'a, const WIDTH: usize>(values: Values<'a>, target: Target, free_te
         stop_bits |= u64::from((match_range(0, b' ') | match_range(b'A', b'Z')).to_bitmask()) << (16 * index);
     }
     let length = stop_bits.trailing_zeros() as usize;
-    let stop_byte = select_unpredictable(length == field.len(), 0, window[length]);
-    if stop_byte == 0 { &window[..length] } else { normalize_text(field, free_text) }
+    match field.get(length) {
+        None => field,
+        Some(0) => &field[..length],
+        Some(_) => normalize_text(field, free_text),
+    }
 }
 
 /// Sets the evidence of `records`, which have none yet.
@@ -80,34 +83,36 @@ pub(crate) fn read_evidence<'a>(
     free_text: &mut &'a mut [u8],
     records: &mut [Record<'a>],
 ) {
-    set.read_column(Target::ServerName, origins, records, |values, target, record| {
-        record.server_name = limit_server_name(read_text::<MARGIN_BYTES>(values, target, free_text));
+    set.read_column(Target::ServerName, origins, records, |field, record| {
+        record.server_name = limit_server_name(read_text::<MARGIN_BYTES>(field, free_text));
     });
-    set.read_column(Target::TaggedServerName, origins, records, |values, target, record| {
-        let tagged_name = (values.iter_fields(target))
+    let tagged_origins = if set.template.has_target(Target::TaggedServerName) { origins } else { &[] };
+    for (origin, record) in tagged_origins.iter().zip(&mut *records) {
+        let values = set.get_values(origin.first_span_index as usize);
+        let tagged_name = (values.iter_fields(Target::TaggedServerName))
             .filter_map(|field| SERVER_NAME_TAGS.iter().find_map(|tag| field.strip_prefix(*tag)))
             .find(|name| !trim_text(name).is_empty());
         if let Some(name) = tagged_name.filter(|_| trim_text(values.get_bytes(Target::ServerName)).is_empty()) {
             record.server_name = limit_server_name(normalize_text(name, free_text));
         }
-    });
-    set.read_column(Target::ContentType, origins, records, |values, target, record| {
+    }
+    set.read_column(Target::ContentType, origins, records, |field, record| {
         // Few records have one, so this branch is predictable.
-        if !values.get_bytes(target).is_empty() {
-            record.content_type = read_text::<32>(values, target, free_text);
+        if !field.as_bytes().is_empty() {
+            record.content_type = read_text::<32>(field, free_text);
         }
     });
     // Of these three, each overrides the ones before it.
-    set.read_column(Target::ApplicationPort, origins, records, |values, target, record| {
-        record.app_protocol = get_protocol_of_port(values.get_or_zero(target));
+    set.read_column(Target::ApplicationPort, origins, records, |field, record| {
+        record.app_protocol = get_protocol_of_port(field.to_integer());
     });
-    set.read_column(Target::ApplicationId, origins, records, |values, _, record| {
-        if let Some(name) = hash_application_id(values).and_then(|id| application_names.get(&id)) {
+    set.read_column(Target::ApplicationId, origins, records, |field, record| {
+        if let Some(name) = application_names.get(&hash_application_id(field.as_bytes())) {
             record.app_protocol = replace_synonym(name);
         }
     });
-    set.read_column(Target::AppProtocol, origins, records, |values, target, record| {
-        let name = read_text::<16>(values, target, free_text);
+    set.read_column(Target::AppProtocol, origins, records, |field, record| {
+        let name = read_text::<16>(field, free_text);
         record.app_protocol = select_unpredictable(name.is_empty(), record.app_protocol, replace_synonym(name));
     });
 }

@@ -203,10 +203,8 @@ impl<'a, 'b> FlowConverter<'a, 'b> {
         let Self { destination, profile, context, rules, set, free_text, run } = self;
         // The other fields are read while the prefetches are under way.
         run.prefetch_buckets(rules, set, destination.interim_table);
-        let (origins, records, _) = run.split_columns();
+        let (origins, records, observations) = run.split_columns();
         read_evidence(set, origins, context.application_names, free_text, records);
-        run.prefetch_entries(destination.interim_table);
-        let (origins, _, observations) = run.split_columns();
         read_observations(set, origins, destination, context.stated_exporter, observations);
         run.apply_lookups(rules, destination.interim_table, profile);
         if !run.records.is_empty() {
@@ -239,24 +237,27 @@ fn read_observations(
     let common =
         Observation { exporter: exporter.or(stated_exporter.map(Address::from)), domain, ..Observation::default() };
     observations.resize(origins.len(), common);
-    set.read_column(Target::ExporterAddress, origins, observations, |values, target, observation| {
-        observation.exporter = exporter.or(values.get_address(target));
+    if exporter.is_none() && set.template.has_target(Target::ExporterAddress) {
+        for (origin, observation) in origins.iter().zip(&mut *observations) {
+            observation.exporter =
+                set.get_values(origin.first_span_index as usize).get_address(Target::ExporterAddress);
+        }
+    }
+    set.read_column(Target::IngressInterface, origins, observations, |field, observation| {
+        observation.ingress_interface = Some(field.to_integer() as u32);
     });
-    set.read_column(Target::IngressInterface, origins, observations, |values, target, observation| {
-        observation.ingress_interface = Some(values.get_or_zero(target) as u32);
+    set.read_column(Target::EgressInterface, origins, observations, |field, observation| {
+        observation.egress_interface = Some(field.to_integer() as u32);
     });
-    set.read_column(Target::EgressInterface, origins, observations, |values, target, observation| {
-        observation.egress_interface = Some(values.get_or_zero(target) as u32);
+    set.read_column(Target::IngressVlan, origins, observations, |field, observation| {
+        observation.ingress_vlan = Some(field.to_integer() as u16);
     });
-    set.read_column(Target::IngressVlan, origins, observations, |values, target, observation| {
-        observation.ingress_vlan = Some(values.get_or_zero(target) as u16);
+    set.read_column(Target::EgressVlan, origins, observations, |field, observation| {
+        observation.egress_vlan = Some(field.to_integer() as u16);
     });
-    set.read_column(Target::EgressVlan, origins, observations, |values, target, observation| {
-        observation.egress_vlan = Some(values.get_or_zero(target) as u16);
-    });
-    set.read_column(Target::MeteringPoint, origins, observations, |values, target, observation| {
+    set.read_column(Target::MeteringPoint, origins, observations, |field, observation| {
         let points = &[Some(MeteringPoint::Ingress), Some(MeteringPoint::Egress), None];
-        observation.metering_point = points[values.get_or_zero(target).min(2) as usize];
+        observation.metering_point = points[field.to_integer().min(2) as usize];
     });
     for (observation, _) in observations.iter_mut().zip(origins).filter(|(_, origin)| origin.is_reverse) {
         *observation = observation.to_reverse();

@@ -1,162 +1,171 @@
-//! A hash map whose look-ups can be prefetched, because it is far larger than the CPU cache.
+//! A hash map in which a look-up can be prefetched and reads one bucket, because it is far larger than the CPU cache.
 //!
-//! A look-up reads one cache line of the index, and an entry only if the key's tag is there. New entries are appended
-//! or reuse the latest freed one, so writing them misses no cache. See journal/decoder-speed.md.
+//! See journal/decoder-speed.md for the designs that it replaced.
 
 use hashbrown::DefaultHashBuilder;
 use splitpath_record::prefetch_element;
 use std::hash::BuildHasher;
-use wide::u8x16;
 
 /// A 128-bit hash of the exporter, the ingress interface and the directed flow key.
 pub(crate) type HalfKey = [u64; 2];
 
-const SLOT_COUNT: usize = 12;
-/// The index grows above this mean number of entries per bucket.
-const MAX_BUCKET_LOAD: usize = 8;
-const EMPTY_TAG: u8 = 0;
-const REBUILD_PREFETCH_DISTANCE: usize = 32;
+/// The bits of an entry's first word that belong to its value.
+pub(crate) const FLAG_MASK: u64 = 7;
+const SLOT_COUNT: usize = 4;
+/// The table grows when this many of 16 slots are used. One bucket in ten is then full.
+const MAX_LOAD_SIXTEENTHS: usize = 7;
+const CACHE_LINE_WORD_COUNT: usize = 8;
 
-#[derive(Clone, Copy, Default)]
-#[repr(C, align(64))]
-struct Bucket {
-    /// One byte of each slot's hash, then the number of entries that passed this bucket because it was full.
-    header: [u8; 16],
-    entry_indexes: [u32; SLOT_COUNT],
-}
+/// The first word of an empty slot is 0.
+#[derive(Clone, Copy)]
+#[repr(align(64))]
+struct Bucket<const WORD_COUNT: usize>([[u64; WORD_COUNT]; SLOT_COUNT]);
 
-impl Bucket {
-    /// Returns a bit for each slot that has `tag`.
+impl<const WORD_COUNT: usize> Bucket<WORD_COUNT> {
+    const EMPTY: Self = Self([[0; _]; _]);
+
+    /// The used slots come first.
     #[inline(always)]
-    fn match_tag(&self, tag: u8) -> u32 {
-        u8x16::from_array(self.header).simd_eq(u8x16::splat(tag)).to_bitmask() & ((1 << SLOT_COUNT) - 1)
+    fn count_entries(&self) -> usize {
+        self.0.iter().map(|entry| usize::from(entry[0] != 0)).sum()
     }
 
-    /// A count that has saturated stays until the index is rebuilt.
-    fn add_overflow_count(&mut self, change: i8) {
-        if self.header[SLOT_COUNT] < u8::MAX {
-            self.header[SLOT_COUNT] = self.header[SLOT_COUNT].saturating_add_signed(change);
-        }
+    #[inline(always)]
+    fn is_full(&self) -> bool {
+        self.0[SLOT_COUNT - 1][0] != 0
     }
 }
 
-/// The order of the entries depends only on the operations, and not on the random seed of the index.
+/// Returns the part of `key` that an entry's first word holds.
+#[inline(always)]
+pub(crate) fn get_fingerprint(key: HalfKey) -> u64 {
+    key[0].max(FLAG_MASK + 1) & !FLAG_MASK
+}
+
+/// An entry begins with its key's fingerprint and its flags. One of over two words continues with the key's second word.
+///
+/// A key is in its home bucket, or after it with only full buckets in between.
 #[derive(Clone)]
-pub(crate) struct HalfMap<V> {
+pub(crate) struct HalfMap<const WORD_COUNT: usize> {
     hasher: DefaultHashBuilder,
     /// Its length is a power of two.
-    buckets: Vec<Bucket>,
-    entries: Vec<(HalfKey, Option<V>)>,
-    free_indexes: Vec<u32>,
+    buckets: Vec<Bucket<WORD_COUNT>>,
+    entry_count: usize,
 }
 
-impl<V> Default for HalfMap<V> {
+impl<const WORD_COUNT: usize> Default for HalfMap<WORD_COUNT> {
     fn default() -> Self {
-        let buckets = vec![Bucket::default()];
-        Self { hasher: DefaultHashBuilder::default(), buckets, entries: Vec::new(), free_indexes: Vec::new() }
+        Self { hasher: DefaultHashBuilder::default(), buckets: vec![Bucket::EMPTY], entry_count: 0 }
     }
 }
 
-impl<V> HalfMap<V> {
+impl<const WORD_COUNT: usize> HalfMap<WORD_COUNT> {
     #[inline]
     pub fn len(&self) -> usize {
-        self.entries.len() - self.free_indexes.len()
+        self.entry_count
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = (HalfKey, &V)> {
-        self.entries.iter().filter_map(|(key, value)| Some((*key, value.as_ref()?)))
+    /// Returns the slots of each bucket, and how many of the first ones are used. The order is arbitrary.
+    pub fn iter_buckets(&self) -> impl Iterator<Item = (&[[u64; WORD_COUNT]; SLOT_COUNT], usize)> {
+        self.buckets.iter().map(|bucket| (&bucket.0, bucket.count_entries()))
     }
 
-    /// Returns the first bucket and the tag of `key`. Anyone can choose flow keys, so they are hashed again with a seed.
+    /// Anyone can choose flow keys, so they are hashed again with a random seed.
     #[inline(always)]
-    fn locate_key(&self, key: HalfKey) -> (usize, u8) {
-        let hash = self.hasher.hash_one(key[0]);
-        (hash as usize & (self.buckets.len() - 1), ((hash >> 56) as u8).max(EMPTY_TAG + 1))
+    fn find_home_index(&self, first_word: u64) -> usize {
+        self.hasher.hash_one(first_word & !FLAG_MASK) as usize & (self.buckets.len() - 1)
+    }
+
+    #[inline(always)]
+    fn get_next_index(&self, index: usize) -> usize {
+        (index + 1) & (self.buckets.len() - 1)
     }
 
     #[inline(always)]
     pub fn prefetch_bucket(&self, key: HalfKey) {
-        prefetch_element(&self.buckets, self.locate_key(key).0);
-    }
-
-    /// Reads the bucket of `key`, and prefetches its probable entry without a branch on whether there is one.
-    #[inline(always)]
-    pub fn prefetch_entry(&self, key: HalfKey) {
-        let (bucket_index, tag) = self.locate_key(key);
-        let bucket = &self.buckets[bucket_index];
-        let slots = bucket.match_tag(tag);
-        let entry_index = bucket.entry_indexes[(slots | 1 << (SLOT_COUNT - 1)).trailing_zeros() as usize];
-        prefetch_element(&self.entries, std::hint::select_unpredictable(slots == 0, 0, entry_index as usize));
+        let words = self.buckets[self.find_home_index(get_fingerprint(key))].0.as_flattened();
+        (0..words.len()).step_by(CACHE_LINE_WORD_COUNT).for_each(|index| prefetch_element(words, index));
     }
 
     #[inline(always)]
-    pub fn remove(&mut self, key: HalfKey) -> Option<V> {
-        let ((first_index, tag), index_mask) = (self.locate_key(key), self.buckets.len() - 1);
-        for bucket_index in first_index..first_index + self.buckets.len() {
-            let bucket = &mut self.buckets[bucket_index & index_mask];
-            let mut slots = bucket.match_tag(tag);
-            while slots != 0 {
-                let slot = slots.trailing_zeros() as usize;
-                let entry_index = bucket.entry_indexes[slot];
-                let (entry_key, value) = &mut self.entries[entry_index as usize];
-                if *entry_key == key {
-                    bucket.header[slot] = EMPTY_TAG;
-                    (first_index..bucket_index)
-                        .for_each(|index| self.buckets[index & index_mask].add_overflow_count(-1));
-                    self.free_indexes.push(entry_index);
-                    return value.take();
+    pub fn remove(&mut self, key: HalfKey) -> Option<[u64; WORD_COUNT]> {
+        let fingerprint = get_fingerprint(key);
+        let is_match =
+            |entry: &[u64; _]| entry[0] & !FLAG_MASK == fingerprint && (WORD_COUNT <= 2 || entry[1] == key[1]);
+        let mut index = self.find_home_index(fingerprint);
+        loop {
+            let bucket = &mut self.buckets[index];
+            let slot_bits = bucket.0.iter().rfold(0u32, |bits, entry| bits << 1 | u32::from(is_match(entry)));
+            if slot_bits != 0 {
+                let (slot, last_slot) = (slot_bits.trailing_zeros() as usize, bucket.count_entries() - 1);
+                let entry = bucket.0[slot];
+                bucket.0[slot] = bucket.0[last_slot];
+                bucket.0[last_slot][0] = 0;
+                self.entry_count -= 1;
+                if last_slot == SLOT_COUNT - 1 {
+                    self.refill_bucket(index);
                 }
-                slots &= slots - 1;
+                return Some(entry);
             }
-            if bucket.header[SLOT_COUNT] == 0 {
-                break;
+            if !bucket.is_full() {
+                return None;
             }
+            index = self.get_next_index(index);
         }
-        None
     }
 
-    /// `key` must not be in the map.
-    #[inline(always)]
-    pub fn insert_unique(&mut self, key: HalfKey, value: V) {
-        if self.len() >= self.buckets.len() * MAX_BUCKET_LOAD {
-            self.rebuild_index(4 * self.buckets.len());
-        }
-        let entry_index = self.free_indexes.pop().unwrap_or_else(|| {
-            self.entries.push((key, None));
-            self.entries.len() as u32 - 1
-        });
-        self.entries[entry_index as usize] = (key, Some(value));
-        self.index_entry(key, entry_index);
-    }
-
-    #[inline(always)]
-    fn index_entry(&mut self, key: HalfKey, entry_index: u32) {
-        let ((first_index, tag), index_mask) = (self.locate_key(key), self.buckets.len() - 1);
-        for bucket_index in first_index.. {
-            let bucket = &mut self.buckets[bucket_index & index_mask];
-            let slot = bucket.match_tag(EMPTY_TAG).trailing_zeros() as usize;
-            if slot < SLOT_COUNT {
-                (bucket.header[slot], bucket.entry_indexes[slot]) = (tag, entry_index);
+    /// Stores the entries again that may have passed the bucket at `index` while it was full.
+    #[inline(never)]
+    fn refill_bucket(&mut self, mut index: usize) {
+        loop {
+            index = self.get_next_index(index);
+            let bucket = std::mem::replace(&mut self.buckets[index], Bucket::EMPTY);
+            self.store_entries(&bucket);
+            if !bucket.is_full() {
                 return;
             }
-            bucket.add_overflow_count(1);
         }
     }
 
-    pub fn retain(&mut self, mut is_kept: impl FnMut(&mut V) -> bool) {
-        self.entries.retain_mut(|(_, value)| value.as_mut().is_some_and(&mut is_kept));
-        self.free_indexes.clear();
-        self.rebuild_index(self.buckets.len());
+    /// The key of `entry` must not be in the map.
+    #[inline(always)]
+    pub fn insert_unique(&mut self, entry: [u64; WORD_COUNT]) {
+        if self.entry_count * 16 >= self.buckets.len() * SLOT_COUNT * MAX_LOAD_SIXTEENTHS {
+            self.double_capacity();
+        }
+        self.entry_count += 1;
+        self.store_entry(entry);
+    }
+
+    #[inline(always)]
+    fn store_entry(&mut self, entry: [u64; WORD_COUNT]) {
+        let mut index = self.find_home_index(entry[0]);
+        while self.buckets[index].is_full() {
+            index = self.get_next_index(index);
+        }
+        let bucket = &mut self.buckets[index];
+        bucket.0[bucket.count_entries() % SLOT_COUNT] = entry;
+    }
+
+    #[inline(always)]
+    fn store_entries(&mut self, bucket: &Bucket<WORD_COUNT>) {
+        bucket.0[..bucket.count_entries()].iter().for_each(|&entry| self.store_entry(entry));
     }
 
     #[cold]
-    fn rebuild_index(&mut self, bucket_count: usize) {
-        self.buckets.clear();
-        self.buckets.resize(bucket_count, Bucket::default());
-        for index in 0..self.entries.len() {
-            self.entries.get(index + REBUILD_PREFETCH_DISTANCE).inspect(|(key, _)| self.prefetch_bucket(*key));
-            if let (key, Some(_)) = self.entries[index] {
-                self.index_entry(key, index as u32);
+    fn double_capacity(&mut self) {
+        let buckets = vec![Bucket::EMPTY; 2 * self.buckets.len()];
+        std::mem::replace(&mut self.buckets, buckets).iter().for_each(|bucket| self.store_entries(bucket));
+    }
+
+    pub fn retain(&mut self, mut is_kept: impl FnMut(&mut [u64; WORD_COUNT]) -> bool) {
+        // No entry has passed this bucket, so one that is stored again moves only to a bucket that is already visited.
+        let mut index = self.buckets.iter().position(|bucket| !bucket.is_full()).unwrap_or(0);
+        for _ in 0..self.buckets.len() {
+            index = self.get_next_index(index);
+            let bucket = std::mem::replace(&mut self.buckets[index], Bucket::EMPTY);
+            for mut entry in bucket.0.into_iter().take(bucket.count_entries()) {
+                if is_kept(&mut entry) { self.store_entry(entry) } else { self.entry_count -= 1 }
             }
         }
     }
@@ -169,26 +178,28 @@ mod tests {
 
     #[test]
     fn operations_equal_btree_map() {
-        // Keys with the same first word share a bucket, so that few distinct words overflow and saturate it.
-        for word_count in [1, 40, 100_000] {
+        // Keys with the same first word have one home bucket, so few distinct words make long probe sequences.
+        for (word_count, key_count) in [(1, 7), (2, 100), (60, 1000), (100_000, 3000)] {
             let mut random = fastrand::Rng::with_seed(word_count);
-            let (mut map, mut expected) = (HalfMap::default(), BTreeMap::new());
-            for value in 0..30_000u32 {
-                let number = random.u64(..3000);
-                let key = [number % word_count, number];
-                map.prefetch_entry(key);
-                assert_eq!(map.remove(key), expected.remove(&key));
+            let (mut map, mut expected) = (HalfMap::<3>::default(), BTreeMap::new());
+            for value in 0..30_000 {
+                let number = random.u64(..key_count);
+                let key = [number % word_count * (FLAG_MASK + 1), number];
+                assert_eq!(map.remove(key), expected.remove(&number));
                 if random.bool() {
-                    map.insert_unique(key, value);
-                    expected.insert(key, value);
+                    let entry = [get_fingerprint(key) | value & FLAG_MASK, number, value];
+                    map.insert_unique(entry);
+                    expected.insert(number, entry);
                 }
-                if value % 7000 == 0 {
-                    map.retain(|value| *value % 3 > 0);
-                    expected.retain(|_, value| *value % 3 > 0);
+                if value % 700 == 0 {
+                    let update_entry = |[.., value]: &mut [u64; 3]| std::mem::replace(value, *value + 1) % 3 > 0;
+                    map.retain(update_entry);
+                    expected.retain(|_, entry| update_entry(entry));
                 }
             }
             assert_eq!(map.len(), expected.len());
-            assert_eq!(BTreeMap::from_iter(map.iter().map(|(key, value)| (key, *value))), expected);
+            let entries = map.iter_buckets().flat_map(|(slots, entry_count)| &slots[..entry_count]);
+            assert_eq!(BTreeMap::from_iter(entries.map(|&entry| (entry[1], entry))), expected);
         }
     }
 }

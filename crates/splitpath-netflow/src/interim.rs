@@ -3,20 +3,19 @@
 //! Exporters may repeat a flow's first start, its SYN flag or its counters in every record. A repeated SYN would look
 //! like port reuse, and repeated counters would be counted twice.
 
-use crate::half_map::{HalfKey, HalfMap};
-use anyhow::Result;
+use crate::half_map::{FLAG_MASK, HalfKey, HalfMap, get_fingerprint};
+use anyhow::{Result, ensure};
 use bytes::{Buf, BufMut};
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use splitpath_record::Record;
 use splitpath_record::time::HOUR_MS;
-use xxhash_rust::xxh3::xxh3_128_with_seed;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
 /// An entry for deltas is kept for at least this long, which exceeds the longest active timeout of routers.
 const DELTA_GENERATION_MS: u64 = HOUR_MS + 300_000;
 /// A firewall sends its last total when a connection times out, by default after an idle hour.
 const TOTAL_GENERATION_MS: u64 = 3 * HOUR_MS;
-/// Two generations fit in an index of 2^18 buckets. Deltas and totals together take at most 210 MB.
+/// Two generations fit in 2^20 buckets, which take 64 MiB for deltas and 192 MiB for totals.
 const MAX_GENERATION_ENTRY_COUNT: usize = 900_000;
 
 /// The source, the destination and the protocol.
@@ -63,144 +62,164 @@ pub(crate) struct TotalState {
     pub lacks_history: bool,
 }
 
-/// An `OpenHalf` without padding, so that a delta's entry takes half a cache line.
-#[derive(Clone, Copy)]
-struct PackedHalf<T> {
-    stated_start: [u8; 8],
-    /// Record times have 42 bits.
-    end_ms: [u8; 6],
-    flags: u8,
-    state: T,
-}
+/// Entry flag: it was inserted before the latest rotation.
+const IS_OLD: u64 = 1;
+/// Entry flag: `stated_start` is present.
+const HAS_START: u64 = 2;
+/// Entry flag: `DeltaState::is_cut`.
+const IS_CUT: u64 = 4;
+/// In an entry of totals, `is_final` and `lacks_history` are stored below the end.
+const END_SHIFT: u32 = 2;
 
-/// Flag of a `PackedHalf`: it was inserted before the latest rotation.
-const IS_OLD: u8 = 1;
-/// Flag of a `PackedHalf`: `stated_start` is present.
-const HAS_START: u8 = 2;
-
-impl<T: Copy> PackedHalf<T> {
+impl<T> OpenHalf<T> {
     #[inline(always)]
-    fn unpack(&self) -> OpenHalf<T> {
-        let mut end_ms = [0; 8];
-        end_ms[..6].copy_from_slice(&self.end_ms);
-        let stated_start = (self.flags & HAS_START != 0).then_some(u64::from_le_bytes(self.stated_start));
-        OpenHalf { stated_start, end_ms: u64::from_le_bytes(end_ms), state: self.state }
+    fn pack_first_word(&self, key: HalfKey) -> u64 {
+        get_fingerprint(key) | (u64::from(self.stated_start.is_some()) * HAS_START)
     }
 }
 
 /// A map that drops its older generation when the newer one is old or full.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub(crate) struct Generations<T> {
+pub(crate) struct Generations<const WORD_COUNT: usize> {
     #[serde(skip)]
-    halves: HalfMap<PackedHalf<T>>,
+    halves: HalfMap<WORD_COUNT>,
     #[serde(skip)]
     old_count: usize,
-    pub rotated_at_ms: u64,
+    rotated_at_ms: u64,
 }
 
-impl<T: Copy> Generations<T> {
+/// Four entries share a cache line: each has 61 bits of its key, and the low 32 bits of its times.
+impl Generations<2> {
+    /// The returned times are the ones within 24 days of the next record's `stated_start` and `end_ms`.
+    #[inline(always)]
+    pub fn remove_half(
+        &mut self,
+        key: HalfKey,
+        stated_start: Option<u64>,
+        end_ms: u64,
+    ) -> Option<OpenHalf<DeltaState>> {
+        let [flags, times] = self.remove_entry(key)?;
+        let extend_time = |bits: u64, near: u64| near.wrapping_add_signed((bits.wrapping_sub(near) as i32).into());
+        Some(OpenHalf {
+            stated_start: (flags & HAS_START != 0).then(|| extend_time(times, stated_start.unwrap_or(0))),
+            end_ms: extend_time(times >> 32, end_ms),
+            state: DeltaState { is_cut: flags & IS_CUT != 0 },
+        })
+    }
+
+    /// `key` must not be in the map.
+    #[inline(always)]
+    pub fn insert_half(&mut self, key: HalfKey, half: OpenHalf<DeltaState>) {
+        let times = half.end_ms << 32 | u64::from(half.stated_start.unwrap_or(0) as u32);
+        self.halves.insert_unique([half.pack_first_word(key) | (u64::from(half.state.is_cut) * IS_CUT), times]);
+    }
+}
+
+/// These entries decide counters, so they have 125 bits of their key and whole times.
+impl Generations<6> {
+    pub fn remove_half(&mut self, key: HalfKey) -> Option<OpenHalf<TotalState>> {
+        let [flags, _, start, end, counted @ ..] = self.remove_entry(key)?;
+        let state = TotalState { counted, is_final: end & 1 != 0, lacks_history: end & 2 != 0 };
+        Some(OpenHalf { stated_start: (flags & HAS_START != 0).then_some(start), end_ms: end >> END_SHIFT, state })
+    }
+
+    /// `key` must not be in the map.
+    pub fn insert_half(&mut self, key: HalfKey, half: OpenHalf<TotalState>) {
+        let TotalState { counted: [byte_count, packet_count], is_final, lacks_history } = half.state;
+        let end = half.end_ms << END_SHIFT | u64::from(lacks_history) << 1 | u64::from(is_final);
+        self.halves.insert_unique([
+            half.pack_first_word(key),
+            key[1],
+            half.stated_start.unwrap_or(0),
+            end,
+            byte_count,
+            packet_count,
+        ]);
+    }
+}
+
+impl<const WORD_COUNT: usize> Generations<WORD_COUNT> {
     #[inline(always)]
     pub fn prefetch_bucket(&self, key: HalfKey) {
         self.halves.prefetch_bucket(key);
     }
 
     #[inline(always)]
-    pub fn prefetch_entry(&self, key: HalfKey) {
-        self.halves.prefetch_entry(key);
+    fn remove_entry(&mut self, key: HalfKey) -> Option<[u64; WORD_COUNT]> {
+        let entry = self.halves.remove(key)?;
+        self.old_count -= (entry[0] & IS_OLD) as usize;
+        Some(entry)
     }
 
-    #[inline(always)]
-    pub fn remove_half(&mut self, key: HalfKey) -> Option<OpenHalf<T>> {
-        let packed = self.halves.remove(key)?;
-        self.old_count -= usize::from(packed.flags & IS_OLD);
-        Some(packed.unpack())
-    }
-
-    /// `key` must not be in the map.
-    #[inline(always)]
-    pub fn insert_half(&mut self, key: HalfKey, half: OpenHalf<T>) {
-        self.insert_into_generation(key, half, false);
-    }
-
-    #[inline(always)]
-    pub fn insert_into_generation(&mut self, key: HalfKey, half: OpenHalf<T>, is_old: bool) {
-        let [end_ms @ .., _, _] = half.end_ms.to_le_bytes();
-        let flags = u8::from(is_old) * IS_OLD + u8::from(half.stated_start.is_some()) * HAS_START;
-        let stated_start = half.stated_start.unwrap_or(0).to_le_bytes();
-        self.halves.insert_unique(key, PackedHalf { stated_start, end_ms, flags, state: half.state });
-        self.old_count += usize::from(is_old);
-    }
-
-    /// Returns the latest end among the evicted entries, or 0.
     #[inline]
-    fn evict_old_entries(&mut self, now_ms: u64, generation_ms: u64) -> u64 {
-        let mut evicted_until_ms = 0;
-        if now_ms.abs_diff(self.rotated_at_ms) >= generation_ms
+    fn is_rotation_due(&self, now_ms: u64, generation_ms: u64) -> bool {
+        now_ms.abs_diff(self.rotated_at_ms) >= generation_ms
             || self.halves.len() - self.old_count >= MAX_GENERATION_ENTRY_COUNT
-        {
-            self.halves.retain(|packed| {
-                let is_old = packed.flags & IS_OLD != 0;
-                evicted_until_ms = evicted_until_ms.max(if is_old { packed.unpack().end_ms } else { 0 });
-                packed.flags |= IS_OLD;
-                !is_old
-            });
-            (self.old_count, self.rotated_at_ms) = (self.halves.len(), now_ms);
-        }
-        evicted_until_ms.min(now_ms)
     }
 
-    /// Fields are copied whole, which is several times faster than serializing their bytes.
-    fn append_entries(&self, output: &mut Vec<u8>)
-    where
-        T: Serialize,
-    {
+    #[cold]
+    pub fn rotate_generations(&mut self, now_ms: u64, mut visit_evicted: impl FnMut(&[u64; WORD_COUNT])) {
+        self.halves.retain(|entry| {
+            let is_old = entry[0] & IS_OLD != 0;
+            if is_old {
+                visit_evicted(entry);
+            }
+            entry[0] |= IS_OLD;
+            !is_old
+        });
+        (self.old_count, self.rotated_at_ms) = (self.halves.len(), now_ms);
+    }
+
+    fn append_entries(&self, output: &mut Vec<u8>) {
         output.put_u32_le(self.halves.len() as u32);
-        for (key, PackedHalf { stated_start, end_ms, flags, state }) in self.halves.iter() {
-            output.extend_from_slice(key.map(u64::to_le_bytes).as_flattened());
-            output.extend_from_slice(stated_start);
-            output.extend_from_slice(end_ms);
-            output.push(*flags);
-            postcard::to_extend(state, output).expect("a state is serializable");
+        // Copying every slot avoids a branch on their number.
+        for (slots, entry_count) in self.halves.iter_buckets() {
+            let length = output.len() + size_of_val(&slots[..entry_count]);
+            output.extend_from_slice(slots.map(|entry| entry.map(u64::to_le_bytes)).as_flattened().as_flattened());
+            output.truncate(length);
         }
     }
 
     /// Inverts `append_entries`, consuming the front of `input`.
-    fn insert_entries(&mut self, input: &mut &[u8]) -> Result<()>
-    where
-        T: DeserializeOwned,
-    {
+    fn insert_entries(&mut self, input: &mut &[u8]) -> Result<()> {
         for _ in 0..input.try_get_u32_le()? {
-            let key = [input.try_get_u64_le()?, input.try_get_u64_le()?];
-            let (start, end_ms, flags) = (input.try_get_u64_le()?, input.try_get_uint_le(6)?, input.try_get_u8()?);
-            let state;
-            (state, *input) = postcard::take_from_bytes(input)?;
-            let half = OpenHalf { stated_start: (flags & HAS_START != 0).then_some(start), end_ms, state };
-            self.insert_into_generation(key, half, flags & IS_OLD != 0);
+            let mut entry = [0; WORD_COUNT];
+            entry.iter_mut().try_for_each(|word| input.try_get_u64_le().map(|value| *word = value))?;
+            ensure!(entry[0] > FLAG_MASK, "an entry of the interim table has no key");
+            self.halves.insert_unique(entry);
+            self.old_count += (entry[0] & IS_OLD) as usize;
         }
         Ok(())
     }
+
+    fn digest_entries(&self) -> u64 {
+        let entries = self.halves.iter_buckets().flat_map(|(slots, entry_count)| &slots[..entry_count]);
+        entries.map(|entry| xxh3_64(entry.map(u64::to_le_bytes).as_flattened())).fold(0, u64::wrapping_add)
+    }
+
+    fn count_entry_bytes(&self) -> usize {
+        self.halves.len() * size_of::<[u64; WORD_COUNT]>()
+    }
 }
 
-/// Its serialized form lacks the entries, which `append_entries` adds.
+/// Its serialized form lacks the entries, which `append_entries` adds several times faster.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct InterimTable {
-    pub deltas: Generations<DeltaState>,
-    pub totals: Generations<TotalState>,
+    pub deltas: Generations<2>,
+    pub totals: Generations<6>,
     /// Totals from state format 1, whose keys cover no field beyond `hash_half`. Each moves to `totals` once
     /// the exporter has sent its template again.
-    pub converted_totals: Generations<TotalState>,
+    pub converted_totals: Generations<6>,
     /// A flow that began by this time may have had records that are no longer known.
     pub evicted_until_ms: u64,
 }
 
 impl InterimTable {
-    pub fn estimate_encoded_bytes(&self) -> usize {
-        size_of::<(HalfKey, OpenHalf<DeltaState>)>() * self.deltas.halves.len()
-            + size_of::<(HalfKey, OpenHalf<TotalState>)>()
-                * (self.totals.halves.len() + self.converted_totals.halves.len())
-    }
-
     pub fn append_entries(&self, output: &mut Vec<u8>) {
+        /// For the counts, the last bucket and a caller's checksum, so that the entries are not copied again.
+        const SPARE_BYTES: usize = 1024;
+        let totals_bytes = self.totals.count_entry_bytes() + self.converted_totals.count_entry_bytes();
+        output.reserve(self.deltas.count_entry_bytes() + totals_bytes + SPARE_BYTES);
         self.deltas.append_entries(output);
         self.totals.append_entries(output);
         self.converted_totals.append_entries(output);
@@ -213,10 +232,22 @@ impl InterimTable {
         self.converted_totals.insert_entries(&mut input)
     }
 
+    /// Returns a digest that does not depend on the order of the entries.
+    pub fn digest_entries(&self) -> [u64; 3] {
+        [self.deltas.digest_entries(), self.totals.digest_entries(), self.converted_totals.digest_entries()]
+    }
+
+    #[inline]
     pub fn evict_old_entries(&mut self, now_ms: u64) {
-        self.deltas.evict_old_entries(now_ms, DELTA_GENERATION_MS);
+        if self.deltas.is_rotation_due(now_ms, DELTA_GENERATION_MS) {
+            self.deltas.rotate_generations(now_ms, |_| {});
+        }
         for totals in [&mut self.totals, &mut self.converted_totals] {
-            self.evicted_until_ms = self.evicted_until_ms.max(totals.evict_old_entries(now_ms, TOTAL_GENERATION_MS));
+            if totals.is_rotation_due(now_ms, TOTAL_GENERATION_MS) {
+                totals.rotate_generations(now_ms, |[_, _, _, end, ..]| {
+                    self.evicted_until_ms = self.evicted_until_ms.max(now_ms.min(end >> END_SHIFT));
+                });
+            }
         }
     }
 

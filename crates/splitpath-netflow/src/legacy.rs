@@ -79,15 +79,15 @@ pub(crate) fn decode_state(encoded: &[u8]) -> anyhow::Result<(CollectorSettings,
         insert_session(&mut sessions, exporter, version, domain, session);
     }
     let mut table = InterimTable { evicted_until_ms: stored.evicted_until_ms, ..InterimTable::default() };
-    (table.deltas.rotated_at_ms, table.converted_totals.rotated_at_ms) = (stored.rotated_at_ms, stored.rotated_at_ms);
-    for (index, generation) in stored.generations.into_iter().enumerate() {
+    for generation in stored.generations.into_iter().rev() {
+        table.deltas.rotate_generations(stored.rotated_at_ms, |_| {});
+        table.converted_totals.rotate_generations(stored.rotated_at_ms, |_| {});
         for (key, OpenHalf { stated_start, end_ms, state: totals }) in generation {
             if let Some(counted) = totals {
                 let state = TotalState { counted, ..TotalState::default() };
-                table.converted_totals.insert_into_generation(key, OpenHalf { stated_start, end_ms, state }, index > 0);
+                table.converted_totals.insert_half(key, OpenHalf { stated_start, end_ms, state });
             } else {
-                let state = DeltaState::default();
-                table.deltas.insert_into_generation(key, OpenHalf { stated_start, end_ms, state }, index > 0);
+                table.deltas.insert_half(key, OpenHalf { stated_start, end_ms, state: DeltaState::default() });
             }
         }
     }

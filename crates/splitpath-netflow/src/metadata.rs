@@ -126,7 +126,9 @@ impl Metadata {
         }
 
         let (name, names) = (trim_text(values.get_bytes(Target::AppProtocol)), &mut process.application_names);
-        if let (Some(id), 1..=MAX_APPLICATION_NAME_BYTES) = (hash_application_id(values), name.len())
+        let id = hash_application_id(values.get_bytes(Target::ApplicationId));
+        if values.has_target(Target::ApplicationId)
+            && (1..=MAX_APPLICATION_NAME_BYTES).contains(&name.len())
             && (names.len() < MAX_APPLICATION_COUNT || names.contains_key(&id))
         {
             names.insert(id, name.to_ascii_lowercase());

@@ -1,6 +1,6 @@
 //! The records that are converted but not yet emitted, and their look-ups in the interim table.
 //!
-//! A look-up waits for memory twice, and a prefetch of a page that is not in the TLB blocks the instructions after it.
+//! A look-up waits for memory, and a prefetch of a page that is not in the TLB blocks the instructions after it.
 //! So each step is a short loop over the whole run, in which those waits overlap. See journal/decoder-speed.md.
 
 use crate::Observation;
@@ -10,7 +10,7 @@ use crate::element::Target;
 use crate::interim::{DirectedKey, InterimTable, encode_directed_key};
 use crate::profile::ExporterProfile;
 use crate::sampling::Sampling;
-use crate::values::{SetLayout, Values};
+use crate::values::{FieldValue, SetLayout};
 use splitpath_record::Record;
 use std::cell::Cell;
 
@@ -29,21 +29,23 @@ pub(crate) struct RecordOrigin {
 }
 
 impl<'a> SetLayout<'a> {
-    /// If the template has `target`, calls `read_field` for each of `origins` with its element of `outputs`.
+    /// If the template has `target`, calls `read_field` with that field of each of `origins`, and its output.
     #[inline(always)]
     pub fn read_column<T>(
         self,
         target: Target,
         origins: &[RecordOrigin],
         outputs: &mut [T],
-        mut read_field: impl FnMut(Values<'a>, Target, &mut T),
+        mut read_field: impl FnMut(FieldValue<'a>, &mut T),
     ) {
-        let targets = self.template.targets;
-        if targets.contains(target) {
-            for (origin, output) in origins.iter().zip(outputs) {
-                let values = self.get_values(origin.first_span_index as usize);
-                read_field(Values { targets, repeatable_targets: targets, ..values }, target, output);
-            }
+        let location = self.template.locations[target as usize];
+        if location.length == 0 {
+            return;
+        }
+        for (origin, output) in origins.iter().zip(outputs) {
+            let values = self.get_values(origin.first_span_index as usize);
+            let selected = if location.is_repeated { values.select_location(target) } else { None };
+            read_field(selected.map_or(values.get_field(&location), |selected| values.get_field(selected)), output);
         }
     }
 }
@@ -146,11 +148,6 @@ impl<'a> RecordRun<'a> {
             );
         });
         self.table.for_each_lookup(|_, origin| origin.lookup.prefetch_bucket(table));
-    }
-
-    #[inline(never)]
-    pub fn prefetch_entries(&mut self, table: &InterimTable) {
-        self.table.for_each_lookup(|_, origin| origin.lookup.prefetch_entry(table));
     }
 
     #[inline(never)]

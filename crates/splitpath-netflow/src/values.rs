@@ -116,6 +116,40 @@ impl<'a> SetReader<'a> {
     }
 }
 
+/// One field of one record.
+#[derive(Clone, Copy)]
+pub(crate) struct FieldValue<'a> {
+    content: &'a PaddedSet,
+    start: usize,
+    end: usize,
+    integer_mask: u64,
+}
+
+impl<'a> FieldValue<'a> {
+    #[inline(always)]
+    pub fn as_bytes(self) -> &'a [u8] {
+        &self.content[MARGIN_BYTES..][self.start..self.end]
+    }
+
+    /// Returns the bytes that begin with the field.
+    #[inline(always)]
+    pub fn get_window(self) -> &'a [u8; MARGIN_BYTES] {
+        self.content[MARGIN_BYTES + self.start..].first_chunk().expect("the margin follows the set")
+    }
+
+    /// Returns the `WIDTH` bytes that end with the field.
+    #[inline(always)]
+    fn load_suffix<const WIDTH: usize>(self) -> [u8; WIDTH] {
+        *self.content[..MARGIN_BYTES + self.end].last_chunk().expect("the margin is wider")
+    }
+
+    /// `accepts_length` limits an integer to 8 bytes.
+    #[inline(always)]
+    pub fn to_integer(self) -> u64 {
+        u64::from_be_bytes(self.load_suffix()) & self.integer_mask
+    }
+}
+
 /// One record. A field is loaded only when it is asked for.
 ///
 /// It is passed by value, so that the compiler can remove the code for targets that a caller has excluded.
@@ -154,25 +188,12 @@ impl<'a> Values<'a> {
         &self.content[MARGIN_BYTES..][self.get_offset()..end]
     }
 
-    /// Returns the start and the end offset of a field.
     #[inline(always)]
-    fn locate_field(self, location: &FieldLocation) -> [usize; 2] {
+    pub fn get_field(self, location: &FieldLocation) -> FieldValue<'a> {
         let [span_start, span_end] = self.spans[usize::from(location.span_index) % SPAN_WINDOW_LENGTH].get();
         let end = span_end.wrapping_add(location.end_offset);
         let start = if location.length == VARIABLE_LENGTH { span_start } else { end.wrapping_sub(location.length) };
-        [start.into(), end.into()]
-    }
-
-    #[inline(always)]
-    fn get_field(self, location: &FieldLocation) -> &'a [u8] {
-        let [start, end] = self.locate_field(location);
-        &self.content[MARGIN_BYTES..][start..end]
-    }
-
-    /// Returns the `WIDTH` bytes that end with a field.
-    #[inline(always)]
-    fn load_suffix<const WIDTH: usize>(self, location: &FieldLocation) -> [u8; WIDTH] {
-        *self.content[..MARGIN_BYTES + self.locate_field(location)[1]].last_chunk().expect("the margin is wider")
+        FieldValue { content: self.content, start: start.into(), end: end.into(), integer_mask: location.integer_mask }
     }
 
     #[inline(always)]
@@ -185,12 +206,12 @@ impl<'a> Values<'a> {
     /// Returns every field of `target`.
     #[inline(always)]
     pub fn iter_fields(self, target: Target) -> impl Iterator<Item = &'a [u8]> {
-        self.iter_locations(target).map(move |location| self.get_field(location))
+        self.iter_locations(target).map(move |location| self.get_field(location).as_bytes())
     }
 
     /// Of several fields with one target, the first that is not zero applies.
     #[inline(always)]
-    fn select_location(self, target: Target) -> Option<&'a FieldLocation> {
+    pub fn select_location(self, target: Target) -> Option<&'a FieldLocation> {
         let first = self.has_target(target).then_some(&self.template.locations[target as usize])?;
         if self.is_repeated(target) {
             return find_nonzero_field(self.template, self.content, self.spans, target).or(Some(first));
@@ -201,9 +222,7 @@ impl<'a> Values<'a> {
     /// Returns `None` if the template has no such field.
     #[inline(always)]
     pub fn get_integer(self, target: Target) -> Option<u64> {
-        // `accepts_length` limits an integer to 8 bytes.
-        let location = self.select_location(target)?;
-        Some(u64::from_be_bytes(self.load_suffix(location)) & location.integer_mask)
+        Some(self.get_field(self.select_location(target)?).to_integer())
     }
 
     #[inline(always)]
@@ -223,14 +242,7 @@ impl<'a> Values<'a> {
     /// Returns an empty slice if the template has no such field.
     #[inline(always)]
     pub fn get_bytes(self, target: Target) -> &'a [u8] {
-        self.get_text(target).map_or(&[], |(field, _)| field)
-    }
-
-    /// Returns a field, and the `MARGIN_BYTES` that begin with it.
-    #[inline(always)]
-    pub fn get_text(self, target: Target) -> Option<(&'a [u8], &'a [u8; MARGIN_BYTES])> {
-        let (content, [start, end]) = (&self.content[MARGIN_BYTES..], self.locate_field(self.select_location(target)?));
-        Some((&content[start..end], content[start..].first_chunk().expect("the margin follows the set")))
+        self.select_location(target).map_or(&[], |location| self.get_field(location).as_bytes())
     }
 
     #[inline(always)]
@@ -244,8 +256,8 @@ impl<'a> Values<'a> {
         // `accepts_length` limits an address to 4 or 16 bytes.
         let location = self.select_location(target)?;
         Some(match location.length {
-            4 => u128::from(u32::from_le_bytes(self.load_suffix(location))) << 96 | 0xffff << 80,
-            _ => u128::from_le_bytes(self.load_suffix(location)),
+            4 => u128::from(u32::from_le_bytes(self.get_field(location).load_suffix())) << 96 | 0xffff << 80,
+            _ => u128::from_le_bytes(self.get_field(location).load_suffix()),
         })
     }
 }
@@ -259,5 +271,5 @@ fn find_nonzero_field<'a>(
     target: Target,
 ) -> Option<&'a FieldLocation> {
     let values = SetLayout { template, content, spans }.get_values(0);
-    values.iter_locations(target).find(|location| !is_padding(values.get_field(location)))
+    values.iter_locations(target).find(|location| !is_padding(values.get_field(location).as_bytes()))
 }

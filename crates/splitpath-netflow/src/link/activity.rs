@@ -1,64 +1,93 @@
 //! The exporters and interfaces that a tap process has seen, from which an operator writes its mappings.
 
 use super::mapping::{Interface, LinkOptions};
+use crate::Observation;
 use hashbrown::HashMap;
-use splitpath_record::{Address, ExporterActivity, InterfaceActivity};
+use splitpath_record::{Address, ExporterActivity, InterfaceActivity, Record};
 use std::cmp::Reverse;
 use std::hash::Hash;
 use std::net::IpAddr;
 
 /// Further exporters or interfaces are not counted.
-const MAX_ENTRY_COUNT: usize = 1 << 14;
+const MAX_ENTRY_COUNT: usize = 1 << 15;
 /// The number of exporters, and of interfaces, that are listed. Those with the most bytes come first.
 const MAX_LISTED_COUNT: usize = 256;
 
 #[derive(Clone, Default)]
-pub(super) struct ActivityTable {
-    exporter_bytes: HashMap<Option<Address>, u128>,
-    /// The bytes that entered and left by each interface.
-    interface_bytes: HashMap<Interface, [u128; 2]>,
+struct ExporterBytes {
+    byte_count: u128,
+    /// The bytes that entered and left by each interface, by its index and VLAN.
+    interface_bytes: HashMap<(u32, Option<u16>), [u128; 2]>,
 }
 
-#[inline]
-fn find_counters<K: Eq + Hash, V: Default>(counters: &mut HashMap<K, V>, key: K) -> Option<&mut V> {
-    if counters.len() < MAX_ENTRY_COUNT { Some(counters.entry(key).or_default()) } else { counters.get_mut(&key) }
+#[derive(Clone, Default)]
+pub(super) struct ActivityTable {
+    exporters: HashMap<Option<Address>, ExporterBytes>,
+    entry_count: usize,
+}
+
+#[cold]
+fn insert_counters<'a, K: Eq + Hash, V: Default>(
+    counters: &'a mut HashMap<K, V>,
+    key: K,
+    entry_count: &mut usize,
+) -> Option<&'a mut V> {
+    (*entry_count < MAX_ENTRY_COUNT).then(|| {
+        *entry_count += 1;
+        counters.entry(key).or_default()
+    })
 }
 
 impl ActivityTable {
-    pub fn add_exporter_bytes(&mut self, exporter: Option<Address>, byte_count: u128) {
-        if let Some(total) = find_counters(&mut self.exporter_bytes, exporter) {
-            *total += byte_count;
+    /// All of `observations` have the same exporter.
+    pub fn add_records(&mut self, records: &[Record], observations: &[Observation]) {
+        let Some(&Observation { exporter, .. }) = observations.first() else { return };
+        if !self.exporters.contains_key(&exporter) {
+            insert_counters(&mut self.exporters, exporter, &mut self.entry_count);
         }
-    }
-
-    #[inline]
-    pub fn add_interface_bytes(&mut self, interfaces: &[Option<Interface>; 2], byte_count: u64) {
-        for (side, interface) in interfaces.iter().enumerate() {
-            if let Some(totals) = interface.and_then(|key| find_counters(&mut self.interface_bytes, key)) {
-                totals[side] += u128::from(byte_count);
+        let Some(ExporterBytes { byte_count, interface_bytes }) = self.exporters.get_mut(&exporter) else { return };
+        *byte_count += records.iter().map(|record| u128::from(record.byte_count)).sum::<u128>();
+        let has_interface =
+            |observation: &Observation| observation.ingress_interface.or(observation.egress_interface).is_some();
+        for (record, observation) in
+            records.iter().zip(observations).filter(|(_, observation)| has_interface(observation))
+        {
+            for (side, index) in [observation.ingress_interface, observation.egress_interface].iter().enumerate() {
+                let Some(key) = index.map(|index| (index, Interface::get_vlans(observation)[side])) else { continue };
+                let totals = match interface_bytes.get_mut(&key) {
+                    None => insert_counters(interface_bytes, key, &mut self.entry_count),
+                    totals => totals,
+                };
+                totals.into_iter().for_each(|totals| totals[side] += u128::from(record.byte_count));
             }
         }
     }
 
     pub fn list_exporters(&self, options: &LinkOptions, tap_name: &str) -> Vec<ExporterActivity> {
-        let mut interfaces = Vec::from_iter(&self.interface_bytes);
-        interfaces.sort_by_cached_key(|&(interface, [in_bytes, out_bytes])| {
+        let mut interfaces = Vec::from_iter(self.exporters.iter().flat_map(|(&exporter, bytes)| {
+            bytes
+                .interface_bytes
+                .iter()
+                .map(move |(&(index, vlan), &bytes)| (Interface { exporter, index, vlan }, bytes))
+        }));
+        interfaces.sort_by_cached_key(|(interface, [in_bytes, out_bytes])| {
             let is_unmapped = options.find_link_name(interface, tap_name).is_none();
             (is_unmapped, Reverse(in_bytes + out_bytes), interface.index, interface.vlan)
         });
         interfaces.truncate(MAX_LISTED_COUNT);
-        let describe_interface = |&(interface, &[in_bytes, out_bytes]): &(&Interface, &[u128; 2])| {
+        let describe_interface = |&(ref interface, [in_bytes, out_bytes]): &(Interface, [u128; 2])| {
             let vlan_suffix = interface.vlan.map(|vlan| format!(".{vlan}")).unwrap_or_default();
             let link = options.find_link_name(interface, tap_name).map(str::to_owned);
             InterfaceActivity { interface: format!("{}{vlan_suffix}", interface.index), link, in_bytes, out_bytes }
         };
-        let describe_exporter = |(&exporter, &bytes): (&Option<Address>, _)| ExporterActivity {
+        let describe_exporter = |(exporter, bytes): (Option<Address>, _)| ExporterActivity {
             exporter: exporter.map(|address| IpAddr::from(address).to_string()).unwrap_or_default(),
             bytes,
             quiet_seconds: None,
             interfaces: interfaces.iter().filter(|(key, _)| key.exporter == exporter).map(describe_interface).collect(),
         };
-        let mut exporters = Vec::from_iter(&self.exporter_bytes);
+        let mut exporters =
+            Vec::from_iter(self.exporters.iter().map(|(&exporter, bytes)| (exporter, bytes.byte_count)));
         exporters.sort_by_key(|&(exporter, bytes)| (Reverse(bytes), exporter.map(IpAddr::from)));
         exporters.into_iter().take(MAX_LISTED_COUNT).map(describe_exporter).collect()
     }

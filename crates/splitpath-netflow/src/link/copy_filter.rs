@@ -4,9 +4,9 @@
 //! first is counted, and the records of the other are copies. That is exact whichever interfaces have meters.
 
 use crate::{MeteringPoint, Observation};
+use hashbrown::HashMap;
 use serde::{Deserialize, Serialize};
 use splitpath_record::Record;
-use std::collections::BTreeMap;
 use std::ops::Range;
 
 /// Beyond this, the pairs that have been idle longest are forgotten.
@@ -18,8 +18,13 @@ const METER_TIMEOUT_MS: u64 = 10 * 60_000;
 /// Two meters sample independently, so one of them can report a few records in a row by chance.
 const MIN_UNMATCHED_COUNT: u64 = 32;
 
-/// The interfaces, their VLANs and the exporter.
-type PairKey = ([Option<u32>; 2], [Option<u16>; 2], Option<[u8; 16]>);
+/// Each interface with its VLAN, and the exporter.
+type PairKey = (u64, u64, Option<u128>);
+
+#[inline]
+fn pack_interface(index: Option<u32>, vlan: Option<u16>) -> u64 {
+    index.map_or(0, |index| u64::from(index) + 1) << 17 | vlan.map_or(0, |id| u64::from(id) + 1)
+}
 
 /// Records that were dropped as copies, and are later than every counted record of their pair.
 #[derive(Clone, Serialize, Deserialize)]
@@ -47,7 +52,7 @@ pub(super) enum CopyStatus {
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub(super) struct CopyFilter(BTreeMap<PairKey, PairState>);
+pub(super) struct CopyFilter(HashMap<PairKey, PairState>);
 
 impl CopyFilter {
     pub fn is_empty(&self) -> bool {
@@ -61,9 +66,9 @@ impl CopyFilter {
             self.evict_idle_pairs();
         }
         let key = (
-            [observation.ingress_interface, observation.egress_interface],
-            [observation.ingress_vlan, observation.egress_vlan],
-            observation.exporter.map(|address| address.0),
+            pack_interface(observation.ingress_interface, observation.ingress_vlan),
+            pack_interface(observation.egress_interface, observation.egress_vlan),
+            observation.exporter.map(|address| u128::from_be_bytes(address.0)),
         );
         let new_state = PairState { counted_point: point, latest_end_ms: 0, max_duration_ms: 0, unmatched: None };
         let state = self.0.entry(key).or_insert(new_state);
@@ -79,7 +84,7 @@ impl CopyFilter {
     #[cold]
     fn evict_idle_pairs(&mut self) {
         let mut pairs = Vec::from_iter(std::mem::take(&mut self.0));
-        pairs.sort_by_key(|(_, state)| state.latest_end_ms);
+        pairs.sort_by_key(|(key, state)| (state.latest_end_ms, *key));
         self.0.extend(pairs.drain(MAX_PAIR_COUNT / 2..));
     }
 }

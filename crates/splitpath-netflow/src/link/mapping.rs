@@ -22,10 +22,19 @@ impl Interface {
     /// Returns the interfaces by which the packets entered and left the router.
     #[inline]
     pub fn from_observation(observation: &Observation) -> [Option<Self>; 2] {
-        let Observation { exporter, ingress_interface, egress_interface, ingress_vlan, egress_vlan, .. } = *observation;
-        // A record with one VLAN id comes from a device that does not change it.
-        [(ingress_interface, ingress_vlan.or(egress_vlan)), (egress_interface, egress_vlan.or(ingress_vlan))]
-            .map(|(index, vlan)| Some(Self { exporter, index: index?, vlan }))
+        let [ingress_vlan, egress_vlan] = Self::get_vlans(observation);
+        let create_interface =
+            |index: Option<u32>, vlan| Some(Self { exporter: observation.exporter, index: index?, vlan });
+        [
+            create_interface(observation.ingress_interface, ingress_vlan),
+            create_interface(observation.egress_interface, egress_vlan),
+        ]
+    }
+
+    /// Returns the VLANs of those interfaces. A record with one VLAN id comes from a device that does not change it.
+    #[inline]
+    pub fn get_vlans(&Observation { ingress_vlan, egress_vlan, .. }: &Observation) -> [Option<u16>; 2] {
+        [ingress_vlan.or(egress_vlan), egress_vlan.or(ingress_vlan)]
     }
 }
 
@@ -86,10 +95,17 @@ impl fmt::Display for InterfaceMapping {
 /// The mappings of a tap process, and the link whose records are selected. The default selects all records.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct LinkOptions {
-    /// The most specific mapping comes first.
+    /// By index, and then the most specific one first.
     mappings: Vec<InterfaceMapping>,
     /// `None` is the link that has the tap's name.
     selected_link: Option<String>,
+    /// A bit for each index modulo 64 that can concern the selected link, by `get_missing_fields`.
+    index_bits: [u64; 4],
+}
+
+#[inline(always)]
+fn get_missing_fields<T>(exporter: Option<T>, vlan: Option<u16>) -> usize {
+    usize::from(exporter.is_none()) | usize::from(vlan.is_none()) << 1
 }
 
 impl LinkOptions {
@@ -97,7 +113,9 @@ impl LinkOptions {
     pub fn new(tap_name: &str, mappings: &[InterfaceMapping]) -> Result<Self> {
         let mut mappings = mappings.to_vec();
         mappings.iter_mut().for_each(|mapping| drop(mapping.link.take_if(|link| link == tap_name)));
-        mappings.sort_by_key(|mapping| (mapping.exporter.is_none(), mapping.vlan.is_none(), mapping.get_key()));
+        mappings.sort_by_key(|mapping| {
+            (mapping.index, mapping.exporter.is_none(), mapping.vlan.is_none(), mapping.get_key())
+        });
         mappings.dedup();
         for [first, second] in mappings.array_windows() {
             ensure!(first.get_key() != second.get_key(), "--interface {first} conflicts with --interface {second}");
@@ -106,7 +124,19 @@ impl LinkOptions {
             mappings.is_empty() || mappings.iter().any(|mapping| mapping.link.is_none()),
             "no --interface belongs to link {tap_name:?}; pass one of the mapped links as --name"
         );
-        Ok(Self { mappings, selected_link: None })
+        Ok(Self::from_sorted(mappings, None))
+    }
+
+    fn from_sorted(mappings: Vec<InterfaceMapping>, selected_link: Option<String>) -> Self {
+        // A record that lacks a field which a mapping of its index needs is rejected on every link.
+        let index_bits = std::array::from_fn(|missing_fields| {
+            let is_relevant = |mapping: &&InterfaceMapping| {
+                mapping.link == selected_link
+                    || missing_fields & !get_missing_fields(mapping.exporter, mapping.vlan) != 0
+            };
+            mappings.iter().filter(is_relevant).fold(0, |bits, mapping| bits | 1u64.wrapping_shl(mapping.index))
+        });
+        Self { mappings, selected_link, index_bits }
     }
 
     /// Returns the options of each link that the mappings name. The link that has the tap's name comes first.
@@ -114,7 +144,7 @@ impl LinkOptions {
         let mut links: Vec<_> = self.mappings.iter().map(|mapping| mapping.link.clone()).chain([None]).collect();
         links.sort();
         links.dedup();
-        links.into_iter().map(|selected_link| Self { mappings: self.mappings.clone(), selected_link }).collect()
+        links.into_iter().map(|selected_link| Self::from_sorted(self.mappings.clone(), selected_link)).collect()
     }
 
     pub fn mappings(&self) -> &[InterfaceMapping] {
@@ -123,7 +153,7 @@ impl LinkOptions {
 
     /// Replaces the mappings with the `mappings` of other options.
     pub fn set_mappings(&mut self, mappings: Vec<InterfaceMapping>) {
-        self.mappings = mappings;
+        *self = Self::from_sorted(mappings, self.selected_link.take());
     }
 
     /// Returns the name of the selected link, unless it is the tap's own name.
@@ -139,6 +169,16 @@ impl LinkOptions {
     #[inline]
     pub(super) fn is_selected(&self, mapping: &InterfaceMapping) -> bool {
         mapping.link == self.selected_link
+    }
+
+    /// Returns false for most records that the selected link neither gets nor rejects.
+    #[inline(always)]
+    pub(super) fn may_concern_link(&self, observation: &Observation) -> bool {
+        let get_bit = |index: Option<u32>| index.map_or(0, |index| 1u64.wrapping_shl(index));
+        let bits = get_bit(observation.ingress_interface) | get_bit(observation.egress_interface);
+        let missing_fields =
+            get_missing_fields(observation.exporter, observation.ingress_vlan.or(observation.egress_vlan));
+        bits == 0 || bits & self.index_bits[missing_fields] != 0
     }
 
     /// Fails if there are mappings, and a record with `observation` lacks the fields that they need.
@@ -166,7 +206,8 @@ impl LinkOptions {
     /// Returns the most specific mapping of `interface`, or the cause why the record's fields cannot decide it.
     #[inline]
     fn find_mapping(&self, interface: &Interface) -> Result<Option<&InterfaceMapping>, &'static str> {
-        for mapping in self.mappings.iter().filter(|mapping| mapping.index == interface.index) {
+        let first_index = self.mappings.partition_point(|mapping| mapping.index < interface.index);
+        for mapping in self.mappings[first_index..].iter().take_while(|mapping| mapping.index == interface.index) {
             let (exporters, vlans) = (mapping.exporter.zip(interface.exporter), mapping.vlan.zip(interface.vlan));
             if exporters.is_some_and(|(mapped, stated)| Address::from(mapped) != stated)
                 || vlans.is_some_and(|(mapped, stated)| mapped != stated)

@@ -2,7 +2,7 @@
 
 use super::activity::ActivityTable;
 use super::copy_filter::{CopyFilter, CopyStatus};
-use super::mapping::{Interface, LinkOptions};
+use super::mapping::LinkOptions;
 use crate::Observation;
 use serde::{Deserialize, Serialize};
 use splitpath_record::time::{SLICE_MS, align_down};
@@ -59,6 +59,10 @@ impl LinkSelector {
     ) {
         let is_tap_link = options.extra_link_name().is_none();
         for (index, record) in records.iter().enumerate() {
+            if !is_tap_link && observations.get(index).is_some_and(|observation| !options.may_concern_link(observation))
+            {
+                continue;
+            }
             let mut observation = observations.get(index).copied().unwrap_or_default();
             let mappings = match options.find_mappings(&observation) {
                 Ok(mappings) => mappings,
@@ -97,12 +101,7 @@ impl LinkSelector {
             return;
         }
         for observations in observations.chunk_by(|left, right| left.exporter == right.exporter) {
-            let mut byte_count = 0;
-            for (observation, record) in observations.iter().zip(records) {
-                self.activity.add_interface_bytes(&Interface::from_observation(observation), record.byte_count);
-                byte_count += u128::from(record.byte_count);
-            }
-            self.activity.add_exporter_bytes(observations[0].exporter, byte_count);
+            self.activity.add_records(&records[..observations.len()], observations);
             records = &records[observations.len()..];
         }
     }

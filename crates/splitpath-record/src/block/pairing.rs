@@ -97,7 +97,10 @@ impl PairingTable {
             candidate_count += usize::from(is_unpacked & ((content ^ previous) >> 16 == 0));
         }
         let candidates = candidates[..candidate_count].iter().map(|&(first, second)| (first as usize, second as usize));
-        candidates.clone().for_each(|(first_index, _)| records.prefetch_record(first_index));
+        for (first_index, _) in candidates.clone() {
+            records.prefetch_record(first_index);
+            references.prefetch_record(first_index);
+        }
         for (first_index, index) in candidates {
             let (record, old_distance) = (&records[index], references[first_index].partner_distance);
             let has_two_sides = record.ports[0] != record.ports[1] || record.addresses[0] != record.addresses[1];

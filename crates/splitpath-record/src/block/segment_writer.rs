@@ -90,6 +90,7 @@ impl SegmentWriter {
             let (record, partner_distance) = (&records[index as usize], references[index as usize].partner_distance);
             records.prefetch_record(index as usize + PREFETCH_DISTANCE);
             records.prefetch_record((index + partner_distance) as usize);
+            references.prefetch_record((index + partner_distance) as usize);
             let ([source, destination], [source_port, destination_port]) = (&record.addresses, record.ports);
             let is_sender_second = if source_port == destination_port {
                 source.as_octets() > destination.as_octets()

@@ -89,7 +89,7 @@ impl RecordRing {
 
 pub(super) struct RingView<'a, T = StagedRecord>(&'a mut [T]);
 
-impl RingView<'_> {
+impl<T> RingView<'_, T> {
     #[inline(always)]
     pub fn prefetch_record(&self, index: usize) {
         prefetch_element(self.0, index & (self.0.len() - 1));
