@@ -2,7 +2,7 @@
 
 use crate::block::WriterSet;
 use crate::quality::{BatchQuality, MIN_IMPOSSIBLE_BYTES};
-use crate::time::SLICE_MS;
+use crate::time::{INTERVAL_MS, SLICE_MS};
 use crate::{AttributesKey, Batch, BatchHeader, Record, SavedPrefix, SourceProgress, SourceQuality, StreamTotals};
 use splitpath_limits::{Limits, get_limits};
 use std::collections::BTreeMap;
@@ -71,9 +71,29 @@ impl BatchBuilder {
     /// that a node accepts. A source then stops reading, and the batch must be finished.
     #[inline]
     pub fn is_full(&self, max_record_count: usize) -> bool {
-        self.record_count >= max_record_count
-            || self.variable_bytes >= self.limits.target_batch_text_bytes
-            || self.variable_bytes + self.record_count * MAX_FIXED_RECORD_BYTES >= self.limits.target_batch_bytes
+        self.record_count >= max_record_count || self.reaches_target(self.record_count, self.variable_bytes)
+    }
+
+    #[inline]
+    fn reaches_target(&self, record_count: usize, variable_bytes: usize) -> bool {
+        variable_bytes >= self.limits.target_batch_text_bytes
+            || variable_bytes + record_count * MAX_FIXED_RECORD_BYTES >= self.limits.target_batch_bytes
+    }
+
+    /// Returns whether records with these times and evidence lengths certainly fit in the batch. If they may not, a batch
+    /// that has records becomes full.
+    pub fn reserve_space(&mut self, records: impl Iterator<Item = (Range<u64>, usize)>) -> bool {
+        let (mut piece_count, mut variable_bytes) = (self.record_count, self.variable_bytes);
+        for (time_ms, text_bytes) in records {
+            let count = (time_ms.end / INTERVAL_MS - time_ms.start / INTERVAL_MS) as usize + 1;
+            piece_count += count;
+            variable_bytes += count * (text_bytes + BLOCK_OVERHEAD_BYTES);
+        }
+        let has_space = !self.reaches_target(piece_count, variable_bytes);
+        if !has_space && self.record_count > 0 {
+            self.variable_bytes = self.variable_bytes.max(self.limits.target_batch_text_bytes);
+        }
+        has_space
     }
 
     /// Reports input that was lost, rejected or filtered, and whose bytes can belong to `time_ms`. An empty range stands

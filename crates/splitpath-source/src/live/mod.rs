@@ -8,6 +8,7 @@ mod clock;
 mod directory_source;
 mod intake;
 mod intake_threads;
+mod link_group;
 mod receiver;
 mod reject_file;
 mod spool_cursor;

@@ -4,11 +4,12 @@ use super::intake::Intake;
 use super::spool_decoder::{EntryOutput, SpoolDecoder};
 use super::spool_directory::SegmentId;
 use super::spool_entry::Entry;
-use super::spool_position::{SplitFrame, SpoolPosition};
+use super::spool_position::{SplitFrame, SpoolOffset, SpoolPosition};
 use super::spool_reader::{Frame, SegmentReader};
 use super::{LiveOptions, POLL_TIMEOUT};
 use crate::Defects;
 use crate::defects::CollectorOutput;
+use crate::link_decoder::LinkFilter;
 use crate::record_buffer::RecordBuffer;
 use anyhow::{Context, Result, bail};
 use splitpath_netflow::{
@@ -32,6 +33,8 @@ const MAX_READ_FRAME_COUNT: usize = 8192;
 const MAX_DISCARDED_FRAME_COUNT: usize = 1 << 18;
 /// The presumed largest offset between the clocks of two hosts of one tap.
 const MAX_CLOCK_OFFSET_MS: u64 = 1000;
+/// The link name of the snapshots that hold the state of a link group. No link has this name.
+const GROUP_NAME: Option<&str> = Some("");
 
 /// Fills a batch up to the size that a node accepts, and keeps the other records for the next batches.
 struct BatchOutput<'a> {
@@ -43,13 +46,19 @@ struct BatchOutput<'a> {
 impl RecordOutput for BatchOutput<'_> {
     fn emit_records(&mut self, records: &[Record], _observations: &[Observation]) {
         self.record_count += records.len() as u64;
-        for record in records {
-            if self.builder.is_full(usize::MAX) { self.overflow.push_record(record) } else { self.builder.push(record) }
-        }
+        records[self.builder.push_records(records)..].iter().for_each(|record| self.overflow.push_record(record));
     }
 }
 
 fn discard_record(_record: &Record) {}
+
+/// How far a link group has read.
+#[derive(Clone)]
+pub(super) struct SharedProgress {
+    end: SpoolOffset,
+    exports: ExportProgress,
+    watermark_ms: u64,
+}
 
 pub(super) struct SpoolCursor {
     intake: Arc<Intake>,
@@ -66,6 +75,8 @@ pub(super) struct SpoolCursor {
     next_handover: Option<Handover>,
     bytes_until_snapshot: u64,
     has_read_all: bool,
+    /// The segment in which the state last differed from the link group's. Comparing it again would be costly.
+    mismatched_segment: Option<SegmentId>,
 }
 
 impl SpoolCursor {
@@ -79,8 +90,10 @@ impl SpoolCursor {
         let (segment, decoder) = match snapshot {
             // The segments before it are no longer needed, and their deletion was interrupted.
             Some((segment, link)) => {
-                let content = directory.read_snapshot(segment, link)?.context("the checksum does not match");
-                (segment, content.and_then(|content| SpoolDecoder::from_snapshot(&content, &options)))
+                let check_content = |content: Option<_>| content.context("the checksum does not match");
+                let read_shared = || check_content(directory.read_snapshot(segment, GROUP_NAME)?);
+                let content = check_content(directory.read_snapshot(segment, link)?);
+                (segment, content.and_then(|content| SpoolDecoder::from_snapshot(&content, &options, read_shared)))
             }
             None => {
                 let mut unread =
@@ -111,6 +124,7 @@ impl SpoolCursor {
             next_handover: None,
             bytes_until_snapshot: 0,
             has_read_all: false,
+            mismatched_segment: None,
         })
     }
 
@@ -178,11 +192,20 @@ impl SpoolCursor {
                 self.watermark_ms = self.watermark_ms.max(completed.map_or(0, |split| split.watermark_ms));
             } else if let Some(count) = self.read_frame(builder, &mut defects)? {
                 (record_count, frame_count) = (record_count + count, frame_count + 1);
-            } else if !self.find_more_input(frame_count == 0 && record_count == 0)? {
+            } else if !self.find_more_input(frame_count == 0 && record_count == 0, &[])? {
                 break;
             }
         }
         self.position.progress.update_sequences(&self.decoder.collector);
+        self.finish_read(builder, record_count, defects)
+    }
+
+    pub fn finish_read(
+        &mut self,
+        builder: &mut BatchBuilder,
+        record_count: u64,
+        mut defects: Defects,
+    ) -> Result<SourceProgress> {
         for dated in defects.dated_quality.drain(..).chain(self.decoder.filter.findings.take_qualities()) {
             builder.add_quality(dated.time_ms, dated.quality);
         }
@@ -282,24 +305,32 @@ impl SpoolCursor {
                 let output = EntryOutput { records: &mut discard_record, defects, progress, is_split: false };
                 self.decoder.decode_entry(entry, payload, &self.options, output)?;
                 _ = self.decoder.filter.findings.take_qualities();
-            } else if !self.find_more_input(false)? {
+            } else if !self.find_more_input(false, &[])? {
                 break;
             }
         }
         Ok(self.reader.end.segment)
     }
 
-    /// Extends the reader's segment or moves to the next one. Returns false if there is no more synced input.
-    fn find_more_input(&mut self, may_wait: bool) -> Result<bool> {
-        let segment = self.reader.end.segment;
+    /// Notes whether the input has ended at `end`. If `may_wait`, waits briefly for input after it.
+    pub fn wait_for_input(&mut self, end: SpoolOffset, may_wait: bool) {
         let mut synced = self.intake.synced.lock();
-        let is_at_end = synced.segment_lengths.last_key_value() == Some((&segment, &self.reader.synced_length));
+        let is_at_end = synced.segment_lengths.last_key_value() == Some((&end.segment, &end.offset));
         self.has_read_all = is_at_end && synced.is_finished;
         if is_at_end && may_wait && !synced.is_finished && synced.has_writer_thread {
             // A full spool gets no input until the caller releases what is saved.
             let is_full = self.intake.is_spool_full.load(Ordering::Acquire);
             self.intake.synced_changed.wait_for(&mut synced, if is_full { POLL_TIMEOUT } else { INPUT_TIMEOUT });
         }
+    }
+
+    /// Extends the reader's segment or moves to the next one. Returns false if there is no more synced input.
+    ///
+    /// `members` has the filters of the link group, if this is its cursor.
+    pub fn find_more_input(&mut self, may_wait: bool, members: &[&LinkFilter]) -> Result<bool> {
+        let segment = self.reader.end.segment;
+        self.wait_for_input(SpoolOffset { segment, offset: self.reader.synced_length }, may_wait);
+        let synced = self.intake.synced.lock();
         if let Some((_, frames)) = synced.recent_groups.iter().find(|(start, _)| *start == self.reader.end) {
             self.reader.add_synced_frames(frames.clone());
             return Ok(true);
@@ -315,16 +346,101 @@ impl SpoolCursor {
         let (directory, link) = (&self.intake.directory, self.options.get_extra_link_name());
         self.bytes_until_snapshot = self.bytes_until_snapshot.saturating_sub(length);
         let needs_space = is_next_last && self.intake.is_spool_full.load(Ordering::Acquire);
+        let link = if members.is_empty() { link } else { GROUP_NAME };
         if self.bytes_until_snapshot == 0 || next_segment.index == 0 || needs_space {
-            let snapshot = self.decoder.encode_snapshot();
+            let snapshot =
+                if members.is_empty() { self.decoder.encode_snapshot() } else { self.decoder.collector.encode() };
             self.bytes_until_snapshot = snapshot.len() as u64 * SNAPSHOT_SPACING_FACTOR;
             directory.write_snapshot(next_segment, link, snapshot)?;
+            for filter in members {
+                directory.write_snapshot(
+                    next_segment,
+                    filter.options.extra_link_name(),
+                    self.decoder.encode_snapshot_header(filter),
+                )?;
+            }
         } else {
             // An earlier run may have left one that lacks a state reset.
-            directory.delete_snapshot(next_segment, link)?;
+            for link in members.iter().map(|filter| filter.options.extra_link_name()).chain([link]) {
+                directory.delete_snapshot(next_segment, link)?;
+            }
         }
         self.reader = SegmentReader::open(directory, next_segment)?;
         Ok(true)
+    }
+}
+
+/// What a link group needs of its own cursor and of its members'.
+impl SpoolCursor {
+    pub fn get_offset(&self) -> SpoolOffset {
+        self.position.get_last_offset().unwrap_or_default()
+    }
+
+    /// Returns whether all synced input is read, and nothing but its filter sets this link's next frames apart.
+    pub fn can_share_decoder(&self) -> bool {
+        let SpoolOffset { segment, offset } = self.reader.end;
+        self.get_offset() == self.reader.end
+            && segment.run_id == self.intake.run_id
+            && self.intake.synced.lock().segment_lengths.last_key_value() == Some((&segment, &offset))
+            && self.position.split_frames.is_empty()
+            && self.decoder.handover.is_none()
+            && self.next_handover.is_none()
+            && !self.is_state_stale
+            && self.mismatched_segment != Some(segment)
+    }
+
+    /// Returns whether `other`, which has the same offset, has the same exporter state.
+    pub fn compare_state(&mut self, other: &Self) -> bool {
+        let encode_progress = |cursor: &Self| postcard::to_vec(&cursor.position.progress).ok();
+        let is_equal = self.decoder.drained_ms == other.decoder.drained_ms
+            && encode_progress(self) == encode_progress(other)
+            && self.decoder.collector.has_same_state(&other.decoder.collector);
+        self.mismatched_segment = (!is_equal).then_some(self.reader.end.segment);
+        is_equal
+    }
+
+    /// Returns a cursor that continues this one for all links, and this link's filter. Only the position stays valid.
+    pub fn split_decoder(&mut self) -> Result<(Self, LinkFilter)> {
+        let options = LiveOptions { decode: <_>::default(), ..self.options.clone() };
+        let (position, decoder) = (SpoolPosition::decode(&self.position.encode())?, SpoolDecoder::new(&options));
+        let reader = SegmentReader::open(&self.intake.directory, self.reader.end.segment)?;
+        let filter = std::mem::replace(&mut self.decoder.filter, LinkFilter::new(&options.decode));
+        let shared = Self {
+            intake: self.intake.clone(),
+            options,
+            reader: std::mem::replace(&mut self.reader, reader),
+            decoder: std::mem::replace(&mut self.decoder, decoder),
+            position,
+            // Each member has its own earlier watermark.
+            watermark_ms: 0,
+            overflow: RecordBuffer::default(),
+            next_handover: None,
+            ..*self
+        };
+        Ok((shared, filter))
+    }
+
+    /// Returns false if the reader has no frame.
+    pub fn decode_shared_frame(&mut self, records: &mut dyn RecordOutput, defects: &mut Defects) -> Result<bool> {
+        let Some(Frame { end, entry, payload }) = self.reader.read_frame()? else { return Ok(false) };
+        self.position.advance_to(end);
+        let output = EntryOutput { records, defects, progress: &mut self.position.progress, is_split: false };
+        self.watermark_ms = self.watermark_ms.max(self.decoder.decode_entry(entry, payload, &self.options, output)?);
+        Ok(true)
+    }
+
+    pub fn get_shared_progress(&mut self) -> SharedProgress {
+        self.position.progress.update_sequences(&self.decoder.collector);
+        SharedProgress {
+            end: self.get_offset(),
+            exports: self.position.progress.clone(),
+            watermark_ms: self.watermark_ms,
+        }
+    }
+
+    pub fn apply_shared_progress(&mut self, SharedProgress { end, exports, watermark_ms }: SharedProgress) {
+        self.position.advance_to(end);
+        (self.position.progress, self.watermark_ms) = (exports, self.watermark_ms.max(watermark_ms));
     }
 }
 

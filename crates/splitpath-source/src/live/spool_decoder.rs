@@ -50,7 +50,12 @@ impl SpoolDecoder {
         Self { collector, filter: LinkFilter::new(&options.decode), handover: None, drained_ms: 0 }
     }
 
-    pub fn from_snapshot(snapshot: &[u8], options: &LiveOptions) -> Result<Self> {
+    /// `read_shared` returns the link group's snapshot of the same segment, which has the state if `snapshot` lacks it.
+    pub fn from_snapshot(
+        snapshot: &[u8],
+        options: &LiveOptions,
+        read_shared: impl FnOnce() -> Result<Vec<u8>>,
+    ) -> Result<Self> {
         let (SnapshotHeader { mappings, selector, handover, drained_ms }, state) =
             match snapshot.strip_prefix(SNAPSHOT_MAGIC) {
                 Some(content) => postcard::take_from_bytes(content)?,
@@ -58,19 +63,26 @@ impl SpoolDecoder {
             };
         let mut filter = LinkFilter { selector, ..LinkFilter::new(&options.decode) };
         filter.options.set_mappings(mappings);
-        Ok(Self { collector: Collector::decode(state)?, filter, handover, drained_ms })
+        let collector = if state.is_empty() { Collector::decode(&read_shared()?) } else { Collector::decode(state) }?;
+        Ok(Self { collector, filter, handover, drained_ms })
     }
 
     pub fn encode_snapshot(&self) -> Vec<u8> {
+        let mut snapshot = self.encode_snapshot_header(&self.filter);
+        self.collector.append_state(&mut snapshot);
+        snapshot
+    }
+
+    /// Returns the snapshot of the link with `filter`, without the collector's state.
+    pub fn encode_snapshot_header(&self, filter: &LinkFilter) -> Vec<u8> {
         let header = SnapshotHeader {
-            mappings: self.filter.options.mappings().to_vec(),
-            selector: self.filter.selector.clone(),
+            mappings: filter.options.mappings().to_vec(),
+            selector: filter.selector.clone(),
             handover: self.handover.clone(),
             drained_ms: self.drained_ms,
         };
         let mut snapshot = SNAPSHOT_MAGIC.to_vec();
         postcard::to_extend(&header, &mut snapshot).expect("a snapshot is serializable");
-        snapshot.append(&mut self.collector.encode());
         snapshot
     }
 

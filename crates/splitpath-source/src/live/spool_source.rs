@@ -2,11 +2,13 @@
 
 use super::intake::{Intake, IntakeHandle};
 use super::intake_threads::{LiveInputs, start_threads};
+use super::link_group::{GroupMembership, LinkGroup};
 use super::spool_cursor::SpoolCursor;
 use super::spool_directory::{SegmentId, SpoolDirectory};
 use super::spool_position::SpoolPosition;
 use super::spool_writer::SpoolWriter;
 use super::{LiveOptions, udp_receiver};
+use crate::Defects;
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use splitpath_netflow::{Handover, LinkOptions};
@@ -24,6 +26,7 @@ struct SharedSpool {
     intake: Arc<Intake>,
     /// The oldest segment that each link needs, by `LiveOptions::get_extra_link_name`.
     needed_segments: Mutex<BTreeMap<Option<String>, SegmentId>>,
+    group: Arc<Mutex<LinkGroup>>,
 }
 
 impl Drop for SharedSpool {
@@ -41,6 +44,8 @@ pub struct SpoolSource {
     options: LiveOptions,
     /// Set by `resume_from` or `follow_position`.
     cursor: Option<SpoolCursor>,
+    /// While this is present, `cursor` has no decoder.
+    membership: Option<GroupMembership>,
 }
 
 impl SpoolSource {
@@ -74,15 +79,19 @@ impl SpoolSource {
         let intake = Arc::new(Intake::new(options.clone(), directory, host)?);
         let links = options.decode.link.split_by_link().into_iter();
         let needed_segments = links.map(|link| (link.extra_link_name().map(str::to_owned), SegmentId::default()));
-        let spool = SharedSpool { intake: intake.clone(), needed_segments: Mutex::new(needed_segments.collect()) };
-        Ok((Self { spool: Arc::new(spool), options, cursor: None }, SpoolWriter::begin_run(intake)?))
+        let spool = SharedSpool {
+            intake: intake.clone(),
+            needed_segments: Mutex::new(needed_segments.collect()),
+            group: Arc::default(),
+        };
+        Ok((Self { spool: Arc::new(spool), options, cursor: None, membership: None }, SpoolWriter::begin_run(intake)?))
     }
 
     /// Returns a new source for one of the spool's links. Only one source of a link may be used at a time.
     pub fn create_link_source(&self, link: LinkOptions) -> Self {
         let mut options = self.options.clone();
         options.decode.link = link;
-        Self { spool: self.spool.clone(), options, cursor: None }
+        Self { spool: self.spool.clone(), options, cursor: None, membership: None }
     }
 
     pub fn get_intake_handle(&self) -> IntakeHandle {
@@ -98,6 +107,29 @@ impl SpoolSource {
         let mut needed_segments = self.spool.needed_segments.lock();
         needed_segments.insert(self.options.get_extra_link_name().map(str::to_owned), SegmentId::default());
         SpoolCursor::open(self.spool.intake.clone(), self.options.clone(), position)
+    }
+
+    /// Returns whether the link's records come from a decoder that other links can share.
+    pub fn is_decoder_shared(&self) -> bool {
+        self.membership.is_some()
+    }
+
+    fn read_link_records(&mut self, builder: &mut BatchBuilder, max_record_count: usize) -> Result<SourceProgress> {
+        let cursor = self.cursor.as_mut().context("read_records was called before resume_from")?;
+        let Some(membership) = &mut self.membership else {
+            let progress = cursor.read_records(builder, max_record_count)?;
+            let has_other_links = self.spool.needed_segments.lock().len() > 1;
+            if has_other_links && cursor.can_share_decoder() {
+                self.membership = GroupMembership::join_group(&self.spool.group, cursor)?;
+            }
+            return Ok(progress);
+        };
+        if let Some(progress) = membership.read_records(cursor, builder, max_record_count)? {
+            return Ok(progress);
+        }
+        let progress = cursor.finish_read(builder, 0, Defects::default())?;
+        self.resume_from(&progress.position, progress.watermark_ms)?;
+        self.read_link_records(builder, max_record_count)
     }
 
     /// Deletes the segments that no link needs, given that this link needs no entry before `last_segment`.
@@ -131,7 +163,7 @@ impl Clone for SpoolSource {
 
 impl Source for SpoolSource {
     fn resume_from(&mut self, position: &[u8], watermark_ms: u64) -> Result<()> {
-        self.cursor = None;
+        (self.cursor, self.membership) = (None, None);
         let mut cursor = self.open_cursor(SpoolPosition::decode(position)?).with_context(|| self.describe_failure())?;
         cursor.resume_saving(watermark_ms).with_context(|| self.describe_failure())?;
         self.cursor = Some(cursor);
@@ -139,8 +171,7 @@ impl Source for SpoolSource {
     }
 
     fn read_records(&mut self, builder: &mut BatchBuilder, max_record_count: usize) -> Result<SourceProgress> {
-        let cursor = self.cursor.as_mut().context("read_records was called before resume_from")?;
-        cursor.read_records(builder, max_record_count).with_context(|| self.describe_failure())
+        self.read_link_records(builder, max_record_count).with_context(|| self.describe_failure())
     }
 
     fn release_saved(&mut self, position: &[u8]) -> Result<()> {
@@ -168,11 +199,12 @@ impl Source for SpoolSource {
         let (intake, mut diagnostics) = (&self.spool.intake, TapDiagnostics::default());
         let (arrival_times_ms, now_ms) = (intake.list_arrival_times_ms(), intake.clock.get_time_ms());
         if let Some(SpoolCursor { decoder, position, .. }) = &self.cursor {
-            diagnostics.exporters =
-                decoder.filter.selector.list_exporters(&decoder.filter.options, &self.options.tap_name);
-            diagnostics.alarms = decoder.collector.list_alarms();
-            let rejection =
-                decoder.filter.findings.rejection_cause.map(|cause| format!("records are rejected: {cause}"));
+            let group = self.spool.group.lock();
+            let shared_state = self.membership.as_ref().and_then(|member| group.get_member_state(member.member_id));
+            let (collector, filter) = shared_state.unwrap_or((&decoder.collector, &decoder.filter));
+            diagnostics.exporters = filter.selector.list_exporters(&filter.options, &self.options.tap_name);
+            diagnostics.alarms = collector.list_alarms();
+            let rejection = filter.findings.rejection_cause.map(|cause| format!("records are rejected: {cause}"));
             diagnostics.alarms.extend(rejection.map(|message| (AlarmKind::AmbiguousInput, message)));
             let missing_exporters = position.progress.iter_exporters().filter_map(|(exporter, saved_ms)| {
                 let address = exporter.get_address()?;

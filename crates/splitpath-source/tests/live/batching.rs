@@ -4,9 +4,10 @@ use crate::fixture::{Fixture, START_MS, create_record};
 use crate::simulated_host::SimulatedHost;
 use splitpath_netflow::testing::TestExporter;
 use splitpath_netflow::{Exporter, LinkOptions};
-use splitpath_record::{Source, SourceQuality};
+use splitpath_record::{Record, Source, SourceQuality};
 use splitpath_runtime::memory::DiskFaults;
 use splitpath_runtime::{Limits, set_thread_limits};
+use splitpath_source::live::SpoolSource;
 
 const SENDER: Exporter =
     Exporter::Udp(std::net::SocketAddr::new(std::net::IpAddr::V4(std::net::Ipv4Addr::LOCALHOST), 1));
@@ -90,6 +91,60 @@ fn links_of_one_spool_resume_separately_and_the_slowest_one_keeps_its_segments()
     }
     assert_eq!(fixtures.map(|fixture| fixture.saved_byte_counts), expected);
     assert!(host.get_segment_bytes() < 64 << 10);
+}
+
+#[test]
+fn links_share_one_decoder_and_leave_it_when_they_stall_restart_or_overflow() {
+    for (seed, limit_divisor) in [(1, 1), (2, 16), (3, Limits::MAX_DIVISOR)] {
+        set_thread_limits(Limits::DEFAULT.scale_down(limit_divisor));
+        let (mut random, host) = (fastrand::Rng::with_seed(seed), SimulatedHost::new(0));
+        let (mut fixtures, mut expected) = ([(); 3].map(|()| Fixture::new()), [const { Vec::new() }; 3]);
+        let (mut options, mut exporter) = (fixtures[0].options.clone(), TestExporter::new(10, START_MS));
+        options.max_spool_bytes = 64 << 20;
+        options.decode.link = LinkOptions::new("link", &["0", "1=b", "2=c"].map(|text| text.parse().unwrap())).unwrap();
+        // Running totals are right only with the state from all earlier records, also those of other links.
+        options.decode.exporter.has_running_totals = true;
+        let (source, mut writer) = host.open_spool(&options);
+        let links = options.decode.link.split_by_link();
+        let mut sources =
+            [0, 1, 2].map(|index| fixtures[index].resume_source(source.create_link_source(links[index].clone())));
+        writer.append_message(SENDER, &exporter.encode_interface_template());
+        let (mut totals, mut shared_round_count) = ([0; 4], 0);
+        for round in 0..1500 {
+            for _ in 0..if round % 100 == 50 { 300 } else { 3 } {
+                let (interfaces, byte_count) = ([random.u32(..4), random.u32(..4)], random.u64(1..1000));
+                totals[interfaces[0] as usize] += byte_count;
+                let record = Record { byte_count: totals[interfaces[0] as usize], ..create_record(0) };
+                let mut message = exporter.encode_interface_record(&record, interfaces);
+                // Padding fills several segments, so that links resume from the group's snapshots.
+                message.resize(4000, 0);
+                message[2..4].copy_from_slice(&4000u16.to_be_bytes());
+                writer.append_message(SENDER, &message);
+                interfaces
+                    .iter()
+                    .filter(|&&index| index < 3)
+                    .for_each(|&index| expected[index as usize].push(byte_count));
+            }
+            assert!(writer.sync_group().unwrap());
+            let stalled_count = usize::from((200..1300).contains(&round));
+            for (fixture, source) in fixtures.iter_mut().zip(&mut sources).skip(stalled_count) {
+                if random.u32(..150) == 0 {
+                    source.resume_from(&fixture.position, fixture.watermark_ms).unwrap();
+                }
+                fixture.save_batch(source, usize::MAX);
+                source.release_saved(&fixture.position).unwrap();
+            }
+            shared_round_count += usize::from(sources.iter().all(SpoolSource::is_decoder_shared));
+        }
+        assert!(shared_round_count > 1000, "seed {seed}: {shared_round_count}");
+        writer.finish_input().unwrap();
+        for ((mut fixture, source), mut expected) in fixtures.into_iter().zip(sources).zip(expected) {
+            fixture.save_all(source);
+            expected.sort();
+            assert!(fixture.saved_byte_counts == expected && !fixture.quality.has_loss(), "seed {seed}");
+        }
+        assert!(host.get_segment_bytes() < 20 << 20);
+    }
 }
 
 #[test]
