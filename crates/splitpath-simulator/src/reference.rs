@@ -2,6 +2,7 @@
 //!
 //! Unlike the ground truth, this covers earlier versions, any rule schedule, and records that arrived past retention.
 
+use crate::input::{OwnedRecord, decode_records};
 use crate::scenario::strip_variant;
 use crate::world::World;
 use splitpath_classify::RuleSet;
@@ -9,7 +10,7 @@ use splitpath_control::state::processing::BlockSelection;
 use splitpath_history::{Event, find_row_excess, has_pending_records, name_version};
 use splitpath_join::reference_model::compute_scheduled_totals;
 use splitpath_record::time::{HOUR_MS, align_down, format_time};
-use splitpath_record::{BlockInfo, Record, StreamId, TapId, decode_block};
+use splitpath_record::{BlockInfo, Record, StreamId, TapId};
 use splitpath_report::{Counters, HourReport};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -26,15 +27,12 @@ struct Block {
     may_be_late: bool,
     /// For a block past retention, the index of the blocks with which it was joined.
     unjoined_group: Option<usize>,
-    /// Each record without its text, and its three evidence fields.
-    records: Vec<(Record<'static>, [Vec<u8>; 3])>,
+    records: Vec<OwnedRecord>,
 }
 
 impl Block {
     fn list_records(&self) -> impl Iterator<Item = (TapId, Record<'_>)> {
-        self.records.iter().map(|(record, [app_protocol, server_name, content_type])| {
-            (self.stream.tap, Record { app_protocol, server_name, content_type, ..*record })
-        })
+        self.records.iter().map(|record| (self.stream.tap, record.as_record()))
     }
 }
 
@@ -181,16 +179,6 @@ impl<'a> Reference<'a> {
 
 fn format_hour(time_ms: u64) -> String {
     format_time(align_down(time_ms, HOUR_MS))
-}
-
-fn decode_records(block: &[u8]) -> Vec<(Record<'static>, [Vec<u8>; 3])> {
-    let mut records = Vec::new();
-    let add_record = |record: &Record| {
-        let evidence = [record.app_protocol, record.server_name, record.content_type].map(<[u8]>::to_vec);
-        records.push((Record { app_protocol: &[], server_name: &[], content_type: &[], ..*record }, evidence));
-    };
-    decode_block(block, add_record).expect("a tap's blocks are valid");
-    records
 }
 
 /// The rows must be equal, except that the shed bytes have moved from the rules' labels to the overload row.
