@@ -88,10 +88,12 @@ pub(crate) fn list_violations(world: &World, scenario: &Scenario) -> Vec<String>
 /// Flows that lose records can get any label, and a tap whose last batches are lost resumes before them.
 fn list_violations_after_loss(world: &World, scenario: &Scenario) -> Vec<String> {
     let mut violations = check_history(&world.history, &scenario.expectation);
+    let may_resume_early = scenario.features.has_destructive_disaster();
     violations.retain(|violation| match violation.promise {
         Promise::Counting | Promise::Joining => false,
-        Promise::Saving => !scenario.features.has_destructive_disaster(),
-        Promise::Publication | Promise::Overload => true,
+        Promise::Saving => !may_resume_early,
+        Promise::Publication => !may_resume_early || !violation.description.contains("precedes the watermark"),
+        Promise::Overload => true,
     });
     let differences = compare_with_input(get_last_reports(&world.history), scenario, true);
     violations.iter().map(ToString::to_string).chain(differences).collect()
