@@ -42,6 +42,8 @@ a stream that expired before its hour, although flows of that stream continue in
 | Nodes over their disk budget refused even the slowest tap, so nothing could expire. | once | Accept that tap once processing has drained |
 | A node that only votes exited at its start, because the check of its settings built a cluster of that node alone. | always | Check it as a storing node |
 | **Unmarked loss.** An hour that had lost *all* its records got no version, and so no mark. | 3 in 600 | Publish each hour that a loss overlaps |
+| After a restore, a client kept its cached control state, whose version the new history had reached again. | 1 in 300 restores | Compare the Raft term too |
+| A backup restored on a node that only votes left the reports where no node could copy them. | always | `restore` refuses such a node |
 | A segment with transient read errors was deleted when its readable batches expired, with the batches that the errors hid. | once | Keep it until 16 scans have failed |
 | A founder that was cut off at initialization became no member. | | Initialize only with all seeds |
 | A founder lost its disk between its votes and its first entry, and no cluster was created. | | See voter-recovery.md |

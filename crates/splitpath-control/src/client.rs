@@ -14,7 +14,7 @@ use std::time::Duration;
 #[derive(Clone)]
 pub struct ControlClient {
     locator: Arc<Locator>,
-    cached_state: Arc<Mutex<Arc<ClusterState>>>,
+    cached_state: Arc<Mutex<(ReadState, Arc<ClusterState>)>>,
     /// The node that last answered `call_any`.
     preferred_address: Arc<Mutex<String>>,
 }
@@ -31,13 +31,13 @@ impl ControlClient {
 
     /// Returns a state with every command committed before this call, without secrets. Retries for 10 s.
     pub async fn fetch_state(&self) -> Result<Arc<ClusterState>, ControlError> {
-        let cached = self.cached_state.lock().clone();
-        let request = ReadState { cluster_id: cached.settings.cluster_id, version: cached.version };
-        let Some(state) = self.locator.call_leader(&request, REQUEST_TIMEOUT).await?.map(Arc::new) else {
+        let (request, cached) = self.cached_state.lock().clone();
+        let Some((next_request, state)) = self.locator.call_leader(&request, REQUEST_TIMEOUT).await? else {
             return Ok(cached);
         };
         self.locator.update_addresses(&state);
-        *self.cached_state.lock() = state.clone();
+        let state = Arc::new(state);
+        *self.cached_state.lock() = (next_request, state.clone());
         Ok(state)
     }
 

@@ -30,7 +30,7 @@ declare_rpcs! {
     102, Node, Follow => LeaderResult<Result<FollowResponse, Rejection>>;
     103, Tap, Propose => LeaderResult<Outcome>;
     104, Node, ReadVersion => LeaderResult<u64>;
-    105, Read, ReadState => LeaderResult<Option<ClusterState>>;
+    105, Read, ReadState => LeaderResult<Option<(ReadState, ClusterState)>>;
     106, Read, ListVoters => LeaderResult<VoterList>;
     130, Read, ReadWallClock => u64;
 }
@@ -106,9 +106,12 @@ pub struct VoterList {
     pub voters: BTreeSet<NodeId>,
 }
 
-/// A linearizable read of the state, without secrets. The response is `None` if the client's copy is current.
-#[derive(Serialize, Deserialize)]
+/// A linearizable read of the state, without secrets. The response is `None` if the client's copy is current, and
+/// otherwise includes the request that identifies the new copy.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReadState {
     pub cluster_id: u64,
+    /// After a restore or a forced quorum, a later term reuses versions.
+    pub term: u64,
     pub version: u64,
 }

@@ -59,7 +59,11 @@ pub(crate) fn list_violations(world: &World, scenario: &Scenario) -> Vec<String>
     let has_expired = processing.get_floor_ms() > 0;
     let is_true_rules = |text: &Arc<str>| **text == scenario.trace.format_rules();
     let has_other_rules = !processing.schedule.values().all(is_true_rules);
-    let mut violations = check_history(&world.history, &scenario.expectation);
+    // A full spool can delay the datagram which proves that nothing was missed, and a loss mark is a correction.
+    let had_full_spool = world.statistics.contains_key("full spool");
+    let mut expectation = scenario.expectation.clone();
+    expectation.allows_corrections |= had_full_spool;
+    let mut violations = check_history(&world.history, &expectation);
     if has_other_rules && (has_expired || !scenario.features.restores_true_rules)
         || has_expired && (has_shed_labels || !processing.unjoined_blocks.is_empty())
     {
@@ -70,8 +74,7 @@ pub(crate) fn list_violations(world: &World, scenario: &Scenario) -> Vec<String>
     }
     let mut descriptions: Vec<_> = violations.iter().map(ToString::to_string).collect();
     descriptions.extend(compare_with_reference(world, reports));
-    // A full spool can delay the datagram which proves that nothing was missed.
-    descriptions.extend(compare_with_input(reports, scenario, world.statistics.contains_key("full spool")));
+    descriptions.extend(compare_with_input(world, scenario, had_full_spool));
     if has_shed_labels && !has_expired {
         descriptions.push("the log is retained, but the shed labels are not restored".into());
     }
@@ -95,21 +98,23 @@ fn list_violations_after_loss(world: &World, scenario: &Scenario) -> Vec<String>
         Promise::Publication => !may_resume_early || !violation.description.contains("precedes the watermark"),
         Promise::Overload => true,
     });
-    let differences = compare_with_input(get_last_reports(&world.history), scenario, true);
+    let differences = compare_with_input(world, scenario, true);
     violations.iter().map(ToString::to_string).chain(differences).collect()
 }
 
 /// No tap may have more bytes in an hour than its input. It may have fewer only if the hour's last version marks a loss
 /// of that tap, and only if `is_loss_expected` may it mark one.
-fn compare_with_input(reports: &[HourReport], scenario: &Scenario, is_loss_expected: bool) -> Vec<String> {
-    let mut differences = Vec::new();
+fn compare_with_input(world: &World, scenario: &Scenario, is_loss_expected: bool) -> Vec<String> {
+    let (reports, mut differences) = (get_last_reports(&world.history), Vec::new());
+    // A loss before a tap's first watermark has no known start, so it gives no version to an hour without records.
+    let has_undated_loss = world.processing.state.processing.losses.entries.iter().any(|loss| loss.time_ms.start == 0);
     for (tap, input_bytes) in scenario.taps.iter().map(|tap| &tap.name).zip(&scenario.input_bytes) {
         for (hour, &expected) in input_bytes.iter().map(|(&start_ms, byte_count)| (format_time(start_ms), byte_count)) {
             let report = reports.iter().rfind(|report| report.hour == hour);
             let row = report.and_then(|report| report.taps.iter().find(|row| row.tap == *tap));
             let actual = row.map_or(0, |row| row.bytes + row.withdrawn_bytes);
             let loss = row.map(|row| row.source_quality).filter(|quality| quality.has_loss());
-            if actual > expected || (actual < expected && loss.is_none()) {
+            if actual > expected || (actual < expected && loss.is_none() && (report.is_some() || !has_undated_loss)) {
                 differences.push(format!("{hour} has {actual} bytes of tap {tap}, but its input has {expected}"));
             } else if let Some(loss) = loss.filter(|_| !is_loss_expected) {
                 differences.push(format!("{hour} marks a loss of tap {tap}: {loss:?}"));

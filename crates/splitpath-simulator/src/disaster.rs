@@ -2,7 +2,7 @@
 
 use crate::cluster::{Cluster, DATA_DIRECTORY, Outage};
 use crate::faults::block_links;
-use crate::scenario::choose_value;
+use crate::scenario::{MIN_NODE_COUNT, choose_value};
 use crate::world::MachineIndex;
 use fastrand::Rng;
 use splitpath_history::Event;
@@ -58,6 +58,8 @@ impl Disaster {
             }
             DisasterKind::ZoneLoss => {
                 cluster.destroy_nodes(&self.isolated_machines);
+                // A real standby never finishes, and one must remain to seal the stream of a destroyed tap.
+                cluster.restart_finished_taps();
                 cluster.destroy_tap_hosts(&self.isolated_machines);
             }
             DisasterKind::TapSiteLoss => {
@@ -102,7 +104,8 @@ fn restore_cluster(random: &mut Rng, cluster: &mut Cluster) {
     cluster.restart_finished_taps();
     let mut world = cluster.world.lock();
     let Backup { started_at_ms, files } = world.backup.take().expect("a restore waits for the backup");
-    let disk = &cluster.nodes[random.usize(..cluster.scenario.founder_count)].disk;
+    // These machines are founders that store data.
+    let disk = &cluster.nodes[random.usize(..MIN_NODE_COUNT)].disk;
     write_backup_files(disk, Path::new(DATA_DIRECTORY), files.into_iter().map(Ok)).expect("the disk is empty");
     // Only the versions that were published before the backup must remain.
     world.history.retain(|entry| entry.time_ms < started_at_ms || !matches!(entry.event, Event::ReportsRead { .. }));

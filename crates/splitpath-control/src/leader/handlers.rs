@@ -46,14 +46,15 @@ pub fn register_handlers(service: &Arc<Service>, router: &Router) {
         Ok(read_state(&service, ReadPolicy::ReadIndex.into()).await.map(|state| state.version))
     });
     service.register_handler(router, async |service, request: Request<ReadState>| {
-        let ReadState { cluster_id, version } = request.header;
         Ok(read_state(&service, ReadPolicy::ReadIndex.into()).await.map(|state| {
-            ((state.settings.cluster_id, state.version) != (cluster_id, version)).then(|| {
+            let term = service.raft.metrics().borrow_watched().current_term;
+            let current = ReadState { cluster_id: state.settings.cluster_id, term, version: state.version };
+            (current != request.header).then(|| {
                 let mut state = Arc::unwrap_or_clone(state);
                 (state.settings.hash_seed, state.history_checksum) = (0, 0);
                 state.processing.remove_work_details();
                 state.billing.documents = Arc::default();
-                state
+                (current, state)
             })
         }))
     });

@@ -89,7 +89,12 @@ async fn update_voters(
         let is_current = |node: &NodeId| metrics.replication.as_ref().and_then(|all| *all.get(node)?) >= Some(log_id);
         learners.keys().all(is_current) && voters.iter().filter(|node| is_current(node)).count() > voters.len() / 2
     });
-    timeout(CATCH_UP_TIMEOUT, catch_up).await.context("the new voters did not catch up")??;
+    let mut states = service.applied.clone();
+    tokio::select! {
+        biased;
+        result = timeout(CATCH_UP_TIMEOUT, catch_up) => drop(result.context("the new voters did not catch up")??),
+        _ = states.wait_for(|applied| !learners.keys().all(|&node| applied.state.membership.is_up(node))) => return Ok(()),
+    }
     // openraft would add or remove a single voter in one step, which a majority of the former voters need not store.
     // A voter with an old disk relies on that majority to learn of the change (journal/voter-recovery.md).
     if voters != *current {

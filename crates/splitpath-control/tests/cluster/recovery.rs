@@ -27,7 +27,10 @@ async fn old_disk_does_not_elect_a_voter_that_missed_commits() {
         sleep(Duration::from_secs(20)).await;
         // There is a leader only if node 0 has refilled the log of node 1 in time.
         let state = cluster.create_admin_client().fetch_state().await.ok();
-        assert!(state.is_none_or(|state| reaches_leader_at_start && state.version >= version), "a leader lacks committed commands");
+        assert!(
+            state.is_none_or(|state| reaches_leader_at_start && state.version >= version),
+            "a leader lacks committed commands"
+        );
         cluster.block_links(|_, _| false);
         cluster.wait_until_healthy().await;
         assert!(cluster.nodes[&2].fetch_state().await.unwrap().version >= version);

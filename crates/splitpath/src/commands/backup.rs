@@ -58,6 +58,7 @@ pub async fn write_backup(BackupArguments { cluster, file }: BackupArguments) ->
 
 pub fn restore_backup(RestoreArguments { config, file }: RestoreArguments) -> Result<()> {
     let node: NodeFile = read_config(&config)?;
+    anyhow::ensure!(!node.vote_only, "node {:?} only votes and serves no reports; restore on another node", node.name);
     let directory = config.with_file_name(&node.data_directory);
     let _lock = lock_directory(&directory)?;
     unpack_archive(&file, &directory).with_context(|| format!("cannot restore {}", file.display()))?;
