@@ -28,7 +28,10 @@ fn rpc_needs_a_valid_certificate_with_the_right_role() {
     let cluster = TestCluster::start(2, &trace.taps, &trace.get_rules_path());
     let directory = cluster.directory.path();
     let address = read_setting(&directory.join("node-1.toml"), "address");
-    expect_failure(&mut build_curl_command(&format!("--insecure https://{address}")), &["certificate required"]);
+    expect_failure(
+        &mut build_curl_command(&format!("--insecure --no-alpn https://{address}")),
+        &["certificate required"],
+    );
 
     let (tap_id, tap) = issue_client(&cluster, "tap", "link01");
     let mut impersonation = build_client_command(&tap, "tap --name link02");
