@@ -10,11 +10,13 @@ import contextlib
 import itertools
 import json
 import os
+import random
 import shutil
 import signal
 import subprocess
 import threading
 import time
+import tomllib
 from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime
@@ -135,7 +137,7 @@ class Cluster:
         """Returns the maximum of each figure over the nodes, and the sum of their CPU time."""
         nodes = [self.measure_node(number) for number in range(1, self.options.nodes + 1)]
         figures = {key: max(node[key] for node in nodes) for key in nodes[0]}
-        return {**figures, "cpu_s": round(sum(node["cpu_s"] for node in nodes), 1)}
+        return {**figures, "cpu_s": round(sum(node["cpu_s"] for node in nodes), 2)}
 
     def record_samples(self) -> None:
         with (self.directory / "samples.jsonl").open("w") as output:
@@ -255,6 +257,44 @@ def run_late_halves(cluster: Cluster) -> None:
     )
 
 
+def run_late_few(cluster: Cluster) -> None:
+    """Sends a trace, then a few late records of its keys, then the other half of a flow that is still live."""
+    options, directory = cluster.options, cluster.directory / "trace"
+    duration_index = cluster.trace_options.index("--duration") + 1
+    cluster.trace_options[duration_index] = options.late_within
+    cluster.generate_files("csv")
+    cluster.header, *lines = (directory / f"{cluster.taps[0]}.csv").read_text().splitlines(keepends=True)
+    rows = [(int(line.split(",", 1)[0]), line) for line in random.Random(1).sample(lines, options.late_count)]
+    trace = tomllib.loads((cluster.directory / "workload.toml").read_text())["trace"]
+    start_ms, end_ms = trace["start_ms"], trace["start_ms"] + trace["duration_ms"]
+
+    def format_row(time_ms: int, endpoints: str, attributes: str) -> Row:
+        return time_ms, f"{time_ms},{time_ms},17,{endpoints},1000,1,0,{attributes},,\n"
+
+    cluster.taps.insert(0, "late")
+    cluster.start_nodes()
+    minutes_ms = range(start_ms, end_ms, MINUTE_MS)
+    cluster.send_rows(format_row(time_ms, "192.0.2.1,10.0.0.1,3478,50000", "in,server,true,rtp") for time_ms in minutes_ms)
+    cluster.start_generator_taps(cluster.taps[1:], is_real_time=False)
+    assert all(process.wait() == 0 for process in cluster.processes), "a tap failed"
+    wait_until(lambda: cluster.fetch_json("status")["is_caught_up"])
+    cluster.stopped.set()
+    print_figures(case="trace", **cluster.measure_nodes())
+
+    def count_versions() -> int:
+        return len(cluster.fetch_json("versions", "list", "--hour", start_ms))
+
+    def measure_correction(case: str, late_rows: list[Row]) -> None:
+        version_count, cpu_s, started_at = count_versions(), cluster.measure_nodes()["cpu_s"], time.time()
+        cluster.send_rows(late_rows)
+        wait_until(lambda: count_versions() > version_count)
+        delay_s, cpu_s = time.time() - started_at, cluster.measure_nodes()["cpu_s"] - cpu_s
+        print_figures(case=case, delay_s=round(delay_s, 1), cpu_s=round(cpu_s, 2))
+
+    measure_correction("sampled keys", rows)
+    measure_correction("live flow", [format_row(start_ms, "10.0.0.1,192.0.2.1,50000,3478", "out,client,true,stun")])
+
+
 def run_late_stream(cluster: Cluster) -> None:
     """Sends one tap's records a minute at a time. One in `--late-period` is held back for `--late-delay-s`."""
     rows = cluster.send_other_taps()
@@ -321,6 +361,7 @@ def run_overload(cluster: Cluster) -> None:
 def main() -> None:
     scenarios = {
         "load": run_load,
+        "late-few": run_late_few,
         "late-halves": run_late_halves,
         "late-stream": run_late_stream,
         "overload": run_overload,
@@ -336,6 +377,8 @@ def main() -> None:
     parser.add_argument("--real-time", action="store_true", help="load, overload: send at the trace's own rate")
     parser.add_argument("--tap-delay-s", type=int, default=0, help="load: start the first tap this much later")
     parser.add_argument("--reclassify-after-s", type=int, default=0, help="load: counted from the start of that tap")
+    parser.add_argument("--late-count", type=int, default=10, help="late-few: the number of sampled records")
+    parser.add_argument("--late-within", default="30m", help="late-few: the start of the trace that they come from")
     parser.add_argument("--speed", type=float, default=60, help="late-stream: event time per wall time")
     parser.add_argument("--late-period", type=int, default=1000, help="late-stream: 0 for no late records")
     parser.add_argument("--late-delay-s", type=int, default=1800, help="late-stream: in event time")
