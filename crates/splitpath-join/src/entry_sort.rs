@@ -2,11 +2,9 @@
 //! buckets as they arrive, and then each bucket's locations are sorted. A few pages of entries are sorted in place.
 
 use crate::entry::{DictionaryIndexes, Entry, MAX_ENTRY_BYTES, MIN_ENTRY_BYTES, SORTED_SHAPE_BITS};
-use crate::key_set::KeySet;
 use crate::prefetch::prefetch_element;
 use splitpath_record::{BlockEntry, BlockRecord, PARTITION_COUNT};
 use std::ops::Range;
-use std::sync::Arc;
 
 const PARTITIONS_PER_BUCKET: u16 = 64;
 const BUCKET_COUNT: usize = (PARTITION_COUNT / PARTITIONS_PER_BUCKET) as usize;
@@ -42,8 +40,6 @@ impl Bucket {
 
 pub(crate) struct EntrySorter {
     hash_seed: u64,
-    /// If set, the entries of all other keys are dropped.
-    selected_keys: Option<Arc<KeySet>>,
     /// Entries are encoded here before they are hashed, which avoids store-forwarding stalls.
     staging: Box<[u8; PAGE_BYTES]>,
     staged_bytes: usize,
@@ -54,17 +50,9 @@ pub(crate) struct EntrySorter {
 }
 
 impl EntrySorter {
-    pub fn new(hash_seed: u64, selected_keys: Option<Arc<KeySet>>) -> Self {
+    pub fn new(hash_seed: u64) -> Self {
         let (undistributed_pages, buckets) = Default::default();
-        Self {
-            hash_seed,
-            selected_keys,
-            staging: Box::new([0; _]),
-            staged_bytes: 0,
-            flushed_bytes: 0,
-            undistributed_pages,
-            buckets,
-        }
+        Self { hash_seed, staging: Box::new([0; _]), staged_bytes: 0, flushed_bytes: 0, undistributed_pages, buckets }
     }
 
     pub fn entry_bytes(&self) -> usize {
@@ -83,8 +71,6 @@ impl EntrySorter {
     #[inline(never)]
     fn flush_staging(&mut self) {
         let staged = &self.staging[..std::mem::take(&mut self.staged_bytes)];
-        let selected = self.selected_keys.as_ref().map(|keys| select_entries(staged, self.hash_seed, keys));
-        let staged = selected.as_deref().unwrap_or(staged);
         if staged.is_empty() {
             return;
         }
@@ -121,15 +107,6 @@ impl EntrySorter {
 
 fn iter_entries(mut page: &[u8]) -> impl Iterator<Item = Entry<'_>> {
     std::iter::from_fn(move || Entry::from_prefix(page).inspect(|entry| page = &page[entry.as_bytes().len()..]))
-}
-
-/// Returns the entries of `page` that have one of `keys`.
-fn select_entries(page: &[u8], hash_seed: u64, keys: &KeySet) -> Vec<u8> {
-    let mut selected = Vec::new();
-    for entry in iter_entries(page).filter(|entry| keys.contains(entry.key().compute_hash(hash_seed))) {
-        selected.extend_from_slice(entry.as_bytes());
-    }
-    selected
 }
 
 /// Calls `visit_entry` with the sort key (partition, then shape) of each entry of `page`, its offset and the entry.

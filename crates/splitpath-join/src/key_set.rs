@@ -1,8 +1,8 @@
 //! Sets of flow keys, identified by their hashes.
 
-use crate::key::KeyHash;
+use crate::key::{FlowKey, KeyHash};
 use hashbrown::HashSet;
-use splitpath_record::{PARTITION_COUNT, PartitionSet};
+use splitpath_record::{Endpoint, PARTITION_COUNT, PartitionSet};
 
 const FILTER_BITS_PER_KEY: usize = 32;
 
@@ -20,6 +20,19 @@ impl KeySet {
     pub fn contains(&self, hash: KeyHash) -> bool {
         let word = self.filter[(hash.fingerprint as usize / 64) & (self.filter.len() - 1)];
         word >> (hash.fingerprint % 64) & 1 == 1 && self.hashes.contains(&hash)
+    }
+
+    /// Returns whether the set has the key of the sorted `endpoints`.
+    #[inline(always)]
+    pub(crate) fn contains_key(&self, hash_seed: u64, protocol: u8, endpoints: &[Endpoint; 2]) -> bool {
+        let mut buffer = [0; _];
+        let key = FlowKey::encode(protocol, endpoints, &mut buffer);
+        if key.is_ipv6() {
+            return self.contains(key.compute_hash(hash_seed));
+        }
+        // As one integer, the key stays in registers. The hash's overlapping loads would stall on the stores to `buffer`.
+        let packed = key.as_bytes().iter().rfold(0, |packed, &byte| packed << 8 | u128::from(byte)).to_le_bytes();
+        FlowKey::take_from(&mut &packed[..], false).is_some_and(|key| self.contains(key.compute_hash(hash_seed)))
     }
 
     pub fn is_empty(&self) -> bool {

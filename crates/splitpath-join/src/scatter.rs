@@ -3,7 +3,7 @@
 use crate::segment::{OpenSegment, Segment};
 use crate::{JoinError, KeySet};
 use bytes::Bytes;
-use splitpath_record::{BlockReader, PartitionSet, TapId};
+use splitpath_record::{BlockEntry, BlockReader, PartitionSet, TapId};
 use std::sync::Arc;
 
 /// Collects log blocks of one slice.
@@ -23,13 +23,12 @@ impl Scatter {
 
     /// Returns a scatter that keeps only the records of `selected_keys`, if there is such a set.
     pub fn with_keys(hash_seed: u64, selected_keys: Option<Arc<KeySet>>) -> Self {
-        let open_segment = OpenSegment::new(hash_seed, selected_keys.clone());
         Self {
             hash_seed,
             selected_keys,
             hot_key_entry_count: usize::MAX,
             slice_start_ms: None,
-            open_segment,
+            open_segment: OpenSegment::new(hash_seed),
             segments: Vec::new(),
         }
     }
@@ -47,6 +46,9 @@ impl Scatter {
         let expected_ms = *self.slice_start_ms.get_or_insert(actual_ms);
         if actual_ms != expected_ms {
             return Err(JoinError::TimeMismatch { subject: "block", actual_ms, expected_ms });
+        }
+        if let Some(keys) = self.selected_keys.clone() {
+            return self.add_selected_entries(tap, &block, &keys);
         }
         let server_names = &block.list_server_names();
         if !self.reserve_values(block.attributes().len(), server_names.len()) {
@@ -69,16 +71,28 @@ impl Scatter {
     /// Adds a block whose dictionaries exceed one segment's, so each entry interns its own values.
     #[cold]
     fn add_large_block(&mut self, tap: TapId, block: &BlockReader, server_names: &[&[u8]]) -> Result<(), JoinError> {
-        Ok(block.for_each_entry(|entry| {
-            self.reserve_values(entry.records().len(), entry.records().len());
-            let OpenSegment { dictionaries, entries } = &mut self.open_segment;
-            entries.push_entry(entry, |record| {
-                [
-                    dictionaries.intern_attributes(tap, &block.attributes()[record.attributes_index as usize]),
-                    dictionaries.server_names.intern_value(server_names[record.server_name_index as usize]),
-                ]
-            });
-        })?)
+        Ok(block.for_each_entry(|entry| self.add_entry(tap, block, server_names, entry))?)
+    }
+
+    fn add_selected_entries(&mut self, tap: TapId, block: &BlockReader, keys: &KeySet) -> Result<(), JoinError> {
+        let (hash_seed, mut server_names) = (self.hash_seed, None);
+        Ok(block.for_each_selected_entry(
+            #[inline(always)]
+            |protocol, endpoints| keys.contains_key(hash_seed, protocol, endpoints),
+            |entry| self.add_entry(tap, block, server_names.get_or_insert_with(|| block.list_server_names()), entry),
+        )?)
+    }
+
+    #[inline(never)]
+    fn add_entry(&mut self, tap: TapId, block: &BlockReader, server_names: &[&[u8]], entry: &BlockEntry) {
+        self.reserve_values(entry.records().len(), entry.records().len());
+        let OpenSegment { dictionaries, entries } = &mut self.open_segment;
+        entries.push_entry(entry, |record| {
+            [
+                dictionaries.intern_attributes(tap, &block.attributes()[record.attributes_index as usize]),
+                dictionaries.server_names.intern_value(server_names[record.server_name_index as usize]),
+            ]
+        });
     }
 
     pub fn finish(mut self) -> ScatteredChunk {
@@ -97,7 +111,7 @@ impl Scatter {
 
     fn close_segment(&mut self) {
         if !self.open_segment.is_empty() {
-            let next_segment = OpenSegment::new(self.hash_seed, self.selected_keys.clone());
+            let next_segment = OpenSegment::new(self.hash_seed);
             let segment = std::mem::replace(&mut self.open_segment, next_segment);
             self.segments.push(segment.sort_by_partition(self.hot_key_entry_count));
         }

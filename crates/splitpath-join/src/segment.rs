@@ -4,12 +4,10 @@ use crate::dictionary::Interner;
 use crate::entry_sort::{EntrySorter, SortedEntries};
 use crate::frame::{FrameHeader, FrameWriter, encode_attributes};
 use crate::hot_keys::combine_hot_keys;
-use crate::key_set::KeySet;
 use crate::prefetch::prefetch_item;
 use bytes::Bytes;
 use splitpath_record::{Attributes, PartitionSet, TapId};
 use std::ops::Range;
-use std::sync::Arc;
 
 /// A segment takes no further block once its entries have this size.
 const MAX_ENTRY_BYTES_PER_SEGMENT: usize = 24 << 20;
@@ -39,10 +37,10 @@ pub(crate) struct OpenSegment {
 }
 
 impl OpenSegment {
-    pub fn new(hash_seed: u64, selected_keys: Option<Arc<KeySet>>) -> Self {
+    pub fn new(hash_seed: u64) -> Self {
         let mut dictionaries = Dictionaries::default();
         dictionaries.server_names.intern_value(b"");
-        Self { dictionaries, entries: EntrySorter::new(hash_seed, selected_keys) }
+        Self { dictionaries, entries: EntrySorter::new(hash_seed) }
     }
 
     pub fn is_empty(&self) -> bool {

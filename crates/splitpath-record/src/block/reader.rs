@@ -5,8 +5,8 @@ use super::dictionary::read_values;
 use super::layout::{BlockHeader, ENTRY_PREFIX_WIDTH, FORMAT_VERSION};
 use super::segment_reader::SegmentReader;
 use super::{Attributes, BlockEntry, BlockRecord};
-use crate::Record;
 use crate::time::{INTERVAL_MS, MAX_TIME_MS, SLICE_MS};
+use crate::{Endpoint, Record};
 use std::borrow::Cow;
 use std::ops::Range;
 
@@ -116,11 +116,39 @@ impl<'a> BlockReader<'a> {
 
     /// Calls `visit_entry` with each entry, in no particular order, up to the first invalid one.
     #[inline]
-    pub fn for_each_entry(&self, mut visit_entry: impl FnMut(&BlockEntry)) -> Result<(), BlockError> {
+    pub fn for_each_entry(&self, visit_entry: impl FnMut(&BlockEntry)) -> Result<(), BlockError> {
+        self.visit_segments(|_| true, visit_entry)
+    }
+
+    /// Like `for_each_entry`, for the entries whose protocol and endpoints `is_selected` accepts.
+    #[inline]
+    pub fn for_each_selected_entry(
+        &self,
+        mut is_selected: impl FnMut(u8, &[Endpoint; 2]) -> bool,
+        visit_entry: impl FnMut(&BlockEntry),
+    ) -> Result<(), BlockError> {
+        let select_entries = |reader: &mut SegmentReader| {
+            reader.retain_entries(
+                #[inline(always)]
+                |index, endpoints| match self.attributes.get(index) {
+                    Some(attributes) => is_selected(attributes.protocol, endpoints),
+                    None => true,
+                },
+            )
+        };
+        self.visit_segments(select_entries, visit_entry)
+    }
+
+    #[inline(always)]
+    fn visit_segments(
+        &self,
+        mut select_entries: impl FnMut(&mut SegmentReader) -> bool,
+        mut visit_entry: impl FnMut(&BlockEntry),
+    ) -> Result<(), BlockError> {
         let (mut input, mut reader, mut entry_index) = (self.segments, SegmentReader::new(), 0);
         while entry_index < self.header.entry_count {
             let error = BlockError::InvalidSegment(entry_index);
-            entry_index += reader.load_segment(&mut input).ok_or(error)? as u32;
+            entry_index += reader.load_segment(&mut input, &mut select_entries).ok_or(error)? as u32;
             if entry_index > self.header.entry_count {
                 return Err(error);
             }

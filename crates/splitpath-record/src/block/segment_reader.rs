@@ -50,8 +50,10 @@ impl SegmentReader {
     }
 
     /// Consumes the segment at the front of `input`, and returns its entry count. Returns `None` if it is invalid.
+    ///
+    /// `select_entries` can drop entries. If it returns `false`, it has dropped all, and the records are not decoded.
     #[inline(never)]
-    pub fn load_segment(&mut self, input: &mut &[u8]) -> Option<usize> {
+    pub fn load_segment(&mut self, input: &mut &[u8], select_entries: impl FnOnce(&mut Self) -> bool) -> Option<usize> {
         let header: SegmentHeader;
         (header, *input) = postcard::take_from_bytes(input).ok()?;
         if !header.counts.is_valid() {
@@ -63,6 +65,9 @@ impl SegmentReader {
         let mantissas = input.get(..header.mantissa_length.checked_add(PADDING_BYTES)?)?;
         *input = &input[header.mantissa_length..];
         let counts = self.resolve_entries(&header);
+        if !select_entries(self) {
+            return Some(counts.entries);
+        }
         let (server_names, mantissa_length) = self.resolve_records(counts.count_records(), mantissas);
         (ColumnCounts { server_names, ..counts } == header.counts && mantissa_length == header.mantissa_length)
             .then_some(counts.entries)
@@ -94,6 +99,31 @@ impl SegmentReader {
         }
         self.shape_counts = shape_counts;
         ColumnCounts { entries: header.counts.entries, ..counts }
+    }
+
+    /// Keeps the entries whose first attributes index and endpoints `is_selected` accepts. Returns whether any remain.
+    #[inline(always)]
+    pub fn retain_entries(&mut self, mut is_selected: impl FnMut(usize, &[Endpoint; 2]) -> bool) -> bool {
+        self.retain_shape(0, &mut is_selected);
+        self.retain_shape(IS_PAIR, &mut is_selected);
+        self.retain_shape(IS_IPV6, &mut is_selected);
+        self.retain_shape(IS_IPV6 | IS_PAIR, &mut is_selected);
+        self.shape_counts != [0; SHAPE_COUNT]
+    }
+
+    #[inline(always)]
+    fn retain_shape(&mut self, shape: u32, is_selected: &mut impl FnMut(usize, &[Endpoint; 2]) -> bool) {
+        let mut kept_count = 0;
+        for index in 0..self.shape_counts[shape as usize] {
+            let resolved = self.entries_by_shape[shape as usize][index];
+            let record_index = usize::from(resolved.entry_index + resolved.earlier_pair_count);
+            let attributes_index = self.columns.attributes.get_value(record_index) >> 1;
+            if is_selected(attributes_index as usize, &self.assemble_entry(&resolved, shape).endpoints) {
+                self.entries_by_shape[shape as usize][kept_count] = resolved;
+                kept_count += 1;
+            }
+        }
+        self.shape_counts[shape as usize] = kept_count;
     }
 
     /// Returns how many server names and mantissa bytes the records take.
