@@ -45,12 +45,20 @@ A reclassification during a backlog on 6 GiB still came within 11 MiB of the lim
 checkpoint. Now the outgoing track takes none on a full disk, and large blobs leave room for totals. The same run, with
 the correction earlier, finished on 5 GiB.
 
-Abandoning the correction would free everything at once, but would drop a reclassification that was accepted. Not built.
+Abandoning the correction would free everything at once, but would drop a reclassification that was accepted, so only an
+operator can cancel it. Since corrections are [differences](corrections.md), they store no checkpoints of their own.
 
 ## One full file system
 The floor followed the fullest node, so another program that filled one disk for 20 s deleted the log on all nodes.
 Following the second fullest node would leave a node that is merely smaller or busier full for good. Instead, one node
 whose *capacity* has dropped is ignored for ten minutes.
+
+The same program can fill every node's disk, as when nodes share one. A drop of the capacity now counts only after 60 s, on any
+number of nodes.
+
+## Late records larger than the disks
+Batches past retention were deleted when the floor passed them, but the floor needs new input, which the full disks refused.
+A correction now lists the batches that it has counted completely, and nodes delete those at once.
 
 ## Sparse backlogs
 A year at 1.5 flows/s on 24 taps has a block for almost every record. A survey listed the blocks of up to 16,384 batches

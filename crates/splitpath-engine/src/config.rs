@@ -31,7 +31,7 @@ pub struct EngineConfig {
     pub scatter_cache_bytes: u64,
     /// The memory of the whole node. The default is three quarters of what the machine or its control group allows.
     pub memory_budget_bytes: Option<u64>,
-    /// The shortest time between the starts of two corrections for late records. It doubles while they keep arriving.
+    /// The shortest time between the starts of two corrections for late records. One starts after a pause of half of it.
     pub correction_interval_ms: u64,
     /// Classification is shed for slices that have waited longer than this for CPU.
     pub max_classification_lag_ms: u64,

@@ -25,14 +25,15 @@ impl KeySet {
     /// Returns whether the set has the key of the sorted `endpoints`.
     #[inline(always)]
     pub(crate) fn contains_key(&self, hash_seed: u64, protocol: u8, endpoints: &[Endpoint; 2]) -> bool {
-        let mut buffer = [0; _];
-        let key = FlowKey::encode(protocol, endpoints, &mut buffer);
-        if key.is_ipv6() {
-            return self.contains(key.compute_hash(hash_seed));
+        let [first, second] = endpoints;
+        if !(first.address.is_ipv4() && second.address.is_ipv4()) {
+            return self.contains(FlowKey::encode(protocol, endpoints, &mut [0; _]).compute_hash(hash_seed));
         }
-        // As one integer, the key stays in registers. The hash's overlapping loads would stall on the stores to `buffer`.
-        let packed = key.as_bytes().iter().rfold(0, |packed, &byte| packed << 8 | u128::from(byte)).to_le_bytes();
-        FlowKey::take_from(&mut &packed[..], false).is_some_and(|key| self.contains(key.compute_hash(hash_seed)))
+        // As one integer, the key stays in registers. The hash's overlapping loads would stall on stores to a buffer.
+        let ports = u128::from(first.port) | u128::from(second.port) << 16;
+        let addresses = u128::from_le_bytes(first.address.0) >> 96 | u128::from_le_bytes(second.address.0) >> 96 << 32;
+        let bytes = (u128::from(protocol) | ports << 8 | addresses << 40).to_le_bytes();
+        self.contains(FlowKey::take_from(&mut &bytes[..], false).expect("a key has 13 bytes").compute_hash(hash_seed))
     }
 
     pub fn is_empty(&self) -> bool {

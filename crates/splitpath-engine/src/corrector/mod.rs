@@ -63,7 +63,18 @@ impl Corrector {
         let is_shared = segment.plan.is_distributed && segment.totals.parts.is_empty() && partitions == *pending;
         let (services, segment) = (self.services.clone(), segment.clone());
         let job = Arc::new(SegmentJob { services, state, correction, segment, partitions, is_shared });
-        match SegmentJoin::new(job).commit_difference(self.differing_flows.take()).await {
+        // A later checkpoint before the segment can complete, after which this one and its log may be deleted.
+        let checkpoint_ms = job.state.processing.live.find_checkpoint(job.segment.plan.time_ms.start).0;
+        let needs_checkpoint = !job.correction.is_expired();
+        let is_checkpoint_dropped = |state: &Arc<ClusterState>| {
+            needs_checkpoint && !state.processing.live.checkpoints.contains_key(&checkpoint_ms)
+        };
+        let result = tokio::select! {
+            biased;
+            result = SegmentJoin::new(job).commit_difference(self.differing_flows.take()) => result,
+            Ok(_) = states.wait_for(is_checkpoint_dropped) => return Ok(()),
+        };
+        match result {
             Err(error) if error.is::<QuotaExceeded>() => self.max_partition_count = partition_count.div_ceil(2),
             result => self.differing_flows = Some(result?),
         }

@@ -24,7 +24,7 @@ use splitpath_join::{JoinInput, SlicePolicy};
 use splitpath_record::time::format_time;
 use splitpath_runtime::WorkClass;
 use std::sync::Arc;
-use task::Task;
+use task::{Action, Task};
 use tokio::sync::watch;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
@@ -89,43 +89,46 @@ impl Worker {
         let (checkpoint_ms, checkpoint) = track.get_recovery_checkpoint();
         let loaded = self.shards.list_partitions();
         let task = Task { partitions: self.partition_limit.select_partitions(&task.partitions, &loaded), ..task };
-        let missing = self.shards.prepare_task(&task, checkpoint_ms);
-        if !missing.is_empty() {
-            self.fetcher.cancel_fetch();
-            if !self.partition_limit.allows_count(loaded.union(&task.partitions).len()) {
-                self.shards.drop_other_shards(&task);
+        self.shards.prepare_task(&task, checkpoint_ms);
+        match task.choose_action(self.shards.iter_positions(), self.upload.is_some()) {
+            Action::LoadCheckpoint(missing) => {
+                self.fetcher.cancel_fetch();
+                if !self.partition_limit.allows_count(loaded.union(&task.partitions).len()) {
+                    self.shards.drop_other_shards(&task);
+                }
+                let joiner =
+                    outputs::load_live_flows(&self.services, self.revision, checkpoint_ms, checkpoint, missing);
+                self.shards.insert_shard(Shard { joiner: joiner.await?, is_at_span_start: true })
             }
-            let joiner = outputs::load_live_flows(&self.services, self.revision, checkpoint_ms, checkpoint, missing);
-            return self.shards.insert_shard(Shard { joiner: joiner.await?, is_at_span_start: true });
+            Action::JoinStep => {
+                drop(state);
+                self.join_next_step(&task, checkpoint_ms, states).await
+            }
+            Action::StoreLiveFlows => self.start_upload(task).await,
+            Action::Wait => self.wait_for_change(state, states).await,
         }
-        let joiner = &self.shards.get_earliest(&task).joiner;
-        if joiner.time_ms() < task.time_ms.end {
-            let replay_until_ms = self.processed_until_ms.max(task.time_ms.start);
-            let (start_ms, partitions) = (joiner.time_ms(), joiner.partitions().clone());
-            let fetch = self.fetcher.fetch_step(start_ms, partitions.clone(), replay_until_ms);
-            drop(state);
-            return tokio::select! {
-                biased;
-                fetched = fetch => match fetched {
-                    Err(error) if error.is::<QuotaExceeded>() => {
-                        self.divide_work(partitions.len(), start_ms);
-                        Ok(())
-                    }
-                    fetched => {
-                        let (step, input) = fetched?;
-                        let input_bytes = input.memory_bytes();
-                        self.process_step(&task, step, input).await?;
-                        self.check_memory(input_bytes, start_ms, checkpoint_ms);
-                        Ok(())
-                    }
-                },
-                change = states.changed() => Ok(change?),
-            };
+    }
+
+    /// Fetches and processes the next step of the earliest shard of `task`, unless the state changes during the fetch.
+    async fn join_next_step(&mut self, task: &Task, checkpoint_ms: u64, states: &mut StateReceiver) -> Result<()> {
+        let joiner = &self.shards.get_earliest(task).joiner;
+        let replay_until_ms = self.processed_until_ms.max(task.time_ms.start);
+        let (start_ms, partitions) = (joiner.time_ms(), joiner.partitions().clone());
+        let fetched = tokio::select! {
+            biased;
+            fetched = self.fetcher.fetch_step(start_ms, partitions.clone(), replay_until_ms) => fetched,
+            change = states.changed() => return Ok(change?),
+        };
+        match fetched {
+            Err(error) if error.is::<QuotaExceeded>() => self.divide_work(partitions.len(), start_ms),
+            fetched => {
+                let (step, input) = fetched?;
+                let input_bytes = input.memory_bytes();
+                self.process_step(task, step, input).await?;
+                self.check_memory(input_bytes, start_ms, checkpoint_ms);
+            }
         }
-        if task.kind == OutputKind::LiveFlows && self.upload.is_none() {
-            return self.start_upload(task).await;
-        }
-        self.wait_for_change(state, states).await
+        Ok(())
     }
 
     /// Adapts the partition limit after a step at `time_ms` that had `input_bytes`.

@@ -21,10 +21,10 @@ pub(super) struct Shard {
 pub(super) struct Shards(Vec<Shard>);
 
 impl Shards {
-    /// Drops what `task` makes useless, and returns the partitions of `task` that must be loaded from the checkpoint.
+    /// Drops what `task` makes useless.
     ///
     /// Afterwards, each shard either has no partition of `task`, or has only such partitions and can produce its output.
-    pub fn prepare_task(&mut self, task: &Task, checkpoint_ms: u64) -> PartitionSet {
+    pub fn prepare_task(&mut self, task: &Task, checkpoint_ms: u64) {
         self.0.retain_mut(|Shard { joiner, is_at_span_start }| {
             let (time_ms, end_ms) = (joiner.time_ms(), task.time_ms.end);
             if time_ms < end_ms && *is_at_span_start && !joiner.partitions().is_subset(&task.partitions) {
@@ -35,7 +35,11 @@ impl Shards {
             let is_ahead = time_ms >= end_ms && joiner.partitions().is_disjoint(&task.partitions);
             time_ms >= checkpoint_ms && !joiner.partitions().is_empty() && (is_usable || is_ahead)
         });
-        self.0.iter().fold(task.partitions.clone(), |missing, shard| missing.difference(shard.joiner.partitions()))
+    }
+
+    /// Yields the time and the partitions of each shard.
+    pub fn iter_positions(&self) -> impl Iterator<Item = (u64, &PartitionSet)> {
+        self.0.iter().map(|shard| (shard.joiner.time_ms(), shard.joiner.partitions()))
     }
 
     /// Adds `shard`, merging it with a shard at the same time.

@@ -1,4 +1,4 @@
-//! Finds what an owner has to produce next.
+//! Decides what an owner has to do next. No I/O and no clock.
 
 use splitpath_control::state::processing::{Coverage, Output, OutputKind, Track};
 use splitpath_record::{NodeId, PartitionSet};
@@ -13,7 +13,34 @@ pub(super) struct Task {
     pub partitions: PartitionSet,
 }
 
+#[derive(Debug, PartialEq, Eq)]
+pub(super) enum Action {
+    LoadCheckpoint(PartitionSet),
+    JoinStep,
+    StoreLiveFlows,
+    Wait,
+}
+
 impl Task {
+    /// Returns the next action of an owner whose `shards` have these times and partitions.
+    pub fn choose_action<'a>(
+        &self,
+        shards: impl Iterator<Item = (u64, &'a PartitionSet)>,
+        is_uploading: bool,
+    ) -> Action {
+        let (mut missing, mut is_behind) = (self.partitions.clone(), false);
+        for (time_ms, partitions) in shards.filter(|(_, partitions)| !partitions.is_disjoint(&self.partitions)) {
+            missing = missing.difference(partitions);
+            is_behind |= time_ms < self.time_ms.end;
+        }
+        match self.kind {
+            _ if !missing.is_empty() => Action::LoadCheckpoint(missing),
+            _ if is_behind => Action::JoinStep,
+            OutputKind::LiveFlows if !is_uploading => Action::StoreLiveFlows,
+            _ => Action::Wait,
+        }
+    }
+
     pub fn get_output(&self) -> Output {
         Output { time_ms: self.time_ms.end, kind: self.kind }
     }
@@ -34,4 +61,37 @@ pub(super) fn find_task(track: &Track, node: NodeId, upload: Option<&Task>) -> O
         create_task(OutputKind::LiveFlows, time_ms..time_ms, &checkpoint.live_flows)
     });
     totals.into_iter().chain(live_flows).min_by_key(Task::get_output)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use splitpath_control::state::processing::Boundary;
+    use splitpath_control::state::processing::testing::StateFixture;
+    use splitpath_record::time::SLICE_MS;
+
+    #[test]
+    fn totals_precede_live_flows_whose_upload_is_not_repeated() {
+        let mut fixture = StateFixture::default();
+        fixture.plan_step(SLICE_MS, Boundary::Checkpoint).unwrap();
+        let totals = find_task(&fixture.state.processing.live, 1, None).unwrap();
+        fixture.commit_part(1, totals.get_output(), totals.partitions.clone()).unwrap();
+        let live_flows = find_task(&fixture.state.processing.live, 1, None).unwrap();
+        assert_eq!([totals.kind, live_flows.kind], [OutputKind::Totals, OutputKind::LiveFlows]);
+        assert!(find_task(&fixture.state.processing.live, 1, Some(&live_flows)).is_none());
+    }
+
+    #[test]
+    fn gained_partitions_are_loaded_and_joined_before_live_flows_are_stored() {
+        let task = Task { kind: OutputKind::LiveFlows, time_ms: SLICE_MS..SLICE_MS, partitions: (0..8).into() };
+        let [owned, gained, other] = [0..4, 4..8, 8..9].map(PartitionSet::from);
+        for (second_shard, is_uploading, expected) in [
+            ((0, &other), false, Action::LoadCheckpoint(gained.clone())),
+            ((0, &gained), true, Action::JoinStep),
+            ((SLICE_MS, &gained), true, Action::Wait),
+            ((SLICE_MS, &gained), false, Action::StoreLiveFlows),
+        ] {
+            assert_eq!(task.choose_action([(SLICE_MS, &owned), second_shard].into_iter(), is_uploading), expected);
+        }
+    }
 }

@@ -5,6 +5,8 @@ use super::workload::RULES_FILE_NAME;
 use crate::config::write_text;
 use crate::local::Layout;
 use anyhow::Result;
+use splitpath_archive::{HourQuery, fetch_reports};
+use splitpath_control::ControlClient;
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
@@ -16,18 +18,23 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY_TIMEOUT: Duration = Duration::from_secs(300);
 
 /// Returns only on an error.
-pub async fn change_rules_repeatedly(layout: &Layout) -> Result<()> {
+pub async fn change_rules_repeatedly(layout: &Layout, client: &ControlClient) -> Result<()> {
     write_text(&layout.directory.join(WRONG_RULES_FILE_NAME), WRONG_RULES)?;
     loop {
         change_rules(layout, "activate", WRONG_RULES_FILE_NAME).await?;
         sleep(WRONG_RULES_DURATION).await;
-        restore_rules(layout).await?;
+        restore_rules(layout, client).await?;
         sleep(RIGHT_RULES_DURATION).await;
     }
 }
 
-/// Reclassifies all retained flows with the rules of the ground truth.
-pub async fn restore_rules(layout: &Layout) -> Result<()> {
+/// Reclassifies all retained flows with the rules of the ground truth, once there is a published hour to correct.
+pub async fn restore_rules(layout: &Layout, client: &ControlClient) -> Result<()> {
+    let deadline = Instant::now() + RETRY_TIMEOUT;
+    while fetch_reports(client, HourQuery::default()).await.unwrap_or_default().is_empty() && Instant::now() < deadline
+    {
+        sleep(RETRY_INTERVAL).await;
+    }
     change_rules(layout, "reclassify", RULES_FILE_NAME).await
 }
 

@@ -1,8 +1,10 @@
 //! `records withdraw`.
 
 use crate::late_records::{START_MS, fetch_hours};
-use crate::support::{TestCluster, TestTrace, expect_failure, expect_success, wait_until};
-use serde_json::Value;
+use crate::support::{
+    TestCluster, TestTrace, build_curl_command, expect_failure, expect_success, read_setting, wait_until,
+};
+use serde_json::{Value, json};
 use splitpath_record::time::{HOUR_MS, INTERVAL_MS, format_time};
 use std::fs;
 use std::ops::Range;
@@ -71,9 +73,14 @@ fn past_retention_other_links_keep_their_labels_and_resent_records_join_each_oth
     });
 
     // The second range overlaps the first.
-    for offsets_ms in [INTERVAL_MS..HOUR_MS, 0..3 * HOUR_MS] {
-        expect_success(&mut build_withdrawal(&cluster, tap, offsets_ms, "--confirm"));
-    }
+    expect_success(&mut build_withdrawal(&cluster, tap, INTERVAL_MS..HOUR_MS, "--confirm"));
+    let [from, to] = [START_MS, START_MS + 3 * HOUR_MS].map(format_time);
+    let body = json!({"tap": tap, "from": from, "to": to, "reason": "ticket-2", "confirm": true});
+    let address = read_setting(&cluster.directory.path().join("node-1.toml"), "http_address");
+    let request = format!("--json {body} http://{address}/api/v1/withdrawals");
+    expect_failure(&mut build_curl_command(&request), &["error: 40"]);
+    let token = expect_success(&mut cluster.build_command("credential token --role admin --name operator"));
+    expect_success(&mut build_curl_command(&format!("--oauth2-bearer {token} {request}")));
     for (hour, original) in wait_for_final_hours(&cluster).iter().zip(&original) {
         assert_eq!(hour["total_bytes"], original["taps"][1]["bytes"]);
         assert_eq!(hour["taps"][1], original["taps"][1]);
@@ -81,4 +88,29 @@ fn past_retention_other_links_keep_their_labels_and_resent_records_join_each_oth
     }
     cluster.start_tap(&trace, tap, "").wait_for_success();
     cluster.wait_for_truth(&trace);
+}
+
+#[test]
+fn cancelled_withdrawal_and_reclassification_leave_no_change() {
+    let trace = TestTrace::generate("--taps 2 --rate 0.2 --duration 2d");
+    let cluster = TestCluster::start(3, &trace.taps, &trace.get_rules_path());
+    send_files(&cluster, &trace);
+    let original = wait_for_final_hours(&cluster);
+    // With a step for each slice, a correction takes many seconds.
+    cluster.reconfigure_nodes(3, "engine", "step_bytes = 1");
+    expect_failure(&mut cluster.build_command("corrections cancel"), &["no correction"]);
+    let (rules_path, mut reclassification) =
+        (cluster.directory.path().join("new.toml"), cluster.build_command("rules reclassify"));
+    fs::write(&rules_path, "[[rule]]\nlabel = \"wrong\"\nprotocol = [\"tcp\"]\n").unwrap();
+    reclassification.arg(rules_path);
+    for mut command in [build_withdrawal(&cluster, &trace.taps[0], 0..48 * HOUR_MS, "--confirm"), reclassification] {
+        expect_success(&mut command);
+        wait_until(|| {
+            let output = cluster.build_command("corrections cancel").output().unwrap();
+            output.status.success().then_some(()).ok_or(format!("{output:?}"))
+        });
+        assert_eq!(wait_for_final_hours(&cluster), original);
+    }
+    let rules = expect_success(&mut cluster.build_command("rules export"));
+    assert_eq!(rules, fs::read_to_string(trace.get_rules_path()).unwrap());
 }
