@@ -32,3 +32,10 @@ of terms gets its own percentile.
 Issuing one automatically for each correction would turn a trickle of late records into dozens of credit notes. The pending
 adjustment is computed on request and has its number, and a planner issues it. A list of bills reads samples only for those
 whose versions or settings differ from the frozen ones.
+
+## Speed
+
+Comparing two months of a group of all 24 links took 1.33 to 1.76 s, against 0.27 to 0.41 s without a link filter. A filter
+decodes 19,200 cells per hour instead of 400. The allocator was the first guess, and was not the cause. A group with more than half
+of the links now subtracts the others from the rollup of all: 0.39 to 0.45 s. That leaves 12 links as the slowest case, at 0.86 to
+0.99 s on a busy machine.

@@ -21,6 +21,10 @@ use splitpath_report::testing::{START_MS, create_dense_hour, list_tap_names};
 use splitpath_runtime::{Environment, Router};
 use splitpath_transport::testing::start_endpoint;
 
+/// The allocator of the `splitpath` binary.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const FIRST_DENSE_DAY: u64 = 365 - 61;
 
 async fn start_node(
@@ -71,7 +75,8 @@ async fn measure_queries(client: &ControlClient) -> Result<()> {
         .propose(Command::SetLinks(LinkSettings::from_undated(
             1,
             capacities,
-            [(link.clone(), list_tap_names().collect())].into(),
+            [(link.clone(), list_tap_names().collect()), ("half".to_owned(), list_tap_names().take(12).collect())]
+                .into(),
         )))
         .await?;
     let change = ContractChange {
@@ -96,7 +101,11 @@ async fn measure_queries(client: &ControlClient) -> Result<()> {
     let options = DisputeOptions { link: link.clone(), ..Default::default() };
     measure_query(client, "dispute, month", DisputeQuery { options, content, ..Default::default() }).await?;
     let range = RangeParameters { month: Some(month), ..Default::default() };
-    for (name, link) in [("comparison, months", None), ("comparison of a group, months", Some(link))] {
+    for (name, link) in [
+        ("comparison, months", None),
+        ("comparison of 12 links", Some("half".to_owned())),
+        ("comparison of 24 links", Some(link)),
+    ] {
         measure_query(
             client,
             name,

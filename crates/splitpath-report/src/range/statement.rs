@@ -201,7 +201,7 @@ impl Aggregator for StatementAggregator {
         let (_, outcomes): OutcomeSection = decode_section(version, SectionKind::Outcomes)?;
         let cells = self.applications.read_cells(&self.samples.collector, version)?;
         self.samples.add_version(version)?;
-        self.applications.add_cells(version.get_header().hour_start_ms, cells);
+        cells.into_iter().for_each(|table| self.applications.add_cells(version.get_header().hour_start_ms, table));
         for (key, counters) in outcomes {
             let index = self.samples.collector.find_selected_index(key.tap, key.interval.start_ms());
             if let Some(&period_start) = index.and_then(|index| self.period_starts.range(..=index).next_back()) {

@@ -16,7 +16,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::coverage::CoverageCollector;
 use super::{Aggregator, Coverage, QueryError, RangeContext, RangeParameters, RangeQuery, Step};
-use crate::table::CellTable;
+use crate::table::{CellTable, RunKey};
 use crate::units::{compute_rate, format_variant};
 use crate::version::{CellSection, decode_section, read_tap_counters};
 use crate::{CellKey, ClassDetail, ClassName, Counters, Dimensions, SectionKind, SectionReader};
@@ -204,18 +204,33 @@ impl TrafficGroups {
         SectionKind::Cells(self.options.find_dimensions(has_interval))
     }
 
-    /// Reads the cells that pass the link and direction filters.
+    /// Reads tables whose sum is the traffic that passes the link and direction filters.
     pub fn read_cells<R: SectionReader>(
         &self,
         collector: &CoverageCollector,
         version: &R,
-    ) -> Result<CellTable, R::Error> {
-        let (_, table): CellSection =
-            decode_section(version, self.find_section(collector, version.get_header().hour_start_ms))?;
-        Ok(table.unpack_runs(|(interval, tap, direction)| {
-            (self.options.link.is_none() || collector.find_selected_index(tap, interval.start_ms()).is_some())
-                && self.options.direction.is_none_or(|filter| filter == direction)
-        })?)
+    ) -> Result<Vec<CellTable>, R::Error> {
+        let (options, section) = (&self.options, self.find_section(collector, version.get_header().hour_start_ms));
+        let (tap_names, table): CellSection = decode_section(version, section)?;
+        let is_selected = |(interval, tap, direction): RunKey| {
+            (options.link.is_none() || collector.find_selected_index(tap, interval.start_ms()).is_some())
+                && options.direction.is_none_or(|filter| filter == direction)
+        };
+        // For most of the links, it is faster to subtract the others from the rollup of all (journal/bills.md).
+        if let SectionKind::Cells(dimensions) = section
+            && options.link.is_some()
+            && options.direction.is_none()
+            && !options.is_grouped_by(Dimension::Link)
+            && !options.is_grouped_by(Dimension::Direction)
+            && 2 * collector.iter_links().count() > tap_names.len()
+        {
+            let (_, all_links): CellSection =
+                decode_section(version, SectionKind::Cells(Dimensions { has_link: false, ..dimensions }))?;
+            let mut other_links = table.unpack_runs(|key| !is_selected(key))?;
+            other_links.cells.iter_mut().for_each(|(_, counters)| *counters = Counters::default() - *counters);
+            return Ok(vec![all_links.unpack_runs(|_| true)?, other_links]);
+        }
+        Ok(vec![table.unpack_runs(is_selected)?])
     }
 
     /// Returns the index of the group of `name`, or `None` if a filter excludes it.
@@ -280,12 +295,13 @@ impl TrafficGroups {
         }
     }
 
-    pub fn finish(self, context: &RangeContext, coverage: Coverage) -> Result<TrafficReport, QueryError> {
+    pub fn finish(mut self, context: &RangeContext, coverage: Coverage) -> Result<TrafficReport, QueryError> {
         if self.groups.len() > MAX_ROW_COUNT {
             return Err(QueryError(format!(
                 "the result exceeds the limit of {MAX_ROW_COUNT} rows: use a shorter range, a longer step or a filter"
             )));
         }
+        self.groups.retain(|_, counters| *counters != Counters::default());
         let total: Counters = self.groups.values().copied().sum();
         let describe_filter = |dimension: Dimension| Some((dimension.to_string(), self.options.get_filter(dimension)?));
         Ok(TrafficReport {
@@ -312,7 +328,7 @@ impl Aggregator for TrafficAggregator {
         if self.groups.groups.len() <= MAX_ROW_COUNT {
             let (cells, header) = (self.groups.read_cells(&self.collector, version)?, version.get_header());
             self.collector.add_version(header, &read_tap_counters(version)?);
-            self.groups.add_cells(header.hour_start_ms, cells);
+            cells.into_iter().for_each(|table| self.groups.add_cells(header.hour_start_ms, table));
         }
         Ok(())
     }
