@@ -31,12 +31,13 @@ struct Arguments {
 struct BuilderOutput {
     builder: BatchBuilder,
     selector: LinkSelector,
+    link: LinkOptions,
     record_count: usize,
 }
 
 impl RecordOutput for BuilderOutput {
     fn emit_records(&mut self, records: &[Record], observations: &[Observation]) {
-        self.selector.count_activity(&LinkOptions::default(), records, observations);
+        self.selector.count_activity(&self.link, records, observations);
         self.record_count += records.len();
         assert_eq!(self.builder.push_records(records), records.len(), "--batch-records is too large");
     }
@@ -70,8 +71,12 @@ fn digest_batch(mut batch: Batch) -> Result<(usize, u64)> {
 fn main() -> Result<()> {
     let Arguments { file, batch_records, verify, options } = Arguments::parse();
     let mut collector = Collector::new(CollectorSettings { options, ..CollectorSettings::default() });
-    let mut output =
-        BuilderOutput { builder: BatchBuilder::new(0), selector: LinkSelector::default(), record_count: 0 };
+    let mut output = BuilderOutput {
+        builder: BatchBuilder::new(0),
+        selector: LinkSelector::default(),
+        link: LinkOptions::default(),
+        record_count: 0,
+    };
     let (mut file, mut buffer, exporter) =
         (std::fs::File::open(file)?, Vec::new(), Exporter::Udp(([192, 0, 2, 1], 4739).into()));
     let (mut cpu_time, mut stored_bytes, mut entry_count, mut digest) = (Duration::ZERO, 0, 0, 0u64);

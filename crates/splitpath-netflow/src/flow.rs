@@ -301,7 +301,7 @@ fn read_flags_and_roles(
     has_merged_flags: bool,
 ) -> ([u8; 2], [Role; 2]) {
     let mask = PROTOCOL_MASKS[usize::from(protocol)].1;
-    let initial_flags = values.get_flags(Target::InitialTcpFlags) & mask;
+    let initial_flags = values.get_or_zero(Target::InitialTcpFlags) as u8 & mask;
     let mut forward_flags = values.get_flags(Target::TcpFlags) & mask | initial_flags;
     let mut reverse_flags = values.get_flags(Target::ReverseTcpFlags) & mask;
     if has_merged_flags {

@@ -49,7 +49,9 @@ impl RecordOutput for LinkOutput<'_> {
             let emit_record = |record: &Record| self.records.emit_record(record);
             selector.select_records(options, records, observations, findings, emit_record);
         } else if let Some(prefixes) = subscriber_prefixes {
-            records.iter().for_each(|&record| self.records.emit_record(&prefixes.assign_direction(record)));
+            let mut records = records.to_vec();
+            prefixes.assign_directions(&mut records);
+            self.records.emit_records(&records, observations);
         } else {
             self.records.emit_records(records, observations);
         }

@@ -4,6 +4,8 @@ use ipnet::IpNet;
 use splitpath_record::{Address, Direction, Record};
 use std::sync::Arc;
 
+const EMPTY_RANGE: (u128, u128) = (1, 0);
+
 /// A set of addresses. Cloning it is cheap.
 #[derive(Clone, Debug)]
 pub struct SubscriberPrefixes {
@@ -23,28 +25,36 @@ impl SubscriberPrefixes {
             // Two prefixes are disjoint or nested, and the outer one sorts first.
             ranges.sort_by_key(|&(first, last)| (first, std::cmp::Reverse(last)));
             ranges.dedup_by(|inner, outer| inner.1 <= outer.1);
+            ranges.extend(ranges.is_empty().then_some(EMPTY_RANGE));
         }
         (!prefixes.is_empty()).then(|| Self { ranges: Arc::new(ranges) })
     }
 
-    #[inline]
-    fn contains(&self, address: Address) -> bool {
+    /// The result is unpredictable, so nothing here branches on it.
+    #[inline(always)]
+    fn contains(&self, address: &Address) -> bool {
         let (ranges, number) = (&self.ranges[usize::from(address.is_ipv4())], u128::from_be_bytes(address.0));
-        ranges.get(ranges.partition_point(|&(_, last)| last < number)).is_some_and(|&(first, _)| first <= number)
+        let (first, last) = ranges[ranges[..ranges.len() - 1].partition_point(|&(_, last)| last < number)];
+        (first <= number) & (number <= last)
     }
 
     /// Returns `record` with its own direction, or else the one that its addresses give.
+    #[inline(always)]
+    pub(crate) fn assign_direction<'a>(&self, mut record: Record<'a>) -> Record<'a> {
+        self.assign_directions(std::slice::from_mut(&mut record));
+        record
+    }
+
+    /// Like `assign_direction` for each of `records`.
     #[inline]
-    pub(crate) fn assign_direction<'a>(&self, record: Record<'a>) -> Record<'a> {
-        if record.direction != Direction::Unknown {
-            return record;
+    pub(crate) fn assign_directions(&self, records: &mut [Record]) {
+        const DIRECTIONS: &[[Direction; 2]; 2] =
+            &[[Direction::Unknown, Direction::In], [Direction::Out, Direction::Unknown]];
+        for record in records.iter_mut().filter(|record| record.direction == Direction::Unknown) {
+            let (has_source, has_destination) =
+                (self.contains(&record.source.address), self.contains(&record.destination.address));
+            record.direction = DIRECTIONS[usize::from(has_source)][usize::from(has_destination)];
         }
-        let direction = match (self.contains(record.source.address), self.contains(record.destination.address)) {
-            (false, true) => Direction::In,
-            (true, false) => Direction::Out,
-            _ => Direction::Unknown,
-        };
-        Record { direction, ..record }
     }
 }
 
