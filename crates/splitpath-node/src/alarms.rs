@@ -50,6 +50,8 @@ impl AlarmInput<'_> {
     pub async fn fetch_alarms(&self, client: &ControlClient) -> Result<Vec<Alarm>> {
         let (clock, repair_alarm, findings) =
             tokio::join!(biased; client.fetch_clock(), fetch_repair_alarm(client), fetch_implausible_traffic(client));
+        // A lone node, as after a restore, has no cluster clock.
+        let now_ms = clock.map_or_else(|_| client.environment().host.get_wall_time_ms(), |clock| clock.get_time_ms());
         let storage_messages = self.replication.alarms.iter().cloned().chain(repair_alarm?);
         // An unreadable archive raises the repair alarm, and must not hide the other conditions.
         let implausible = findings.into_iter().flatten();
@@ -57,7 +59,7 @@ impl AlarmInput<'_> {
             .chain(storage_messages.map(|message| Alarm::new(AlarmKind::Storage, message)))
             .chain(self.engine.alarms.iter().map(|message| Alarm::new(AlarmKind::Processing, message.clone())))
             .chain(self.iter_stalled_taps())
-            .chain(self.iter_fencing_taps(clock?.get_time_ms()))
+            .chain(self.iter_fencing_taps(now_ms))
             .chain(self.diagnostics.iter().flat_map(iter_input_alarms))
             .chain(
                 implausible
