@@ -6,7 +6,6 @@ use serde::{Deserialize, Serialize};
 use splitpath_record::Address;
 use std::fmt;
 use std::net::IpAddr;
-use std::ops::Range;
 use std::str::FromStr;
 
 const MAX_VLAN_ID: u16 = 4095;
@@ -94,12 +93,10 @@ impl fmt::Display for InterfaceMapping {
 }
 
 /// The mappings of a tap process, and the link whose records are selected. The default selects all records.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct LinkOptions {
-    /// By index modulo 64, and then the most specific one first.
+    /// By index, and then the most specific one first.
     mappings: Vec<InterfaceMapping>,
-    /// The part of `mappings` with each index modulo 64.
-    mapping_ranges: Vec<Range<usize>>,
     /// `None` is the link that has the tap's name.
     selected_link: Option<String>,
     /// A bit for each index modulo 64 that can concern the selected link, by `get_missing_fields`.
@@ -111,19 +108,13 @@ fn get_missing_fields<T>(exporter: Option<T>, vlan: Option<u16>) -> usize {
     usize::from(exporter.is_none()) | usize::from(vlan.is_none()) << 1
 }
 
-impl Default for LinkOptions {
-    fn default() -> Self {
-        Self::from_sorted(Vec::new(), None)
-    }
-}
-
 impl LinkOptions {
     /// Returns the options that select the link `tap_name`.
     pub fn new(tap_name: &str, mappings: &[InterfaceMapping]) -> Result<Self> {
         let mut mappings = mappings.to_vec();
         mappings.iter_mut().for_each(|mapping| drop(mapping.link.take_if(|link| link == tap_name)));
         mappings.sort_by_key(|mapping| {
-            (mapping.index % u64::BITS, mapping.exporter.is_none(), mapping.vlan.is_none(), mapping.get_key())
+            (mapping.index, mapping.exporter.is_none(), mapping.vlan.is_none(), mapping.get_key())
         });
         mappings.dedup();
         for [first, second] in mappings.array_windows() {
@@ -145,9 +136,7 @@ impl LinkOptions {
             };
             mappings.iter().filter(is_relevant).fold(0, |bits, mapping| bits | 1u64.wrapping_shl(mapping.index))
         });
-        let find_start = |remainder| mappings.partition_point(|mapping| mapping.index % u64::BITS < remainder);
-        let mapping_ranges = (0..u64::BITS).map(|remainder| find_start(remainder)..find_start(remainder + 1)).collect();
-        Self { mappings, mapping_ranges, selected_link, index_bits }
+        Self { mappings, selected_link, index_bits }
     }
 
     /// Returns the options of each link that the mappings name. The link that has the tap's name comes first.
@@ -217,8 +206,8 @@ impl LinkOptions {
     /// Returns the most specific mapping of `interface`, or the cause why the record's fields cannot decide it.
     #[inline]
     fn find_mapping(&self, interface: &Interface) -> Result<Option<&InterfaceMapping>, &'static str> {
-        let range = self.mapping_ranges[(interface.index % u64::BITS) as usize].clone();
-        for mapping in self.mappings[range].iter().filter(|mapping| mapping.index == interface.index) {
+        let first_index = self.mappings.partition_point(|mapping| mapping.index < interface.index);
+        for mapping in self.mappings[first_index..].iter().take_while(|mapping| mapping.index == interface.index) {
             let (exporters, vlans) = (mapping.exporter.zip(interface.exporter), mapping.vlan.zip(interface.vlan));
             if exporters.is_some_and(|(mapped, stated)| Address::from(mapped) != stated)
                 || vlans.is_some_and(|(mapped, stated)| mapped != stated)

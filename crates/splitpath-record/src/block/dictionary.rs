@@ -33,7 +33,10 @@ impl Dictionary {
         let value = &value[..value.len().min(u8::MAX.into())];
         let Self { hasher, slots, encoded } = self;
         let index = slots.len() as u32;
-        let is_match = |slot: &Slot| slot.get_value(encoded) == value;
+        // glibc's AVX-512 `memcmp` takes about 100 ns on the dangling pointer of an empty slice.
+        let is_match = |slot: &Slot| {
+            if value.is_empty() { slot.get_value(encoded).is_empty() } else { slot.get_value(encoded) == value }
+        };
         match slots.entry(hasher.hash_one(value), is_match, |slot| hasher.hash_one(slot.get_value(encoded))) {
             Entry::Occupied(slot) => slot.get().index,
             Entry::Vacant(slot) => {

@@ -1,8 +1,8 @@
 //! Sources that do not end: sockets, standard input and a watched directory.
 //!
 //! Receiver threads append their input to the spool, whether or not the cluster is reachable. [`SpoolSource`] decodes
-//! the synced part of the spool, and deletes what is saved. Each link of a tap reads the spool with its own
-//! decoder and position. The simulator runs the spool without the threads, through [`SpoolWriter`].
+//! the synced part of the spool, and deletes what is saved. Each link of a tap has its own position in the
+//! spool. The simulator runs the spool without the threads, through [`SpoolWriter`].
 
 mod clock;
 mod directory_source;
