@@ -77,3 +77,5 @@ That is a tie within the noise: compiling paid for the new rules and no more. Ab
 cache misses in the interim table, because any TCP record with SYN may repeat the SYN of an interim record. The next steps
 are to hash a whole run and prefetch its buckets before the look-ups, and to write the run as columns. Learning that an
 exporter never repeats SYN would skip most look-ups, but was left out because labels would then depend on the input's history.
+
+decoder-speed.md continues from here.
