@@ -2,8 +2,8 @@
 
 use crate::leader::diagnostics::{DiagnosticsReport, ListDiagnostics};
 use crate::locator::{Locator, REQUEST_TIMEOUT};
-use crate::protocol::{ListVoters, Propose, ReadState, VoterList};
-use crate::{ClusterState, Command, ControlError};
+use crate::protocol::{ListVoters, Propose, ReadMembership, ReadState, VoterList};
+use crate::{ClusterState, Command, ControlError, MembershipState};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use splitpath_runtime::{Environment, Rpc, RpcError};
@@ -35,10 +35,16 @@ impl ControlClient {
         let Some((next_request, state)) = self.locator.call_leader(&request, REQUEST_TIMEOUT).await? else {
             return Ok(cached);
         };
-        self.locator.update_addresses(&state);
+        self.locator.update_addresses(&state.membership);
         let state = Arc::new(state);
         *self.cached_state.lock() = (next_request, state.clone());
         Ok(state)
+    }
+
+    /// Like `fetch_state`, for the membership alone. It is transferred only if it differs from `known`.
+    pub async fn fetch_membership(&self, known: &MembershipState) -> Result<MembershipState, ControlError> {
+        let changed = self.locator.call_leader(&ReadMembership::from_known(known), REQUEST_TIMEOUT).await?;
+        Ok(changed.inspect(|membership| self.locator.update_addresses(membership)).unwrap_or_else(|| known.clone()))
     }
 
     pub async fn fetch_voters(&self) -> Result<VoterList, ControlError> {

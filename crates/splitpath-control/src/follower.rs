@@ -49,7 +49,7 @@ pub async fn follow_leader(service: &Service) -> Result<()> {
                 if !is_connected {
                     tracing::warn!("{cause}");
                 }
-                service.locator.update_addresses(&service.state.borrow());
+                service.locator.update_addresses(&service.state.borrow().membership);
                 None
             }
             Err(ControlError::Rejected(cause)) => {

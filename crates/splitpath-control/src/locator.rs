@@ -1,7 +1,7 @@
 //! Finds the leader, and sends requests to it.
 
 use crate::protocol::{Announcement, LeaderResult, NotLeader};
-use crate::{ClusterState, ControlError, Rejection};
+use crate::{ControlError, MembershipState, Rejection};
 use parking_lot::Mutex;
 use splitpath_runtime::{Environment, RetryPolicy, Rpc};
 use std::collections::{BTreeSet, VecDeque};
@@ -53,8 +53,8 @@ impl Locator {
     }
 
     /// Replaces the candidates after the first by the members that are up, the other members, and the seeds.
-    pub fn update_addresses(&self, state: &ClusterState) {
-        let mut members: Vec<_> = state.membership.members.values().collect();
+    pub fn update_addresses(&self, membership: &MembershipState) {
+        let mut members: Vec<_> = membership.members.values().collect();
         members.sort_by_key(|member| !member.is_up());
         let mut candidates = self.candidates.lock();
         let first = candidates.addresses.pop_front();

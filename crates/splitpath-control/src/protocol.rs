@@ -1,9 +1,9 @@
 //! The requests of the control service, apart from Raft's own.
 
 use crate::raft::{EncodedCommand, Outcome};
-use crate::{ClusterState, Command, NodeDescriptor, Rejection};
+use crate::{ClusterState, Command, MembershipState, NodeDescriptor, Rejection};
 use serde::{Deserialize, Serialize};
-use splitpath_record::NodeId;
+use splitpath_record::{Digest, NodeId};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
@@ -32,6 +32,7 @@ declare_rpcs! {
     104, Node, ReadVersion => LeaderResult<u64>;
     105, Read, ReadState => LeaderResult<Option<(ReadState, ClusterState)>>;
     106, Read, ListVoters => LeaderResult<VoterList>;
+    107, Read, ReadMembership => LeaderResult<Option<MembershipState>>;
     130, Read, ReadWallClock => u64;
 }
 
@@ -104,6 +105,19 @@ pub struct VoterList {
     pub leader: NodeId,
     /// During a change, both the former and the new voters.
     pub voters: BTreeSet<NodeId>,
+}
+
+/// Like [`ReadState`], for the membership alone. All taps poll it, and it rarely changes.
+#[derive(PartialEq, Serialize, Deserialize)]
+pub struct ReadMembership {
+    known_digest: Digest,
+}
+
+impl ReadMembership {
+    pub fn from_known(membership: &MembershipState) -> Self {
+        let encoded = postcard::to_vec(membership).expect("serialization to memory cannot fail");
+        Self { known_digest: Digest::from_content(&encoded) }
+    }
 }
 
 /// A linearizable read of the state, without secrets. The response is `None` if the client's copy is current, and

@@ -35,6 +35,21 @@ pub fn decode_versioned<T: Versioned>(encoded: &[u8]) -> Result<T, DecodeError> 
     }
 }
 
+/// Decodes consecutive results of [`encode_versioned`]. Only the last one may have an earlier format version.
+pub fn decode_concatenated<T: Versioned>(mut encoded: &[u8]) -> Result<Vec<T>, DecodeError> {
+    let mut values = Vec::new();
+    while let Some(body) = encoded.strip_prefix(&[T::FORMAT_VERSION]) {
+        let value;
+        (value, encoded) =
+            postcard::take_from_bytes(body).map_err(|error| DecodeError::Malformed(error.to_string()))?;
+        values.push(value);
+    }
+    if !encoded.is_empty() {
+        values.push(decode_versioned(encoded)?);
+    }
+    Ok(values)
+}
+
 pub(crate) fn encode_with_version(version: u8, value: &impl Serialize) -> Vec<u8> {
     postcard::to_vec(&(version, value)).expect("report types serialize to memory without errors")
 }

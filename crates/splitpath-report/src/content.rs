@@ -118,8 +118,7 @@ impl HourContent {
 
     /// The taps with records, withdrawn records or a non-zero quality counter.
     pub(crate) fn list_active_taps(&self) -> BTreeSet<TapId> {
-        let mut taps = BTreeSet::new();
-        taps.extend(self.totals.iter_traffic().map(|(key, ..)| key.tap));
+        let mut taps = self.totals.list_traffic_taps();
         taps.extend(self.totals.iter_outcomes().map(|(key, _)| key.tap));
         taps.extend(self.tap_counters.keys().map(|(_, tap)| tap));
         taps.extend(drop_defaults(&self.source_quality).keys().map(|(_, tap)| tap));

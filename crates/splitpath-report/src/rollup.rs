@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 use splitpath_record::Direction;
 
-use crate::Totals;
-use crate::table::CellTable;
+use crate::Interval;
+use crate::table::{PackedTable, RunKey};
 
 /// A table with at most this many cells is cheap enough to scan, and gets no rollup.
 const MIN_ROLLUP_SOURCE_CELLS: usize = 256;
@@ -50,35 +50,45 @@ impl Dimensions {
     }
 }
 
-/// Returns `full_table` followed by each rollup that has at most half the cells of its smallest source.
-pub(crate) fn build_rollups(full_table: CellTable) -> Vec<(Dimensions, CellTable)> {
-    let mut tables = vec![(Dimensions::ALL, full_table)];
+/// One of the tables of a version.
+pub(crate) struct Rollup {
+    pub dimensions: Dimensions,
+    pub table: PackedTable,
+    cell_count: usize,
+}
+
+/// Returns the full `table` followed by each rollup that has at most half the cells of its smallest source.
+pub(crate) fn build_rollups((table, cell_count): (PackedTable, usize)) -> Vec<Rollup> {
+    let mut rollups = vec![Rollup { dimensions: Dimensions::ALL, table, cell_count }];
     for dimensions in Dimensions::ROLLUPS {
-        let sources = tables.iter().filter(|(source_dimensions, _)| source_dimensions.covers(dimensions));
-        let (_, source) = sources.min_by_key(|(_, table)| table.cells.len()).expect("the full table covers all");
-        if source.cells.len() > MIN_ROLLUP_SOURCE_CELLS {
-            let rollup = project_table(source, dimensions);
-            if rollup.cells.len() * 2 <= source.cells.len() {
-                tables.push((dimensions, rollup));
+        let source = find_smallest_rollup(&rollups, dimensions);
+        if source.cell_count > MIN_ROLLUP_SOURCE_CELLS {
+            let (table, cell_count) = project_table(&source.table, dimensions);
+            if cell_count * 2 <= source.cell_count {
+                rollups.push(Rollup { dimensions, table, cell_count });
             }
         }
     }
-    tables
+    rollups
+}
+
+pub(crate) fn find_smallest_rollup(rollups: &[Rollup], required: Dimensions) -> &Rollup {
+    let sources = rollups.iter().filter(|rollup| rollup.dimensions.covers(required));
+    sources.min_by_key(|rollup| rollup.cell_count).expect("the full table covers all")
 }
 
 /// Sums `source` over the dimensions that `dimensions` lacks, whose key fields take a fixed value.
-fn project_table(source: &CellTable, dimensions: Dimensions) -> CellTable {
-    let mut totals = Totals::default();
-    let intern_projected = |name: &crate::ClassName| match dimensions.class {
-        ClassDetail::None => totals.intern_class("", ""),
-        ClassDetail::Label => totals.intern_class(&name.label, ""),
-        ClassDetail::Application => totals.intern_class(&name.label, &name.application),
+fn project_table(source: &PackedTable, dimensions: Dimensions) -> (PackedTable, usize) {
+    let names = source.classes().iter().map(|name| match dimensions.class {
+        ClassDetail::None => ("", ""),
+        ClassDetail::Label => (&*name.label, ""),
+        ClassDetail::Application => (&*name.label, &*name.application),
+    });
+    let project_key = |(interval, tap, direction): RunKey| {
+        let interval =
+            if dimensions.has_interval { interval } else { Interval::from_time_ms(interval.hour_start_ms()) };
+        if dimensions.has_link { (interval, tap, direction) } else { (interval, 0, Direction::Unknown) }
     };
-    let class_ids: Vec<_> = source.classes.iter().map(intern_projected).collect();
-    for (key, counters) in &source.cells {
-        let time_ms = if dimensions.has_interval { key.interval.start_ms() } else { key.interval.hour_start_ms() };
-        let (tap, direction) = if dimensions.has_link { (key.tap, key.direction) } else { (0, Direction::Unknown) };
-        totals.add_traffic(time_ms, tap, direction, class_ids[key.class.index()], *counters);
-    }
-    totals.to_cell_table()
+    let runs = source.list_runs().expect("the table was just built").into_iter();
+    PackedTable::from_addends(&Vec::from_iter(names), runs.map(|(key, cells)| (project_key(key), cells)).collect())
 }

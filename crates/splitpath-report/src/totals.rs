@@ -1,6 +1,6 @@
 //! Signed, exact and mergeable traffic totals.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use indexmap::IndexSet;
 use rustc_hash::{FxBuildHasher, FxHashMap};
@@ -8,12 +8,12 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use splitpath_record::{Direction, TapId};
 
 use crate::cell::{CellKey, ClassId, ClassName, FlowOutcome, Interval, OutcomeKey};
-use crate::codec::{DecodeError, decode_versioned, encode_versioned};
+use crate::codec::{DecodeError, Versioned, decode_versioned, encode_versioned, encode_with_version};
 use crate::counters::Counters;
-use crate::table::{CellTable, PackedTable, RunKey, get_run_key};
+use crate::run::{CellRun, RunAdder, iter_cells};
+use crate::table::{PackedTable, RunKey};
 
-/// One small table per run, so that building, merging and sorting stay within the cache for any number of taps and hours.
-type Runs = BTreeMap<RunKey, FxHashMap<ClassId, Counters>>;
+type Runs = FxHashMap<RunKey, CellRun>;
 
 /// Counter deltas by (interval, tap, direction, class) and by (interval, tap, outcome).
 ///
@@ -34,8 +34,7 @@ impl Totals {
 
     /// Adds `delta` to the traffic cell of the interval that contains `time_ms`.
     pub fn add_traffic(&mut self, time_ms: u64, tap: TapId, direction: Direction, class: ClassId, delta: Counters) {
-        let run = self.runs.entry((Interval::from_time_ms(time_ms), tap, direction)).or_default();
-        *run.entry(class).or_default() += delta;
+        self.runs.entry((Interval::from_time_ms(time_ms), tap, direction)).or_default().add_cell(class, delta);
     }
 
     /// Adds `delta` to the outcome cell of the interval that contains `time_ms`.
@@ -46,14 +45,14 @@ impl Totals {
 
     /// Adds every cell of `other`.
     pub fn merge(&mut self, other: &Totals) {
-        let class_ids: Vec<ClassId> =
-            other.classes.iter().map(|name| self.intern_class(&name.label, &name.application)).collect();
-        for (&key, other_run) in &other.runs {
-            let run = self.runs.entry(key).or_default();
-            run.reserve(other_run.len().saturating_sub(run.len()));
-            for (class, delta) in other_run {
-                *run.entry(class_ids[class.index()]).or_default() += *delta;
-            }
+        let intern_name = |name| {
+            self.classes.get_index_of(name).unwrap_or_else(|| self.classes.insert_full(ClassName::clone(name)).0)
+        };
+        let class_ids: Vec<_> = other.classes.iter().map(intern_name).map(ClassId::from_index).collect();
+        let is_renumbered = class_ids.iter().enumerate().any(|(index, class)| class.index() != index);
+        let mut adder = RunAdder::default();
+        for (&key, run) in &other.runs {
+            self.runs.entry(key).or_default().add_run(run, is_renumbered.then_some(&class_ids), &mut adder);
         }
         for (key, delta) in &other.outcomes {
             *self.outcomes.entry(*key).or_default() += *delta;
@@ -62,8 +61,10 @@ impl Totals {
 
     /// Changes the sign of every cell.
     pub fn negate_cells(&mut self) {
-        let traffic = self.runs.values_mut().flat_map(FxHashMap::values_mut);
-        traffic.chain(self.outcomes.values_mut()).for_each(|counters| *counters = -*counters);
+        for run in self.runs.values_mut() {
+            iter_cells(std::mem::take(run).as_addends()).for_each(|(class, counters)| run.add_cell(class, -counters));
+        }
+        self.outcomes.values_mut().for_each(|counters| *counters = -*counters);
     }
 
     /// Removes the cells of each interval and tap for which `is_removed` holds.
@@ -72,11 +73,36 @@ impl Totals {
         self.outcomes.retain(|key, _| !is_removed(&(key.interval, key.tap)));
     }
 
+    /// Removes and returns the traffic cells of the intervals before `end`, if they take at least `min_bytes`.
+    pub fn take_traffic_before(&mut self, end: Interval, min_bytes: usize) -> Option<Totals> {
+        let lengths = self.runs.iter().filter(|(key, _)| key.0 < end).map(|(_, run)| run.as_addends().len());
+        (lengths.sum::<usize>() >= min_bytes).then(|| {
+            let runs = self.runs.extract_if(|key, _| key.0 < end).collect();
+            Self { runs, ..self.copy_classes() }
+        })
+    }
+
+    fn copy_classes(&self) -> Self {
+        Self { classes: self.classes.clone(), ..Self::default() }
+    }
+
+    /// The taps that have a non-zero traffic cell.
+    pub(crate) fn list_traffic_taps(&self) -> BTreeSet<TapId> {
+        let (mut taps, mut adder) = (BTreeSet::new(), RunAdder::default());
+        for (&(_, tap, _), run) in &self.runs {
+            if !taps.contains(&tap) && !run.sum_cells(&mut adder).is_empty() {
+                taps.insert(tap);
+            }
+        }
+        taps
+    }
+
     /// The non-zero traffic cells, in unspecified order.
     pub fn iter_traffic(&self) -> impl Iterator<Item = (CellKey, &ClassName, Counters)> {
+        let mut adder = RunAdder::default();
         self.runs.iter().flat_map(move |(&(interval, tap, direction), run)| {
-            run.iter().filter(|(_, counters)| !counters.is_zero()).map(move |(&class, counters)| {
-                (CellKey { interval, tap, direction, class }, &self.classes[class.index()], *counters)
+            iter_cells(run.sum_cells(&mut adder)).map(move |(class, counters)| {
+                (CellKey { interval, tap, direction, class }, &self.classes[class.index()], counters)
             })
         })
     }
@@ -89,9 +115,12 @@ impl Totals {
     /// Partitions the runs that have non-zero cells by the start of their hour, in milliseconds.
     pub fn split_by_hour(&self) -> BTreeMap<u64, Totals> {
         let mut hours = BTreeMap::new();
-        let create_hour = || Totals { classes: self.classes.clone(), ..Totals::default() };
-        for (&key, run) in self.runs.iter().filter(|(_, run)| !run.values().all(Counters::is_zero)) {
-            hours.entry(key.0.hour_start_ms()).or_insert_with(create_hour).runs.insert(key, run.clone());
+        let (create_hour, mut adder) = (|| self.copy_classes(), RunAdder::default());
+        for (&key, run) in &self.runs {
+            let run = run.to_summed(&mut adder);
+            if !run.as_addends().is_empty() {
+                hours.entry(key.0.hour_start_ms()).or_insert_with(create_hour).runs.insert(key, run);
+            }
         }
         for (key, counters) in self.iter_outcomes() {
             hours.entry(key.interval.hour_start_ms()).or_insert_with(create_hour).outcomes.insert(key, counters);
@@ -104,18 +133,28 @@ impl Totals {
         encode_versioned(self)
     }
 
+    /// Like [`Totals::encode`], with only the cells of the taps for which `is_selected` holds.
+    pub fn encode_taps(&self, is_selected: impl Fn(TapId) -> bool) -> Vec<u8> {
+        let mut outcomes = self.to_outcome_table();
+        outcomes.retain(|(key, _)| is_selected(key.tap));
+        encode_with_version(Self::FORMAT_VERSION, &(self.to_packed_table(is_selected).0, outcomes))
+    }
+
     /// Returns at least one encoding, each with at most `max_cell_count` traffic cells. They sum to these totals.
     pub fn encode_parts(&self, max_cell_count: usize) -> Vec<Vec<u8>> {
-        if self.iter_traffic().count() <= max_cell_count {
-            return vec![self.encode()];
+        let (table, cell_count) = self.to_packed_table(|_| true);
+        if cell_count <= max_cell_count {
+            return vec![encode_with_version(Self::FORMAT_VERSION, &(table, self.to_outcome_table()))];
         }
-        let mut outcomes = self.outcomes.clone();
-        let cells: Vec<_> = self.iter_traffic().map(|(key, _, counters)| (key, counters)).collect();
-        let encode_part = |cells: &[(CellKey, Counters)]| {
-            Self { classes: self.classes.clone(), runs: group_by_run(cells), outcomes: std::mem::take(&mut outcomes) }
-                .encode()
+        let (mut cells, mut outcomes) = (self.iter_traffic(), self.outcomes.clone());
+        let encode_part = |_| {
+            let mut part = Self { outcomes: std::mem::take(&mut outcomes), ..self.copy_classes() };
+            for (key, _, counters) in cells.by_ref().take(max_cell_count) {
+                part.add_traffic(key.interval.start_ms(), key.tap, key.direction, key.class, counters);
+            }
+            part.encode()
         };
-        cells.chunks(max_cell_count).map(encode_part).collect()
+        (0..cell_count.div_ceil(max_cell_count)).map(encode_part).collect()
     }
 
     /// Inverse of [`Totals::encode`].
@@ -123,28 +162,11 @@ impl Totals {
         decode_versioned(encoded)
     }
 
-    pub(crate) fn to_cell_table(&self) -> CellTable {
-        let mut is_used = vec![false; self.classes.len()];
-        for (key, ..) in self.iter_traffic() {
-            is_used[key.class.index()] = true;
-        }
-        let mut used_indices: Vec<usize> = (0..self.classes.len()).filter(|&index| is_used[index]).collect();
-        used_indices.sort_unstable_by_key(|&index| &self.classes[index]);
-        let mut ranks = vec![0; self.classes.len()];
-        for (rank, &index) in used_indices.iter().enumerate() {
-            ranks[index] = rank;
-        }
-        let mut cells = Vec::with_capacity(self.runs.values().map(FxHashMap::len).sum());
-        let mut sorted = Vec::new();
-        for (&(interval, tap, direction), run) in &self.runs {
-            let non_zero = run.iter().filter(|(_, counters)| !counters.is_zero());
-            sorted.extend(non_zero.map(|(class, counters)| (ClassId::from_index(ranks[class.index()]), counters)));
-            sorted.sort_unstable_by_key(|&(class, _)| class);
-            cells.extend(
-                sorted.drain(..).map(|(class, counters)| (CellKey { interval, tap, direction, class }, *counters)),
-            );
-        }
-        CellTable { classes: used_indices.iter().map(|&index| self.classes[index].clone()).collect(), cells }
+    /// Returns the traffic of the taps for which `is_selected` holds, and its cell count.
+    pub(crate) fn to_packed_table(&self, is_selected: impl Fn(TapId) -> bool) -> (PackedTable, usize) {
+        let names = Vec::from_iter(self.classes.iter().map(|name| (&*name.label, &*name.application)));
+        let runs = self.runs.iter().filter(|(key, _)| is_selected(key.1));
+        PackedTable::from_addends(&names, runs.map(|(&key, run)| (key, run.as_addends())).collect())
     }
 
     pub(crate) fn to_outcome_table(&self) -> Vec<(OutcomeKey, Counters)> {
@@ -153,27 +175,17 @@ impl Totals {
         outcomes
     }
 
-    pub(crate) fn from_tables(table: CellTable, outcomes: Vec<(OutcomeKey, Counters)>) -> Self {
-        Self {
-            classes: table.classes.into_iter().collect(),
-            runs: group_by_run(&table.cells),
-            outcomes: outcomes.into_iter().collect(),
-        }
+    pub(crate) fn from_tables(table: PackedTable, outcomes: Vec<(OutcomeKey, Counters)>) -> Result<Self, DecodeError> {
+        let mut runs = Runs::default();
+        let classes = table.into_runs(|key, run| drop(runs.insert(key, run)))?;
+        Ok(Self { classes: classes.into_iter().collect(), runs, outcomes: outcomes.into_iter().collect() })
     }
-}
-
-fn group_by_run(cells: &[(CellKey, Counters)]) -> Runs {
-    let mut runs = Runs::new();
-    for cells in cells.chunk_by(|left, right| get_run_key(&left.0) == get_run_key(&right.0)) {
-        let run = runs.entry(get_run_key(&cells[0].0)).or_default();
-        run.extend(cells.iter().map(|(key, counters)| (key.class, *counters)));
-    }
-    runs
 }
 
 impl PartialEq for Totals {
     fn eq(&self, other: &Self) -> bool {
-        self.to_cell_table() == other.to_cell_table() && self.to_outcome_table() == other.to_outcome_table()
+        self.to_packed_table(|_| true) == other.to_packed_table(|_| true)
+            && self.to_outcome_table() == other.to_outcome_table()
     }
 }
 
@@ -181,13 +193,13 @@ impl Eq for Totals {}
 
 impl Serialize for Totals {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        (self.to_cell_table().into_packed(), self.to_outcome_table()).serialize(serializer)
+        (self.to_packed_table(|_| true).0, self.to_outcome_table()).serialize(serializer)
     }
 }
 
 impl<'de> Deserialize<'de> for Totals {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let (table, outcomes): (PackedTable, _) = Deserialize::deserialize(deserializer)?;
-        Ok(Self::from_tables(table.unpack_runs(|_| true).map_err(serde::de::Error::custom)?, outcomes))
+        Self::from_tables(table, outcomes).map_err(serde::de::Error::custom)
     }
 }

@@ -8,11 +8,11 @@ use crate::codec::decode_body;
 use crate::content::drop_defaults;
 use crate::hour_report::HourSummary;
 use crate::legacy::{LEGACY_FORMAT_VERSION, TapCounterSectionV2, compute_legacy_counter_digest, encode_empty_version};
-use crate::rollup::build_rollups;
+use crate::rollup::{Rollup, build_rollups, find_smallest_rollup};
 use crate::table::PackedTable;
 use crate::{
-    CheckError, Counters, DecodeError, Dimensions, HourContent, HourReport, Interval, OutcomeKey, Section, SectionKind,
-    Totals, VersionHeader, Versioned, decode_versioned, encode_versioned,
+    CheckError, ClassDetail, Counters, DecodeError, Dimensions, HourContent, HourReport, Interval, OutcomeKey, Section,
+    SectionKind, Totals, VersionHeader, Versioned, decode_versioned, encode_versioned,
 };
 
 pub(crate) type TapNames = BTreeMap<TapId, String>;
@@ -47,7 +47,7 @@ pub trait SectionReader {
         let header = self.get_header();
         Ok(HourContent {
             hour_start_ms: header.hour_start_ms,
-            totals: Totals::from_tables(table.unpack_runs(|_| true)?, outcomes),
+            totals: Totals::from_tables(table, outcomes)?,
             tap_names,
             tap_counters,
             source_quality,
@@ -106,14 +106,16 @@ impl ReportVersion {
         let mut version = Self { header, body: Vec::new() };
         let tap_names: TapNames =
             content.list_active_taps().into_iter().map(|tap| (tap, content.tap_names[&tap].clone())).collect();
-        let full_table = content.totals.to_cell_table();
-        version.append_section(SectionKind::Summary, &HourSummary::new(content, &tap_names, &full_table));
+        let rollups = build_rollups(content.totals.to_packed_table(|_| true));
+        let label_table = &find_smallest_rollup(&rollups, Dimensions::new(false, true, ClassDetail::Label)).table;
+        let label_table = label_table.clone().unpack_runs(|_| true).expect("the table was just built");
+        version.append_section(SectionKind::Summary, &HourSummary::new(content, &tap_names, &label_table));
         let tap_counters: TapCounterSection =
             (content.tap_counters.clone(), drop_defaults(&content.source_quality), drop_defaults(&content.withdrawn));
         version.append_section(SectionKind::TapCounters, &tap_counters);
         version.append_section(SectionKind::Outcomes, &(tap_names.clone(), content.totals.to_outcome_table()));
-        for (dimensions, table) in build_rollups(full_table).into_iter().rev() {
-            version.append_section(SectionKind::Cells(dimensions), &(tap_names.clone(), table.into_packed()));
+        for Rollup { dimensions, table, .. } in rollups.into_iter().rev() {
+            version.append_section(SectionKind::Cells(dimensions), &(tap_names.clone(), table));
         }
         Ok(version)
     }

@@ -97,6 +97,7 @@ pub(crate) async fn maintain_eligible_set(
     let mut committed = CommittedSet { client, sender, version: 0, nodes, zones };
     let (mut avoided_until, mut only_zone) = (BTreeMap::new(), None);
     let (mut refreshed_at, mut needs_refresh) = (Instant::now(), true);
+    let mut membership = MembershipState::default();
     loop {
         sleep(CHECK_INTERVAL).await;
         let now = Instant::now();
@@ -106,13 +107,13 @@ pub(crate) async fn maintain_eligible_set(
         if now < refreshed_at + if needs_refresh { MIN_REFRESH_INTERVAL } else { REFRESH_INTERVAL } {
             continue;
         }
-        let state = retry_operation("read the membership", None, || client.fetch_state()).await?;
+        membership = retry_operation("read the membership", None, || client.fetch_membership(&membership)).await?;
         refreshed_at = Instant::now();
         avoided_until.retain(|_, deadline| *deadline > now);
         let reachable_zone = sender.window.lock().find_only_reachable_zone(refreshed_at);
         only_zone = reachable_zone.map(|zone| (zone, refreshed_at + AVOIDANCE_DURATION)).or(only_zone);
         // Once the cluster has seen the zone fail, it also knows first when the zone is back.
-        only_zone.take_if(|(_, deadline)| *deadline <= now || !state.membership.has_two_zones());
+        only_zone.take_if(|(_, deadline)| *deadline <= now || !membership.has_two_zones());
         let is_busy = sender.window.lock().saved_bytes() >= MIN_ROTATION_BYTES;
         let period_index = client.environment().host.get_wall_time_ms() / ROTATION_PERIOD_MS;
         let placement = Placement {
@@ -122,8 +123,8 @@ pub(crate) async fn maintain_eligible_set(
             only_zone: only_zone.as_ref().map(|(zone, _)| zone.as_str()),
             rotation: if is_busy { period_index as usize } else { 0 },
         };
-        let destinations = placement.choose_destinations(&state.membership);
-        needs_refresh = is_degraded(&state.membership, &destinations);
+        let destinations = placement.choose_destinations(&membership);
+        needs_refresh = is_degraded(&membership, &destinations);
         if destinations.len() >= COPY_COUNT {
             committed.change_destinations(&destinations).await?;
         }

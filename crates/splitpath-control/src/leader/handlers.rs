@@ -1,8 +1,8 @@
 //! Serves proposals, reads and the nodes' long polls.
 
 use crate::protocol::{
-    Follow, FollowResponse, LeaderResult, ListVoters, NotLeader, POLL_DURATION, Propose, ReadState, ReadVersion,
-    ReadWallClock, Update, VoterList,
+    Follow, FollowResponse, LeaderResult, ListVoters, NotLeader, POLL_DURATION, Propose, ReadMembership, ReadState,
+    ReadVersion, ReadWallClock, Update, VoterList,
 };
 use crate::raft::state_machine::AppliedState;
 use crate::raft::{EncodedCommand, Outcome};
@@ -44,6 +44,11 @@ pub fn register_handlers(service: &Arc<Service>, router: &Router) {
     });
     service.register_handler(router, async |service, _: Request<ReadVersion>| {
         Ok(read_state(&service, ReadPolicy::ReadIndex.into()).await.map(|state| state.version))
+    });
+    service.register_handler(router, async |service, request: Request<ReadMembership>| {
+        Ok(read_state(&service, ReadPolicy::ReadIndex.into()).await.map(|state| {
+            (request.header != ReadMembership::from_known(&state.membership)).then(|| state.membership.clone())
+        }))
     });
     service.register_handler(router, async |service, request: Request<ReadState>| {
         Ok(read_state(&service, ReadPolicy::ReadIndex.into()).await.map(|state| {

@@ -4,6 +4,7 @@ mod capacity;
 mod corrections;
 mod inventories;
 mod losses;
+mod open_sums;
 mod overload;
 mod planner;
 mod publisher;

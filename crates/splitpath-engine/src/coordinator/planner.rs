@@ -11,10 +11,10 @@ use anyhow::{Context, Result};
 use futures::future::join_all;
 use splitpath_control::ClusterState;
 use splitpath_control::state::processing::{
-    BlockSelection, BlockStatus, BlockStatuses, Plan, Revision, TrackChange, get_closed_until_ms,
+    BlockSelection, BlockStatus, BlockStatuses, Plan, PrefetchChange, Revision, TrackChange, get_closed_until_ms,
 };
 use splitpath_control::state::streams::StreamStatus;
-use splitpath_record::time::SLICE_MS;
+use splitpath_record::time::{SLICE_MS, format_time};
 use splitpath_record::{SequenceSet, StreamId};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -51,6 +51,7 @@ impl Coordinator {
         loop {
             states.mark_unchanged();
             inventories.mark_unchanged();
+            let started_at = Instant::now();
             self.add_new_batches(&mut planner).await;
             // The first input must be known by slice if it is ready, or is the next to be.
             while let Some(selections) =
@@ -67,10 +68,17 @@ impl Coordinator {
                 &PlanContext { state: &state, config, inventories: &inventories.borrow(), now: Instant::now() },
                 wall_time_ms,
             );
+            let get_closed_ms = |time_ms| get_closed_until_ms(time_ms, &state.settings.join);
+            let step_ms = plan.as_ref().and_then(|plan| plan.step.as_ref()).map(|(step, _)| step.time_ms.clone());
+            let closing_ms = step_ms.filter(|time_ms| get_closed_ms(time_ms.end) > get_closed_ms(time_ms.start));
             drop(state);
             if let Some(plan) = plan {
                 if self.services.change_track(revision, TrackChange::Plan(Box::new(plan))).await?.is_err() {
                     return Ok(());
+                }
+                if let Some(time_ms) = closing_ms {
+                    let (until, elapsed) = (format_time(time_ms.end), started_at.elapsed());
+                    tracing::info!(until, ?elapsed, "planned a closing step");
                 }
                 planner.plan_count += 1;
                 continue;
@@ -207,7 +215,7 @@ impl Planner {
         let ready_until_ms = self.steps.get_ready_until_ms();
         let is_waiting_for_watermarks = step.is_none() && !self.catalog.has_input_before(ready_until_ms);
         let prefetch = is_waiting_for_watermarks.then(|| self.steps.reads.extend_prefetch(context, &self.catalog));
-        let prefetch = prefetch.flatten().map(Arc::new);
+        let prefetch = prefetch.flatten().map(|prefetch| PrefetchChange::new(track.prefetch.as_deref(), prefetch));
         let is_position_behind = has_batches_beyond(state, |stream| track.get_batch_count(stream))
             && state
                 .streams

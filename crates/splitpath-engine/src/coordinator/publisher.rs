@@ -2,6 +2,7 @@
 
 use super::Coordinator;
 use super::losses::mark_losses;
+use super::open_sums::OpenSums;
 use super::reduction::sum_totals;
 use super::sums::{HourSums, SUM_WORK_CLASS, push_unique};
 use crate::services::{Retry, Services};
@@ -10,7 +11,7 @@ use futures::future::try_join;
 
 use splitpath_control::ClusterState;
 use splitpath_control::state::processing::{
-    BlobPurpose, LateBlocks, Revision, Span, SpanSum, Track, TrackChange, find_publishable_hours, get_closed_until_ms,
+    BlobPurpose, LateBlocks, Revision, Span, Track, TrackChange, find_publishable_hours, get_closed_until_ms,
 };
 use splitpath_record::time::{HOUR_MS, format_time};
 use splitpath_report::HourContent;
@@ -24,9 +25,11 @@ impl Coordinator {
     pub(super) async fn publish_track(&self, revision: Revision) {
         let mut states = self.services.control.subscribe();
         let mut retry = Retry::new(&self.services, format!("publishing revision {revision}"));
+        let mut open_sums = OpenSums::default();
         loop {
             states.mark_unchanged();
-            let is_successful = retry.check_result(self.advance_publication(revision).await).await.is_some();
+            let is_successful =
+                retry.check_result(self.advance_publication(revision, &mut open_sums).await).await.is_some();
             if is_successful && states.changed().await.is_err() {
                 return;
             }
@@ -34,50 +37,56 @@ impl Coordinator {
     }
 
     /// Proposes the next publication or sum of `revision`, if one is possible.
-    async fn advance_publication(&self, revision: Revision) -> Result<()> {
+    async fn advance_publication(&self, revision: Revision, open_sums: &mut OpenSums) -> Result<()> {
         let _publication_guard = self.publication_lock.lock().await;
         let state = self.services.control.get_state();
         let track = state.processing.find_track(revision).context("the revision has been replaced")?;
         if let Some(hours_ms) = find_publishable_hours(&state) {
             self.publish_hours(&state, hours_ms).await?;
         } else if let Some(span) = track.spans.front().filter(|span| span.totals.is_complete()) {
-            let started_at = Instant::now();
-            self.services.change_track(revision, self.sum_span(&state, track, span).await?).await??;
-            tracing::debug!(revision, until = format_time(span.time_ms.end), elapsed = ?started_at.elapsed(), "summed a span");
+            self.sum_span(&state, track, span, open_sums).await?;
         }
         Ok(())
     }
 
-    async fn sum_span(&self, state: &ClusterState, track: &Track, span: &Span) -> Result<TrackChange> {
-        let services = &*self.services;
+    async fn sum_span(&self, state: &ClusterState, track: &Track, span: &Span, open_sums: &mut OpenSums) -> Result<()> {
+        let (services, started_at) = (&*self.services, Instant::now());
         let blobs = span.totals.parts.iter().map(|part| part.blob.clone()).collect();
         let (totals, mut sums) =
-            try_join(sum_totals(services, blobs), HourSums::load_blobs(services, &track.open_hours)).await?;
-        sums.add_counters(&span.counters);
+            try_join(sum_totals(services, blobs), std::mem::take(open_sums).update_to(services, &track.open_hours))
+                .await?;
+        let reduced_at = Instant::now();
+        sums.recent.add_counters(&span.counters);
         let add_totals = move || {
-            sums.add_totals(&totals);
+            sums.recent.add_totals(&totals);
             sums
         };
-        let mut closed = services.environment.run_blocking(SUM_WORK_CLASS, add_totals).await;
+        let mut sums = services.environment.run_blocking(SUM_WORK_CLASS, add_totals).await;
         let first_open_ms = get_closed_until_ms(span.time_ms.start, &state.settings.join);
         ensure!(
-            closed.0.range(..first_open_ms).next().is_none(),
+            sums.recent.0.range(..first_open_ms).next().is_none(),
             "a commit changes an hour before {}",
             format_time(first_open_ms)
         );
         let get_labelled_ms = |time_ms: u64| time_ms.saturating_sub(state.settings.join.get_lookahead_ms());
         for step in track.steps.iter().filter(|step| span.time_ms.contains(&step.time_ms.start)) {
-            closed.add_rules(get_labelled_ms(step.time_ms.start)..get_labelled_ms(step.time_ms.end), &step.rules);
+            sums.recent.add_rules(get_labelled_ms(step.time_ms.start)..get_labelled_ms(step.time_ms.end), &step.rules);
         }
-        span.position.iter().for_each(|(&stream, position)| closed.add_batches(stream, position.batch_count));
-        let open = HourSums(closed.0.split_off(&get_closed_until_ms(span.time_ms.end, &state.settings.join)));
+        span.position.iter().for_each(|(&stream, position)| sums.recent.add_batches(stream, position.batch_count));
         let purpose = BlobPurpose { revision: track.revision, time_ms: span.time_ms.end };
-        let (open_hours, closed_hours) =
-            try_join(open.store_blobs(services, purpose), closed.store_blobs(services, purpose)).await?;
-        Ok(TrackChange::Sum {
-            sum: SpanSum { end_ms: span.time_ms.end, open_hours, closed_hours },
-            sums_version: state.processing.sums_version,
-        })
+        let sum;
+        (sum, *open_sums) = sums.store_span(services, purpose, &state.settings.join).await?;
+        let (is_closing, stored_at) = (!sum.closed_hours.is_empty(), Instant::now());
+        let change = TrackChange::Sum { sum, sums_version: state.processing.sums_version };
+        services.change_track(track.revision, change).await??;
+        let (until, reduce, store) = (format_time(span.time_ms.end), reduced_at - started_at, stored_at - reduced_at);
+        let commit = stored_at.elapsed();
+        if is_closing {
+            tracing::info!(until, ?reduce, ?store, ?commit, "summed a closing span");
+        } else {
+            tracing::debug!(until, ?reduce, ?store, ?commit, "summed a span");
+        }
+        Ok(())
     }
 
     async fn publish_hours(&self, state: &ClusterState, hours_ms: Range<u64>) -> Result<()> {
@@ -88,9 +97,12 @@ impl Coordinator {
         for hours_ms in divide_hours(&processing.live, hours_ms.clone()) {
             draft.add_hours(load_closed_hours(&self.services, state, &processing.live, hours_ms).await?).await?;
         }
+        let built_at = Instant::now();
         let change = TrackChange::Publish { publication: draft.finish().await?, sums_version: processing.sums_version };
+        let replicated_at = Instant::now();
         self.services.change_track(processing.live.revision, change).await??;
-        tracing::info!(until = format_time(hours_ms.end), reason, elapsed = ?started_at.elapsed(), "published");
+        let (build, replicate, commit) = (built_at - started_at, replicated_at - built_at, replicated_at.elapsed());
+        tracing::info!(until = format_time(hours_ms.end), reason, ?build, ?replicate, ?commit, "published");
         Ok(())
     }
 }

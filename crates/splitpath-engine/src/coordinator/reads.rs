@@ -116,6 +116,7 @@ fn subtract_prefetch(
 #[cfg(test)]
 mod tests {
     use super::*;
+    use splitpath_control::state::processing::PrefetchChange;
     use std::ops::Range;
 
     const STREAM: StreamId = StreamId { tap: 0, epoch: 0 };
@@ -136,6 +137,16 @@ mod tests {
         let (reads, rest) = subtract_prefetch(Some(&prefetch), SLICE_MS, vec![(STREAM, (0..10).into(), 1000)]);
         assert_eq!(reads, prefetch.reads[..2]);
         assert_eq!(rest, [(STREAM, (6..10).into(), 400)]);
+    }
+
+    #[test]
+    fn prefetch_change_reproduces_an_extended_or_replaced_prefetch() {
+        let prefetches = [&[0..4, 4..6][..], &[0..4, 4..6, 6..9], &[0..4, 5..6, 6..9], &[]].map(create_prefetch);
+        for previous in prefetches.iter().map(Some).chain([None]) {
+            for next in &prefetches {
+                assert_eq!(PrefetchChange::new(previous, next.clone()).apply_to(previous), *next);
+            }
+        }
     }
 
     #[test]

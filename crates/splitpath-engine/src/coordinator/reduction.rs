@@ -1,26 +1,46 @@
-//! Sums the commits of a span. With many owners, other nodes sum groups of commits first.
+//! Sums the commits of a span.
+//!
+//! Each of N commits has cells of all taps, so together they grow with N squared. Large commits are therefore divided
+//! into up to sqrt(N) shards of taps. Each shard is summed in groups of sqrt(N) commits, every group on another node.
+//! No node then receives much more than the size of the sum (journal/totals.md).
 
 use super::sums::SUM_WORK_CLASS;
 use crate::services::Services;
 use anyhow::Result;
 use bytes::Bytes;
-use futures::{Stream, StreamExt, TryStreamExt, stream};
+use futures::future::BoxFuture;
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use splitpath_record::BlobRef;
+use splitpath_record::{BlobRef, Digest};
 use splitpath_report::Totals;
-use splitpath_runtime::{Access, Lane, Request, Router, Rpc};
+use splitpath_runtime::{Access, Lane, Request, Router, Rpc, get_limits};
+use std::collections::BTreeMap;
+use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::time::Duration;
+use tokio::sync::OnceCell;
 
-/// Commits up to this total size are summed on the coordinator alone.
-const MAX_LOCAL_BYTES: u64 = 4 << 20;
 const CONCURRENT_READ_COUNT: usize = 32;
-/// After this long, the coordinator sums a group itself.
-const GROUP_TIMEOUT: Duration = Duration::from_secs(5);
+/// Up to this many commits are summed in one level.
+const MIN_GROUP_SIZE: usize = 6;
+/// A node sums a group itself after waiting this long for each level of it.
+const LEVEL_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// Returns the encoded sum of the totals in the blobs, as the body.
+/// The taps whose id modulo `count` is `index`.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct TapShard {
+    index: usize,
+    count: NonZeroUsize,
+}
+
+/// Returns the encoded sum of the cells of `shard` in `blobs`, as the body.
 #[derive(Serialize, Deserialize)]
-struct SumTotals(Vec<BlobRef>);
+struct SumTotals {
+    blobs: Vec<BlobRef>,
+    shard: TapShard,
+    group_size: usize,
+}
 
 impl Rpc for SumTotals {
     const METHOD: u16 = 305;
@@ -29,55 +49,90 @@ impl Rpc for SumTotals {
     type Response = ();
 }
 
+/// The commits of which a shard was requested just now. The requests for their other shards follow at once.
+type CommitCache = Arc<Mutex<BTreeMap<Digest, Arc<OnceCell<Arc<Totals>>>>>>;
+
 pub(super) fn register_handler(services: Arc<Services>, router: &Router) {
+    let cache = CommitCache::default();
     router.register_body_handler(move |request: Request<SumTotals>| {
-        let services = services.clone();
-        async move { Ok(((), vec![encode_local_sum(&services, request.header.0).await?])) }
+        let (services, cache) = (services.clone(), cache.clone());
+        async move { Ok(((), vec![Reducer { services: &services, cache }.encode_sum(request.header).await?])) }
     });
 }
 
-/// Returns the sum of the totals in `blobs`. With large totals, no node merges more than about 2 * sqrt(N) of them.
+/// Returns the sum of the totals in `blobs`.
 pub(super) async fn sum_totals(services: &Services, blobs: Vec<BlobRef>) -> Result<Totals> {
-    if blobs.iter().map(|blob| blob.length).sum::<u64>() <= MAX_LOCAL_BYTES {
-        return sum_locally(services, blobs).await;
-    }
-    let groups: Vec<_> = blobs.chunks(blobs.len().isqrt() + 1).map(<[BlobRef]>::to_vec).collect();
-    merge_contents(services, stream::iter(groups).map(|group| sum_group(services, group))).await
-}
-
-/// Returns the encoded sum of `group`, computed by a node that holds one of its blobs.
-async fn sum_group(services: &Services, group: Vec<BlobRef>) -> Result<Bytes> {
-    let state = services.control.get_state();
-    let holder = group.iter().flat_map(|blob| &blob.holders).copied().find(|&node| state.membership.is_up(node));
-    let request = SumTotals(group);
-    match services.call_node(holder.unwrap_or(services.control.node_id()), &request, GROUP_TIMEOUT).await {
-        Ok(((), content)) => Ok(content),
-        Err(error) => {
-            tracing::debug!(%error, "a node failed to sum a group of commits");
-            encode_local_sum(services, request.0).await
-        }
-    }
-}
-
-async fn encode_local_sum(services: &Services, blobs: Vec<BlobRef>) -> Result<Bytes> {
-    let sum = sum_locally(services, blobs).await?;
-    Ok(services.environment.run_blocking(SUM_WORK_CLASS, move || sum.encode().into()).await)
-}
-
-async fn sum_locally(services: &Services, blobs: Vec<BlobRef>) -> Result<Totals> {
-    merge_contents(services, stream::iter(blobs).map(|blob| async move { services.storage.get_blob(&blob).await }))
-        .await
-}
-
-async fn merge_contents(
-    services: &Services,
-    reads: impl Stream<Item: Future<Output = Result<Bytes>>>,
-) -> Result<Totals> {
-    let add_content = |mut sum: Totals, content: Bytes| {
-        services.environment.run_blocking(SUM_WORK_CLASS, move || {
-            sum.merge(&Totals::decode(&content)?);
-            Ok(sum)
-        })
+    let reducer = &Reducer { services, cache: CommitCache::default() };
+    let group_size = (blobs.len().isqrt() + 1).max(MIN_GROUP_SIZE);
+    let page_count = blobs.iter().map(|blob| blob.length as usize).sum::<usize>() / get_limits().target_page_bytes;
+    let Some(count) = NonZeroUsize::new(page_count.min(blobs.len().isqrt())).filter(|count| count.get() > 1) else {
+        let reads = blobs.iter().map(|blob| services.storage.get_blob(blob).boxed());
+        return reducer.merge_contents(reads.collect()).await;
     };
-    reads.buffered(CONCURRENT_READ_COUNT).try_fold(Totals::default(), add_content).await
+    let create_request = |index| SumTotals { blobs: blobs.clone(), shard: TapShard { index, count }, group_size };
+    reducer.merge_contents((0..count.get()).map(|index| reducer.request_sum(create_request(index))).collect()).await
+}
+
+struct Reducer<'a> {
+    services: &'a Services,
+    cache: CommitCache,
+}
+
+impl Reducer<'_> {
+    /// Returns the encoded sum, computed by a node that holds one of the blobs. Each shard starts at another blob.
+    fn request_sum(&self, request: SumTotals) -> BoxFuture<'_, Result<Bytes>> {
+        let (services, SumTotals { blobs, shard, group_size }) = (self.services, &request);
+        let membership = &services.control.get_state().membership;
+        let candidates = blobs[shard.index * blobs.len() / shard.count..].iter().flat_map(|blob| &blob.holders);
+        let node = candidates.copied().find(|&node| membership.is_up(node)).unwrap_or(services.control.node_id());
+        let level_count = 1 + u32::from(blobs.len() > 1) + u32::from(blobs.len() > *group_size);
+        Box::pin(async move {
+            match services.call_node(node, &request, LEVEL_TIMEOUT * level_count).await {
+                Ok(((), content)) => Ok(content),
+                Err(error) => {
+                    tracing::info!(%error, "a node failed to sum commits, so this node sums them");
+                    self.encode_sum(request).await
+                }
+            }
+        })
+    }
+
+    async fn encode_sum(&self, SumTotals { blobs, shard, group_size }: SumTotals) -> Result<Bytes> {
+        let environment = &self.services.environment;
+        if let [blob] = &blobs[..] {
+            let totals = self.load_commit(blob).await?;
+            let encode_shard = move || totals.encode_taps(|tap| usize::from(tap) % shard.count == shard.index);
+            return Ok(environment.run_blocking(SUM_WORK_CLASS, encode_shard).await.into());
+        }
+        let groups = blobs.chunks(if blobs.len() > group_size { group_size } else { 1 });
+        let sums = groups.map(|group| self.request_sum(SumTotals { blobs: group.to_vec(), shard, group_size }));
+        let sum = self.merge_contents(sums.collect()).await?;
+        Ok(environment.run_blocking(SUM_WORK_CLASS, move || sum.encode().into()).await)
+    }
+
+    async fn load_commit(&self, blob: &BlobRef) -> Result<Arc<Totals>> {
+        let (cache, digest) = (self.cache.clone(), blob.digest);
+        let create_entry = move || {
+            tokio::spawn(tokio::time::sleep(LEVEL_TIMEOUT).map(move |()| drop(cache.lock().remove(&digest))));
+            Arc::default()
+        };
+        let entry = self.cache.lock().entry(digest).or_insert_with(create_entry).clone();
+        let read_commit = || async {
+            let content = self.services.storage.get_blob(blob).await?;
+            let totals = self.services.environment.run_blocking(SUM_WORK_CLASS, move || Totals::decode(&content));
+            Ok(Arc::new(totals.await?))
+        };
+        entry.get_or_try_init(read_commit).await.cloned()
+    }
+
+    async fn merge_contents(&self, reads: Vec<BoxFuture<'_, Result<Bytes>>>) -> Result<Totals> {
+        let add_content = |mut sum: Totals, content: Bytes| {
+            self.services.environment.run_blocking(SUM_WORK_CLASS, move || {
+                sum.merge(&Totals::decode(&content)?);
+                Ok(sum)
+            })
+        };
+        let contents = stream::iter(reads).buffer_unordered(CONCURRENT_READ_COUNT).boxed();
+        contents.try_fold(Totals::default(), add_content).await
+    }
 }

@@ -7,29 +7,33 @@ use futures::future::try_join_all;
 use splitpath_control::state::processing::{BlobPurpose, InputCounters, StoredSums, Withdrawal, subtract_counters};
 use splitpath_record::time::{HOUR_MS, align_down};
 use splitpath_record::{BlobRef, Digest, StreamId};
-use splitpath_report::{BatchRange, HourContent, Interval, Totals, decode_versioned, encode_versioned};
-use splitpath_runtime::WorkClass;
+use splitpath_report::{BatchRange, HourContent, Interval, Totals, decode_concatenated, encode_versioned};
+use splitpath_runtime::{WorkClass, get_limits};
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 /// Sums are short and a report waits for them, so they do not queue behind the join.
 pub(super) const SUM_WORK_CLASS: WorkClass = WorkClass::Io;
-const MAX_PIECE_BYTES: usize = 8 << 20;
 
 #[derive(Clone, Default)]
 pub(super) struct HourSums(pub BTreeMap<u64, HourContent>);
 
 impl HourSums {
-    /// Reads what [`store_blobs`](Self::store_blobs) returned.
+    /// Reads consecutive results of [`store_blobs`](Self::store_blobs). All but the last contribute only their totals.
     pub async fn load_blobs(services: &Services, blobs: &[BlobRef]) -> Result<Self> {
         if blobs.is_empty() {
             return Ok(Self::default());
         }
         let pieces = try_join_all(blobs.iter().map(|blob| services.storage.get_blob(blob))).await?;
-        Ok(services
-            .environment
-            .run_blocking(SUM_WORK_CLASS, move || decode_versioned(&pieces.concat()).map(Self))
-            .await?)
+        let add_parts = move || {
+            let mut parts = decode_concatenated(&pieces.concat())?;
+            let mut sums = Self(parts.pop().unwrap_or_default());
+            for (hour_start_ms, part) in parts.into_iter().flatten() {
+                sums.get_hour_mut(hour_start_ms).totals.merge(&part.totals);
+            }
+            Ok(sums)
+        };
+        services.environment.run_blocking(SUM_WORK_CLASS, add_parts).await
     }
 
     pub async fn store_blobs(self, services: &Services, purpose: BlobPurpose) -> Result<StoredSums> {
@@ -38,7 +42,7 @@ impl HourSums {
         }
         let content =
             Bytes::from(services.environment.run_blocking(SUM_WORK_CLASS, move || encode_versioned(&self.0)).await);
-        let pieces = content.chunks(MAX_PIECE_BYTES).map(|piece| content.slice_ref(piece));
+        let pieces = content.chunks(get_limits().target_page_bytes).map(|piece| content.slice_ref(piece));
         try_join_all(pieces.map(|piece| services.storage.put_blob(piece, purpose))).await
     }
 

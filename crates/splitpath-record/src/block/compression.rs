@@ -9,7 +9,7 @@ use std::borrow::Cow;
 /// About 40 bytes per flow.
 const TARGET_RECORD_BYTES: usize = 19;
 /// Shorter dictionaries save too little to repay the compressor's fixed cost.
-const MIN_DICTIONARY_BYTES: usize = 2048;
+const MIN_DICTIONARY_BYTES: usize = 512;
 /// Bounds the memory that a block can make a reader allocate.
 const MAX_COMPRESSION_RATIO: usize = 16;
 

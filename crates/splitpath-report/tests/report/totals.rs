@@ -4,7 +4,7 @@ use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 use splitpath_record::Direction;
 use splitpath_record::time::INTERVAL_MS;
-use splitpath_report::{Counters, FlowOutcome, Totals};
+use splitpath_report::{Counters, FlowOutcome, Interval, Totals, decode_concatenated};
 
 /// Interval index, tap, class index and bytes.
 type Delta = (u64, u16, u8, i64);
@@ -46,6 +46,26 @@ proptest! {
             merged.merge(&part);
         }
         prop_assert_eq!(merged, totals);
+    }
+
+    #[test]
+    fn encoding_of_some_taps_has_exactly_their_cells(deltas in generate_deltas()) {
+        let expected = sum_deltas(deltas.iter().filter(|delta| delta.1 != 1), 1).encode();
+        prop_assert_eq!(sum_deltas(&deltas, 1).encode_taps(|tap| tap != 1), expected);
+    }
+
+    #[test]
+    fn ended_intervals_and_the_rest_sum_to_the_totals(deltas in generate_deltas()) {
+        let (mut rest, end) = (sum_deltas(&deltas, 1), Interval::from_time_ms(9 * INTERVAL_MS));
+        prop_assert!(rest.take_traffic_before(end, 1 << 20).is_none());
+        let ended = rest.take_traffic_before(end, 0).unwrap();
+        prop_assert!(ended.iter_traffic().all(|(key, ..)| key.interval < end));
+        prop_assert!(rest.iter_traffic().all(|(key, ..)| key.interval >= end));
+        let mut merged = Totals::default();
+        for part in decode_concatenated(&[ended.encode(), rest.encode()].concat()).unwrap() {
+            merged.merge(&part);
+        }
+        prop_assert_eq!(merged, sum_deltas(&deltas, 1));
     }
 
     #[test]

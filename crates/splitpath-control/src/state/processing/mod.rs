@@ -32,8 +32,8 @@ pub use input::BlockStatuses;
 pub use late_blocks::LateBlocks;
 pub use loss::{LostData, RecoveryPlan, ReleasedLosses};
 pub use plan::{
-    BlockSelection, Boundary, InputCounters, LogPosition, Plan, Prefetch, Step, StreamPosition, StreamRead,
-    subtract_counters,
+    BlockSelection, Boundary, InputCounters, LogPosition, Plan, Prefetch, PrefetchChange, Step, StreamPosition,
+    StreamRead, subtract_counters,
 };
 pub use policies::{LabelPolicy, PolicySchedule, RuleSchedule};
 pub use reported_losses::{ReportedLoss, ReportedLosses, get_known_watermark_ms};
@@ -262,7 +262,8 @@ fn extend_plan(state: &mut ClusterState, mut plan: Plan) -> Result<(), Rejection
     let live = &mut processing.live;
     live.plan_count += 1;
     live.position = plan.position;
-    live.prefetch = plan.prefetch.or(live.prefetch.take()).filter(|_| plan.step.is_none());
+    let prefetch = plan.prefetch.map(|change| Arc::new(change.apply_to(live.prefetch.as_deref())));
+    live.prefetch = prefetch.or(live.prefetch.take()).filter(|_| plan.step.is_none());
     live.ready_until_ms = live.ready_until_ms.max(plan.ready_until_ms);
     let Some((step, counters)) = plan.step else { return Ok(()) };
     if track_state == TrackState::Paused || step.rules != policy.rules || step.time_ms.end > policy_end_ms {

@@ -62,6 +62,28 @@ pub struct Prefetch {
     pub reads: Vec<StreamRead>,
 }
 
+/// A prefetch as its difference from the previous one. Every node receives every plan, so plans do not repeat reads.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PrefetchChange {
+    /// This many reads of the previous prefetch precede those of `added`.
+    kept_read_count: usize,
+    added: Prefetch,
+}
+
+impl PrefetchChange {
+    pub fn new(previous: Option<&Prefetch>, mut next: Prefetch) -> Self {
+        let previous_reads = previous.into_iter().flat_map(|prefetch| &prefetch.reads);
+        let kept_read_count = previous_reads.zip(&next.reads).take_while(|(left, right)| left == right).count();
+        next.reads.drain(..kept_read_count);
+        Self { kept_read_count, added: next }
+    }
+
+    pub fn apply_to(self, previous: Option<&Prefetch>) -> Prefetch {
+        let kept_reads = previous.into_iter().flat_map(|prefetch| &prefetch.reads).take(self.kept_read_count);
+        Prefetch { reads: kept_reads.cloned().chain(self.added.reads).collect(), ..self.added }
+    }
+}
+
 /// What owners store at the end of a step.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Boundary {
@@ -133,5 +155,5 @@ pub struct Plan {
     /// `None` if the plan only records the position, the watermark, late input or a prefetch.
     pub step: Option<(Step, InputCounters)>,
     /// Replaces the track's prefetch. A step removes it.
-    pub prefetch: Option<Arc<Prefetch>>,
+    pub prefetch: Option<PrefetchChange>,
 }

@@ -1,0 +1,68 @@
+//! Stores the sums of the open hours without rewriting the intervals that have ended (journal/totals.md).
+
+use super::sums::HourSums;
+use crate::services::Services;
+use anyhow::Result;
+use futures::future::{try_join_all, try_join3};
+use splitpath_control::state::processing::{BlobPurpose, SpanSum, StoredSums, get_closed_until_ms};
+use splitpath_record::JoinSettings;
+use splitpath_report::{HourContent, Interval};
+use splitpath_runtime::get_limits;
+use std::collections::BTreeMap;
+
+/// Ended intervals are rewritten with the others until they have `target_page_bytes` divided by this.
+const MIN_PART_DIVISOR: usize = 8;
+
+/// The open hours as the coordinator last stored them: the sum of `ended_parts` and `recent`.
+#[derive(Default)]
+pub(super) struct OpenSums {
+    stored: StoredSums,
+    /// For each hour, the parts that hold only traffic of ended intervals. A later change of it stays in `recent`.
+    ended_parts: BTreeMap<u64, StoredSums>,
+    pub recent: HourSums,
+}
+
+impl OpenSums {
+    /// Returns the sums in `stored`. They are read only if they are not these, as after an election or a correction.
+    pub async fn update_to(self, services: &Services, stored: &StoredSums) -> Result<Self> {
+        if self.stored == *stored {
+            return Ok(self);
+        }
+        Ok(Self { stored: stored.clone(), recent: HourSums::load_blobs(services, stored).await?, ..Self::default() })
+    }
+
+    /// Stores the sums of the input before `purpose.time_ms`. Also returns the hours that are still open.
+    pub async fn store_span(
+        self,
+        services: &Services,
+        purpose: BlobPurpose,
+        settings: &JoinSettings,
+    ) -> Result<(SpanSum, Self)> {
+        let Self { ended_parts: mut closed_parts, recent: mut closed, .. } = self;
+        let (end_ms, closed_until_ms) = (purpose.time_ms, get_closed_until_ms(purpose.time_ms, settings));
+        let mut ended_parts = closed_parts.split_off(&closed_until_ms);
+        let mut recent = HourSums(closed.0.split_off(&closed_until_ms));
+        let current_interval = Interval::from_time_ms(end_ms.saturating_sub(settings.get_lookahead_ms()));
+        let min_bytes = get_limits().target_page_bytes / MIN_PART_DIVISOR;
+        let mut part_writes = Vec::new();
+        for (&hour_start_ms, hour) in &mut recent.0 {
+            if let Some(totals) = hour.totals.take_traffic_before(current_interval, min_bytes) {
+                let part =
+                    HourSums([(hour_start_ms, HourContent { totals, ..HourContent::new(hour_start_ms) })].into());
+                part_writes.push(async move { Ok((hour_start_ms, part.store_blobs(services, purpose).await?)) });
+            }
+        }
+        let (new_parts, recent_blobs, closed_blobs) = try_join3(
+            try_join_all(part_writes),
+            recent.clone().store_blobs(services, purpose),
+            closed.store_blobs(services, purpose),
+        )
+        .await?;
+        for (hour_start_ms, blobs) in new_parts {
+            ended_parts.entry(hour_start_ms).or_default().extend(blobs);
+        }
+        let stored: StoredSums = ended_parts.values().flatten().cloned().chain(recent_blobs).collect();
+        let closed_hours = closed_parts.into_values().flatten().chain(closed_blobs).collect();
+        Ok((SpanSum { end_ms, open_hours: stored.clone(), closed_hours }, Self { stored, ended_parts, recent }))
+    }
+}

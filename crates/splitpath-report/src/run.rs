@@ -1,0 +1,222 @@
+//! Runs: the cells that differ only in their class. They stay encoded in memory, at about 8 bytes instead of 64.
+//!
+//! A cell is the postcard encoding of its class and counters. See journal/totals.md.
+
+use std::borrow::Cow;
+
+use crate::{ClassId, Counters};
+
+/// The bit of each byte of a varint that announces another byte.
+const CONTINUATION_BITS: u64 = 0x8080_8080_8080_8080;
+/// A run is summed once it has grown by this factor, and by `MIN_UNSUMMED_BYTES`.
+const GROWTH_FACTOR: usize = 4;
+const MIN_UNSUMMED_BYTES: usize = 32 << 10;
+
+/// Addends in the order of their addition.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct CellRun {
+    encoded: Vec<u8>,
+    /// The cells in this prefix of `encoded` are not zero, and have distinct classes.
+    summed_length: usize,
+}
+
+impl CellRun {
+    /// Returns `None` unless `encoded` consists of cells whose classes are below `class_count`.
+    pub fn from_encoded(encoded: &[u8], class_count: usize) -> Option<Self> {
+        let (mut remaining, mut previous_class, mut is_summed) = (encoded, None, true);
+        while !remaining.is_empty() {
+            let (class, counters) = take_cell(&mut remaining).filter(|(class, _)| class.index() < class_count)?;
+            is_summed &= previous_class.replace(class) < Some(class) && !counters.is_zero();
+        }
+        Some(Self { encoded: encoded.to_vec(), summed_length: if is_summed { encoded.len() } else { 0 } })
+    }
+
+    pub fn as_addends(&self) -> &[u8] {
+        &self.encoded
+    }
+
+    pub fn add_cell(&mut self, class: ClassId, counters: Counters) {
+        push_cell(&mut self.encoded, class, counters);
+        self.limit_growth(&mut RunAdder::default());
+    }
+
+    /// Adds `other`, whose class `i` is `class_ids[i]` here. `None` keeps the classes.
+    pub fn add_run(&mut self, other: &Self, class_ids: Option<&[ClassId]>, adder: &mut RunAdder) {
+        let stays_summed = self.encoded.is_empty() && other.is_summed();
+        match class_ids {
+            Some(class_ids) => renumber_cells(&other.encoded, class_ids, &mut self.encoded),
+            None => self.encoded.extend_from_slice(&other.encoded),
+        }
+        if stays_summed {
+            self.summed_length = self.encoded.len();
+        }
+        self.limit_growth(adder);
+    }
+
+    /// Returns one encoded cell for each class whose sum is not zero.
+    pub fn sum_cells(&self, adder: &mut RunAdder) -> Cow<'_, [u8]> {
+        if self.is_summed() {
+            return Cow::Borrowed(&self.encoded);
+        }
+        iter_cells(&self.encoded).for_each(|(class, counters)| adder.add_cell(class, counters));
+        let mut summed = Vec::new();
+        adder.drain_cells(|class, counters| push_cell(&mut summed, class, counters));
+        Cow::Owned(summed)
+    }
+
+    pub fn to_summed(&self, adder: &mut RunAdder) -> Self {
+        let encoded = self.sum_cells(adder).into_owned();
+        Self { summed_length: encoded.len(), encoded }
+    }
+
+    fn is_summed(&self) -> bool {
+        self.summed_length == self.encoded.len()
+    }
+
+    fn limit_growth(&mut self, adder: &mut RunAdder) {
+        if self.encoded.len() > GROWTH_FACTOR * self.summed_length + MIN_UNSUMMED_BYTES {
+            *self = self.to_summed(adder);
+        }
+    }
+}
+
+/// Sums the cells of one run at a time, in an array that is indexed by class and stays in the cache.
+#[derive(Default)]
+pub(crate) struct RunAdder {
+    sums: Vec<Counters>,
+    /// One bit for each element of `sums` that has been added to.
+    used_bits: Vec<u64>,
+}
+
+impl RunAdder {
+    #[inline(always)]
+    pub fn add_cell(&mut self, class: ClassId, counters: Counters) {
+        let index = class.index();
+        if index >= self.sums.len() {
+            self.used_bits.resize(index / 64 + 1, 0);
+            self.sums.resize(64 * self.used_bits.len(), Counters::default());
+        }
+        self.sums[index] += counters;
+        self.used_bits[index / 64] |= 1 << (index % 64);
+    }
+
+    /// Removes all sums, and visits those that are not zero in ascending order of class.
+    #[inline]
+    pub fn drain_cells(&mut self, mut visit_cell: impl FnMut(ClassId, Counters)) {
+        for (word_index, bits) in self.used_bits.iter_mut().enumerate() {
+            while *bits != 0 {
+                let index = 64 * word_index + bits.trailing_zeros() as usize;
+                *bits &= *bits - 1;
+                let sum = std::mem::take(&mut self.sums[index]);
+                if !sum.is_zero() {
+                    visit_cell(ClassId::from_index(index), sum);
+                }
+            }
+        }
+    }
+}
+
+/// Decodes `encoded`, which has been validated.
+#[inline(always)]
+pub(crate) fn iter_cells(encoded: impl AsRef<[u8]>) -> impl Iterator<Item = (ClassId, Counters)> {
+    let mut offset = 0;
+    std::iter::from_fn(
+        #[inline(always)]
+        move || {
+            let mut remaining = Some(&encoded.as_ref()[offset..]).filter(|remaining| !remaining.is_empty())?;
+            let cell = take_cell(&mut remaining).expect("the run was validated");
+            offset = encoded.as_ref().len() - remaining.len();
+            Some(cell)
+        },
+    )
+}
+
+/// Appends the cells of `encoded` to `output`, with `class_ids[i]` in place of class `i`.
+pub(crate) fn renumber_cells(encoded: &[u8], class_ids: &[ClassId], output: &mut Vec<u8>) {
+    output.reserve(encoded.len());
+    iter_cells(encoded).for_each(|(class, counters)| push_cell(output, class_ids[class.index()], counters));
+}
+
+#[inline(always)]
+pub(crate) fn push_cell(output: &mut Vec<u8>, class: ClassId, Counters { bytes, packets, flows }: Counters) {
+    push_varint(output, class.index() as u128);
+    for value in [bytes, packets, flows] {
+        push_varint(output, (value << 1 ^ value >> 127).cast_unsigned());
+    }
+}
+
+/// Consumes one cell of `input`. Returns `None` if it is malformed.
+#[inline(always)]
+pub(crate) fn take_cell(input: &mut &[u8]) -> Option<(ClassId, Counters)> {
+    let to_signed = |value: u128| (value >> 1).cast_signed() ^ -(value & 1).cast_signed();
+    let class = ClassId::from_index(u32::try_from(take_varint(input)?).ok()? as usize);
+    let (bytes, packets, flows) = (take_varint(input)?, take_varint(input)?, take_varint(input)?);
+    Some((class, Counters { bytes: to_signed(bytes), packets: to_signed(packets), flows: to_signed(flows) }))
+}
+
+/// The lengths of counters are unpredictable, so a varint of up to 8 bytes takes no branch per byte.
+#[inline(always)]
+fn push_varint(output: &mut Vec<u8>, value: u128) {
+    if value >> 56 != 0 {
+        postcard::to_extend(&value, output).expect("a vector accepts every write");
+        return;
+    }
+    let mut word = value as u64;
+    word = word & 0x0fff_ffff | (word & 0x00ff_ffff_f000_0000) << 4;
+    word = word & 0x0000_3fff_0000_3fff | (word & 0x0fff_c000_0fff_c000) << 2;
+    word = word & 0x007f_007f_007f_007f | (word & 0x3f80_3f80_3f80_3f80) << 1;
+    let last_byte_index = (word | 1).ilog2() / 8;
+    let end = output.len() + last_byte_index as usize + 1;
+    output.extend_from_slice(&(word | CONTINUATION_BITS & ((1 << (8 * last_byte_index)) - 1)).to_le_bytes());
+    output.truncate(end);
+}
+
+#[inline(always)]
+fn take_varint(input: &mut &[u8]) -> Option<u128> {
+    let mut word = input.first_chunk().map_or(u64::MAX, |bytes| u64::from_le_bytes(*bytes));
+    let end_bits = !word & CONTINUATION_BITS;
+    if end_bits == 0 {
+        let value;
+        (value, *input) = postcard::take_from_bytes(input).ok()?;
+        return Some(value);
+    }
+    *input = &input[end_bits.trailing_zeros() as usize / 8 + 1..];
+    word &= end_bits ^ (end_bits - 1);
+    word = word & 0x007f_007f_007f_007f | (word & 0x7f00_7f00_7f00_7f00) >> 1;
+    word = word & 0x0000_3fff_0000_3fff | (word & 0x3fff_0000_3fff_0000) >> 2;
+    Some((word & 0x0fff_ffff | (word & 0x0fff_ffff_0000_0000) >> 4).into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn cells_have_the_postcard_encoding_at_every_length() {
+        let magnitudes = (0..127).flat_map(|shift| [(1i128 << shift) - 1, 1 << shift, (i128::MAX / 7) >> shift]);
+        let values = magnitudes.flat_map(|value| [value, -value]).chain([i128::MIN, i128::MAX]);
+        let create_cell = |(index, bytes): (usize, i128)| {
+            (ClassId::from_index(index.pow(3)), Counters { bytes, packets: bytes / 1000, flows: !bytes })
+        };
+        let cells: Vec<_> = values.enumerate().map(create_cell).collect();
+        let (mut encoded, mut expected) = (Vec::new(), Vec::new());
+        for &(class, counters) in &cells {
+            push_cell(&mut encoded, class, counters);
+            expected.extend(postcard::to_vec(&(class, counters)).unwrap());
+        }
+        assert_eq!(encoded, expected);
+        assert_eq!(Vec::from_iter(iter_cells(&encoded)), cells);
+        assert!(CellRun::from_encoded(&encoded, usize::MAX).is_some());
+        assert!(CellRun::from_encoded(&encoded[..encoded.len() - 1], usize::MAX).is_none());
+        assert!(CellRun::from_encoded(&encoded, 1).is_none());
+    }
+
+    #[test]
+    fn repeated_additions_take_bounded_memory() {
+        let (mut run, class) = (CellRun::default(), ClassId::from_index(70));
+        (0..100_000).for_each(|_| run.add_cell(class, Counters { bytes: 3, packets: -2, flows: 1 }));
+        assert!(run.as_addends().len() < 2 * MIN_UNSUMMED_BYTES);
+        let expected = Counters { bytes: 300_000, packets: -200_000, flows: 100_000 };
+        assert_eq!(Vec::from_iter(iter_cells(run.sum_cells(&mut RunAdder::default()))), [(class, expected)]);
+    }
+}
