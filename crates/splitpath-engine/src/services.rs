@@ -17,6 +17,7 @@ use splitpath_record::{BlobRef, Digest, PartitionSet};
 use splitpath_runtime::{Backoff, Environment, MemoryBudget, RetryPolicy, WorkClass, is_permanent};
 use splitpath_storage::Storage;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 use tokio_util::task::AbortOnDropHandle;
@@ -97,6 +98,12 @@ impl Services {
         self.environment.run_blocking(self.get_work_class(revision), computation).await
     }
 
+    /// Whether an hour closes with the input of `time_ms`.
+    pub fn closes_hour(&self, time_ms: &Range<u64>) -> bool {
+        let settings = self.control.get_state().settings.join;
+        get_closed_until_ms(time_ms.end, &settings) > get_closed_until_ms(time_ms.start, &settings)
+    }
+
     pub fn notify_coordinator(&self) {
         self.report_version.send_modify(|version| *version += 1);
     }
@@ -170,6 +177,19 @@ impl Services {
         }
     }
 }
+
+/// Logs the durations of some work on the event time `$time_ms`: at the default level if a report waits for it.
+macro_rules! log_durations {
+    ($services:expr, $time_ms:expr, $($event:tt)+) => {{
+        let until = splitpath_record::time::format_time($time_ms.end);
+        if $services.closes_hour(&$time_ms) {
+            tracing::info!(until, $($event)+);
+        } else {
+            tracing::debug!(until, $($event)+);
+        }
+    }};
+}
+pub(crate) use log_durations;
 
 /// Spawns a task that is aborted when its handle is dropped.
 pub(crate) fn spawn_task<T: Send + 'static>(task: impl Future<Output = T> + Send + 'static) -> AbortOnDropHandle<T> {

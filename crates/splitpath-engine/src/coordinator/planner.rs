@@ -6,7 +6,7 @@ use super::reads::{PlanContext, is_closing_slice};
 use super::steps::StepBuilder;
 use crate::catalog::Catalog;
 use crate::protocol::{BUCKET_MS, SliceExtent, SliceIndex};
-use crate::services::Retry;
+use crate::services::{Retry, log_durations};
 use anyhow::{Context, Result};
 use futures::future::join_all;
 use splitpath_control::ClusterState;
@@ -14,7 +14,7 @@ use splitpath_control::state::processing::{
     BlockSelection, BlockStatus, BlockStatuses, Plan, PrefetchChange, Revision, TrackChange, get_closed_until_ms,
 };
 use splitpath_control::state::streams::StreamStatus;
-use splitpath_record::time::{SLICE_MS, format_time};
+use splitpath_record::time::SLICE_MS;
 use splitpath_record::{SequenceSet, StreamId};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -68,17 +68,14 @@ impl Coordinator {
                 &PlanContext { state: &state, config, inventories: &inventories.borrow(), now: Instant::now() },
                 wall_time_ms,
             );
-            let get_closed_ms = |time_ms| get_closed_until_ms(time_ms, &state.settings.join);
             let step_ms = plan.as_ref().and_then(|plan| plan.step.as_ref()).map(|(step, _)| step.time_ms.clone());
-            let closing_ms = step_ms.filter(|time_ms| get_closed_ms(time_ms.end) > get_closed_ms(time_ms.start));
             drop(state);
             if let Some(plan) = plan {
                 if self.services.change_track(revision, TrackChange::Plan(Box::new(plan))).await?.is_err() {
                     return Ok(());
                 }
-                if let Some(time_ms) = closing_ms {
-                    let (until, elapsed) = (format_time(time_ms.end), started_at.elapsed());
-                    tracing::info!(until, ?elapsed, "planned a closing step");
+                if let Some(time_ms) = step_ms {
+                    log_durations!(self.services, time_ms, elapsed = ?started_at.elapsed(), "planned a step");
                 }
                 planner.plan_count += 1;
                 continue;

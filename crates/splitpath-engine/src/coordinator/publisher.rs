@@ -5,7 +5,7 @@ use super::losses::mark_losses;
 use super::open_sums::OpenSums;
 use super::reduction::sum_totals;
 use super::sums::{HourSums, SUM_WORK_CLASS, push_unique};
-use crate::services::{Retry, Services};
+use crate::services::{Retry, Services, log_durations};
 use anyhow::{Context, Result, ensure};
 use futures::future::try_join;
 
@@ -76,16 +76,11 @@ impl Coordinator {
         let purpose = BlobPurpose { revision: track.revision, time_ms: span.time_ms.end };
         let sum;
         (sum, *open_sums) = sums.store_span(services, purpose, &state.settings.join).await?;
-        let (is_closing, stored_at) = (!sum.closed_hours.is_empty(), Instant::now());
+        let stored_at = Instant::now();
         let change = TrackChange::Sum { sum, sums_version: state.processing.sums_version };
         services.change_track(track.revision, change).await??;
-        let (until, reduce, store) = (format_time(span.time_ms.end), reduced_at - started_at, stored_at - reduced_at);
-        let commit = stored_at.elapsed();
-        if is_closing {
-            tracing::info!(until, ?reduce, ?store, ?commit, "summed a closing span");
-        } else {
-            tracing::debug!(until, ?reduce, ?store, ?commit, "summed a span");
-        }
+        let (reduce, store, commit) = (reduced_at - started_at, stored_at - reduced_at, stored_at.elapsed());
+        log_durations!(services, span.time_ms, ?reduce, ?store, ?commit, "summed a span");
         Ok(())
     }
 

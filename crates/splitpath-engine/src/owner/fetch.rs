@@ -7,11 +7,10 @@ use super::memory::InputQuota;
 use super::reads::read_records;
 use crate::holder_client::sort_by_distance;
 use crate::protocol::FetchRecords;
-use crate::services::{Services, spawn_task};
+use crate::services::{Services, log_durations, spawn_task};
 use anyhow::{Context, Result};
 use splitpath_control::state::processing::{BlockSelection, Revision, Step, StreamRead, get_closed_until_ms};
 use splitpath_join::JoinInput;
-use splitpath_record::time::format_time;
 use splitpath_record::{PARTITION_COUNT, PartitionSet, StreamId};
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -113,8 +112,8 @@ impl ReadSet {
         for (_, read) in self.tasks.into_values() {
             input.append(read.await??);
         }
-        let (revision, until, is_replay) = (self.revision, format_time(step.time_ms.end), self.is_replay);
-        tracing::debug!(revision, until, is_replay, elapsed = ?started_at.elapsed(), "fetched a step");
+        let (is_replay, input_bytes, elapsed) = (self.is_replay, input.memory_bytes(), started_at.elapsed());
+        log_durations!(self.services, step.time_ms, is_replay, input_bytes, ?elapsed, "fetched a step");
         Ok((step, input))
     }
 

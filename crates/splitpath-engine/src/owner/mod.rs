@@ -12,7 +12,7 @@ pub(crate) use outputs::encode_totals;
 pub(crate) use reads::{measure_heads, read_records};
 
 use crate::live_flows::FlowLoader;
-use crate::services::{Retry, ScopedAlarm, Services, spawn_task};
+use crate::services::{Retry, ScopedAlarm, Services, log_durations, spawn_task};
 use anyhow::{Context, Result};
 use fetch::Fetcher;
 use memory::PartitionLimit;
@@ -21,7 +21,6 @@ use splitpath_classify::RuleSet;
 use splitpath_control::ClusterState;
 use splitpath_control::state::processing::{Boundary, Output, OutputKind, Revision, Step};
 use splitpath_join::{JoinInput, SlicePolicy};
-use splitpath_record::time::format_time;
 use splitpath_runtime::WorkClass;
 use std::sync::Arc;
 use task::{Action, Task};
@@ -179,6 +178,7 @@ impl Worker {
 
     /// Advances the earliest shard of `task` by `step`, and commits its totals if that ends the task's span.
     async fn process_step(&mut self, task: &Task, step: Arc<Step>, input: JoinInput) -> Result<()> {
+        let fetched_at = Instant::now();
         let rules = self.services.compile_rules(step.rules, self.revision).await?;
         let policy = SlicePolicy { rules: self.rules.insert(rules).clone(), is_shed: step.is_shed };
         let (joiner, reads) = (self.shards.take_earliest(task).joiner, (&step.reads[..], &step.time_ms));
@@ -195,8 +195,8 @@ impl Worker {
         };
         let started_at = Instant::now();
         let (joiner, totals) = self.services.environment.run_blocking(work_class, process).await?;
-        let (until, memory_bytes) = (format_time(end_ms), joiner.memory_bytes());
-        tracing::debug!(revision = self.revision, until, memory_bytes, elapsed = ?started_at.elapsed(), "joined a step");
+        let (prepare, join, memory_bytes) = (started_at - fetched_at, started_at.elapsed(), joiner.memory_bytes());
+        log_durations!(self.services, step.time_ms, memory_bytes, ?prepare, ?join, "joined a step");
         if work_class == WorkClass::Compute {
             self.services.load.lock().record_step(step.byte_count, step.is_shed, started_at.elapsed());
             self.services.clock_samples.lock().clone_from(joiner.clock_samples());
@@ -204,9 +204,11 @@ impl Worker {
         self.processed_until_ms = self.processed_until_ms.max(end_ms);
         if let Some(totals) = totals {
             self.services.notify_coordinator();
-            let partitions = joiner.partitions().clone();
+            let (partitions, joined_at) = (joiner.partitions().clone(), Instant::now());
+            let totals_bytes: usize = totals.iter().map(Vec::len).sum();
             let parts = totals.into_iter().map(move |content| (partitions.clone(), content.into()));
             outputs::commit_output(self.services.clone(), self.revision, task.get_output(), parts).await;
+            log_durations!(self.services, step.time_ms, totals_bytes, elapsed = ?joined_at.elapsed(), "committed a span");
         }
         self.shards.insert_shard(Shard { joiner, is_at_span_start: is_span_end })
     }

@@ -23,20 +23,28 @@ fn bypass_page_cache(file: &File, transfer: impl FnOnce() -> io::Result<()>) -> 
     result
 }
 
+/// Returns a vector with at least `length` bytes of aligned spare capacity, and the index at which that begins.
+fn allocate_aligned(length: usize) -> (Vec<u8>, usize) {
+    let mut allocation = Vec::<u8>::with_capacity(length + ALIGNMENT);
+    let start = allocation.as_ptr().align_offset(ALIGNMENT);
+    allocation.resize(start, 0);
+    (allocation, start)
+}
+
 pub(super) fn read_at(file: &File, offset: u64, length: usize) -> io::Result<Bytes> {
     let skipped_length = (offset % DIRECT_IO_ALIGNMENT) as usize;
     let aligned_offset = offset - skipped_length as u64;
     let required_length = skipped_length + length;
     let aligned_length = required_length.next_multiple_of(ALIGNMENT);
-    let mut allocation = vec![0; aligned_length + ALIGNMENT];
-    let start = allocation.as_ptr().align_offset(ALIGNMENT);
-    let buffer = &mut allocation[start..start + aligned_length];
+    let (mut allocation, start) = allocate_aligned(aligned_length);
     bypass_page_cache(file, || {
-        let mut filled_length = 0;
-        while filled_length < required_length {
-            match file.read_at(&mut buffer[filled_length..], aligned_offset + filled_length as u64)? {
+        while allocation.len() < start + required_length {
+            let filled_length = allocation.len() - start;
+            let buffer = &mut allocation.spare_capacity_mut()[..aligned_length - filled_length];
+            match rustix::io::pread(file, buffer, aligned_offset + filled_length as u64)?.0.len() {
                 0 => return Err(io::ErrorKind::UnexpectedEof.into()),
-                byte_count => filled_length += byte_count,
+                // SAFETY: `pread` has initialized this many bytes at the start of the spare capacity.
+                byte_count => unsafe { allocation.set_len(allocation.len() + byte_count) },
             }
         }
         Ok(())
@@ -51,9 +59,7 @@ pub(super) fn write_at(file: &File, mut offset: u64, parts: &[Bytes]) -> io::Res
         return bypass_page_cache(file, || file.write_all_at(part, offset));
     }
     let buffer_length = parts.iter().map(Bytes::len).sum::<usize>().next_multiple_of(ALIGNMENT).min(MAX_WRITE_BYTES);
-    let mut allocation = Vec::<u8>::with_capacity(buffer_length + ALIGNMENT);
-    let start = allocation.as_ptr().align_offset(ALIGNMENT);
-    allocation.resize(start, 0);
+    let (mut allocation, start) = allocate_aligned(buffer_length);
     bypass_page_cache(file, || {
         for mut part in parts.iter().map(|part| &part[..]) {
             while part.len() > start + buffer_length - allocation.len() {
