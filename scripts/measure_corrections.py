@@ -274,7 +274,9 @@ def run_late_few(cluster: Cluster) -> None:
     cluster.taps.insert(0, "late")
     cluster.start_nodes()
     minutes_ms = range(start_ms, end_ms, MINUTE_MS)
-    cluster.send_rows(format_row(time_ms, "192.0.2.1,10.0.0.1,3478,50000", "in,server,true,rtp") for time_ms in minutes_ms)
+    cluster.send_rows(
+        format_row(time_ms, "192.0.2.1,10.0.0.1,3478,50000", "in,server,true,rtp") for time_ms in minutes_ms
+    )
     cluster.start_generator_taps(cluster.taps[1:], is_real_time=False)
     assert all(process.wait() == 0 for process in cluster.processes), "a tap failed"
     wait_until(lambda: cluster.fetch_json("status")["is_caught_up"])
