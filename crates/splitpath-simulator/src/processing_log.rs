@@ -2,7 +2,7 @@
 
 use splitpath_control::ClusterState;
 use splitpath_control::state::processing::{
-    BlockSelection, CorrectionKind, CorrectionPhase, Revision, Withdrawals, list_stale_policies,
+    BlockSelection, CorrectionKind, CorrectionPhase, PolicySchedule, Revision, Withdrawals, list_stale_policies,
 };
 use splitpath_record::time::HOUR_MS;
 use std::collections::BTreeMap;
@@ -49,6 +49,15 @@ impl ProcessingLog {
             self.schedule.retain(|time_ms, _| *time_ms < kept_from_ms);
             let periods = [(&kept_from_ms, first_digest)].into_iter().chain(rules.schedule.range(kept_from_ms..));
             self.schedule.extend(periods.map(|(time_ms, digest)| (*time_ms, rules.texts[digest].clone())));
+        }
+        // A loss of the log can end a reclassification, so the time before the floor has the rules that were applied.
+        let (lookahead_ms, floor_ms) = (state.settings.join.get_lookahead_ms(), self.get_floor_ms());
+        let scheduled = PolicySchedule::from_rules(&rules.schedule, &state.settings.join);
+        let differences = rules.applied.list_differences(&scheduled, kept_from_ms + lookahead_ms..floor_ms);
+        for (time_ms, _) in differences.into_iter().filter(|(_, has_other_rules)| *has_other_rules) {
+            for (time_ms, policies) in [(time_ms.start, &rules.applied), (time_ms.end, &scheduled)] {
+                self.schedule.insert(time_ms - lookahead_ms, rules.texts[&policies.get_policy(time_ms).rules].clone());
+            }
         }
         for correction in state.processing.corrections.iter().filter(|correction| correction.is_expired()) {
             if self.unjoined_blocks.last().is_none_or(|group| group.correction_id != correction.id) {

@@ -131,7 +131,11 @@ impl Storage {
         is_frozen: bool,
     ) -> Result<Vec<ReportedLoss>> {
         let checkpoint = &state.processing.live.checkpoints[&start_ms];
-        let counted = find_counted_input(state, stream, start_ms, is_frozen);
+        let mut counted = find_counted_input(state, stream, start_ms, is_frozen);
+        // A tap that was retired has late blocks that are ahead of its own watermark.
+        if !lost.is_disjoint(&state.processing.get_uncounted_sequences(stream)) {
+            counted.awaited_from_ms = u64::MAX;
+        }
         let uncounted = checkpoint.get_needed_sequences(stream).union(&(counted.batch_count..u64::MAX).into());
         let mut needed = lost.intersection(&uncounted);
         if let Some(range) = needed.ranges().get(MAX_RANGE_COUNT) {

@@ -42,7 +42,8 @@ pub struct CorrectedSums {
     pub sums_version: u64,
     pub summed_until_ms: u64,
     pub replacements: Vec<(SumsLocation, StoredSums)>,
-    /// The counters of withdrawn blocks in the one span that is not summed yet.
+    /// The change of the counters of the one span that is not summed yet.
+    pub added_counters: InputCounters,
     pub removed_counters: InputCounters,
     /// The counted batches past retention that have no block after the floor.
     pub consumed: Vec<(StreamId, SequenceSet)>,
@@ -201,7 +202,9 @@ fn publish_correction(state: &mut ClusterState, index: usize, sums: CorrectedSum
     processing.published_batch_counts.clone_from(&processing.planned_batch_counts);
     sums.replacements.into_iter().for_each(|(location, sums)| processing.replace_sums(location, sums));
     if let Some(span) = processing.live.spans.front_mut() {
-        Arc::make_mut(span).counters.subtract(&sums.removed_counters);
+        let counters = &mut Arc::make_mut(span).counters;
+        counters.merge(&sums.added_counters);
+        counters.subtract(&sums.removed_counters);
     }
     for entry in processing.withdrawals.entries.iter_mut().filter(|entry| entry.index < correction.withdrawal_count) {
         match *correction.kind {

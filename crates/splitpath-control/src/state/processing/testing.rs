@@ -180,6 +180,7 @@ impl StateFixture {
             sums_version: self.state.processing.sums_version,
             summed_until_ms: self.state.processing.live.summed_until_ms,
             replacements: Vec::new(),
+            added_counters: InputCounters::default(),
             removed_counters: InputCounters::default(),
             consumed: Vec::new(),
             publication: self.create_publication(self.state.archive.published_until_ms),

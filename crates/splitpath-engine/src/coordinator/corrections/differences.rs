@@ -43,7 +43,7 @@ pub(super) struct DifferenceReader<'a> {
     services: &'a Services,
     correction: &'a Correction,
     changes: &'a ChangedInput,
-    /// The counters of later slices are not in the sums yet, so they cannot be removed from them.
+    /// The counters of later slices are in their span, not in the sums.
     summed_until_ms: u64,
     time_ms: u64,
     /// The differences that the input before `time_ms` causes, except those that the caller has taken.
@@ -63,10 +63,9 @@ impl<'a> DifferenceReader<'a> {
     /// Adds the differences up to `until_ms`, which is inside no segment.
     pub async fn advance_to(&mut self, until_ms: u64) -> Result<()> {
         let from_ms = std::mem::replace(&mut self.time_ms, until_ms);
-        self.differences.added.add_counters(&sum_counters(&self.changes.added, from_ms..until_ms));
-        self.differences
-            .removed
-            .add_counters(&sum_counters(&self.changes.removed, from_ms..until_ms.min(self.summed_until_ms)));
+        let summed_ms = from_ms..until_ms.min(self.summed_until_ms);
+        self.differences.added.add_counters(&sum_counters(&self.changes.added, summed_ms.clone()));
+        self.differences.removed.add_counters(&sum_counters(&self.changes.removed, summed_ms));
         let results =
             self.correction.results.iter().filter(|result| from_ms < result.end_ms && result.end_ms <= until_ms);
         let blobs: Vec<_> = results.flat_map(|result| result.totals.clone()).collect();

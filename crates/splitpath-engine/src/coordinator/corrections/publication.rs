@@ -42,7 +42,8 @@ impl Coordinator {
         let draft = services.archive.begin_publication(state, &correction.reason, 0).await?;
         let mut editor = SumsEditor { services, state, correction, draft, replacements: Vec::new() };
         let summed_until_ms = state.processing.live.summed_until_ms;
-        let reader = DifferenceReader::new(services, correction, changes, summed_until_ms);
+        let span_from_ms = if correction.is_expired() { u64::MAX } else { summed_until_ms };
+        let reader = DifferenceReader::new(services, correction, changes, span_from_ms);
         if correction.is_expired() {
             editor.add_expired_records(reader).await
         } else {
@@ -52,7 +53,8 @@ impl Coordinator {
             sums_version: changes.sums_version,
             summed_until_ms,
             replacements: editor.replacements,
-            removed_counters: sum_counters(&changes.removed, summed_until_ms..u64::MAX),
+            added_counters: sum_counters(&changes.added, span_from_ms..u64::MAX),
+            removed_counters: sum_counters(&changes.removed, span_from_ms..u64::MAX),
             consumed: changes.consumed.clone(),
             publication: editor.draft.finish().await?,
         };
