@@ -44,8 +44,10 @@ the compiler drops the rules for the others.
 entries went from 40 MB in 70 to 83 ms to 20 MB in 18 to 28 ms. In a full table, one look-up in 10^12 meets another
 half's entry, which can cost a SYN flag or a corrected start, and never a counter. Running totals keep 125 bits.
 
-**Blocks** are unchanged: 16.8 bytes and 0.685 keys per record, or 34 to 37 bytes per flow. The pairing window already spans
-a whole 250 ms batch, so more pairs need longer batches.
+**Blocks** keep their format, with 0.685 keys per record. The pairing window already spans a whole 250 ms batch, so more
+pairs need longer batches. Short traces hid a miss: over 3 minutes, a flow has 2.42 records of 16.7 bytes, or 40.3 bytes.
+Real-time batches now always compress their names, which gives 36.8 bytes per flow. It costs 5 ns per record (182, 184, 247
+against 187, 188, 252), which the figures above do not include. Addresses are the largest part, with 5.9 bytes per record.
 
 ## Several links
 

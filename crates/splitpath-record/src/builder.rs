@@ -159,7 +159,8 @@ impl BatchBuilder {
 
     /// Returns the current batch, with its blocks in slice order, and begins the next. The watermark never decreases.
     pub fn finish(&mut self, progress: &SourceProgress) -> Batch {
-        let (blocks, payload) = self.writers.write_blocks(std::mem::take(&mut self.writer_indexes).into_values());
+        let (blocks, payload) =
+            self.writers.write_blocks(self.record_count, std::mem::take(&mut self.writer_indexes).into_values());
         self.recent_blocks.fill(NO_BLOCK);
         (self.record_count, self.variable_bytes) = (0, 0);
         self.watermark_ms = self.watermark_ms.max(progress.watermark_ms);

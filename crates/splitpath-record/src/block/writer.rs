@@ -173,15 +173,19 @@ impl BlockWriter {
     }
 
     /// Packs the remaining entries, and returns an upper bound of the block's length.
-    pub fn close_block(&mut self, caches: &mut WriterCaches) -> usize {
+    pub fn close_block(&mut self, batch_record_count: usize, caches: &mut WriterCaches) -> usize {
         const MAX_HEADER_BYTES: usize = 46;
         self.pair_new_records(caches);
         while self.packed_count < self.record_count {
             self.pack_segment(caches);
         }
         let sum_lengths = |writer: &Self| writer.list_sections().iter().map(|section| section.len()).sum::<usize>();
-        self.compressed_names =
-            compress_names(self.server_names.as_bytes(), sum_lengths(self), self.info.record_count as usize);
+        self.compressed_names = compress_names(
+            self.server_names.as_bytes(),
+            sum_lengths(self),
+            self.info.record_count as usize,
+            batch_record_count,
+        );
         MAX_HEADER_BYTES + sum_lengths(self)
     }
 

@@ -94,11 +94,16 @@ impl WriterSet {
     }
 
     /// Returns the blocks in the order of `writer_indexes` and their payload, and begins the next batch.
-    pub fn write_blocks(&mut self, writer_indexes: impl Iterator<Item = usize>) -> (Vec<BlockInfo>, Vec<u8>) {
+    pub fn write_blocks(
+        &mut self,
+        record_count: usize,
+        writer_indexes: impl Iterator<Item = usize>,
+    ) -> (Vec<BlockInfo>, Vec<u8>) {
         self.drain_queue();
         let writers = &mut self.writers[..std::mem::take(&mut self.open_count)];
-        let mut payload =
-            Vec::with_capacity(writers.iter_mut().map(|writer| writer.close_block(&mut self.caches)).sum());
+        let mut payload = Vec::with_capacity(
+            writers.iter_mut().map(|writer| writer.close_block(record_count, &mut self.caches)).sum(),
+        );
         let blocks = writer_indexes.map(|writer_index| writers[writer_index].write_block(&mut payload)).collect();
         if !writers.is_empty() {
             self.caches.pairing.finish_batch();
