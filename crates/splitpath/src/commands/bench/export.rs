@@ -7,8 +7,10 @@ use std::io::Write;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, TcpStream, UdpSocket};
 use std::time::{Duration, SystemTime};
 
-/// A sender that fell behind catches up at this multiple of real time. A burst would overflow the receiver's socket.
-const MAX_SPEEDUP: u32 = 4;
+/// The highest rate, as a multiple of the mean. All open connections end with the trace, and that burst, or the one of a
+/// sender that fell behind, would overflow the receiver's socket.
+const MAX_RATE_FACTOR: f64 = 2.5;
+const TYPICAL_RECORDS_PER_MESSAGE: f64 = 18.0;
 
 /// Sends every message to all `destinations`, from the wall time `start_ms` on. Returns what the records hold.
 pub fn export_workload(
@@ -24,6 +26,9 @@ pub fn export_workload(
         BenchInput::Generator => bail!("the workload has no export protocol; prepare it with --input ipfix"),
     };
     let (trace, tap_index) = workload.find_tap(tap_name)?;
+    let tick = Duration::from_millis(EXPORT_TICK_MS);
+    let message_seconds = TYPICAL_RECORDS_PER_MESSAGE / (trace.estimate_record_rate(tap_index) * MAX_RATE_FACTOR);
+    let message_interval = Duration::from_secs_f64(message_seconds).min(tick);
     let mut exporter = TraceExporter::new(trace, tap_index, version, workload.get_lateness());
     let local_address: IpAddr = if destinations.iter().any(SocketAddr::is_ipv6) {
         Ipv6Addr::UNSPECIFIED.into()
@@ -32,14 +37,16 @@ pub fn export_workload(
     };
     let socket = UdpSocket::bind((local_address, 0))?;
     let mut streams = tcp_destinations.iter().map(TcpStream::connect).collect::<Result<Vec<_>, _>>()?;
-    let tick = Duration::from_millis(EXPORT_TICK_MS);
-    let (mut due_time, mut sent_at) = (SystemTime::UNIX_EPOCH + Duration::from_millis(start_ms), SystemTime::now());
+    let (mut due_time, mut permitted_time) =
+        (SystemTime::UNIX_EPOCH + Duration::from_millis(start_ms), SystemTime::now());
     while let Some(messages) = exporter.export_tick() {
         due_time += tick;
-        let send_time = due_time.max(sent_at + tick / MAX_SPEEDUP);
+        let send_time = due_time.max(permitted_time);
         std::thread::sleep(send_time.duration_since(SystemTime::now()).unwrap_or_default());
-        sent_at = SystemTime::now();
+        permitted_time = permitted_time.max(SystemTime::now() - tick);
         for message in &messages {
+            permitted_time += message_interval;
+            std::thread::sleep(permitted_time.duration_since(SystemTime::now() + tick).unwrap_or_default());
             udp_destinations.iter().try_for_each(|destination| socket.send_to(message, destination).map(drop))?;
         }
         streams.iter_mut().try_for_each(|stream| stream.write_all(&messages.concat()))?;
