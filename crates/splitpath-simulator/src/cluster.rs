@@ -66,6 +66,8 @@ struct TapSlot {
     /// An extra process under the tap's name. It is not restarted.
     is_duplicate: bool,
     is_finished: bool,
+    /// The tap starts again after its next successful exit.
+    is_rerun_due: bool,
     /// Holds the spool.
     disk: MemoryDisk,
     /// See [`LiveTap::received_count`].
@@ -82,6 +84,7 @@ impl TapSlot {
             start_at_ms: 0,
             is_duplicate: false,
             is_finished: false,
+            is_rerun_due: false,
             disk,
             received_count,
             process: None,
@@ -221,7 +224,10 @@ impl Cluster {
         let process = slot.process.insert(process);
         match process.run_tick(now_ms, now_ms + TICK_MS) {
             None => true,
-            Some(Ok(())) => false,
+            Some(Ok(())) => {
+                slot.process = None;
+                std::mem::take(&mut slot.is_rerun_due)
+            }
             Some(Err(error)) => {
                 tracing::info!("exited: {error:#}");
                 let mut world = self.world.lock();
@@ -296,8 +302,11 @@ impl Cluster {
         }
     }
 
-    pub fn restart_finished_taps(&mut self) {
-        self.taps.iter_mut().for_each(|slot| slot.is_finished = false);
+    /// Gives each tap one more run. A process that is still running may already have sealed its stream.
+    pub fn rerun_taps(&mut self) {
+        for slot in &mut self.taps {
+            (slot.is_finished, slot.is_rerun_due) = (false, slot.process.is_some());
+        }
     }
 
     pub fn has_live_tap(&self, machine: MachineIndex) -> bool {

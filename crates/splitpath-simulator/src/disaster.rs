@@ -59,7 +59,7 @@ impl Disaster {
             DisasterKind::ZoneLoss => {
                 cluster.destroy_nodes(&self.isolated_machines);
                 // A real standby never finishes, and one must remain to seal the stream of a destroyed tap.
-                cluster.restart_finished_taps();
+                cluster.rerun_taps();
                 cluster.destroy_tap_hosts(&self.isolated_machines);
             }
             DisasterKind::TapSiteLoss => {
@@ -101,7 +101,7 @@ fn restore_cluster(random: &mut Rng, cluster: &mut Cluster) {
         cluster.stop_machine(machine, Outage { is_power_loss, duration_ms: random.u64(100..3000) });
         cluster.erase_disk(machine);
     }
-    cluster.restart_finished_taps();
+    cluster.rerun_taps();
     let mut world = cluster.world.lock();
     let Backup { started_at_ms, files } = world.backup.take().expect("a restore waits for the backup");
     // These machines are founders that store data.
