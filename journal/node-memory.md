@@ -33,6 +33,19 @@ Two nodes at 62,500 flows/s each, for 12 minutes of event time:
 The next slice then reuses the memory of the last one. That saves 16% of the CPU for 5% more memory. Never purging, and
 never purging large blocks at once, changed nothing in a replay.
 
+## Both again, and the exit
+
+10M flows of the carrier preset on four nodes, user + system seconds of all processes, alternately:
+
+| setting | runs |
+|---|---|
+| **default** | 10.8 + 2.6, 10.5 + 2.6, 9.3 + 2.4 |
+| huge pages | 8.8 + 3.7, 9.7 + 3.2, 9.3 + 3.2 |
+| no purging | 9.9 + 2.5, 10.5 + 2.6, 8.9 + 2.3 |
+
+Neither is outside the noise, and huge pages add 10 to 15% of memory. The allocator's purge at exit shows as 3 to 8% of a short
+run's profile, but without it the kernel frees the same pages, and system time falls by under 0.1 s.
+
 ## Wrong guess
 
 Compute pools were limited to two threads because each further thread seemed to keep 50 MiB in its heap. That did not

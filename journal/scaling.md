@@ -61,6 +61,23 @@ The last two rows are about 4% each, which is within the spread. They were expec
 Not built: one connection per pair instead of two, which halves a cost that is paid once; and TLS resumption across nodes,
 which needs a shared ticket key and still exchanges keys.
 
+## Removing the quadratic costs
+
+| cost | change | gain at 240 nodes, by message sizes |
+|---|---|---|
+| The leader merged all sums and rewrote the open hour | `totals.md` | 200 to 14 MB received per commit |
+| Each plan repeated all prefetched reads | It has only the added ones | about 25 to 7 KB per plan and node; the rest is mostly the streams' positions |
+| Each tap read the whole state every 10 s | It sends the digest of its membership, and gets an answer only after a change | the whole state to a few bytes per tap |
+
+With 62,500 flows/s per node, 8 s of event time and the carrier preset without hot keys, nodes took 770 ns per flow at 8 nodes
+and 1,230 at 64, one run each. That ratio of 1.6 **misses** 1.3, but it includes start-up and all handshakes, and 128 processes
+shared 32 busy cores. The two profiles have nearly the same shares, with the join at 20% and 19%, so most of the difference
+is contention and not new work.
+
+Left as they are: handshakes, which take 0.1 s per node once; commit rounds, 0.2 s; and fetches. At 0.21 ms each, fetches cost about
+210 ns per flow at 240 nodes and 21 at 24, the largest remaining term. A prefetched read is a little larger than a chunk and so
+takes two requests; cutting reads to one chunk would save about a quarter of them, and two-level routing nearly all.
+
 ## 1,000 nodes, on paper
 
 The load is 62,500 flows/s per node, with one tap each. Unit costs, both ends together:
@@ -74,11 +91,11 @@ Everything else is arithmetic on message sizes. Nothing was run above 240.
 | limit | at 240 | at 1,000 | remedy |
 |---|---|---|---|
 | **Fetches.** A stream has about 8 chunks per slice, and every owner asks for each | 1,900 per node and slice, of 1,000 flows each | 8,000 of 240 flows each: 1.7 s beside 2.6 s of useful work, so **1.6 times** the CPU per flow | Route in two levels, through 32 groups of owners. That is 30 times fewer requests for one more hop per byte |
-| **The leader's link.** Each plan carries every stream's position and all prefetched reads, and goes to every node every 2 s | about 25 KB × 240: 3 MB/s | about 100 KB × 1,000: 50 MB/s, and 20 MB/s more for taps that read the state every 10 s | Send only added reads; let followers relay; give taps only the membership |
-| **The leader's memory.** It decodes and rewrites the open hour at every commit | 3M cells by the end of an hour | 12M cells, about 1 GB and seconds per commit | Store sums per interval, and divide them by tap |
+| **The leader's link.** Each plan carries every stream's position, and goes to every node every 2 s | about 7 KB × 240: 1 MB/s | about 30 KB × 1,000: 15 MB/s | Let followers relay |
+| **The hour's version.** The leader builds and copies it after the close | up to 20M cells and 200 MB with 3,500 rules | four times that | `totals.md` |
 | Commit rounds. N entries, for each of which voters copy the state | 0.2 s | 2 to 3 s on the leader's one thread, and up to 1 s per hop for the poll limit | Commit through the groups, one entry each |
 | Partitions | 17 or 18 per owner | 4 or 5: the largest share is 22% above the mean | 16,384 partitions |
 | Connections | 480 per node | 2,000 per node, with up to 128 MiB of read buffers, and 0.5 s of handshakes per node at the start | The same two-level routing |
 
-Saving does not depend on N: a tap talks to three nodes. The leader's open hour and commit rounds should break the 10 s
+Saving does not depend on N: a tap talks to three nodes. The hour's version and commit rounds should break the 10 s
 report first, and fetches the CPU target, both before 1,000.

@@ -50,5 +50,17 @@ general work in `join-speed.md`:
 | Up to 48 KiB of entries are sorted in place, instead of in 64 buckets with 128 allocations | 44.1 to 38.7 s, with smaller totals tables, in runs on a loaded machine |
 | The slices of one interval that arrive together are joined as one | 16.8, 22.0, 22.1 to 15.5, 20.1, 19.8 s for 24 hours, side by side |
 
-The next step is a block that spans a whole interval when a tap has few records. It would divide the first cause by ten,
+Two later changes, on 12 hours of that trace, three alternating runs each on a loaded machine:
+
+| change | before | after |
+|---|---|---|
+| Cells stay encoded (`totals.md`): node CPU | 9.6, 9.9, 10.1 s | 7.0, 7.8, 7.0 s |
+| Name dictionaries are compressed from 512 bytes instead of 2,048: stored bytes per flow | 40.7 | **37.3** |
+
+That is about 3,050 ns per flow against 840 for the default mix, so the ratio of **3.6 still misses** 2. The ratio is too high by
+about 0.2, because the benchmark subtracts only 0.4 s for the generator, which the profile shows at 1 s. Half of a node's time is
+now in hashing, frames and the join: with four owners, a frame has about 25 entries, two dictionaries and a dozen allocations.
+
+One fetch for all streams of a holder would let six taps share a frame, since entries already carry their tap.
+The larger step is a block that spans a whole interval when a tap has few records. It would divide the first cause by ten,
 but the log's index, the plan, the entry's 16-bit start offset and the watermark all assume one slice per block.

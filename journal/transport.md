@@ -32,3 +32,24 @@ From a profile of 24 CPU-seconds on a loaded machine:
 | AES-GCM | 1.0 | It already uses the vector AES instructions. |
 | copies in and around rustls | 0.7 | Its unbuffered interface still allocates and copies each record. Avoiding that means an own record layer on exported keys, with key updates: too much risk for 2 to 3%. |
 | direct reads and writes, their buffers, and syncs | 0.9 | See `segment-io.md`. |
+
+## A node in real time
+
+The carrier preset at 62,500 flows/s per node for 35 s, on `17b7bdf`: 950 ns per flow in the nodes.
+
+| cost | share |
+|---|---|
+| decoding, hashing and joining | 48% |
+| page faults; freeing pages at exit | 11%; 3% |
+| TCP system calls and `epoll_wait` | 8% |
+| disk system calls | 6% |
+| AES-GCM; copies on the network thread | 2%; 2% |
+| zeroing the buffers of direct reads, since removed | 0.7% |
+| the rest, with no function above 1% | 19% |
+
+An idle node with its tap's empty batches takes 8 ms per second, and the leader 12, which is 125 ns per flow at that rate.
+Two thirds are 35 wake-ups a second of the network thread, at 150 µs each with cold caches. That profile is flat, and no poll
+is faster than Raft's heartbeat, so only fewer batches or a slower failure detector would lower it.
+
+Not tried: bulk transfers share the network thread with saving. If save latency suffers during a correction, give them their
+own thread at a lower priority.

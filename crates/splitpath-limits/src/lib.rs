@@ -26,6 +26,8 @@ pub struct Limits {
     pub target_chunk_bytes: usize,
     /// A holder combines the records of a key that has this many entries in one slice of a chunk.
     pub hot_key_entry_count: usize,
+    /// The coordinator has other nodes sum the commits of a span only if there are more than this.
+    pub local_commit_count: usize,
 }
 
 impl Limits {
@@ -39,6 +41,7 @@ impl Limits {
         target_page_bytes: 8 << 20,
         target_chunk_bytes: 32 << 20,
         hot_key_entry_count: 512,
+        local_commit_count: 8,
     };
 
     /// The largest divisor at which a record and a block's headers still fit between a target and its limit.
@@ -58,6 +61,7 @@ impl Limits {
             target_page_bytes: self.target_page_bytes / divisor,
             target_chunk_bytes: self.target_chunk_bytes / divisor,
             hot_key_entry_count: 2 + (self.hot_key_entry_count - 2) / divisor,
+            local_commit_count: self.local_commit_count.div_ceil(divisor),
         }
     }
 

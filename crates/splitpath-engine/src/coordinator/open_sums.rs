@@ -59,6 +59,7 @@ impl OpenSums {
         )
         .await?;
         for (hour_start_ms, blobs) in new_parts {
+            tracing::debug!(hour_start_ms, blob_count = blobs.len(), "stored ended intervals");
             ended_parts.entry(hour_start_ms).or_default().extend(blobs);
         }
         let stored: StoredSums = ended_parts.values().flatten().cloned().chain(recent_blobs).collect();

@@ -22,8 +22,8 @@ use std::time::Duration;
 use tokio::sync::OnceCell;
 
 const CONCURRENT_READ_COUNT: usize = 32;
-/// Up to this many commits are summed in one level.
-const MIN_GROUP_SIZE: usize = 6;
+/// The commits of a shard have at least `target_page_bytes` divided by this.
+const MIN_SHARD_DIVISOR: usize = 8;
 /// A node sums a group itself after waiting this long for each level of it.
 const LEVEL_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -63,12 +63,14 @@ pub(super) fn register_handler(services: Arc<Services>, router: &Router) {
 /// Returns the sum of the totals in `blobs`.
 pub(super) async fn sum_totals(services: &Services, blobs: Vec<BlobRef>) -> Result<Totals> {
     let reducer = &Reducer { services, cache: CommitCache::default() };
-    let group_size = (blobs.len().isqrt() + 1).max(MIN_GROUP_SIZE);
-    let page_count = blobs.iter().map(|blob| blob.length as usize).sum::<usize>() / get_limits().target_page_bytes;
-    let Some(count) = NonZeroUsize::new(page_count.min(blobs.len().isqrt())).filter(|count| count.get() > 1) else {
+    let (limits, group_size) = (get_limits(), blobs.len().isqrt() + 1);
+    let byte_count: usize = blobs.iter().map(|blob| blob.length as usize).sum();
+    let count = NonZeroUsize::new((byte_count * MIN_SHARD_DIVISOR / limits.target_page_bytes).min(group_size));
+    let Some(count) = count.filter(|count| count.get() > 1 && blobs.len() > limits.local_commit_count) else {
         let reads = blobs.iter().map(|blob| services.storage.get_blob(blob).boxed());
         return reducer.merge_contents(reads.collect()).await;
     };
+    tracing::debug!(commit_count = blobs.len(), shard_count = count, "summing commits in shards");
     let create_request = |index| SumTotals { blobs: blobs.clone(), shard: TapShard { index, count }, group_size };
     reducer.merge_contents((0..count.get()).map(|index| reducer.request_sum(create_request(index))).collect()).await
 }

@@ -13,7 +13,7 @@ use std::sync::Arc;
 /// Identifies the work of the live track or of a correction. It is never reused.
 pub type Revision = u64;
 
-/// The consecutive pieces of the encoded sums of some hours. Empty if those hours have no records.
+/// The consecutive pieces of one or more encoded addends of the sums of some hours. Empty if those have no records.
 pub type StoredSums = Vec<BlobRef>;
 
 /// Returns the end of the last hour whose totals are complete once all records before `time_ms` are processed.
