@@ -3,18 +3,20 @@
 use crate::services::Services;
 use anyhow::{Result, ensure};
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use splitpath_control::state::processing::{Part, Patch, Revision};
 use splitpath_join::{Joiner, KeyHash, KeySet, decode_keys};
-use splitpath_record::{BlobRef, PartitionSet};
+use splitpath_record::{BlobRef, NodeId, PartitionSet};
 use splitpath_runtime::{Access, Lane, Request, Router, Rpc, WorkClass};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
+use tokio::sync::Semaphore;
 
 /// Two corrections can run at once.
 const CACHED_KEY_SET_COUNT: usize = 2;
-const CONCURRENT_FILTER_COUNT: usize = 4;
+const CONCURRENT_FILTERS_PER_HOLDER: usize = 4;
 /// After this long, the caller reads a part and filters it itself.
 const FILTER_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -104,10 +106,13 @@ impl FlowLoader<'_> {
 
     /// Adds the state in `parts` to `joiner`, which is at their time.
     pub async fn restore_parts(&self, mut joiner: Joiner, parts: &[Part]) -> Result<Joiner> {
-        let time_ms = joiner.time_ms();
-        let reads = stream::iter(self.select_parts(&joiner, parts)).map(|part| self.read_part(part, time_ms));
-        let mut reads = reads.buffered(if self.filter.is_some() { CONCURRENT_FILTER_COUNT } else { 1 });
-        while let Some(contents) = reads.try_next().await? {
+        let (time_ms, parts) = (joiner.time_ms(), self.select_parts(&joiner, parts));
+        // Filtered parts are small, so all holders can work at once.
+        for parts in parts.chunks(if self.filter.is_some() { usize::MAX } else { 1 }) {
+            let contents = match self.filter {
+                Some(filter) => self.filter_parts(parts, filter, time_ms).await?,
+                None => vec![self.services.storage.get_blob(&parts[0].blob).await?],
+            };
             let restore = move || contents.iter().try_for_each(|content| joiner.restore(content)).map(|()| joiner);
             joiner = self.services.run_computation(self.revision, restore).await?;
         }
@@ -130,14 +135,29 @@ impl FlowLoader<'_> {
         Ok(joiner)
     }
 
-    /// A node that holds the part filters it, so that the flows of other keys do not cross the network.
-    async fn read_part(&self, part: Part, time_ms: u64) -> Result<Vec<Bytes>> {
+    /// A node that holds a part filters it, so that the flows of other keys do not cross the network.
+    async fn filter_parts(&self, parts: &[Part], filter: &KeyFilter, time_ms: u64) -> Result<Vec<Bytes>> {
+        let (control, mut permits) = (&self.services.control, BTreeMap::new());
+        let requests = parts.iter().cloned().map(|part| {
+            let holder = part.blob.holders.iter().copied().find(|&node| control.get_state().membership.is_up(node));
+            let holder = holder.unwrap_or(control.node_id());
+            let permits = permits
+                .entry(holder)
+                .or_insert_with(|| Arc::new(Semaphore::new(CONCURRENT_FILTERS_PER_HOLDER)))
+                .clone();
+            let request =
+                FilterLiveFlows { revision: self.revision, time_ms, part, key_lists: filter.key_lists.clone() };
+            async move {
+                let _permit = permits.acquire().await?;
+                self.filter_part(holder, request).await
+            }
+        });
+        Ok(try_join_all(Vec::from_iter(requests)).await?.concat())
+    }
+
+    async fn filter_part(&self, holder: NodeId, request: FilterLiveFlows) -> Result<Vec<Bytes>> {
         let services = self.services;
-        let Some(filter) = self.filter else { return Ok(vec![services.storage.get_blob(&part.blob).await?]) };
-        let holder =
-            part.blob.holders.iter().copied().find(|&node| services.control.get_state().membership.is_up(node));
-        let request = FilterLiveFlows { revision: self.revision, time_ms, part, key_lists: filter.key_lists.clone() };
-        match services.call_node(holder.unwrap_or(services.control.node_id()), &request, FILTER_TIMEOUT).await {
+        match services.call_node(holder, &request, FILTER_TIMEOUT).await {
             Ok((lengths, mut body)) => {
                 ensure!(
                     lengths.iter().sum::<usize>() == body.len(),
