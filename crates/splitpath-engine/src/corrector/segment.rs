@@ -3,6 +3,7 @@
 use super::log_reader::{CorrectionStep, LogReader, ReadScope, SegmentJob};
 use crate::live_flows::{FlowLoader, KeyFilter};
 use crate::owner::{QuotaExceeded, encode_totals, measure_heads};
+use crate::services::spawn_task;
 use anyhow::Result;
 use bytes::Bytes;
 use splitpath_classify::RuleSet;
@@ -13,20 +14,25 @@ use splitpath_record::time::format_time;
 use splitpath_runtime::get_limits;
 use std::ops::Range;
 use std::sync::Arc;
-use tokio::time::Instant;
+use std::time::Duration;
+use tokio::time::{Instant, sleep};
+use tokio_util::task::AbortOnDropHandle;
 
 /// More keys than this almost surely include a long flow, so a search for their gaps would end at the checkpoint.
 const MAX_SEARCHED_KEY_COUNT: usize = 200;
+/// The control state does not refer to the key lists of a filter, so repair would not notice their loss.
+const FILTER_REWRITE_INTERVAL: Duration = Duration::from_secs(30);
 
 pub(super) struct SegmentJoin {
     job: Arc<SegmentJob>,
     /// Keeps the rules of the last step compiled.
     rules: [Option<Arc<RuleSet>>; 2],
+    filter_writers: Vec<AbortOnDropHandle<()>>,
 }
 
 impl SegmentJoin {
     pub fn new(job: Arc<SegmentJob>) -> Self {
-        Self { job, rules: [None, None] }
+        Self { job, rules: [None, None], filter_writers: Vec::new() }
     }
 
     /// Commits the job's result, and returns the flows that still differ. `previous` has those of an earlier job.
@@ -166,14 +172,14 @@ impl SegmentJoin {
     }
 
     /// Returns a time from which an empty joiner has the state of `keys` at the end of `time_ms`, if that range has one.
-    async fn find_gap_end(&self, keys: &[KeyHash], time_ms: Range<u64>) -> Result<Option<u64>> {
+    async fn find_gap_end(&mut self, keys: &[KeyHash], time_ms: Range<u64>) -> Result<Option<u64>> {
         let mut search = GapSearch::new(&self.job.state.settings.join, keys, time_ms.end);
         while let Some((scanned_ms, keys)) = search.start_next_scan() {
             if scanned_ms.start < time_ms.start {
                 return Ok(None);
             }
-            search
-                .finish_scan(self.list_keys(scanned_ms, ReadScope::Keys(Some(self.store_filter(&keys).await?))).await?);
+            let filter = self.store_filter(&keys).await?;
+            search.finish_scan(self.list_keys(scanned_ms, ReadScope::Keys(Some(filter))).await?);
         }
         Ok(search.get_start_ms())
     }
@@ -193,7 +199,14 @@ impl SegmentJoin {
         if joiner.memory_bytes() > max_bytes { Err(QuotaExceeded(max_bytes).into()) } else { Ok(joiner) }
     }
 
-    async fn store_filter(&self, keys: &[KeyHash]) -> Result<KeyFilter> {
+    async fn store_filter(&mut self, keys: &[KeyHash]) -> Result<KeyFilter> {
+        let (writer, rewritten_keys) = (Self::new(self.job.clone()), keys.to_vec());
+        self.filter_writers.push(spawn_task(async move {
+            loop {
+                sleep(FILTER_REWRITE_INTERVAL).await;
+                drop(writer.store_keys(&rewritten_keys).await);
+            }
+        }));
         let key_lists = self.store_keys(keys).await?.into_iter().map(|part| part.blob).collect();
         Ok(KeyFilter { key_lists, partitions: keys.iter().map(|key| key.partition).collect() })
     }
