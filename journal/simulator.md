@@ -44,6 +44,8 @@ a stream that expired before its hour, although flows of that stream continue in
 | **Unmarked loss.** An hour that had lost *all* its records got no version, and so no mark. | 3 in 600 | Publish each hour that a loss overlaps |
 | After a restore, a client kept its cached control state, whose version the new history had reached again. | 1 in 300 restores | Compare the Raft term too |
 | A backup restored on a node that only votes left the reports where no node could copy them. | always | `restore` refuses such a node |
+| **Stall.** A standby with a full spool took over a second time. Its position still ended in the other spool, so it deleted nothing and got no input. | 3 in 10,000 | Delete up to the last own segment that the position covers |
+| With zones, a fallback holder reserved chunks for owners that asked the other planned holder, and each chunk waited 5 s. | 1 in 10,000 | The request names both planned holders |
 | A segment with transient read errors was deleted when its readable batches expired, with the batches that the errors hid. | once | Keep it until 16 scans have failed |
 | A founder that was cut off at initialization became no member. | | Initialize only with all seeds |
 | A founder lost its disk between its votes and its first entry, and no cluster was created. | | See voter-recovery.md |

@@ -129,8 +129,8 @@ pub(crate) struct FetchRecords {
     pub partitions: PartitionSet,
     /// The owner is repeating past work or avoiding the step's holder, so the other owners will not ask for this selection.
     pub is_replay: bool,
-    /// The owners that are nearer to this node ask it for the same selection.
-    pub other_holder: Option<NodeId>,
+    /// The planned holders in two zones, the owner's first. The owners that are nearer to the second ask that one.
+    pub zone_holders: Option<[NodeId; 2]>,
     /// Unless empty, only the records of the keys in these lists are returned.
     pub key_lists: Vec<BlobRef>,
 }

@@ -59,10 +59,11 @@ pub(crate) fn list_violations(world: &World, scenario: &Scenario) -> Vec<String>
     let has_expired = processing.get_floor_ms() > 0;
     let is_true_rules = |text: &Arc<str>| **text == scenario.trace.format_rules();
     let has_other_rules = !processing.schedule.values().all(is_true_rules);
-    // A full spool can delay the datagram which proves that nothing was missed, and a loss mark is a correction.
-    let had_full_spool = world.statistics.contains_key("full spool");
+    // The proof that nothing is lost can be missing: a full spool delays datagrams, and two former disks of one machine
+    // look like both holders of a batch. A loss mark is also a correction.
+    let may_mark_loss = world.statistics.contains_key("full spool") || world.statistics.get("EmptyDisk") >= Some(&2);
     let mut expectation = scenario.expectation.clone();
-    expectation.allows_corrections |= had_full_spool;
+    expectation.allows_corrections |= may_mark_loss;
     let mut violations = check_history(&world.history, &expectation);
     if has_other_rules && (has_expired || !scenario.features.restores_true_rules)
         || has_expired && (has_shed_labels || !processing.unjoined_blocks.is_empty())
@@ -74,7 +75,7 @@ pub(crate) fn list_violations(world: &World, scenario: &Scenario) -> Vec<String>
     }
     let mut descriptions: Vec<_> = violations.iter().map(ToString::to_string).collect();
     descriptions.extend(compare_with_reference(world, reports));
-    descriptions.extend(compare_with_input(world, scenario, had_full_spool));
+    descriptions.extend(compare_with_input(world, scenario, may_mark_loss));
     if has_shed_labels && !has_expired {
         descriptions.push("the log is retained, but the shed labels are not restored".into());
     }

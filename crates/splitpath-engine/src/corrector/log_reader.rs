@@ -147,7 +147,7 @@ impl SegmentJob {
                 },
                 partitions: self.partitions.clone(),
                 is_replay: !self.is_shared,
-                other_holder: None,
+                zone_holders: None,
                 key_lists: key_lists.to_vec(),
             };
             fetches.push(read_records(&self.services, request, read.holder, &quota));

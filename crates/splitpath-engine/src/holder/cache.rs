@@ -89,6 +89,13 @@ impl<T> ChunkCache<T> {
         result.map(|(chunk, _)| chunk.clone())
     }
 
+    /// Notes that `partitions` get the chunk of `selection` from another holder. A call of `mark_served` must follow.
+    pub fn exclude_partitions(&self, selection: &BlockSelection, partitions: &PartitionSet) {
+        if let Some(entry) = self.state.lock().entries.iter_mut().find(|entry| entry.selection == *selection) {
+            entry.served = entry.served.union(partitions);
+        }
+    }
+
     /// Notes that the partitions of `request` no longer need its chunk.
     pub fn mark_served(&self, request: &FetchRecords) {
         let mut state = self.state.lock();
@@ -222,7 +229,7 @@ mod tests {
             selection,
             partitions: partitions.into(),
             is_replay: false,
-            other_holder: None,
+            zone_holders: None,
             key_lists: Vec::new(),
         };
         let mut is_loaded = false;

@@ -70,11 +70,9 @@ impl Holder {
         let chunk = self.cache.get_or_load(&request, self.load_chunk(&request.selection, None, work_class)).await?;
         let sequences = request.selection.sequences.difference(&(0..chunk.end_sequence).into());
         let is_first_request = !chunk.is_requested.swap(true, Ordering::Relaxed);
-        if is_first_request && let Some(other_holder) = request.other_holder {
-            self.cache.mark_served(&FetchRecords {
-                partitions: self.list_partitions_served_by(other_holder),
-                ..request.clone()
-            });
+        // An owner that falls back to this node does so with all owners that share its first holder, but with no others.
+        if is_first_request && let Some(holders) = request.zone_holders {
+            self.cache.exclude_partitions(&request.selection, &self.list_second_holder_partitions(holders));
         }
         if is_first_request && !sequences.is_empty() {
             let selection = BlockSelection { sequences, ..request.selection.clone() };
@@ -91,13 +89,10 @@ impl Holder {
         Ok(self.services.environment.run_blocking(work_class, move || chunk.extract_partitions(partitions)).await)
     }
 
-    fn list_partitions_served_by(&self, other_holder: NodeId) -> PartitionSet {
-        let (membership, holders) =
-            (&self.services.control.get_state().membership, [self.services.control.node_id(), other_holder]);
-        let shares = membership
-            .assignment
-            .iter()
-            .filter(|(owner, _)| sort_by_distance(membership, **owner, holders)[0] == other_holder);
+    fn list_second_holder_partitions(&self, holders: [NodeId; 2]) -> PartitionSet {
+        let membership = &self.services.control.get_state().membership;
+        let shares =
+            membership.assignment.iter().filter(|(owner, _)| sort_by_distance(membership, **owner, holders) != holders);
         shares.fold(PartitionSet::default(), |partitions, (_, share)| partitions.union(share))
     }
 

@@ -160,15 +160,15 @@ impl ReadSet {
         let (revision, is_replay, StreamRead { stream, sequences, holder, other_zone_holder }) =
             (self.revision, self.is_replay, read.clone());
         let (membership, owner) = (&services.control.get_state().membership, services.control.node_id());
-        let holders = other_zone_holder.map(|other| sort_by_distance(membership, owner, [holder, other]));
-        let (holder, other_holder) = holders.map_or((holder, None), |[nearer, other]| (nearer, Some(other)));
+        let zone_holders = other_zone_holder.map(|other| sort_by_distance(membership, owner, [holder, other]));
+        let holder = zone_holders.map_or(holder, |[nearer, _]| nearer);
         let (delay, pacing_end) = (self.get_pacing_delay(stream), self.pacing_end.clone());
         spawn_task(async move {
             _ = timeout(delay, pacing_end.cancelled()).await;
             let selection = BlockSelection { stream, sequences, time_ms };
             read_records(
                 &services,
-                FetchRecords { revision, selection, partitions, is_replay, other_holder, key_lists: Vec::new() },
+                FetchRecords { revision, selection, partitions, is_replay, zone_holders, key_lists: Vec::new() },
                 holder,
                 &quota,
             )

@@ -147,7 +147,9 @@ impl SpoolSource {
             directory.delete_segment(segment).with_context(|| self.describe_failure())?;
             synced.lock().segment_lengths.remove(&segment);
         }
-        if let Some(cursor) = &mut self.cursor {
+        if let Some(cursor) = &mut self.cursor
+            && !cursor.position.is_from_other_spool(&synced.lock().segment_lengths)
+        {
             cursor.position.handover.take_if(|(offset, _)| offset.segment < oldest_needed);
         }
         Ok(())
@@ -175,7 +177,10 @@ impl Source for SpoolSource {
     }
 
     fn release_saved(&mut self, position: &[u8]) -> Result<()> {
-        self.release_segments(SpoolPosition::decode(position)?.get_last_offset().unwrap_or_default().segment)
+        // After a takeover, the position ends in the other spool until this one gets input, which a full one cannot.
+        let (position, segments) = (SpoolPosition::decode(position)?, self.spool.intake.list_segments());
+        let last_segment = segments.into_keys().rfind(|&segment| position.covers_segment(segment, 1));
+        self.release_segments(last_segment.unwrap_or_default())
     }
 
     fn follow_position(&mut self, position: &[u8]) -> Result<()> {
