@@ -164,3 +164,15 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The cluster would not survive the loss of one of its zones.
+
+      - alert: SplitpathExpiringCertificate
+        expr: max by (job, tap, node) (splitpath_alarm{kind="expiring_certificate"}) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.node }}{{ $labels.tap }} expires within 90 days."
+
+      - alert: SplitpathCertificateExpiresThisWeek
+        expr: min by (job, tap, node) (splitpath_certificate_expiry_timestamp_seconds) - time() < 7 * 86400
+        labels: {severity: critical}
+        annotations:
+          summary: "The certificate of {{ $labels.node }}{{ $labels.tap }} expires within 7 days."

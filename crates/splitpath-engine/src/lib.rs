@@ -5,6 +5,8 @@
 //! commits and publishes closed hours. As a *corrector*, a node joins past records again. All roles derive their work
 //! from the replicated state alone, so recovery and rebalancing need no path of their own.
 
+mod breakdown;
+mod breakdown_protocol;
 mod catalog;
 mod config;
 mod coordinator;
@@ -19,6 +21,7 @@ mod rules;
 mod services;
 mod status;
 
+pub use breakdown::BreakdownQuery;
 pub use config::EngineConfig;
 pub use coordinator::withdrawal::{PreviewWithdrawal, WithdrawRecords};
 pub use rules::{ChangeRules, DryRunResult, GetDryRun, GetRules};
@@ -70,6 +73,7 @@ impl Engine {
             clock_samples,
             report_version,
         });
+        breakdown::register_handler(services.clone(), router);
         rules::register_handlers(&services, router);
         live_flows::register_handler(services.clone(), router);
         let mut tasks = JoinSet::new();

@@ -14,6 +14,7 @@ use splitpath_archive::{HourQuery, VersionSelection};
 use splitpath_engine::EngineStatus;
 use splitpath_node::Node;
 use splitpath_node::alarms::AlarmInput;
+use splitpath_node::certificates::fetch_certificate_expiries;
 use splitpath_node::status::count_standbys;
 use splitpath_node::zones::fetch_zone_status;
 use splitpath_record::{AlarmKind, PartitionSet};
@@ -162,7 +163,13 @@ impl Metrics {
             let help = "Whether the cluster survives the loss of any one zone";
             self.add_gauge("survives_zone_loss", help, zones.survives_zone_loss.into());
         }
+        let certificates = fetch_certificate_expiries(client, &state).await;
+        let nodes = certificates.nodes.iter().map(|(name, &expiry_ms)| (["", name], convert_to_seconds(expiry_ms)));
+        let taps = certificates.taps.iter().map(|(name, &expiry_ms)| ([name, ""], convert_to_seconds(expiry_ms)));
+        let help = "Expiry of the certificate that the node or connected tap uses";
+        self.add_family("certificate_expiry_timestamp_seconds", help, ["tap", "node"], nodes.chain(taps));
         let input = AlarmInput {
+            certificates: &certificates,
             state: &state,
             engine,
             replication: &replication,

@@ -10,6 +10,7 @@ use std::convert::Infallible;
 use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpListener;
+use tokio::sync::watch;
 use tokio::time::timeout;
 
 const MAX_CONNECTIONS: usize = 512;
@@ -18,9 +19,13 @@ const MAX_HEAD_BYTES: usize = 32 << 10;
 const HEAD_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// Serves `router` over HTTPS, or over plain HTTP without `acceptor`.
-pub async fn serve_http(listener: TcpListener, acceptor: Option<TlsAcceptor>, router: Router) -> Infallible {
+pub async fn serve_http(
+    listener: TcpListener,
+    acceptor: Option<watch::Receiver<TlsAcceptor>>,
+    router: Router,
+) -> Infallible {
     accept_connections(listener, MAX_CONNECTIONS, move |socket| {
-        let (acceptor, router) = (acceptor.clone(), router.clone());
+        let (acceptor, router) = (acceptor.as_ref().map(|acceptor| acceptor.borrow().clone()), router.clone());
         async move {
             match acceptor {
                 Some(acceptor) => {

@@ -1,6 +1,6 @@
 //! A plain model of flows and labels that holds all records in memory and shares no code with the join.
 
-use splitpath_classify::{ClassIndex, Classifier, Features, ONE_SIDED_CLASS, OVERLOAD_CLASS, RuleSet};
+use splitpath_classify::{Class, ClassIndex, Classifier, Features, ONE_SIDED_CLASS, OVERLOAD_CLASS, RuleSet};
 use splitpath_record::protocol::TCP;
 use splitpath_record::tcp_flags::{FIN, PSH, RST, SYN};
 use splitpath_record::time::HOUR_MS;
@@ -22,29 +22,9 @@ pub fn compute_scheduled_totals(
     settings: &JoinSettings,
     schedule: &BTreeMap<u64, Arc<RuleSet>>,
 ) -> Totals {
-    let mut records_by_key = BTreeMap::<_, Vec<TapRecord>>::new();
-    for (tap, record) in records {
-        let key = (record.protocol, record.source.min(record.destination), record.source.max(record.destination));
-        record.cut_at_intervals(|piece| records_by_key.entry(key).or_default().push((*tap, *piece)));
-    }
-    let mut periods: BTreeMap<_, _> =
-        schedule.iter().map(|(time_ms, rules)| (*time_ms, (rules, Classifier::new(rules.clone())))).collect();
-    let mut totals = Totals::default();
-    for flow in records_by_key.into_values().flat_map(|records| assemble_flows(records, settings)) {
-        let first = flow[0].1;
-        let second_side = flow.iter().find(|(_, record)| record.source != first.source);
-        let join_ms = second_side.map_or(first.start_ms, |(_, record)| record.start_ms);
-        let is_late_join = join_ms > first.start_ms + settings.join_window_ms;
-        let [first_label, joined_label] =
-            [first.start_ms, if is_late_join { join_ms } else { first.start_ms }].map(|head_start_ms| {
-                let (_, (rules, classifier)) =
-                    periods.range_mut(..=head_start_ms).next_back().expect("time 0 has rules");
-                let (class, outcomes) = label_head(&flow, head_start_ms, settings, classifier);
-                (&rules.classes()[usize::from(class)], outcomes)
-            });
-        for (index, &(tap, record)) in flow.iter().enumerate() {
-            let (class, outcomes) =
-                if record.start_ms / HOUR_MS < join_ms / HOUR_MS { first_label } else { joined_label };
+    let (mut totals, mut model) = (Totals::default(), FlowModel::new(settings, schedule));
+    for flow in model.list_flows(records) {
+        for (index, (&(tap, record), (class, outcomes))) in flow.iter().zip(model.label_records(&flow)).enumerate() {
             let class = totals.intern_class(&class.label, &class.application);
             let counters = Counters {
                 bytes: record.byte_count.into(),
@@ -56,6 +36,75 @@ pub fn compute_scheduled_totals(
         }
     }
     totals
+}
+
+/// Assembles and labels single flows.
+pub struct FlowModel<'a> {
+    settings: &'a JoinSettings,
+    periods: BTreeMap<u64, (&'a RuleSet, Classifier)>,
+}
+
+impl<'a> FlowModel<'a> {
+    /// `schedule` has the rules from each time on, and from time 0.
+    pub fn new(settings: &'a JoinSettings, schedule: &'a BTreeMap<u64, Arc<RuleSet>>) -> Self {
+        let periods = schedule.iter().map(|(time_ms, rules)| (*time_ms, (&**rules, Classifier::new(rules.clone()))));
+        Self { settings, periods: periods.collect() }
+    }
+
+    /// Returns the records of each flow, cut at intervals and in order of start.
+    pub fn list_flows<'b>(&self, records: &[TapRecord<'b>]) -> Vec<Vec<TapRecord<'b>>> {
+        let mut records_by_key = BTreeMap::<_, Vec<TapRecord>>::new();
+        for (tap, record) in records {
+            let key = (record.protocol, record.source.min(record.destination), record.source.max(record.destination));
+            record.cut_at_intervals(|piece| records_by_key.entry(key).or_default().push((*tap, *piece)));
+        }
+        records_by_key.into_values().flat_map(|records| assemble_flows(records, self.settings)).collect()
+    }
+
+    /// Returns the class and the outcomes of each record of `flow`.
+    pub fn label_records(&mut self, flow: &[TapRecord]) -> Vec<(&'a Class, &'static [FlowOutcome])> {
+        let head_start_ms = self.find_head_start_ms(flow);
+        let labels = [flow[0].1.start_ms, head_start_ms].map(|start_ms| {
+            let (_, (rules, classifier)) = self.periods.range_mut(..=start_ms).next_back().expect("time 0 has rules");
+            let (class, outcomes) = label_head(flow, start_ms, self.settings, classifier);
+            (&rules.classes()[usize::from(class)], outcomes)
+        });
+        flow.iter()
+            .map(|(_, record)| labels[usize::from(record.start_ms / HOUR_MS >= head_start_ms / HOUR_MS)])
+            .collect()
+    }
+
+    /// Returns the server of `flow` and its name, as the rules get them.
+    pub fn identify_server<'b>(&self, flow: &[TapRecord<'b>]) -> (Endpoint, &'b [u8]) {
+        let head_end_ms = self.find_head_start_ms(flow) + self.settings.join_window_ms;
+        let head =
+            Vec::from_iter(flow.iter().map(|(_, record)| *record).filter(|record| record.start_ms <= head_end_ms));
+        let server = find_server(&head);
+        let (server_half, client_half): (Vec<Record>, Vec<Record>) =
+            head.iter().partition(|record| record.source == server);
+        (server, get_server_name(&client_half, &server_half))
+    }
+
+    /// Returns the time of the late join of `flow`, or else its start.
+    fn find_head_start_ms(&self, flow: &[TapRecord]) -> u64 {
+        let first = flow[0].1;
+        let join_ms = flow.iter().find(|(_, record)| record.source != first.source).map(|(_, record)| record.start_ms);
+        join_ms.filter(|&join_ms| join_ms > first.start_ms + self.settings.join_window_ms).unwrap_or(first.start_ms)
+    }
+}
+
+fn find_server(head: &[Record]) -> Endpoint {
+    let declared_servers = head.iter().filter_map(|record| match record.role {
+        Role::Server => Some(record.source),
+        Role::Client => Some(record.destination),
+        Role::Unknown => None,
+    });
+    // In a conflict both endpoints are declared.
+    declared_servers.min().unwrap_or(head[0].source.min(head[0].destination))
+}
+
+fn get_server_name<'a>(client_half: &[Record<'a>], server_half: &[Record<'a>]) -> &'a [u8] {
+    get_first_non_empty([client_half, server_half].map(|half| get_evidence(half, |record| record.server_name)))
 }
 
 #[derive(Default)]
@@ -133,15 +182,7 @@ fn label_head(
     let (taps, head): (BTreeSet<TapId>, Vec<Record>) =
         flow.iter().copied().filter(|(_, record)| record.start_ms <= head_end_ms).unzip();
     let first = head[0];
-    let declared_servers: BTreeSet<Endpoint> = (head.iter())
-        .filter_map(|record| match record.role {
-            Role::Server => Some(record.source),
-            Role::Client => Some(record.destination),
-            Role::Unknown => None,
-        })
-        .collect();
-    // In a conflict both endpoints are declared, and the first is the lower one.
-    let server = declared_servers.first().copied().unwrap_or(first.source.min(first.destination));
+    let server = find_server(&head);
     let (server_half, client_half): (Vec<Record>, Vec<Record>) =
         head.iter().partition(|record| record.source == server);
     if is_bypassed(&server_half) || is_bypassed(&client_half) {
@@ -158,9 +199,7 @@ fn label_head(
     let class = classifier.classify(&Features {
         protocol: first.protocol,
         server,
-        server_name: get_first_non_empty(
-            [&client_half, &server_half].map(|half| get_evidence(half, |record| record.server_name)),
-        ),
+        server_name: get_server_name(&client_half, &server_half),
         client_protocol: get_evidence(&client_half, |record| record.app_protocol),
         server_protocol: get_evidence(&server_half, |record| record.app_protocol),
         content_type: get_evidence(&server_half, |record| record.content_type),

@@ -1,5 +1,6 @@
 //! The one list of conditions behind `status`, the dashboard, the `alarm` metric and the alert rules.
 
+use crate::certificates::{CertificateExpiries, EXPIRY_WARNING_MS};
 use crate::zones::ZoneStatus;
 use anyhow::Result;
 use serde::Serialize;
@@ -42,6 +43,7 @@ pub struct AlarmInput<'a> {
     pub engine: &'a EngineStatus,
     pub replication: &'a ReplicationStatus,
     pub diagnostics: &'a [DiagnosticsReport],
+    pub certificates: &'a CertificateExpiries,
     pub zones: Option<&'a ZoneStatus>,
 }
 
@@ -59,6 +61,7 @@ impl AlarmInput<'_> {
             .chain(storage_messages.map(|message| Alarm::new(AlarmKind::Storage, message)))
             .chain(self.engine.alarms.iter().map(|message| Alarm::new(AlarmKind::Processing, message.clone())))
             .chain(self.iter_stalled_taps())
+            .chain(self.iter_expiring_certificates(now_ms))
             .chain(self.iter_fencing_taps(now_ms))
             .chain(self.diagnostics.iter().flat_map(iter_input_alarms))
             .chain(
@@ -115,6 +118,25 @@ impl AlarmInput<'_> {
             let cause = format!("{cause}, and reports wait for it; start it, or use `splitpath taps retire`");
             Some(Alarm::for_tap(AlarmKind::StalledTap, &tap.name, &cause))
         })
+    }
+
+    fn iter_expiring_certificates(&self, now_ms: u64) -> impl Iterator<Item = Alarm> {
+        let kind = AlarmKind::ExpiringCertificate;
+        let describe_expiry = move |expiry_ms: u64| {
+            let remedy = "replace its file with one from `splitpath credential issue`";
+            (expiry_ms < now_ms + EXPIRY_WARNING_MS)
+                .then(|| format!("its certificate expires at {}; {remedy}", format_time(expiry_ms)))
+        };
+        let nodes = self.certificates.nodes.iter().filter_map(move |(name, &expiry_ms)| {
+            Some(Alarm {
+                node: Some(name.clone()),
+                ..Alarm::new(kind, format!("node {name:?}: {}", describe_expiry(expiry_ms)?))
+            })
+        });
+        let taps = self.certificates.taps.iter();
+        nodes.chain(
+            taps.filter_map(move |(name, &expiry_ms)| Some(Alarm::for_tap(kind, name, &describe_expiry(expiry_ms)?))),
+        )
     }
 
     fn iter_fencing_taps(&self, now_ms: u64) -> impl Iterator<Item = Alarm> {

@@ -1,6 +1,7 @@
 //! The state of a whole cluster, as operators see it.
 
 use crate::alarms::{Alarm, AlarmInput};
+use crate::certificates::fetch_certificate_expiries;
 use crate::zones::{ZoneStatus, fetch_zone_status};
 use anyhow::Result;
 use serde::Serialize;
@@ -98,6 +99,7 @@ pub async fn fetch_cluster_status(client: &ControlClient) -> Result<ClusterStatu
         engine: &engine,
         replication: &replication,
         diagnostics: &diagnostics,
+        certificates: &fetch_certificate_expiries(client, &state).await,
         zones: zones.as_ref(),
     };
     let conditions = input.fetch_alarms(client).await?;

@@ -32,6 +32,8 @@ pub enum AlarmKind {
     Storage,
     /// An activity keeps failing, classification is shed, or the join is threatened.
     Processing,
+    /// The certificate of a node or of a connected tap expires soon.
+    ExpiringCertificate,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]

@@ -22,7 +22,9 @@ mod timeline;
 
 pub use alarm::{AlarmKind, AlarmSeverity};
 pub use batch::{Batch, BatchHeader, BlockInfo, SavedPrefix, StreamTotals, TapCounters};
-pub use block::{Attributes, AttributesKey, BlockEntry, BlockError, BlockReader, BlockRecord, decode_block};
+pub use block::{
+    Attributes, AttributesKey, BlockEntry, BlockError, BlockReader, BlockRecord, decode_block, decode_selected_records,
+};
 pub use builder::BatchBuilder;
 pub use diagnostics::{ExporterActivity, InterfaceActivity, TapDiagnostics};
 pub use identifiers::{BlobRef, Digest, NodeId, StreamId, TapId};

@@ -5,18 +5,26 @@ use crate::connection::Connection;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
+use splitpath_record::Digest;
 use splitpath_runtime::{Lane, Message, Network, Router, RpcError};
 use std::collections::HashMap;
 
 pub struct TcpNetwork {
     credential: Credential,
-    connections: Mutex<HashMap<(String, Lane), Connection>>,
+    pool: Mutex<ConnectionPool>,
     local_node: Option<(String, Router)>,
+}
+
+#[derive(Default)]
+struct ConnectionPool {
+    /// The certificate with which `connections` were opened.
+    certificate_id: Digest,
+    connections: HashMap<(String, Lane), Connection>,
 }
 
 impl TcpNetwork {
     pub fn new(credential: Credential) -> Self {
-        Self { credential, connections: Mutex::default(), local_node: None }
+        Self { credential, pool: Mutex::default(), local_node: None }
     }
 
     /// Delivers requests for `address` directly to `router`, without a socket.
@@ -26,8 +34,13 @@ impl TcpNetwork {
 
     fn get_connection(&self, address: &str, lane: Lane) -> Connection {
         let open_connection = || Connection::open(address.to_owned(), self.credential.clone());
-        let mut connections = self.connections.lock();
-        let connection = connections.entry((address.to_owned(), lane)).or_insert_with(open_connection);
+        let mut pool = self.pool.lock();
+        let certificate_id = self.credential.get_current_id();
+        if pool.certificate_id != certificate_id {
+            // An old connection closes after its pending calls, so that its certificate can be revoked.
+            *pool = ConnectionPool { certificate_id, connections: HashMap::new() };
+        }
+        let connection = pool.connections.entry((address.to_owned(), lane)).or_insert_with(open_connection);
         if connection.is_closed() {
             *connection = open_connection();
         }

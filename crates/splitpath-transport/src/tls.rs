@@ -3,7 +3,7 @@
 use crate::CertificateInfo;
 use crate::negotiation::{create_mismatch_error, is_version_mismatch, list_protocol_names};
 use crate::socket::configure_socket;
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use parking_lot::RwLock;
 use rustls::crypto::{CryptoProvider, ring};
 use rustls::pki_types::pem::PemObject;
@@ -14,7 +14,7 @@ use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use splitpath_record::Digest;
 use splitpath_runtime::RpcError;
 use std::collections::BTreeSet;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 use tokio::io::BufReader;
 use tokio::net::TcpStream;
@@ -31,18 +31,27 @@ const WRITE_BUFFER_BYTES: usize = 512 << 10;
 /// A process's own certificate and key, the authority that it trusts, and the certificates that it refuses.
 #[derive(Clone)]
 pub struct Credential {
+    /// The certificate that the process started with. A renewal keeps its `peer`.
     pub certificate: CertificateInfo,
-    connector: TlsConnector,
-    acceptor: TlsAcceptor,
+    current: Arc<RwLock<TlsEndpoints>>,
+    /// The certificates of incoming connections.
+    client_certificates: Arc<RwLock<Vec<Weak<CertificateInfo>>>>,
     revoked_ids: Arc<RwLock<BTreeSet<Digest>>>,
 }
 
-impl Credential {
-    /// `pem` holds the process's certificate, then the authority's, and the private key.
-    pub fn from_pem(pem: &str) -> Result<Self> {
+struct TlsEndpoints {
+    certificate: CertificateInfo,
+    authority: CertificateDer<'static>,
+    connector: TlsConnector,
+    acceptor: TlsAcceptor,
+}
+
+impl TlsEndpoints {
+    fn from_pem(pem: &str) -> Result<Self> {
         let (mut chain, key) = parse_chain_and_key(pem)?;
         let mut roots = RootCertStore::empty();
-        roots.add(chain.pop().context("no certificate found")?)?;
+        let authority = chain.pop().context("no certificate found")?;
+        roots.add(authority.clone())?;
         let roots = Arc::new(roots);
         let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), create_provider()).build()?;
         let acceptor = build_acceptor(chain.clone(), key.clone_key(), verifier, list_protocol_names())?;
@@ -52,12 +61,53 @@ impl Credential {
             .with_client_auth_cert(chain, key)?;
         client_config.alpn_protocols = list_protocol_names();
         let connector = Arc::new(client_config).into();
-        Ok(Self { certificate: CertificateInfo::from_pem(pem)?, connector, acceptor, revoked_ids: Arc::default() })
+        Ok(Self { certificate: CertificateInfo::from_pem(pem)?, authority, connector, acceptor })
+    }
+}
+
+impl Credential {
+    /// `pem` holds the process's certificate, then the authority's, and the private key.
+    pub fn from_pem(pem: &str) -> Result<Self> {
+        let (endpoints, (client_certificates, revoked_ids)) = (TlsEndpoints::from_pem(pem)?, Default::default());
+        Ok(Self {
+            certificate: endpoints.certificate.clone(),
+            current: Arc::new(endpoints.into()),
+            client_certificates,
+            revoked_ids,
+        })
+    }
+
+    /// Uses `pem` for new connections. Fails unless it has the same holder and authority, and is valid at `now_ms`.
+    pub fn renew_certificate(&self, pem: &str, now_ms: u64) -> Result<()> {
+        let (renewed, holder) = (TlsEndpoints::from_pem(pem)?, &self.certificate.peer);
+        let CertificateInfo { peer, expiry_ms, .. } = &renewed.certificate;
+        ensure!(peer == holder, "the certificate is that of {peer}, expected {holder}");
+        ensure!(*expiry_ms > now_ms, "the certificate has expired");
+        ensure!(renewed.authority == self.current.read().authority, "the credential has another authority");
+        *self.current.write() = renewed;
+        Ok(())
+    }
+
+    pub fn get_current_certificate(&self) -> CertificateInfo {
+        self.current.read().certificate.clone()
+    }
+
+    pub(crate) fn get_current_id(&self) -> Digest {
+        self.current.read().certificate.id
+    }
+
+    /// Returns the certificate of each open incoming connection.
+    pub fn list_client_certificates(&self) -> Vec<Arc<CertificateInfo>> {
+        self.client_certificates.read().iter().filter_map(Weak::upgrade).collect()
     }
 
     /// Refuses the certificates `ids` from now on, also on open connections.
     pub fn revoke_certificates(&self, ids: &BTreeSet<Digest>) {
         self.revoked_ids.write().extend(ids);
+    }
+
+    pub fn list_revoked_ids(&self) -> BTreeSet<Digest> {
+        self.revoked_ids.read().clone()
     }
 
     pub(crate) fn check_revocation(&self, certificate: &CertificateInfo) -> Result<(), RpcError> {
@@ -72,7 +122,7 @@ impl Credential {
         address: &str,
     ) -> Result<(CertificateInfo, client::TlsStream<BufReader<TcpStream>>)> {
         let socket = configure_socket(timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??)?;
-        let handshake = self.connector.connect(NODE_SERVER_NAME.try_into()?, socket);
+        let handshake = self.current.read().connector.connect(NODE_SERVER_NAME.try_into()?, socket);
         let mut stream = match timeout(HANDSHAKE_TIMEOUT, handshake).await? {
             Ok(stream) if stream.get_ref().1.alpn_protocol().is_some() => stream,
             Err(error) if !is_version_mismatch(&error) => return Err(error.into()),
@@ -85,10 +135,15 @@ impl Credential {
     pub(crate) async fn accept_socket(
         &self,
         socket: BufReader<TcpStream>,
-    ) -> Result<(CertificateInfo, server::TlsStream<BufReader<TcpStream>>)> {
-        let mut stream = timeout(HANDSHAKE_TIMEOUT, self.acceptor.accept(socket)).await??;
+    ) -> Result<(Arc<CertificateInfo>, server::TlsStream<BufReader<TcpStream>>)> {
+        let handshake = self.current.read().acceptor.accept(socket);
+        let mut stream = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
         stream.get_mut().1.set_buffer_limit(Some(WRITE_BUFFER_BYTES));
-        Ok((CertificateInfo::from_connection(stream.get_ref().1)?, stream))
+        let certificate = Arc::new(CertificateInfo::from_connection(stream.get_ref().1)?);
+        let mut certificates = self.client_certificates.write();
+        certificates.retain(|certificate| certificate.strong_count() > 0);
+        certificates.push(Arc::downgrade(&certificate));
+        Ok((certificate, stream))
     }
 }
 

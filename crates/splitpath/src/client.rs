@@ -2,6 +2,8 @@
 
 use crate::config::{ClientFile, read_config};
 use crate::security::read_credential;
+use crate::security::renewal::follow_credential_file;
+use crate::security::revocation::{RevocationCheckingNetwork, RevocationSource};
 use anyhow::{Result, ensure};
 use splitpath_control::ControlClient;
 use splitpath_runtime::os::create_environment;
@@ -18,5 +20,9 @@ pub fn read_client_files(config_path: &Path) -> Result<(ClientFile, Credential)>
 
 pub fn connect_client(config_path: &Path) -> Result<ControlClient> {
     let (config, credential) = read_client_files(config_path)?;
-    Ok(ControlClient::new(create_environment(Arc::new(TcpNetwork::new(credential))), config.nodes))
+    tokio::spawn(follow_credential_file(config_path.with_file_name(&config.credential), credential.clone()));
+    let mut environment = create_environment(Arc::new(TcpNetwork::new(credential.clone())));
+    let source = RevocationSource { environment: environment.clone(), addresses: config.nodes.clone(), credential };
+    environment.network = Arc::new(RevocationCheckingNetwork::new(source));
+    Ok(ControlClient::new(environment, config.nodes))
 }

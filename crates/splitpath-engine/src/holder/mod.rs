@@ -1,6 +1,7 @@
 //! The holder role: describes the local log to the coordinator, and serves its records to owners.
 
 mod cache;
+mod sampling;
 mod scatter;
 mod slice_index;
 
@@ -27,6 +28,7 @@ pub(crate) fn start_holder(services: Arc<Services>, router: &Router) -> impl Fut
     // Two further chunks are read from the disk while the threads hash the others.
     let load_permits = [services.environment.host.get_compute_thread_count() + 2; 2].map(Semaphore::new);
     let holder = Arc::new(Holder { services, cache, load_permits });
+    sampling::register_handlers(holder.clone(), router);
     let handle = holder.clone();
     router.register_handler(move |request: Request<PollNode>| handle.clone().report_node(request.header));
     let handle = holder.clone();

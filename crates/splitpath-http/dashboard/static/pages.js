@@ -2,6 +2,7 @@
 
 import { loadBill } from "./pages/bill.js";
 import { loadBills } from "./pages/bills.js";
+import { loadBreakdown } from "./pages/breakdown.js";
 import { loadCapacity } from "./pages/capacity.js";
 import { loadChanges } from "./pages/changes.js";
 import { loadCluster } from "./pages/cluster.js";
@@ -27,6 +28,7 @@ import { getRoute } from "./route.js";
 /** @type {Page[]} */
 export const PAGES = [
   { name: "traffic", title: "Traffic", load: loadTraffic, hasRange: true },
+  { name: "breakdown", title: "Top servers", load: loadBreakdown, parent: "traffic" },
   { name: "changes", title: "What changed", load: loadChanges, hasRange: true },
   { name: "links", title: "Links", load: loadLinks, hasRange: true },
   { name: "capacity", title: "Capacity", load: loadCapacity },

@@ -114,3 +114,16 @@ interface Comparison extends Record<"applications" | "labels" | "links", RateCha
   baseline: Coverage;
   range: Coverage;
 }
+
+interface BreakdownEntry {
+  name: string;
+  bytes: bigint;
+  rule: string;
+}
+
+interface Breakdown {
+  report_bytes: bigint;
+  servers: Record<"domains" | "prefixes" | "ports", BreakdownEntry[]> &
+    Record<"examined_bytes" | "unexamined_bytes", bigint> & { is_sampled: boolean; key_count: number };
+  range: Coverage;
+}

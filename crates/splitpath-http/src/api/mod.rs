@@ -56,6 +56,7 @@ pub fn build_routes(memory_budget: MemoryBudget) -> Router<HttpState> {
         .routes(routes!(billing::get_bill, billing::issue_bill))
         .route_layer(create_admission())
         .merge(OpenApiRouter::new().routes(routes!(ranges::get_traffic)).route_layer(create_admission()))
+        .routes(routes!(ranges::get_breakdown))
         .routes(routes!(hours::get_hour))
         .routes(routes!(hours::list_hour_versions))
         .routes(routes!(hours::get_feed))

@@ -4,6 +4,8 @@ use axum::body::Bytes;
 use axum::extract::State;
 use axum::extract::rejection::BytesRejection;
 use axum::response::Response;
+use splitpath_breakdown::{Breakdown, BreakdownOptions};
+use splitpath_engine::BreakdownQuery;
 use splitpath_planning::capacity::{CapacityOptions, CapacityPlan, CapacityQuery};
 use splitpath_planning::comparison::{Comparison, ComparisonOptions, ComparisonQuery};
 use splitpath_planning::dispute::{Dispute, DisputeOptions, DisputeQuery, ImportOptions};
@@ -87,4 +89,16 @@ pub async fn post_dispute(
             state.node.archive.run_query(DisputeQuery { range, options, import, content }).await?,
         )
         .await
+}
+
+/// A label's top server domains, prefixes and ports, in at most an hour. The default range is the last hour
+#[utoipa::path(get, path = "/api/v1/breakdown", params(RangeParameters, BreakdownOptions, OutputParameters),
+    responses((status = OK, body = Breakdown), ApiError))]
+pub async fn get_breakdown(
+    State(state): State<HttpState>,
+    Query(range): Query<RangeParameters>,
+    Query(options): Query<BreakdownOptions>,
+    Query(output): Query<OutputParameters>,
+) -> Result<Response, ApiError> {
+    output.build_response("breakdown", BreakdownQuery { range, options }.send_to(&state.client).await?).await
 }

@@ -20,7 +20,7 @@ mod writer;
 mod writer_set;
 
 pub use attributes_key::AttributesKey;
-pub use reader::{BlockError, BlockReader, decode_block};
+pub use reader::{BlockError, BlockReader, decode_block, decode_selected_records};
 pub(crate) use writer_set::WriterSet;
 
 use crate::{Direction, Endpoint, Record, Role};

@@ -191,10 +191,20 @@ fn find_name_ranges(dictionary: &[u8], name_count: u32) -> Option<Vec<Range<u32>
 }
 
 /// Calls `visit_record` with each record of `block`, in no particular order.
-pub fn decode_block(block: &[u8], mut visit_record: impl FnMut(&Record)) -> Result<(), BlockError> {
+pub fn decode_block(block: &[u8], visit_record: impl FnMut(&Record)) -> Result<(), BlockError> {
+    decode_selected_records(block, |_, _| true, visit_record)
+}
+
+/// Like `decode_block`, for the keys whose protocol and ascending endpoints pass `is_selected`.
+#[inline]
+pub fn decode_selected_records(
+    block: &[u8],
+    is_selected: impl Fn(u8, &[crate::Endpoint; 2]) -> bool,
+    mut visit_record: impl FnMut(&Record),
+) -> Result<(), BlockError> {
     let reader = BlockReader::parse(block)?;
     let server_names = reader.list_server_names();
-    reader.for_each_entry(|entry| {
+    reader.for_each_selected_entry(is_selected, |entry| {
         for record in entry.records() {
             let attributes = &reader.attributes[record.attributes_index as usize];
             let start_ms = reader.slice_start_ms() + u64::from(record.start_offset_ms);

@@ -9,11 +9,13 @@ const INCOMPATIBLE: &str = "the node runs an incompatible release";
 
 fn create_credential(pem: &str, versions: &[u8]) -> Credential {
     let credential = Credential::from_pem(pem).unwrap();
-    let mut client = ClientConfig::clone(credential.connector.config());
-    let mut server = ServerConfig::clone(credential.acceptor.config());
+    let mut endpoints = credential.current.write();
+    let mut client = ClientConfig::clone(endpoints.connector.config());
+    let mut server = ServerConfig::clone(endpoints.acceptor.config());
     client.alpn_protocols = versions.iter().map(|version| format!("splitpath/{version}").into_bytes()).collect();
     server.alpn_protocols = client.alpn_protocols.clone();
-    Credential { connector: Arc::new(client).into(), acceptor: Arc::new(server).into(), ..credential }
+    (endpoints.connector, endpoints.acceptor) = (Arc::new(client).into(), Arc::new(server).into());
+    credential.clone()
 }
 
 #[tokio::test]

@@ -67,6 +67,8 @@ pub enum Command {
     Capacity(range::CapacityArguments),
     /// Rank the applications and links that moved most between two periods
     Compare(range::ComparisonArguments),
+    /// List a label's top server domains, prefixes and ports, in at most an hour. The default range is the last hour
+    Breakdown(range::BreakdownArguments),
     /// List, compare and verify the versions of published hours
     Versions(versions::Arguments),
     /// Show or set link capacities and groups of links
@@ -113,6 +115,7 @@ pub async fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Dispute(arguments) => range::print_dispute(arguments).await,
         Command::Capacity(arguments) => range::print_capacity(arguments).await,
         Command::Compare(arguments) => range::print_comparison(arguments).await,
+        Command::Breakdown(arguments) => range::print_breakdown(arguments).await,
         Command::Versions(arguments) => versions::run_command(arguments).await,
         Command::Links(arguments) => links::run_command(arguments).await,
         Command::Backup(arguments) => backup::write_backup(arguments).await,

@@ -4,7 +4,8 @@ use crate::config::{NodeFile, read_config, read_rules, read_text, write_text};
 use crate::local::directory_lock::lock_directory;
 use crate::security::audit::create_audit_sink;
 use crate::security::read_credential;
-use crate::security::revocation::{follow_revocations, load_revocations};
+use crate::security::renewal::{follow_certificate_file, follow_credential_file, register_expiry_handler};
+use crate::security::revocation::{follow_revocations, load_revocations, register_revocation_handler};
 use crate::signals::wait_for_termination;
 use crate::usage::{GetResourceUsage, measure_usage};
 use anyhow::{Context, Result, ensure};
@@ -18,6 +19,7 @@ use splitpath_transport::{TcpNetwork, TlsAcceptor, bind_listener, create_https_a
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use tokio::net::TcpListener;
+use tokio::sync::watch;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -53,6 +55,9 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     let directory = config.directory.clone();
     let router = Router::with_audit_sink(create_audit_sink(&directory));
     router.register_handler(async |_: Request<GetResourceUsage>| measure_usage());
+    register_expiry_handler(credential.clone(), &router);
+    register_revocation_handler(credential.clone(), &router);
+    tokio::spawn(follow_credential_file(path.with_file_name(&file.credential), credential.clone()));
     let network = TcpNetwork::new(credential.clone()).with_local_router(file.address.clone(), router.clone());
     let mut environment = create_environment(Arc::new(network));
     if let Some(thread_count) = file.compute_threads {
@@ -78,14 +83,23 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
 }
 
 /// Also returns the TLS acceptor, which only a loopback address can do without.
-async fn bind_http_listener(address: &str, path: &Path, file: &NodeFile) -> Result<(TcpListener, Option<TlsAcceptor>)> {
+async fn bind_http_listener(
+    address: &str,
+    path: &Path,
+    file: &NodeFile,
+) -> Result<(TcpListener, Option<watch::Receiver<TlsAcceptor>>)> {
     let listener = bind_listener(address).await?;
     if listener.local_addr()?.ip().is_loopback() && file.https_certificate.is_none() {
         return Ok((listener, None));
     }
     let path = path.with_file_name(file.https_certificate.as_ref().unwrap_or(&file.credential));
     let acceptor = create_https_acceptor(&read_text(&path)?);
-    Ok((listener, Some(acceptor.with_context(|| format!("invalid HTTPS certificate in {}", path.display()))?)))
+    let (sender, acceptors) =
+        watch::channel(acceptor.with_context(|| format!("invalid HTTPS certificate in {}", path.display()))?);
+    tokio::spawn(follow_certificate_file(path, move |pem| {
+        create_https_acceptor(pem).map(|acceptor| drop(sender.send(acceptor)))
+    }));
+    Ok((listener, Some(acceptors)))
 }
 
 fn build_config(path: &Path, file: &NodeFile) -> Result<NodeConfig> {

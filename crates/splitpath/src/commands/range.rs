@@ -1,7 +1,9 @@
-//! `splitpath traffic`, `statement`, `capacity`, `compare` and `dispute`: reports over a range of time.
+//! `splitpath traffic`, `statement`, `capacity`, `compare`, `breakdown` and `dispute`: reports over a range of time.
 
 use anyhow::{Context, Result};
 use splitpath_archive::fetch_result;
+use splitpath_breakdown::BreakdownOptions;
+use splitpath_engine::BreakdownQuery;
 use splitpath_planning::capacity::{CapacityOptions, CapacityQuery};
 use splitpath_planning::comparison::{ComparisonOptions, ComparisonQuery};
 use splitpath_planning::dispute::{DisputeOptions, DisputeQuery, ImportOptions, MAX_SAMPLE_FILE_BYTES};
@@ -28,6 +30,7 @@ pub type TrafficArguments = Arguments<TrafficOptions>;
 pub type StatementArguments = Arguments<StatementOptions>;
 pub type CapacityArguments = Arguments<CapacityOptions>;
 pub type ComparisonArguments = Arguments<ComparisonOptions>;
+pub type BreakdownArguments = Arguments<BreakdownOptions>;
 pub type DisputeArguments = Arguments<SampleFileArguments>;
 
 #[derive(clap::Args)]
@@ -65,4 +68,8 @@ pub async fn print_dispute(Arguments { cluster, output, range, options }: Disput
         .with_context(|| format!("cannot read {}", file.display()))?;
     let query = DisputeQuery { range, options, import, content: content.into() };
     output.write_report(&fetch_result(&cluster.connect()?, query).await?)
+}
+
+pub async fn print_breakdown(Arguments { cluster, output, range, options }: BreakdownArguments) -> Result<()> {
+    output.write_report(&BreakdownQuery { range, options }.send_to(&cluster.connect()?).await?)
 }

@@ -2,17 +2,17 @@
 
 pub mod audit;
 pub mod authority;
+pub mod renewal;
 pub mod revocation;
 
 use crate::config::read_text;
 use anyhow::{Context, Result, ensure};
-use splitpath_record::time::{DAY_MS, format_time};
+use splitpath_node::certificates::EXPIRY_WARNING_MS;
+use splitpath_record::time::format_time;
 use splitpath_runtime::Host;
 use splitpath_runtime::os::OsHost;
 use splitpath_transport::Credential;
 use std::path::Path;
-
-const EXPIRY_WARNING_MS: u64 = 90 * DAY_MS;
 
 pub fn read_credential(path: &Path) -> Result<Credential> {
     let credential =

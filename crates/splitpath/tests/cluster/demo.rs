@@ -16,6 +16,8 @@ fn demo_prints_a_corrected_day_and_serves_the_dashboard_until_interrupted() {
         "video-streaming",
         "all 24 hours equals the generator's ground truth",
         "made version 2",
+        "versions feed --since",
+        "tcp/9000 (",
         "add adjustment 1",
         "framing +3.7",
         "unexplained 0.00%",

@@ -1,6 +1,7 @@
 //! Tests that run real node and tap processes through the command line.
 
 mod bench;
+mod breakdown;
 mod capture;
 mod conversion_crashes;
 mod crashes;

@@ -98,7 +98,7 @@ fn every_alarm_kind_has_an_alert_rule_of_its_severity() {
 }
 
 /// Waits until `status` has exactly the conditions `expected`, each as "KIND SUBJECT", and the metrics have them too.
-fn wait_for_conditions(cluster: &TestCluster, expected: &[&str]) {
+pub fn wait_for_conditions(cluster: &TestCluster, expected: &[&str]) {
     wait_until(|| {
         let status = cluster.fetch_status();
         let conditions = status["conditions"].as_array().unwrap().iter();
@@ -146,4 +146,86 @@ fn status_and_metrics_list_the_same_conditions_until_each_is_resolved() {
     wait_for_conditions(&cluster, &[]);
     cluster.kill_node(3);
     wait_for_conditions(&cluster, &["node_down node-3"]);
+}
+
+const RECORD_HEADER: &str = "start,end,protocol,src_ip,src_port,dst_ip,dst_port,bytes";
+const INVALID_RECORD: &str = "2026-01-05T10:07:00Z,2026-01-05T10:07:00Z,udp,invalid,1,10.0.0.2,2,100";
+
+#[test]
+fn rejected_record_and_refused_file_raise_alarms() {
+    let trace = TestTrace::generate("--taps 1 --rate 1 --duration 1m");
+    let cluster = TestCluster::start(3, &trace.taps, &trace.get_rules_path());
+    let directory = cluster.directory.path().join("watched");
+    let path = directory.join("records.csv");
+    fs::create_dir(&directory).unwrap();
+    fs::write(&path, format!("{RECORD_HEADER}\n{INVALID_RECORD}\n{}\n", INVALID_RECORD.replace("invalid", "10.0.0.1")))
+        .unwrap();
+    expect_success(cluster.build_tap_command("link01", "--stdin").stdin(File::open(&path).unwrap()));
+    wait_for_conditions(&cluster, &["lost_input link01"]);
+
+    let write_records = |byte_count: u32| {
+        let rows = (1..=20).map(|port| format!("1767610000,1767610000,udp,10.0.0.1,{port},10.0.0.2,2,{byte_count}\n"));
+        fs::write(&path, format!("{RECORD_HEADER}\n{}", String::from_iter(rows))).unwrap();
+    };
+    write_records(100);
+    expect_success(cluster.build_tap_command("link01", "").arg(&path));
+    write_records(200);
+    let _tap = Process::spawn(cluster.build_tap_command("link01", "").arg("--watch").arg(&directory));
+    wait_for_alarm(&cluster, "refused_file");
+}
+
+/// Waits until `status` has a condition of `kind`, among any others.
+fn wait_for_alarm(cluster: &TestCluster, kind: &str) {
+    wait_until(|| {
+        let conditions = &cluster.fetch_status()["conditions"];
+        conditions
+            .as_array()
+            .unwrap()
+            .iter()
+            .any(|alarm| alarm["kind"] == kind)
+            .then_some(())
+            .ok_or(conditions.to_string())
+    });
+}
+
+#[test]
+fn second_fence_of_a_running_tap_raises_an_alarm() {
+    let trace = TestTrace::generate("--taps 1 --rate 1 --duration 1m");
+    let cluster = TestCluster::start(3, &trace.taps, &trace.get_rules_path());
+    let mut previous_tap: Option<Process> = None;
+    for index in 0..3 {
+        wait_for_conditions(&cluster, &[]);
+        let mut command = cluster.build_command("tap --name link01 --listen-tcp 127.0.0.1:0");
+        let tap =
+            Process::spawn(command.arg("--spool-dir").arg(cluster.directory.path().join(format!("spool-{index}"))));
+        if let Some(mut fenced_tap) = previous_tap.replace(tap) {
+            wait_until(|| (!fenced_tap.is_running()).then_some(()).ok_or("the tap is not fenced".into()));
+        }
+        let watermark = cluster.fetch_status()["taps"][0]["watermark"].clone();
+        wait_until(|| {
+            (cluster.fetch_status()["taps"][0]["watermark"] != watermark).then_some(()).ok_or("no batch".into())
+        });
+    }
+    wait_for_alarm(&cluster, "fencing_taps");
+}
+
+#[test]
+fn loss_of_a_holder_that_no_node_can_replace_raises_an_alarm_about_missing_copies() {
+    let trace = TestTrace::generate("--taps 1 --rate 5 --duration 10m");
+    let cluster = TestCluster::start(3, &trace.taps, &trace.get_rules_path());
+    cluster.stop_nodes();
+    let path = cluster.directory.path().join("node-2.toml");
+    let mut config: toml::Table = fs::read_to_string(&path).unwrap().parse().unwrap();
+    config.insert("vote_only".into(), true.into());
+    fs::write(path, config.to_string()).unwrap();
+    expect_success(&mut cluster.build_up_command(3));
+    wait_until(|| {
+        (cluster.fetch_status()["nodes"][1]["is_vote_only"] == true).then_some(()).ok_or("node-2 holds data".into())
+    });
+    expect_success(cluster.build_tap_command("link01", "").arg(trace.get_tap_path("link01")));
+    wait_for_conditions(&cluster, &[]);
+    cluster.kill_node(3);
+    wait_for_alarm(&cluster, "missing_copies");
+    expect_success(&mut cluster.build_up_command(3));
+    wait_for_conditions(&cluster, &[]);
 }

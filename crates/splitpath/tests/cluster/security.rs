@@ -1,6 +1,8 @@
 //! Credentials, from provisioning to revocation. The tests use `curl` as an independent TLS and HTTP client.
 
+use crate::monitoring::wait_for_conditions;
 use crate::support::*;
+use rustix::process::Signal;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -166,4 +168,90 @@ fn provisioned_hosts_form_a_cluster_that_serves_https() {
     expect_failure(&mut build_curl_command(&format!("--oauth2-bearer {token} http://{address}/api/v1/status")), &[]);
     let options = format!("--retry 5 --retry-all-errors --oauth2-bearer {token} {request}");
     assert!(expect_success(&mut build_curl_command(&options)).contains("link01"));
+
+    let (renewed_path, config) = (directory.path().join("renewed.pem"), get_path(0, "node.toml"));
+    let arguments =
+        format!("credential issue --role node --name {} --hosts renewed.test", read_setting(&config, "name"));
+    expect_success(build_client_command(&admin, &arguments).arg("--output").arg(&renewed_path));
+    fs::rename(renewed_path, config.with_file_name(read_setting(&config, "credential"))).unwrap();
+    let options =
+        format!("--connect-to ::{address} --oauth2-bearer {token} {}", request.replace("localhost", "renewed.test"));
+    wait_until(|| {
+        let output = build_curl_command(&options).output().unwrap();
+        output.status.success().then_some(()).ok_or(format!("{output:?}"))
+    });
+}
+
+/// Issues a credential for `holder`, moves it to `path`, and returns its id.
+fn replace_credential(cluster: &TestCluster, holder: &str, valid_days: u16, path: &Path) -> String {
+    let mut command = cluster.build_command(&format!("credential issue {holder} --valid-days {valid_days}"));
+    let id = expect_success(command.arg("--output").arg(path.with_extension("new")));
+    fs::rename(path.with_extension("new"), path).unwrap();
+    id.trim().to_owned()
+}
+
+fn get_node_credential_path(cluster: &TestCluster) -> PathBuf {
+    let config_path = cluster.directory.path().join("node-1.toml");
+    config_path.with_file_name(read_setting(&config_path, "credential"))
+}
+
+#[test]
+fn expiring_certificates_raise_alarms_until_they_are_renewed_without_a_restart() {
+    let trace = TestTrace::generate("--taps 1 --rate 5 --duration 2h --start 2026-01-05T10:00:00Z");
+    let cluster = TestCluster::start(3, &trace.taps, &trace.get_rules_path());
+    let (_, config) = issue_client(&cluster, "tap", "link01");
+    let holders = [
+        ("--role node --name node-1", get_node_credential_path(&cluster)),
+        ("--role tap --name link01", config.with_extension("pem")),
+    ];
+    let replace_all =
+        |valid_days| holders.each_ref().map(|(holder, path)| replace_credential(&cluster, holder, valid_days, path));
+    let old_ids = replace_all(89);
+    let mut tap =
+        Process::spawn(build_client_command(&config, "tap --name link01 --rate 200").arg(trace.get_tap_path("link01")));
+    wait_for_conditions(&cluster, &["expiring_certificate node-1", "expiring_certificate link01"]);
+
+    replace_credential(&cluster, "--role admin --name node-1", 365, &holders[0].1);
+    wait_until(|| {
+        let log = fs::read_to_string(cluster.directory.path().join("node-1.log")).unwrap();
+        log.contains("keeping the previous certificate").then_some(()).ok_or(log)
+    });
+    replace_all(91);
+    wait_for_conditions(&cluster, &[]);
+    for id in old_ids {
+        expect_success(&mut cluster.build_command(&format!("credential revoke {id}")));
+    }
+    for _ in 0..2 {
+        let watermark = cluster.fetch_status()["taps"][0]["watermark"].clone();
+        wait_until(|| {
+            (cluster.fetch_status()["taps"][0]["watermark"] != watermark).then_some(()).ok_or("no batch".into())
+        });
+    }
+    assert!(tap.is_running());
+    wait_for_conditions(&cluster, &[]);
+}
+
+#[test]
+fn client_refuses_a_node_whose_certificate_another_node_lists_as_revoked() {
+    let trace = TestTrace::generate("--taps 1 --rate 1 --duration 1m");
+    let cluster = TestCluster::start(3, &trace.taps, &trace.get_rules_path());
+    let id = replace_credential(&cluster, "--role node --name node-1", 1, &get_node_credential_path(&cluster));
+    wait_for_conditions(&cluster, &["expiring_certificate node-1"]);
+    cluster.signal_node(1, Signal::STOP);
+    wait_until(|| {
+        let output = cluster.build_command(&format!("credential revoke {id}")).output().unwrap();
+        output.status.success().then_some(()).ok_or(format!("{output:?}"))
+    });
+    wait_until(|| {
+        fs::metadata(cluster.directory.path().join("node-2/revoked.toml")).map_err(|error| error.to_string())
+    });
+    // Without a quorum, `status` itself asks each node, and counts those that it can use.
+    cluster.kill_node(3);
+    cluster.signal_node(1, Signal::CONT);
+    let address = read_setting(&cluster.directory.path().join("node-1.toml"), "http_address");
+    expect_success(&mut build_curl_command(&format!("http://{address}/healthz")));
+    wait_until(|| {
+        let error = String::from_utf8(cluster.build_command("status").output().unwrap().stderr).unwrap();
+        error.contains("1 of 3 voters answer").then_some(()).ok_or(error)
+    });
 }

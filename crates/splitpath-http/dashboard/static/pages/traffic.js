@@ -16,7 +16,7 @@ import { createCaption, createFigures, createLegendEntry, createLink, createSect
 import { formatBytes, formatRate, formatShare } from "../format.js";
 import { fetchLinks } from "../link-settings.js";
 import { createRangeControls, pinRange } from "../range.js";
-import { buildChangedUrl, getSelectionParameters } from "../route.js";
+import { buildChangedUrl, buildPageUrl, getSelectionParameters, NO_PERIOD } from "../route.js";
 import { fetchSeries, listGapHighlights } from "../series.js";
 import { formatTime } from "../time.js";
 
@@ -120,7 +120,15 @@ function createTotalsTable(report, dimension, getColor) {
   /** @type {(row: TrafficRow) => Child} */
   const renderName = (row) => {
     const href = buildChangedUrl({ [dimension]: row[dimension], group_by: drillDown });
-    return createLegendEntry(getRowColor(row), createLink(row[dimension], href));
+    const hasBreakdown = dimension === "label" && ["other", "web"].includes(row.label);
+    const start = report.range.versions.at(-1)?.hour;
+    return createLegendEntry(getRowColor(row), [
+      createLink(row[dimension], href),
+      hasBreakdown && [
+        " · ",
+        createLink("top servers", buildPageUrl("breakdown", { ...NO_PERIOD, label: row.label, start })),
+      ],
+    ]);
   };
   return createTable(report.rows, [
     { title, render: renderName, isText: true, total: "Total" },

@@ -7,8 +7,9 @@ use crate::local::{ClusterPlan, LocalCluster, run_with_cluster};
 use crate::progress::Progress;
 use crate::signals::wait_for_termination;
 use anyhow::{Context, Result, ensure};
-use splitpath_archive::{DiffQuery, HourQuery, fetch_reports, fetch_result};
+use splitpath_archive::{DiffQuery, FeedQuery, HourQuery, fetch_reports, fetch_result};
 use splitpath_control::Command;
+use splitpath_engine::BreakdownQuery;
 use splitpath_generator::{FileFormat, GroundTruth, Trace, TraceSettings, write_trace_files};
 use splitpath_record::LinkSettings;
 use splitpath_record::time::{DAY_MS, HOUR_MS, INTERVAL_MS};
@@ -19,6 +20,7 @@ use std::io::{BufRead, BufReader, BufWriter, Write};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 /// The group and the capacity in Gbit/s of each link.
 const LINKS: [(&str, u64); 4] =
@@ -32,6 +34,8 @@ const OVERLOAD_HOURS: Range<u64> = 17..19;
 const LATE_TAP_INDEX: usize = 1;
 /// The late tap sends the records of this part of the day after all hours are published.
 const LATE_PERIOD_MS: Range<u64> = 14 * HOUR_MS + 2 * INTERVAL_MS..14 * HOUR_MS + 6 * INTERVAL_MS;
+/// Below the time after which an unchanged watermark raises an alarm.
+const WATERMARK_INTERVAL: Duration = Duration::from_mins(2);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -65,8 +69,9 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         configure_links(cluster, &trace).await?;
         let truth = send_traffic(cluster, &trace).await?;
         print_summary(cluster, &trace, &truth).await?;
+        print_breakdown(cluster).await?;
         planning::print_planning_summary(cluster).await?;
-        if arguments.no_dashboard { Ok(()) } else { serve_dashboard(cluster).await }
+        if arguments.no_dashboard { Ok(()) } else { serve_dashboard(cluster, &trace).await }
     })
     .await
 }
@@ -163,14 +168,44 @@ async fn print_summary(cluster: &LocalCluster<'_>, trace: &Trace, truth: &Ground
         "Correction: {late_tap} sent {late_bytes} late, which made version {} of hour {}.",
         diff.new_version, diff.hour
     );
+    let since = cluster.client.fetch_state().await?.archive.count_publications() - 1;
+    let feed = fetch_result(&cluster.client, FeedQuery { since }).await?;
+    println!("Feed: versions after publication {since}: {}.", feed.versions.len());
+    println!("  splitpath versions feed --since {since}");
     Ok(())
 }
 
-async fn serve_dashboard(cluster: &LocalCluster<'_>) -> Result<()> {
+async fn print_breakdown(cluster: &LocalCluster<'_>) -> Result<()> {
+    let servers = BreakdownQuery::default().send_to(&cluster.client).await?.servers;
+    let largest =
+        [&servers.domains, &servers.prefixes, &servers.ports].into_iter().filter_map(|entries| entries.first());
+    let shares =
+        largest.map(|entry| format!("{} ({:.1}%)", entry.name, compute_percent(entry.bytes, servers.examined_bytes)));
+    println!("Top servers of `other` in the last hour: {}.\n  splitpath breakdown", Vec::from_iter(shares).join(", "));
+    Ok(())
+}
+
+/// Advances the watermarks until an error occurs, as the taps of idle links do.
+async fn advance_watermarks(cluster: &mut LocalCluster<'_>, trace: &Trace) -> Result<()> {
+    let mut watermark_ms = trace.get_final_watermark_ms();
+    loop {
+        tokio::time::sleep(WATERMARK_INTERVAL).await;
+        watermark_ms += 1000;
+        let arguments = vec![format!("--until={watermark_ms}").into(), "--allow-future".into()];
+        cluster
+            .run_taps(&Vec::from_iter(trace.tap_names().iter().map(|name| (name.clone(), arguments.clone()))))
+            .await?;
+    }
+}
+
+async fn serve_dashboard(cluster: &mut LocalCluster<'_>, trace: &Trace) -> Result<()> {
     let termination = wait_for_termination()?;
     println!("\nDashboard: {}", cluster.layout.read_dashboard_url()?);
     println!("For the commands: export SPLITPATH_CLUSTER={}", cluster.layout.get_client_path().display());
     println!("Press Ctrl-C to stop the cluster and delete its data.");
-    termination.await;
-    Ok(())
+    tokio::select! {
+        biased;
+        () = termination => Ok(()),
+        result = advance_watermarks(cluster, trace) => result,
+    }
 }

@@ -1,0 +1,39 @@
+//! The two scans that a breakdown requests from holders.
+
+use crate::protocol::Page;
+use serde::{Deserialize, Serialize};
+use splitpath_breakdown::KeySample;
+use splitpath_control::state::processing::BlockSelection;
+use splitpath_runtime::{Access, Lane, Rpc};
+use std::ops::Range;
+
+/// Returns a sample of the keys of `selection` whose priority exceeds `threshold`.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct SampleKeys {
+    pub selection: BlockSelection,
+    pub hash_seed: u64,
+    pub threshold: f64,
+}
+
+impl Rpc for SampleKeys {
+    const METHOD: u16 = 371;
+    const LANE: Lane = Lane::Bulk;
+    const ACCESS: Access = Access::Node;
+    type Response = Page<KeySample>;
+}
+
+/// Returns, as the body, the records of `selection` that have one of `key_hashes`.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct FetchSampledRecords {
+    pub selection: BlockSelection,
+    pub hash_seed: u64,
+    pub key_hashes: Vec<u64>,
+    pub range_ms: Range<u64>,
+}
+
+impl Rpc for FetchSampledRecords {
+    const METHOD: u16 = 372;
+    const LANE: Lane = Lane::Bulk;
+    const ACCESS: Access = Access::Node;
+    type Response = Page<()>;
+}
