@@ -348,9 +348,9 @@ def run_overload(cluster: Cluster) -> None:
         row["bytes"] for row in hour["rows"] if row["label"] == "unclassified-overload"
     )
     print_figures(
-        report_delay_s=min(result["published_at_ms"] - result["saved_at_ms"] for result in results) / 1000,
+        report_delay_s=min(result["report_delay_ms"] for result in results) / 1000,
         shed_share=round(shed_bytes / hour["total_bytes"], 3),
-        worst_save_latency_ms=max(max(result["latencies_us"]) for result in results) // 1000,
+        worst_save_latency_ms=max(save["latency_us"] for result in results for save in result["saves"]) // 1000,
         **cluster.measure_nodes(),
     )
     print_figures(
