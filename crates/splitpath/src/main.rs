@@ -1,16 +1,8 @@
 //! The `splitpath` command line.
 
 mod arguments;
-mod client;
 mod commands;
-mod config;
-mod fault_test;
 mod live_tap;
-mod local;
-mod progress;
-mod security;
-mod signals;
-mod usage;
 
 use anyhow::Result;
 use clap::Parser;

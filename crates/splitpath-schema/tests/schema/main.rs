@@ -49,7 +49,8 @@ const TEXT_TYPES: &[&str] = &[
     "-http/",
     "-simulator/",
     "splitpath/src/commands/",
-    "splitpath/src/fault_test/",
+    "splitpath-bench/",
+    "splitpath-fault-test/",
     "/config.rs",
     "/reject_file.rs",
 ];

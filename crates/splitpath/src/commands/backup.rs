@@ -1,12 +1,12 @@
 //! `splitpath backup` and `splitpath restore`. A backup is a tar archive, compressed with gzip.
 
-use crate::arguments::ClusterArguments;
-use crate::config::{NodeFile, read_config};
-use crate::local::directory_lock::lock_directory;
 use anyhow::{Context, Result};
 use flate2::Compression;
 use flate2::read::GzDecoder;
 use flate2::write::GzEncoder;
+use splitpath_deployment::arguments::ClusterArguments;
+use splitpath_deployment::config::{NodeFile, read_config};
+use splitpath_deployment::local::directory_lock::lock_directory;
 use splitpath_node::backup::{copy_backup_files, write_backup_files};
 use splitpath_runtime::Disk;
 use splitpath_runtime::os::OsDisk;

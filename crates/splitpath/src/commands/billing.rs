@@ -7,7 +7,7 @@ use splitpath_planning::billing::{
 };
 use splitpath_report::DateParameters;
 
-use crate::arguments::{ClusterArguments, OutputArguments};
+use splitpath_deployment::arguments::{ClusterArguments, OutputArguments};
 
 #[derive(clap::Args)]
 pub struct ListArguments {

@@ -1,10 +1,10 @@
 //! `splitpath cluster`: a local cluster that outlives the command.
 
-use crate::config::read_rules;
-use crate::local::{ClusterPlan, Layout, Lifetime, start_nodes, stop_nodes};
-use crate::signals::run_interruptible;
 use anyhow::{Result, ensure};
 use futures::future::try_join_all;
+use splitpath_deployment::config::read_rules;
+use splitpath_deployment::local::{ClusterPlan, Layout, Lifetime, start_nodes, stop_nodes};
+use splitpath_deployment::signals::run_interruptible;
 use std::path::PathBuf;
 
 #[derive(clap::Args)]

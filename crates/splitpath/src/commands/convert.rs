@@ -1,8 +1,8 @@
 //! `splitpath convert`: validates record files and writes them as binary traces.
 
 use crate::arguments::DecodeArguments;
-use crate::progress::Progress;
 use anyhow::{Context, Result, ensure};
+use splitpath_deployment::progress::Progress;
 use splitpath_source::{TraceWriter, read_file_records};
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};

@@ -1,9 +1,9 @@
 //! `splitpath corrections`: acts on a running correction.
 
-use crate::arguments::ClusterArguments;
 use anyhow::{Context, Result};
 use splitpath_control::Command;
 use splitpath_control::state::processing::ProcessingCommand;
+use splitpath_deployment::arguments::ClusterArguments;
 use std::io::{self, Write};
 
 #[derive(clap::Args)]

@@ -1,10 +1,10 @@
 //! `splitpath credential`: issues, lists and revokes certificates and HTTP tokens.
 
-use crate::arguments::ClusterArguments;
-use crate::security::authority::{AUTHORITY_DIRECTORY_NAME, AuthorityDirectory};
 use anyhow::{Context, Result, bail, ensure};
 use splitpath_control::Command;
 use splitpath_control::state::credentials::CredentialsCommand;
+use splitpath_deployment::arguments::ClusterArguments;
+use splitpath_deployment::security::authority::{AUTHORITY_DIRECTORY_NAME, AuthorityDirectory};
 use splitpath_record::Digest;
 use splitpath_record::time::format_time;
 use splitpath_report::output::Sheet;

@@ -1,7 +1,7 @@
 //! `splitpath generate`: writes a synthetic trace with its rules and expected report.
 
-use crate::progress::Progress;
 use anyhow::Result;
+use splitpath_deployment::progress::Progress;
 use splitpath_generator::{FileFormat, Trace, TraceSettings, write_trace_files};
 use std::path::PathBuf;
 use std::sync::Arc;

@@ -6,7 +6,7 @@ use splitpath_record::{LinkChange, LinkSettings};
 use splitpath_report::output::parse_rate;
 use splitpath_report::{DateParameters, EffectivePeriod, LinkOverview};
 
-use crate::arguments::{ClusterArguments, OutputArguments};
+use splitpath_deployment::arguments::{ClusterArguments, OutputArguments};
 
 #[derive(clap::Args)]
 pub struct Arguments {

@@ -1,14 +1,12 @@
 //! The subcommands.
 
 mod backup;
-mod bench;
 mod billing;
 mod cluster;
 mod convert;
 mod corrections;
 mod credential;
 mod demo;
-mod fault_test;
 mod generate;
 mod links;
 mod node;
@@ -78,7 +76,7 @@ pub enum Command {
     /// Drain or remove nodes, replace a voter, or force a quorum
     Nodes(nodes::Arguments),
     /// Measure throughput, CPU, latency and memory under synthetic load, and check the reports
-    Bench(Box<bench::Arguments>),
+    Bench(Box<splitpath_bench::Arguments>),
     /// Copy the reports and the control state of a running cluster to a file
     Backup(backup::BackupArguments),
     /// Unpack a backup for the first node of a cluster whose disks are lost
@@ -88,7 +86,7 @@ pub enum Command {
     /// Write a synthetic trace with its rules and ground truth
     Generate(generate::Arguments),
     /// Record taps and report readers while nodes fail, and check the record against the guarantees
-    FaultTest(fault_test::Arguments),
+    FaultTest(splitpath_fault_test::Arguments),
     /// Validate record files and write them as binary traces, the fastest input
     Convert(convert::Arguments),
 }
@@ -123,8 +121,8 @@ pub async fn run_command(command: Command) -> anyhow::Result<()> {
         Command::ReleaseLostData(arguments) => release::run_command(arguments).await,
         Command::Status(arguments) => status::run_command(arguments).await,
         Command::Convert(arguments) => convert::run_command(arguments).await,
-        Command::Bench(arguments) => bench::run_command(*arguments).await,
-        Command::FaultTest(arguments) => fault_test::run_command(arguments).await,
+        Command::Bench(arguments) => splitpath_bench::run_command(*arguments).await,
+        Command::FaultTest(arguments) => splitpath_fault_test::run_command(arguments).await,
         Command::Generate(arguments) => generate::run_command(arguments).await,
     }
 }

@@ -1,16 +1,18 @@
 //! `splitpath node`: one node process.
 
-use crate::config::{NodeFile, read_config, read_rules, read_text, write_text};
-use crate::local::directory_lock::lock_directory;
-use crate::security::audit::create_audit_sink;
-use crate::security::read_credential;
-use crate::security::renewal::{follow_certificate_file, follow_credential_file, register_expiry_handler};
-use crate::security::revocation::{follow_revocations, load_revocations, register_revocation_handler};
-use crate::signals::wait_for_termination;
-use crate::usage::{GetResourceUsage, measure_usage};
 use anyhow::{Context, Result, ensure};
 use splitpath_control::state::membership::NodeProfile;
 use splitpath_control::{BootstrapConfig, ControlClient};
+use splitpath_deployment::config::{NodeFile, read_config, read_rules, read_text, write_text};
+use splitpath_deployment::local::directory_lock::lock_directory;
+use splitpath_deployment::security::audit::create_audit_sink;
+use splitpath_deployment::security::read_credential;
+use splitpath_deployment::security::renewal::{
+    follow_certificate_file, follow_credential_file, register_expiry_handler,
+};
+use splitpath_deployment::security::revocation::{follow_revocations, load_revocations, register_revocation_handler};
+use splitpath_deployment::signals::wait_for_termination;
+use splitpath_deployment::usage::{GetResourceUsage, measure_usage};
 use splitpath_http::{AccessPolicy, HttpState, build_router, serve_http};
 use splitpath_node::{Node, NodeConfig};
 use splitpath_runtime::os::{OsHost, create_environment};

@@ -1,8 +1,8 @@
 //! `splitpath nodes`: changes the membership of a running cluster.
 
-use crate::arguments::ClusterArguments;
 use anyhow::{Context, Result, ensure};
 use splitpath_control::{Command, ControlClient, MembershipCommand, QuorumDiagnosis, finish_upgrade};
+use splitpath_deployment::arguments::ClusterArguments;
 use splitpath_node::drain::find_drain_blocker;
 use splitpath_record::NodeId;
 use splitpath_record::time::parse_duration_ms;

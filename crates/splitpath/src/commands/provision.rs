@@ -1,9 +1,9 @@
 //! `splitpath provision`: the configuration and credentials of a cluster on separate hosts.
 
-use crate::config::{self, BootstrapSection, CLIENT_FILE_NAME, ClientFile, NodeFile, RULES_FILE_NAME};
-use crate::security::authority::{AUTHORITY_DIRECTORY_NAME, AuthorityDirectory};
-use crate::security::read_credential;
 use anyhow::{Context, Result, bail, ensure};
+use splitpath_deployment::config::{self, BootstrapSection, CLIENT_FILE_NAME, ClientFile, NodeFile, RULES_FILE_NAME};
+use splitpath_deployment::security::authority::{AUTHORITY_DIRECTORY_NAME, AuthorityDirectory};
+use splitpath_deployment::security::read_credential;
 use splitpath_runtime::Peer;
 use splitpath_transport::DEFAULT_VALID_DAYS;
 use std::collections::BTreeSet;

@@ -12,7 +12,7 @@ use std::fs::File;
 use std::io::Read;
 use std::path::PathBuf;
 
-use crate::arguments::{ClusterArguments, OutputArguments};
+use splitpath_deployment::arguments::{ClusterArguments, OutputArguments};
 
 #[derive(clap::Args)]
 pub struct Arguments<Options: clap::Args> {

@@ -1,7 +1,7 @@
 //! `splitpath records`: takes back saved records.
 
-use crate::arguments::{ClusterArguments, SummaryFormat};
 use anyhow::Result;
+use splitpath_deployment::arguments::{ClusterArguments, SummaryFormat};
 use splitpath_node::withdrawal::{WithdrawalSummary, withdraw_records};
 use splitpath_source::parse_time;
 use std::io::{self, Write};

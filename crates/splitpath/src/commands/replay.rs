@@ -1,10 +1,11 @@
 //! `splitpath replay`: record files in, reports out, through a real local cluster.
 
-use crate::arguments::{DecodeArguments, print_report};
-use crate::config::read_rules;
-use crate::local::{ClusterPlan, run_with_cluster};
+use crate::arguments::DecodeArguments;
 use anyhow::{Context, Result};
 use splitpath_archive::{HourQuery, fetch_reports};
+use splitpath_deployment::arguments::print_report;
+use splitpath_deployment::config::read_rules;
+use splitpath_deployment::local::{ClusterPlan, run_with_cluster};
 use splitpath_report::output::Format;
 use std::collections::BTreeMap;
 use std::ffi::OsString;

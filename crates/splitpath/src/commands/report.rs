@@ -1,8 +1,9 @@
 //! `splitpath report`: prints published hours.
 
-use crate::arguments::{ClusterArguments, HourArguments, OutputArguments};
+use crate::arguments::HourArguments;
 use anyhow::Result;
 use splitpath_archive::fetch_reports;
+use splitpath_deployment::arguments::{ClusterArguments, OutputArguments};
 
 #[derive(clap::Args)]
 #[command(after_help = "For ranges, series and groupings see `splitpath traffic`; for billing, `splitpath statement`.")]

@@ -1,14 +1,14 @@
 //! `splitpath rules`: checks, exports and changes the classification rules.
 
-use crate::arguments::{CLUSTER_VARIABLE, ClusterArguments, OutputArguments};
-use crate::client::connect_client;
-use crate::config::read_rules;
-use crate::progress::Progress;
-use crate::signals::run_interruptible;
 use anyhow::{Result, bail};
 use splitpath_classify::{DEFAULT_RULES, RuleSet};
 use splitpath_control::state::processing::{ProcessingCommand, RuleChangeMode};
 use splitpath_control::{Command, ControlClient};
+use splitpath_deployment::arguments::{CLUSTER_VARIABLE, ClusterArguments, OutputArguments};
+use splitpath_deployment::client::connect_client;
+use splitpath_deployment::config::read_rules;
+use splitpath_deployment::progress::Progress;
+use splitpath_deployment::signals::run_interruptible;
 use splitpath_engine::{ChangeRules, DryRunResult, GetDryRun, GetRules};
 use splitpath_record::Digest;
 use splitpath_record::time::format_time;

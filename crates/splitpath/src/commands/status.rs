@@ -1,7 +1,7 @@
 //! `splitpath status`: nodes, taps, watermarks, and what the next report waits for.
 
-use crate::arguments::{ClusterArguments, SummaryFormat};
 use anyhow::Result;
+use splitpath_deployment::arguments::{ClusterArguments, SummaryFormat};
 use splitpath_node::status::{ClusterStatus, fetch_cluster_status};
 use splitpath_report::output::{Sheet, Value, describe_source_quality, format_bytes, format_line};
 use splitpath_storage::DiskUsage;

@@ -1,11 +1,12 @@
 //! `splitpath tap`: saves the flow records of one or more links in the cluster.
 
-use crate::arguments::{DecodeArguments, LiveArguments, SenderArguments};
+use crate::arguments::{DecodeArguments, LiveArguments};
 use crate::live_tap::{TapLink, run_live_tap};
-use crate::signals::{run_interruptible, wait_for_termination};
 use anyhow::{Result, ensure};
 use futures::future::{join_all, try_join_all};
 use splitpath_control::ControlClient;
+use splitpath_deployment::arguments::SenderArguments;
+use splitpath_deployment::signals::{run_interruptible, wait_for_termination};
 use splitpath_netflow::{FieldMapping, InterfaceMapping, LinkOptions};
 use splitpath_record::time::{HOUR_MS, align_down, format_time};
 use splitpath_runtime::WorkClass;

@@ -1,9 +1,9 @@
 //! `splitpath taps`: changes which taps the reports wait for.
 
-use crate::arguments::ClusterArguments;
 use anyhow::Result;
 use splitpath_control::ControlClient;
 use splitpath_control::state::tap_changes::{TapChange, TapChangeKind};
+use splitpath_deployment::arguments::ClusterArguments;
 use splitpath_source::parse_time;
 use splitpath_tap::{change_tap, retire_tap_now};
 

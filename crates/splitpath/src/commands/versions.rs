@@ -8,7 +8,8 @@ use splitpath_archive::{DiffQuery, FeedQuery, VerifyArchive, VersionListQuery, V
 use splitpath_control::ControlClient;
 use splitpath_report::range::parse_utc_time;
 
-use crate::arguments::{ClusterArguments, HourArguments, OutputArguments};
+use crate::arguments::HourArguments;
+use splitpath_deployment::arguments::{ClusterArguments, OutputArguments};
 
 /// A node reads its whole archive, which can be hundreds of gigabytes.
 const VERIFICATION_TIMEOUT: Duration = Duration::from_hours(1);

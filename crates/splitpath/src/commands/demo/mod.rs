@@ -2,13 +2,13 @@
 
 mod planning;
 
-use crate::arguments::print_report;
-use crate::local::{ClusterPlan, LocalCluster, run_with_cluster};
-use crate::progress::Progress;
-use crate::signals::wait_for_termination;
 use anyhow::{Context, Result, ensure};
 use splitpath_archive::{DiffQuery, FeedQuery, HourQuery, fetch_reports, fetch_result};
 use splitpath_control::Command;
+use splitpath_deployment::arguments::print_report;
+use splitpath_deployment::local::{ClusterPlan, LocalCluster, run_with_cluster};
+use splitpath_deployment::progress::Progress;
+use splitpath_deployment::signals::wait_for_termination;
 use splitpath_engine::BreakdownQuery;
 use splitpath_generator::{FileFormat, GroundTruth, Trace, TraceSettings, write_trace_files};
 use splitpath_record::LinkSettings;

@@ -1,9 +1,9 @@
 //! The demo's weeks before its detailed day, and the contracts, bills, dispute and forecasts that they support.
 
-use crate::local::LocalCluster;
 use anyhow::{Context, Result};
 use splitpath_archive::fetch_result;
 use splitpath_control::ControlClient;
+use splitpath_deployment::local::LocalCluster;
 use splitpath_planning::billing::{BillQuery, BillingAction, ContractChange, PriceTier};
 use splitpath_planning::capacity::CapacityQuery;
 use splitpath_planning::comparison::ComparisonQuery;

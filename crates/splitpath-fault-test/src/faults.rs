@@ -1,10 +1,10 @@
 //! The faults and membership changes that a local test injects. Each is undone before the next one starts.
 
-use super::Workload;
-use super::processes::{Processes, run_operator_command};
-use crate::local::format_node_name;
+use crate::processes::{Processes, run_operator_command};
+use crate::workload::Workload;
 use anyhow::{Result, ensure};
 use rustix::process::Signal;
+use splitpath_deployment::local::format_node_name;
 use splitpath_record::JoinSettings;
 use splitpath_record::time::HOUR_MS;
 use std::fs;

@@ -7,10 +7,10 @@ mod load;
 mod summary;
 mod workload;
 
-use crate::arguments::{ClusterArguments, SummaryFormat};
-use crate::config::{read_config, write_config};
-use crate::local::{ClusterPlan, run_with_cluster};
 use anyhow::Result;
+use splitpath_deployment::arguments::{ClusterArguments, SummaryFormat};
+use splitpath_deployment::config::{create_directory, read_config, write_config, write_text};
+use splitpath_deployment::local::{ClusterPlan, run_with_cluster};
 use splitpath_generator::Trace;
 use splitpath_runtime::Host;
 use splitpath_runtime::os::OsHost;
@@ -88,8 +88,8 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         None => run_local_benchmark(arguments).await,
         Some(Step::Prepare { output_dir, workload }) => {
             let trace = Trace::new(workload.trace.clone())?;
-            crate::config::create_directory(&output_dir)?;
-            crate::config::write_text(&output_dir.join("rules.toml"), &trace.format_rules())?;
+            create_directory(&output_dir)?;
+            write_text(&output_dir.join("rules.toml"), &trace.format_rules())?;
             write_config(&output_dir.join("workload.toml"), &workload)?;
             println!("{}", trace.tap_names().join(","));
             Ok(())

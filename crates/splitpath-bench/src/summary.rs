@@ -1,14 +1,14 @@
 //! The result of a benchmark, from the measurements of all taps and nodes.
 
-use super::load::TapResult;
-use crate::arguments::SummaryFormat;
-use crate::config::read_text;
-use crate::usage::GetResourceUsage;
+use crate::load::TapResult;
 use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
 use serde::Serialize;
 use splitpath_archive::{HourQuery, fetch_reports};
 use splitpath_control::ControlClient;
+use splitpath_deployment::arguments::SummaryFormat;
+use splitpath_deployment::config::read_text;
+use splitpath_deployment::usage::GetResourceUsage;
 use splitpath_generator::GroundTruth;
 use splitpath_report::output::{self, format_count, render_report};
 use std::fmt;

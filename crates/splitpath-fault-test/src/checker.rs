@@ -1,9 +1,9 @@
 //! Checks recorded histories against the promises.
 
-use super::Workload;
-use super::expired_hours::ExpiredHours;
-use super::history_file::{Entry, Line, read_lines};
-use super::measurements::summarize_phases;
+use crate::expired_hours::ExpiredHours;
+use crate::history_file::{Entry, Line, read_lines};
+use crate::measurements::summarize_phases;
+use crate::workload::Workload;
 use anyhow::{Result, ensure};
 use splitpath_history::{Expectation, TimedEvent, check_history};
 use splitpath_record::JoinSettings;

@@ -1,8 +1,8 @@
 //! History files: one JSON value per line.
 
-use crate::config;
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
+use splitpath_deployment::config;
 use splitpath_history::Event;
 use std::fs::File;
 use std::io::Write;

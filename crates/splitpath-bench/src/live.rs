@@ -1,13 +1,13 @@
 //! One tap of a benchmark as an ordinary `splitpath tap` process, to which this process exports.
 
-use super::export::export_workload;
-use super::load::{SaveSender, SentLoad};
-use super::workload::{BenchInput, Workload};
-use crate::arguments::SenderArguments;
-use crate::local::{Lifetime, build_command};
-use crate::usage::{ResourceUsage, read_child_cpu_seconds, read_peak_resident_bytes};
+use crate::export::export_workload;
+use crate::load::{SaveSender, SentLoad};
+use crate::workload::{BenchInput, Workload};
 use anyhow::{Context, Result, ensure};
 use rustix::process::{Pid, Signal, kill_process};
+use splitpath_deployment::arguments::SenderArguments;
+use splitpath_deployment::local::{Lifetime, build_command};
+use splitpath_deployment::usage::{ResourceUsage, read_child_cpu_seconds, read_peak_resident_bytes};
 use splitpath_generator::{CLIENT_PREFIXES, TraceExporter};
 use splitpath_netflow::testing::INSPECTED_MAPPING;
 use std::net::SocketAddr;

@@ -1,8 +1,11 @@
 //! `splitpath fault-test`: checks the five promises on real processes.
 
-use crate::arguments::ClusterArguments;
-use crate::fault_test::{RunOptions, Workload, check_histories, record_reports, record_tap, run_local_test};
+use crate::checker::check_histories;
+use crate::recorders::{record_reports, record_tap};
+use crate::runner::{RunOptions, run_local_test};
+use crate::workload::Workload;
 use anyhow::Result;
+use splitpath_deployment::arguments::ClusterArguments;
 use std::io::{self, Write};
 use std::path::PathBuf;
 

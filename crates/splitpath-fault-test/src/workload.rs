@@ -1,8 +1,8 @@
 //! The traffic of one test, which all its processes share through a file.
 
-use crate::config;
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
+use splitpath_deployment::config;
 use splitpath_generator::{GeneratorSource, GroundTruth, LateSource, Lateness, Trace, TraceSettings};
 use splitpath_record::Source;
 use splitpath_record::time::parse_duration_ms;

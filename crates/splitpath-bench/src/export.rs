@@ -1,6 +1,6 @@
 //! Sends one tap's share of a workload as an exporter would, in real time.
 
-use super::workload::{BenchInput, Workload};
+use crate::workload::{BenchInput, Workload};
 use anyhow::{Result, bail};
 use splitpath_generator::{EXPORT_TICK_MS, GroundTruth, TraceExporter};
 use std::io::Write;

@@ -5,6 +5,7 @@
 //! injects faults. `runner` does all of it on one machine.
 
 mod checker;
+mod command;
 mod expired_hours;
 mod faults;
 mod history_file;
@@ -15,7 +16,4 @@ mod rule_changes;
 mod runner;
 mod workload;
 
-pub use checker::check_histories;
-pub use recorders::{record_reports, record_tap};
-pub use runner::{RunOptions, run_local_test};
-pub use workload::Workload;
+pub use command::{Arguments, run_command};

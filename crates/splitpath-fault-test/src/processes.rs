@@ -1,9 +1,11 @@
 //! The node and tap processes of a local test. All of them are killed when this process ends.
 
-use crate::local::{ClusterPlan, Layout, Lifetime, build_command, check_children, format_node_name, start_nodes};
 use anyhow::{Context, Result, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 use splitpath_control::ControlClient;
+use splitpath_deployment::local::{
+    ClusterPlan, Layout, Lifetime, build_command, check_children, format_node_name, start_nodes,
+};
 use std::path::PathBuf;
 use std::time::Duration;
 use tokio::process::Child;

@@ -1,7 +1,7 @@
 //! The clients of the cluster under test: a tap and a report reader that record what they send and receive.
 
-use super::Workload;
-use super::history_file::{Entry, HistoryWriter, get_time_ms};
+use crate::history_file::{Entry, HistoryWriter, get_time_ms};
+use crate::workload::Workload;
 use anyhow::{Context, Result};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;

@@ -1,11 +1,11 @@
 //! One tap of a benchmark in this process: the real sender, with the generator as its source.
 
-use super::load::{SaveSender, SentLoad};
-use super::workload::Workload;
-use crate::arguments::{SaveReport, SenderArguments};
-use crate::usage::measure_usage;
+use crate::load::{SaveSender, SentLoad};
+use crate::workload::Workload;
 use anyhow::Result;
 use splitpath_control::ControlClient;
+use splitpath_deployment::arguments::{SaveReport, SenderArguments};
+use splitpath_deployment::usage::measure_usage;
 use splitpath_generator::{GeneratorSource, LateSource, Trace};
 use splitpath_record::Source;
 use splitpath_tap::{EventTimeSchedule, TapConfig, TapEvent, run_tap};

@@ -1,12 +1,12 @@
 //! An operator who keeps activating wrong rules and reclassifying with the right ones, while faults occur.
 
-use super::processes::run_operator_command;
-use super::workload::RULES_FILE_NAME;
-use crate::config::write_text;
-use crate::local::Layout;
+use crate::processes::run_operator_command;
+use crate::workload::RULES_FILE_NAME;
 use anyhow::Result;
 use splitpath_archive::{HourQuery, fetch_reports};
 use splitpath_control::ControlClient;
+use splitpath_deployment::config::write_text;
+use splitpath_deployment::local::Layout;
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
 

@@ -1,15 +1,17 @@
 //! A whole test on one machine.
 
-use super::faults::{Fault, inject_fault};
-use super::history_file::{Entry, HistoryWriter};
-use super::processes::Processes;
-use super::rule_changes::{change_rules_repeatedly, restore_rules};
-use super::{Workload, check_histories, record_reports};
-use crate::config::read_config;
-use crate::local::{ClusterPlan, Layout, find_base_port};
-use crate::signals::run_interruptible;
+use crate::checker::check_histories;
+use crate::faults::{Fault, inject_fault};
+use crate::history_file::{Entry, HistoryWriter};
+use crate::processes::Processes;
+use crate::recorders::record_reports;
+use crate::rule_changes::{change_rules_repeatedly, restore_rules};
+use crate::workload::Workload;
 use anyhow::{Result, bail, ensure};
 use clap::ValueEnum;
+use splitpath_deployment::config::read_config;
+use splitpath_deployment::local::{ClusterPlan, Layout, find_base_port};
+use splitpath_deployment::signals::run_interruptible;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 use tokio::time::{sleep, timeout};

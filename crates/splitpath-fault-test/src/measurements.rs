@@ -1,6 +1,6 @@
 //! Derives save latency, report delay and partition movement from a history.
 
-use super::history_file::{Entry, Line};
+use crate::history_file::{Entry, Line};
 use splitpath_history::Event;
 use splitpath_record::TapId;
 use splitpath_record::time::{HOUR_MS, format_time};

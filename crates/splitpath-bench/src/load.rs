@@ -1,14 +1,14 @@
 //! Sends one tap's share of a workload, and measures its saves and the publication that follows.
 
-use super::generated::send_generated_records;
-use super::live::send_through_live_tap;
-use super::workload::{BenchInput, Workload};
-use crate::arguments::{SaveReport, SenderArguments};
-use crate::config::{read_config, write_text};
-use crate::usage::ResourceUsage;
+use crate::generated::send_generated_records;
+use crate::live::send_through_live_tap;
+use crate::workload::{BenchInput, Workload};
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use splitpath_control::ControlClient;
+use splitpath_deployment::arguments::{SaveReport, SenderArguments};
+use splitpath_deployment::config::{read_config, write_text};
+use splitpath_deployment::usage::ResourceUsage;
 use splitpath_generator::GroundTruth;
 use splitpath_record::JoinSettings;
 use splitpath_record::time::{HOUR_MS, align_down};
