@@ -35,3 +35,11 @@ delayed by over 5 s looked new.
 140,000 records/s for 70 s to two taps on one busy host, one run: the active tap was paused, resumed, and its successor was
 killed. The watermark moved again after 8.0 and 7.1 s. All 9.8 million records counted once, with no defect. The standby's
 spool held 176 MiB, and it used 55% of the active tap's CPU.
+
+## A tap that saves, but too slowly
+
+In the promise audit, an active tap on a disk of 2 MiB/s saved a batch every 11 to 17 s, just inside the standby's 20 s
+timeout, while its socket dropped 18% of an interval. A shorter timeout would only move that boundary, and the standby cannot
+fill a gap that later saved messages have passed. So the active tap decides: when a receiver has waited 250 ms for buffer space,
+it stops saving for 10 s, before anything behind the gap is saved. Without a healthy standby that pause is pure cost, so it
+happens at most once in five minutes.

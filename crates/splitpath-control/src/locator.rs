@@ -90,16 +90,16 @@ impl Locator {
                 self.call_candidate(request).await
             };
             let result = tokio::select! {
-                            biased;
-                            result = attempt => {
-                                delay = RetryPolicy::FAILOVER.get_delay(started_at.elapsed());
-                                result
-                            }
-                            _ = term.changed() => {
-            (delay, started_at) = (Duration::ZERO, Instant::now());
-                                continue;
-                            }
-                        };
+                biased;
+                result = attempt => {
+                    delay = RetryPolicy::FAILOVER.get_delay(started_at.elapsed());
+                    result
+                }
+                _ = term.changed() => {
+                    (delay, started_at) = (Duration::ZERO, Instant::now());
+                    continue;
+                }
+            };
             if !matches!(result, Err(ControlError::Unavailable(_))) || Instant::now() >= deadline {
                 return result;
             }

@@ -39,5 +39,5 @@ pub use record::{
 };
 pub use sequence_set::SequenceSet;
 pub use settings::JoinSettings;
-pub use source::{Source, SourceProgress};
+pub use source::{InputOverrunError, Source, SourceProgress};
 pub use timeline::{ALL_TIME_MS, Timeline};

@@ -37,6 +37,11 @@ pub trait Source: Send {
     }
 }
 
+/// The error of a read whose source is about to lose input that a standby has a copy of. A new source can continue.
+#[derive(Debug, thiserror::Error)]
+#[error("the spool does not keep up with the input, because its disk is slow or full")]
+pub struct InputOverrunError;
+
 /// The state of a source after a read.
 #[derive(Clone, Debug, Default)]
 pub struct SourceProgress {

@@ -8,10 +8,10 @@ use crate::{FencedError, TapConfig, TapObserver, TapSummary, run_tap};
 use anyhow::Result;
 use splitpath_control::state::streams::StreamKind;
 use splitpath_control::{ControlClient, ProcessRole};
-use splitpath_record::Source;
+use splitpath_record::{InputOverrunError, Source};
 use splitpath_runtime::{Environment, WorkClass};
 use std::time::Duration;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::sync::CancellationToken;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -19,6 +19,8 @@ const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
 /// The same for a tap that still sends requests, such as one whose disk hangs.
 const STALL_TIMEOUT: Duration = Duration::from_secs(20);
+/// How long an overrun tap leaves the other process to notice its silence and take over.
+const HANDOVER_DELAY: Duration = SILENCE_TIMEOUT.saturating_mul(2);
 
 /// Like [`run_tap`], but first waits until no other live tap of that name is saving, and waits again whenever one takes
 /// over. Each call of `create_source` returns a new reader of the same input. `stop_waiting` ends the wait, but no run.
@@ -43,6 +45,10 @@ pub async fn run_standby_tap(
         let config = TapConfig { takeover_epoch: Some(epoch), ..config.clone() };
         match run_tap(environment.clone(), client.clone(), config, create_source(), observer.clone()).await {
             Err(error) if error.is::<FencedError>() => tracing::warn!("{error:#}; this process is a standby again"),
+            Err(error) if error.is::<InputOverrunError>() => {
+                tracing::warn!("{error:#}; this process stops saving, so that its standby takes over");
+                stop_waiting.run_until_cancelled(sleep(HANDOVER_DELAY)).await;
+            }
             result => return result,
         }
     }

@@ -26,6 +26,10 @@ const MIN_SPOOL_BYTES: u64 = 64 << 10;
 pub(super) const MAX_SEGMENT_BYTES: u64 = 32 << 20;
 /// A buffer of this size is written before its interval ends.
 const MAX_GROUP_BYTES: usize = 4 << 20;
+/// A receiver that waits this long for buffer space is overrun: its socket will soon drop datagrams.
+const OVERRUN_TIMEOUT_MS: u64 = 250;
+/// An overrun interrupts saving, which must go on if the standby is missing or overrun too.
+const MIN_OVERRUN_INTERVAL_MS: u64 = 300_000;
 /// `status` lists no further exporters.
 const MAX_LISTED_EXPORTER_COUNT: usize = 512;
 
@@ -44,6 +48,8 @@ pub(super) struct IntakeBuffer {
     pub group: FrameGroup,
     /// The number of frames appended in this run.
     pub frame_count: u64,
+    /// The time of the latest overrun, or 0.
+    overrun_ms: u64,
     staging_file: Option<StagingFile>,
     /// The arrival time of each exporter's latest message.
     arrival_times_ms: BTreeMap<IpAddr, u64>,
@@ -107,6 +113,7 @@ impl Intake {
             buffer: Mutex::new(IntakeBuffer {
                 group: FrameGroup::with_capacity(0),
                 frame_count: 0,
+                overrun_ms: 0,
                 staging_file: None,
                 arrival_times_ms: BTreeMap::new(),
             }),
@@ -170,10 +177,18 @@ impl Intake {
 
     /// Waits while the buffer is full. A receiver calls this before it reads more input.
     pub fn wait_for_buffer_space(&self) {
-        let mut buffer = self.buffer.lock();
+        let (mut buffer, started_ms) = (self.buffer.lock(), self.clock.get_time_ms());
         while buffer.group.get_byte_count() as u64 >= self.get_segment_bytes() && !self.is_stopping() {
             self.buffer_changed.wait_for(&mut buffer, POLL_TIMEOUT);
+            let now_ms = self.clock.get_time_ms();
+            if now_ms >= (started_ms + OVERRUN_TIMEOUT_MS).max(buffer.overrun_ms + MIN_OVERRUN_INTERVAL_MS) {
+                buffer.overrun_ms = now_ms;
+            }
         }
+    }
+
+    pub fn get_overrun_ms(&self) -> u64 {
+        self.buffer.lock().overrun_ms
     }
 
     pub fn append_entry(&self, entry: &Entry, payload: &[u8]) {

@@ -9,10 +9,12 @@ use super::spool_position::SpoolPosition;
 use super::spool_writer::SpoolWriter;
 use super::{LiveOptions, udp_receiver};
 use crate::Defects;
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use splitpath_netflow::{Handover, LinkOptions};
-use splitpath_record::{AlarmKind, BatchBuilder, ExporterActivity, Source, SourceProgress, TapDiagnostics};
+use splitpath_record::{
+    AlarmKind, BatchBuilder, ExporterActivity, InputOverrunError, Source, SourceProgress, TapDiagnostics,
+};
 use splitpath_runtime::os::OsHost;
 use splitpath_runtime::{Disk, Host};
 use std::collections::{BTreeMap, BTreeSet};
@@ -46,6 +48,8 @@ pub struct SpoolSource {
     cursor: Option<SpoolCursor>,
     /// While this is present, `cursor` has no decoder.
     membership: Option<GroupMembership>,
+    /// The intake's latest overrun when saving resumed.
+    known_overrun_ms: u64,
 }
 
 impl SpoolSource {
@@ -84,14 +88,17 @@ impl SpoolSource {
             needed_segments: Mutex::new(needed_segments.collect()),
             group: Arc::default(),
         };
-        Ok((Self { spool: Arc::new(spool), options, cursor: None, membership: None }, SpoolWriter::begin_run(intake)?))
+        Ok((
+            Self { spool: Arc::new(spool), options, cursor: None, membership: None, known_overrun_ms: 0 },
+            SpoolWriter::begin_run(intake)?,
+        ))
     }
 
     /// Returns a new source for one of the spool's links. Only one source of a link may be used at a time.
     pub fn create_link_source(&self, link: LinkOptions) -> Self {
         let mut options = self.options.clone();
         options.decode.link = link;
-        Self { spool: self.spool.clone(), options, cursor: None, membership: None }
+        Self { spool: self.spool.clone(), options, cursor: None, membership: None, known_overrun_ms: 0 }
     }
 
     pub fn get_intake_handle(&self) -> IntakeHandle {
@@ -166,6 +173,7 @@ impl Clone for SpoolSource {
 impl Source for SpoolSource {
     fn resume_from(&mut self, position: &[u8], watermark_ms: u64) -> Result<()> {
         (self.cursor, self.membership) = (None, None);
+        self.known_overrun_ms = self.spool.intake.get_overrun_ms();
         let mut cursor = self.open_cursor(SpoolPosition::decode(position)?).with_context(|| self.describe_failure())?;
         cursor.resume_saving(watermark_ms).with_context(|| self.describe_failure())?;
         self.cursor = Some(cursor);
@@ -173,6 +181,9 @@ impl Source for SpoolSource {
     }
 
     fn read_records(&mut self, builder: &mut BatchBuilder, max_record_count: usize) -> Result<SourceProgress> {
+        // A standby continues after the last saved message, so nothing that follows a gap may be saved.
+        let is_overrun = self.options.is_standby && self.spool.intake.get_overrun_ms() != self.known_overrun_ms;
+        ensure!(!is_overrun, InputOverrunError);
         self.read_link_records(builder, max_record_count).with_context(|| self.describe_failure())
     }
 

@@ -1,12 +1,12 @@
 //! Sockets and streams: what is counted, refused and reported, and how the watermark follows.
 
 use crate::fixture::{CSV_HEADER, Fixture, START_MS, create_record, format_rows};
-use splitpath_record::{Record, SourceQuality};
+use splitpath_record::{BatchBuilder, InputOverrunError, Record, Source, SourceQuality};
 use splitpath_source::live::{LiveInputs, SpoolSource};
 use std::io::Write;
 use std::net::{TcpListener, TcpStream};
 use std::os::unix::fs::PermissionsExt;
-use std::time::SystemTime;
+use std::time::{Duration, Instant, SystemTime};
 
 fn get_time_ms() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64
@@ -74,6 +74,26 @@ fn every_datagram_is_saved_or_counted_as_dropped() {
     fixture.stop_and_save(fixture.open_spool(inputs));
     assert!(fixture.quality.socket_drops > 0);
     assert_eq!(fixture.saved_byte_counts.len() as u64 + fixture.quality.socket_drops, 200);
+}
+
+#[test]
+fn overrun_tap_with_a_standby_stops_reading_once() {
+    let mut fixture = Fixture::new();
+    (fixture.options.is_standby, fixture.options.max_spool_bytes) = (true, 64 << 10);
+    let mut source = fixture.open_spool(fixture.bind_udp());
+    fixture.send_templates();
+    // Nothing is released, so the spool fills and blocks the receiver.
+    let deadline = Instant::now() + Duration::from_secs(120);
+    let error = loop {
+        assert!(Instant::now() < deadline, "the source reported no overrun");
+        (0..20).for_each(|_| fixture.send_records(0..20));
+        if let Err(error) = source.read_records(&mut BatchBuilder::new(0), usize::MAX) {
+            break error;
+        }
+    };
+    assert!(error.is::<InputOverrunError>(), "{error:#}");
+    // Without a takeover, the same process continues, although its spool is still full.
+    fixture.save_until(&mut fixture.resume_source(source), |fixture| fixture.saved_byte_counts.len() >= 400);
 }
 
 #[test]
