@@ -1,9 +1,9 @@
 //! The connection of a command to a running cluster.
 
 use crate::config::{ClientFile, read_config};
+use crate::security::client_revocation::{RevocationCheckingNetwork, RevocationSource};
 use crate::security::read_credential;
 use crate::security::renewal::follow_credential_file;
-use crate::security::revocation::{RevocationCheckingNetwork, RevocationSource};
 use anyhow::{Result, ensure};
 use splitpath_control::ControlClient;
 use splitpath_runtime::os::create_environment;

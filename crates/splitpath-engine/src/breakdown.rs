@@ -9,8 +9,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use splitpath_breakdown::{Breakdown, BreakdownOptions, BreakdownScope, KeySample, RecordSample, rank_servers};
 use splitpath_control::state::processing::{BlockSelection, BlockStatuses, get_rules_at};
+use splitpath_control::state::streams::COPY_COUNT;
 use splitpath_control::{ClusterState, ControlClient};
-use splitpath_record::NodeId;
 use splitpath_record::time::{HOUR_MS, INTERVAL_MS, align_down, format_time};
 use splitpath_report::range::{
     QueryError, RangeParameters, TrafficOptions, TrafficQuery, TrafficReport, parse_utc_time,
@@ -26,6 +26,7 @@ use tokio::sync::Mutex;
 const QUERY_TIMEOUT: Duration = Duration::from_secs(110);
 /// Flows that began less than this before the range are examined.
 const MAX_FLOW_AGE_MS: u64 = 20 * 60_000;
+const SELECTION_MS: u64 = INTERVAL_MS / 2;
 const MAX_CONCURRENT_PAGE_COUNT: usize = 48;
 
 /// Asks for a [`Breakdown`].
@@ -174,11 +175,17 @@ async fn fold_pages<A: Send + 'static, T: Send + 'static, R: Rpc<Response = Page
 ) -> Result<Arc<Mutex<A>>> {
     let (accumulator, prepare_request) = (&Arc::new(Mutex::new(accumulator)), &prepare_request);
     let read_selection = |BlockSelection { stream, mut sequences, time_ms }| async move {
+        // Consecutive selections prefer different copies, which spreads the scan over the holders.
+        let copy_index = (time_ms.start / SELECTION_MS) as usize % COPY_COUNT;
+        let state = services.control.get_state();
+        let holder =
+            state.streams.streams.get(&stream).and_then(|stream| stream.eligible.iter().nth(copy_index).copied());
         while !sequences.is_empty() {
             let create_request = prepare_request(&*accumulator.lock().await);
             let select_batches =
                 |sequences| create_request(BlockSelection { stream, sequences, time_ms: time_ms.clone() });
-            let response = services.fetch_page(stream, sequences.clone(), NodeId::default(), select_batches).await;
+            let response =
+                services.fetch_page(stream, sequences.clone(), holder.unwrap_or_default(), select_batches).await;
             let Some((page, body)) = response else { break };
             sequences.take_before(page.end_sequence);
             let mut guard = accumulator.clone().lock_owned().await;
@@ -202,7 +209,7 @@ fn list_selections(state: &ClusterState, mut time_ms: Range<u64>) -> Vec<BlockSe
     let (processing, mut selections) = (&state.processing, Vec::new());
     while !time_ms.is_empty() {
         let start_ms = time_ms.start;
-        time_ms.start = processing.get_status_end_ms(start_ms).min(start_ms + INTERVAL_MS / 2).min(time_ms.end);
+        time_ms.start = processing.get_status_end_ms(start_ms).min(start_ms + SELECTION_MS).min(time_ms.end);
         for (&stream, &batch_count) in &processing.planned_batch_counts {
             let needed =
                 processing.live.find_checkpoint(start_ms).1.get_needed_sequences(stream).take_before(batch_count);

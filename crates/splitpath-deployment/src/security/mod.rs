@@ -2,6 +2,7 @@
 
 pub mod audit;
 pub mod authority;
+pub mod client_revocation;
 pub mod renewal;
 pub mod revocation;
 

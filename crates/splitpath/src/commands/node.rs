@@ -6,11 +6,12 @@ use splitpath_control::{BootstrapConfig, ControlClient};
 use splitpath_deployment::config::{NodeFile, read_config, read_rules, read_text, write_text};
 use splitpath_deployment::local::directory_lock::lock_directory;
 use splitpath_deployment::security::audit::create_audit_sink;
+use splitpath_deployment::security::client_revocation::register_revocation_handler;
 use splitpath_deployment::security::read_credential;
 use splitpath_deployment::security::renewal::{
     follow_certificate_file, follow_credential_file, register_expiry_handler,
 };
-use splitpath_deployment::security::revocation::{follow_revocations, load_revocations, register_revocation_handler};
+use splitpath_deployment::security::revocation::{follow_revocations, load_revocations};
 use splitpath_deployment::signals::wait_for_termination;
 use splitpath_deployment::usage::{GetResourceUsage, measure_usage};
 use splitpath_http::{AccessPolicy, HttpState, build_router, serve_http};
