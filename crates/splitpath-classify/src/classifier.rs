@@ -26,11 +26,17 @@ pub struct Features<'a> {
     pub total_volume: u128,
 }
 
-/// The rules whose name conditions hold for one server name. The default is that of the empty name.
+/// The first rules whose name conditions hold for one server name, ascending. If it is full, there may be more.
 ///
-/// It is valid for the classifier that returned it, until [`Classifier::release_name_matches`].
-#[derive(Clone, Copy, Debug, Default)]
-pub struct NameMatch(u32);
+/// It is valid for every classifier of the same rules. The default is that of the empty name.
+#[derive(Clone, Copy, Debug)]
+pub struct NameMatch([RuleIndex; 4]);
+
+impl Default for NameMatch {
+    fn default() -> Self {
+        Self([NO_RULE; _])
+    }
+}
 
 /// [`Features`] whose text is already matched, so that a caller can match each distinct text once for many flows.
 #[derive(Clone, Copy)]
@@ -47,17 +53,12 @@ pub struct MatchedFeatures<'a> {
 pub struct Classifier {
     rule_set: Arc<RuleSet>,
     regex_caches: RegexCaches,
-    /// The ascending lists to which name matches point, each ended by `NO_RULE`. It starts with the empty list and
-    /// with a list of each single rule.
-    rule_lists: Vec<RuleIndex>,
     matched_rules: Vec<RuleIndex>,
 }
 
 impl Classifier {
     pub fn new(rule_set: Arc<RuleSet>) -> Self {
-        let single_rules = (0..rule_set.rules.len() as RuleIndex).flat_map(|rule| [rule, NO_RULE]);
-        let rule_lists = [NO_RULE].into_iter().chain(single_rules).collect();
-        Self { regex_caches: rule_set.patterns.create_caches(), rule_set, rule_lists, matched_rules: Vec::new() }
+        Self { regex_caches: rule_set.patterns.create_caches(), rule_set, matched_rules: Vec::new() }
     }
 
     pub fn rule_set(&self) -> &Arc<RuleSet> {
@@ -66,26 +67,14 @@ impl Classifier {
 
     /// Returns the class of the first rule that matches `features`, or [`OTHER_CLASS`].
     pub fn classify(&mut self, features: &Features) -> ClassIndex {
-        let retained_length = self.rule_lists.len();
         let server_name = self.match_name(features.server_name);
-        let class = self.classify_with_name(features, server_name);
-        self.rule_lists.truncate(retained_length);
-        class
-    }
-
-    /// Like `classify`, with the match of `features.server_name` in `server_name`.
-    pub fn classify_with_name(&self, features: &Features, server_name: NameMatch) -> ClassIndex {
         let Features { protocol, server, server_volume, total_volume, .. } = *features;
         let client_half = &self.match_half(protocol, features.client_protocol, b"");
         let server_half = &self.match_half(protocol, features.server_protocol, features.content_type);
-        self.classify_matched(&MatchedFeatures {
-            server,
-            server_name,
-            client_half,
-            server_half,
-            server_volume,
-            total_volume,
-        })
+        self.classify_matched(
+            &MatchedFeatures { server, server_name, client_half, server_half, server_volume, total_volume },
+            || features.server_name,
+        )
     }
 
     #[inline]
@@ -93,12 +82,19 @@ impl Classifier {
         self.rule_set.attributes.match_half(protocol, app_protocol, content_type)
     }
 
+    #[inline]
     pub fn match_name(&mut self, name: &[u8]) -> NameMatch {
-        let Self { rule_set, regex_caches, rule_lists, matched_rules } = self;
-        if name.is_empty() {
-            return NameMatch::default();
-        }
+        self.find_name_rules(name);
+        NameMatch(std::array::from_fn(|index| self.matched_rules.get(index).copied().unwrap_or(NO_RULE)))
+    }
+
+    /// Sets `matched_rules` to the rules whose name conditions hold for `name`, ascending.
+    fn find_name_rules(&mut self, name: &[u8]) {
+        let Self { rule_set, regex_caches, matched_rules } = self;
         matched_rules.clear();
+        if name.is_empty() {
+            return;
+        }
         rule_set.names.find_rules(name, |rules| {
             matched_rules.extend(rules.iter().filter(|&&rule| {
                 !rule_set.rules[usize::from(rule)].needs_pattern_check
@@ -108,48 +104,32 @@ impl Classifier {
         if rule_set.has_indexed_patterns {
             rule_set.patterns.find_rules(name, regex_caches, matched_rules);
         }
-        match matched_rules[..] {
-            [] => NameMatch::default(),
-            [rule] => NameMatch(1 + 2 * u32::from(rule)),
-            _ => {
-                let offset = rule_lists.len();
-                matched_rules.sort_unstable();
-                matched_rules.dedup();
-                rule_lists.extend(matched_rules.iter().chain(&[NO_RULE]));
-                NameMatch(offset.try_into().expect("name matches are released before they fill 8 GiB"))
-            }
+        if matched_rules.len() > 1 {
+            matched_rules.sort_unstable();
+            matched_rules.dedup();
         }
     }
 
-    /// Frees the memory of all earlier name matches, which become invalid.
-    pub fn release_name_matches(&mut self) {
-        self.rule_lists.truncate(1 + 2 * self.rule_set.rules.len());
-    }
-
-    /// Like `classify`, for text that this classifier has matched.
+    /// Like `classify`, for text that is already matched. The server name is needed only if many rules list it.
     #[inline(always)]
-    pub fn classify_matched(&self, features: &MatchedFeatures) -> ClassIndex {
-        let rule_set = &*self.rule_set;
-        let MatchedFeatures { server, client_half, server_half, .. } = *features;
-        let first_word = rule_set.attributes.match_columns(server.port, client_half, server_half, 0);
-        let flow = Flow { rule_set, features, first_word };
-        let name_rules = &self.rule_lists[features.server_name.0 as usize..];
-        let mut best_rule = flow.find_attribute_rule(find_lower_rule(
-            name_rules,
-            NO_RULE,
-            #[inline(always)]
-            |index| flow.is_eligible(index),
-        ));
-        if rule_set.first_prefix_rule < best_rule {
-            let rules = rule_set.prefixes.find_rules(features.server.address);
-            best_rule = find_lower_rule(
-                rules,
-                best_rule,
-                #[inline(always)]
-                |index| !flow.get_rule(index).needs_prefix_check && flow.is_eligible(index),
-            );
+    pub fn classify_matched<'a>(
+        &mut self,
+        features: &MatchedFeatures,
+        get_name: impl FnOnce() -> &'a [u8],
+    ) -> ClassIndex {
+        let NameMatch(name_rules @ [.., last_rule]) = &features.server_name;
+        let flow = Flow::new(&self.rule_set, features);
+        match flow.find_name_rule(name_rules) {
+            NO_RULE if *last_rule != NO_RULE => self.classify_by_all_name_rules(*features, get_name()),
+            name_rule => flow.find_class(name_rule),
         }
-        rule_set.rules.get(usize::from(best_rule)).map_or(OTHER_CLASS, |rule| rule.class)
+    }
+
+    #[cold]
+    fn classify_by_all_name_rules(&mut self, features: MatchedFeatures, name: &[u8]) -> ClassIndex {
+        self.find_name_rules(name);
+        let flow = Flow::new(&self.rule_set, &features);
+        flow.find_class(flow.find_name_rule(&self.matched_rules))
     }
 }
 
@@ -176,7 +156,45 @@ struct Flow<'a> {
     first_word: u64,
 }
 
-impl Flow<'_> {
+impl<'a> Flow<'a> {
+    #[inline(always)]
+    fn new(rule_set: &'a RuleSet, features: &'a MatchedFeatures) -> Self {
+        let MatchedFeatures { server, client_half, server_half, .. } = *features;
+        Self {
+            rule_set,
+            features,
+            first_word: rule_set.attributes.match_columns(server.port, client_half, server_half, 0),
+        }
+    }
+
+    /// Returns the first of the ascending `name_rules` whose other conditions hold.
+    #[inline(always)]
+    fn find_name_rule(&self, name_rules: &[RuleIndex]) -> RuleIndex {
+        find_lower_rule(
+            name_rules,
+            NO_RULE,
+            #[inline(always)]
+            |index| self.is_eligible(index),
+        )
+    }
+
+    /// Returns the class of `name_rule`, unless a lower rule without a name matches.
+    #[inline(always)]
+    fn find_class(&self, name_rule: RuleIndex) -> ClassIndex {
+        let Self { rule_set, features, .. } = *self;
+        let mut best_rule = self.find_attribute_rule(name_rule);
+        if rule_set.first_prefix_rule < best_rule {
+            let rules = rule_set.prefixes.find_rules(features.server.address);
+            best_rule = find_lower_rule(
+                rules,
+                best_rule,
+                #[inline(always)]
+                |index| !self.get_rule(index).needs_prefix_check && self.is_eligible(index),
+            );
+        }
+        rule_set.rules.get(usize::from(best_rule)).map_or(OTHER_CLASS, |rule| rule.class)
+    }
+
     #[inline(always)]
     fn get_word(&self, word_index: usize) -> u64 {
         if word_index == 0 {

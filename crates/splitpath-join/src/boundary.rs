@@ -1,31 +1,11 @@
 //! Where one flow of a key ends and the next begins: idle timeouts and port reuse.
 
-use crate::summary::Summary;
-use splitpath_record::tcp_flags::{FIN, PSH, RST, SYN};
-use splitpath_record::{Attributes, JoinSettings, protocol};
+use crate::summary::{HAS_TCP_FLAGS, IS_PAST_HANDSHAKE, IS_PRESENT, Summary};
+use splitpath_record::JoinSettings;
+use splitpath_record::tcp_flags::{FIN, RST, SYN};
 
 /// A non-TCP flow that ends sooner than this after its start is a request and its reply.
 pub(crate) const MAX_REQUEST_DURATION_MS: u64 = 1000;
-
-/// Side flag: the side has a record. `FIN` and `RST` are side flags too.
-const IS_PRESENT: u8 = 2;
-/// Side flag: a record of the side is past the handshake.
-pub(crate) const IS_PAST_HANDSHAKE: u8 = 8;
-/// Side flag: a record of the side has FIN, SYN, RST or PSH, so flags and not server names show port reuse.
-pub(crate) const HAS_TCP_FLAGS: u8 = 16;
-
-/// Returns the side flags that a record with `attributes` sets.
-pub(crate) fn compute_side_flags(attributes: &Attributes, has_server_name: bool) -> u8 {
-    let is_past_handshake = attributes.protocol != protocol::TCP
-        || attributes.tcp_flags & (PSH | FIN | RST) != 0
-        || has_server_name
-        || !attributes.app_protocol.is_empty()
-        || !attributes.content_type.is_empty();
-    IS_PRESENT
-        | attributes.tcp_flags & (FIN | RST)
-        | (u8::from(is_past_handshake) * IS_PAST_HANDSHAKE)
-        | (u8::from(attributes.tcp_flags & (FIN | SYN | RST | PSH) != 0) * HAS_TCP_FLAGS)
-}
 
 /// What decides whether a later record continues a flow. The arrays are indexed by side.
 #[derive(Clone, Copy, Default)]
@@ -34,7 +14,7 @@ pub(crate) struct Boundary {
     pub start_ms: u64,
     pub side_end_ms: [u64; 2],
     pub side_flags: [u8; 2],
-    /// The `Summary::get_name_digest` of each side's earliest server name, or 0 if it has none or `HAS_TCP_FLAGS`.
+    /// The digest of each side's earliest server name, or 0 if it has none or `HAS_TCP_FLAGS`.
     pub name_digests: [u64; 2],
 }
 
@@ -53,7 +33,7 @@ impl Boundary {
             side_end_ms: [first.end_ms, second.end_ms],
             side_flags: [first.side_flags, second.side_flags],
             name_digests: [first, second]
-                .map(|half| if half.side_flags & HAS_TCP_FLAGS != 0 { 0 } else { half.get_name_digest() }),
+                .map(|half| if half.side_flags & HAS_TCP_FLAGS != 0 { 0 } else { half.server_name().get_digest() }),
         }
     }
 
@@ -66,7 +46,7 @@ impl Boundary {
         if self.side_flags[side] & HAS_TCP_FLAGS != 0 {
             self.name_digests[side] = 0;
         } else if self.name_digests[side] == 0 {
-            self.name_digests[side] = record.get_name_digest();
+            self.name_digests[side] = record.server_name().get_digest();
         }
     }
 
@@ -86,10 +66,27 @@ impl Boundary {
     }
 
     /// Returns whether the `simultaneous` records, which have equal starts, begin a new flow.
-    #[inline]
+    #[inline(always)]
     pub fn is_ended_by(&self, simultaneous: &[Summary], settings: &JoinSettings) -> bool {
         simultaneous[0].start_ms > self.get_expiry_ms(settings)
             || simultaneous.iter().any(|record| self.is_port_reuse(record))
+    }
+
+    /// Returns whether `records` continue the flow and leave the same boundary, in whichever order they are added.
+    #[inline(always)]
+    pub fn is_continued_by(&self, records: &[Summary], settings: &JoinSettings) -> bool {
+        let (mut first_start_ms, mut last_start_ms, mut may_reuse_port) = (u64::MAX, 0, false);
+        for record in records {
+            (first_start_ms, last_start_ms) = (first_start_ms.min(record.start_ms), last_start_ms.max(record.start_ms));
+            let has_tcp_flags = (record.side_flags | self.side_flags[record.side()]) & HAS_TCP_FLAGS != 0;
+            let name_digest = record.server_name().get_digest();
+            may_reuse_port |= (record.origin.attributes.tcp_flags & SYN != 0)
+                | (!has_tcp_flags & (name_digest != 0) & (name_digest != self.name_digests[record.side()]));
+        }
+        // No timeout is shorter than the join window, so only the first record can follow one.
+        !may_reuse_port
+            & (first_start_ms <= self.get_expiry_ms(settings))
+            & (last_start_ms <= first_start_ms.max(self.end_ms()) + settings.join_window_ms)
     }
 
     #[inline(always)]
@@ -97,7 +94,7 @@ impl Boundary {
         self.side_end_ms[0].max(self.side_end_ms[1])
     }
 
-    #[inline]
+    #[inline(always)]
     fn is_port_reuse(&self, record: &Summary) -> bool {
         let side = record.side();
         let has_ended = self.end_ms() < record.start_ms;
@@ -105,8 +102,8 @@ impl Boundary {
             let name_digest = self.name_digests[side];
             return has_ended
                 && name_digest != 0
-                && record.has_server_name()
-                && name_digest != record.get_name_digest();
+                && !record.server_name().is_empty()
+                && name_digest != record.server_name().get_digest();
         }
         let is_side_established = self.side_flags[side] & IS_PAST_HANDSHAKE != 0;
         let is_closing = (self.side_flags[0] | self.side_flags[1]) & (FIN | RST) != 0;

@@ -3,8 +3,10 @@
 //! A part is a version byte, the joiner's time, its class names and a sequence of sections. A section is its kind,
 //! its partitions, a 32-bit length and that many bytes, copied from memory without re-encoding.
 
+use crate::flow::Flow;
 use crate::frame::Frame;
 use crate::label::ClassName;
+use crate::legacy::unpack_run_v1;
 use crate::live_flows::FlowRun;
 use crate::{HeadRange, HeadVolumes, JoinError, Joiner, append_value, check_version, take_array, take_value};
 use bytes::Bytes;
@@ -12,15 +14,19 @@ use serde::{Deserialize, Serialize};
 use splitpath_limits::get_limits;
 use splitpath_record::PartitionSet;
 use std::collections::VecDeque;
+use std::ops::Range;
 
 /// Version 2 adds kinds of sections, so a part of version 1 is also valid as version 2.
 const FORMAT_VERSION: u8 = 2;
 
 #[derive(Serialize, Deserialize)]
 enum SectionKind {
-    Run,
+    /// Only in version 1: a run with its fingerprints, offsets and removed flows.
+    IndexedRun,
     Frame,
     MeasuredHead,
+    /// The slice and expiry of a run, and its flows.
+    Run,
 }
 
 enum SectionContent {
@@ -34,7 +40,7 @@ impl SectionContent {
     fn estimate_bytes(&self, partitions: &PartitionSet) -> usize {
         const MAX_HEADER_BYTES: usize = 48;
         let content_bytes = match self {
-            Self::Run(run) => run.memory_bytes(),
+            Self::Run(run) => run.flows.encoded.len(),
             Self::Frame(frame) => frame.encoded.len(),
             Self::MeasuredHead(head, _) => head.key.len() + size_of::<(HeadRange, HeadVolumes)>(),
         };
@@ -51,7 +57,10 @@ impl SectionContent {
         output.extend([0; 4]);
         let content_offset = output.len();
         match self {
-            Self::Run(run) => run.write_to(output),
+            Self::Run(run) => {
+                append_value(output, &(run.slice_start_ms..run.expiry_ms));
+                run.write_flows(output);
+            }
             Self::Frame(frame) => output.extend_from_slice(&frame.encode_read_entries()),
             Self::MeasuredHead(head, volumes) => append_value(output, &(head, volumes)),
         }
@@ -103,10 +112,9 @@ impl Joiner {
     pub fn start_checkpoint(&self) -> CheckpointParts {
         let mut header = vec![FORMAT_VERSION];
         append_value(&mut header, &(self.time_ms, self.classes.names()));
-        let runs =
-            self.live_flows.values().flatten().map(|run| {
-                (self.partitions.intersection(&run.get_partitions().into()), SectionContent::Run(run.clone()))
-            });
+        let runs = self.live_flows.values().flatten().map(|run| {
+            (self.partitions.intersection(&run.partitions.clone().into()), SectionContent::Run(run.clone()))
+        });
         let frames =
             self.frames.iter().map(|frame| (frame.owned_partitions.clone(), SectionContent::Frame(frame.clone())));
         let heads = self.measured_heads.0.iter().map(|(head, volumes)| {
@@ -135,12 +143,14 @@ impl Joiner {
             let partitions = partitions.intersection(&self.partitions);
             match kind {
                 _ if partitions.is_empty() => {}
-                SectionKind::Run => {
-                    let runs = FlowRun::decode(content, &class_indexes, &partitions, joined_until_ms);
-                    for run in runs.ok_or(JoinError::InvalidCheckpoint)? {
-                        self.live_flows.entry(run.group).or_default().push(run);
-                    }
+                SectionKind::IndexedRun => {
+                    self.restore_run(
+                        &unpack_run_v1(content).ok_or(JoinError::InvalidCheckpoint)?,
+                        &class_indexes,
+                        &partitions,
+                    )?;
                 }
+                SectionKind::Run => self.restore_run(content, &class_indexes, &partitions)?,
                 SectionKind::Frame => {
                     let mut frame = Frame::take_from(&mut Bytes::copy_from_slice(content), self.hash_seed)?;
                     if !(joined_until_ms..self.time_ms).contains(&frame.slice_start_ms) {
@@ -160,5 +170,18 @@ impl Joiner {
             }
         }
         Ok(())
+    }
+
+    fn restore_run(
+        &mut self,
+        mut content: &[u8],
+        class_indexes: &[u32],
+        partitions: &PartitionSet,
+    ) -> Result<(), JoinError> {
+        let lifetime_ms =
+            take_value::<Range<u64>>(&mut content).filter(|time_ms| time_ms.start < self.get_joined_until_ms());
+        let lifetime_ms @ Range { start: slice_start_ms, .. } = lifetime_ms.ok_or(JoinError::InvalidCheckpoint)?;
+        let flows = std::iter::from_fn(|| (!content.is_empty()).then(|| Flow::take_from(&mut content, slice_start_ms)));
+        self.import_flows(lifetime_ms, flows, class_indexes, partitions).ok_or(JoinError::InvalidCheckpoint)
     }
 }

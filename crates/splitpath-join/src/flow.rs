@@ -4,10 +4,11 @@
 //! name digests and, for a flow that still waits for its second side, a postcard `PendingJoin`.
 
 use crate::accumulator::Link;
-use crate::boundary::{Boundary, HAS_TCP_FLAGS, MAX_REQUEST_DURATION_MS};
+use crate::boundary::{Boundary, MAX_REQUEST_DURATION_MS};
 use crate::head::Head;
 use crate::key::{FlowKey, IPV6_KEY_BYTES};
 use crate::label::Label;
+use crate::summary::HAS_TCP_FLAGS;
 use crate::{append_value, take_array, take_value};
 use serde::{Deserialize, Serialize};
 use splitpath_record::time::{HOUR_MS, INTERVAL_MS, MAX_TIME_MS, align_down};
@@ -40,7 +41,12 @@ pub(crate) struct PendingJoin<'a> {
     counted: Vec<(u64, Link, Counters)>,
 }
 
-impl PendingJoin<'_> {
+impl<'a> PendingJoin<'a> {
+    #[inline(never)]
+    fn take_from(input: &mut &'a [u8]) -> Option<Box<Self>> {
+        take_value(input).filter(Self::is_valid).map(Box::new)
+    }
+
     /// Notes the `counters` of a record that starts at `time_ms`.
     pub fn add_counters(&mut self, time_ms: u64, link: Link, counters: Counters) {
         let interval_start_ms = align_down(time_ms, INTERVAL_MS);
@@ -109,22 +115,28 @@ impl<'a> Flow<'a> {
     }
 
     /// Inverts `write_to`. Returns `None` if `input` is invalid.
-    #[inline]
+    #[inline(always)]
     pub fn decode(mut input: &'a [u8], slice_start_ms: u64) -> Option<(FlowKey<'a>, Self)> {
-        let [layout] = take_array(&mut input)?;
-        let key = FlowKey::take_from(&mut input, layout & IS_IPV6 != 0)?;
-        let offsets = u64::from_le_bytes(take_array(&mut input)?);
+        Self::take_from(&mut input, slice_start_ms)
+    }
+
+    /// Like `decode`, but removes the flow from the front of `input`.
+    #[inline(always)]
+    pub fn take_from(input: &mut &'a [u8], slice_start_ms: u64) -> Option<(FlowKey<'a>, Self)> {
+        let [layout] = take_array(input)?;
+        let key = FlowKey::take_from(input, layout & IS_IPV6 != 0)?;
+        let offsets = u64::from_le_bytes(take_array(input)?);
         let [start_ms, side_end_ms @ ..] = [0, 1, 2].map(|index| {
             get_base_time_ms(slice_start_ms) + (offsets >> (index * TIME_OFFSET_BITS)) % (1 << TIME_OFFSET_BITS)
         });
-        let [flags, label @ ..] = take_array::<5>(&mut input)?;
+        let [flags, label @ ..] = take_array::<5>(input)?;
         let mut name_digests = [0; 2];
         for side in (0..2).filter(|side| layout >> side & 1 == 1) {
-            name_digests[side] = u64::from_le_bytes(take_array(&mut input)?);
+            name_digests[side] = u64::from_le_bytes(take_array(input)?);
         }
         let pending_join = match layout & HAS_PENDING_JOIN {
             0 => None,
-            _ => Some(Box::new(take_value(&mut input).filter(PendingJoin::is_valid)?)),
+            _ => Some(PendingJoin::take_from(input)?),
         };
         let tcp_flag_bits = if key.is_tcp() { !layout } else { 0 };
         let side_flags = [flags & 15 | tcp_flag_bits & HAS_TCP_FLAGS, flags >> 4 | tcp_flag_bits >> 1 & HAS_TCP_FLAGS];

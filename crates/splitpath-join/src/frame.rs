@@ -5,8 +5,10 @@
 
 use crate::dictionary::{DictionarySubset, ValueBounds};
 use crate::entry::Entry;
-use crate::key::{Fingerprint, KeyHash, PARTITIONS_PER_GROUP};
+use crate::key::{Fingerprint, KeyHash};
 use crate::key_set::KeySet;
+use crate::label::Labeller;
+use crate::names::ResolvedNames;
 use crate::prefetch::{STREAM_PREFETCH_BYTES, prefetch_element, prefetch_spare_capacity};
 use crate::{JoinError, append_value, check_version, take_array, take_value};
 use bytes::Bytes;
@@ -98,7 +100,7 @@ pub(crate) fn encode_attributes(tap: TapId, attributes: &Attributes, output: &mu
     output.extend_from_slice(content_type);
 }
 
-fn decode_attributes(mut input: &[u8]) -> Option<(TapId, Attributes<'_>)> {
+pub(crate) fn decode_attributes(mut input: &[u8]) -> Option<(TapId, Attributes<'_>)> {
     let tap = TapId::from_le_bytes(take_array(&mut input)?);
     let [scalars @ .., app_protocol_length] = take_array::<4>(&mut input)?;
     let (app_protocol, content_type) = input.split_at_checked(app_protocol_length.into())?;
@@ -113,9 +115,10 @@ pub(crate) struct Frame {
     pub partitions: Vec<(u16, Range<u32>)>,
     /// A superset of `partitions` with few ranges.
     pub owned_partitions: PartitionSet,
-    pub fingerprints: Vec<Fingerprint>,
+    pub fingerprints: Arc<Vec<Fingerprint>>,
     pub encoded: Bytes,
-    pub entry_offsets: Vec<u32>,
+    pub entry_offsets: Arc<Vec<u32>>,
+    pub resolved_names: Option<Arc<ResolvedNames>>,
     /// The keys that have combined records.
     pub combined_keys: Vec<KeyHash>,
     /// `encoded` also has entries that are not read.
@@ -188,9 +191,10 @@ impl Frame {
             slice_start_ms,
             partitions,
             owned_partitions: PartitionSet::all(),
-            fingerprints,
+            fingerprints: fingerprints.into(),
             encoded,
-            entry_offsets,
+            entry_offsets: entry_offsets.into(),
+            resolved_names: None,
             combined_keys,
             is_subset: false,
             attributes: attributes.into(),
@@ -229,9 +233,10 @@ impl Frame {
             partitions: selected_partitions,
             owned_partitions: self.owned_partitions.clone(),
             is_subset: self.is_subset || fingerprints.len() < self.fingerprints.len(),
-            fingerprints,
+            fingerprints: fingerprints.into(),
             encoded: self.encoded.clone(),
-            entry_offsets,
+            entry_offsets: entry_offsets.into(),
+            resolved_names: self.resolved_names.clone(),
             combined_keys: self.combined_keys.iter().copied().filter(|&hash| is_selected(hash)).collect(),
             attributes: self.attributes.clone(),
             server_names: self.server_names.clone(),
@@ -246,7 +251,7 @@ impl Frame {
     }
 
     pub fn iter_entries(&self) -> impl Iterator<Item = Entry<'_>> {
-        let offsets = self.iter_groups().flat_map(|(_, entries)| &self.entry_offsets[entries]);
+        let offsets = self.find_entries(0..u16::MAX).flat_map(|entries| &self.entry_offsets[entries]);
         offsets.map(|&offset| Entry::from_prefix(&self.encoded[offset as usize..]).expect("the frame was validated"))
     }
 
@@ -277,13 +282,24 @@ impl Frame {
         Self { owned_partitions: self.owned_partitions, ..frame }
     }
 
-    /// Returns the entry indexes of each maximal sequence of read partitions that lies in one group, with that group.
-    pub fn iter_groups(&self) -> impl Iterator<Item = (u16, Range<usize>)> {
-        merge_adjacent_partitions(&self.partitions)
+    /// Returns the ranges of the entry indexes of the read partitions among `partitions`.
+    pub fn find_entries(&self, partitions: Range<u16>) -> impl Iterator<Item = Range<usize>> {
+        let later = &self.partitions[self.partitions.partition_point(|(partition, _)| *partition < partitions.start)..];
+        let selected = &later[..later.iter().take_while(|(partition, _)| *partition < partitions.end).count()];
+        let sequences = selected.chunk_by(|left, right| left.1.end == right.1.start);
+        sequences.map(|adjacent| adjacent[0].1.start as usize..adjacent[adjacent.len() - 1].1.end as usize)
     }
 
-    pub fn server_name_count(&self) -> usize {
-        self.server_names.value_count()
+    pub fn entry_count(&self) -> usize {
+        self.fingerprints.len()
+    }
+
+    /// Makes `resolved_names` valid for the rules of `labeller`.
+    pub fn resolve_names(&mut self, hash_seed: u64, labeller: &mut Labeller) {
+        if !self.resolved_names.as_ref().is_some_and(|names| names.is_valid_for(labeller)) {
+            self.resolved_names =
+                Some(ResolvedNames::new(&self.server_names, &self.encoded, hash_seed, labeller).into());
+        }
     }
 
     #[inline(always)]
@@ -291,24 +307,8 @@ impl Frame {
         self.server_names.get_value(&self.encoded, index)
     }
 
-    /// Decodes the dictionary of attributes, in index order.
-    pub fn iter_attributes(&self) -> impl Iterator<Item = (TapId, Attributes<'_>)> {
-        (0..self.attributes.value_count()).map(|index| {
-            decode_attributes(self.attributes.get_value(&self.encoded, index)).expect("the frame was validated")
-        })
+    /// Returns the values of the dictionary of attributes, in index order.
+    pub fn iter_attributes(&self) -> impl ExactSizeIterator<Item = &[u8]> {
+        (0..self.attributes.value_count()).map(|index| self.attributes.get_value(&self.encoded, index))
     }
-}
-
-/// Implements `Frame::iter_groups` for a part of `Frame::partitions`.
-pub(crate) fn merge_adjacent_partitions(partitions: &[(u16, Range<u32>)]) -> impl Iterator<Item = (u16, Range<usize>)> {
-    partitions
-        .chunk_by(|left, right| {
-            left.0 / PARTITIONS_PER_GROUP == right.0 / PARTITIONS_PER_GROUP && left.1.end == right.1.start
-        })
-        .map(|adjacent| {
-            (
-                adjacent[0].0 / PARTITIONS_PER_GROUP,
-                adjacent[0].1.start as usize..adjacent[adjacent.len() - 1].1.end as usize,
-            )
-        })
 }

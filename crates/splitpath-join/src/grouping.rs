@@ -65,13 +65,15 @@ pub(crate) struct Grouper {
     next_indexes: Vec<u32>,
     /// The first candidate of each chain.
     first_indexes: Vec<u32>,
+    unshared_entries: Vec<Item>,
+    matches: Vec<Item>,
 }
 
 impl Grouper {
-    /// The first `slice_column_count` of `columns` are the entries of the slice. Appends to `matches` every set of
-    /// two or more items with equal fingerprints that has such an entry. That entry comes first in its set.
+    /// The first `slice_column_count` of `columns` are the entries of the slice. Returns those whose fingerprint
+    /// is unique, and every set of items with equal fingerprints that has such an entry, each in the order of `columns`.
     #[inline(never)]
-    pub fn find_matches(&mut self, columns: &[Column], slice_column_count: usize, matches: &mut Vec<Item>) {
+    pub fn find_matches(&mut self, columns: &[Column], slice_column_count: usize) -> (&[Item], &[Item]) {
         let (slice_columns, probed_columns) = columns.split_at(slice_column_count);
         let entry_count: usize = slice_columns.iter().map(|column| column.fingerprints.len()).sum();
         let bit_count =
@@ -114,22 +116,29 @@ impl Grouper {
                 }
             }
         }
-        let (candidates, mut shared_count) = (&mut self.candidates[..], 0);
+        self.unshared_entries.resize(entry_count, Item::default());
+        let (candidates, unshared_entries) = (&mut self.candidates[..], &mut self.unshared_entries[..]);
+        let (mut shared_count, mut unshared_count) = (0, 0);
         for column in slice_columns {
             for item in (0..column.fingerprints.len()).map(|index| column.get_item(index)) {
                 let (word, mask) = locate_bit(filter, item.fingerprint);
-                // An unconditional write avoids an unpredictable branch.
-                candidates[shared_count] = item;
+                // Unconditional writes avoid an unpredictable branch.
+                (candidates[shared_count], unshared_entries[unshared_count]) = (item, item);
+                unshared_count += usize::from(word.shared_bits & mask == 0);
                 shared_count += usize::from(word.shared_bits & mask != 0);
             }
         }
         self.chain_candidates(shared_count, entry_count);
-        for &first_index in self.first_indexes.iter().filter(|&&index| self.next_indexes[index as usize] != 0) {
+        self.unshared_entries.truncate(unshared_count);
+        self.matches.clear();
+        for &first_index in &self.first_indexes {
             let get_next = |&index: &u32| Some(self.next_indexes[index as usize]).filter(|&next| next != 0);
-            matches.extend(
+            let output = if get_next(&first_index).is_some() { &mut self.matches } else { &mut self.unshared_entries };
+            output.extend(
                 std::iter::successors(Some(first_index), get_next).map(|index| self.candidates[index as usize]),
             );
         }
+        (&self.unshared_entries, &self.matches)
     }
 
     /// Links the candidates with equal fingerprints, apart from the unused ones from `shared_count` to `entry_count`.

@@ -1,13 +1,13 @@
 //! A flow's head: the evidence from which its label is decided.
 
-use crate::boundary::IS_PAST_HANDSHAKE;
 use crate::head_volumes::prorate_bytes;
 use crate::key::FlowKey;
 use crate::label::{Label, Labeller};
-use crate::summary::Summary;
-use serde::{Deserialize, Serialize};
-use splitpath_classify::{Features, MatchedFeatures, NameMatch};
-use splitpath_record::{Endpoint, Role, TapId};
+use crate::summary::{FrameName, IS_PAST_HANDSHAKE, Summary};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use splitpath_classify::{HalfMatch, MatchedFeatures};
+use splitpath_record::{Endpoint, TapId};
+use std::hint::select_unpredictable;
 
 /// The result of a side's first record that was bypassed, or was inspected and past the handshake.
 /// Among records with equal starts, the greatest value wins.
@@ -19,16 +19,145 @@ enum Inspection {
     Inspected,
 }
 
+impl Inspection {
+    #[inline(always)]
+    fn from_record(record: &Summary) -> Self {
+        match record.origin.attributes.is_bypassed {
+            true => Self::Bypassed,
+            false if record.side_flags & IS_PAST_HANDSHAKE != 0 => Self::Inspected,
+            false => Self::Undecided,
+        }
+    }
+}
+
+/// A half's server name. It is stored as its text, which the join otherwise does not read.
+#[derive(Clone, Copy)]
+enum HalfName<'a> {
+    Stored(&'a [u8]),
+    /// Never empty.
+    InFrame(FrameName<'a>),
+}
+
+impl<'a> HalfName<'a> {
+    fn get_text(self) -> &'a [u8] {
+        match self {
+            Self::Stored(text) => text,
+            Self::InFrame(name) => name.get_text(),
+        }
+    }
+
+    #[inline(always)]
+    fn is_empty(self) -> bool {
+        matches!(self, Self::Stored([]))
+    }
+}
+
+impl Default for HalfName<'_> {
+    fn default() -> Self {
+        Self::Stored(b"")
+    }
+}
+
+impl Serialize for HalfName<'_> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(self.get_text())
+    }
+}
+
+impl<'de: 'a, 'a> Deserialize<'de> for HalfName<'a> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Deserialize::deserialize(deserializer).map(Self::Stored)
+    }
+}
+
+/// The fields of a `Half`, as bits.
+const INSPECTION: u8 = 1;
+const APP_PROTOCOL: u8 = 2;
+const SERVER_NAME: u8 = 4;
+const CONTENT_TYPE: u8 = 8;
+
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 struct Half<'a> {
     is_present: bool,
     inspection: Inspection,
     app_protocol: &'a [u8],
-    server_name: &'a [u8],
+    #[serde(borrow)]
+    server_name: HalfName<'a>,
     content_type: &'a [u8],
-    /// The match of `server_name`, if it is known from the slice being joined.
+    /// The match of `app_protocol` and `content_type`, if one record has both.
     #[serde(skip)]
-    name_match: Option<NameMatch>,
+    half_match: Option<&'a HalfMatch>,
+    #[serde(skip)]
+    last_start_ms: u64,
+    /// The fields that a record before `last_start_ms` has set, and that no further record can change.
+    #[serde(skip)]
+    final_fields: u8,
+}
+
+impl<'a> Half<'a> {
+    #[inline(always)]
+    fn from_record(record: &Summary<'a>) -> Self {
+        let name = record.server_name();
+        Self {
+            is_present: true,
+            inspection: Inspection::from_record(record),
+            app_protocol: record.origin.attributes.app_protocol,
+            server_name: if name.is_empty() { HalfName::default() } else { HalfName::InFrame(name) },
+            content_type: record.origin.attributes.content_type,
+            half_match: Some(&record.origin.half_match),
+            last_start_ms: record.start_ms,
+            final_fields: 0,
+        }
+    }
+
+    #[inline(always)]
+    fn list_set_fields(&self) -> u8 {
+        (u8::from(self.inspection != Inspection::Undecided) * INSPECTION)
+            | (u8::from(!self.app_protocol.is_empty()) * APP_PROTOCOL)
+            | (u8::from(!self.server_name.is_empty()) * SERVER_NAME)
+            | (u8::from(!self.content_type.is_empty()) * CONTENT_TYPE)
+    }
+
+    #[inline(always)]
+    fn add_record(&mut self, record: &Summary<'a>) {
+        if !self.is_present {
+            *self = Self::from_record(record);
+            return;
+        }
+        if std::mem::replace(&mut self.last_start_ms, record.start_ms) != record.start_ms {
+            self.final_fields = self.list_set_fields();
+        }
+        match Self::from_record(record).list_set_fields() & !self.final_fields {
+            0 => {}
+            fields => self.update_fields(record, fields),
+        }
+    }
+
+    /// Takes those of the `fields` of `record` that are still unset, or that win over a simultaneous record's.
+    #[inline(never)]
+    fn update_fields(&mut self, record: &Summary<'a>, fields: u8) {
+        let other = Self::from_record(record);
+        let is_replaced = |evidence: &[u8], value: &[u8]| evidence.is_empty() || value < evidence;
+        if fields & INSPECTION != 0 {
+            self.inspection = self.inspection.max(other.inspection);
+        }
+        if fields & SERVER_NAME != 0
+            && (self.server_name.is_empty() || is_replaced(self.server_name.get_text(), other.server_name.get_text()))
+        {
+            self.server_name = other.server_name;
+        }
+        if fields & APP_PROTOCOL != 0 && is_replaced(self.app_protocol, other.app_protocol) {
+            (self.app_protocol, self.half_match) = (other.app_protocol, None);
+        }
+        if fields & CONTENT_TYPE != 0 && is_replaced(self.content_type, other.content_type) {
+            (self.content_type, self.half_match) = (other.content_type, None);
+        }
+        if self.half_match.is_none()
+            && (self.app_protocol, self.content_type) == (other.app_protocol, other.content_type)
+        {
+            self.half_match = other.half_match;
+        }
+    }
 }
 
 /// What a flow's records have shown so far.
@@ -43,39 +172,21 @@ pub(crate) struct Head<'a> {
 }
 
 impl<'a> Head<'a> {
-    /// Adds the `simultaneous` records, which have equal starts that are later than those of all earlier calls.
-    #[inline]
-    pub fn add_records(&mut self, simultaneous: &[Summary<'a>]) {
-        let earlier_halves = self.halves;
-        for record in simultaneous {
-            let attributes = &record.origin.attributes;
-            let (earlier, half) = (&earlier_halves[record.side()], &mut self.halves[record.side()]);
-            half.is_present = true;
-            if earlier.inspection == Inspection::Undecided {
-                half.inspection = half.inspection.max(match attributes.is_bypassed {
-                    true => Inspection::Bypassed,
-                    false if record.side_flags & IS_PAST_HANDSHAKE != 0 => Inspection::Inspected,
-                    false => Inspection::Undecided,
-                });
-            }
-            update_evidence(earlier.app_protocol, &mut half.app_protocol, attributes.app_protocol);
-            update_evidence(earlier.content_type, &mut half.content_type, attributes.content_type);
-            if record.has_server_name()
-                && update_evidence(earlier.server_name, &mut half.server_name, record.get_server_name())
-            {
-                half.name_match = record.get_name_match();
-            }
-            self.declared_servers |= get_declared_server(attributes.role, record.side());
-            self.is_split |= *self.first_tap.get_or_insert(record.origin.tap) != record.origin.tap;
-        }
+    /// Adds `record`, which starts no earlier than those of all earlier calls.
+    #[inline(always)]
+    pub fn add_record(&mut self, record: &Summary<'a>) {
+        self.halves[record.side()].add_record(record);
+        self.declared_servers |= record.get_declared_server();
+        self.is_split |= *self.first_tap.get_or_insert(record.origin.tap) != record.origin.tap;
     }
 
+    #[inline(always)]
     pub fn is_two_sided(&self) -> bool {
-        self.halves.iter().all(|half| half.is_present)
+        self.halves[0].is_present & self.halves[1].is_present
     }
 
     /// Returns the label of a flow with this head and with `volumes` from each side.
-    #[inline]
+    #[inline(always)]
     pub fn decide_label(&self, key: FlowKey, volumes: [u128; 2], labeller: &mut Labeller) -> Label {
         if self.halves.iter().any(|half| half.inspection == Inspection::Bypassed) {
             return Label::BYPASSED;
@@ -83,26 +194,39 @@ impl<'a> Head<'a> {
         if !self.is_two_sided() {
             return Label::ONE_SIDED;
         }
+        if labeller.is_shed() {
+            return Label::SHED;
+        }
         let server_side = select_server_side(self.declared_servers);
         let (server, client) = (&self.halves[server_side], &self.halves[1 - server_side]);
-        let named_half = if client.server_name.is_empty() { server } else { client };
-        let features = Features {
-            protocol: key.protocol(),
+        let match_half = |half: &Half| match half.half_match {
+            Some(half_match) => *half_match,
+            None => labeller.match_half(key.protocol(), half.app_protocol, half.content_type),
+        };
+        let name = if client.server_name.is_empty() { server.server_name } else { client.server_name };
+        let features = MatchedFeatures {
             server: key.get_endpoint(server_side),
-            server_name: named_half.server_name,
-            client_protocol: client.app_protocol,
-            server_protocol: server.app_protocol,
-            content_type: server.content_type,
+            client_half: &match_half(client),
+            server_half: &match_half(server),
+            server_name: match name {
+                HalfName::Stored(text) => labeller.match_name(text),
+                HalfName::InFrame(name) => name.get_match(),
+            },
             server_volume: volumes[server_side],
             total_volume: volumes[0] + volumes[1],
         };
-        labeller.classify_flow(&features, named_half.name_match, self.is_split)
+        labeller.classify_flow(&features, || name.get_text(), self.is_split)
     }
 }
 
-/// Returns what `Head::decide_label` would for a head with exactly one record of the slice from each side.
+/// Returns what `Head::decide_label` would for a head with exactly one record from each side.
 #[inline(always)]
-pub(crate) fn decide_pair_label(key: FlowKey, halves: [&Summary; 2], head_end_ms: u64, labeller: &Labeller) -> Label {
+pub(crate) fn decide_pair_label(
+    key: FlowKey,
+    halves: [&Summary; 2],
+    head_end_ms: u64,
+    labeller: &mut Labeller,
+) -> Label {
     let [first, second] = halves.map(|half| half.origin);
     if first.attributes.is_bypassed | second.attributes.is_bypassed {
         return Label::BYPASSED;
@@ -122,7 +246,7 @@ fn classify_reversed_pair(
     key: FlowKey,
     [client, server]: [Summary; 2],
     head_end_ms: u64,
-    labeller: &Labeller,
+    labeller: &mut Labeller,
 ) -> Label {
     classify_pair(key.get_endpoint(1), &server, &client, head_end_ms, labeller)
 }
@@ -133,43 +257,24 @@ fn classify_pair(
     server: &Summary,
     client: &Summary,
     head_end_ms: u64,
-    labeller: &Labeller,
+    labeller: &mut Labeller,
 ) -> Label {
-    let name_match =
-        std::hint::select_unpredictable(client.has_server_name(), client.get_name_match(), server.get_name_match());
+    let name = select_unpredictable(client.server_name().is_empty(), server.server_name(), client.server_name());
     let server_volume = compute_volume(server, head_end_ms);
     let features = MatchedFeatures {
         server: server_endpoint,
-        server_name: name_match.expect("the names of the slice are matched"),
+        server_name: name.get_match(),
         client_half: &client.origin.half_match,
         server_half: &server.origin.half_match,
         server_volume,
         total_volume: server_volume + compute_volume(client, head_end_ms),
     };
-    labeller.classify_matched(&features, server.origin.tap != client.origin.tap)
+    labeller.classify_flow(&features, || name.get_text(), server.origin.tap != client.origin.tap)
 }
 
 #[inline(always)]
-pub(crate) fn select_pair_server_side(halves: [&Summary; 2]) -> usize {
-    let [first, second] = halves.map(|half| half.origin.attributes.role);
-    select_server_side(get_declared_server(first, 0) | get_declared_server(second, 1))
-}
-
-/// Replaces `evidence` if it is empty, or if `value` is smaller and both come from simultaneous records, which is so if
-/// the `earlier` evidence is empty. Returns whether it did.
-#[inline(always)]
-fn update_evidence<'a>(earlier: &[u8], evidence: &mut &'a [u8], value: &'a [u8]) -> bool {
-    let is_replaced = evidence.is_empty() || earlier.is_empty() && !value.is_empty() && value < *evidence;
-    if is_replaced {
-        *evidence = value;
-    }
-    is_replaced
-}
-
-/// Returns a bit for the side that `role` points to as the server, in a record from `side`.
-#[inline(always)]
-fn get_declared_server(role: Role, side: usize) -> u8 {
-    u8::from(role == Role::Server) << side | u8::from(role == Role::Client) << (1 - side)
+pub(crate) fn select_pair_server_side([first, second]: [&Summary; 2]) -> usize {
+    select_server_side(first.get_declared_server() | second.get_declared_server())
 }
 
 /// The server is the one declared side. Without one, or in a conflict, it is the lower endpoint.

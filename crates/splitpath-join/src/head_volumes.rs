@@ -54,7 +54,10 @@ pub(crate) fn prorate_bytes(byte_count: u64, start_ms: u64, end_ms: u64, head_en
     if end_ms <= head_end_ms {
         return byte_count.into();
     }
-    u128::from(byte_count) * u128::from(head_end_ms - start_ms) / u128::from(end_ms - start_ms)
+    match byte_count.checked_mul(head_end_ms - start_ms) {
+        Some(product) => (product / (end_ms - start_ms)).into(),
+        None => u128::from(byte_count) * u128::from(head_end_ms - start_ms) / u128::from(end_ms - start_ms),
+    }
 }
 
 /// Returns the volumes that `blocks` contribute to each of `heads`, which are sorted.

@@ -2,30 +2,21 @@
 
 use crate::accumulator::Accumulator;
 use crate::clock_offset::ClockSamples;
+use crate::flow::Flow;
 use crate::frame::Frame;
 use crate::head_volumes::MeasuredHeads;
-use crate::key_join::KeyJoin;
-use crate::label::{ClassTable, Labeller};
-use crate::live_flows::FlowRun;
-use crate::run_builder::RunBuilder;
-use crate::slice_join::join_slice;
+use crate::key::{FlowKey, PARTITIONS_PER_GROUP};
+use crate::label::{ClassTable, Labeller, SlicePolicy};
+use crate::live_flows::{FlowRun, RunBuilder};
+use crate::parallel::{choose_thread_count, map_in_parallel};
+use crate::slice_join::{MAX_BATCH_ENTRY_COUNT, SliceJoin};
 use crate::{JoinError, JoinInput, KeyHash};
 use bytes::Bytes;
-use splitpath_classify::RuleSet;
 use splitpath_record::time::{INTERVAL_MS, SLICE_MS, align_down};
 use splitpath_record::{JoinSettings, PartitionSet};
 use splitpath_report::Totals;
 use std::collections::BTreeMap;
-use std::sync::Arc;
-
-/// How the flows whose heads close during a call are labelled.
-#[derive(Clone, Debug)]
-pub struct SlicePolicy {
-    /// Pass the same `Arc` while the rules are unchanged: another one rebuilds the classifier.
-    pub rules: Arc<RuleSet>,
-    /// Flows that need the rules get `unclassified-overload` instead, for life.
-    pub is_shed: bool,
-}
+use std::ops::Range;
 
 /// Joins, labels and counts the records of a set of partitions.
 ///
@@ -43,7 +34,8 @@ pub struct Joiner {
     /// The runs of each group of partitions.
     pub(crate) live_flows: BTreeMap<u16, Vec<FlowRun>>,
     pub(crate) classes: ClassTable,
-    labeller: Option<Labeller>,
+    /// One for each thread.
+    labellers: Vec<Labeller>,
     accumulator: Accumulator,
     clock_samples: ClockSamples,
 }
@@ -60,7 +52,7 @@ impl Joiner {
             measured_heads: MeasuredHeads::default(),
             live_flows: BTreeMap::new(),
             classes: ClassTable::default(),
-            labeller: None,
+            labellers: Vec::new(),
             accumulator: Accumulator::default(),
             clock_samples: ClockSamples::default(),
         }
@@ -128,7 +120,6 @@ impl Joiner {
             return;
         }
         self.time_ms = time_ms;
-        let lookahead_ms = self.settings.get_lookahead_ms();
         let joined_until_ms = self.get_joined_until_ms();
         self.frames.sort_by_key(|frame| frame.slice_start_ms);
         while let Some(&Frame { slice_start_ms, .. }) = self.frames.first()
@@ -136,30 +127,41 @@ impl Joiner {
         {
             // The available slices of an interval are joined as one, which spreads the fixed cost of small slices.
             let slice_end_ms = joined_until_ms.min((slice_start_ms + 1).next_multiple_of(INTERVAL_MS));
-            let lookahead_end_ms = slice_end_ms + lookahead_ms;
-            let labeller = Labeller::get_or_create(&mut self.labeller, policy, &mut self.classes);
-            self.accumulator.start_slice(slice_start_ms, &self.classes);
-            let key_join = KeyJoin {
-                settings: self.settings,
-                slice_ms: slice_start_ms..slice_end_ms,
-                lookahead_end_ms,
-                measured_heads: &self.measured_heads,
-                labeller,
-                accumulator: &mut self.accumulator,
-                clock_samples: &mut self.clock_samples,
-                new_runs: [slice_start_ms; 2].map(RunBuilder::new),
-            };
-            let frames = &self.frames[..self.frames.partition_point(|frame| frame.slice_start_ms < lookahead_end_ms)];
-            let new_runs = join_slice(key_join, self.hash_seed, frames, &mut self.live_flows);
-            // The new runs are allocated last, so that they reuse the memory of the slice and of the expired runs.
-            self.frames.retain(|frame| frame.slice_start_ms >= slice_end_ms);
-            self.free_dead_flows(slice_end_ms);
-            for run in new_runs.into_iter().flat_map(RunBuilder::finish) {
-                self.live_flows.entry(run.group).or_default().push(run);
-            }
+            self.join_slice(slice_start_ms..slice_end_ms, policy);
         }
         self.measured_heads.0.retain(|head, _| head.until_ms > joined_until_ms);
         self.free_dead_flows(joined_until_ms);
+    }
+
+    fn join_slice(&mut self, slice_ms: Range<u64>, policy: &SlicePolicy) {
+        let (settings, hash_seed, slice_end_ms) = (self.settings, self.hash_seed, slice_ms.end);
+        let lookahead_end_ms = slice_end_ms + settings.get_lookahead_ms();
+        let frame_count = self.frames.partition_point(|frame| frame.slice_start_ms < lookahead_end_ms);
+        let frames = &mut self.frames[..frame_count];
+        let slice_frames = frames.iter().filter(|frame| frame.slice_start_ms < slice_end_ms);
+        let thread_count = choose_thread_count(slice_frames.map(Frame::entry_count).sum());
+        let labellers = Labeller::get_or_create(&mut self.labellers, thread_count, policy, &mut self.classes);
+        map_in_parallel(labellers, frames.iter_mut(), |labeller, frame| frame.resolve_names(hash_seed, labeller));
+        self.accumulator.start_slice(slice_ms.start, &self.classes);
+        let (measured_heads, live_flows) = (&self.measured_heads, &self.live_flows);
+        let outputs = SliceJoin { settings, hash_seed, slice_ms, frames, measured_heads, live_flows }
+            .join_batches(labellers, &mut self.accumulator);
+        self.frames.retain(|frame| frame.slice_start_ms >= slice_end_ms);
+        map_in_parallel(labellers, self.live_flows.iter_mut(), |_, (group, runs)| {
+            let later_outputs = outputs[outputs.partition_point(|(other, _)| other < group)..].iter();
+            for (_, output) in later_outputs.take_while(|(other, _)| other == group) {
+                for &(run_index, flow_index) in &output.removals {
+                    runs[run_index as usize].remove_flow(flow_index as usize);
+                }
+            }
+            free_dead_runs(runs, slice_end_ms);
+        });
+        for (group, mut output) in outputs {
+            self.live_flows.entry(group).or_default().append(&mut output.new_runs);
+            for (client_tap, server_tap, delay_ms) in output.split_flows {
+                self.clock_samples.add_flow(client_tap, server_tap, delay_ms);
+            }
+        }
     }
 
     /// Returns the signed deltas produced since the last call.
@@ -186,16 +188,45 @@ impl Joiner {
         let class_indexes = self.classes.import_names(other.classes.names());
         let has_same_classes = class_indexes.iter().copied().eq(0..class_indexes.len() as u32);
         for run in other.live_flows.into_values().flatten() {
-            let runs = self.live_flows.entry(run.group).or_default();
             if has_same_classes {
-                runs.push(run);
+                self.live_flows.entry(run.get_group()).or_default().push(run);
             } else {
-                runs.extend(
-                    run.translate_flows(&class_indexes, &other.partitions).expect("a joiner's flows are valid"),
-                );
+                let flows = run.decode_flows().map(Some);
+                self.import_flows(run.slice_start_ms..run.expiry_ms, flows, &class_indexes, &other.partitions)
+                    .expect("a joiner's flows are valid");
             }
         }
         Ok(())
+    }
+
+    /// Adds those `flows` of one run that belong to `partitions`, and translates their labels by `class_indexes`.
+    /// `lifetime_ms` has the run's slice and expiry. Returns `None` if a flow is invalid.
+    pub(crate) fn import_flows<'a>(
+        &mut self,
+        lifetime_ms: Range<u64>,
+        flows: impl Iterator<Item = Option<(FlowKey<'a>, Flow<'a>)>>,
+        class_indexes: &[u32],
+        partitions: &PartitionSet,
+    ) -> Option<()> {
+        let (mut builder, mut previous_partition, mut runs) = (RunBuilder::new(lifetime_ms.start), 0, Vec::new());
+        for flow in flows {
+            let (key, mut flow) = flow?;
+            let KeyHash { partition, fingerprint } = key.compute_hash(self.hash_seed);
+            if !partitions.contains(partition) {
+                continue;
+            }
+            // Every batch probes a whole run, so a large run that is sorted by partition is divided.
+            let width = if builder.flow_count() >= MAX_BATCH_ENTRY_COUNT { 1 } else { PARTITIONS_PER_GROUP };
+            if partition / width != previous_partition / width {
+                runs.extend(builder.take_run(previous_partition / PARTITIONS_PER_GROUP));
+            }
+            previous_partition = partition;
+            flow.label = flow.label.translate_class(class_indexes)?;
+            builder.push_flow(fingerprint, key, &flow, lifetime_ms.end);
+        }
+        runs.extend(builder.take_run(previous_partition / PARTITIONS_PER_GROUP));
+        runs.into_iter().for_each(|run| self.live_flows.entry(run.get_group()).or_default().push(run));
+        Some(())
     }
 
     /// Drops the state of the partitions outside `partitions`. Totals that were not yet taken are kept.
@@ -217,21 +248,25 @@ impl Joiner {
     pub fn retain_keys(&mut self, is_kept: impl Fn(KeyHash) -> bool) {
         for frame in std::mem::take(&mut self.frames) {
             let kept = frame.select_entries(&self.partitions, &is_kept);
-            self.frames.extend(kept.map(|kept| match kept.fingerprints.len() < frame.fingerprints.len() / 2 {
+            self.frames.extend(kept.map(|kept| match kept.entry_count() < frame.entry_count() / 2 {
                 true => kept.compact_entries(self.hash_seed),
                 false => kept,
             }));
         }
         self.measured_heads.0.retain(|head, _| is_kept(head.hash));
-        self.live_flows.values_mut().flatten().for_each(|run| *run = run.select_flows(&is_kept));
+        self.live_flows.values_mut().flatten().for_each(|run| run.retain_flows(&is_kept));
         self.free_dead_flows(self.get_joined_until_ms());
     }
 
     fn free_dead_flows(&mut self, joined_until_ms: u64) {
         self.live_flows.retain(|_, runs| {
-            runs.retain(|run| run.is_live_at(joined_until_ms));
-            runs.iter_mut().for_each(|run| run.compact_flows(joined_until_ms));
+            free_dead_runs(runs, joined_until_ms);
             !runs.is_empty()
         });
     }
+}
+
+fn free_dead_runs(runs: &mut Vec<FlowRun>, joined_until_ms: u64) {
+    runs.retain(|run| run.is_live_at(joined_until_ms));
+    runs.iter_mut().for_each(|run| run.compact_flows(joined_until_ms));
 }

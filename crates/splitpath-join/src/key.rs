@@ -66,6 +66,15 @@ impl<'a> FlowKey<'a> {
         self.0
     }
 
+    /// A faster `==`, without a call of `memcmp`.
+    #[inline(always)]
+    pub fn is_equal_to(self, other: FlowKey) -> bool {
+        match (self.0.first_chunk::<IPV6_KEY_BYTES>(), other.0.first_chunk::<IPV6_KEY_BYTES>()) {
+            (None, None) => self.0.first_chunk::<IPV4_KEY_BYTES>() == other.0.first_chunk(),
+            (left, right) => left == right,
+        }
+    }
+
     #[inline(always)]
     pub fn is_ipv6(self) -> bool {
         self.0.len() == IPV6_KEY_BYTES

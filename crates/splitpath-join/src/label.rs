@@ -1,13 +1,18 @@
 //! Compact flow labels that stay valid when the rules change.
 
-use crate::SlicePolicy;
-use splitpath_classify::{
-    ClassIndex, Classifier, Features, HalfMatch, MatchedFeatures, NameMatch, ONE_SIDED_LABEL, OVERLOAD_LABEL,
-};
-use splitpath_record::Attributes;
+use splitpath_classify::{Classifier, HalfMatch, MatchedFeatures, NameMatch, ONE_SIDED_LABEL, OVERLOAD_LABEL, RuleSet};
 use splitpath_report::FlowOutcome;
 use std::collections::BTreeMap;
 use std::sync::Arc;
+
+/// How the flows whose heads close during a call are labelled.
+#[derive(Clone, Debug)]
+pub struct SlicePolicy {
+    /// Pass the same `Arc` while the rules are unchanged: another one rebuilds the classifier.
+    pub rules: Arc<RuleSet>,
+    /// Flows that need the rules get `unclassified-overload` instead, for life.
+    pub is_shed: bool,
+}
 
 /// A report row and its application.
 pub(crate) type ClassName = (String, String);
@@ -46,6 +51,7 @@ impl Label {
 }
 
 /// The classes of all rule sets under which a joiner's flows were labelled.
+#[derive(Clone)]
 pub(crate) struct ClassTable {
     names: Vec<ClassName>,
     /// Excludes the fixed classes.
@@ -82,32 +88,32 @@ impl ClassTable {
     }
 }
 
-/// Labels two-sided flows under one policy.
+/// Labels two-sided flows under one policy, on one thread.
 pub(crate) struct Labeller {
     classifier: Classifier,
     /// The index in the `ClassTable` of each class of the rule set.
-    class_indexes: Vec<u32>,
+    class_indexes: Arc<[u32]>,
     is_shed: bool,
 }
 
 impl Labeller {
-    /// Returns the labeller for one slice under `policy`. It reuses the one in `cache` if the rules are the same.
+    /// Returns `count` labellers for `policy`. It reuses those in `cache` if the rules are the same.
     pub fn get_or_create<'a>(
-        cache: &'a mut Option<Self>,
+        cache: &'a mut Vec<Self>,
+        count: usize,
         policy: &SlicePolicy,
         classes: &mut ClassTable,
-    ) -> &'a mut Self {
-        cache.take_if(|labeller| !Arc::ptr_eq(labeller.classifier.rule_set(), &policy.rules));
-        let labeller = cache.get_or_insert_with(|| Self {
-            classifier: Classifier::new(policy.rules.clone()),
-            class_indexes: (policy.rules.classes().iter())
-                .map(|class| classes.intern_name(&(class.label.clone(), class.application.clone())))
-                .collect(),
-            is_shed: false,
-        });
-        labeller.is_shed = policy.is_shed;
-        labeller.classifier.release_name_matches();
-        labeller
+    ) -> &'a mut [Self] {
+        cache.retain(|labeller| Arc::ptr_eq(labeller.classifier.rule_set(), &policy.rules));
+        while cache.len() < count {
+            let class_indexes = cache.first().map(|first| first.class_indexes.clone()).unwrap_or_else(|| {
+                let names = policy.rules.classes().iter().map(|class| (class.label.clone(), class.application.clone()));
+                names.map(|name| classes.intern_name(&name)).collect()
+            });
+            cache.push(Self { classifier: Classifier::new(policy.rules.clone()), class_indexes, is_shed: false });
+        }
+        cache.iter_mut().for_each(|labeller| labeller.is_shed = policy.is_shed);
+        &mut cache[..count]
     }
 
     #[inline(always)]
@@ -115,8 +121,14 @@ impl Labeller {
         self.is_shed
     }
 
-    pub fn match_half(&self, attributes: &Attributes) -> HalfMatch {
-        self.classifier.match_half(attributes.protocol, attributes.app_protocol, attributes.content_type)
+    /// Returns the rules, unless classification is shed.
+    pub fn get_rules(&self) -> Option<&Arc<RuleSet>> {
+        (!self.is_shed).then(|| self.classifier.rule_set())
+    }
+
+    #[inline(never)]
+    pub fn match_half(&self, protocol: u8, app_protocol: &[u8], content_type: &[u8]) -> HalfMatch {
+        self.classifier.match_half(protocol, app_protocol, content_type)
     }
 
     /// While classification is shed, no name is matched.
@@ -125,24 +137,14 @@ impl Labeller {
         if self.is_shed { NameMatch::default() } else { self.classifier.match_name(name) }
     }
 
-    /// `name_match` is that of `features.server_name`, if it is known.
-    #[inline]
-    pub fn classify_flow(&mut self, features: &Features, name_match: Option<NameMatch>, is_split: bool) -> Label {
-        let class = match name_match {
-            _ if self.is_shed => return Label::SHED,
-            Some(name_match) => self.classifier.classify_with_name(features, name_match),
-            None => self.classifier.classify(features),
-        };
-        self.create_label(class, is_split)
-    }
-
     #[inline(always)]
-    pub fn classify_matched(&self, features: &MatchedFeatures, is_split: bool) -> Label {
-        self.create_label(self.classifier.classify_matched(features), is_split)
-    }
-
-    #[inline(always)]
-    fn create_label(&self, class: ClassIndex, is_split: bool) -> Label {
+    pub fn classify_flow<'a>(
+        &mut self,
+        features: &MatchedFeatures,
+        get_name: impl FnOnce() -> &'a [u8],
+        is_split: bool,
+    ) -> Label {
+        let class = self.classifier.classify_matched(features, get_name);
         Label(2 * self.class_indexes[usize::from(class)] + u32::from(is_split))
     }
 }

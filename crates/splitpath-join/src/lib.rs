@@ -4,6 +4,7 @@
 //! gives the frames from all holders to a [`Joiner`], which turns them into totals. Both are pure and synchronous.
 
 mod accumulator;
+mod batch_join;
 mod boundary;
 mod checkpoint;
 mod clock_offset;
@@ -24,14 +25,15 @@ mod key;
 mod key_join;
 mod key_set;
 mod label;
+mod legacy;
 mod live_flows;
+mod names;
+mod parallel;
 mod prefetch;
 #[cfg(feature = "reference-model")]
 pub mod reference_model;
-mod run_builder;
 mod scatter;
 mod segment;
-mod shared_keys;
 mod slice_join;
 mod summary;
 mod unmeasured_heads;
@@ -42,9 +44,10 @@ pub use difference::{ENCODED_KEY_BYTES, JoinDifference, decode_keys, encode_keys
 pub use gap_search::GapSearch;
 pub use head_volumes::{HeadRange, HeadVolumes, measure_heads};
 pub use input::JoinInput;
-pub use joiner::{Joiner, SlicePolicy};
+pub use joiner::Joiner;
 pub use key::KeyHash;
 pub use key_set::KeySet;
+pub use label::SlicePolicy;
 pub use scatter::{Scatter, ScatteredChunk};
 
 /// An input that cannot be scattered, joined or restored.

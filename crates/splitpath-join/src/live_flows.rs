@@ -5,10 +5,7 @@
 use crate::flow::Flow;
 use crate::key::{Fingerprint, FlowKey, KeyHash, PARTITIONS_PER_GROUP, get_index_in_group};
 use crate::key_set::KeySet;
-use crate::prefetch::prefetch_element;
-use crate::run_builder::RunBuilder;
-use crate::{append_value, take_value};
-use splitpath_record::{PARTITION_COUNT, PartitionSet};
+use splitpath_record::PartitionSet;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -18,9 +15,8 @@ pub(crate) const REMOVED: Fingerprint = 0;
 pub(crate) const SHORT_LIFETIME_MS: u64 = 90_000;
 /// A run is rewritten when more than one in this many of its flows are removed.
 const COMPACTION_DIVISOR: usize = 3;
-const BOUND_COUNT: usize = PARTITIONS_PER_GROUP as usize + 1;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct EncodedFlows {
     /// The start of each flow in `encoded`.
     pub offsets: Vec<u32>,
@@ -30,102 +26,76 @@ pub(crate) struct EncodedFlows {
 impl EncodedFlows {
     #[inline(always)]
     pub fn get_flow(&self, flow_index: usize) -> &[u8] {
-        let end = self.offsets.get(flow_index + 1).map_or(self.encoded.len(), |&end| end as usize);
-        &self.encoded[self.offsets[flow_index] as usize..end]
+        self.get_flows(flow_index..flow_index + 1)
+    }
+
+    #[inline(always)]
+    fn get_flows(&self, flow_indexes: Range<usize>) -> &[u8] {
+        let end = self.offsets.get(flow_indexes.end).map_or(self.encoded.len(), |&end| end as usize);
+        &self.encoded[self.offsets[flow_indexes.start] as usize..end]
     }
 }
 
-/// Flows of one group of partitions whose last records were joined together, in partition order.
-#[derive(Clone, Default)]
+/// Flows of adjacent partitions of one group, whose last records were joined together.
+#[derive(Clone)]
 pub(crate) struct FlowRun {
-    pub group: u16,
+    pub partitions: Range<u16>,
     pub slice_start_ms: u64,
+    /// The latest time at which a flow is needed.
+    pub expiry_ms: u64,
     pub fingerprints: Vec<Fingerprint>,
     pub flows: Arc<EncodedFlows>,
-    /// The latest expiry time of the flows.
-    expiry_ms: u64,
     removed_count: usize,
-    /// The index of each partition's first flow, and the flow count.
-    partition_bounds: [u32; BOUND_COUNT],
 }
 
 impl FlowRun {
-    /// Copies the encoded `flows` into a new run, with a counting sort by partition.
-    pub fn from_flows<'a>(
-        group: u16,
-        slice_start_ms: u64,
-        expiry_ms: u64,
-        flows: impl Iterator<Item = (Fingerprint, &'a [u8])> + Clone,
-    ) -> Self {
-        // The flow index and the byte offset at which each partition continues.
-        let mut cursors = [(0, 0); BOUND_COUNT];
-        flows.clone().for_each(|(fingerprint, flow)| {
-            prefetch_element(flow, 0);
-            let cursor = &mut cursors[get_index_in_group(fingerprint) + 1];
-            *cursor = (cursor.0 + 1, cursor.1 + flow.len());
-        });
-        for index in 1..BOUND_COUNT {
-            cursors[index] = (cursors[index].0 + cursors[index - 1].0, cursors[index].1 + cursors[index - 1].1);
-        }
-        let partition_bounds = cursors.map(|(flow_index, _)| flow_index as u32);
-        let (flow_count, byte_count) = cursors[BOUND_COUNT - 1];
-        let (mut fingerprints, mut offsets, mut encoded) =
-            (vec![0; flow_count], vec![0; flow_count], vec![0; byte_count]);
-        flows.for_each(|(fingerprint, flow)| {
-            let (flow_index, offset) = &mut cursors[get_index_in_group(fingerprint)];
-            (fingerprints[*flow_index], offsets[*flow_index]) = (fingerprint, *offset as u32);
-            encoded[*offset..][..flow.len()].copy_from_slice(flow);
-            *flow_index += 1;
-            *offset += flow.len();
-        });
-        let flows = Arc::new(EncodedFlows { offsets, encoded });
-        Self { group, slice_start_ms, fingerprints, flows, expiry_ms, removed_count: 0, partition_bounds }
+    pub fn get_group(&self) -> u16 {
+        self.partitions.start / PARTITIONS_PER_GROUP
     }
 
-    /// Returns the partitions of the run's group.
-    pub fn get_partitions(&self) -> Range<u16> {
-        self.group * PARTITIONS_PER_GROUP..(self.group + 1) * PARTITIONS_PER_GROUP
-    }
-
-    /// Returns the indexes of the flows of `partitions`, which are in the run's group.
-    pub fn find_flows(&self, partitions: Range<u16>) -> Range<usize> {
-        let get_bound =
-            |partition: u16| self.partition_bounds[usize::from(partition - self.get_partitions().start)] as usize;
-        get_bound(partitions.start)..get_bound(partitions.end)
-    }
-
+    #[inline(always)]
     pub fn remove_flow(&mut self, flow_index: usize) {
         self.removed_count += usize::from(std::mem::replace(&mut self.fingerprints[flow_index], REMOVED) != REMOVED);
     }
 
-    pub fn retain_partitions(&mut self, partitions: &PartitionSet) {
-        for partition in self.get_partitions().filter(|&partition| !partitions.contains(partition)) {
-            self.find_flows(partition..partition + 1).for_each(|flow_index| self.remove_flow(flow_index));
-        }
-    }
-
     /// Returns the index and the key's hash of each flow that is not removed.
     pub fn iter_hashes(&self) -> impl Iterator<Item = (usize, KeyHash)> {
+        let first_partition = self.get_group() * PARTITIONS_PER_GROUP;
         let fingerprints =
             self.fingerprints.iter().copied().enumerate().filter(|&(_, fingerprint)| fingerprint != REMOVED);
-        fingerprints.map(|(index, fingerprint)| {
-            let partition = self.get_partitions().start + get_index_in_group(fingerprint) as u16;
-            (index, KeyHash { partition, fingerprint })
+        fingerprints.map(move |(index, fingerprint)| {
+            (index, KeyHash { partition: first_partition + get_index_in_group(fingerprint) as u16, fingerprint })
         })
     }
 
-    /// Returns a run with the flows whose key `is_selected`. It shares this run's memory if it has most of them.
-    pub fn select_flows(&self, is_selected: impl Fn(KeyHash) -> bool) -> Self {
-        let mut run = self.clone();
-        self.iter_hashes().filter(|&(_, hash)| !is_selected(hash)).for_each(|(index, _)| run.remove_flow(index));
-        run.compact_flows(0);
-        run
+    pub fn retain_flows(&mut self, is_kept: impl Fn(KeyHash) -> bool) {
+        let first_partition = self.get_group() * PARTITIONS_PER_GROUP;
+        for (index, fingerprint) in (0..).zip(self.fingerprints.clone()) {
+            let partition = first_partition + get_index_in_group(fingerprint) as u16;
+            if fingerprint != REMOVED && !is_kept(KeyHash { partition, fingerprint }) {
+                self.remove_flow(index);
+            }
+        }
+        self.compact_flows(0);
     }
 
-    pub fn decode_flows(&self, keys: &KeySet) -> impl Iterator<Item = (FlowKey<'_>, Flow<'_>)> {
-        let has_keys = self.get_partitions().any(|partition| keys.partitions().contains(partition));
-        let hashes = self.iter_hashes().take_while(move |_| has_keys).filter(|&(_, hash)| keys.contains(hash));
-        hashes.filter_map(|(index, _)| Flow::decode(self.flows.get_flow(index), self.slice_start_ms))
+    pub fn retain_partitions(&mut self, partitions: &PartitionSet) {
+        if !self.partitions.clone().all(|partition| partitions.contains(partition)) {
+            self.retain_flows(|hash| partitions.contains(hash.partition));
+        }
+    }
+
+    /// Returns a copy of the flows of `keys`, unless there are none.
+    pub fn select_keys(&self, keys: &KeySet) -> Option<Self> {
+        self.partitions.clone().find(|&partition| keys.partitions().contains(partition))?;
+        let selected = self.iter_hashes().filter(|&(_, hash)| keys.contains(hash));
+        let spans: Vec<_> = selected.map(|(index, _)| index..index + 1).collect();
+        (!spans.is_empty()).then(|| self.copy_flows(&spans))
+    }
+
+    pub fn decode_flows(&self) -> impl Iterator<Item = (FlowKey<'_>, Flow<'_>)> {
+        let flows = self.iter_hashes().map(|(index, _)| Flow::decode(self.flows.get_flow(index), self.slice_start_ms));
+        flows.map(|flow| flow.expect("a run holds valid flows"))
     }
 
     pub fn flow_count(&self) -> usize {
@@ -146,58 +116,82 @@ impl FlowRun {
         if self.removed_count * COMPACTION_DIVISOR > self.fingerprints.len()
             && self.expiry_ms >= time_ms + SHORT_LIFETIME_MS
         {
-            *self = Self::from_flows(self.group, self.slice_start_ms, self.expiry_ms, self.iter_flows());
+            *self = self.copy_flows(&self.list_spans());
         }
     }
 
-    /// Returns the flows of `partitions`, in at most one run, with labels that refer to another class table. Returns
-    /// `None` if a flow is invalid.
-    pub fn translate_flows(&self, class_indexes: &[u32], partitions: &PartitionSet) -> Option<Vec<Self>> {
-        let mut builder = RunBuilder::new(self.slice_start_ms);
-        let is_kept: Vec<bool> = self.get_partitions().map(|partition| partitions.contains(partition)).collect();
-        for (fingerprint, encoded) in
-            self.iter_flows().filter(|(fingerprint, _)| is_kept[get_index_in_group(*fingerprint)])
-        {
-            let (key, mut flow) = Flow::decode(encoded, self.slice_start_ms)?;
-            flow.label = flow.label.translate_class(class_indexes)?;
-            builder.push_flow(fingerprint, key, &flow, self.expiry_ms);
+    /// Returns the indexes of each sequence of flows that are not removed.
+    fn list_spans(&self) -> Vec<Range<usize>> {
+        let mut start = 0;
+        let spans = self.fingerprints.split(|&fingerprint| fingerprint == REMOVED).map(|fingerprints| {
+            start += fingerprints.len() + 1;
+            start - 1 - fingerprints.len()..start - 1
+        });
+        spans.filter(|span| !span.is_empty()).collect()
+    }
+
+    fn copy_flows(&self, spans: &[Range<usize>]) -> Self {
+        let flow_count = spans.iter().map(Range::len).sum();
+        let [mut fingerprints, mut offsets] = [flow_count; 2].map(Vec::with_capacity);
+        let mut encoded = Vec::with_capacity(spans.iter().map(|span| self.flows.get_flows(span.clone()).len()).sum());
+        for span in spans {
+            let distance = self.flows.offsets[span.start] - encoded.len() as u32;
+            fingerprints.extend_from_slice(&self.fingerprints[span.clone()]);
+            offsets.extend(self.flows.offsets[span.clone()].iter().map(|offset| offset - distance));
+            encoded.extend_from_slice(self.flows.get_flows(span.clone()));
         }
-        builder.end_fragment(self.group);
-        Some(builder.finish())
+        let flows = Arc::new(EncodedFlows { offsets, encoded });
+        Self { partitions: self.partitions.clone(), fingerprints, flows, removed_count: 0, ..*self }
     }
 
-    /// Returns the flows that are not removed.
-    fn iter_flows(&self) -> impl Iterator<Item = (Fingerprint, &[u8])> + Clone {
-        let indexes = (0..self.fingerprints.len()).filter(|&index| self.fingerprints[index] != REMOVED);
-        indexes.map(|index| (self.fingerprints[index], self.flows.get_flow(index)))
+    /// Appends the encodings of the flows that are not removed to `output`.
+    pub fn write_flows(&self, output: &mut Vec<u8>) {
+        self.list_spans().into_iter().for_each(|span| output.extend_from_slice(self.flows.get_flows(span)));
+    }
+}
+
+/// Collects flows in memory that stays in the cache, and copies them into runs of exactly their size.
+#[derive(Default)]
+pub(crate) struct RunBuilder {
+    slice_start_ms: u64,
+    expiry_ms: u64,
+    fingerprints: Vec<Fingerprint>,
+    flows: EncodedFlows,
+}
+
+impl RunBuilder {
+    pub fn new(slice_start_ms: u64) -> Self {
+        Self { slice_start_ms, ..Self::default() }
     }
 
-    pub fn write_to(&self, output: &mut Vec<u8>) {
-        append_value(output, &(self.group, self.slice_start_ms, self.expiry_ms, self.fingerprints.len() as u32));
-        for column in [&self.fingerprints, &self.flows.offsets] {
-            output.extend(column.iter().flat_map(|value| value.to_le_bytes()));
-        }
-        output.extend_from_slice(&self.flows.encoded);
+    pub fn flow_count(&self) -> usize {
+        self.fingerprints.len()
     }
 
-    /// Reads what `write_to` wrote for a slice before `joined_until_ms`, and applies `translate_flows` to it.
-    pub fn decode(
-        mut input: &[u8],
-        class_indexes: &[u32],
-        partitions: &PartitionSet,
-        joined_until_ms: u64,
-    ) -> Option<Vec<Self>> {
-        let (group, slice_start_ms, expiry_ms, flow_count): (u16, u64, u64, u32) = take_value(&mut input)?;
-        let mut take_column = || {
-            let column = input.split_off(..4 * flow_count as usize)?;
-            Some(column.as_chunks().0.iter().copied().map(u32::from_le_bytes).collect::<Vec<_>>())
+    #[inline(always)]
+    pub fn push_flow(&mut self, fingerprint: Fingerprint, key: FlowKey, flow: &Flow, expiry_ms: u64) {
+        self.expiry_ms = self.expiry_ms.max(expiry_ms);
+        self.fingerprints.push(fingerprint);
+        self.flows.offsets.push(self.flows.encoded.len() as u32);
+        flow.write_to(key, self.slice_start_ms, &mut self.flows.encoded);
+    }
+
+    /// Returns the flows that were pushed since the last call, unless there are none. All belong to `group`.
+    #[inline(never)]
+    pub fn take_run(&mut self, group: u16) -> Option<FlowRun> {
+        let [first, last] = [self.fingerprints.iter().copied().min()?, self.fingerprints.iter().copied().max()?]
+            .map(|fingerprint| group * PARTITIONS_PER_GROUP + get_index_in_group(fingerprint) as u16);
+        let run = FlowRun {
+            partitions: first..last + 1,
+            slice_start_ms: self.slice_start_ms,
+            expiry_ms: std::mem::take(&mut self.expiry_ms),
+            fingerprints: self.fingerprints.clone(),
+            flows: Arc::new(self.flows.clone()),
+            removed_count: 0,
         };
-        let (fingerprints, offsets) = (take_column()?, take_column()?);
-        let is_valid = group < PARTITION_COUNT / PARTITIONS_PER_GROUP
-            && slice_start_ms < joined_until_ms
-            && offsets.iter().map(|&offset| offset as usize).chain([input.len()]).is_sorted();
-        let flows = is_valid.then(|| Arc::new(EncodedFlows { offsets, encoded: input.to_vec() }))?;
-        Self { group, slice_start_ms, expiry_ms, fingerprints, flows, ..Self::default() }
-            .translate_flows(class_indexes, partitions)
+        self.fingerprints.clear();
+        self.flows.offsets.clear();
+        self.flows.encoded.clear();
+        Some(run)
     }
 }

@@ -12,13 +12,6 @@ pub(crate) fn prefetch_spare_capacity<T>(values: &[T]) {
     prefetch_element(values, values.len() + STREAM_PREFETCH_BYTES / 2 / size_of::<T>());
 }
 
-/// Starts loading both ends of `values[index]`.
-#[inline(always)]
-pub(crate) fn prefetch_value<T>(values: &[T], index: usize) {
-    prefetch_element(values, index);
-    prefetch_element(values, index + 1);
-}
-
 /// Starts loading the two cache lines that an item of typical size at `offset` can span.
 #[inline(always)]
 pub(crate) fn prefetch_item(buffer: &[u8], offset: usize) {

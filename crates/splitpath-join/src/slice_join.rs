@@ -1,73 +1,76 @@
-//! Joins one slice in three passes.
-//!
-//! 1. By partition, from fingerprints alone: find the entries whose key also occurs elsewhere.
-//! 2. By frame: join all other entries, while the frame's dictionaries and its taps' counters are in the cache.
-//! 3. By partition: join the shared keys.
+//! Joins one slice, in batches of partitions that the threads take in turn.
 
-use crate::entry::Entry;
+use crate::accumulator::Accumulator;
+use crate::batch_join::{BatchJoin, BatchOutput};
 use crate::frame::Frame;
+use crate::head_volumes::MeasuredHeads;
+use crate::key::PARTITIONS_PER_GROUP;
 use crate::key_join::KeyJoin;
-use crate::live_flows::FlowRun;
-use crate::prefetch::{STREAM_PREFETCH_BYTES, prefetch_element, prefetch_front};
-use crate::run_builder::RunBuilder;
-use crate::shared_keys::SharedKeys;
-use crate::summary::{NameTable, Origin, Summary};
+use crate::label::Labeller;
+use crate::live_flows::{FlowRun, RunBuilder};
+use crate::parallel::map_in_parallel;
+use crate::summary::OriginTable;
+use splitpath_record::{JoinSettings, PARTITION_COUNT};
 use std::collections::BTreeMap;
+use std::ops::Range;
 
-/// Joins the slice of `key_join`. `frames` holds that slice and then its lookahead. Returns the flows that
-/// outlive the slice, and removes their earlier versions from `live_flows`.
-pub(crate) fn join_slice(
-    mut key_join: KeyJoin,
-    hash_seed: u64,
-    frames: &[Frame],
-    live_flows: &mut BTreeMap<u16, Vec<FlowRun>>,
-) -> [RunBuilder; 2] {
-    let slice_frame_count = frames.partition_point(|frame| frame.slice_start_ms < key_join.slice_ms.end);
-    let name_tables: Vec<_> = frames.iter().map(|frame| NameTable::new(frame, hash_seed)).collect();
-    let shared_keys = SharedKeys::find_all(frames, slice_frame_count, live_flows);
-    let mut origins = Vec::with_capacity(frames.len());
-    for (frame_index, (frame, names)) in frames.iter().zip(&name_tables).enumerate() {
-        origins.push(Origin::decode_all(names, |tap, attributes| {
-            (key_join.labeller.match_half(attributes), key_join.accumulator.find_row((tap, attributes.direction)))
-        }));
-        if let Some(is_shared) = shared_keys.is_entry_shared.get(frame_index) {
-            names.resolve_names(key_join.labeller);
-            join_unshared_entries(&mut key_join, frame, &origins[frame_index], is_shared);
-        }
-    }
-    let removals = shared_keys.join_all(&mut key_join, &name_tables, &origins);
-    for removals in removals.chunk_by(|left, right| left.group == right.group) {
-        let runs = live_flows.entry(removals[0].group).or_default();
-        removals.iter().for_each(|removal| runs[removal.run_index as usize].remove_flow(removal.flow_index as usize));
-    }
-    key_join.new_runs
+pub(crate) const MAX_BATCH_ENTRY_COUNT: usize = 8192;
+/// The number of split flows per slice and link from which clock offsets are estimated.
+const CLOCK_SAMPLES_PER_LINK: usize = 256;
+
+/// The input of the join of one slice.
+pub(crate) struct SliceJoin<'a> {
+    pub settings: JoinSettings,
+    pub hash_seed: u64,
+    pub slice_ms: Range<u64>,
+    /// The slice, and then its lookahead. Their names are resolved.
+    pub frames: &'a [Frame],
+    pub measured_heads: &'a MeasuredHeads,
+    pub live_flows: &'a BTreeMap<u16, Vec<FlowRun>>,
 }
 
-#[inline(never)]
-fn join_unshared_entries(key_join: &mut KeyJoin, frame: &Frame, origins: &[Origin], is_shared: &[bool]) {
-    for (group, entries) in frame.iter_groups() {
-        // The next group has about as many entries.
-        let later_fingerprints = &frame.fingerprints[entries.end..];
-        prefetch_front(&later_fingerprints[..entries.len().min(later_fingerprints.len())]);
-        prefetch_element(&frame.entry_offsets, entries.end);
-        for index in entries.filter(|&index| !is_shared[index]) {
-            let (fingerprint, unread) =
-                (frame.fingerprints[index], &frame.encoded[frame.entry_offsets[index] as usize..]);
-            prefetch_element(unread, STREAM_PREFETCH_BYTES);
-            Entry::visit_prefix(
-                unread,
-                #[inline(always)]
-                |entry| {
-                    let first = Summary::new(entry.decode_record(0), origins, frame.slice_start_ms);
-                    if entry.shape().record_count() == 1 {
-                        return key_join.join_single(entry.key(), fingerprint, first);
-                    }
-                    let second = Summary::new(entry.decode_record(1), origins, frame.slice_start_ms);
-                    key_join.join_pair(entry.key(), fingerprint, &first, &second);
-                },
-            )
-            .expect("the frame was validated");
+impl SliceJoin<'_> {
+    /// Counts the slice in `accumulator`, with a thread for each of `labellers`. Returns each batch's group and output.
+    pub fn join_batches(&self, labellers: &mut [Labeller], accumulator: &mut Accumulator) -> Vec<(u16, BatchOutput)> {
+        let origins = OriginTable::new(self.frames, |tap, attributes| {
+            let half_match =
+                labellers[0].match_half(attributes.protocol, attributes.app_protocol, attributes.content_type);
+            (half_match, accumulator.find_row((tap, attributes.direction)))
+        });
+        let (decoders, batches) = (origins.create_decoders(self.hash_seed), self.list_batches());
+        let max_split_flow_count = (CLOCK_SAMPLES_PER_LINK * accumulator.link_count()).div_ceil(batches.len());
+        let matrices = accumulator.get_matrices(labellers.len().min(batches.len()));
+        let create_thread_state = |(labeller, cells)| {
+            let key_join = KeyJoin {
+                settings: self.settings,
+                slice_ms: self.slice_ms.clone(),
+                lookahead_end_ms: self.slice_ms.end + self.settings.get_lookahead_ms(),
+                measured_heads: self.measured_heads,
+                labeller,
+                cells,
+                new_runs: [self.slice_ms.start; _].map(RunBuilder::new),
+            };
+            BatchJoin::new(key_join, self.frames, &decoders, max_split_flow_count)
+        };
+        let mut states: Vec<_> = labellers.iter_mut().zip(matrices).map(create_thread_state).collect();
+        map_in_parallel(&mut states, batches.into_iter(), |state, partitions| {
+            let group = partitions.start / PARTITIONS_PER_GROUP;
+            (group, state.join_batch(partitions, self.live_flows.get(&group).map_or(&[], Vec::as_slice)))
+        })
+    }
+
+    /// Returns the partitions of each batch that has entries. All batches have one width: a power of two, at most a group.
+    fn list_batches(&self) -> Vec<Range<u16>> {
+        let frames = || self.frames.iter().take_while(|frame| frame.slice_start_ms < self.slice_ms.end);
+        let entry_count: usize = frames().map(Frame::entry_count).sum();
+        let partition_count = frames().map(|frame| frame.owned_partitions.len()).max().unwrap_or_default();
+        let width_log2 =
+            (MAX_BATCH_ENTRY_COUNT * partition_count / entry_count).clamp(1, PARTITIONS_PER_GROUP.into()).ilog2();
+        let mut has_entries = vec![false; usize::from(PARTITION_COUNT >> width_log2)];
+        for (partition, _) in frames().flat_map(|frame| &frame.partitions) {
+            has_entries[usize::from(partition >> width_log2)] = true;
         }
-        key_join.new_runs.iter_mut().for_each(|builder| builder.end_fragment(group));
+        let indexes = (0..PARTITION_COUNT >> width_log2).filter(|&index| has_entries[usize::from(index)]);
+        indexes.map(|index| index << width_log2..(index + 1) << width_log2).collect()
     }
 }

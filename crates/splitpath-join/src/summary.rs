@@ -1,95 +1,179 @@
 //! Decoded records, and the values that are derived once per dictionary entry of a frame.
 
 use crate::accumulator::Link;
-use crate::boundary::compute_side_flags;
 use crate::entry::Entry;
-use crate::frame::Frame;
-use crate::label::Labeller;
-use crate::prefetch::{STREAM_PREFETCH_BYTES, prefetch_element};
+use crate::frame::{Frame, decode_attributes};
+use crate::names::{ResolvedName, compute_name_digest};
+use crate::prefetch::prefetch_element;
+use hashbrown::HashMap;
 use splitpath_classify::{HalfMatch, NameMatch};
-use splitpath_record::{Attributes, BlockRecord, TapId};
-use std::cell::OnceCell;
+use splitpath_record::tcp_flags::{FIN, PSH, RST, SYN};
+use splitpath_record::{Attributes, BlockRecord, Role, TapId, protocol};
 use std::cmp::Ordering;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-/// The server names of a frame.
-pub(crate) struct NameTable<'a> {
-    frame: &'a Frame,
-    hash_seed: u64,
-    /// Never set for a frame of the lookahead, of which few records are read.
-    resolved: OnceCell<ResolvedNames>,
+/// Side flag: the side has a record. `FIN` and `RST` are side flags too.
+pub(crate) const IS_PRESENT: u8 = 2;
+/// Side flag: a record of the side is past the handshake.
+pub(crate) const IS_PAST_HANDSHAKE: u8 = 8;
+/// Side flag: a record of the side has FIN, SYN, RST or PSH, so flags and not server names show port reuse.
+pub(crate) const HAS_TCP_FLAGS: u8 = 16;
+
+/// Returns the side flags that a record with `attributes` sets.
+fn compute_side_flags(attributes: &Attributes, has_server_name: bool) -> u8 {
+    let is_past_handshake = attributes.protocol != protocol::TCP
+        || attributes.tcp_flags & (PSH | FIN | RST) != 0
+        || has_server_name
+        || !attributes.app_protocol.is_empty()
+        || !attributes.content_type.is_empty();
+    IS_PRESENT
+        | attributes.tcp_flags & (FIN | RST)
+        | (u8::from(is_past_handshake) * IS_PAST_HANDSHAKE)
+        | (u8::from(attributes.tcp_flags & (FIN | SYN | RST | PSH) != 0) * HAS_TCP_FLAGS)
 }
 
-/// Columns with an element for each server name.
-struct ResolvedNames {
-    digests: Vec<u64>,
-    matches: Vec<NameMatch>,
-}
-
-impl<'a> NameTable<'a> {
-    pub fn new(frame: &'a Frame, hash_seed: u64) -> Self {
-        Self { frame, hash_seed, resolved: OnceCell::new() }
-    }
-
-    #[inline(never)]
-    pub fn resolve_names(&self, labeller: &mut Labeller) {
-        let resolve_name = |index| {
-            let name = self.frame.get_server_name(index);
-            prefetch_element(name, STREAM_PREFETCH_BYTES);
-            (self.compute_digest(index), labeller.match_name(name))
-        };
-        let (digests, matches) = (0..self.frame.server_name_count()).map(resolve_name).unzip();
-        self.resolved.get_or_init(|| ResolvedNames { digests, matches });
-    }
-
-    #[inline(always)]
-    pub fn prefetch_name(&self, index: usize) {
-        if let Some(resolved) = self.resolved.get() {
-            prefetch_element(&resolved.matches, index);
-            prefetch_element(&resolved.digests, index);
-        }
-    }
-
-    fn compute_digest(&self, index: usize) -> u64 {
-        if index == 0 { 0 } else { xxh3_64_with_seed(self.frame.get_server_name(index), self.hash_seed).max(1) }
-    }
-}
-
-/// An entry of a frame's dictionary of attributes, with the values derived from it.
+/// A value of a dictionary of attributes, with the values derived from it.
 pub(crate) struct Origin<'a> {
-    pub tap: TapId,
-    pub attributes: Attributes<'a>,
     pub half_match: HalfMatch,
     /// The accumulator's row for the link.
     pub row_offset: usize,
+    pub tap: TapId,
     /// The side flags of a record without and with a server name.
     side_flags: [u8; 2],
-    names: &'a NameTable<'a>,
+    /// For a record from each side, a bit for the side that `role` points to as the server.
+    declared_servers: [u8; 2],
+    pub attributes: Attributes<'a>,
 }
 
-impl<'a> Origin<'a> {
-    /// Returns the origins of the frame of `names`, in index order. `resolve` gives `half_match` and `row_offset`.
-    pub fn decode_all(
-        names: &'a NameTable,
-        mut resolve: impl FnMut(TapId, &Attributes) -> (HalfMatch, usize),
-    ) -> Vec<Self> {
-        let create_origin = |(tap, attributes)| {
-            let (half_match, row_offset) = resolve(tap, &attributes);
-            Self {
-                tap,
-                attributes,
-                half_match,
-                row_offset,
-                side_flags: [false, true].map(|has_server_name| compute_side_flags(&attributes, has_server_name)),
-                names,
-            }
-        };
-        names.frame.iter_attributes().map(create_origin).collect()
-    }
-
+impl Origin<'_> {
     #[inline(always)]
     pub fn get_link(&self) -> Link {
         (self.tap, self.attributes.direction)
+    }
+}
+
+/// The distinct origins of some frames. The frames of one tap share most, so they stay in the cache.
+pub(crate) struct OriginTable<'a> {
+    frames: &'a [Frame],
+    origins: Vec<Origin<'a>>,
+    /// The index in `origins` of each dictionary value of each frame.
+    indexes: Vec<usize>,
+}
+
+impl<'a> OriginTable<'a> {
+    /// `resolve` returns the `half_match` and the `row_offset` of an origin.
+    pub fn new(frames: &'a [Frame], mut resolve: impl FnMut(TapId, &Attributes) -> (HalfMatch, usize)) -> Self {
+        let (mut origins, mut known_indexes) = (Vec::new(), HashMap::new());
+        let mut add_origin = |encoded| {
+            let (tap, attributes) = decode_attributes(encoded).expect("the frame was validated");
+            let (half_match, row_offset) = resolve(tap, &attributes);
+            let side_flags = [false, true].map(|has_server_name| compute_side_flags(&attributes, has_server_name));
+            let declared_servers = [0, 1].map(|side| {
+                u8::from(attributes.role == Role::Server) << side
+                    | u8::from(attributes.role == Role::Client) << (1 - side)
+            });
+            origins.push(Origin { half_match, row_offset, tap, side_flags, declared_servers, attributes });
+            origins.len() - 1
+        };
+        let values = frames.iter().flat_map(Frame::iter_attributes);
+        let indexes =
+            values.map(|encoded| *known_indexes.entry(encoded).or_insert_with(|| add_origin(encoded))).collect();
+        Self { frames, origins, indexes }
+    }
+
+    /// Returns a decoder for each frame.
+    pub fn create_decoders(&self, hash_seed: u64) -> Vec<RecordDecoder<'_>> {
+        let mut indexes = self.indexes.iter();
+        let decoders = self.frames.iter().map(|frame| RecordDecoder {
+            slice_start_ms: frame.slice_start_ms,
+            origins: indexes.by_ref().take(frame.iter_attributes().len()).map(|&index| &self.origins[index]).collect(),
+            names: frame.resolved_names.as_ref().map_or(&[], |resolved| &resolved.names),
+            frame,
+            hash_seed,
+        });
+        decoders.collect()
+    }
+}
+
+/// What the dictionary indexes of one frame's records refer to.
+pub(crate) struct RecordDecoder<'a> {
+    slice_start_ms: u64,
+    origins: Box<[&'a Origin<'a>]>,
+    /// Empty if the frame's names are not resolved.
+    names: &'a [ResolvedName],
+    frame: &'a Frame,
+    hash_seed: u64,
+}
+
+impl RecordDecoder<'_> {
+    #[inline(always)]
+    pub fn decode_record(&self, entry: Entry, record_index: usize) -> Summary<'_> {
+        let record: BlockRecord = entry.decode_record(record_index);
+        let origin = self.origins[record.attributes_index as usize];
+        let start_ms = self.slice_start_ms + u64::from(record.start_offset_ms);
+        Summary {
+            start_ms,
+            end_ms: start_ms + u64::from(record.duration_ms),
+            byte_count: record.byte_count,
+            packet_count: record.packet_count,
+            origin,
+            decoder: self,
+            server_name_index: record.server_name_index,
+            side_flags: origin.side_flags[usize::from(record.server_name_index != 0)],
+            is_combined: entry.shape().is_combined(),
+            is_second_side: record.side == 1,
+        }
+    }
+
+    /// Appends the records of `entry` to `output`.
+    #[inline(always)]
+    pub fn append_records<'a>(&'a self, entry: Entry, output: &mut Vec<Summary<'a>>) {
+        // The second side is usually the client, which starts first, so this order leaves less to sort.
+        output.push(self.decode_record(entry, entry.shape().record_count() - 1));
+        if entry.shape().record_count() == 2 {
+            output.push(self.decode_record(entry, 0));
+        }
+    }
+
+    #[inline(always)]
+    pub fn prefetch_names(&self, entry: Entry) {
+        for [_, server_name_index] in entry.get_dictionary_indexes() {
+            prefetch_element(self.names, server_name_index.into());
+        }
+    }
+}
+
+/// A server name in its frame's dictionary.
+#[derive(Clone, Copy)]
+pub(crate) struct FrameName<'a> {
+    decoder: &'a RecordDecoder<'a>,
+    index: u32,
+}
+
+impl<'a> FrameName<'a> {
+    #[inline(always)]
+    pub fn is_empty(self) -> bool {
+        self.index == 0
+    }
+
+    #[inline(always)]
+    pub fn get_text(self) -> &'a [u8] {
+        if self.is_empty() { b"" } else { self.decoder.frame.get_server_name(self.index as usize) }
+    }
+
+    /// The frame's names must be resolved.
+    #[inline(always)]
+    pub fn get_match(self) -> NameMatch {
+        self.decoder.names[self.index as usize].name_match
+    }
+
+    #[inline(always)]
+    pub fn get_digest(self) -> u64 {
+        self.decoder.names.get(self.index as usize).map_or_else(|| self.compute_digest(), |name| name.digest)
+    }
+
+    #[cold]
+    fn compute_digest(self) -> u64 {
+        compute_name_digest(self.get_text(), self.decoder.hash_seed)
     }
 }
 
@@ -100,67 +184,29 @@ pub(crate) struct Summary<'a> {
     pub end_ms: u64,
     pub byte_count: u64,
     pub packet_count: u64,
-    pub side_flags: u8,
     pub origin: &'a Origin<'a>,
+    decoder: &'a RecordDecoder<'a>,
+    server_name_index: u32,
+    pub side_flags: u8,
     pub is_combined: bool,
     is_second_side: bool,
-    server_name_index: u32,
 }
 
 impl<'a> Summary<'a> {
-    /// `record` is from the frame that has `origins` and `slice_start_ms`.
-    #[inline(always)]
-    pub fn new(record: BlockRecord, origins: &'a [Origin], slice_start_ms: u64) -> Self {
-        let origin = &origins[record.attributes_index as usize];
-        let start_ms = slice_start_ms + u64::from(record.start_offset_ms);
-        Self {
-            start_ms,
-            end_ms: start_ms + u64::from(record.duration_ms),
-            byte_count: record.byte_count,
-            packet_count: record.packet_count,
-            side_flags: origin.side_flags[usize::from(record.server_name_index != 0)],
-            origin,
-            is_combined: false,
-            is_second_side: record.side == 1,
-            server_name_index: record.server_name_index,
-        }
-    }
-
-    /// Appends the records of `entry` to `output`.
-    #[inline(always)]
-    pub fn append_entry(entry: Entry, origins: &'a [Origin], slice_start_ms: u64, output: &mut Vec<Self>) {
-        for record in entry.records() {
-            output
-                .push(Self { is_combined: entry.shape().is_combined(), ..Self::new(record, origins, slice_start_ms) });
-        }
-    }
-
     #[inline(always)]
     pub fn side(&self) -> usize {
         self.is_second_side.into()
     }
 
     #[inline(always)]
-    pub fn has_server_name(&self) -> bool {
-        self.server_name_index != 0
+    pub fn server_name(&self) -> FrameName<'a> {
+        FrameName { decoder: self.decoder, index: self.server_name_index }
     }
 
+    /// Returns a bit for the side that the record's `role` points to as the server.
     #[inline(always)]
-    pub fn get_server_name(&self) -> &'a [u8] {
-        self.origin.names.frame.get_server_name(self.server_name_index as usize)
-    }
-
-    /// Returns the match of the server name, unless the record is from the lookahead.
-    #[inline(always)]
-    pub fn get_name_match(&self) -> Option<NameMatch> {
-        self.origin.names.resolved.get().map(|resolved| resolved.matches[self.server_name_index as usize])
-    }
-
-    /// Returns a keyed 64-bit hash of the server name, or 0 if it is empty. An idle flow keeps this, not the name.
-    #[inline(always)]
-    pub fn get_name_digest(&self) -> u64 {
-        let (names, index) = (self.origin.names, self.server_name_index as usize);
-        names.resolved.get().map_or_else(|| names.compute_digest(index), |resolved| resolved.digests[index])
+    pub fn get_declared_server(&self) -> u8 {
+        self.origin.declared_servers[self.side()]
     }
 
     /// Orders records by start, server name and link. The link makes the first record of a flow, on whose link the
@@ -168,19 +214,21 @@ impl<'a> Summary<'a> {
     #[inline(always)]
     pub fn compare_order(&self, other: &Self) -> Ordering {
         if self.start_ms == other.start_ms {
-            Self::compare_simultaneous(self.origin, self.server_name_index, other.origin, other.server_name_index)
+            compare_simultaneous(self.origin, self.server_name(), other.origin, other.server_name())
         } else {
             self.start_ms.cmp(&other.start_ms)
         }
     }
+}
 
-    /// Takes no `Summary`, which the caller would have to keep in memory.
-    #[inline(never)]
-    fn compare_simultaneous(left: &Origin, left_name_index: u32, right: &Origin, right_name_index: u32) -> Ordering {
-        let [left, right] = [(left, left_name_index), (right, right_name_index)]
-            .map(|(origin, name_index)| (origin.names.frame.get_server_name(name_index as usize), origin.get_link()));
-        left.cmp(&right)
-    }
+/// Takes no `Summary`, which the caller would have to keep in memory. Reads the names only if both records have one.
+#[inline(never)]
+fn compare_simultaneous(left: &Origin, left_name: FrameName, right: &Origin, right_name: FrameName) -> Ordering {
+    let name_order = match [left_name, right_name].map(FrameName::is_empty) {
+        [false, false] => left_name.get_text().cmp(right_name.get_text()),
+        [is_left_empty, is_right_empty] => is_right_empty.cmp(&is_left_empty),
+    };
+    name_order.then(left.get_link().cmp(&right.get_link()))
 }
 
 #[inline(always)]

@@ -5,7 +5,7 @@ use crate::boundary::Boundary;
 use crate::flow::Flow;
 use crate::frame::Frame;
 use crate::key::FlowKey;
-use crate::summary::{NameTable, Origin, Summary, group_by_start};
+use crate::summary::{OriginTable, Summary, group_by_start};
 use crate::{HeadRange, JoinInput, Joiner, KeySet};
 use splitpath_record::time::SLICE_MS;
 use std::collections::BTreeMap;
@@ -20,22 +20,16 @@ impl Joiner {
         }
         let frames: Vec<Frame> =
             self.frames.iter().chain(&input.frames).filter_map(|frame| frame.select_keys(&keys)).collect();
-        let name_tables: Vec<_> = frames.iter().map(|frame| NameTable::new(frame, self.hash_seed)).collect();
-        let origins: Vec<_> =
-            name_tables.iter().map(|names| Origin::decode_all(names, |_, _| Default::default())).collect();
+        let origins = OriginTable::new(&frames, |_, _| Default::default());
+        let decoders = origins.create_decoders(self.hash_seed);
         let mut records_by_key = BTreeMap::<FlowKey, Vec<Summary>>::new();
-        for (frame, origins) in frames.iter().zip(&origins) {
-            for entry in frame.iter_entries() {
-                Summary::append_entry(
-                    entry,
-                    origins,
-                    frame.slice_start_ms,
-                    records_by_key.entry(entry.key()).or_default(),
-                );
-            }
+        for (frame, decoder) in frames.iter().zip(&decoders) {
+            frame
+                .iter_entries()
+                .for_each(|entry| decoder.append_records(entry, records_by_key.entry(entry.key()).or_default()));
         }
-        let live_flows: BTreeMap<FlowKey, Flow> =
-            self.live_flows.values().flatten().flat_map(|run| run.decode_flows(&keys)).collect();
+        let runs: Vec<_> = self.live_flows.values().flatten().filter_map(|run| run.select_keys(&keys)).collect();
+        let live_flows: BTreeMap<FlowKey, Flow> = runs.iter().flat_map(|run| run.decode_flows()).collect();
         let input_end_ms = frames.iter().map(|frame| frame.slice_start_ms + SLICE_MS).max().unwrap_or_default();
         let mut heads = Vec::new();
         for (key, mut records) in records_by_key {

@@ -1,0 +1,43 @@
+//! What the join derives from each server name of a frame, once.
+
+use crate::dictionary::ValueBounds;
+use crate::label::Labeller;
+use crate::prefetch::{STREAM_PREFETCH_BYTES, prefetch_element};
+use splitpath_classify::{NameMatch, RuleSet};
+use std::sync::Arc;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+#[derive(Clone, Copy)]
+pub(crate) struct ResolvedName {
+    pub digest: u64,
+    pub name_match: NameMatch,
+}
+
+/// A frame keeps the text of its names, so that they can be resolved again when the rules change.
+pub(crate) struct ResolvedNames {
+    /// `None` if classification was shed.
+    rules: Option<Arc<RuleSet>>,
+    pub names: Box<[ResolvedName]>,
+}
+
+impl ResolvedNames {
+    #[inline(never)]
+    pub fn new(bounds: &ValueBounds, buffer: &[u8], hash_seed: u64, labeller: &mut Labeller) -> Self {
+        let resolve_name = |index| {
+            let name = bounds.get_value(buffer, index);
+            prefetch_element(name, STREAM_PREFETCH_BYTES);
+            ResolvedName { digest: compute_name_digest(name, hash_seed), name_match: labeller.match_name(name) }
+        };
+        Self { names: (0..bounds.value_count()).map(resolve_name).collect(), rules: labeller.get_rules().cloned() }
+    }
+
+    pub fn is_valid_for(&self, labeller: &Labeller) -> bool {
+        labeller.get_rules().is_none_or(|rules| self.rules.as_ref().is_some_and(|own| Arc::ptr_eq(own, rules)))
+    }
+}
+
+/// Returns a keyed 64-bit hash of `name`, or 0 if it is empty. An idle flow keeps this, not the name.
+#[inline]
+pub(crate) fn compute_name_digest(name: &[u8], hash_seed: u64) -> u64 {
+    if name.is_empty() { 0 } else { xxh3_64_with_seed(name, hash_seed).max(1) }
+}
