@@ -69,10 +69,42 @@ Wrong guesses:
   stack, and `array::from_fn` over a slice loaded a word byte by byte. Only the disassembly showed either.
 - *28 processes slow each other down.* Restricted to 1, 2, 4 and 8 cores, the replay took 28.9, 24.8, 30.5 and 28.3 s.
 
+## The semi-join, and three other designs
+
+Every flow is decoded, copied twice, encrypted, sent and parsed again only to learn that it matches nothing, as most do. The
+proposal was to send just each entry's fingerprint, and let the holder count what the owner reports as unshared. A prototype
+measured that and its relatives, as the cost of scatter and join relative to a523f5e:
+
+| Design | Cost | Price |
+|---|---|---|
+| Holders label rows in advance, and owners count unshared rows without decoding them | 0.76 | Name matches must be canonical per rule set; frames that cross a rule change are fetched again |
+| Holders count speculatively, and owners adjust | 0.75 | Commits must cover chunks as well as partitions |
+| Semi-join with stubs | 0.78 | The same, and one failed owner stalls all holders |
+| Flows stay at their holders (a bound; its totals are wrong) | 0.61 | Holders need checkpoints and rebalancing |
+
+So nothing that changes the protocol gains anything over rows.
+
+## Labels at the owner, with names resolved once
+
+What the prototype missed is that most of its gain needs no new frame. The product keeps the frame, with the names' text, so rule
+changes and shedding stay the owner's business. Instead:
+
+- each frame's names, and each origin's attributes, are matched against the rules once, in loops of their own;
+- a pair of halves is labelled without building a head, also when they came in different entries;
+- records that only continue a two-sided flow are counted without sorting;
+- the threads of the node's pool take batches of partitions in turn, each with its own cells.
+
+`join_cost --preset carrier --rate 50000 --duration 2m`, one thread, both builds at the same time on a busy machine, with equal totals:
+
+| ns per flow | Join | Scatter, extract and join |
+|---|---|---|
+| Before | 190, 190, 192 | 322, 279, 323 |
+| After | 136, 132, 135 | 256, 216, 238 |
+
+That is 0.74 to 0.79 in all, as much as rows would gain. The three serial changes were made together, and their gains alone
+were not recorded. The trace has its halves adjacent; an exporter's order has more entries per flow.
+
 ## Next step
 
-Every flow is decoded, copied twice, encrypted, sent and parsed again only to learn that it matches nothing, as most do.
-A redesign could send just the 4-byte fingerprint of each entry to its owner, and let the holder
-label and count the entries that the owner reports as unshared. Only shared entries and flows that stay live would then
-travel: by estimate, half of the frame bytes. But totals would no longer be a function of a step and its
-partitions alone, so commits, recovery and rebalancing would all change. It was not built.
+The closing slice is still joined only after its last watermark. Its unshared entries could be labelled while the lookahead
+arrives, and only those whose key then turns up would be joined again.

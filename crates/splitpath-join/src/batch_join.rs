@@ -8,7 +8,7 @@ use crate::flow::Flow;
 use crate::frame::Frame;
 use crate::grouping::{Column, Grouper, Item};
 use crate::head::select_pair_server_side;
-use crate::key::{FlowKey, PARTITIONS_PER_GROUP};
+use crate::key::PARTITIONS_PER_GROUP;
 use crate::key_join::KeyJoin;
 use crate::live_flows::FlowRun;
 use crate::prefetch::{prefetch_element, prefetch_item};

@@ -6,3 +6,4 @@ mod harness;
 mod invalid_input;
 mod properties;
 mod strategies;
+mod threads;

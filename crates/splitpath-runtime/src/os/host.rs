@@ -9,8 +9,6 @@ use sysinfo::{Pid, Process, ProcessRefreshKind, ProcessesToUpdate, System};
 
 const COMPUTE_NICENESS: i32 = 5;
 const BACKGROUND_NICENESS: i32 = 15;
-/// One thread joins while the other scatters, which is less work. Further threads would be idle.
-const MAX_POOL_THREAD_COUNT: usize = 2;
 
 #[derive(Default)]
 pub struct OsHost {
@@ -64,8 +62,7 @@ impl Host for OsHost {
     }
 
     fn get_compute_thread_count(&self) -> usize {
-        let core_count = self.core_count.unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from));
-        core_count.min(MAX_POOL_THREAD_COUNT)
+        self.core_count.unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from))
     }
 
     /// Returns the machine's memory, or the limit of the process's control group if that is lower.
