@@ -2,18 +2,21 @@
 
 use crate::leader::diagnostics::{DiagnosticsReport, ListDiagnostics};
 use crate::locator::{Locator, REQUEST_TIMEOUT};
-use crate::protocol::{ListVoters, Propose, ReadMembership, ReadState, VoterList};
+use crate::protocol::{LeaderResult, ListVoters, Propose, ReadMembership, ReadState, VoterList};
 use crate::{ClusterState, Command, ControlError, MembershipState};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use splitpath_runtime::{Environment, Rpc, RpcError};
 use std::sync::Arc;
 use std::time::Duration;
+use tokio::sync::OnceCell;
 
 /// A client of a cluster. It starts from the configured addresses, and learns the members' from each state it fetches.
 #[derive(Clone)]
 pub struct ControlClient {
     locator: Arc<Locator>,
+    /// Set once the configured addresses have been probed, before the first request.
+    probe: Arc<OnceCell<()>>,
     cached_state: Arc<Mutex<(ReadState, Arc<ClusterState>)>>,
     /// The node that last answered `call_any`.
     preferred_address: Arc<Mutex<String>>,
@@ -22,17 +25,26 @@ pub struct ControlClient {
 impl ControlClient {
     pub fn new(environment: Environment, addresses: Vec<String>) -> Self {
         let locator = Arc::new(Locator::new(environment, addresses));
-        Self { locator, cached_state: Arc::default(), preferred_address: Arc::default() }
+        Self { locator, probe: Arc::default(), cached_state: Arc::default(), preferred_address: Arc::default() }
     }
 
     pub fn environment(&self) -> &Environment {
         &self.locator.environment
     }
 
+    async fn probe_addresses(&self) {
+        self.probe.get_or_init(|| self.locator.skip_silent_addresses()).await;
+    }
+
+    async fn call_leader<T, R: Rpc<Response = LeaderResult<T>>>(&self, request: &R) -> Result<T, ControlError> {
+        self.probe_addresses().await;
+        self.locator.call_leader(request, REQUEST_TIMEOUT).await
+    }
+
     /// Returns a state with every command committed before this call, without secrets. Retries for 10 s.
     pub async fn fetch_state(&self) -> Result<Arc<ClusterState>, ControlError> {
         let (request, cached) = self.cached_state.lock().clone();
-        let Some((next_request, state)) = self.locator.call_leader(&request, REQUEST_TIMEOUT).await? else {
+        let Some((next_request, state)) = self.call_leader(&request).await? else {
             return Ok(cached);
         };
         self.locator.update_addresses(&state.membership);
@@ -43,21 +55,21 @@ impl ControlClient {
 
     /// Like `fetch_state`, for the membership alone. It is transferred only if it differs from `known`.
     pub async fn fetch_membership(&self, known: &MembershipState) -> Result<MembershipState, ControlError> {
-        let changed = self.locator.call_leader(&ReadMembership::from_known(known), REQUEST_TIMEOUT).await?;
+        let changed = self.call_leader(&ReadMembership::from_known(known)).await?;
         Ok(changed.inspect(|membership| self.locator.update_addresses(membership)).unwrap_or_else(|| known.clone()))
     }
 
     pub async fn fetch_voters(&self) -> Result<VoterList, ControlError> {
-        self.locator.call_leader(&ListVoters, REQUEST_TIMEOUT).await
+        self.call_leader(&ListVoters).await
     }
 
     pub async fn report_diagnostics(&self, report: &DiagnosticsReport) -> Result<(), ControlError> {
-        self.locator.call_leader(report, REQUEST_TIMEOUT).await
+        self.call_leader(report).await
     }
 
     /// Returns the latest report of each running tap process, and of those that have stopped within the last hour.
     pub async fn fetch_diagnostics(&self) -> Result<Vec<DiagnosticsReport>, ControlError> {
-        self.locator.call_leader(&ListDiagnostics, REQUEST_TIMEOUT).await
+        self.call_leader(&ListDiagnostics).await
     }
 
     pub(crate) fn list_addresses(&self) -> Vec<String> {
@@ -66,7 +78,7 @@ impl ControlClient {
 
     /// Commits `command`, retrying for 10 s.
     pub async fn propose(&self, command: Command) -> Result<(), ControlError> {
-        Ok(self.locator.call_leader(&Propose(command), REQUEST_TIMEOUT).await?.result?)
+        Ok(self.call_leader(&Propose(command)).await?.result?)
     }
 
     /// Tries each known node once, with `timeout` for each, and returns the first successful response.
@@ -90,6 +102,7 @@ impl ControlClient {
         body: Vec<Bytes>,
         timeout: Duration,
     ) -> Result<(R::Response, Bytes), RpcError> {
+        self.probe_addresses().await;
         let preferred_address = self.preferred_address.lock().clone();
         let mut addresses = self.list_addresses();
         addresses.sort_by_key(|address| *address != preferred_address);

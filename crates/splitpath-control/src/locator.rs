@@ -1,17 +1,21 @@
 //! Finds the leader, and sends requests to it.
 
-use crate::protocol::{Announcement, LeaderResult, NotLeader};
+use crate::protocol::{Announcement, LeaderResult, NotLeader, ReadWallClock};
 use crate::{ControlError, MembershipState, Rejection};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use splitpath_runtime::{Environment, RetryPolicy, Rpc};
+use splitpath_runtime::{Environment, RetryPolicy, Rpc, RpcError};
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 /// How long a proposal or a read is retried.
 pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3);
+/// The next candidate is probed as well if the previous one has not answered for this long.
+const PROBE_HEDGE_DELAY: Duration = Duration::from_millis(200);
 
 struct Candidates {
     /// The most likely leader comes first.
@@ -71,6 +75,30 @@ impl Locator {
             self.candidates.lock().move_to_front(address);
             term > std::mem::replace(highest_term, term)
         });
+    }
+
+    /// Makes the first candidate that answers a hedged probe the first one. Those before it become the last.
+    ///
+    /// Requests themselves are not hedged, because some are slow or must not run twice.
+    pub async fn skip_silent_addresses(&self) {
+        let (addresses, deadline) = (self.list_addresses(), Instant::now() + ATTEMPT_TIMEOUT);
+        let probe_address = |address: String| async move {
+            let response = self.environment.call(&address, &ReadWallClock, ATTEMPT_TIMEOUT).await;
+            (!matches!(response, Err(RpcError::Unreachable(_)))).then_some(address)
+        };
+        let (mut unprobed, mut probes) = (addresses.clone().into_iter(), FuturesUnordered::new());
+        while addresses.len() > 1 && Instant::now() < deadline {
+            probes.extend(unprobed.next().map(probe_address));
+            match timeout(PROBE_HEDGE_DELAY, probes.next()).await {
+                Ok(Some(Some(address))) => {
+                    let addresses = &mut self.candidates.lock().addresses;
+                    let index = addresses.iter().position(|other| *other == address);
+                    return addresses.rotate_left(index.unwrap_or(0));
+                }
+                Ok(None) => return,
+                Ok(Some(None)) | Err(_) => {}
+            }
+        }
     }
 
     /// Sends `request` to one candidate after another. No further attempt starts after `timeout`.

@@ -1,9 +1,10 @@
 //! The operator's membership commands, and flap damping.
 
-use crate::support::Cluster;
+use crate::support::{Cluster, get_name};
 use splitpath_control::{Command, ControlError, MembershipCommand};
+use splitpath_runtime::Peer;
 use std::time::Duration;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 async fn propose_change(cluster: &Cluster, command: MembershipCommand) -> Result<(), ControlError> {
     cluster.create_admin_client().propose(Command::Membership(command)).await?;
@@ -84,4 +85,17 @@ async fn flapping_node_moves_its_partitions_only_four_times() {
     let membership = &cluster.get_state().membership;
     assert_eq!((&membership.assignment, membership.moved_partition_count), (&assignment, 4 * 512));
     assert!(membership.members.values().all(|member| member.recent_failure_count == 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn client_skips_silent_addresses_without_waiting_for_their_timeouts() {
+    let cluster = Cluster::start(3).await;
+    let addresses = vec!["silent-0".to_owned(), "silent-1".to_owned(), get_name(0)];
+    addresses[..2].iter().for_each(|address| cluster.drop_client_packets(address));
+    let (client, started_at) =
+        (cluster.create_client_with_addresses(Peer::Reader("reader".into()), addresses), Instant::now());
+    client.fetch_state().await.unwrap();
+    client.fetch_voters().await.unwrap();
+    let simulated_ms = started_at.elapsed().as_millis();
+    assert!((400..700).contains(&simulated_ms), "expected two hedge delays, but the requests took {simulated_ms} ms");
 }

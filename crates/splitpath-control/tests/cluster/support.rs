@@ -212,6 +212,10 @@ impl Cluster {
         self.topology.lock().refusing_address = Some(get_name(index));
     }
 
+    pub fn drop_client_packets(&self, address: &str) {
+        self.topology.lock().blocked_links.insert(("client".into(), address.into()));
+    }
+
     pub fn find_leader(&self) -> Option<usize> {
         self.nodes.iter().find(|(_, node)| node.is_leader()).map(|(&index, _)| index)
     }
