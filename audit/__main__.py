@@ -8,13 +8,15 @@ import threading
 import time
 from pathlib import Path
 
-from audit.checks import CHECKS_BY_PROMISE, Audit
-from audit.history import append_event, get_time_ms, load_history
+from audit.analysis import Audit
+from audit.checks import CHECKS_BY_PROMISE
+from audit.history import append_event, get_time_ms, load_history, record_command
 from audit.probe_tap import ProbeTap
 from audit.probes import PROBE_RULES, PROBE_TAPS, Probes
 from audit.reader import CommandEndpoint, Endpoint, HttpEndpoint, Reader
 from audit.summary import describe_history
-from audit.workload import read_schedule, write_workload
+from audit.totals import parse_time_ms
+from audit.workload import read_schedule, write_live_workload, write_workload
 
 MAX_PRINTED_VIOLATION_COUNT = 10
 
@@ -24,10 +26,10 @@ def prepare_workload(arguments: argparse.Namespace) -> None:
     late_rounds = {int(sent): int(source) for sent, source in (text.split(":") for text in arguments.late)}
     if not all(0 <= source < sent - 1 < arguments.rounds - 1 for sent, source in late_rounds.items()):
         sys.exit(f"--late needs SOURCE + 1 < ROUND < {arguments.rounds}, got {arguments.late}")
-    schedule = write_workload(
-        arguments.binary, arguments.workload_dir, arguments.rounds, late_rounds, PROBE_RULES, arguments.options
-    )
-    print(",".join([*schedule.bulk_taps, *PROBE_TAPS]))
+    settings = (arguments.binary, arguments.workload_dir, arguments.rounds, late_rounds, PROBE_RULES, arguments.options)
+    delay_s = arguments.live_watermark_delay
+    schedule = write_workload(*settings) if delay_s is None else write_live_workload(*settings, delay_s * 1000)
+    print(",".join([*schedule.bulk_taps, *schedule.live_taps, *PROBE_TAPS]))
 
 
 def run_probe(arguments: argparse.Namespace) -> None:
@@ -53,9 +55,14 @@ def record_isolation(arguments: argparse.Namespace) -> None:
     append_event(arguments.history, "Isolation", taps=arguments.taps, start_ms=start_ms)
 
 
+def run_recorded_command(arguments: argparse.Namespace) -> None:
+    """Run a splitpath command, and record its arguments, times and output."""
+    sys.exit(record_command(arguments.history, arguments.command))
+
+
 def check_histories(arguments: argparse.Namespace) -> None:
     """Check the histories of all recorders against the promises."""
-    audit, violation_count = Audit(arguments.workload_dir, load_history(arguments.histories)), 0
+    audit, violation_count = Audit(arguments.workload_dir, load_history(arguments.histories), arguments.lossy_hour), 0
     print(*describe_history(audit), sep="\n")
     for promise, checks in CHECKS_BY_PROMISE.items():
         for check in checks:
@@ -75,6 +82,7 @@ def build_parser() -> argparse.ArgumentParser:
         ("probe", run_probe, ["--binary", "--workload-dir", "--cluster", "--history", "--data-dir"]),
         ("read", read_reports, ["--binary", "--cluster", "--history"]),
         ("isolation", record_isolation, ["--history"]),
+        ("record", run_recorded_command, ["--history"]),
         ("check", check_histories, ["--workload-dir"]),
     ]:
         commands[name] = subparsers.add_parser(name, help=function.__doc__, description=function.__doc__)
@@ -86,6 +94,13 @@ def build_parser() -> argparse.ArgumentParser:
         "--late", action="append", default=[], metavar="ROUND:SOURCE", help="in ROUND, send records of round SOURCE"
     )
     commands["prepare"].add_argument("options", nargs="*", help="after --: options of `splitpath fault-test prepare`")
+    commands["prepare"].add_argument(
+        "--live-watermark-delay", type=int, metavar="SECONDS", help="use live taps, and `splitpath bench prepare`"
+    )
+    commands["record"].add_argument("command", nargs="+", help="after --: the command, with options as --NAME VALUE")
+    commands["check"].add_argument(
+        "--lossy-hour", action="append", default=[], type=parse_time_ms, help="an hour in which input was destroyed"
+    )
     commands["probe"].add_argument("--name", choices=PROBE_TAPS, required=True)
     commands["probe"].add_argument("--start-time", type=float, required=True, help="Unix time of the workload's start")
     commands["probe"].add_argument("--close-delay", type=float, default=0, help="seconds of delay at each hour's close")

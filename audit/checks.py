@@ -1,111 +1,22 @@
 """The promises as checks of a history. Each check yields one sentence per violation."""
 
-import json
 import math
-from collections import defaultdict
 from collections.abc import Callable, Iterator
-from dataclasses import dataclass
-from itertools import combinations, pairwise
-from pathlib import Path
+from itertools import pairwise
 
-from audit.history import Batch, History, Stream
-from audit.probes import LATE_TAP, PROBE_TAPS, Probes
+from audit.analysis import Audit, find_resume_index, sum_batches
+from audit.probes import LATE_TAP
 from audit.totals import (
-    HOUR_MS,
-    JOIN_WINDOW_MS,
     ONE_SIDED_LABEL,
     OVERLOAD_LABEL,
     CounterKey,
-    Json,
-    Totals,
     list_differences,
-    parse_hour_ms,
-    parse_totals,
+    parse_time_ms,
     sum_field,
 )
-from audit.workload import BULK_REPORT_FILE_NAME, read_schedule
 
 # The largest difference between the clocks of two recording machines. All readers must share one machine.
 CLOCK_TOLERANCE_MS = 100
-
-
-@dataclass
-class Version:
-    report: Json
-    first_read_ms: int
-
-    def __post_init__(self) -> None:
-        self.name = f"version {self.report['version']} of {self.report['hour']}"
-        self.hour_ms = parse_hour_ms(self.report)
-        self.totals = parse_totals(self.report)
-        self.shed_bytes: int = sum(tap["outcomes"]["shed_bytes"] for tap in self.report["taps"])
-
-
-def find_resume_index(stream: Stream, successor: Stream) -> int | None:
-    """Returns the number of batches of `stream` after which `successor` resumed."""
-    points = [stream.resume_point, *(batch.end for batch in stream.batches)]
-    return max((index for index, point in enumerate(points) if point == successor.resume_point), default=None)
-
-
-def sum_batches(tap: str, batches: list[Batch], hour_ms: int) -> Totals:
-    counters = [batch.counters[hour_ms] for batch in batches if hour_ms in batch.counters]
-    return Totals({CounterKey("taps", tap, field): sum(c[field] for c in counters) for field in ("bytes", "packets")})
-
-
-class Audit:
-    """A history, its workload, and what follows from both."""
-
-    def __init__(self, directory: Path, history: History) -> None:
-        self.history = history
-        self.schedule = read_schedule(directory)
-        self.probes = Probes(self.schedule)
-        self.on_time_totals = self.probes.on_time_totals
-        for report in json.loads((directory / BULK_REPORT_FILE_NAME).read_text()):
-            self.on_time_totals[parse_hour_ms(report)].update(parse_totals(report))
-
-        first_reads = {key: read.received_ms for read in reversed(history.reads) for key in read.report_hashes}
-        self.versions = [Version(history.reports[key], time_ms) for key, time_ms in first_reads.items()]
-        self.versions.sort(key=lambda version: (version.hour_ms, version.report["version"]))
-        self.latest_versions = {version.hour_ms: version for version in self.versions}
-
-        # By tap and epoch. A seal may also save batches that the tap had not dropped yet.
-        self.saved_batches: dict[str, dict[int, list[Batch]]] = defaultdict(dict)
-        for tap, streams in history.streams.items():
-            for stream, successor in zip(streams, [*streams[1:], None], strict=True):
-                count = find_resume_index(stream, successor) if successor else stream.count_dropped_batches()
-                self.saved_batches[tap][stream.epoch] = stream.batches[:count]
-
-    def find_close(self, hour_ms: int) -> tuple[float, str]:
-        """Returns a lower bound of the time at which the last watermark that closes the hour was saved, and its tap."""
-        close_ms, times_ms = hour_ms + HOUR_MS + JOIN_WINDOW_MS, {}
-        for tap in self.schedule.bulk_taps:
-            batches = (batch for stream in self.saved_batches[tap].values() for batch in stream)
-            times_ms[tap] = [
-                batch.dropped_ms or batch.sent_ms for batch in batches if batch.end["watermark_ms"] >= close_ms
-            ]
-        for tap in PROBE_TAPS:
-            rounds = self.history.probe_rounds[tap].items()
-            times_ms[tap] = [
-                entry.started_ms for index, entry in rounds if self.schedule.get_watermark_ms(index) >= close_ms
-            ]
-        return max((min(tap_times_ms, default=math.inf), tap) for tap, tap_times_ms in times_ms.items())
-
-    def list_late_rounds(self, hour_ms: int) -> list[int]:
-        return [index for index, changes in self.probes.late_changes.items() if hour_ms in changes]
-
-    def find_included_rounds(self, version: Version) -> set[int]:
-        """Returns the late rounds that add up to the late tap's counter, or none if no subset does."""
-        key, rounds = CounterKey("taps", LATE_TAP, "bytes"), self.list_late_rounds(version.hour_ms)
-        for subset in (subset for size in range(len(rounds) + 1) for subset in combinations(rounds, size)):
-            if sum(self.probes.late_changes[index][version.hour_ms][key] for index in subset) == version.totals[key]:
-                return set(subset)
-        return set()
-
-    def compute_expected_totals(self, version: Version) -> Totals:
-        expected = self.on_time_totals[version.hour_ms].copy()
-        for index in self.find_included_rounds(version):
-            expected.update(self.probes.late_changes[index][version.hour_ms])
-        return expected
 
 
 def check_two_acknowledgements(audit: Audit) -> Iterator[str]:
@@ -123,6 +34,7 @@ def check_isolated_taps(audit: Audit) -> Iterator[str]:
             periods += [
                 (batch.sent_ms, batch.dropped_ms) for stream in audit.history.streams[tap] for batch in stream.batches
             ]
+            periods += [(save.sent_ms, save.saved_ms) for save in audit.history.live_saves.get(tap, [])]
             for sent_ms, saved_ms in periods:
                 if saved_ms and isolation.start_ms < sent_ms <= saved_ms < isolation.end_ms:
                     yield f"{tap} sent and dropped records at {saved_ms}, when it could reach at most one node"
@@ -158,7 +70,7 @@ def check_rows_equal_taps(audit: Audit) -> Iterator[str]:
 
 
 def check_taps_equal_input(audit: Audit) -> Iterator[str]:
-    for version in audit.versions:
+    for version in audit.exact_versions:
         for difference in list_differences(audit.compute_expected_totals(version), version.totals, "taps"):
             yield f"{version.name}, {difference}"
 
@@ -181,12 +93,12 @@ def check_final_versions(audit: Audit) -> Iterator[str]:
     for hour_ms in audit.on_time_totals:
         if (version := audit.latest_versions.get(hour_ms)) is None:
             yield f"hour {hour_ms} was never published"
-        elif missing := set(audit.list_late_rounds(hour_ms)) - audit.find_included_rounds(version):
+        elif missing := set(audit.list_late_rounds(hour_ms)) - audit.find_accounted_rounds(version):
             yield f"{version.name} is the last, and lacks the late rounds {missing}"
 
 
 def check_labels(audit: Audit) -> Iterator[str]:
-    for version in (version for version in audit.versions if version.shed_bytes == 0):
+    for version in (version for version in audit.exact_versions if version.shed_bytes == 0):
         for difference in list_differences(audit.compute_expected_totals(version), version.totals, "rows"):
             yield f"{version.name}, {difference}"
 
@@ -201,12 +113,12 @@ def check_watermarks(audit: Audit) -> Iterator[str]:
 def check_late_records(audit: Audit) -> Iterator[str]:
     for version in audit.versions:
         close_ms, _ = audit.find_close(version.hour_ms)
-        for index in set(audit.list_late_rounds(version.hour_ms)) - audit.find_included_rounds(version):
+        for index in set(audit.list_late_rounds(version.hour_ms)) - audit.find_accounted_rounds(version):
             entry = audit.history.probe_rounds[LATE_TAP].get(index)
             if entry and entry.saved_ms and entry.saved_ms + CLOCK_TOLERANCE_MS < close_ms:
                 yield f"{version.name} lacks late round {index}, which was saved before the hour closed"
     for previous, version in pairwise(audit.versions):
-        missing = audit.find_included_rounds(previous) - audit.find_included_rounds(version)
+        missing = audit.find_accounted_rounds(previous) - audit.find_accounted_rounds(version)
         if previous.hour_ms == version.hour_ms and missing:
             yield f"{version.name} lacks the late rounds {missing}, which {previous.name} has"
 
@@ -235,7 +147,7 @@ def check_read_order(audit: Audit) -> Iterator[str]:
 
 
 def check_shed_bytes(audit: Audit) -> Iterator[str]:
-    for version in (version for version in audit.versions if version.shed_bytes != 0):
+    for version in (version for version in audit.exact_versions if version.shed_bytes != 0):
         expected, actual = audit.compute_expected_totals(version), version.totals
         overload_key = CounterKey("rows", OVERLOAD_LABEL, "bytes")
         if actual[overload_key] != expected[overload_key] + version.shed_bytes:
@@ -254,12 +166,88 @@ def check_restored_labels(audit: Audit) -> Iterator[str]:
         yield f"{version.name} is the last, and has {version.shed_bytes} shed bytes"
 
 
+def check_coverage(audit: Audit) -> Iterator[str]:
+    """Without a loss, every interval of a live tap is measured."""
+    for hour_ms in audit.on_time_totals.keys() - audit.lossy_hours:
+        coverage, expected_count = audit.find_coverage(hour_ms), audit.count_input_intervals(hour_ms)
+        for tap in audit.schedule.live_taps:
+            if (count := coverage.get(tap, {}).get("measured_sample_count")) != expected_count:
+                yield f"hour {hour_ms}, {tap}: expected {expected_count} measured intervals, got {count}"
+        for tap in (tap for tap, row in coverage.items() if row["partial_sample_count"]):
+            yield f"hour {hour_ms}, {tap}: an interval is partial"
+
+
+def check_declared_losses(audit: Audit) -> Iterator[str]:
+    """After a loss, nothing counts twice, and a tap that lacks bytes has an interval that is not measured."""
+    for version in (version for version in audit.versions if version.hour_ms in audit.lossy_hours):
+        expected, coverage = audit.compute_expected_totals(version), audit.find_coverage(version.hour_ms)
+        interval_count = audit.count_input_intervals(version.hour_ms)
+        for key in (key for key in expected.keys() | version.totals.keys() if key.table == "taps"):
+            is_declared = key.name in coverage and coverage[key.name]["measured_sample_count"] < interval_count
+            if version.totals[key] > expected[key] or (version.totals[key] < expected[key] and not is_declared):
+                yield f"{version.name}, {key}: expected {expected[key]} or a declared loss, got {version.totals[key]}"
+
+
+def check_correction_causes(audit: Audit) -> Iterator[str]:
+    """A fault alone causes no further version, and a version's reason names each change that it has."""
+    for previous, version in pairwise(audit.exact_versions):
+        if previous.hour_ms != version.hour_ms:
+            continue
+        changes = {
+            "late records": bool(audit.find_included_rounds(version) - audit.find_included_rounds(previous)),
+            "records withdrawn": audit.find_withdrawn_rounds(version) != audit.find_withdrawn_rounds(previous),
+            "reclassification": version.is_reclassified != previous.is_reclassified,
+            "shed labels restored": version.shed_bytes < previous.shed_bytes,
+        }
+        causes = [cause for cause, has_changed in changes.items() if has_changed]
+        if not causes or not all(cause in version.report["reason"] for cause in causes):
+            yield f"{version.name} has the changes {causes}, and the reason {version.report['reason']!r}"
+
+
+def check_withdrawals(audit: Audit) -> Iterator[str]:
+    """A withdrawal of whole hours of the late tap takes the rounds that were saved before it, and no later ones."""
+    rounds = audit.history.probe_rounds[LATE_TAP]
+    for version in audit.versions:
+        required, allowed = set(), set()
+        for command in audit.history.list_commands("records", "withdraw"):
+            from_ms, to_ms = (parse_time_ms(command.get_option(name)) for name in ("--from", "--to"))
+            for index in rounds.keys() & audit.list_late_rounds(version.hour_ms):
+                if from_ms <= version.hour_ms < to_ms and rounds[index].started_ms < command.finished_ms:
+                    allowed.add(index)
+                    if (rounds[index].saved_ms or math.inf) < command.started_ms:
+                        required.add(index)
+        withdrawn = audit.find_withdrawn_rounds(version)
+        if withdrawn - allowed or (version is audit.latest_versions[version.hour_ms] and required - withdrawn):
+            yield f"{version.name} has the withdrawn rounds {withdrawn}, expected from {required} to {allowed}"
+        for tap, byte_count in version.withdrawn_bytes.items():
+            if byte_count and not (tap == LATE_TAP and withdrawn):
+                yield f"{version.name}: no withdrawal explains {byte_count} withdrawn bytes of {tap}"
+
+
+def check_reclassification(audit: Audit) -> Iterator[str]:
+    commands = audit.history.list_commands("rules", "reclassify")
+    started_ms = min((command.started_ms for command in commands), default=math.inf)
+    for version in audit.versions:
+        if version.is_reclassified and version.first_read_ms < started_ms:
+            yield f"{version.name} has the new labels before any reclassification"
+        if commands and not version.is_reclassified and version is audit.latest_versions[version.hour_ms]:
+            yield f"{version.name} is the last, and has the old labels"
+
+
 Check = Callable[[Audit], Iterator[str]]
 
 CHECKS_BY_PROMISE: dict[int, list[Check]] = {
     1: [check_two_acknowledgements, check_isolated_taps, check_resume_points, check_input_saved_once],
-    2: [check_rows_equal_taps, check_taps_equal_input, check_covered_batches, check_final_versions],
-    3: [check_labels],
-    4: [check_watermarks, check_late_records, check_version_chain, check_read_order],
+    2: [
+        check_rows_equal_taps,
+        check_taps_equal_input,
+        check_covered_batches,
+        check_final_versions,
+        check_coverage,
+        check_declared_losses,
+        check_withdrawals,
+    ],
+    3: [check_labels, check_reclassification],
+    4: [check_watermarks, check_late_records, check_version_chain, check_read_order, check_correction_causes],
     5: [check_shed_bytes, check_restored_labels],
 }

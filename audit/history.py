@@ -1,7 +1,8 @@
-"""History files: one JSON event per line, from this package's recorders and from `splitpath fault-test tap`."""
+"""History files: one JSON event per line, from this package's recorders, `fault-test tap` and `tap --report-saves`."""
 
 import gzip
 import json
+import subprocess
 import time
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
@@ -22,12 +23,23 @@ def append_event(path: Path, kind: str, **fields: object) -> None:
         file.write(b"\n" + json.dumps({"time_ms": get_time_ms(), "kind": kind, **fields}).encode())
 
 
+def record_command(path: Path, command: list[str]) -> int:
+    """Runs a `splitpath` command, appends it to the history at `path` if it succeeds, and returns its exit status."""
+    started_ms = get_time_ms()
+    result = subprocess.run(command, stdout=subprocess.PIPE, text=True)
+    if result.returncode == 0:
+        append_event(path, "Command", arguments=command[1:], started_ms=started_ms, output=result.stdout)
+    return result.returncode
+
+
 def read_events(path: Path) -> Iterator[Json]:
     content = path.read_bytes()
     for line in (gzip.decompress(content) if path.suffix == ".gz" else content).splitlines():
         with suppress(json.JSONDecodeError):
             event = json.loads(line)
-            if "entry" not in event:
+            if "saved_at_ms" in event:
+                yield {"time_ms": event["saved_at_ms"], "kind": "LiveSave", "process": path.name.split(".")[0], **event}
+            elif "entry" not in event:
                 yield event
             elif "Event" in event["entry"]:
                 ((kind, fields),) = event["entry"]["Event"].items()
@@ -85,6 +97,23 @@ class Isolation:
 
 
 @dataclass
+class LiveSave:
+    sent_ms: int
+    saved_ms: int
+
+
+@dataclass
+class Command:
+    arguments: list[str]
+    started_ms: int
+    finished_ms: int
+    output: str
+
+    def get_option(self, name: str) -> str:
+        return self.arguments[self.arguments.index(name) + 1]
+
+
+@dataclass
 class History:
     # By tap name, oldest first.
     streams: dict[str, list[Stream]] = field(default_factory=lambda: defaultdict(list))
@@ -94,6 +123,12 @@ class History:
     # By hash.
     reports: dict[str, Json] = field(default_factory=dict)
     isolations: list[Isolation] = field(default_factory=list)
+    # By process, which is named TAP@HOST.
+    live_saves: dict[str, list[LiveSave]] = field(default_factory=lambda: defaultdict(list))
+    commands: list[Command] = field(default_factory=list)
+
+    def list_commands(self, *prefix: str) -> list[Command]:
+        return [command for command in self.commands if tuple(command.arguments[: len(prefix)]) == prefix]
 
 
 def add_batch_event(stream: Stream, event: Json) -> None:
@@ -134,6 +169,10 @@ def load_history(paths: Iterable[Path]) -> History:
             case "Read":
                 query = event["query"] and (event["query"][0], event["query"][1])
                 history.reads.append(Read(event["endpoint"], event["requested_ms"], time_ms, query, event["hashes"]))
+            case "LiveSave":
+                history.live_saves[event["process"]].append(LiveSave(time_ms - event["latency_us"] // 1000, time_ms))
+            case "Command":
+                history.commands.append(Command(event["arguments"], event["started_ms"], time_ms, event["output"]))
             case "Isolation":
                 history.isolations.append(Isolation(event["taps"], event["start_ms"], time_ms))
     for tap_streams in history.streams.values():

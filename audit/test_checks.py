@@ -15,7 +15,8 @@ from dataclasses import replace
 from pathlib import Path
 
 from audit import checks
-from audit.checks import CHECKS_BY_PROMISE, Audit, Check
+from audit.analysis import Audit
+from audit.checks import CHECKS_BY_PROMISE, Check
 from audit.history import Batch, History, Isolation, Stream, load_history
 from audit.probe_tap import ProbeTap
 from audit.probes import LATE_TAP, PROBE_RULES, PROBE_TAPS, STDIN_TAP, Probes
@@ -43,14 +44,19 @@ def find_free_ports(port_count: int) -> int:
     raise OSError(f"no {port_count} consecutive ports are free")
 
 
-def record_history(directory: Path, cleanup: ExitStack) -> History:
-    schedule = write_workload(BINARY, directory, ROUND_COUNT, {LATE_ROUND: 0}, PROBE_RULES, WORKLOAD_OPTIONS.split())
+def start_cluster(directory: Path, taps: list[str], cleanup: ExitStack) -> tuple[Path, int]:
+    """Returns the path of client.toml and the first port."""
     port, cluster_directory = find_free_ports(CLUSTER_SIZE * PORTS_PER_NODE), directory / "cluster"
     cleanup.callback(lambda: subprocess.run([BINARY, "cluster", "down", "--data-dir", cluster_directory]))
-    options = f"--nodes {CLUSTER_SIZE} --base-port {port} --taps {','.join([*schedule.bulk_taps, *PROBE_TAPS])}".split()
+    options = f"--nodes {CLUSTER_SIZE} --base-port {port} --taps {','.join([*taps, *PROBE_TAPS])}".split()
     paths: list[str | Path] = ["--data-dir", cluster_directory, "--rules", directory / RULES_FILE_NAME]
     subprocess.run([BINARY, "cluster", "up", *options, *paths], check=True)
-    cluster_path = cluster_directory / "client.toml"
+    return cluster_directory / "client.toml", port
+
+
+def record_history(directory: Path, cleanup: ExitStack) -> History:
+    schedule = write_workload(BINARY, directory, ROUND_COUNT, {LATE_ROUND: 0}, PROBE_RULES, WORKLOAD_OPTIONS.split())
+    cluster_path, port = start_cluster(directory, schedule.bulk_taps, cleanup)
 
     def run_tap(name: str) -> None:
         history_path = directory / f"{name}.jsonl"
@@ -231,8 +237,8 @@ class ChecksTest(unittest.TestCase):
         self.assertEqual([violation for check in ALL_CHECKS for violation in check(audit)], [])
 
     def test_each_check_fails_on_an_altered_history(self) -> None:
-        for check in ALL_CHECKS:
-            for mutate_history in MUTATIONS[check]:
+        for check, mutations in MUTATIONS.items():
+            for mutate_history in mutations:
                 with self.subTest(check=check.__name__, mutation=mutate_history.__name__):
                     self.assertNotEqual(self.list_violations(check, mutate_history), [])
 

@@ -5,6 +5,7 @@ from datetime import datetime
 from typing import Any, Literal, NamedTuple
 
 HOUR_MS = 3_600_000
+INTERVAL_MS = 300_000
 JOIN_WINDOW_MS = 30_000
 ONE_SIDED_LABEL = "unclassified-one-sided"
 OVERLOAD_LABEL = "unclassified-overload"
@@ -24,8 +25,13 @@ class CounterKey(NamedTuple):
 Totals = Counter[CounterKey]
 
 
+def parse_time_ms(text: str) -> int:
+    """`text` is RFC 3339, or Unix time in milliseconds."""
+    return int(text) if text.isdigit() else round(datetime.fromisoformat(text).timestamp() * 1000)
+
+
 def parse_hour_ms(report: Json) -> int:
-    return int(datetime.fromisoformat(report["hour"]).timestamp()) * 1000
+    return parse_time_ms(report["hour"])
 
 
 def parse_totals(report: Json) -> Totals:
@@ -35,6 +41,12 @@ def parse_totals(report: Json) -> Totals:
     for tap in report["taps"]:
         totals.update({CounterKey("taps", tap["tap"], field): tap[field] for field in ("bytes", "packets")})
     return totals
+
+
+def parse_ground_truth(hour: Json) -> Totals:
+    """`hour` is one hour of the output of `splitpath bench export`."""
+    rows = [{"label": label, **counters} for label, counters in hour["rows"].items()]
+    return parse_totals({"rows": rows, "taps": [{"tap": tap, **counters} for tap, counters in hour["taps"].items()]})
 
 
 def sum_field(totals: Totals, table: str, field: str) -> int:

@@ -2,7 +2,8 @@
 
 import json
 import subprocess
-from dataclasses import asdict, dataclass
+import tomllib
+from dataclasses import asdict, dataclass, field
 from pathlib import Path
 
 from audit.totals import HOUR_MS, JOIN_WINDOW_MS
@@ -10,7 +11,11 @@ from audit.totals import HOUR_MS, JOIN_WINDOW_MS
 SCHEDULE_FILE_NAME = "schedule.json"
 BULK_WORKLOAD_FILE_NAME = "workload.json"
 BULK_REPORT_FILE_NAME = "bulk-report.json"
+LIVE_WORKLOAD_FILE_NAME = "workload.toml"
 RULES_FILE_NAME = "rules.toml"
+# The argument of `splitpath rules reclassify`. Renaming changes many rows, and has a known result.
+RENAMED_RULES_FILE_NAME = "renamed-rules.toml"
+RENAMED_LABELS = {"video-streaming": "renamed-video", "probe-web": "renamed-probe"}
 
 
 @dataclass(frozen=True)
@@ -25,6 +30,9 @@ class Schedule:
     # For each round that has late records, the earlier round in which those records start.
     late_rounds: dict[int, int]
     bulk_taps: list[str]
+    live_taps: list[str] = field(default_factory=list)
+    # How far the live taps' watermarks are behind the exporters' event time.
+    watermark_delay_ms: int = 0
 
     def get_round_start_ms(self, round_index: int) -> int:
         return self.start_ms + self.duration_ms * round_index // self.round_count
@@ -41,18 +49,47 @@ def read_schedule(directory: Path) -> Schedule:
     return Schedule(**fields)
 
 
+def write_schedule_and_rules(directory: Path, schedule: Schedule, probe_rules: str) -> None:
+    (directory / SCHEDULE_FILE_NAME).write_text(json.dumps(asdict(schedule), indent=1))
+    rules = probe_rules + (directory / RULES_FILE_NAME).read_text()
+    (directory / RULES_FILE_NAME).write_text(rules)
+    for old_label, new_label in RENAMED_LABELS.items():
+        rules = rules.replace(f'label = "{old_label}"', f'label = "{new_label}"')
+    (directory / RENAMED_RULES_FILE_NAME).write_text(rules)
+
+
 def write_workload(
     binary: Path, directory: Path, round_count: int, late_rounds: dict[int, int], probe_rules: str, options: list[str]
 ) -> Schedule:
     """`options` are those of `splitpath fault-test prepare`."""
     command = [str(binary), "fault-test", "prepare", "--output-dir", str(directory), *options]
     bulk_taps = subprocess.check_output(command, text=True).strip().split(",")
-    workload_path, rules_path = directory / BULK_WORKLOAD_FILE_NAME, directory / RULES_FILE_NAME
+    workload_path = directory / BULK_WORKLOAD_FILE_NAME
     bulk_report = subprocess.check_output([binary, "fault-test", "expected", "--workload", workload_path])
     (directory / BULK_REPORT_FILE_NAME).write_bytes(bulk_report)
-    rules_path.write_text(probe_rules + rules_path.read_text())
     workload = json.loads(workload_path.read_text())
     seed, start_ms, duration_ms = (workload["trace"][key] for key in ("seed", "start_ms", "duration_ms"))
     schedule = Schedule(seed, start_ms, duration_ms, workload["send_time_ms"], round_count, late_rounds, bulk_taps)
-    (directory / SCHEDULE_FILE_NAME).write_text(json.dumps(asdict(schedule), indent=1))
+    write_schedule_and_rules(directory, schedule, probe_rules)
+    return schedule
+
+
+def write_live_workload(
+    binary: Path,
+    directory: Path,
+    round_count: int,
+    late_rounds: dict[int, int],
+    probe_rules: str,
+    options: list[str],
+    watermark_delay_ms: int,
+) -> Schedule:
+    """`options` are those of `splitpath bench prepare`."""
+    command = [str(binary), "bench", "prepare", "--output-dir", str(directory), *options]
+    taps = subprocess.check_output(command, text=True).strip().split(",")
+    trace = tomllib.loads((directory / LIVE_WORKLOAD_FILE_NAME).read_text())["trace"]
+    seed, start_ms, duration_ms = (trace[key] for key in ("seed", "start_ms", "duration_ms"))
+    schedule = Schedule(
+        seed, start_ms, duration_ms, duration_ms, round_count, late_rounds, [], taps, watermark_delay_ms
+    )
+    write_schedule_and_rules(directory, schedule, probe_rules)
     return schedule

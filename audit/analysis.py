@@ -1,0 +1,149 @@
+"""What follows from a history and its workload: the saved batches, the close of each hour and the expected totals."""
+
+import json
+import math
+from collections import defaultdict
+from collections.abc import Collection
+from dataclasses import dataclass
+from itertools import combinations
+from pathlib import Path
+
+from audit.history import Batch, History, Stream
+from audit.probes import LATE_TAP, PROBE_TAPS, Probes
+from audit.totals import (
+    HOUR_MS,
+    INTERVAL_MS,
+    JOIN_WINDOW_MS,
+    CounterKey,
+    Json,
+    Totals,
+    parse_ground_truth,
+    parse_hour_ms,
+    parse_time_ms,
+    parse_totals,
+)
+from audit.workload import BULK_REPORT_FILE_NAME, RENAMED_LABELS, read_schedule
+
+LATE_BYTES_KEY = CounterKey("taps", LATE_TAP, "bytes")
+
+
+@dataclass
+class Version:
+    report: Json
+    first_read_ms: int
+
+    def __post_init__(self) -> None:
+        self.name = f"version {self.report['version']} of {self.report['hour']}"
+        self.hour_ms = parse_hour_ms(self.report)
+        self.totals = parse_totals(self.report)
+        self.shed_bytes: int = sum(tap["outcomes"]["shed_bytes"] for tap in self.report["taps"])
+        self.withdrawn_bytes: dict[str, int] = {tap["tap"]: tap["withdrawn_bytes"] for tap in self.report["taps"]}
+        self.is_reclassified = any(row["label"] in RENAMED_LABELS.values() for row in self.report["rows"])
+
+
+def find_resume_index(stream: Stream, successor: Stream) -> int | None:
+    """Returns the number of batches of `stream` after which `successor` resumed."""
+    points = [stream.resume_point, *(batch.end for batch in stream.batches)]
+    return max((index for index, point in enumerate(points) if point == successor.resume_point), default=None)
+
+
+def sum_batches(tap: str, batches: list[Batch], hour_ms: int) -> Totals:
+    counters = [batch.counters[hour_ms] for batch in batches if hour_ms in batch.counters]
+    return Totals({CounterKey("taps", tap, field): sum(c[field] for c in counters) for field in ("bytes", "packets")})
+
+
+class Audit:
+    """A history, its workload, and what follows from both."""
+
+    def __init__(self, directory: Path, history: History, lossy_hours: Collection[int] = ()) -> None:
+        """In `lossy_hours`, a fault destroyed the only copy of some input. Those hours must declare their losses."""
+        self.history = history
+        self.lossy_hours = lossy_hours
+        self.schedule = read_schedule(directory)
+        self.probes = Probes(self.schedule)
+        self.on_time_totals = self.probes.on_time_totals
+        if self.schedule.bulk_taps:
+            for report in json.loads((directory / BULK_REPORT_FILE_NAME).read_text()):
+                self.on_time_totals[parse_hour_ms(report)].update(parse_totals(report))
+        self.exports = {command.get_option("--name"): command for command in history.list_commands("bench", "export")}
+        for export in self.exports.values():
+            for hour_ms, hour in json.loads(export.output)["hours"].items():
+                self.on_time_totals[int(hour_ms)].update(parse_ground_truth(hour))
+
+        first_reads = {key: read.received_ms for read in reversed(history.reads) for key in read.report_hashes}
+        self.versions = [Version(history.reports[key], time_ms) for key, time_ms in first_reads.items()]
+        self.versions.sort(key=lambda version: (version.hour_ms, version.report["version"]))
+        self.latest_versions = {version.hour_ms: version for version in self.versions}
+        self.exact_versions = [version for version in self.versions if version.hour_ms not in lossy_hours]
+
+        # By tap and epoch. A seal may also save batches that the tap had not dropped yet.
+        self.saved_batches: dict[str, dict[int, list[Batch]]] = defaultdict(dict)
+        for tap, streams in history.streams.items():
+            for stream, successor in zip(streams, [*streams[1:], None], strict=True):
+                count = find_resume_index(stream, successor) if successor else stream.count_dropped_batches()
+                self.saved_batches[tap][stream.epoch] = stream.batches[:count]
+
+    def find_close(self, hour_ms: int) -> tuple[float, str]:
+        """Returns a lower bound of the time at which the last watermark that closes the hour was saved, and its tap."""
+        close_ms, times_ms = hour_ms + HOUR_MS + JOIN_WINDOW_MS, {}
+        for tap in self.schedule.bulk_taps:
+            batches = (batch for stream in self.saved_batches[tap].values() for batch in stream)
+            times_ms[tap] = [
+                batch.dropped_ms or batch.sent_ms for batch in batches if batch.end["watermark_ms"] >= close_ms
+            ]
+        for tap, export in self.exports.items():
+            offset_ms = parse_time_ms(export.get_option("--real-time-from")) - self.schedule.start_ms
+            times_ms[tap] = [close_ms + offset_ms + self.schedule.watermark_delay_ms]
+            for command in self.history.list_commands("tap"):
+                if command.get_option("--name") == tap and parse_time_ms(command.get_option("--until")) >= close_ms:
+                    times_ms[tap].append(command.started_ms)
+        for tap in PROBE_TAPS:
+            rounds = self.history.probe_rounds[tap].items()
+            times_ms[tap] = [
+                entry.started_ms for index, entry in rounds if self.schedule.get_watermark_ms(index) >= close_ms
+            ]
+        return max((min(tap_times_ms, default=math.inf), tap) for tap, tap_times_ms in times_ms.items())
+
+    def list_late_rounds(self, hour_ms: int) -> list[int]:
+        return [index for index, changes in self.probes.late_changes.items() if hour_ms in changes]
+
+    def find_late_rounds(self, hour_ms: int, byte_count: int) -> set[int]:
+        """Returns the late rounds whose bytes in the hour add up to `byte_count`, or none if no subset does."""
+        rounds = self.list_late_rounds(hour_ms)
+        for subset in (subset for size in range(len(rounds) + 1) for subset in combinations(rounds, size)):
+            if sum(self.probes.late_changes[index][hour_ms][LATE_BYTES_KEY] for index in subset) == byte_count:
+                return set(subset)
+        return set()
+
+    def find_included_rounds(self, version: Version) -> set[int]:
+        return self.find_late_rounds(version.hour_ms, version.totals[LATE_BYTES_KEY])
+
+    def find_withdrawn_rounds(self, version: Version) -> set[int]:
+        return self.find_late_rounds(version.hour_ms, version.withdrawn_bytes.get(LATE_TAP, 0))
+
+    def find_accounted_rounds(self, version: Version) -> set[int]:
+        return self.find_included_rounds(version) | self.find_withdrawn_rounds(version)
+
+    def count_input_intervals(self, hour_ms: int) -> int:
+        start_ms = max(hour_ms, self.schedule.start_ms)
+        end_ms = min(hour_ms + HOUR_MS, self.schedule.start_ms + self.schedule.duration_ms)
+        return len(range(start_ms - start_ms % INTERVAL_MS, end_ms, INTERVAL_MS))
+
+    def find_coverage(self, hour_ms: int) -> dict[str, Json]:
+        """Returns each link's row in the last recorded statement of the hour."""
+        return {
+            row["name"]: row
+            for command in self.history.list_commands("statement")
+            if parse_time_ms(command.get_option("--from")) == hour_ms
+            for row in json.loads(command.output)["usage"]
+            if row["kind"] == "link"
+        }
+
+    def compute_expected_totals(self, version: Version) -> Totals:
+        expected = self.on_time_totals[version.hour_ms].copy()
+        for index in self.find_included_rounds(version):
+            expected.update(self.probes.late_changes[index][version.hour_ms])
+        if version.is_reclassified:
+            for key in [key for key in expected if key.table == "rows" and key.name in RENAMED_LABELS]:
+                expected[key._replace(name=RENAMED_LABELS[key.name])] = expected.pop(key)
+        return expected
