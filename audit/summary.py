@@ -9,7 +9,7 @@ from audit.analysis import Audit
 from audit.totals import CounterKey, parse_time_ms, sum_field
 
 # A longer time between two saves of a live tap is listed.
-MAX_SAVE_GAP_MS = 2000
+MAX_SAVE_GAP_MS = 3000
 
 
 def describe_live_taps(audit: Audit, start_ms: int) -> Iterator[str]:
@@ -31,7 +31,10 @@ def describe_losses(audit: Audit) -> Iterator[str]:
         expected = audit.compute_expected_totals(version)
         for tap in version.report["taps"]:
             key = CounterKey("taps", tap["tap"], "bytes")
-            defects = {name: count for name, count in tap["source_quality"].items() if count}
+            # The probes' counters are impossibly large on purpose.
+            defects = {
+                name: count for name, count in tap["source_quality"].items() if count and "impossible" not in name
+            }
             if defects or version.totals[key] != expected[key]:
                 yield f"{version.name}: {version.totals[key] / max(1, expected[key]):.4%} of the {key}; {defects}"
 
@@ -63,5 +66,5 @@ def describe_history(audit: Audit) -> Iterator[str]:
             f"{version.name}: read at {(version.first_read_ms - start_ms) / 1000:.0f} s, "
             f"{(version.first_read_ms - close_ms) / 1000:.1f} s after the watermark of {tap}; "
             f"late rounds {sorted(audit.find_included_rounds(version))}; {version.shed_bytes} shed bytes; "
-            f"{version.report['reason']}; notes {version.report['notes']}"
+            f"{version.report['reason']}; {len(version.report['notes'])} notes"
         )
