@@ -1,9 +1,11 @@
 //! Sends requests about a stream's batches to whichever nodes hold them.
 
-use crate::protocol::{Page, ReadSliceIndex, SliceIndex};
+use crate::protocol::{GetReadDelay, Page, ReadSliceIndex, SliceIndex};
 use crate::services::Services;
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use splitpath_control::state::membership::MembershipState;
 use splitpath_control::state::processing::BlockSelection;
 use splitpath_control::state::streams::COPY_COUNT;
@@ -17,6 +19,12 @@ use tokio::time::Instant;
 const HOLDER_TIMEOUT: Duration = Duration::from_secs(30);
 /// An unreachable node is asked last for this multiple of the time that the failed call took.
 const PENALTY_FACTOR: u32 = 4;
+/// While a call is unanswered, the holder is asked this often whether its disk is the cause.
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// A call is hedged once a read of the holder has waited this long for the disk.
+const STALLED_READ_DELAY_MS: u64 = 1500;
+/// A holder with a stalled disk is asked last for this long.
+const STALL_PENALTY: Duration = Duration::from_secs(30);
 const MAX_REPORTED_CAUSE_COUNT: usize = 3;
 
 /// The outcomes of earlier calls, which order the candidates of later ones.
@@ -116,8 +124,8 @@ impl Services {
         loop {
             sequences = sequences.difference(&get_skipped(&self.control.get_state()));
             let first_sequence = sequences.iter().next()?;
-            let request = create_request(sequences.clone());
-            let attempt = || self.call_any_holder(stream, first_sequence, preferred_holder, &request);
+            let create_request = || create_request(sequences.clone());
+            let attempt = || self.call_any_holder(stream, first_sequence, preferred_holder, create_request);
             tokio::select! {
                 biased;
                 response = self.retry_until_success(format!("reading stream {stream}"), attempt) => return Some(response),
@@ -126,18 +134,55 @@ impl Services {
         }
     }
 
+    /// Returns once `node` reports a stalled disk. A timeout could not tell that from a wait for cache space or for a
+    /// core, and hedging those would hash every chunk of a backlog twice.
+    async fn wait_for_stalled_disk(&self, node: NodeId) {
+        loop {
+            tokio::time::sleep(PROBE_INTERVAL).await;
+            let response = self.call_node(node, &GetReadDelay, PROBE_INTERVAL).await;
+            if response.is_ok_and(|(delay_ms, _)| delay_ms >= STALLED_READ_DELAY_MS) {
+                return;
+            }
+        }
+    }
+
+    /// `create_request` runs for each candidate, because a request can depend on `is_avoiding_holder`.
     async fn call_any_holder<R: Rpc>(
         &self,
         stream: StreamId,
         first_sequence: u64,
         preferred_holder: NodeId,
-        request: &R,
+        create_request: impl Fn() -> R,
     ) -> Result<(R::Response, Bytes)> {
         let mut tried_nodes = BTreeSet::new();
         let (mut causes, mut permanent_errors) = (Vec::new(), Vec::new());
-        while let Some(node) = self.choose_candidate(stream, preferred_holder, &tried_nodes) {
-            let started_at = Instant::now();
-            let result = self.call_node(node, request, HOLDER_TIMEOUT).await;
+        // A hedged call keeps running, since its holder may have the only copy.
+        let (mut calls, mut unhedged_node) = (FuturesUnordered::new(), None);
+        loop {
+            if unhedged_node.is_none()
+                && let Some(node) = self.choose_candidate(stream, preferred_holder, &tried_nodes)
+            {
+                let (request, started_at) = (create_request(), Instant::now());
+                calls.push(async move { (node, started_at, self.call_node(node, &request, HOLDER_TIMEOUT).await) });
+                tried_nodes.insert(node);
+                unhedged_node = Some(node);
+            }
+            let stalled_node = async move {
+                self.wait_for_stalled_disk(unhedged_node?).await;
+                unhedged_node
+            };
+            let finished_call = tokio::select! {
+                biased;
+                finished_call = calls.next() => finished_call,
+                Some(node) = stalled_node => {
+                    tracing::info!("hedging a read of stream {stream}: the disk of node {node:016x} is stalled");
+                    self.holder_history.lock().penalty_deadlines.insert(node, Instant::now() + STALL_PENALTY);
+                    unhedged_node = None;
+                    continue;
+                }
+            };
+            let Some((node, started_at, result)) = finished_call else { break };
+            unhedged_node.take_if(|unhedged| *unhedged == node);
             let mut history = self.holder_history.lock();
             let error = match result {
                 Ok(response) => {
@@ -149,7 +194,6 @@ impl Services {
             if matches!(error, RpcError::Unreachable(_)) {
                 history.penalty_deadlines.insert(node, Instant::now() + started_at.elapsed() * PENALTY_FACTOR);
             }
-            tried_nodes.insert(node);
             causes.push(error.to_string());
             permanent_errors.extend(Some(error).filter(RpcError::is_permanent));
         }

@@ -41,6 +41,17 @@ impl Rpc for PollNode {
     type Response = NodeReport;
 }
 
+/// Returns the age, in milliseconds, of a holder's oldest unfinished read of its log.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct GetReadDelay;
+
+impl Rpc for GetReadDelay {
+    const METHOD: u16 = 331;
+    const LANE: Lane = Lane::Control;
+    const ACCESS: Access = Access::Node;
+    type Response = u64;
+}
+
 /// A holder's answer for a non-empty prefix of the requested batches. The caller requests the rest again.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Page<T> {

@@ -22,7 +22,6 @@ type BlockKey = u64;
 pub struct BatchBuilder {
     limits: Limits,
     watermark_ms: u64,
-    cumulative_quality: SourceQuality,
     quality: BatchQuality,
     totals: StreamTotals,
     record_count: usize,
@@ -41,7 +40,6 @@ impl BatchBuilder {
         Self {
             limits: get_limits(),
             watermark_ms,
-            cumulative_quality: SourceQuality::default(),
             quality: BatchQuality::default(),
             totals: StreamTotals::default(),
             record_count: 0,
@@ -55,7 +53,7 @@ impl BatchBuilder {
     /// Returns a builder whose first batch follows `prefix`.
     pub fn resume_after(prefix: &SavedPrefix) -> Self {
         Self {
-            cumulative_quality: prefix.cumulative_quality,
+            quality: BatchQuality::new(prefix.cumulative_quality),
             totals: prefix.totals.clone(),
             ..Self::new(prefix.watermark_ms)
         }
@@ -163,17 +161,22 @@ impl BatchBuilder {
             self.writers.write_blocks(self.record_count, std::mem::take(&mut self.writer_indexes).into_values());
         self.recent_blocks.fill(NO_BLOCK);
         (self.record_count, self.variable_bytes) = (0, 0);
+        // A final watermark can be years after the input, and its own hour stays open.
+        let input_watermark_ms = match self.watermark_ms {
+            0 if progress.is_finished => progress.watermark_ms.saturating_sub(INTERVAL_MS),
+            previous_ms if progress.is_finished => previous_ms,
+            previous_ms => previous_ms.max(progress.watermark_ms),
+        };
         self.watermark_ms = self.watermark_ms.max(progress.watermark_ms);
         blocks.iter().for_each(|block| self.totals.add_block(block));
-        self.quality.undated += progress.quality;
-        let quality = self.quality.finish_batch(&blocks, self.watermark_ms);
-        self.cumulative_quality += quality.iter().map(|dated| dated.quality).sum();
-        self.cumulative_quality.estimated_bytes += blocks.iter().map(|block| block.estimated_bytes).sum::<u128>();
+        self.quality.add_undated(progress.quality);
+        let quality = self.quality.finish_batch(&blocks, input_watermark_ms);
+        self.quality.cumulative.estimated_bytes += blocks.iter().map(|block| block.estimated_bytes).sum::<u128>();
         let header = BatchHeader {
             watermark_ms: self.watermark_ms,
             source_position: progress.position.clone(),
             quality,
-            cumulative_quality: self.cumulative_quality,
+            cumulative_quality: self.quality.cumulative,
             totals: self.totals.clone(),
             blocks,
         };

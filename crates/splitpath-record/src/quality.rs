@@ -144,11 +144,29 @@ pub(crate) struct BatchQuality {
     /// By (start, end) of the time range.
     dated: BTreeMap<(u64, u64), SourceQuality>,
     /// Waits for a batch with a watermark or a record, which gives it a time.
-    pub undated: SourceQuality,
+    undated: SourceQuality,
+    /// The slices of the latest batch that has records.
+    recent_time_ms: Range<u64>,
+    /// All counters of the tap so far, including those that have no time yet.
+    pub cumulative: SourceQuality,
 }
 
 impl BatchQuality {
-    pub fn add_dated(&mut self, time_ms: Range<u64>, mut quality: SourceQuality) {
+    pub fn new(cumulative: SourceQuality) -> Self {
+        Self { cumulative, ..Self::default() }
+    }
+
+    pub fn add_undated(&mut self, quality: SourceQuality) {
+        self.cumulative += quality;
+        self.undated += quality;
+    }
+
+    pub fn add_dated(&mut self, time_ms: Range<u64>, quality: SourceQuality) {
+        self.cumulative += quality;
+        self.insert_range(time_ms, quality);
+    }
+
+    fn insert_range(&mut self, time_ms: Range<u64>, mut quality: SourceQuality) {
         if quality == SourceQuality::default() {
             return;
         }
@@ -186,16 +204,20 @@ impl BatchQuality {
         }
     }
 
-    /// Returns the counters of the batch that has `blocks` and `watermark_ms`.
+    /// Returns the counters of the batch that has `blocks`. The input has reached `watermark_ms`.
     pub fn finish_batch(&mut self, blocks: &[BlockInfo], watermark_ms: u64) -> Vec<DatedQuality> {
-        // Input without a time belongs near its neighbours. A final watermark can be years after them.
+        // Input without a time belongs near its neighbours.
         let time_ms = match (blocks.first(), blocks.last()) {
-            (Some(first), Some(last)) => first.slice_start_ms..last.slice_start_ms + SLICE_MS,
+            (Some(first), Some(last)) => {
+                self.recent_time_ms = first.slice_start_ms..last.slice_start_ms + SLICE_MS;
+                self.recent_time_ms.clone()
+            }
+            _ if self.recent_time_ms.end > watermark_ms => self.recent_time_ms.clone(),
             _ => watermark_ms..watermark_ms,
         };
         if time_ms.start > 0 {
             let quality = std::mem::take(&mut self.undated);
-            self.add_dated(time_ms, quality);
+            self.insert_range(time_ms, quality);
         }
         let create_entry = |((start_ms, end_ms), quality)| DatedQuality { time_ms: start_ms..end_ms, quality };
         std::mem::take(&mut self.dated).into_iter().map(create_entry).collect()

@@ -238,6 +238,27 @@ fn defects_wait_for_a_batch_that_has_a_time() {
 }
 
 #[test]
+fn defects_without_a_time_count_at_once_and_only_once() {
+    let quality = splitpath_record::SourceQuality { rejected_records: 1, ..Default::default() };
+    let mut builder = BatchBuilder::new(0);
+    let rejected_counts = [0, 0, MIN_TIME_MS].map(|watermark_ms| {
+        let batch = builder.finish(&SourceProgress { watermark_ms, quality, ..Default::default() });
+        batch.header.cumulative_quality.rejected_records
+    });
+    assert_eq!(rejected_counts, [1, 2, 3]);
+}
+
+#[test]
+fn defect_at_the_end_of_a_run_precedes_the_final_watermark() {
+    let quality = splitpath_record::SourceQuality { rejected_records: 1, ..Default::default() };
+    let final_ms = MIN_TIME_MS + 1000 * INTERVAL_MS;
+    let progress = SourceProgress { watermark_ms: final_ms, quality, is_finished: true, ..Default::default() };
+    for (previous_ms, expected_ms) in [(MIN_TIME_MS, MIN_TIME_MS), (0, final_ms - INTERVAL_MS)] {
+        assert_eq!(BatchBuilder::new(previous_ms).finish(&progress).header.quality[0].time_ms.start, expected_ms);
+    }
+}
+
+#[test]
 fn loss_marks_every_interval_of_its_range_and_counts_once() {
     use splitpath_record::SourceQuality;
     use splitpath_record::time::{INTERVAL_MS, MIN_TIME_MS};

@@ -6,6 +6,7 @@ mod budget;
 mod cleanup;
 mod config;
 mod ledger_service;
+mod pending_reads;
 pub mod protocol;
 mod repair;
 mod saved_prefixes;

@@ -1,6 +1,7 @@
 //! A node's handle to its log and to the cluster's blobs.
 
 use crate::budget::{DiskUsage, WritePriority};
+use crate::pending_reads::PendingReads;
 use crate::{ReplicationStatus, StorageConfig, batch_transfer, blobs, repair, stream_service};
 use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
@@ -73,6 +74,7 @@ pub struct SharedStorage {
     pub(crate) checkpoint_bytes: AtomicU64,
     pub(crate) counters: Mutex<StorageCounters>,
     pub(crate) replication_status: Mutex<Option<ReplicationStatus>>,
+    pending_reads: PendingReads,
     /// The error of each disk activity whose latest attempt failed.
     failures: Mutex<BTreeMap<&'static str, String>>,
 }
@@ -108,6 +110,7 @@ impl Storage {
             file_system_bytes: AtomicU64::default(),
             checkpoint_bytes: AtomicU64::default(),
             counters: Mutex::default(),
+            pending_reads: PendingReads::default(),
             replication_status: Mutex::default(),
             failures: Mutex::default(),
         }));
@@ -218,17 +221,22 @@ impl Storage {
         sequences: &SequenceSet,
         time_ms: Range<u64>,
     ) -> Result<Vec<StoredBlock>> {
-        self.log.list_blocks(stream, sequences, time_ms).await
+        self.pending_reads.track_read(self.log.list_blocks(stream, sequences, time_ms)).await
     }
 
     /// See [`Log::list_quality`].
     pub async fn list_quality(&self, stream: StreamId, sequences: &SequenceSet) -> Result<Vec<(u64, DatedQuality)>> {
-        self.log.list_quality(stream, sequences).await
+        self.pending_reads.track_read(self.log.list_quality(stream, sequences)).await
     }
 
     /// See [`Log::read_blocks`].
     pub async fn read_blocks(&self, blocks: &[StoredBlock]) -> Result<Vec<Bytes>> {
-        self.log.read_blocks(blocks).await
+        self.pending_reads.track_read(self.log.read_blocks(blocks)).await
+    }
+
+    /// Returns for how long the oldest unfinished read of the log has waited for the disk.
+    pub fn get_read_delay(&self) -> Duration {
+        self.pending_reads.get_oldest_age()
     }
 
     /// Fails unless `node` is this node. A node with an empty disk can reuse the address of another.

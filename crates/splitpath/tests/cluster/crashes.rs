@@ -40,3 +40,31 @@ fn all_nodes_killed_and_restarted() {
         expect_success(&mut cluster.build_up_command(3));
     });
 }
+
+/// Holds a write lease (`F_SETLEASE`, `F_WRLCK`) on each file of `directory`, so that opening it blocks for 45 s.
+fn block_file_opens(directory: &std::path::Path) -> Process {
+    let script = "$SIG{IO} = 'IGNORE'; for (@ARGV) { open $files{$_}, '<', $_; fcntl $files{$_}, 1024, 1 or die $! } \
+                  print 'leased'; close STDOUT; sleep";
+    let paths = std::fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
+    let mut command = std::process::Command::new("perl");
+    let mut process = Process::spawn(command.args(["-e", script]).args(paths).stdout(std::process::Stdio::piped()));
+    assert_eq!(std::io::read_to_string(process.0.stdout.take().unwrap()).unwrap(), "leased");
+    process
+}
+
+#[test]
+fn reads_from_a_hung_disk_are_hedged() {
+    let trace = TestTrace::generate("--taps 7 --rate 50 --duration 60s");
+    let cluster = TestCluster::start(3, &trace.taps, &trace.get_rules_path());
+    // Nothing is read before the last tap has a watermark.
+    let (last_tap, other_taps) = trace.taps.split_last().unwrap();
+    other_taps.iter().for_each(|tap| cluster.start_tap(&trace, tap, "").wait_for_success());
+    // The restart closes the active segment.
+    cluster.stop_nodes();
+    expect_success(&mut cluster.build_up_command(3));
+    let _lease_holder = block_file_opens(&cluster.directory.path().join("node-2/storage/log"));
+    cluster.start_tap(&trace, last_tap, "").wait_for_success();
+    cluster.wait_for_truth(&trace);
+    let read_log = |number| std::fs::read_to_string(cluster.directory.path().join(format!("node-{number}.log")));
+    assert!((1..=3).any(|number| read_log(number).unwrap().contains("hedging a read")));
+}

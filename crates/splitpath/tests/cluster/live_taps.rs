@@ -165,6 +165,31 @@ fn standard_input_and_a_watched_directory_give_the_ground_truth() {
 }
 
 #[test]
+fn run_with_only_invalid_input_shows_in_status_on_every_route() {
+    let trace = TestTrace::generate("--taps 4 --rate 1 --duration 10s");
+    let cluster = TestCluster::start(2, &trace.taps, &trace.get_rules_path());
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("flows.csv");
+    let content = "start,end,protocol,src_ip,dst_ip,src_port,dst_port,bytes\nx,x,6,10.0.0.1,10.0.0.2,1,2,70\n";
+    fs::write(&path, content).unwrap();
+    expect_success(cluster.build_tap_command("link01", "--stdin").stdin(fs::File::open(&path).unwrap()));
+    let _watcher = Process::spawn(cluster.build_tap_command("link02", "").arg("--watch").arg(directory.path()));
+    // An IPFIX message of 20 bytes whose only set claims 200.
+    let message = [&[0, 10, 0, 20][..], &[0; 12], &[1, 0, 0, 200]].concat();
+    let (_udp_tap, address) = start_listening_tap(&cluster, "link03", "udp", "");
+    std::net::UdpSocket::bind("127.0.0.1:0").unwrap().send_to(&message, address).unwrap();
+    let (_tcp_tap, address) = start_listening_tap(&cluster, "link04", "tcp", "");
+    TcpStream::connect(address).unwrap().write_all(&message).unwrap();
+    wait_until(|| {
+        let status = cluster.fetch_status();
+        let alarms = status["alarms"].to_string();
+        let is_rejected = |index: usize| status["taps"][index]["source_quality"]["rejected_records"] == 1;
+        let has_alarm_for_each_tap = status["conditions"].to_string().matches("lost_input").count() == 4;
+        (is_rejected(0) && is_rejected(1) && has_alarm_for_each_tap).then_some(()).ok_or(alarms)
+    });
+}
+
+#[test]
 fn sampling_marks_every_hour_and_defects_reach_status_and_report() {
     let trace = TestTrace::generate("--taps 1 --rate 0.1 --duration 3h");
     let cluster = TestCluster::start(2, &trace.taps, &trace.get_rules_path());
