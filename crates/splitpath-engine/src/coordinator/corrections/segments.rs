@@ -20,6 +20,16 @@ fn get_max_key_count(config: &EngineConfig) -> u64 {
     config.step_bytes / 4
 }
 
+/// Returns up to how many changed keys of a segment with `log_bytes` cost less on one node than all keys on all nodes.
+fn get_max_filtered_key_count(config: &EngineConfig, log_bytes: u64, owner_count: usize) -> u64 {
+    /// Above the stored size of a typical flow, since every holder must also load the keys.
+    const LOG_BYTES_PER_KEY: u64 = 64;
+    /// Bounds the memory of the key set on every holder.
+    const MAX_FACTOR: u64 = 16;
+    let min_count = get_max_key_count(config);
+    (log_bytes / LOG_BYTES_PER_KEY / owner_count.max(1) as u64).clamp(min_count, min_count * MAX_FACTOR)
+}
+
 /// Returns the stored size of all input up to the checkpoint before `time_ms`, and up to the one after it.
 pub(super) fn get_enclosing_bytes(live: &Track, time_ms: &Range<u64>) -> Range<u64> {
     let next = live.checkpoints.range(time_ms.end.max(time_ms.start)..).next();
@@ -68,7 +78,9 @@ pub(super) fn plan_segment(
         }
         (key_count, changes_until_ms) = (key_count.saturating_add(record_count), time_ms.end.min(end_ms));
     }
-    let (is_filtered, has_changes) = (key_count <= max_key_count, changes_until_ms > start_ms);
+    let owner_count = state.membership.assignment.len();
+    let is_filtered = key_count <= get_max_filtered_key_count(config, log_bytes.end - log_bytes.start, owner_count);
+    let has_changes = changes_until_ms > start_ms;
     if may_shorten && (has_changes || !is_filtered) {
         end_ms = end_ms.min(changes_until_ms + expiry_ms);
     }
@@ -180,4 +192,10 @@ mod tests {
         let expected = [(get_close_ms(2), false), (get_close_ms(2) + 20 * MINUTE_MS, false), (get_close_ms(3), true)];
         assert!(plans.iter().map(|plan| (plan.time_ms.end, plan.is_filtered)).eq(expected));
     }
+}
+
+#[test]
+fn filter_limit_grows_with_the_log_of_each_owner() {
+    let get_limit = |log_bytes| get_max_filtered_key_count(&EngineConfig::default(), log_bytes, 24);
+    assert_eq!([0, 6 << 30, 1 << 50].map(get_limit), [1 << 20, 4 << 20, 16 << 20]);
 }
