@@ -110,7 +110,10 @@ pub struct HandoverBounds {
 }
 
 /// The first pass over the unread messages of a spool, which finds the anchors.
-pub struct AnchorSearch(Handover);
+pub struct AnchorSearch {
+    handover: Handover,
+    has_older_message: bool,
+}
 
 impl AnchorSearch {
     /// `saved` is the progress of the other process, which was fenced before `now_ms`.
@@ -123,13 +126,14 @@ impl AnchorSearch {
             successor: None,
             continued_ms: 0,
         };
-        Self(Handover {
+        let handover = Handover {
             sessions: saved.sessions.iter().map(inherit_session).collect(),
             bounds,
             drained_ms: saved.drained_ms,
             end_ms: now_ms + MAX_ARRIVAL_DIFFERENCE_MS,
             following_keys: BTreeSet::new(),
-        })
+        };
+        Self { handover, has_older_message: false }
     }
 
     /// Finds the anchors that precede the spool's messages, from the state that they left in `collector`.
@@ -151,12 +155,19 @@ impl AnchorSearch {
         let anchor = Anchor { key: SenderKey::new(exporter, &message), digest: compute_digest(bytes), received_ms };
         let phase = if is_read { Phase::AfterAnchor } else { Phase::BeforeAnchor };
         self.add_anchor(anchor, phase, |saved| saved.recent_digests.contains(&anchor.digest));
+        self.has_older_message |=
+            find_domain_sessions(&mut self.handover.sessions, &anchor.key).iter().any(|session| {
+                let sequence = &session.saved.sequence;
+                session.key.has_same_origin(&anchor.key)
+                    && sequence.contains_number(message.sequence)
+                    && sequence.get_settled().is_some_and(|settled| message.time.unix_ms < settled.time.unix_ms)
+            });
     }
 
     fn add_anchor(&mut self, anchor: Anchor, phase: Phase, is_latest: impl Fn(&SessionProgress) -> bool) {
         // A router can send its copies from two ports or addresses, but two senders can also send equal templates.
         let measure_similarity = |key: &SenderKey| (key.has_same_origin(&anchor.key), *key == anchor.key);
-        let sessions = find_domain_sessions(&mut self.0.sessions, &anchor.key);
+        let sessions = find_domain_sessions(&mut self.handover.sessions, &anchor.key);
         let max_similarity = sessions.iter().map(|session| measure_similarity(&session.key)).max();
         for session in sessions.iter_mut().filter(|session| Some(measure_similarity(&session.key)) == max_similarity) {
             let has_same_origin = |anchor: &Anchor| anchor.key.has_same_origin(&session.key);
@@ -168,8 +179,13 @@ impl AnchorSearch {
         }
     }
 
+    /// Returns whether this copy of the export begins before the saved messages end.
+    pub fn has_overlap(&self) -> bool {
+        self.has_older_message || self.handover.sessions.iter().any(|session| session.anchor.is_some())
+    }
+
     pub fn into_handover(self) -> Handover {
-        self.0
+        self.handover
     }
 }
 
@@ -251,7 +267,16 @@ impl Handover {
                 let has_number = |key| sessions.entries[&key].session.sequence.contains_number(message.sequence);
                 let is_restart =
                     message.sequence <= 1 && sessions.find_session(exporter, &message).is_some_and(has_number);
-                session.is_saved(&message, compute_digest(bytes), received_ms, is_restart)
+                let digest = compute_digest(bytes);
+                // The anchor can still have been in the socket's buffer during the search.
+                if session.anchor.is_none()
+                    && session.successor.is_none()
+                    && session.saved.recent_digests.contains(&digest)
+                {
+                    session.anchor = Some(Anchor { key, digest, received_ms });
+                    progress.record_proof(&session.key);
+                }
+                session.is_saved(&message, digest, received_ms, is_restart)
             }
             _ => can_be_saved && received_ms + RETAINED_OVERLAP_MS < self.drained_ms,
         };

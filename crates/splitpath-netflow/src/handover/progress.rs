@@ -222,6 +222,11 @@ impl ExportProgress {
         }
     }
 
+    /// Records that this process has received one of the latest saved messages of `key`.
+    pub(super) fn record_proof(&mut self, key: &SenderKey) {
+        self.sessions.entry(*key).and_modify(|session| session.unproven_until_ms = None);
+    }
+
     /// Returns whether the exporter has left the session `key` for one on another source port.
     fn has_successor(&self, key: &SenderKey) -> bool {
         let ended_ms = self.sessions.get(key).map_or(u64::MAX, |session| session.received_ms + MIN_PROOF_TIMEOUT_MS);

@@ -128,6 +128,10 @@ impl SpoolCursor {
         })
     }
 
+    pub fn get_read_segment(&self) -> SegmentId {
+        self.reader.end.segment
+    }
+
     /// Prepares `read_records` to continue after the position, which was saved with `watermark_ms`.
     pub fn resume_saving(&mut self, watermark_ms: u64) -> Result<()> {
         let (lengths, is_standby) = (self.intake.list_segments(), self.options.is_standby);
@@ -173,7 +177,9 @@ impl SpoolCursor {
         }
         let previous_run_id = self.position.get_last_offset().unwrap_or_default().segment.run_id;
         // The other spool's unread input can also be saved if this spool has deleted input, or a third one preceded it.
-        let is_replacement = self.decoder.drained_ms == 0 && !self.position.progress.has_inherited_sessions();
+        // Arrival times do not show when the input began either, if it has waited in the socket's buffer.
+        let is_replacement =
+            self.decoder.drained_ms == 0 && !search.has_overlap() && !self.position.progress.has_inherited_sessions();
         self.position.successor_starts_ms.insert(previous_run_id, if is_replacement { first_received_ms } else { 0 });
         Ok(search.into_handover())
     }

@@ -19,6 +19,7 @@ use splitpath_runtime::os::OsHost;
 use splitpath_runtime::{Disk, Host};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 /// A standby lacks an exporter whose latest message reached the active tap this much later.
 const MISSING_EXPORTER_TIMEOUT_MS: u64 = 30_000;
@@ -50,6 +51,8 @@ pub struct SpoolSource {
     membership: Option<GroupMembership>,
     /// The intake's latest overrun when saving resumed.
     known_overrun_ms: u64,
+    /// The last segment that was saved at `resume_from`, until any segment is released.
+    resumed_segment: Option<SegmentId>,
 }
 
 impl SpoolSource {
@@ -89,7 +92,14 @@ impl SpoolSource {
             group: Arc::default(),
         };
         Ok((
-            Self { spool: Arc::new(spool), options, cursor: None, membership: None, known_overrun_ms: 0 },
+            Self {
+                spool: Arc::new(spool),
+                options,
+                cursor: None,
+                membership: None,
+                known_overrun_ms: 0,
+                resumed_segment: None,
+            },
             SpoolWriter::begin_run(intake)?,
         ))
     }
@@ -98,7 +108,14 @@ impl SpoolSource {
     pub fn create_link_source(&self, link: LinkOptions) -> Self {
         let mut options = self.options.clone();
         options.decode.link = link;
-        Self { spool: self.spool.clone(), options, cursor: None, membership: None, known_overrun_ms: 0 }
+        Self {
+            spool: self.spool.clone(),
+            options,
+            cursor: None,
+            membership: None,
+            known_overrun_ms: 0,
+            resumed_segment: None,
+        }
     }
 
     pub fn get_intake_handle(&self) -> IntakeHandle {
@@ -135,8 +152,23 @@ impl SpoolSource {
             return Ok(progress);
         }
         let progress = cursor.finish_read(builder, 0, Defects::default())?;
-        self.resume_from(&progress.position, progress.watermark_ms)?;
+        self.restart_cursor(&progress.position, progress.watermark_ms)?;
         self.read_link_records(builder, max_record_count)
+    }
+
+    fn restart_cursor(&mut self, position: &[u8], watermark_ms: u64) -> Result<()> {
+        (self.cursor, self.membership) = (None, None);
+        self.known_overrun_ms = self.spool.intake.get_overrun_ms();
+        let mut cursor = self.open_cursor(SpoolPosition::decode(position)?).with_context(|| self.describe_failure())?;
+        cursor.resume_saving(watermark_ms).with_context(|| self.describe_failure())?;
+        self.cursor = Some(cursor);
+        Ok(())
+    }
+
+    fn find_last_saved_segment(&self, position: &[u8]) -> Result<Option<SegmentId>> {
+        // After a takeover, the position ends in the other spool until this one gets input, which a full one cannot.
+        let (position, segments) = (SpoolPosition::decode(position)?, self.spool.intake.list_segments());
+        Ok(segments.into_keys().rfind(|&segment| position.covers_segment(segment, 1)))
     }
 
     /// Deletes the segments that no link needs, given that this link needs no entry before `last_segment`.
@@ -172,26 +204,27 @@ impl Clone for SpoolSource {
 
 impl Source for SpoolSource {
     fn resume_from(&mut self, position: &[u8], watermark_ms: u64) -> Result<()> {
-        (self.cursor, self.membership) = (None, None);
-        self.known_overrun_ms = self.spool.intake.get_overrun_ms();
-        let mut cursor = self.open_cursor(SpoolPosition::decode(position)?).with_context(|| self.describe_failure())?;
-        cursor.resume_saving(watermark_ms).with_context(|| self.describe_failure())?;
-        self.cursor = Some(cursor);
-        Ok(())
+        self.resumed_segment = self.find_last_saved_segment(position)?;
+        self.restart_cursor(position, watermark_ms)
     }
 
     fn read_records(&mut self, builder: &mut BatchBuilder, max_record_count: usize) -> Result<SourceProgress> {
         // A standby continues after the last saved message, so nothing that follows a gap may be saved.
         let is_overrun = self.options.is_standby && self.spool.intake.get_overrun_ms() != self.known_overrun_ms;
         ensure!(!is_overrun, InputOverrunError);
+        // If a seal has saved all of a full spool, no new batch follows that would release it.
+        let read_segment = self.cursor.as_ref().map(SpoolCursor::get_read_segment);
+        if self.spool.intake.is_spool_full.load(Ordering::Acquire)
+            && let Some(segment) = self.resumed_segment.take_if(|segment| Some(*segment) <= read_segment)
+        {
+            self.release_segments(segment)?;
+        }
         self.read_link_records(builder, max_record_count).with_context(|| self.describe_failure())
     }
 
     fn release_saved(&mut self, position: &[u8]) -> Result<()> {
-        // After a takeover, the position ends in the other spool until this one gets input, which a full one cannot.
-        let (position, segments) = (SpoolPosition::decode(position)?, self.spool.intake.list_segments());
-        let last_segment = segments.into_keys().rfind(|&segment| position.covers_segment(segment, 1));
-        self.release_segments(last_segment.unwrap_or_default())
+        self.resumed_segment = None;
+        self.release_segments(self.find_last_saved_segment(position)?.unwrap_or_default())
     }
 
     fn follow_position(&mut self, position: &[u8]) -> Result<()> {

@@ -180,6 +180,51 @@ async fn paused_standby_repeats_nothing_of_routers_with_equal_templates() {
     assert_eq!(fixture.saved_byte_counts, Vec::from_iter(0..40));
 }
 
+#[tokio::test(start_paused = true)]
+async fn messages_that_wait_in_a_socket_buffer_are_neither_repeated_nor_marked() {
+    let mut fixture = Fixture::new();
+    fixture.options.is_standby = true;
+    let mut messages = vec![fixture.exporter.encode_record_templates()];
+    messages.extend((0..40).map(|index| fixture.encode_records([index])));
+    let receive_messages = |tap: &TapHost, indexes: std::ops::Range<usize>| {
+        messages[indexes].iter().for_each(|message| tap.writer.append_message(create_sender(0, 9000), message));
+    };
+    let mut first = TapHost::start(&SimulatedHost::new(0), &fixture);
+    first.take_over(&fixture);
+    receive_messages(&first, 0..10);
+    first.save_after(&mut fixture, 1).await;
+    receive_messages(&first, 10..20);
+    first.writer.sync_group().unwrap();
+    // The second process starts long after its socket.
+    advance(Duration::from_secs(10)).await;
+    let mut second = TapHost::start(&SimulatedHost::new(1), &fixture);
+    receive_messages(&second, 0..41);
+    second.writer.sync_group().unwrap();
+    second.take_over(&fixture);
+    second.save_after(&mut fixture, 1).await;
+    first.take_over(&fixture);
+    receive_messages(&first, 20..41);
+    first.save_after(&mut fixture, 3000).await;
+    assert_eq!(fixture.saved_byte_counts, Vec::from_iter(0..40));
+    assert_eq!(fixture.quality, SourceQuality::default());
+}
+
+#[tokio::test(start_paused = true)]
+async fn full_spool_is_freed_if_only_a_seal_has_saved_it() {
+    let mut fixture = Fixture::new();
+    fixture.options.max_spool_bytes = 64 << 10;
+    let mut tap = TapHost::start(&SimulatedHost::new(0), &fixture);
+    tap.take_over(&fixture);
+    while tap.host.sync_input(&mut tap.writer) {
+        tap.writer.append_message(create_sender(0, 9000), &fixture.exporter.encode_record_templates());
+    }
+    fixture.save_batch(&mut tap.source, 1 << 20);
+    assert!(!tap.host.sync_input(&mut tap.writer));
+    tap.take_over(&fixture);
+    (0..2).for_each(|_| _ = fixture.save_batch(&mut tap.source, 1 << 20));
+    assert!(tap.host.sync_input(&mut tap.writer));
+}
+
 /// Sends the messages `0..5` to one process and `next_indexes` to the next one, and returns the resulting defects.
 async fn restart_tap(keeps_spool: bool, next_indexes: std::ops::Range<usize>) -> SourceQuality {
     let (mut fixture, hosts) = (Fixture::new(), [0, 1].map(SimulatedHost::new));
