@@ -76,6 +76,8 @@ impl Storage {
             if let Ok(Ok((local, remote))) = timeout(ZONE_HEDGE_COUNT * get_hedge_delay(length), copies).await {
                 return Ok(BlobRef { digest, length, holders: [local, remote].concat() });
             }
+            // A zone that is cut off must not keep both copies: its commit could arrive just before the zone is lost.
+            self.control.fetch_state().await.context("cannot store a blob in a second zone")?;
         }
         let holders = run_hedged(candidates, COPY_COUNT, length, write_copy);
         let holders = holders.await.with_context(|| format!("cannot store a blob on {COPY_COUNT} nodes"))?;

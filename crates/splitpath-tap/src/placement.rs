@@ -44,6 +44,8 @@ impl Placement<'_> {
             rings.iter_mut().for_each(|ring| ring.retain(|(_, member)| !member.is_draining));
         } else {
             rings = vec![rings.concat()];
+            // Any two of these may save a batch, so a seal would wait for the nodes of a destroyed zone.
+            rings[0].retain(|(_, member)| member.is_up());
         }
         for ring in &mut rings {
             ring.sort_by_key(|(node, member)| (!member.is_up(), self.avoided_nodes.contains(node)));

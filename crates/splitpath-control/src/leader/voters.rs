@@ -76,7 +76,9 @@ async fn update_voters(
     if group.get_joint_config().iter().eq([&voters]) || up_count <= voters.len() / 2 {
         return Ok(());
     }
-    let successors: Vec<_> = voters.intersection(current).copied().filter(|&node| membership.is_up(node)).collect();
+    // A node that only votes would transfer the leadership back at once.
+    let can_lead = |node: &NodeId| membership.members[node].serves_data();
+    let successors: Vec<_> = voters.intersection(current).copied().filter(can_lead).collect();
     if !voters.contains(&service.node.id) && !successors.is_empty() {
         return transfer_leadership(service, successors).await.map(drop);
     }
