@@ -183,7 +183,7 @@ async fn fold_pages<A: Send + 'static, T: Send + 'static, R: Rpc<Response = Page
         while !sequences.is_empty() {
             let create_request = prepare_request(&*accumulator.lock().await);
             let select_batches =
-                |sequences| create_request(BlockSelection { stream, sequences, time_ms: time_ms.clone() });
+                |sequences, _| create_request(BlockSelection { stream, sequences, time_ms: time_ms.clone() });
             let response =
                 services.fetch_page(stream, sequences.clone(), holder.unwrap_or_default(), select_batches).await;
             let Some((page, body)) = response else { break };

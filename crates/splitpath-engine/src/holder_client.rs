@@ -47,11 +47,6 @@ pub(crate) fn sort_by_distance(membership: &MembershipState, owner: NodeId, mut 
 }
 
 impl Services {
-    /// Whether this node asks another holder before `holder`, although the other owners probably do not.
-    pub fn is_avoiding_holder(&self, holder: NodeId) -> bool {
-        self.holder_history.lock().is_penalized(holder) && self.control.get_state().membership.is_up(holder)
-    }
-
     /// Calls `node`, and gives up as soon as the failure detector marks it as down.
     pub async fn call_node<R: Rpc>(
         &self,
@@ -79,7 +74,7 @@ impl Services {
     ) -> Vec<(T, Bytes)> {
         let mut pages = Vec::new();
         while let Some((page, body)) =
-            self.fetch_page(stream, sequences.clone(), preferred_holder, &create_request).await
+            self.fetch_page(stream, sequences.clone(), preferred_holder, |sequences, _| create_request(sequences)).await
         {
             sequences = sequences.difference(&(0..page.end_sequence).into());
             pages.push((page.content, body));
@@ -117,14 +112,14 @@ impl Services {
         stream: StreamId,
         mut sequences: SequenceSet,
         preferred_holder: NodeId,
-        create_request: impl Fn(SequenceSet) -> R,
+        create_request: impl Fn(SequenceSet, NodeId) -> R,
     ) -> Option<(R::Response, Bytes)> {
         let get_skipped = |state: &splitpath_control::ClusterState| state.processing.get_skipped_sequences(stream);
         let mut states = self.control.subscribe();
         loop {
             sequences = sequences.difference(&get_skipped(&self.control.get_state()));
             let first_sequence = sequences.iter().next()?;
-            let create_request = || create_request(sequences.clone());
+            let create_request = |node| create_request(sequences.clone(), node);
             let attempt = || self.call_any_holder(stream, first_sequence, preferred_holder, create_request);
             tokio::select! {
                 biased;
@@ -146,13 +141,12 @@ impl Services {
         }
     }
 
-    /// `create_request` runs for each candidate, because a request can depend on `is_avoiding_holder`.
     async fn call_any_holder<R: Rpc>(
         &self,
         stream: StreamId,
         first_sequence: u64,
         preferred_holder: NodeId,
-        create_request: impl Fn() -> R,
+        create_request: impl Fn(NodeId) -> R,
     ) -> Result<(R::Response, Bytes)> {
         let mut tried_nodes = BTreeSet::new();
         let (mut causes, mut permanent_errors) = (Vec::new(), Vec::new());
@@ -162,7 +156,7 @@ impl Services {
             if unhedged_node.is_none()
                 && let Some(node) = self.choose_candidate(stream, preferred_holder, &tried_nodes)
             {
-                let (request, started_at) = (create_request(), Instant::now());
+                let (request, started_at) = (create_request(node), Instant::now());
                 calls.push(async move { (node, started_at, self.call_node(node, &request, HOLDER_TIMEOUT).await) });
                 tried_nodes.insert(node);
                 unhedged_node = Some(node);

@@ -184,7 +184,15 @@ impl Worker {
         let (joiner, reads) = (self.shards.take_earliest(task).joiner, (&step.reads[..], &step.time_ms));
         let loader = FlowLoader { services: &self.services, revision: self.revision, filter: None };
         let joiner = loader.apply_patches(joiner, &step.patches).await?;
-        let (mut joiner, input) = measure_heads(&self.services, self.revision, reads, joiner, input).await;
+        let mut states = self.services.control.subscribe();
+        let is_obsolete =
+            |state: &Arc<ClusterState>| state.processing.live.get_recovery_checkpoint().0 > step.time_ms.start;
+        let (mut joiner, input) = tokio::select! {
+            biased;
+            measured = measure_heads(&self.services, self.revision, reads, joiner, input) => measured,
+            // Other owners have passed this step, so its batches can expire. The next action loads their checkpoint.
+            _ = async { states.wait_for(is_obsolete).await.is_ok() } => return Ok(()),
+        };
         let work_class = self.services.get_work_class(self.revision);
         let (end_ms, is_span_end) = (step.time_ms.end, step.boundary != Boundary::None);
         let is_committed = task.get_output() == Output { time_ms: end_ms, kind: OutputKind::Totals };

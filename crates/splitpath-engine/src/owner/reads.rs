@@ -30,11 +30,11 @@ pub(crate) async fn read_records(
     let mut unread = BTreeMap::<u64, PartitionSet>::from([(0, request.partitions.clone())]);
     while let Some((first_sequence, partitions)) = unread.pop_first() {
         let sequences = request.selection.sequences.difference(&(0..first_sequence).into());
-        let create_request = |sequences| FetchRecords {
+        let create_request = |sequences, node| FetchRecords {
             selection: BlockSelection { sequences, ..request.selection.clone() },
             partitions: partitions.clone(),
-            // A chunk that the other owners never ask for must not be reserved: it would block the cache.
-            is_replay: request.is_replay || services.is_avoiding_holder(holder),
+            // While `holder` is up, the other owners may never ask `node`, and a reservation would block its cache.
+            is_replay: request.is_replay || (node != holder && services.control.get_state().membership.is_up(holder)),
             ..request.clone()
         };
         let Some((page, body)) = services.fetch_page(stream, sequences, holder, create_request).await else { continue };
