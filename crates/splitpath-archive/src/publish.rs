@@ -43,6 +43,15 @@ impl PublicationDraft<'_> {
     /// Each hour may be added once, and one that has never had records may be left out. A failed check is returned as
     /// a [`CheckError`](splitpath_report::CheckError).
     pub async fn add_hours(&mut self, hours: Vec<HourContent>) -> Result<()> {
+        self.add_changed_hours(hours, false).await
+    }
+
+    /// Like [`add_hours`](Self::add_hours), but a change of the notes alone also gives `hour` a version.
+    pub async fn add_noted_hour(&mut self, hour: HourContent) -> Result<()> {
+        self.add_changed_hours(vec![hour], true).await
+    }
+
+    async fn add_changed_hours(&mut self, hours: Vec<HourContent>, compares_notes: bool) -> Result<()> {
         check_hours(&hours, self.published_until_ms, &mut self.hours_ms)?;
         let pair_with_previous = |content: HourContent| {
             let previous = self.archive.find_latest_version(&self.expected, content.hour_start_ms);
@@ -52,7 +61,9 @@ impl PublicationDraft<'_> {
         let (environment, reason) = (&self.archive.environment, self.reason.clone());
         let wall_time_ms = environment.host.get_wall_time_ms();
         self.versions.extend(
-            environment.run_blocking(WorkClass::Io, move || build_versions(hours, &reason, wall_time_ms)).await?,
+            environment
+                .run_blocking(WorkClass::Io, move || build_versions(hours, &reason, wall_time_ms, compares_notes))
+                .await?,
         );
         Ok(())
     }
@@ -154,6 +165,7 @@ fn build_versions(
     hours: Vec<(HourContent, Option<Arc<ArchivedVersion>>)>,
     reason: &str,
     wall_time_ms: u64,
+    compares_notes: bool,
 ) -> Result<Vec<ReportVersion>> {
     let mut versions = Vec::new();
     for (content, previous) in hours {
@@ -162,6 +174,7 @@ fn build_versions(
             Some(previous) => {
                 version.header.link_after(previous.get_header());
                 !version.has_same_counters(&content, previous.get_header())
+                    || compares_notes && version.header.notes != previous.get_header().notes
             }
             None => {
                 let empty = ReportVersion::new_empty(content.hour_start_ms);

@@ -84,6 +84,7 @@ pub async fn initialize_state(service: &Service) -> anyhow::Result<()> {
         hash_seed: service.environment.host.generate_random(),
         config,
         nodes: seeds.into_iter().map(|seed| seed.node).collect(),
+        wall_time_ms: service.environment.host.get_wall_time_ms(),
     };
     leader::commit_command(service, Command::Initialize(initialization)).await
 }

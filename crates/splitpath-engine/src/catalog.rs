@@ -151,7 +151,8 @@ impl Catalog {
         step
     }
 
-    fn shrink_remaining_batches(&mut self) {
+    /// Removes from the position the batches that have no unplanned block.
+    pub fn shrink_remaining_batches(&mut self) {
         let mut needed = BTreeMap::<StreamId, SequenceSet>::new();
         for ((_, stream), extent) in &self.extents {
             let needed = needed.entry(*stream).or_default();

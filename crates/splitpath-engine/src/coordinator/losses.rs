@@ -29,7 +29,7 @@ pub(super) fn mark_losses(state: &ClusterState, hour: &mut HourContent) {
 }
 
 impl Coordinator {
-    /// Gives a new version to each published hour for which late records may have been lost.
+    /// Gives a new version to each published hour that lacks late records or new labels because of a loss.
     pub(super) async fn publish_losses(&self) {
         let mut states = self.services.control.subscribe();
         while states.wait_for(|state| !state.processing.losses.list_unpublished().is_empty()).await.is_ok() {
@@ -42,12 +42,16 @@ impl Coordinator {
         let (state, archive) = (self.services.control.get_state(), &self.services.archive);
         let (losses, published_ms) = (&state.processing.losses, 0..state.archive.published_until_ms);
         let mut draft = archive.begin_publication(&state, "data loss", published_ms.end).await?;
-        let hours_ms: BTreeSet<_> =
-            losses.list_unpublished().iter().flat_map(|loss| loss.list_hours(&published_ms)).collect();
+        let mut hours_ms = BTreeSet::new();
+        for loss in losses.list_unpublished() {
+            hours_ms
+                .extend(archive.list_stored_hours(align_down(loss.time_ms.start, HOUR_MS)..loss.time_ms.end).await?);
+            hours_ms.extend(loss.list_noted_hours(&published_ms).filter(|_| !loss.taps.is_empty()));
+        }
         for hour_start_ms in hours_ms {
             if let Some(mut hour) = archive.read_latest_content(hour_start_ms).await? {
                 mark_losses(&state, &mut hour);
-                draft.add_hours(vec![hour]).await?;
+                draft.add_noted_hour(hour).await?;
             }
         }
         let (entry_count, publication) = (losses.entries.len(), draft.finish().await?);

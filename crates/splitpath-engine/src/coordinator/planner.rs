@@ -222,17 +222,21 @@ impl Planner {
         // A full node uses the committed watermark to tell which taps are the slowest.
         let is_watermark_needed = ready_until_ms > track.ready_until_ms && context.inventories.get_excess_bytes() > 0;
         let has_late_input = !self.late_slices_ms.is_empty();
-        (step.is_some() || prefetch.is_some() || has_late_input || is_position_behind || is_watermark_needed).then(
-            || Plan {
-                plan_index: self.plan_count,
-                wall_time_ms,
-                ready_until_ms,
-                position: Arc::new(self.catalog.get_position().clone()),
-                late_slices_ms: std::mem::take(&mut self.late_slices_ms),
-                step,
-                prefetch,
-            },
-        )
+        let adds_checkpoint = step.is_none() && self.steps.needs_idle_checkpoint(context);
+        if adds_checkpoint {
+            self.catalog.shrink_remaining_batches();
+        }
+        let has_work = step.is_some() || prefetch.is_some() || adds_checkpoint;
+        (has_work || has_late_input || is_position_behind || is_watermark_needed).then(|| Plan {
+            plan_index: self.plan_count,
+            wall_time_ms,
+            ready_until_ms,
+            position: Arc::new(self.catalog.get_position().clone()),
+            late_slices_ms: std::mem::take(&mut self.late_slices_ms),
+            step,
+            prefetch,
+            adds_checkpoint,
+        })
     }
 }
 

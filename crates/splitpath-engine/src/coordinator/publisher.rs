@@ -18,6 +18,8 @@ use splitpath_report::HourContent;
 use std::ops::Range;
 use tokio::time::Instant;
 
+/// Bounds the size of a publication after a long loss.
+const MAX_NOTED_HOUR_COUNT: usize = 31 * 24;
 const INCOMPLETE_NOTE: &str =
     "Late records in the covered batches may be missing from this version, and await a correction.";
 
@@ -84,8 +86,10 @@ impl Coordinator {
         Ok(())
     }
 
-    async fn publish_hours(&self, state: &ClusterState, hours_ms: Range<u64>) -> Result<()> {
+    async fn publish_hours(&self, state: &ClusterState, mut hours_ms: Range<u64>) -> Result<()> {
         let (started_at, processing) = (Instant::now(), &state.processing);
+        let excess_ms = processing.losses.list_noted_hours(&hours_ms).into_iter().nth(MAX_NOTED_HOUR_COUNT);
+        hours_ms.end = excess_ms.filter(|_| processing.republished_from_ms.is_none()).unwrap_or(hours_ms.end);
         let reason =
             if processing.republished_from_ms.is_some() { "corrections pending at the upgrade" } else { "hour closed" };
         let mut draft = self.services.archive.begin_publication(state, reason, hours_ms.end).await?;
@@ -147,7 +151,7 @@ async fn load_closed_hours(
         let sums = HourSums::load_blobs(services, &closed.sums).await?;
         hours.0.extend(sums.0.into_iter().filter(|(hour_start_ms, _)| hours_ms.contains(hour_start_ms)));
     }
-    for hour_start_ms in state.processing.losses.list_noted_hours(hours_ms.clone()) {
+    for hour_start_ms in state.processing.losses.list_noted_hours(&hours_ms) {
         hours.get_hour_mut(hour_start_ms);
     }
     hours.apply_masks(&state.processing.withdrawals.entries);

@@ -30,6 +30,8 @@ const CHECKPOINT_LEADS_MS: [u64; 2] = [120_000, 0];
 const CLOSING_CHECKPOINT_DIVISOR: u64 = 16;
 /// They are also skipped this soon after the last checkpoint or the planner's start, as in a replay of files.
 const MIN_CLOSING_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(15);
+/// Longer than a slice, so a track that has had no step for this long is not following live taps.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(45);
 
 pub(super) struct StepBuilder {
     /// The catalog has all on-time input before this time.
@@ -99,6 +101,18 @@ impl StepBuilder {
             patches: Vec::new(),
         };
         Some((step, content.counters))
+    }
+
+    /// Whether only a new checkpoint can free a full disk, while the watermarks allow no step that could carry one.
+    pub fn needs_idle_checkpoint(&self, PlanContext { state, inventories, now, .. }: &PlanContext) -> bool {
+        let processing = &state.processing;
+        // The floor never passes the highest watermark.
+        let allows_floor = |watermark_ms| watermark_ms >= processing.live.planned_until_ms;
+        *now - self.commit_planned_at >= IDLE_TIMEOUT
+            && inventories.has_full_disk()
+            && processing.is_drained()
+            && processing.can_add_checkpoint()
+            && inventories.get_saved_input(state).watermarks_ms.into_values().any(allows_floor)
     }
 
     /// Returns the next time at which a publication waits for totals: the last hour's close, or the end of a replay.

@@ -58,7 +58,9 @@ fn describe_lost_blobs(
     if lost.contains_any(checkpoint.list_blobs()) {
         let text =
             format!("the state of flows that were live at {time} is lost; they continue as new flows, with new labels");
-        notes.push(ReportedLoss { taps: Vec::new(), time_ms: open_from_ms..start_ms + settings.idle_timeout_ms, text });
+        // The published hours are not recomputed.
+        let time_ms = open_from_ms.max(state.archive.published_until_ms)..start_ms + settings.idle_timeout_ms;
+        notes.push(ReportedLoss { taps: Vec::new(), time_ms, text });
     }
     notes
 }

@@ -4,6 +4,7 @@
 //! reports cannot be exact, and processing waits until the operator releases the loss.
 
 use super::ProcessingState;
+use super::correction_start::list_stale_policies;
 use super::reported_losses::{ReportedLoss, report_loss};
 use super::retention::advance_floor;
 use super::track::{Checkpoint, Revision, get_closed_until_ms};
@@ -137,10 +138,22 @@ fn discard_history(state: &mut ClusterState, lost: &LostData, floor_ms: u64) -> 
     }
     state.processing.drop_corrections(|_| true);
     state.streams.taps.values_mut().for_each(|tap| tap.ledger.remove_lost_blobs(&lost.blobs));
+    report_unfinished_reclassification(state, floor_ms.max(state.processing.released.frozen_until_ms));
     if floor_ms > state.processing.live.get_floor().0 {
         advance_floor(state, floor_ms)?;
     }
     Ok(())
+}
+
+/// Gives a note to the hours that an accepted reclassification cannot reach once the log starts at `joinable_from_ms`.
+fn report_unfinished_reclassification(state: &mut ClusterState, joinable_from_ms: u64) {
+    let lookahead_ms = state.settings.join.get_lookahead_ms();
+    for (input_ms, _) in list_stale_policies(state).into_iter().filter(|(_, has_other_rules)| *has_other_rules) {
+        let [start_ms, end_ms] =
+            [input_ms.start, input_ms.end.min(joinable_from_ms)].map(|time_ms| time_ms.saturating_sub(lookahead_ms));
+        let text = "flows of this hour could not be reclassified, and keep their earlier labels".to_owned();
+        report_loss(state, ReportedLoss { taps: Vec::new(), time_ms: start_ms..end_ms, text });
+    }
 }
 
 /// Stops depending on `lost`. Rejected if that would change a report.

@@ -180,6 +180,13 @@ impl ProcessingState {
         }
     }
 
+    /// Whether the last step is summed and lacks a checkpoint, and no running correction would have to patch one.
+    pub fn can_add_checkpoint(&self) -> bool {
+        self.live.spans.is_empty()
+            && self.corrections.is_empty()
+            && !self.live.checkpoints.contains_key(&self.live.planned_until_ms)
+    }
+
     /// Returns how many batches of `stream` may have reached a result. They are all saved.
     pub fn get_planned_batch_count(&self, stream: StreamId) -> u64 {
         self.planned_batch_counts.get(&stream).copied().unwrap_or(0)
@@ -257,6 +264,9 @@ fn extend_plan(state: &mut ClusterState, mut plan: Plan) -> Result<(), Rejection
     // A stream can expire as a whole while a plan is in flight.
     Arc::make_mut(&mut plan.position).retain(|stream, _| state.streams.streams.contains_key(stream));
     record_position(state, &plan)?;
+    if plan.adds_checkpoint && !state.processing.can_add_checkpoint() {
+        return Err(Conflict::Plan.into());
+    }
     let (policy, policy_end_ms) = get_next_step_policy(state);
     let (track_state, processing) = (state.processing.get_track_state(), &mut state.processing);
     let live = &mut processing.live;
@@ -265,6 +275,9 @@ fn extend_plan(state: &mut ClusterState, mut plan: Plan) -> Result<(), Rejection
     let prefetch = plan.prefetch.map(|change| Arc::new(change.apply_to(live.prefetch.as_deref())));
     live.prefetch = prefetch.or(live.prefetch.take()).filter(|_| plan.step.is_none());
     live.ready_until_ms = live.ready_until_ms.max(plan.ready_until_ms);
+    if plan.adds_checkpoint {
+        live.add_checkpoint(plan.wall_time_ms, Coverage::new(&state.membership.assignment));
+    }
     let Some((step, counters)) = plan.step else { return Ok(()) };
     if track_state == TrackState::Paused || step.rules != policy.rules || step.time_ms.end > policy_end_ms {
         return Err(Conflict::Plan.into());

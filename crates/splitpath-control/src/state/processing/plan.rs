@@ -156,4 +156,6 @@ pub struct Plan {
     pub step: Option<(Step, InputCounters)>,
     /// Replaces the track's prefetch. A step removes it.
     pub prefetch: Option<PrefetchChange>,
+    /// Adds a checkpoint after the last step of the earlier plans.
+    pub adds_checkpoint: bool,
 }

@@ -6,27 +6,32 @@ use crate::state::streams::StreamStatus;
 use serde::{Deserialize, Serialize};
 use splitpath_record::TapId;
 use splitpath_record::time::{DAY_MS, HOUR_MS, align_down, format_time};
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 /// More streams than a tap opens between two backups. A restore skips their names, which nodes may still have on disk.
 const RESTORE_EPOCH_STEP: u32 = 1 << 20;
-/// A longer loss does not give versions to hours without records.
-const MAX_EMPTY_HOURS_MS: u64 = 31 * DAY_MS;
+/// A loss gives versions to hours without records only this far back from its end. One wrong date can extend it by decades.
+const MAX_EMPTY_HOURS_MS: u64 = 366 * DAY_MS;
+/// How long before the creation of the cluster the on-time records of a live tap can start.
+const MAX_EXPORT_DELAY_MS: u64 = DAY_MS;
 
 /// A note in the reports of the hours that overlap `time_ms`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReportedLoss {
     /// The intervals of these taps in `time_ms` may lack records. Empty if only labels are affected.
     pub taps: Vec<TapId>,
+    /// Starts at 0 if its start is unknown.
     pub time_ms: Range<u64>,
     pub text: String,
 }
 
 impl ReportedLoss {
-    /// Returns the start of each hour in `hours_ms` that this loss overlaps.
-    pub fn list_hours(&self, hours_ms: &Range<u64>) -> impl Iterator<Item = u64> + use<> {
-        let end_ms = if self.time_ms.is_empty() { 0 } else { self.time_ms.end.min(hours_ms.end) };
-        (align_down(self.time_ms.start, HOUR_MS).max(hours_ms.start)..end_ms).step_by(HOUR_MS as usize)
+    /// Returns the start of each hour in `hours_ms` that needs a version for this note, even if it has no records.
+    pub fn list_noted_hours(&self, hours_ms: &Range<u64>) -> impl Iterator<Item = u64> + use<> {
+        let start_ms = self.time_ms.start.max(self.time_ms.end.saturating_sub(MAX_EMPTY_HOURS_MS));
+        let end_ms = if self.time_ms.is_empty() || self.time_ms.start == 0 { 0 } else { self.time_ms.end };
+        (align_down(start_ms, HOUR_MS).max(hours_ms.start)..end_ms.min(hours_ms.end)).step_by(HOUR_MS as usize)
     }
 }
 
@@ -43,9 +48,8 @@ impl ReportedLosses {
     }
 
     /// Returns the hours in `hours_ms` that need a version for a note, even if they have no records.
-    pub fn list_noted_hours(&self, hours_ms: Range<u64>) -> impl Iterator<Item = u64> {
-        let is_short = |loss: &&ReportedLoss| loss.time_ms.end.saturating_sub(loss.time_ms.start) <= MAX_EMPTY_HOURS_MS;
-        self.entries.iter().filter(is_short).flat_map(move |loss| loss.list_hours(&hours_ms))
+    pub fn list_noted_hours(&self, hours_ms: &Range<u64>) -> BTreeSet<u64> {
+        self.entries.iter().flat_map(|loss| loss.list_noted_hours(hours_ms)).collect()
     }
 }
 
@@ -67,15 +71,27 @@ pub fn get_known_watermark_ms(state: &ClusterState, tap: TapId) -> u64 {
     registration.get_awaited_from_ms(watermark_ms).map_or(watermark_ms, |time_ms| time_ms.max(ready_until_ms))
 }
 
+/// Reports that `tap` may have saved records up to `end_ms` in batches that the control state does not know.
+fn report_unknown_batches(state: &mut ClusterState, tap: TapId, end_ms: u64, text: &str) {
+    let create_loss = |time_ms| ReportedLoss { taps: vec![tap], time_ms, text: text.to_owned() };
+    let mut start_ms = get_known_watermark_ms(state, tap);
+    if start_ms == 0 {
+        // Without a watermark nothing is processed, so the floor has the time of the cluster's creation.
+        start_ms = state.processing.live.get_floor().1.wall_time_ms.saturating_sub(MAX_EXPORT_DELAY_MS).min(end_ms);
+        report_loss(state, create_loss(0..start_ms));
+    }
+    report_loss(state, create_loss(start_ms..end_ms));
+}
+
 impl ClusterState {
     /// Reports that both copies of the last batches of a live stream of `tap` may be lost.
     pub(crate) fn report_lost_end(&mut self, tap: TapId, wall_time_ms: u64) {
-        let (name, watermark_ms) = (&self.streams.taps[&tap].name, get_known_watermark_ms(self, tap));
+        let name = &self.streams.taps[&tap].name;
         let text = format!(
             "the last batches that tap {name:?} saved before {} were lost with their nodes",
             format_time(wall_time_ms)
         );
-        report_loss(self, ReportedLoss { taps: vec![tap], time_ms: watermark_ms..wall_time_ms, text });
+        report_unknown_batches(self, tap, wall_time_ms, &text);
     }
 }
 
@@ -87,7 +103,7 @@ pub(super) fn record_restore(state: &mut ClusterState, wall_time_ms: u64) {
             "the cluster was restored from a backup at {}, and what the taps had saved after that backup is lost",
             format_time(wall_time_ms)
         );
-        report_loss(state, ReportedLoss { taps: vec![tap], time_ms: get_known_watermark_ms(state, tap)..end_ms, text });
+        report_unknown_batches(state, tap, end_ms, &text);
     }
     for tap in state.streams.taps.values_mut() {
         tap.next_epoch = tap.next_epoch.saturating_add(RESTORE_EPOCH_STEP);

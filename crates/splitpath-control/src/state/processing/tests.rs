@@ -188,3 +188,44 @@ fn state_does_not_grow_with_the_number_of_hours() {
     // Only the variable-length integers grow.
     assert!(sizes[499] < sizes[199] + 64, "{} and {} bytes", sizes[199], sizes[499]);
 }
+
+#[test]
+fn idle_track_accepts_one_checkpoint_with_the_pending_patches() {
+    let mut fixture = StateFixture::with_hours(1);
+    let add_checkpoint = |fixture: &mut StateFixture| {
+        let plan_index = fixture.state.processing.live.plan_count;
+        fixture.change_track(TrackChange::Plan(Box::new(Plan { plan_index, adds_checkpoint: true, ..Plan::default() })))
+    };
+    fixture.state.processing.live.checkpoints.remove(&get_close_ms(1));
+    fixture.add_late_slice(SLICE_MS);
+    let id = fixture.start_late_correction();
+    fixture.join_segment(id, SLICE_MS..get_close_ms(1), 7);
+    fixture.plan_segment(id, None).unwrap();
+    assert_eq!(add_checkpoint(&mut fixture), Err(Conflict::Plan.into()));
+    fixture.publish_correction(id).unwrap();
+    add_checkpoint(&mut fixture).unwrap();
+    assert_eq!(fixture.state.processing.live.checkpoints[&get_close_ms(1)].patches.len(), 1);
+    assert_eq!(add_checkpoint(&mut fixture), Err(Conflict::Plan.into()));
+}
+
+#[test]
+fn restore_notes_empty_hours_after_an_old_backup_and_before_the_first_watermark() {
+    let mut new_cluster = StateFixture::default();
+    let checkpoint = Checkpoint { wall_time_ms: 100 * HOUR_MS, ..Checkpoint::default() };
+    new_cluster.state.processing.live.checkpoints.insert(0, checkpoint.into());
+    for (mut fixture, first_hour_index) in [(new_cluster, 76), (StateFixture::with_hours(2), 2)] {
+        fixture.apply_processing(ProcessingCommand::RecordRestore { wall_time_ms: 2000 * HOUR_MS }).unwrap();
+        let hours_ms = fixture.state.processing.losses.list_noted_hours(&(0..u64::MAX));
+        assert_eq!(hours_ms, (first_hour_index..2000).map(|index| index * HOUR_MS).collect());
+    }
+}
+
+#[test]
+fn loss_that_ends_a_reclassification_is_noted_in_the_hours_with_old_labels() {
+    let mut fixture = StateFixture::with_hours(4);
+    fixture.reclassify_flows(HOUR_MS..4 * HOUR_MS);
+    let lost = LostData { batches: [(STREAM, (2..3).into())].into(), ..LostData::default() };
+    fixture.apply_processing(ProcessingCommand::RecomputeLostData(lost)).unwrap();
+    let [loss] = fixture.state.processing.losses.list_unpublished() else { panic!("expected one loss") };
+    assert_eq!(loss.time_ms, HOUR_MS..3 * HOUR_MS);
+}

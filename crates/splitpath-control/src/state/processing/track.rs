@@ -170,20 +170,26 @@ impl Track {
         span.counters.merge(counters);
         span.position = self.position.clone();
         self.planned_bytes += step.byte_count;
-        if step.boundary == Boundary::Checkpoint {
-            let checkpoint = Checkpoint {
-                position: self.position.clone(),
-                wall_time_ms,
-                planned_bytes: self.planned_bytes,
-                patches: Vec::new(),
-                live_flows: span.totals.clone(),
-                open_hours: Vec::new(),
-            };
-            self.checkpoints.insert(end, Arc::new(checkpoint));
-        }
+        let live_flows = (step.boundary == Boundary::Checkpoint).then(|| span.totals.clone());
         self.planned_until_ms = end;
         self.steps.push_back(Arc::new(Step { patches: std::mem::take(&mut self.patches), ..step }));
+        if let Some(live_flows) = live_flows {
+            self.add_checkpoint(wall_time_ms, live_flows);
+        }
         Ok(())
+    }
+
+    /// Adds a checkpoint at `planned_until_ms`.
+    pub(super) fn add_checkpoint(&mut self, wall_time_ms: u64, live_flows: Coverage) {
+        let checkpoint = Checkpoint {
+            position: self.position.clone(),
+            wall_time_ms,
+            planned_bytes: self.planned_bytes,
+            patches: self.patches.clone(),
+            live_flows,
+            open_hours: if self.spans.is_empty() { self.open_hours.clone() } else { Vec::new() },
+        };
+        self.checkpoints.insert(self.planned_until_ms, Arc::new(checkpoint));
     }
 
     pub(super) fn get_coverage_mut(&mut self, output: Output) -> Result<&mut Coverage, Conflict> {
