@@ -54,6 +54,33 @@ Single 5 s stalls remain after faults have scattered a stream over several holde
 fallback holders, and a reservation waits for an owner that was served elsewhere. They need a full cache, which holds one
 chunk in half of the seeds and about 16 with the default settings.
 
+## Review of the exemptions
+
+A reviewer who had written none of the code restored each check that had been relaxed to get a pass. Runs of 8,000 seeds
+with standbys then found more than the 10,000 general ones: 16 failures against 3.
+
+| relaxation | verdict |
+|---|---|
+| No disk budget with zones or disasters | Hid a fault. Late records or repair filled a disk after the last step, so no checkpoint followed and the floor stayed. An idle track now stores one, and the original budgets pass. |
+| No mark required before a tap's first watermark | Hid a fault. The loss now starts a day before the cluster's creation. |
+| The reference model keeps the rules that were applied before a loss | Right, but the hours had no note. The archive also dropped every version that changed only a note. |
+| No watermark check after a disaster | The checker was wrong: it searched unsorted watermarks by bisection. Fixed, with no exemption. |
+| Any mark and any version 2 after a full spool or two empty disks | Too wide. Now limited to that tap, to losses of unknown size and to versions with equal rows. |
+| Taps run once more after a disaster | Right: a real live tap never finishes. |
+| The fault harness waits for a report before each reclassification | Removed the races with the first open hour. Only the last one waits now, until wrong labels are published. |
+| A leader may exist after an old disk returned | The test could pass without its race. A one-way partition now forces the race, with the original assertion. |
+
+| further bug | fix |
+|---|---|
+| **Records counted twice.** A standby that started late read older datagrams from its socket's buffer. At the next takeover, the first host took its own copies as unsaved, because they had arrived before the standby started. | Ignore that bound if the copies overlap |
+| **No leader for good.** The only voter that stayed in the next configuration was the node that only votes. Each leader passed the leadership to it, and it passed it back. | Pass it only to a node that stores data |
+| A standby marked a listening gap, because the last saved messages were still in its socket's buffer at the takeover. | Accept an anchor that arrives later |
+| A full spool stayed full if a seal had saved its last batch, since only a new batch released segments. | Release the resumed position |
+| An owner that others had overtaken waited for ever for the expired batches of a hot key. | Abandon the step |
+| Owners fell back to different holders, and each reserved its chunks for all owners: 5 s per step. | Reserve only at the planned holder, unless it is down |
+| An isolated zone stored both copies of a checkpoint part, and its commit arrived just before the zone was destroyed. | Use one zone only while the leader is reachable |
+| With fewer than two nodes up, a tap made the nodes of a destroyed zone eligible, and its next seal waited for them. | Choose only nodes that are up |
+
 ## Losing every copy
 
 Corrupting random bytes of every node's log failed 15 of 150 seeds. Five were the missing notes above. The other ten

@@ -2,7 +2,7 @@
 
 use crate::processes::run_operator_command;
 use crate::workload::RULES_FILE_NAME;
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use splitpath_archive::{HourQuery, fetch_reports};
 use splitpath_control::ControlClient;
 use splitpath_deployment::config::write_text;
@@ -18,21 +18,26 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY_TIMEOUT: Duration = Duration::from_secs(300);
 
 /// Returns only on an error.
-pub async fn change_rules_repeatedly(layout: &Layout, client: &ControlClient) -> Result<()> {
+pub async fn change_rules_repeatedly(layout: &Layout) -> Result<()> {
     write_text(&layout.directory.join(WRONG_RULES_FILE_NAME), WRONG_RULES)?;
     loop {
         change_rules(layout, "activate", WRONG_RULES_FILE_NAME).await?;
         sleep(WRONG_RULES_DURATION).await;
-        restore_rules(layout, client).await?;
+        change_rules(layout, "reclassify", RULES_FILE_NAME).await?;
         sleep(RIGHT_RULES_DURATION).await;
     }
 }
 
-/// Reclassifies all retained flows with the rules of the ground truth, once there is a published hour to correct.
+/// Publishes wrong labels, so that every run corrects some, and then reclassifies with the rules of the ground truth.
 pub async fn restore_rules(layout: &Layout, client: &ControlClient) -> Result<()> {
+    change_rules(layout, "reclassify", WRONG_RULES_FILE_NAME).await?;
     let deadline = Instant::now() + RETRY_TIMEOUT;
-    while fetch_reports(client, HourQuery::default()).await.unwrap_or_default().is_empty() && Instant::now() < deadline
-    {
+    let has_wrong_label = async || {
+        let reports = fetch_reports(client, HourQuery::default()).await.unwrap_or_default();
+        reports.iter().flat_map(|report| &report.rows).any(|row| row.label == "wrong")
+    };
+    while !has_wrong_label().await {
+        ensure!(Instant::now() < deadline, "no report shows the reclassification after {RETRY_TIMEOUT:?}");
         sleep(RETRY_INTERVAL).await;
     }
     change_rules(layout, "reclassify", RULES_FILE_NAME).await

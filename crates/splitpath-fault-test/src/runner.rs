@@ -74,7 +74,7 @@ async fn run_workload(processes: &mut Processes, options: &RunOptions, reader_pa
     tokio::select! {
         result = inject_faults(processes, options, &history) => result?,
         Err(error) = read_reports() => return Err(error),
-        Err(error) = change_rules_repeatedly(&layout, &client), if options.changes_rules => return Err(error),
+        Err(error) = change_rules_repeatedly(&layout), if options.changes_rules => return Err(error),
     }
     if options.changes_rules {
         restore_rules(&layout, &client).await?;

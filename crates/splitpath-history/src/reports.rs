@@ -65,7 +65,8 @@ pub(crate) fn check_reports(
             for tap in expectation.tap_names.iter().filter(is_awaited) {
                 let closing_ms = saved_hour.start_ms + HOUR_MS + expectation.join_window_ms;
                 let batches = saved_batches.get(tap.as_str()).map_or(&[][..], Vec::as_slice);
-                let closing_index = batches.partition_point(|(_, batch)| batch.end.watermark_ms < closing_ms);
+                // The watermarks are not sorted if the tap has resumed before lost batches.
+                let closing_index = batches.iter().take_while(|(_, batch)| batch.end.watermark_ms < closing_ms).count();
                 if batches.get(closing_index).is_none_or(|(sent_at_ms, _)| *sent_at_ms > read_at_ms) {
                     let description = format!("{} precedes the watermark of tap {tap}", name_version(report));
                     violations.add_violation(Promise::Publication, description);

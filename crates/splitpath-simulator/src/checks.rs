@@ -5,10 +5,12 @@ use crate::operator::RELEASE_EVENT;
 use crate::reference::compare_with_reference;
 use crate::scenario::Scenario;
 use crate::world::World;
-use splitpath_history::{Event, Promise, TimedEvent, check_history, is_shed, is_unjoined};
-use splitpath_record::time::format_time;
+use splitpath_history::{Event, Promise, TimedEvent, Violation, check_history, is_shed, is_unjoined, name_version};
+use splitpath_record::SourceQuality;
+use splitpath_record::time::{HOUR_MS, format_time};
 use splitpath_report::HourReport;
-use std::collections::BTreeMap;
+use splitpath_tap::TapConfig;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 /// Describes the first component that has not recovered or finished. Sets `finished_at_ms` once no input is left.
@@ -59,12 +61,7 @@ pub(crate) fn list_violations(world: &World, scenario: &Scenario) -> Vec<String>
     let has_expired = processing.get_floor_ms() > 0;
     let is_true_rules = |text: &Arc<str>| **text == scenario.trace.format_rules();
     let has_other_rules = !processing.schedule.values().all(is_true_rules);
-    // The proof that nothing is lost can be missing: a full spool delays datagrams, and two former disks of one machine
-    // look like both holders of a batch. A loss mark is also a correction.
-    let may_mark_loss = world.statistics.contains_key("full spool") || world.statistics.get("EmptyDisk") >= Some(&2);
-    let mut expectation = scenario.expectation.clone();
-    expectation.allows_corrections |= may_mark_loss;
-    let mut violations = check_history(&world.history, &expectation);
+    let mut violations = check_promises(world, scenario);
     if has_other_rules && (has_expired || !scenario.features.restores_true_rules)
         || has_expired && (has_shed_labels || !processing.unjoined_blocks.is_empty())
     {
@@ -75,7 +72,8 @@ pub(crate) fn list_violations(world: &World, scenario: &Scenario) -> Vec<String>
     }
     let mut descriptions: Vec<_> = violations.iter().map(ToString::to_string).collect();
     descriptions.extend(compare_with_reference(world, reports));
-    descriptions.extend(compare_with_input(world, scenario, may_mark_loss));
+    descriptions.extend(list_missing_label_notes(world, scenario));
+    descriptions.extend(compare_with_input(world, scenario, false));
     if has_shed_labels && !has_expired {
         descriptions.push("the log is retained, but the shed labels are not restored".into());
     }
@@ -89,35 +87,79 @@ pub(crate) fn list_violations(world: &World, scenario: &Scenario) -> Vec<String>
     descriptions
 }
 
+/// Returns the violations of the history, except for versions that only add a loss mark, which `compare_with_input` checks.
+fn check_promises(world: &World, scenario: &Scenario) -> Vec<Violation> {
+    let mut violations = check_history(&world.history, &scenario.expectation);
+    let count_marks = |report: &HourReport| report.taps.iter().map(|row| row.source_quality.loss_marks).sum::<u64>();
+    let reports = get_last_reports(&world.history);
+    for (previous, report) in reports.iter().zip(reports.iter().skip(1)) {
+        if previous.rows == report.rows && count_marks(previous) < count_marks(report) {
+            let prefix = format!("{} is unexpected", name_version(report));
+            violations.retain(|violation| !violation.description.starts_with(&prefix));
+        }
+    }
+    violations
+}
+
 /// Flows that lose records can get any label, and a tap whose last batches are lost resumes before them.
 fn list_violations_after_loss(world: &World, scenario: &Scenario) -> Vec<String> {
-    let mut violations = check_history(&world.history, &scenario.expectation);
+    let mut violations = check_promises(world, scenario);
     let may_resume_early = scenario.features.has_destructive_disaster();
-    violations.retain(|violation| match violation.promise {
-        Promise::Counting | Promise::Joining => false,
-        Promise::Saving => !may_resume_early,
-        Promise::Publication => !may_resume_early || !violation.description.contains("precedes the watermark"),
-        Promise::Overload => true,
+    violations.retain(|Violation { promise, description }| match promise {
+        Promise::Saving => !may_resume_early || !description.contains("resumes at"),
+        Promise::Counting => description.contains("row sums") || description.contains("has lost bytes"),
+        Promise::Joining => false,
+        Promise::Publication | Promise::Overload => true,
     });
     let differences = compare_with_input(world, scenario, true);
-    violations.iter().map(ToString::to_string).chain(differences).collect()
+    violations
+        .iter()
+        .map(ToString::to_string)
+        .chain(differences)
+        .chain(list_missing_label_notes(world, scenario))
+        .collect()
+}
+
+/// Describes each hour whose reclassification was ended by a loss, but whose last version does not say so.
+fn list_missing_label_notes(world: &World, scenario: &Scenario) -> impl Iterator<Item = String> {
+    let reports = get_last_reports(&world.history);
+    BTreeSet::from_iter(scenario.input_bytes.iter().flat_map(BTreeMap::keys).copied())
+        .into_iter()
+        .filter(|&start_ms| !world.processing.unreclassified_ms.is_disjoint(&(start_ms..start_ms + HOUR_MS).into()))
+        .map(format_time)
+        .filter_map(|hour| reports.iter().rfind(|report| report.hour == hour))
+        .filter(|report| !report.notes.iter().any(|note| note.contains("could not be reclassified")))
+        .map(|report| format!("{} has old labels without a note", name_version(report)))
+}
+
+/// Whether a tap had to mark a loss in `report` because it could not prove that nothing is lost.
+fn is_proof_missing(world: &World, tap: &TapConfig, report: &HourReport) -> bool {
+    let rows = get_last_reports(&world.history).iter().flat_map(|report| &report.taps);
+    let has_only_listening_gaps = rows
+        .filter(|row| row.tap == tap.name)
+        .all(|row| !SourceQuality { listening_gaps: 0, loss_marks: 0, ..row.source_quality }.has_loss());
+    // Two former disks of one machine can have been both holders of a batch.
+    let has_lost_holders = world.statistics.get("EmptyDisk") >= Some(&2)
+        && report.notes.iter().any(|note| note.contains(&format!("the last batches that tap {:?}", tap.name)));
+    // A full spool delays the datagram whose sequence number would disprove a listening gap.
+    has_only_listening_gaps && (has_lost_holders || world.full_spool_taps.contains(&tap.name))
 }
 
 /// No tap may have more bytes in an hour than its input. It may have fewer only if the hour's last version marks a loss
-/// of that tap, and only if `is_loss_expected` may it mark one.
+/// of that tap, and only if `is_loss_expected` or a proof is missing may it mark one.
 fn compare_with_input(world: &World, scenario: &Scenario, is_loss_expected: bool) -> Vec<String> {
     let (reports, mut differences) = (get_last_reports(&world.history), Vec::new());
-    // A loss before a tap's first watermark has no known start, so it gives no version to an hour without records.
-    let has_undated_loss = world.processing.state.processing.losses.entries.iter().any(|loss| loss.time_ms.start == 0);
-    for (tap, input_bytes) in scenario.taps.iter().map(|tap| &tap.name).zip(&scenario.input_bytes) {
+    for (config @ TapConfig { name: tap, .. }, input_bytes) in scenario.taps.iter().zip(&scenario.input_bytes) {
         for (hour, &expected) in input_bytes.iter().map(|(&start_ms, byte_count)| (format_time(start_ms), byte_count)) {
             let report = reports.iter().rfind(|report| report.hour == hour);
             let row = report.and_then(|report| report.taps.iter().find(|row| row.tap == *tap));
             let actual = row.map_or(0, |row| row.bytes + row.withdrawn_bytes);
             let loss = row.map(|row| row.source_quality).filter(|quality| quality.has_loss());
-            if actual > expected || (actual < expected && loss.is_none() && (report.is_some() || !has_undated_loss)) {
+            let may_mark_loss =
+                is_loss_expected || report.is_some_and(|report| is_proof_missing(world, config, report));
+            if actual > expected || (actual < expected && loss.is_none()) {
                 differences.push(format!("{hour} has {actual} bytes of tap {tap}, but its input has {expected}"));
-            } else if let Some(loss) = loss.filter(|_| !is_loss_expected) {
+            } else if let Some(loss) = loss.filter(|_| !may_mark_loss) {
                 differences.push(format!("{hour} marks a loss of tap {tap}: {loss:?}"));
             }
         }

@@ -56,6 +56,7 @@ impl LiveTap {
         let (spool, tap) = (parking_lot::Mutex::new(spool), self.clone());
         let create_source =
             || Box::new(EventTimeSource { spool: spool.lock().clone(), tap: tap.clone() }) as Box<dyn Source>;
+        let receive_datagrams = self.receive_datagrams(writer, config.name.clone());
         let save_records = async {
             if is_standby {
                 run_standby_tap(environment, client, config, create_source, observer, Default::default()).await
@@ -63,10 +64,10 @@ impl LiveTap {
                 run_tap(environment, client, config, create_source(), observer).await
             }
         };
-        futures::future::try_join(self.receive_datagrams(writer), save_records).await.map(drop)
+        futures::future::try_join(receive_datagrams, save_records).await.map(drop)
     }
 
-    async fn receive_datagrams(&self, mut writer: SpoolWriter) -> Result<()> {
+    async fn receive_datagrams(&self, mut writer: SpoolWriter, tap_name: String) -> Result<()> {
         let bursts = &self.input.bursts;
         // One more burst proves to a restarted process that it has missed nothing.
         let end_ms = self.input.duration_ms.max(self.world.lock().now_ms);
@@ -77,6 +78,7 @@ impl LiveTap {
             received_count += self.append_due_bursts(&mut writer, &bursts[received_count..]);
             while !writer.sync_group()? {
                 self.world.lock().count_event("full spool");
+                self.world.lock().full_spool_taps.insert(tap_name.clone());
                 tokio::time::sleep(SYNC_INTERVAL).await;
             }
             self.received_count.store(received_count, Ordering::Relaxed);

@@ -4,8 +4,10 @@ use splitpath_control::ClusterState;
 use splitpath_control::state::processing::{
     BlockSelection, CorrectionKind, CorrectionPhase, PolicySchedule, Revision, Withdrawals, list_stale_policies,
 };
+use splitpath_record::SequenceSet;
 use splitpath_record::time::HOUR_MS;
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 #[derive(Default)]
@@ -14,6 +16,8 @@ pub(crate) struct ProcessingLog {
     pub state: Arc<ClusterState>,
     /// The text of the rules in force from each event time on.
     pub schedule: BTreeMap<u64, Arc<str>>,
+    /// The start times of the flows that keep their labels because a loss has ended their reclassification.
+    pub unreclassified_ms: SequenceSet,
     /// The blocks that arrived below the retention floor, by the correction that joined them with each other.
     pub unjoined_blocks: Vec<UnjoinedGroup>,
     /// Oldest first, with those that have left the control state.
@@ -43,22 +47,18 @@ impl ProcessingLog {
                 self.withdrawals.entries.push(withdrawal.clone());
             }
         }
-        self.state = state.clone();
+        let previous = std::mem::replace(&mut self.state, state.clone());
         let (rules, kept_from_ms) = (&state.processing.rules, self.get_floor_ms().saturating_sub(HOUR_MS));
         if let Some((_, first_digest)) = rules.schedule.range(..=kept_from_ms).next_back() {
             self.schedule.retain(|time_ms, _| *time_ms < kept_from_ms);
             let periods = [(&kept_from_ms, first_digest)].into_iter().chain(rules.schedule.range(kept_from_ms..));
             self.schedule.extend(periods.map(|(time_ms, digest)| (*time_ms, rules.texts[digest].clone())));
         }
-        // A loss of the log can end a reclassification, so the time before the floor has the rules that were applied.
-        let (lookahead_ms, floor_ms) = (state.settings.join.get_lookahead_ms(), self.get_floor_ms());
-        let scheduled = PolicySchedule::from_rules(&rules.schedule, &state.settings.join);
-        let differences = rules.applied.list_differences(&scheduled, kept_from_ms + lookahead_ms..floor_ms);
-        for (time_ms, _) in differences.into_iter().filter(|(_, has_other_rules)| *has_other_rules) {
-            for (time_ms, policies) in [(time_ms.start, &rules.applied), (time_ms.end, &scheduled)] {
-                self.schedule.insert(time_ms - lookahead_ms, rules.texts[&policies.get_policy(time_ms).rules].clone());
-            }
-        }
+        // `state` has dropped the rules before `kept_from_ms`.
+        let floor_ms = self.get_floor_ms();
+        let kept_input_ms = (kept_from_ms + state.settings.join.get_lookahead_ms()).min(floor_ms);
+        self.keep_applied_rules(&previous, previous.processing.live.get_floor().0..kept_input_ms);
+        self.keep_applied_rules(&state, kept_input_ms..floor_ms);
         for correction in state.processing.corrections.iter().filter(|correction| correction.is_expired()) {
             if self.unjoined_blocks.last().is_none_or(|group| group.correction_id != correction.id) {
                 let blocks = correction.get_late_blocks().iter().map(|late| late.blocks.clone()).collect();
@@ -66,6 +66,19 @@ impl ProcessingLog {
                 withdrawals.entries.retain(|withdrawal| withdrawal.index < correction.withdrawal_count);
                 self.unjoined_blocks.push(UnjoinedGroup { correction_id: correction.id, blocks, withdrawals });
             }
+        }
+    }
+
+    /// A loss of the log can end a reclassification, so the expired `input_ms` keep the rules that were applied.
+    fn keep_applied_rules(&mut self, state: &ClusterState, input_ms: Range<u64>) {
+        let (rules, lookahead_ms) = (&state.processing.rules, state.settings.join.get_lookahead_ms());
+        let scheduled = PolicySchedule::from_rules(&rules.schedule, &state.settings.join);
+        let differences = rules.applied.list_differences(&scheduled, input_ms);
+        for (time_ms, _) in differences.into_iter().filter(|(_, has_other_rules)| *has_other_rules) {
+            let [start_ms, end_ms] = [time_ms.start, time_ms.end].map(|time_ms| time_ms.saturating_sub(lookahead_ms));
+            self.unreclassified_ms.insert_range(start_ms..end_ms);
+            self.schedule.insert(start_ms, rules.texts[&rules.applied.get_policy(time_ms.start).rules].clone());
+            self.schedule.insert(end_ms, rules.texts[&scheduled.get_policy(time_ms.end).rules].clone());
         }
     }
 

@@ -302,10 +302,7 @@ fn generate_storage_config(random: &mut Rng, features: Features) -> StorageConfi
         min_direct_io_bytes: choose_value(random, &[1 << 10, 64 << 10]),
         repair_delay_ms: choose_value(random, &[0, 5000, 60_000]),
         scrub_interval_ms: choose_value(random, &[2000, 20_000]),
-        // The nodes that remain after a disaster, or in a zone, need space for the data of the others.
-        disk_budget_bytes: (features.has_short_retention && random.bool())
-            .then(|| random.u64(64 << 10..192 << 10))
-            .filter(|_| features.disaster.is_none() && !features.has_zones),
+        disk_budget_bytes: (features.has_short_retention && random.bool()).then(|| random.u64(64 << 10..192 << 10)),
         ..StorageConfig::default()
     }
 }

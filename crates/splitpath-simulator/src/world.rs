@@ -61,6 +61,8 @@ pub(crate) struct World {
     pub batches: BTreeMap<(StreamId, u64), Batch>,
     /// The machine that has last sent records of each tap.
     pub writers: BTreeMap<TapId, MachineIndex>,
+    /// The names of the taps whose spool has been full.
+    pub full_spool_taps: BTreeSet<String>,
     pub processing: ProcessingLog,
     /// The hash of each version of the control state that any node has had.
     pub state_hashes: BTreeMap<u64, u64>,

@@ -18,19 +18,15 @@ async fn old_disk_does_not_elect_a_voter_that_missed_commits() {
         cluster.block_links(|source, target| source == 0 || target == 0);
         sleep(Duration::from_secs(2)).await;
         if reaches_leader_at_start {
-            cluster.block_links(|source, target| source + target == 2);
+            // Node 0 answers the state request of node 1, but cannot refill its log.
+            cluster.block_links(|source, target| source == 0 || source + target == 2);
         }
         cluster.restore_disk(1, &image).await;
         sleep(Duration::from_millis(20)).await;
         cluster.block_links(|source, target| source == 0 || target == 0);
 
         sleep(Duration::from_secs(20)).await;
-        // There is a leader only if node 0 has refilled the log of node 1 in time.
-        let state = cluster.create_admin_client().fetch_state().await.ok();
-        assert!(
-            state.is_none_or(|state| reaches_leader_at_start && state.version >= version),
-            "a leader lacks committed commands"
-        );
+        assert!(cluster.create_admin_client().fetch_state().await.is_err(), "a leader lacks committed commands");
         cluster.block_links(|_, _| false);
         cluster.wait_until_healthy().await;
         assert!(cluster.nodes[&2].fetch_state().await.unwrap().version >= version);
