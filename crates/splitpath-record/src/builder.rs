@@ -12,6 +12,8 @@ use std::ops::Range;
 const MAX_FIXED_RECORD_BYTES: usize = 84;
 /// An upper bound of a block's headers and padding.
 const BLOCK_OVERHEAD_BYTES: usize = 512;
+/// See [`BatchBuilder::take_sampled_records`].
+const SAMPLE_STRIDE: usize = 256;
 const RECENT_BLOCK_COUNT: usize = 256;
 const NO_BLOCK: (BlockKey, usize) = (BlockKey::MAX, 0);
 
@@ -32,6 +34,9 @@ pub struct BatchBuilder {
     /// A direct-mapped cache of `writer_indexes`.
     recent_blocks: Box<[(BlockKey, usize); RECENT_BLOCK_COUNT]>,
     writers: WriterSet,
+    sampled_records: Vec<Record<'static>>,
+    /// The `record_count` from which the last sampled record is kept instead of replaced.
+    next_sample_count: usize,
 }
 
 impl BatchBuilder {
@@ -47,6 +52,8 @@ impl BatchBuilder {
             writer_indexes: BTreeMap::new(),
             recent_blocks: Box::new([NO_BLOCK; _]),
             writers: WriterSet::new(),
+            sampled_records: Vec::new(),
+            next_sample_count: 0,
         }
     }
 
@@ -108,13 +115,34 @@ impl BatchBuilder {
 
     /// Pushes `records` until the batch nears the largest size that a node accepts, and returns how many it has pushed.
     pub fn push_records(&mut self, records: &[Record]) -> usize {
-        for (index, record) in records.iter().enumerate() {
-            if self.is_full(usize::MAX) {
-                return index;
-            }
+        let mut pushed_count = 0;
+        while let Some(record) = records.get(pushed_count).filter(|_| !self.is_full(usize::MAX)) {
             self.push(record);
+            pushed_count += 1;
         }
-        records.len()
+        self.sample_records(&records[..pushed_count]);
+        pushed_count
+    }
+
+    fn sample_records(&mut self, records: &[Record]) {
+        let Some((last, others)) = records.split_last() else { return };
+        let free_count = SAMPLE_STRIDE.saturating_sub(self.sampled_records.len());
+        if free_count == 0 && self.record_count < self.next_sample_count {
+            self.sampled_records.pop();
+        } else {
+            self.next_sample_count = self.record_count + SAMPLE_STRIDE;
+        }
+        for record in others.iter().take(free_count).chain([last]) {
+            let Record { start_ms, end_ms, protocol, source, destination, byte_count, .. } = *record;
+            let sampled = Record { start_ms, end_ms, protocol, source, destination, byte_count, ..Record::default() };
+            self.sampled_records.push(sampled);
+        }
+    }
+
+    /// Returns the keys, times and bytes of some records that `push_records` has added to this batch since the last
+    /// call: the first 256, about one in 256 after them, and the last.
+    pub fn take_sampled_records(&mut self) -> Vec<Record<'static>> {
+        std::mem::take(&mut self.sampled_records)
     }
 
     /// A faster `push` for a source that already has a key of the record's attributes.
@@ -160,6 +188,7 @@ impl BatchBuilder {
         let (blocks, payload) =
             self.writers.write_blocks(self.record_count, std::mem::take(&mut self.writer_indexes).into_values());
         self.recent_blocks.fill(NO_BLOCK);
+        self.sampled_records.clear();
         (self.record_count, self.variable_bytes) = (0, 0);
         // A final watermark can be years after the input, and its own hour stays open.
         let input_watermark_ms = match self.watermark_ms {

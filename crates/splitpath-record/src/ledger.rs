@@ -55,6 +55,12 @@ pub struct Ledger {
 
 /// A stream's access to the ledger of its tap. The methods block, and retry transient failures.
 pub trait LedgerStore: Send {
+    /// Returns the tap's saved position when this stream was opened. For a supplement, it is that of the live stream.
+    fn get_initial_position(&self) -> Bytes;
+
+    /// Returns the number of the tap's withdrawals, and whether the ledger is locked or a withdrawal is in progress.
+    fn fetch_status(&mut self) -> Result<(usize, bool)>;
+
     /// Waits until no other process of the tap is sending files. Returns the ledger's version and the ledger.
     fn lock_ledger(&mut self) -> Result<(u64, Arc<Ledger>)>;
 

@@ -3,12 +3,15 @@
 use splitpath_record::time::HOUR_MS;
 use splitpath_record::{Record, SequenceSet};
 use std::collections::BTreeMap;
-use xxhash_rust::xxh3::xxh3_64;
 
 /// A file with fewer records than this keeps the digest of each. See `journal/repeated-input.md`.
 const MAX_EXACT_RECORD_COUNT: usize = 1 << 18;
-/// A larger file keeps between this many digests and twice as many.
-const MIN_SAMPLE_COUNT: usize = 1 << 15;
+/// A larger file keeps between this fraction of that many digests and twice as many.
+const SAMPLE_DIVISOR: usize = 8;
+/// The coarsest rounding of times that is recognised.
+pub(crate) const MAX_TIME_UNIT_MS: u64 = 60_000;
+/// Fewer records than this often start at whole minutes without having been rounded.
+const MIN_MINUTE_RECORD_COUNT: u64 = 16;
 /// Outliers are at most one in this many records of their file.
 const OUTLIER_DIVISOR: u64 = 5;
 
@@ -71,6 +74,11 @@ pub(crate) struct RecordTally {
     pub digest_sum: u64,
     /// The same without counters and milliseconds.
     pub half_sum: u64,
+    /// Some start is not a whole second; not a whole minute.
+    has_milliseconds: bool,
+    has_seconds: bool,
+    /// Replaces [`MAX_EXACT_RECORD_COUNT`].
+    digest_limit: Option<usize>,
     first_digest: u64,
     pub last_digest: u64,
     /// The smallest digest of each complete run of `run_mask + 1` records. A fixed stride could miss one direction.
@@ -83,27 +91,41 @@ pub(crate) struct RecordTally {
 }
 
 impl RecordTally {
-    /// A digest covers the directed flow key, `end` and `bytes`. The other fields can change with the options, the
-    /// format or the exporter state under which the same input is read again.
+    /// `digest_limit` is a power of two.
+    pub fn with_digest_limit(digest_limit: usize) -> Self {
+        Self { digest_limit: Some(digest_limit), ..Self::default() }
+    }
+
+    /// A digest is a hash of the directed flow key and `bytes`, plus `end`, so a copy with a rounded time has a nearby
+    /// digest. The other fields can change with the options, the format or the exporter state under which the same input
+    /// is read again.
     #[inline(always)]
     pub fn add_record(&mut self, record: &Record) {
-        let addresses: [u64; 4] = bytemuck::cast([record.source.address.0, record.destination.address.0]);
+        let [source, destination] = [record.source.address, record.destination.address].map(|address| {
+            let bits = u128::from_le_bytes(address.0);
+            mix_words(bits as u64, (bits >> 64) as u64)
+        });
         let ports =
             u64::from(record.source.port) << 24 | u64::from(record.destination.port) << 8 | u64::from(record.protocol);
-        let half =
-            [addresses[0], addresses[1], addresses[2], addresses[3], ports.to_le(), (record.end_ms / 1000).to_le()];
-        let half_digest = xxh3_64(bytemuck::bytes_of(&half));
-        let digest = xxh3_64(bytemuck::bytes_of(&[(half_digest ^ record.end_ms).to_le(), record.byte_count.to_le()]));
-        self.half_sum = self.half_sum.wrapping_add(half_digest);
-        self.digest_sum = self.digest_sum.wrapping_add(digest);
+        let key_hash = mix_words(source ^ ports, destination);
+        let hash = mix_words(key_hash, record.byte_count);
+        let digest = hash.wrapping_add(record.end_ms);
+        // Products, unlike sums, change if two records exchange their times.
+        self.half_sum = self.half_sum.wrapping_add(key_hash.wrapping_mul(record.end_ms / 1000 * 2 + 1));
+        self.digest_sum = self.digest_sum.wrapping_add(hash.wrapping_mul(record.end_ms * 2 + 1));
+        if !self.has_milliseconds {
+            self.has_milliseconds = !record.start_ms.is_multiple_of(1000);
+            self.has_seconds |= !record.start_ms.is_multiple_of(MAX_TIME_UNIT_MS);
+        }
         self.last_digest = digest;
 
         self.add_times(record, digest);
         self.run_minimum = self.run_minimum.min(digest);
         if self.record_count & self.run_mask == 0 {
             self.digests.push(std::mem::replace(&mut self.run_minimum, u64::MAX));
-            if self.digests.len() == if self.run_mask == 0 { MAX_EXACT_RECORD_COUNT } else { 2 * MIN_SAMPLE_COUNT } {
-                self.lengthen_runs();
+            let limit = self.digest_limit.unwrap_or(MAX_EXACT_RECORD_COUNT);
+            if self.digests.len() == if self.run_mask == 0 { limit } else { 2 * limit / SAMPLE_DIVISOR } {
+                self.lengthen_runs(limit / SAMPLE_DIVISOR);
             }
         }
     }
@@ -135,9 +157,18 @@ impl RecordTally {
     }
 
     #[cold]
-    fn lengthen_runs(&mut self) {
-        self.digests = sample_digests(&self.digests, MIN_SAMPLE_COUNT);
-        self.run_mask = self.record_count / MIN_SAMPLE_COUNT as u64 - 1;
+    fn lengthen_runs(&mut self, sample_count: usize) {
+        self.digests = sample_digests(&self.digests, sample_count);
+        self.run_mask = self.record_count / sample_count as u64 - 1;
+    }
+
+    /// Returns the unit to which the times may have been rounded: a millisecond, a second or a minute.
+    pub fn get_time_unit_ms(&self) -> u64 {
+        match (self.has_milliseconds, self.has_seconds || self.record_count < MIN_MINUTE_RECORD_COUNT) {
+            (true, _) => 1,
+            (false, true) => 1000,
+            (false, false) => MAX_TIME_UNIT_MS,
+        }
     }
 
     /// Returns all digests in file order, or a sample if there are too many.
@@ -180,6 +211,14 @@ impl RecordTally {
         }
         (0, outlier_count)
     }
+}
+
+/// A folded multiplication. XXH3 needs the record in memory, and the faster hash crates promise no stable output.
+#[inline(always)]
+fn mix_words(left: u64, right: u64) -> u64 {
+    let product = u128::from(left ^ 0x243f_6a88_85a3_08d3) * u128::from(right ^ 0x9e37_79b9_7f4a_7c15);
+    // The sum keeps the information of one word if the other makes the product 0.
+    (product as u64 ^ (product >> 64) as u64).wrapping_add(left ^ right)
 }
 
 /// Returns at most `max_count` of `digests`: the smallest of each run of equal length.

@@ -11,6 +11,7 @@ use std::sync::Arc;
 struct StoredLedger {
     ledger: Ledger,
     version: u64,
+    initial_position: Bytes,
     is_locked: bool,
     budget_bytes: Option<u64>,
     blobs: BTreeMap<Digest, Bytes>,
@@ -29,6 +30,7 @@ impl MemoryLedger {
                 ledger.uncommitted_positions.push((*version, position.clone()));
             }
         }
+        self.0.lock().initial_position = position.clone();
         source.attach_ledger(Box::new(self.clone()));
         source.resume_from(position, watermark_ms)
     }
@@ -43,6 +45,15 @@ impl MemoryLedger {
 }
 
 impl LedgerStore for MemoryLedger {
+    fn get_initial_position(&self) -> Bytes {
+        self.0.lock().initial_position.clone()
+    }
+
+    fn fetch_status(&mut self) -> Result<(usize, bool)> {
+        let stored = self.0.lock();
+        Ok((stored.ledger.withdrawals_ms.len(), stored.is_locked))
+    }
+
     fn lock_ledger(&mut self) -> Result<(u64, Arc<Ledger>)> {
         let mut stored = self.0.lock();
         (stored.version, stored.is_locked) = (stored.version + 1, true);

@@ -71,6 +71,7 @@ pub(crate) struct ClusterLedgerStore {
     stream: StreamId,
     saved_prefix: watch::Receiver<SavedPrefix>,
     requests: mpsc::Sender<BoxFuture<'static, ()>>,
+    initial_position: Bytes,
     locked_version: u64,
     budget_bytes: u64,
 }
@@ -81,9 +82,19 @@ impl ClusterLedgerStore {
         client: ControlClient,
         stream: StreamId,
         saved_prefix: watch::Receiver<SavedPrefix>,
+        initial_position: Bytes,
     ) -> (Self, impl Future<Output = Infallible>) {
         let (requests, mut receiver) = mpsc::channel(1);
-        (Self { client, stream, saved_prefix, requests, locked_version: 0, budget_bytes: u64::MAX }, async move {
+        let store = Self {
+            client,
+            stream,
+            saved_prefix,
+            requests,
+            initial_position,
+            locked_version: 0,
+            budget_bytes: u64::MAX,
+        };
+        (store, async move {
             while let Some(request) = receiver.recv().await {
                 request.await;
             }
@@ -105,6 +116,19 @@ impl ClusterLedgerStore {
 }
 
 impl LedgerStore for ClusterLedgerStore {
+    fn get_initial_position(&self) -> Bytes {
+        self.initial_position.clone()
+    }
+
+    fn fetch_status(&mut self) -> Result<(usize, bool)> {
+        let state = self.run_request("read the ledger", |client| async move { Ok(client.fetch_state().await?) })?;
+        let (ledger, withdrawals) = (&state.streams.taps[&self.stream.tap].ledger, &state.processing.withdrawals);
+        let is_withdrawing = withdrawals.entries.iter().any(|entry| {
+            entry.request.tap == self.stream.tap && !(entry.pending_ms.is_empty() && entry.get_mask_ms().is_empty())
+        });
+        Ok((ledger.value.withdrawals_ms.len(), ledger.lock_holder.is_some() || is_withdrawing))
+    }
+
     fn lock_ledger(&mut self) -> Result<(u64, Arc<Ledger>)> {
         let stream = self.stream;
         let state =

@@ -31,6 +31,8 @@ struct OpenedStream {
     stream: StreamId,
     kind: StreamKind,
     resume_point: SavedPrefix,
+    /// That of `resume_point`, or of the live stream beside a supplement.
+    tap_position: bytes::Bytes,
     destinations: Vec<Destination>,
 }
 
@@ -47,12 +49,13 @@ pub async fn run_tap(
 ) -> Result<TapSummary> {
     let clock = if config.watermark.is_bounded_by_clock { Some(fetch_clock(&client, &config).await?) } else { None };
     let (clock, clock_receiver) = watch::channel(clock);
-    let OpenedStream { stream, kind, resume_point, destinations } =
+    let OpenedStream { stream, kind, resume_point, tap_position, destinations } =
         retry_startup(&config, || open_stream(&client, &config)).await??;
     observer(TapEvent::StreamOpened { stream, resume_point: &resume_point });
 
     let (saved_prefix, prefix_receiver) = watch::channel(resume_point.clone());
-    let (ledger_store, ledger_requests) = ClusterLedgerStore::new(client.clone(), stream, prefix_receiver.clone());
+    let (ledger_store, ledger_requests) =
+        ClusterLedgerStore::new(client.clone(), stream, prefix_receiver.clone(), tap_position);
     source.attach_ledger(Box::new(ledger_store));
     let mut reader = Reader::new(environment.clone(), source, kind, prefix_receiver, clock_receiver);
     let read_diagnostics = reader.create_diagnostics_reader();
@@ -143,16 +146,16 @@ pub(crate) async fn find_tap(client: &ControlClient, name: &str) -> Result<(Arc<
 /// The inner error says that another process has completed the takeover first.
 async fn open_stream(client: &ControlClient, config: &TapConfig) -> Result<Result<OpenedStream, FencedError>> {
     let (mut state, tap) = find_tap(client, &config.name).await?;
-    let live_watermark_ms = match state.streams.find_unsealed_stream(tap) {
+    let live_prefix = match state.streams.find_unsealed_stream(tap) {
         Some((id, stream)) if stream.kind == StreamKind::Live && !config.is_live => {
             match wait_for_writer(client, &state, id).await {
-                WriterStatus::Running(saved_prefix) => Some(saved_prefix.watermark_ms),
+                WriterStatus::Running(saved_prefix) => Some(saved_prefix),
                 WriterStatus::Silent | WriterStatus::Unknown => None,
             }
         }
         _ => None,
     };
-    let kind = match live_watermark_ms {
+    let kind = match live_prefix {
         Some(_) => StreamKind::Supplement,
         None if config.is_live => StreamKind::Live,
         None => StreamKind::Finite,
@@ -185,9 +188,10 @@ async fn open_stream(client: &ControlClient, config: &TapConfig) -> Result<Resul
             zones: collect_zones(&destinations),
         }))
         .await?;
-    let resume_point = match live_watermark_ms {
-        Some(watermark_ms) => SavedPrefix { watermark_ms, ..SavedPrefix::default() },
+    let resume_point = match &live_prefix {
+        Some(prefix) => SavedPrefix { watermark_ms: prefix.watermark_ms, ..SavedPrefix::default() },
         None => registration.get_resume_point(),
     };
-    Ok(Ok(OpenedStream { stream, kind, resume_point, destinations }))
+    let tap_position = live_prefix.as_deref().unwrap_or(&resume_point).source_position.clone();
+    Ok(Ok(OpenedStream { stream, kind, resume_point, tap_position, destinations }))
 }

@@ -99,3 +99,18 @@ async fn client_skips_silent_addresses_without_waiting_for_their_timeouts() {
     let simulated_ms = started_at.elapsed().as_millis();
     assert!((400..700).contains(&simulated_ms), "expected two hedge delays, but the requests took {simulated_ms} ms");
 }
+
+#[tokio::test(start_paused = true)]
+async fn one_wrong_node_clock_never_advances_the_cluster_clock() {
+    const TIME_MS: u64 = 1_800_000_000_000;
+    for (wrong_index, wrong_ms) in [(0, 2 * TIME_MS), (1, 2 * TIME_MS), (0, 0), (1, 0)] {
+        let mut cluster = Cluster::new(3, 0);
+        cluster.wall_times_ms = (0..3).map(|index| if index == wrong_index { wrong_ms } else { TIME_MS }).collect();
+        cluster.start_nodes(0..3).await;
+        cluster.wait_until_healthy().await;
+        let client = cluster.create_admin_client();
+        assert!(client.fetch_clock().await.unwrap().get_time_ms().abs_diff(TIME_MS) < 5000);
+        cluster.kill_nodes([2]).await;
+        assert!(client.fetch_clock().await.unwrap().get_time_ms() < TIME_MS + 5000);
+    }
+}

@@ -20,18 +20,20 @@ use tokio::time::{Instant, sleep};
 const LATENCY: Duration = Duration::from_millis(1);
 const WAIT_TIMEOUT: Duration = Duration::from_secs(60);
 
-#[derive(Default)]
-struct SeededHost(AtomicU64);
+struct SeededHost {
+    counter: Arc<AtomicU64>,
+    wall_time_ms: u64,
+}
 
 impl Host for SeededHost {
     fn get_wall_time_ms(&self) -> u64 {
-        0
+        self.wall_time_ms
     }
     fn get_thread_cpu_time(&self) -> Duration {
         Duration::ZERO
     }
     fn generate_random(&self) -> u64 {
-        BuildHasherDefault::<DefaultHasher>::new().hash_one(self.0.fetch_add(1, Ordering::Relaxed))
+        BuildHasherDefault::<DefaultHasher>::new().hash_one(self.counter.fetch_add(1, Ordering::Relaxed))
     }
     fn spawn_blocking(&self, _: WorkClass, work: Box<dyn FnOnce() + Send>) {
         work();
@@ -87,7 +89,9 @@ pub type DiskImage = Vec<(PathBuf, Vec<u8>)>;
 
 pub struct Cluster {
     directory: TempDir,
-    host: Arc<SeededHost>,
+    random_counter: Arc<AtomicU64>,
+    /// By node index; 0 for the others.
+    pub wall_times_ms: Vec<u64>,
     topology: Arc<Mutex<Topology>>,
     pub seeds: Vec<String>,
     pub nodes: BTreeMap<usize, Control>,
@@ -110,7 +114,8 @@ impl Cluster {
     pub fn new(seed_count: usize, random_seed: u64) -> Self {
         Self {
             directory: TempDir::new().unwrap(),
-            host: Arc::new(SeededHost((random_seed << 32).into())),
+            random_counter: Arc::new((random_seed << 32).into()),
+            wall_times_ms: Vec::new(),
             topology: Arc::default(),
             seeds: (0..seed_count).map(get_name).collect(),
             nodes: BTreeMap::new(),
@@ -126,8 +131,11 @@ impl Cluster {
     }
 
     fn create_environment(&self, address: String, peer: Peer) -> Environment {
+        let mut wall_times_ms = self.seeds.iter().zip(&self.wall_times_ms);
+        let wall_time_ms = wall_times_ms.find(|(seed, _)| **seed == address).map_or(0, |(_, time_ms)| *time_ms);
+        let host = Arc::new(SeededHost { counter: self.random_counter.clone(), wall_time_ms });
         let network = Arc::new(MemoryNetwork { topology: self.topology.clone(), address, peer });
-        Environment { disk: Arc::new(OsDisk), network, host: self.host.clone() }
+        Environment { disk: Arc::new(OsDisk), network, host }
     }
 
     pub fn create_client(&self, peer: Peer) -> ControlClient {

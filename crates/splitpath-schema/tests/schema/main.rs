@@ -22,6 +22,7 @@ const STORED_FORMATS: &[(&str, &str, &[&str])] = &[
     ),
     ("collector", "netflow/src/collector.rs#STATE_VERSION;", &["netflow/src/collector.rs"]),
     ("file-ledger", "files/pages.rs#PAGE_TAG;", &["source/src/files/entry.rs"]),
+    ("live-sample", "files/entry.rs#LIVE_POSITION_TAG;", &["source/src/files/entry.rs"]),
     ("file-position", "files/ledger.rs#POSITION_TAG;", &["source/src/files/ledger.rs"]),
     ("identity", "control/src/identity.rs#MAGIC;", &["control/src/identity.rs"]),
     ("publication", "archive/src/publication.rs#FORMAT_VERSION;", &["archive/src/publication.rs"]),

@@ -6,7 +6,7 @@ use super::reader::{FileReader, FileVersion, ReadOptions};
 use super::repeats::RepeatedRecords;
 use super::survey::{FileHead, FileSurvey};
 use crate::start_index::StartIndex;
-use crate::tally::RecordTally;
+use crate::tally::{MAX_TIME_UNIT_MS, RecordTally};
 use anyhow::Result;
 use splitpath_netflow::Collector;
 use splitpath_record::SequenceSet;
@@ -67,7 +67,7 @@ pub(super) fn find_repeats(
         time_ms = round.get_withdrawals_ms().iter().cloned().collect();
     }
     let widen_range = |range: &std::ops::Range<u64>| {
-        range.start.saturating_sub(TIME_MARGIN_MS)..range.end.saturating_add(TIME_MARGIN_MS)
+        range.start.saturating_sub(TIME_MARGIN_MS)..range.end.saturating_add(MAX_TIME_UNIT_MS)
     };
     let entries = round.find_entries(pages, &time_ms.ranges().iter().map(widen_range).collect())?;
     let Some(end_ms) = entries.iter().map(|entry| entry.summary.time_ms.get_bounds().end + TIME_MARGIN_MS).max() else {

@@ -6,6 +6,8 @@ use serde::{Deserialize, Serialize};
 use splitpath_record::SequenceSet;
 use std::ops::Range;
 
+/// Begins the entries in the position of a live source.
+pub(super) const LIVE_POSITION_TAG: &[u8] = b"R\x01";
 const MAX_RANGE_COUNT: usize = 8;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -19,6 +21,8 @@ pub(super) enum EntryKind {
     Legacy,
     /// Files of which only `time_ms` is known.
     Unidentified,
+    /// Records from sockets or standard input.
+    Live,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -28,6 +32,8 @@ pub(super) struct FileSummary {
     pub record_count: u64,
     pub digest_sum: u64,
     pub half_sum: u64,
+    /// See [`RecordTally::get_time_unit_ms`].
+    pub time_unit_ms: u64,
     pub boundary_digests: [u64; 4],
     /// Includes the start of every piece.
     pub time_ms: SequenceSet,
@@ -54,6 +60,7 @@ impl FileSummary {
             record_count: tally.record_count,
             digest_sum: tally.digest_sum,
             half_sum: tally.half_sum,
+            time_unit_ms: tally.get_time_unit_ms(),
             boundary_digests: tally.get_boundary_digests(),
             time_ms: limit_range_count(tally.get_time_ms()),
             ..Self::default()
@@ -80,6 +87,21 @@ impl FileEntry {
     /// Returns a copy with at most `max_count` digests.
     pub fn to_sample(&self, max_count: usize) -> Self {
         Self { summary: self.summary.clone(), digests: sample_digests(&self.digests, max_count) }
+    }
+
+    /// Returns one entry with the times of `entries`, and a sample of at most `max_count` of their digests.
+    pub fn merge_entries<'a>(kind: EntryKind, entries: impl Iterator<Item = &'a Self>, max_count: usize) -> Self {
+        let mut merged = Self::from(FileSummary { kind, record_count: u64::MAX, ..FileSummary::default() });
+        for entry in entries {
+            let summary = &mut merged.summary;
+            summary.time_ms = limit_range_count(summary.time_ms.union(&entry.summary.time_ms));
+            summary.time_unit_ms = summary.time_unit_ms.max(entry.summary.time_unit_ms);
+            summary.withdrawal_count = summary.withdrawal_count.max(entry.summary.withdrawal_count);
+            summary.digest_sum = summary.digest_sum.wrapping_add(entry.summary.digest_sum);
+            summary.boundary_digests = entry.summary.boundary_digests;
+            merged.digests.extend(entry.list_digests());
+        }
+        merged.to_sample(max_count)
     }
 
     /// Returns each known digest, once per record if all are known.

@@ -1,6 +1,6 @@
 //! A round: the time from locking the ledger to committing the files that were sent meanwhile.
 
-use super::entry::{EntryKind, FileEntry, FileSummary};
+use super::entry::{EntryKind, FileEntry, FileSummary, LIVE_POSITION_TAG};
 use super::legacy::list_legacy_files;
 use super::pages::{Entries, PageStore, get_page_bytes};
 use crate::shared_position::{decode_position, encode_position, split_position};
@@ -10,7 +10,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use splitpath_netflow::Collector;
 use splitpath_record::{Ledger, LedgerContent, LedgerPage, SequenceSet};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -63,6 +63,8 @@ pub(super) struct LedgerRound {
     ledger: Arc<Ledger>,
     position: RoundPosition,
     new_entries: Entries,
+    /// Those in the live source's position. That source commits them.
+    live_entries: Entries,
     digest_count: usize,
     pub exporter_states: ExporterStates,
 }
@@ -85,7 +87,13 @@ impl LedgerRound {
             }
         };
         let position = RoundPosition { ledger_version, files: Vec::new() };
-        Ok(Self { ledger, position, new_entries, digest_count: 0, exporter_states })
+        let mut live_entries = Entries::new();
+        for part in split_position(&pages.store.get_initial_position())? {
+            if part.starts_with(LIVE_POSITION_TAG) {
+                live_entries = decode_position(LIVE_POSITION_TAG, &part)?;
+            }
+        }
+        Ok(Self { ledger, position, new_entries, live_entries, digest_count: 0, exporter_states })
     }
 
     pub fn get_withdrawals_ms(&self) -> &[Range<u64>] {
@@ -97,7 +105,7 @@ impl LedgerRound {
     }
 
     pub fn has_entries(&self) -> bool {
-        !(self.ledger.content.pages.is_empty() && self.new_entries.is_empty())
+        !(self.ledger.content.pages.is_empty() && self.new_entries.is_empty() && self.live_entries.is_empty())
     }
 
     /// Returns the size of the pages that `find_entries` would read.
@@ -108,7 +116,8 @@ impl LedgerRound {
     /// Returns the files that may have records in `time_ms`.
     pub fn find_entries(&self, pages: &mut PageStore, time_ms: &SequenceSet) -> Result<Entries> {
         let is_overlapping = |entry: &&Arc<FileEntry>| !entry.summary.time_ms.is_disjoint(time_ms);
-        let mut entries: Entries = self.new_entries.iter().filter(is_overlapping).cloned().collect();
+        let mut entries: Entries =
+            self.new_entries.iter().chain(&self.live_entries).filter(is_overlapping).cloned().collect();
         for page in self.list_pages(time_ms) {
             entries.extend(pages.read_page(page)?.iter().filter(is_overlapping).cloned());
         }
@@ -118,7 +127,16 @@ impl LedgerRound {
         entries.retain(|entry| {
             entry.summary.kind != EntryKind::Interrupted || !continued_sums.contains(&entry.summary.digest_sum)
         });
+        // A position can still have the smaller sample of a live entry that is committed.
+        let mut live_entries = Vec::from_iter(entries.extract_if(.., |entry| entry.summary.kind == EntryKind::Live));
+        live_entries.sort_by_key(|entry| (entry.summary.withdrawal_count, entry.digests.len()));
+        let by_sum = BTreeMap::from_iter(live_entries.into_iter().map(|entry| (entry.summary.digest_sum, entry)));
+        entries.extend(by_sum.into_values());
         Ok(entries)
+    }
+
+    pub fn add_live_entries(&mut self, entries: Vec<FileEntry>) {
+        self.new_entries.extend(entries.into_iter().map(Arc::new));
     }
 
     fn create_position_entry(&self, summary: FileSummary, digests: &[u64], sample_count: usize) -> FileEntry {

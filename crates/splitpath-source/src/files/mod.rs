@@ -4,6 +4,7 @@ mod comparison;
 mod entry;
 mod ledger;
 mod legacy;
+mod live_sample;
 mod open_file;
 mod pages;
 mod reader;
@@ -11,6 +12,7 @@ mod repeats;
 mod sender;
 mod survey;
 
+pub(crate) use live_sample::LiveSampler;
 pub(crate) use reader::FileVersion;
 pub use sender::FileOptions;
 pub(crate) use sender::{FileSender, SenderEvent};

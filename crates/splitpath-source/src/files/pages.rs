@@ -1,6 +1,6 @@
-//! Keeps the entries of any number of files in a bounded number of pages. Old entries lose digests, never their identity.
+//! Keeps the entries of any number of files in a bounded number of pages. Old entries lose digests, and at last their identity.
 
-use super::entry::{FileEntry, limit_range_count};
+use super::entry::{EntryKind, FileEntry, limit_range_count};
 use crate::shared_position::{decode_position, encode_position};
 use anyhow::{Context, Result};
 use splitpath_record::{BlobRef, LedgerPage, LedgerStore, SequenceSet};
@@ -14,6 +14,8 @@ const MAX_PAGE_COUNT: usize = 48;
 const MERGED_PAGE_COUNT: usize = 32;
 /// The newest pages never lose digests, since most repeats are recent.
 const RECENT_PAGE_COUNT: usize = 8;
+/// Applies whatever the disks allow.
+const MAX_LEDGER_BYTES: u64 = 128 << 20;
 /// Above the usual size of an entry without its digests.
 const SUMMARY_BYTES: u64 = 160;
 
@@ -75,16 +77,43 @@ impl PageStore {
                 .collect::<Result<_>>()?;
         }
         // Only a commit that adds a page can exceed the budget. The oldest pages lose their digests first.
-        let budget_bytes = if has_new_page { self.store.get_budget_bytes() } else { u64::MAX };
+        let budget_bytes = if has_new_page { self.store.get_budget_bytes().min(MAX_LEDGER_BYTES) } else { u64::MAX };
         let page_digest_count = budget_bytes as usize / size_of::<u64>() / MAX_PAGE_COUNT;
         for index in 0..pages.len() {
             if pages.iter().map(get_page_bytes).sum::<u64>() > budget_bytes {
                 pages[index] = self.merge_pages(&pages[index..=index], page_digest_count)?;
             }
         }
+        if pages.iter().map(get_page_bytes).sum::<u64>() > budget_bytes {
+            let mut kept_bytes = 0;
+            let last_index = pages.iter().rposition(|page| {
+                kept_bytes += get_page_bytes(page);
+                kept_bytes > budget_bytes / 4 * 3
+            });
+            let old_pages = Vec::from_iter(pages.drain(..=last_index.expect("the pages exceed the budget")));
+            pages.insert(0, self.summarize_pages(&old_pages, page_digest_count.max(1))?);
+        }
         let recent_pages = pages.iter().rev().take(RECENT_PAGE_COUNT);
         self.cache.retain(|(blobs, _)| recent_pages.clone().any(|page| page.entries.as_ref() == Some(blobs)));
         Ok(pages)
+    }
+
+    /// Returns a page of constant size: the times of the files of `pages`, and `digest_count` digests of live records.
+    fn summarize_pages(&mut self, pages: &[LedgerPage], digest_count: usize) -> Result<LedgerPage> {
+        let entries = self.read_pages(pages)?;
+        let merged = [(EntryKind::Live, digest_count), (EntryKind::Unidentified, 1)].map(|(kind, max_count)| {
+            let is_included = |entry: &&FileEntry| (entry.summary.kind == EntryKind::Live) == (kind == EntryKind::Live);
+            Arc::new(FileEntry::merge_entries(kind, entries.iter().map(Arc::as_ref).filter(is_included), max_count))
+        });
+        self.write_page(merged.into())
+    }
+
+    fn read_pages(&mut self, pages: &[LedgerPage]) -> Result<Entries> {
+        let mut entries = Entries::new();
+        for page in pages {
+            entries.extend_from_slice(self.read_page(page)?);
+        }
+        Ok(entries)
     }
 
     /// Returns one page with the entries of `pages`, and at most `digest_count` digests or one per entry.
@@ -94,10 +123,7 @@ impl PageStore {
         {
             return Ok(page.clone());
         }
-        let mut entries = Entries::new();
-        for page in pages {
-            entries.extend_from_slice(self.read_page(page)?);
-        }
+        let mut entries = self.read_pages(pages)?;
         let mut max_count = MAX_PAGE_DIGEST_COUNT;
         while max_count > 1
             && entries.iter().map(|entry| entry.digests.len().min(max_count)).sum::<usize>() > digest_count

@@ -23,6 +23,12 @@ enum RefusalCause {
     FurtherCopies,
     #[error("files of its time were already sent, and the ledger cannot identify them")]
     UnidentifiedFiles,
+    #[error(
+        "it repeats records that the tap has received by socket or standard input, of which only a sample is known"
+    )]
+    LiveOverlap,
+    #[error("it has records that differ from saved ones only by the rounding of their times")]
+    RoundedTimes,
 }
 
 /// Why a file is not sent, and the times of the saved records that it conflicts with.
@@ -124,6 +130,7 @@ impl RepeatedRecords {
         let is_changed = match entry.kind {
             // The operator has withdrawn what was wrong, and sends the corrected file.
             _ if is_prefix || withdrawn_from_ms.is_some() => false,
+            EntryKind::Live if !has_same_halves => false,
             EntryKind::Legacy => {
                 (entry.record_count, entry.time_ms.get_bounds().start)
                     == (file.record_count, file.time_ms.get_bounds().start)
@@ -132,6 +139,7 @@ impl RepeatedRecords {
             _ => has_all_digests && (entry.record_count.div_ceil(2)..entry.record_count).contains(&shared_count),
         };
         let common_ms = counted_ms.intersection(&file.time_ms);
+        let is_new = |index| self.find_withdrawal_count(index).is_none();
         let (cause, time_ms) = match entry.kind {
             _ if self.repeated_count == file.record_count => return,
             _ if survey.truncated_entry_index == Some(entry_index) && withdrawn_from_ms.is_none() => {
@@ -141,11 +149,23 @@ impl RepeatedRecords {
             EntryKind::Unidentified if self.prefix_count == 0 => (RefusalCause::UnidentifiedFiles, common_ms),
             // Equal rows of one file all count, wherever a crash divides them.
             EntryKind::Interrupted if is_prefix => return,
+            // The times of a sample need not cover the pieces of all the records that the file repeats.
+            EntryKind::Live
+                if !has_all_digests
+                    && !common_ms.is_empty()
+                    && copy_indexes().any(|index| index >= self.prefix_count) =>
+            {
+                (RefusalCause::LiveOverlap, file.time_ms.clone())
+            }
             _ if !has_all_digests && copy_indexes().any(|index| index >= self.prefix_count) => {
                 (RefusalCause::UnknownOverlap, common_ms)
             }
-            _ if copy_indexes().any(|index| self.find_withdrawal_count(index).is_none()) => {
-                (RefusalCause::FurtherCopies, common_ms)
+            _ if copy_indexes().any(is_new) => (RefusalCause::FurtherCopies, common_ms),
+            _ if survey.list_rounded_copies(&survey.entries[entry_index]).any(is_new) => {
+                let unit_ms = file.time_unit_ms.max(entry.time_unit_ms);
+                let widen_range = |range: &Range<u64>| range.start.saturating_sub(unit_ms)..range.end + unit_ms;
+                let file_ms = file.time_ms.ranges().iter().map(widen_range).collect();
+                (RefusalCause::RoundedTimes, counted_ms.intersection(&file_ms))
             }
             _ => return,
         };

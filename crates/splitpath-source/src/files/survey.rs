@@ -1,10 +1,10 @@
 //! Reads a file before it is sent, and finds what it shares with the files that were sent earlier.
 
-use super::entry::FileEntry;
+use super::entry::{EntryKind, FileEntry};
 use super::reader::{FileReader, is_system_error};
 use crate::input::{Input, Prefix};
 use crate::sink::RecordSink;
-use crate::tally::RecordTally;
+use crate::tally::{MAX_TIME_UNIT_MS, RecordTally};
 use anyhow::Result;
 use splitpath_record::{BatchBuilder, Record};
 use std::cmp::Reverse;
@@ -31,24 +31,28 @@ impl FileHead {
     }
 }
 
-/// A Bloom filter with one memory access per digest, and about one false positive in 500.
+/// A Bloom filter with one memory access per digest, and about one false positive in 500. It also passes the
+/// digests within [`MAX_TIME_UNIT_MS`] of a member.
 struct DigestFilter(Vec<u64>);
 
 impl DigestFilter {
     fn new(digest_count: usize, digests: impl Iterator<Item = u64>) -> Self {
         let mut filter = Self(vec![0; (digest_count / 2).next_power_of_two()]);
         digests.for_each(|digest| {
-            let (index, bits) = filter.locate_digest(digest);
-            filter.0[index] |= bits;
+            for bound in [digest.wrapping_sub(MAX_TIME_UNIT_MS), digest.wrapping_add(MAX_TIME_UNIT_MS)] {
+                let (index, bits) = filter.locate_digest(bound);
+                filter.0[index] |= bits;
+            }
         });
         filter
     }
 
-    /// Uses the low bits, because sampling prefers small digests.
+    /// Ignores the low bits, in which nearby times differ, and mixes the rest, because sampling prefers small digests.
     fn locate_digest(&self, digest: u64) -> (usize, u64) {
+        let hash = (digest >> 20).wrapping_mul(0x9e37_79b9_7f4a_7c15);
         (
-            (digest >> 18) as usize & (self.0.len() - 1),
-            1 << (digest % 64) | 1 << (digest >> 6 & 63) | 1 << (digest >> 12 & 63),
+            (hash >> 20) as usize & (self.0.len() - 1),
+            1 << (hash >> 58) | 1 << (hash >> 52 & 63) | 1 << (hash >> 46 & 63),
         )
     }
 
@@ -174,10 +178,25 @@ impl<'a> FileSurvey<'a> {
     pub fn has_related_entry(&self) -> bool {
         let is_related = |entry: &Arc<FileEntry>| {
             entry.digests.is_empty()
+                || entry.summary.kind == EntryKind::Unidentified
                 || entry.summary.half_sum == self.tally.half_sum
                 || !self.list_shared_records(entry).is_empty()
+                || self.list_rounded_copies(entry).next().is_some()
         };
         !self.prefix_matches.is_empty() || self.entries.iter().any(is_related)
+    }
+
+    /// If only one of the file and `entry` has rounded times, returns the indexes of the records that equal one of
+    /// `entry` within that rounding.
+    pub fn list_rounded_copies(&self, entry: &FileEntry) -> impl Iterator<Item = u64> {
+        let (file_unit_ms, entry_unit_ms) = (self.tally.get_time_unit_ms(), entry.summary.time_unit_ms);
+        let max_error_ms = file_unit_ms.max(entry_unit_ms) - 1;
+        let digests = entry.list_digests().take_while(move |_| file_unit_ms != entry_unit_ms);
+        digests.filter(|&digest| self.candidate_filter.may_contain(digest)).flat_map(move |digest| {
+            let index = self.candidates.partition_point(|(other, _)| *other < digest.saturating_sub(max_error_ms));
+            let nearby = self.candidates[index..].iter();
+            nearby.take_while(move |(other, _)| other.abs_diff(digest) <= max_error_ms).map(|(_, index)| *index)
+        })
     }
 
     /// For each distinct record that the file shares with `entry`, returns the number of copies in `entry`, and the

@@ -151,3 +151,36 @@ fn records_over_an_hour_after_the_others_move_no_watermark_unless_they_exceed_a_
         }
     }
 }
+
+#[test]
+fn a_part_with_rounded_times_is_refused_in_either_order_and_other_times_are_new() {
+    for (unit_ms, offset_ms) in [(1000, 0), (1000, 500), (60_000, 0), (60_000, 30_000)] {
+        let format_part = |ids: std::ops::Range<u64>, unit_ms: u64, offset_ms: u64| {
+            let get_start_ms = |id| (HOUR_START_MS + id * 777 + offset_ms) / unit_ms * unit_ms;
+            ids.fold(HEADER.to_owned(), |text, id| text + &format_row(get_start_ms(id), id))
+        };
+        let (exact, rounded) = (format_part(1..300, 1, 0), format_part(200..400, unit_ms, offset_ms));
+        for (first, second) in [(&exact, &rounded), (&rounded, &exact)] {
+            let mut fixture = Fixture::new(100);
+            fixture.send_file(first);
+            fixture.assert_file_refused(second, "rounding of their times");
+            fixture.send_file(format_part(200..400, unit_ms, 3 * unit_ms));
+            fixture.withdraw_records(HOUR_START_MS..HOUR_START_MS + 2 * INTERVAL_MS);
+            fixture.send_file(second);
+        }
+    }
+}
+
+#[test]
+fn a_budget_too_small_for_all_summaries_holds_and_old_files_are_refused() {
+    let mut fixture = Fixture::new(100);
+    fixture.ledger.set_budget_bytes(4000);
+    for index in 0..300 {
+        fixture.send_file(format_file(index * 10..(index + 1) * 10));
+        let content = fixture.ledger.access_ledger(|ledger| ledger.content.clone());
+        assert!(content.list_blobs().map(|blob| blob.length).sum::<u64>() <= 4000);
+    }
+    fixture.send_file(format_file(2990..3000));
+    fixture.assert_file_refused(format_file(100..110), "cannot identify");
+    fixture.assert_saved_once_on_time(0..3000);
+}

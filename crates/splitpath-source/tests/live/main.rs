@@ -1,5 +1,6 @@
 //! Tests of the live sources, on loopback sockets, pipes and temporary directories.
 
+mod backfill;
 mod batching;
 mod directory;
 mod fixture;

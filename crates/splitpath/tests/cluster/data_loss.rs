@@ -127,3 +127,21 @@ fn release_of_live_flows_that_cannot_be_recomputed_keeps_every_byte_and_publishe
     assert_eq!(sum_bytes(&hours), get_true_bytes(&trace));
     assert!(hours[2]["notes"].to_string().contains("continue as new flows"), "{}", hours[2]);
 }
+
+#[test]
+fn the_files_of_a_lost_ledger_page_are_refused() {
+    let (trace, cluster) = start_cluster("");
+    send_without_final_watermark(&trace, &cluster);
+    damage_files(&cluster, "blobs", |path| {
+        if fs::read(path).unwrap().starts_with(b"P\x01") {
+            fs::remove_file(path).unwrap();
+        }
+    });
+    let mut command = cluster.build_tap_command(&trace.taps[0], "");
+    command.arg(trace.get_tap_path(&trace.taps[0]));
+    // A command that has locked the ledger before the nodes find the loss fails with another message.
+    expect_failure(&mut command, &["ledger"]);
+    expect_failure(&mut command, &["cannot identify", "records withdraw"]);
+    close_all_hours(&trace, &cluster);
+    cluster.wait_for_truth(&trace);
+}

@@ -4,6 +4,7 @@ use crate::support::{FINAL_WATERMARK, Process, TestCluster, TestTrace, expect_fa
 use rustix::process::Signal;
 use std::fs;
 use std::path::Path;
+use std::process::Stdio;
 
 fn start_cluster() -> (TestTrace, TestCluster) {
     let trace = TestTrace::generate("--taps 2 --rate 2 --duration 20m --start 2020-01-01T00:00:00Z");
@@ -31,7 +32,7 @@ fn a_command_beside_a_watching_tap_shares_its_ledger_across_crashes() {
     expect_success(cluster.build_tap_command(tap, "").arg(&path));
     cluster.kill_node(1);
     let mut command = cluster.build_tap_command(tap, "--rate 20 --report-progress");
-    let mut crashing = Process::spawn(command.arg(trace.get_tap_path(tap)).stdout(std::process::Stdio::piped()));
+    let mut crashing = Process::spawn(command.arg(trace.get_tap_path(tap)).stdout(Stdio::piped()));
     std::io::Read::read_exact(crashing.0.stdout.as_mut().unwrap(), &mut [0]).unwrap();
     crashing.send_signal(Signal::KILL);
 
@@ -60,4 +61,28 @@ fn a_final_watermark_after_the_cluster_clock_is_refused() {
     }
     cluster.start_tap(&trace, "link01", "").wait_for_success();
     assert_eq!(cluster.fetch_status()["taps"][0]["watermark"], FINAL_WATERMARK);
+}
+
+#[test]
+fn a_file_that_overlaps_a_running_live_tap_is_refused_until_the_overlap_is_withdrawn() {
+    let (trace, cluster) = start_cluster();
+    let (tap, path) = (&trace.taps[0], trace.get_tap_path(&trace.taps[0]));
+    let mut command = cluster.build_tap_command(tap, "--stdin");
+    let mut live = Process::spawn(command.stdin(Stdio::piped()).stdout(Stdio::null()));
+    let rows: String = fs::read_to_string(&path).unwrap().split_inclusive('\n').take(500).collect();
+    std::io::Write::write_all(live.0.stdin.as_mut().unwrap(), rows.as_bytes()).unwrap();
+    let withdrawal =
+        "records withdraw --tap link01 --from 2020-01-01T00:00:00Z --to 2020-01-01T03:00:00Z --reason test";
+    cluster.start_tap(&trace, &trace.taps[1], "").wait_for_success();
+    wait_until(|| {
+        let report: serde_json::Value = serde_json::from_str(&cluster.fetch_report()).unwrap();
+        let counters = &report[0]["taps"][0];
+        (counters["tap"] == "link01" && counters["bytes"].as_u64() > Some(0)).then_some(()).ok_or(report.to_string())
+    });
+    expect_failure(cluster.build_tap_command(tap, "").arg(&path), &["socket or standard input", "records withdraw"]);
+    live.send_signal(Signal::KILL);
+    expect_failure(cluster.build_tap_command(tap, "").arg(&path), &["socket or standard input"]);
+    expect_success(cluster.build_command(withdrawal).arg("--confirm"));
+    expect_success(cluster.build_tap_command(tap, "").arg(&path));
+    cluster.wait_for_truth(&trace);
 }
