@@ -187,6 +187,11 @@ impl Intake {
         }
     }
 
+    /// Lets the next overrun count at once, because another process is known to be able to save.
+    pub fn clear_overrun(&self) {
+        self.buffer.lock().overrun_ms = 0;
+    }
+
     pub fn get_overrun_ms(&self) -> u64 {
         self.buffer.lock().overrun_ms
     }

@@ -210,7 +210,7 @@ impl Source for SpoolSource {
 
     fn read_records(&mut self, builder: &mut BatchBuilder, max_record_count: usize) -> Result<SourceProgress> {
         // A standby continues after the last saved message, so nothing that follows a gap may be saved.
-        let is_overrun = self.options.is_standby && self.spool.intake.get_overrun_ms() != self.known_overrun_ms;
+        let is_overrun = self.options.is_standby && self.spool.intake.get_overrun_ms() > self.known_overrun_ms;
         ensure!(!is_overrun, InputOverrunError);
         // If a seal has saved all of a full spool, no new batch follows that would release it.
         let read_segment = self.cursor.as_ref().map(SpoolCursor::get_read_segment);
@@ -232,6 +232,7 @@ impl Source for SpoolSource {
         if !position.is_from_other_spool(&self.spool.intake.list_segments()) {
             return Ok(());
         }
+        self.spool.intake.clear_overrun();
         let end_ms = Handover::get_overlap_start_ms(&position.progress);
         let cursor = match self.cursor.take() {
             Some(mut cursor) => {
