@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use splitpath_control::{ControlClient, PublicationId};
 use splitpath_record::time::DAY_MS;
 use splitpath_report::{ImplausibleTraffic, PlausibilityCheck, SectionReader};
-use splitpath_runtime::{Access, Lane, Request, Router, Rpc, WorkClass};
+use splitpath_runtime::{Request, Router, WorkClass, define_rpc};
 use tokio::sync::Mutex;
 
 use crate::Archive;
@@ -22,12 +22,7 @@ const TIMEOUT: Duration = Duration::from_secs(3);
 #[derive(Serialize, Deserialize)]
 struct ListImplausibleTraffic;
 
-impl Rpc for ListImplausibleTraffic {
-    const METHOD: u16 = 420;
-    const LANE: Lane = Lane::Bulk;
-    const ACCESS: Access = Access::Read;
-    type Response = Vec<ImplausibleTraffic>;
-}
+define_rpc!(ListImplausibleTraffic => Vec<ImplausibleTraffic>, method = 420, lane = Bulk, access = Read);
 
 /// The last result, with the archive's head and the version of the link settings that it was computed from.
 type CachedFindings = ((Option<PublicationId>, u32), Vec<ImplausibleTraffic>);

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use splitpath_control::PublicationId;
 use splitpath_record::NodeId;
 use splitpath_report::range::{QueryError, StatementQuery, TrafficQuery};
-use splitpath_runtime::{Access, Lane, Request, Router, Rpc};
+use splitpath_runtime::{Access, Lane, Request, Router, Rpc, define_rpc};
 
 use crate::copies::{CheckCopies, HasPublications};
 use crate::{Archive, ArchiveQuery, DiffQuery, HourQuery, Verification, VerifyArchive, VersionListQuery};
@@ -52,25 +52,14 @@ impl<Q: ArchiveQuery> Rpc for RunQuery<Q> {
     type Response = Result<(), QueryError>;
 }
 
-macro_rules! define_rpc {
-    ($request:ty => $response:ty, $method:literal, $access:ident) => {
-        impl Rpc for $request {
-            const METHOD: u16 = $method;
-            const LANE: Lane = Lane::Bulk;
-            const ACCESS: Access = Access::$access;
-            type Response = $response;
-        }
-    };
-}
-
-define_rpc!(ReadManifest => (), 400, Read);
-define_rpc!(ReadRange => (), 401, Read);
-define_rpc!(CopyPublication => NodeId, 402, Node);
-define_rpc!(CheckCopies => (), 403, Admin);
-define_rpc!(HasPublications => bool, 409, Read);
-define_rpc!(CatchUp => (), 405, Read);
-define_rpc!(GetRepairAlarm => Option<String>, 406, Read);
-define_rpc!(VerifyArchive => Verification, 404, Admin);
+define_rpc!(ReadManifest => (), method = 400, lane = Bulk, access = Read);
+define_rpc!(ReadRange => (), method = 401, lane = Bulk, access = Read);
+define_rpc!(CopyPublication => NodeId, method = 402, lane = Bulk, access = Node);
+define_rpc!(CheckCopies => (), method = 403, lane = Bulk, access = Admin);
+define_rpc!(HasPublications => bool, method = 409, lane = Bulk, access = Read);
+define_rpc!(CatchUp => (), method = 405, lane = Bulk, access = Read);
+define_rpc!(GetRepairAlarm => Option<String>, method = 406, lane = Bulk, access = Read);
+define_rpc!(VerifyArchive => Verification, method = 404, lane = Bulk, access = Admin);
 
 pub fn register_handlers(archive: &Archive, router: &Router) {
     let service = archive.clone();

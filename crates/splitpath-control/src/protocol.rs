@@ -4,6 +4,7 @@ use crate::raft::{EncodedCommand, Outcome};
 use crate::{ClusterState, Command, MembershipState, NodeDescriptor, Rejection};
 use serde::{Deserialize, Serialize};
 use splitpath_record::{Digest, NodeId};
+use splitpath_runtime::define_rpc;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,30 +12,15 @@ use std::time::Duration;
 /// How long the leader holds a [`Follow`] request while the state does not change.
 pub const POLL_DURATION: Duration = Duration::from_secs(1);
 
-/// Implements `Rpc` for lines of `method, access, request => response;`.
-macro_rules! declare_rpcs {
-    ($($method:literal, $access:ident, $request:ty => $response:ty;)*) => {$(
-        impl splitpath_runtime::Rpc for $request {
-            const METHOD: u16 = $method;
-            const LANE: splitpath_runtime::Lane = splitpath_runtime::Lane::Control;
-            const ACCESS: splitpath_runtime::Access = splitpath_runtime::Access::$access;
-            type Response = $response;
-        }
-    )*};
-}
-pub(crate) use declare_rpcs;
-
-declare_rpcs! {
-    100, Node, Identify => Identification;
-    101, Node, Announcement => ();
-    102, Node, Follow => LeaderResult<Result<FollowResponse, Rejection>>;
-    103, Tap, Propose => LeaderResult<Outcome>;
-    104, Node, ReadVersion => LeaderResult<u64>;
-    105, Read, ReadState => LeaderResult<Option<(ReadState, ClusterState)>>;
-    106, Read, ListVoters => LeaderResult<VoterList>;
-    107, Read, ReadMembership => LeaderResult<Option<MembershipState>>;
-    130, Read, ReadWallClock => u64;
-}
+define_rpc!(Identify => Identification, method = 100, lane = Control, access = Node);
+define_rpc!(Announcement => (), method = 101, lane = Control, access = Node);
+define_rpc!(Follow => LeaderResult<Result<FollowResponse, Rejection>>, method = 102, lane = Control, access = Node);
+define_rpc!(Propose => LeaderResult<Outcome>, method = 103, lane = Control, access = Tap);
+define_rpc!(ReadVersion => LeaderResult<u64>, method = 104, lane = Control, access = Node);
+define_rpc!(ReadState => LeaderResult<Option<(ReadState, ClusterState)>>, method = 105, lane = Control, access = Read);
+define_rpc!(ListVoters => LeaderResult<VoterList>, method = 106, lane = Control, access = Read);
+define_rpc!(ReadMembership => LeaderResult<Option<MembershipState>>, method = 107, lane = Control, access = Read);
+define_rpc!(ReadWallClock => u64, method = 130, lane = Control, access = Read);
 
 /// The node is not the leader, or cannot confirm that it is.
 #[derive(Serialize, Deserialize)]

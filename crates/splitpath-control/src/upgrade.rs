@@ -5,16 +5,17 @@ use crate::service::Service;
 use crate::{Command, ControlClient};
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
-use splitpath_runtime::{ClusterVersion, Peer, Request, Router, SUPPORTED_CLUSTER_VERSIONS};
+use splitpath_runtime::{ClusterVersion, Peer, Request, Router, SUPPORTED_CLUSTER_VERSIONS, define_rpc};
 use std::collections::BTreeSet;
 
 /// Returns the newest version that the node supports, and the negotiated version of each of its incoming connections.
 #[derive(Serialize, Deserialize)]
 struct ListPeerVersions;
 
-crate::protocol::declare_rpcs! {
-    180, Admin, ListPeerVersions => (ClusterVersion, Vec<(Peer, ClusterVersion)>);
-}
+define_rpc!(
+    ListPeerVersions => (ClusterVersion, Vec<(Peer, ClusterVersion)>),
+    method = 180, lane = Control, access = Admin
+);
 
 pub fn register_handlers(router: &Router) {
     let gate = router.get_version_gate();

@@ -5,19 +5,14 @@ use procfs::process::Process;
 use rustix::process::{Pid, getpid};
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
-use splitpath_runtime::{Access, Lane, Rpc};
+use splitpath_runtime::define_rpc;
 use std::time::Duration;
 
 /// Asks a node for its usage since its process started.
 #[derive(Serialize, Deserialize)]
 pub struct GetResourceUsage;
 
-impl Rpc for GetResourceUsage {
-    const METHOD: u16 = 590;
-    const LANE: Lane = Lane::Control;
-    const ACCESS: Access = Access::Read;
-    type Response = ResourceUsage;
-}
+define_rpc!(GetResourceUsage => ResourceUsage, method = 590, lane = Control, access = Read);
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct ResourceUsage {

@@ -15,7 +15,7 @@ use splitpath_record::time::{HOUR_MS, INTERVAL_MS, align_down, format_time};
 use splitpath_report::range::{
     QueryError, RangeParameters, TrafficOptions, TrafficQuery, TrafficReport, parse_utc_time,
 };
-use splitpath_runtime::{Access, Lane, Request, Router, Rpc, WorkClass};
+use splitpath_runtime::{Request, Router, Rpc, WorkClass, define_rpc};
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
@@ -36,12 +36,7 @@ pub struct BreakdownQuery {
     pub options: BreakdownOptions,
 }
 
-impl Rpc for BreakdownQuery {
-    const METHOD: u16 = 370;
-    const LANE: Lane = Lane::Bulk;
-    const ACCESS: Access = Access::Read;
-    type Response = Result<Breakdown, QueryError>;
-}
+define_rpc!(BreakdownQuery => Result<Breakdown, QueryError>, method = 370, lane = Bulk, access = Read);
 
 impl BreakdownQuery {
     pub async fn send_to(&self, client: &ControlClient) -> Result<Breakdown> {

@@ -4,7 +4,7 @@ use crate::protocol::Page;
 use serde::{Deserialize, Serialize};
 use splitpath_breakdown::KeySample;
 use splitpath_control::state::processing::BlockSelection;
-use splitpath_runtime::{Access, Lane, Rpc};
+use splitpath_runtime::define_rpc;
 use std::ops::Range;
 
 /// Returns a sample of the keys of `selection` whose priority exceeds `threshold`.
@@ -15,12 +15,7 @@ pub(crate) struct SampleKeys {
     pub threshold: f64,
 }
 
-impl Rpc for SampleKeys {
-    const METHOD: u16 = 371;
-    const LANE: Lane = Lane::Bulk;
-    const ACCESS: Access = Access::Node;
-    type Response = Page<KeySample>;
-}
+define_rpc!(SampleKeys => Page<KeySample>, method = 371, lane = Bulk, access = Node);
 
 /// Returns, as the body, the records of `selection` that have one of `key_hashes`.
 #[derive(Serialize, Deserialize)]
@@ -31,9 +26,4 @@ pub(crate) struct FetchSampledRecords {
     pub range_ms: Range<u64>,
 }
 
-impl Rpc for FetchSampledRecords {
-    const METHOD: u16 = 372;
-    const LANE: Lane = Lane::Bulk;
-    const ACCESS: Access = Access::Node;
-    type Response = Page<()>;
-}
+define_rpc!(FetchSampledRecords => Page<()>, method = 372, lane = Bulk, access = Node);

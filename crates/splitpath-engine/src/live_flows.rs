@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use splitpath_control::state::processing::{Part, Patch, Revision};
 use splitpath_join::{Joiner, KeyHash, KeySet, decode_keys};
 use splitpath_record::{BlobRef, NodeId, PartitionSet};
-use splitpath_runtime::{Access, Lane, Request, Router, Rpc, WorkClass};
+use splitpath_runtime::{Request, Router, WorkClass, define_rpc};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -36,12 +36,7 @@ struct FilterLiveFlows {
     key_lists: Vec<BlobRef>,
 }
 
-impl Rpc for FilterLiveFlows {
-    const METHOD: u16 = 322;
-    const LANE: Lane = Lane::Bulk;
-    const ACCESS: Access = Access::Node;
-    type Response = Vec<usize>;
-}
+define_rpc!(FilterLiveFlows => Vec<usize>, method = 322, lane = Bulk, access = Node);
 
 pub(crate) fn register_handler(services: Arc<Services>, router: &Router) {
     router.register_body_handler(move |request: Request<FilterLiveFlows>| {

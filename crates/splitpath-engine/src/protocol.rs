@@ -6,7 +6,7 @@ use splitpath_control::state::processing::{BlockSelection, InputCounters, Revisi
 use splitpath_join::{HeadRange, HeadVolumes};
 use splitpath_record::time::{HOUR_MS, INTERVAL_MS, align_down};
 use splitpath_record::{BlobRef, NodeId, PartitionSet, SourceQuality, TapCounters, TapId};
-use splitpath_runtime::{Access, Lane, Rpc};
+use splitpath_runtime::define_rpc;
 use splitpath_storage::Inventory;
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -34,23 +34,13 @@ pub(crate) struct NodeReport {
 /// For each correction, the end of the segment that a node is joining, and the share of its input that is done.
 pub(crate) type SegmentProgress = BTreeMap<Revision, (u64, f64)>;
 
-impl Rpc for PollNode {
-    const METHOD: u16 = 300;
-    const LANE: Lane = Lane::Control;
-    const ACCESS: Access = Access::Node;
-    type Response = NodeReport;
-}
+define_rpc!(PollNode => NodeReport, method = 300, lane = Control, access = Node);
 
 /// Returns the age, in milliseconds, of a holder's oldest unfinished read of its log.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct GetReadDelay;
 
-impl Rpc for GetReadDelay {
-    const METHOD: u16 = 331;
-    const LANE: Lane = Lane::Control;
-    const ACCESS: Access = Access::Node;
-    type Response = u64;
-}
+define_rpc!(GetReadDelay => u64, method = 331, lane = Control, access = Node);
 
 /// A holder's answer for a non-empty prefix of the requested batches. The caller requests the rest again.
 #[derive(Serialize, Deserialize)]
@@ -125,12 +115,7 @@ impl SliceExtent {
     }
 }
 
-impl Rpc for ReadSliceIndex {
-    const METHOD: u16 = 301;
-    const LANE: Lane = Lane::Bulk;
-    const ACCESS: Access = Access::Node;
-    type Response = Page<SliceIndex>;
-}
+define_rpc!(ReadSliceIndex => Page<SliceIndex>, method = 301, lane = Bulk, access = Node);
 
 /// Returns the records of `selection` whose flow keys hash to `partitions`.
 #[derive(Clone, Serialize, Deserialize)]
@@ -160,12 +145,7 @@ pub(crate) struct SliceInput {
     pub length: usize,
 }
 
-impl Rpc for FetchRecords {
-    const METHOD: u16 = 302;
-    const LANE: Lane = Lane::Bulk;
-    const ACCESS: Access = Access::Node;
-    type Response = Page<RecordPage>;
-}
+define_rpc!(FetchRecords => Page<RecordPage>, method = 302, lane = Bulk, access = Node);
 
 /// Returns the volumes that the records of `selection` contribute to each of `heads`.
 #[derive(Serialize, Deserialize)]
@@ -175,9 +155,4 @@ pub(crate) struct MeasureHeads {
     pub heads: Vec<HeadRange>,
 }
 
-impl Rpc for MeasureHeads {
-    const METHOD: u16 = 330;
-    const LANE: Lane = Lane::Bulk;
-    const ACCESS: Access = Access::Node;
-    type Response = Page<Vec<HeadVolumes>>;
-}
+define_rpc!(MeasureHeads => Page<Vec<HeadVolumes>>, method = 330, lane = Bulk, access = Node);

@@ -10,7 +10,7 @@ use splitpath_control::state::processing::{
 use splitpath_control::{Command, ControlError};
 use splitpath_record::time::INTERVAL_MS;
 use splitpath_report::HourDiff;
-use splitpath_runtime::{Access, Lane, Request, Router, Rpc, WorkClass};
+use splitpath_runtime::{Access, Lane, Request, Router, Rpc, WorkClass, define_rpc};
 use std::sync::Arc;
 
 /// Puts rules in force for the flows that start in `from_ms..until_ms`.
@@ -53,23 +53,13 @@ pub enum DryRunResult {
     Discarded,
 }
 
-impl Rpc for GetDryRun {
-    const METHOD: u16 = 307;
-    const LANE: Lane = Lane::Bulk;
-    const ACCESS: Access = Access::Read;
-    type Response = DryRunResult;
-}
+define_rpc!(GetDryRun => DryRunResult, method = 307, lane = Bulk, access = Read);
 
 /// Returns the text of the rules of the schedule's last period.
 #[derive(Serialize, Deserialize)]
 pub struct GetRules;
 
-impl Rpc for GetRules {
-    const METHOD: u16 = 308;
-    const LANE: Lane = Lane::Bulk;
-    const ACCESS: Access = Access::Read;
-    type Response = Arc<str>;
-}
+define_rpc!(GetRules => Arc<str>, method = 308, lane = Bulk, access = Read);
 
 pub(crate) fn register_handlers(services: &Arc<Services>, router: &Router) {
     let handle = services.clone();

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use splitpath_control::ControlClient;
 use splitpath_record::Digest;
-use splitpath_runtime::{Access, Lane, Rpc, RpcError};
+use splitpath_runtime::{RpcError, define_rpc};
 use std::time::Duration;
 
 pub(crate) const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
@@ -14,12 +14,7 @@ pub struct GetStatus {
     pub(crate) is_forwarded: bool,
 }
 
-impl Rpc for GetStatus {
-    const METHOD: u16 = 303;
-    const LANE: Lane = Lane::Control;
-    const ACCESS: Access = Access::Read;
-    type Response = EngineStatus;
-}
+define_rpc!(GetStatus => EngineStatus, method = 303, lane = Control, access = Read);
 
 /// All times are event times, and 0 until there is one.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -4,7 +4,7 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use splitpath_control::{ClusterState, ControlClient};
 use splitpath_record::time::DAY_MS;
-use splitpath_runtime::{Access, Lane, Rpc};
+use splitpath_runtime::define_rpc;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -15,12 +15,7 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 #[derive(Serialize, Deserialize)]
 pub struct ListCertificateExpiries;
 
-impl Rpc for ListCertificateExpiries {
-    const METHOD: u16 = 570;
-    const LANE: Lane = Lane::Control;
-    const ACCESS: Access = Access::Read;
-    type Response = (u64, Vec<(String, u64)>);
-}
+define_rpc!(ListCertificateExpiries => (u64, Vec<(String, u64)>), method = 570, lane = Control, access = Read);
 
 /// Unix times in milliseconds, by name. A tap with several processes has the earliest.
 #[derive(Default)]

@@ -16,7 +16,7 @@ use splitpath_archive::Archive;
 use splitpath_control::state::membership::NodeProfile;
 use splitpath_control::{BootstrapConfig, Control, ControlConfig};
 use splitpath_engine::{Engine, EngineConfig};
-use splitpath_runtime::{Access, Environment, Lane, Request, Router, Rpc, WorkClass};
+use splitpath_runtime::{Environment, Request, Router, WorkClass, define_rpc};
 use splitpath_storage::{Storage, StorageConfig};
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -41,12 +41,7 @@ pub struct NodeConfig {
 #[derive(Serialize, Deserialize)]
 pub struct WaitUntilReady;
 
-impl Rpc for WaitUntilReady {
-    const METHOD: u16 = 500;
-    const LANE: Lane = Lane::Control;
-    const ACCESS: Access = Access::Read;
-    type Response = ();
-}
+define_rpc!(WaitUntilReady => (), method = 500, lane = Control, access = Read);
 
 /// The running services of one node.
 pub struct Node {

@@ -21,6 +21,19 @@ pub trait Rpc: Serialize + DeserializeOwned + Send + Sync + 'static {
     }
 }
 
+/// Implements [`Rpc`] with the default entry in the audit log.
+#[macro_export]
+macro_rules! define_rpc {
+    ($request:ty => $response:ty, method = $method:literal, lane = $lane:ident, access = $access:ident) => {
+        impl $crate::Rpc for $request {
+            const METHOD: u16 = $method;
+            const LANE: $crate::Lane = $crate::Lane::$lane;
+            const ACCESS: $crate::Access = $crate::Access::$access;
+            type Response = $response;
+        }
+    };
+}
+
 /// Each lane has its own connection, so that large transfers do not delay heartbeats or saving.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Lane {

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use splitpath_log::Append;
 use splitpath_record::{BatchHeader, NodeId, SequenceSet, StreamId};
-use splitpath_runtime::{Access, Lane, Request, Router, Rpc};
+use splitpath_runtime::{Request, Router, define_rpc};
 
 /// Returns the headers of the first batches of `sequences`, and their payloads as the body.
 #[derive(Serialize, Deserialize)]
@@ -18,12 +18,7 @@ struct FetchBatches {
     sequences: SequenceSet,
 }
 
-impl Rpc for FetchBatches {
-    const METHOD: u16 = 210;
-    const LANE: Lane = Lane::Bulk;
-    const ACCESS: Access = Access::Node;
-    type Response = Vec<BatchHeader>;
-}
+define_rpc!(FetchBatches => Vec<BatchHeader>, method = 210, lane = Bulk, access = Node);
 
 pub(crate) fn register_handlers(storage: &Storage, router: &Router) {
     let storage = storage.clone();

@@ -12,7 +12,7 @@ use splitpath_control::state::processing::BlobPurpose;
 use splitpath_control::state::streams::COPY_COUNT;
 use splitpath_control::{Member, MembershipState};
 use splitpath_record::{BlobRef, Digest, NodeId};
-use splitpath_runtime::{Access, Lane, Message, Request, Router, Rpc, WorkClass};
+use splitpath_runtime::{Message, Request, Router, WorkClass, define_rpc};
 use std::time::Duration;
 use tokio::time::timeout;
 
@@ -32,12 +32,7 @@ struct WriteBlob {
     purpose: BlobPurpose,
 }
 
-impl Rpc for WriteBlob {
-    const METHOD: u16 = 220;
-    const LANE: Lane = Lane::Bulk;
-    const ACCESS: Access = Access::Node;
-    type Response = ();
-}
+define_rpc!(WriteBlob => (), method = 220, lane = Bulk, access = Node);
 
 /// Returns a blob as the body. Fails if the node has no intact copy.
 #[derive(Serialize, Deserialize)]
@@ -45,12 +40,7 @@ struct ReadBlob {
     digest: Digest,
 }
 
-impl Rpc for ReadBlob {
-    const METHOD: u16 = 221;
-    const LANE: Lane = Lane::Bulk;
-    const ACCESS: Access = Access::Node;
-    type Response = ();
-}
+define_rpc!(ReadBlob => (), method = 221, lane = Bulk, access = Node);
 
 pub(crate) fn register_handlers(storage: &Storage, router: &Router) {
     let (write_storage, read_storage) = (storage.clone(), storage.clone());

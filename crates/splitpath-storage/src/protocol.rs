@@ -10,7 +10,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 pub use splitpath_control::state::streams::SavedPrefix;
 use splitpath_record::{Batch, BatchHeader, BlobRef, Digest, NodeId, StreamId, TapId};
-use splitpath_runtime::{Access, Lane, Rpc};
+use splitpath_runtime::{Access, Lane, Rpc, define_rpc};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -59,12 +59,7 @@ impl AppendBatches {
     }
 }
 
-impl Rpc for AppendBatches {
-    const METHOD: u16 = 200;
-    const LANE: Lane = Lane::Save;
-    const ACCESS: Access = Access::Tap;
-    type Response = AppendResponse;
-}
+define_rpc!(AppendBatches => AppendResponse, method = 200, lane = Save, access = Tap);
 
 /// Reads the end of a fenced stream. The node waits (briefly) until its control state shows that the stream is no
 /// longer open, so the response covers every batch that it will ever acknowledge. A node that is not authoritative
@@ -87,12 +82,7 @@ pub struct StreamTail {
     pub is_authoritative: bool,
 }
 
-impl Rpc for ReadStreamTail {
-    const METHOD: u16 = 201;
-    const LANE: Lane = Lane::Save;
-    const ACCESS: Access = Access::Tap;
-    type Response = StreamTail;
-}
+define_rpc!(ReadStreamTail => StreamTail, method = 201, lane = Save, access = Tap);
 
 /// Makes `node` fetch those of `sequences` that it lacks from `source`, also for a fenced stream and beyond the saved
 /// prefix. It succeeds once all of `sequences` are synced on `node`, and does not change the saved prefix.
@@ -104,12 +94,7 @@ pub struct CopyBatches {
     pub source: NodeId,
 }
 
-impl Rpc for CopyBatches {
-    const METHOD: u16 = 202;
-    const LANE: Lane = Lane::Save;
-    const ACCESS: Access = Access::Tap;
-    type Response = ();
-}
+define_rpc!(CopyBatches => (), method = 202, lane = Save, access = Tap);
 
 /// Responds with the saved prefix at the next [`AppendBatches`] of `stream`, or `None` after [`APPEND_WAIT_TIMEOUT`].
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -118,12 +103,7 @@ pub struct WaitForAppend {
     pub stream: StreamId,
 }
 
-impl Rpc for WaitForAppend {
-    const METHOD: u16 = 203;
-    const LANE: Lane = Lane::Control;
-    const ACCESS: Access = Access::Tap;
-    type Response = Option<SavedPrefix>;
-}
+define_rpc!(WaitForAppend => Option<SavedPrefix>, method = 203, lane = Control, access = Tap);
 
 /// Stores the body on two nodes, for the commit of the locked `version` of the tap's ledger.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -148,12 +128,7 @@ pub struct ReadLedgerBlob {
     pub digest: Digest,
 }
 
-impl Rpc for ReadLedgerBlob {
-    const METHOD: u16 = 205;
-    const LANE: Lane = Lane::Bulk;
-    const ACCESS: Access = Access::Tap;
-    type Response = ();
-}
+define_rpc!(ReadLedgerBlob => (), method = 205, lane = Bulk, access = Tap);
 
 /// Returns a saved prefix of at least `batch_count` batches, which the caller knows to be saved.
 /// Fails unless the node knows one, or holds the last of those batches.
@@ -164,9 +139,4 @@ pub struct ReadSavedPrefix {
     pub batch_count: u64,
 }
 
-impl Rpc for ReadSavedPrefix {
-    const METHOD: u16 = 208;
-    const LANE: Lane = Lane::Control;
-    const ACCESS: Access = Access::Tap;
-    type Response = SavedPrefix;
-}
+define_rpc!(ReadSavedPrefix => SavedPrefix, method = 208, lane = Control, access = Tap);

@@ -7,7 +7,7 @@ use crate::{DiskUsage, Storage};
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use splitpath_control::{ClusterState, ControlClient};
-use splitpath_runtime::{Access, Lane, Request, Rpc};
+use splitpath_runtime::{Request, define_rpc};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::time::Duration;
@@ -18,12 +18,7 @@ const STATUS_TIMEOUT: Duration = Duration::from_secs(8);
 #[derive(Serialize, Deserialize)]
 pub(crate) struct GetStorageStatus;
 
-impl Rpc for GetStorageStatus {
-    const METHOD: u16 = 233;
-    const LANE: Lane = Lane::Control;
-    const ACCESS: Access = Access::Read;
-    type Response = (ReplicationStatus, Option<BlockingLoss>);
-}
+define_rpc!(GetStorageStatus => (ReplicationStatus, Option<BlockingLoss>), method = 233, lane = Control, access = Read);
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ReplicationStatus {

@@ -5,7 +5,7 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 use serde::{Deserialize, Serialize};
-use splitpath_runtime::{Access, Lane, Message, Request, Rpc, RpcError, get_limits};
+use splitpath_runtime::{Message, Request, RpcError, define_rpc, get_limits};
 use splitpath_transport::frame::{Frame, read_frame, write_frame};
 use splitpath_transport::testing::start_endpoint;
 use std::time::Duration;
@@ -15,12 +15,7 @@ const TIMEOUT: Duration = Duration::from_secs(60);
 #[derive(Serialize, Deserialize)]
 struct Echo(usize);
 
-impl Rpc for Echo {
-    const METHOD: u16 = 9;
-    const LANE: Lane = Lane::Bulk;
-    const ACCESS: Access = Access::Node;
-    type Response = usize;
-}
+define_rpc!(Echo => usize, method = 9, lane = Bulk, access = Node);
 
 #[tokio::test]
 async fn concurrent_calls_get_their_own_responses() {

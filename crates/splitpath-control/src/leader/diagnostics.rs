@@ -1,14 +1,14 @@
 //! The diagnostics of tap processes. The leader keeps them in memory, and running taps repeat them for a new leader.
 
 use super::handlers::create_redirection;
-use crate::protocol::{LeaderResult, declare_rpcs};
+use crate::protocol::LeaderResult;
 use crate::service::Service;
 use crate::state::streams::StreamKind;
 use anyhow::ensure;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use splitpath_record::TapDiagnostics;
-use splitpath_runtime::{Request, Router};
+use splitpath_runtime::{Request, Router, define_rpc};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -40,10 +40,8 @@ pub struct DiagnosticsReport {
 #[derive(Serialize, Deserialize)]
 pub struct ListDiagnostics;
 
-declare_rpcs! {
-    140, Tap, DiagnosticsReport => LeaderResult<()>;
-    141, Read, ListDiagnostics => LeaderResult<Vec<DiagnosticsReport>>;
-}
+define_rpc!(DiagnosticsReport => LeaderResult<()>, method = 140, lane = Control, access = Tap);
+define_rpc!(ListDiagnostics => LeaderResult<Vec<DiagnosticsReport>>, method = 141, lane = Control, access = Read);
 
 /// By tap, oldest first, with the time of arrival.
 #[derive(Default)]

@@ -14,7 +14,7 @@ use openraft::raft::{
 use openraft::{BasicNode, RaftNetworkFactory, RaftNetworkV2};
 use serde::{Deserialize, Serialize};
 use splitpath_record::NodeId;
-use splitpath_runtime::{Environment, Request, Router, Rpc};
+use splitpath_runtime::{Environment, Request, Router, Rpc, define_rpc};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -52,12 +52,13 @@ struct InstallSnapshot {
     meta: SnapshotMeta,
 }
 
-crate::protocol::declare_rpcs! {
-    110, Node, Envelope<AppendEntriesRequest<Types>> => AppendResponse;
-    111, Node, Envelope<RequestVote> => VoteResponse<Types>;
-    112, Node, Envelope<InstallSnapshot> => SnapshotResponse<Types>;
-    113, Node, Envelope<TransferLeaderRequest<Types>> => TransferLeaderResponse<Types>;
-}
+define_rpc!(Envelope<AppendEntriesRequest<Types>> => AppendResponse, method = 110, lane = Control, access = Node);
+define_rpc!(Envelope<RequestVote> => VoteResponse<Types>, method = 111, lane = Control, access = Node);
+define_rpc!(Envelope<InstallSnapshot> => SnapshotResponse<Types>, method = 112, lane = Control, access = Node);
+define_rpc!(
+    Envelope<TransferLeaderRequest<Types>> => TransferLeaderResponse<Types>,
+    method = 113, lane = Control, access = Node
+);
 
 pub fn register_handlers(service: &Arc<Service>, router: &Router) {
     service.register_handler(router, async |service, request: Request<Envelope<AppendEntriesRequest<Types>>>| {

@@ -21,7 +21,7 @@ use openraft::async_runtime::WatchReceiver;
 use openraft::raft::VoteRequest;
 use serde::{Deserialize, Serialize};
 use splitpath_record::NodeId;
-use splitpath_runtime::{Request, RetryPolicy, Router};
+use splitpath_runtime::{Request, RetryPolicy, Router, define_rpc};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
@@ -44,12 +44,10 @@ struct Fence {
     term: u64,
 }
 
-crate::protocol::declare_rpcs! {
-    120, Read, ReadVoterState => VoterState;
-    121, Node, Fence => VoterState;
-    122, Admin, force::ForceVoters => ();
-    123, Admin, backup::BackUpControlState => backup::ControlFiles;
-}
+define_rpc!(ReadVoterState => VoterState, method = 120, lane = Control, access = Read);
+define_rpc!(Fence => VoterState, method = 121, lane = Control, access = Node);
+define_rpc!(force::ForceVoters => (), method = 122, lane = Control, access = Admin);
+define_rpc!(backup::BackUpControlState => backup::ControlFiles, method = 123, lane = Control, access = Admin);
 
 pub fn register_handlers(service: &Arc<Service>, router: &Router) {
     service.register_handler(router, async |service, _: Request<ReadVoterState>| read_voter_state(&service).await);

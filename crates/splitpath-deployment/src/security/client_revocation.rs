@@ -5,7 +5,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use serde::{Deserialize, Serialize};
 use splitpath_record::Digest;
-use splitpath_runtime::{Access, Environment, Lane, Message, Network, Request, Router, Rpc, RpcError};
+use splitpath_runtime::{Environment, Lane, Message, Network, Request, Router, RpcError, define_rpc};
 use splitpath_transport::Credential;
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -22,12 +22,7 @@ const AWAITED_ANSWER_COUNT: usize = 2;
 #[derive(Serialize, Deserialize)]
 struct ListRevocations;
 
-impl Rpc for ListRevocations {
-    const METHOD: u16 = 571;
-    const LANE: Lane = Lane::Control;
-    const ACCESS: Access = Access::Read;
-    type Response = BTreeSet<Digest>;
-}
+define_rpc!(ListRevocations => BTreeSet<Digest>, method = 571, lane = Control, access = Read);
 
 pub fn register_revocation_handler(credential: Credential, router: &Router) {
     router.register_handler(move |_: Request<ListRevocations>| std::future::ready(Ok(credential.list_revoked_ids())));

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use splitpath_record::{BlobRef, Digest};
 use splitpath_report::Totals;
-use splitpath_runtime::{Access, Lane, Request, Router, Rpc, get_limits};
+use splitpath_runtime::{Request, Router, define_rpc, get_limits};
 use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
 use std::sync::Arc;
@@ -42,12 +42,7 @@ struct SumTotals {
     group_size: usize,
 }
 
-impl Rpc for SumTotals {
-    const METHOD: u16 = 305;
-    const LANE: Lane = Lane::Bulk;
-    const ACCESS: Access = Access::Node;
-    type Response = ();
-}
+define_rpc!(SumTotals => (), method = 305, lane = Bulk, access = Node);
 
 /// The commits of which a shard was requested just now. The requests for their other shards follow at once.
 type CommitCache = Arc<Mutex<BTreeMap<Digest, Arc<OnceCell<Arc<Totals>>>>>>;

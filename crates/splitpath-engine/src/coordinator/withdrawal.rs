@@ -12,7 +12,7 @@ use splitpath_control::{ClusterState, Command, ControlError, Rejection};
 use splitpath_record::time::{HOUR_MS, INTERVAL_MS, align_down, format_time};
 use splitpath_record::{StreamId, TapCounters, TapId};
 use splitpath_report::HourContent;
-use splitpath_runtime::{Access, Lane, Request, Router, Rpc};
+use splitpath_runtime::{Access, Lane, Request, Router, Rpc, define_rpc};
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
@@ -26,12 +26,10 @@ const INVENTORY_TIMEOUT: Duration = Duration::from_secs(2);
 #[derive(Serialize, Deserialize)]
 pub struct PreviewWithdrawal(pub WithdrawalRequest);
 
-impl Rpc for PreviewWithdrawal {
-    const METHOD: u16 = 320;
-    const LANE: Lane = Lane::Bulk;
-    const ACCESS: Access = Access::Read;
-    type Response = Result<BTreeMap<u64, TapCounters>, Rejection>;
-}
+define_rpc!(
+    PreviewWithdrawal => Result<BTreeMap<u64, TapCounters>, Rejection>,
+    method = 320, lane = Bulk, access = Read
+);
 
 #[derive(Serialize, Deserialize)]
 pub struct WithdrawRecords {

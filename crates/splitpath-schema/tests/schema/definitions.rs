@@ -5,7 +5,7 @@ use quote::{ToTokens, quote};
 use std::collections::BTreeMap;
 use syn::{Attribute, Fields, ImplItem, Item};
 
-const RPC_MACROS: [&str; 3] = ["declare_rpcs", "define_rpc", "define_query"];
+const RPC_MACROS: [&str; 2] = ["define_rpc", "define_query"];
 
 /// A struct or enum that derives a serde trait, a type alias, or an RPC declaration.
 pub struct Definition {
@@ -101,10 +101,7 @@ impl SourceDefinitions {
                 }
             }
             Item::Macro(item) if RPC_MACROS.iter().any(|name| item.mac.path.segments.last().unwrap().ident == name) => {
-                let is_separator = |token: &TokenTree| token.to_string() == ";";
-                for line in Vec::from_iter(item.mac.tokens).split(is_separator).filter(|line| !line.is_empty()) {
-                    add_definition(&"rpc", line.iter().cloned().collect(), Vec::new());
-                }
+                add_definition(&"rpc", item.mac.tokens, Vec::new());
             }
             Item::Const(item) => {
                 self.constants.insert((path.into(), item.ident.to_string()), item.expr.to_token_stream().to_string());
@@ -135,6 +132,8 @@ impl SourceDefinitions {
             let is_path_prefix = |token: &TokenTree| matches!(token, TokenTree::Punct(punct) if punct.as_char() == ':');
             output += &match &token {
                 _ if is_path_prefix(&token) || tokens.peek().is_some_and(is_path_prefix) => continue,
+                // A trailing comma depends on the formatting.
+                _ if token.to_string() == "," && tokens.peek().is_none_or(|next| next.to_string() == ">") => continue,
                 TokenTree::Group(group) => format!("({})", self.expand_layout(path, group.stream(), visited)),
                 TokenTree::Ident(name) if let Some(index) = self.resolve_name(path, &name.to_string()) => {
                     visited.push(index);
@@ -159,6 +158,7 @@ fn layout_changes_with_the_encoding_of_any_nested_type_and_not_with_names() {
         ("Item", "Element", true),
         ("id:", "key:", true),
         ("items: List", "items: List, #[serde(skip)] cache: u8", true),
+        ("Item>", "Item,>", true),
         ("u64", "i64", false),
         ("Vec", "Option", false),
         ("One(u8),", "One(u8), Three,", false),

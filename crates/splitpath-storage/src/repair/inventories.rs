@@ -6,7 +6,7 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use splitpath_control::{ClusterState, Member};
 use splitpath_record::{Digest, NodeId};
-use splitpath_runtime::{Access, Environment, Lane, Request, Rpc};
+use splitpath_runtime::{Environment, Request, define_rpc};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -19,12 +19,7 @@ pub(crate) struct ReadInventory {
     state_version: u64,
 }
 
-impl Rpc for ReadInventory {
-    const METHOD: u16 = 230;
-    const LANE: Lane = Lane::Control;
-    const ACCESS: Access = Access::Node;
-    type Response = NodeInventory;
-}
+define_rpc!(ReadInventory => NodeInventory, method = 230, lane = Control, access = Node);
 
 /// Blobs are listed only where the disk differs from the holders that the control state names.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

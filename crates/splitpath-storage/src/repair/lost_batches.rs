@@ -10,7 +10,7 @@ use splitpath_control::state::processing::{BlockSelection, ReportedLoss, StreamP
 use splitpath_control::state::streams::StreamKind;
 use splitpath_record::time::format_time;
 use splitpath_record::{BatchHeader, SequenceSet, StreamId, StreamTotals};
-use splitpath_runtime::{Access, Lane, Request, Router, Rpc};
+use splitpath_runtime::{Request, Router, define_rpc};
 use std::ops::Range;
 
 /// Bounds the index rows in memory while their counters are summed.
@@ -22,12 +22,7 @@ const MAX_RANGE_COUNT: usize = 32;
 #[derive(Serialize, Deserialize)]
 struct CountBytes(BlockSelection);
 
-impl Rpc for CountBytes {
-    const METHOD: u16 = 232;
-    const LANE: Lane = Lane::Control;
-    const ACCESS: Access = Access::Node;
-    type Response = u128;
-}
+define_rpc!(CountBytes => u128, method = 232, lane = Control, access = Node);
 
 #[derive(Serialize, Deserialize)]
 struct ReadBatchHeader {
@@ -35,12 +30,7 @@ struct ReadBatchHeader {
     sequence: u64,
 }
 
-impl Rpc for ReadBatchHeader {
-    const METHOD: u16 = 234;
-    const LANE: Lane = Lane::Bulk;
-    const ACCESS: Access = Access::Node;
-    type Response = BatchHeader;
-}
+define_rpc!(ReadBatchHeader => BatchHeader, method = 234, lane = Bulk, access = Node);
 
 pub(super) fn register_handlers(storage: &Storage, router: &Router) {
     let (count_storage, header_storage) = (storage.clone(), storage.clone());

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use splitpath_control::state::streams::COPY_COUNT;
 use splitpath_control::{ClusterState, Member};
 use splitpath_record::NodeId;
-use splitpath_runtime::{Access, Lane, Request, Rpc};
+use splitpath_runtime::{Request, define_rpc};
 use std::time::Duration;
 use tokio::time::Instant;
 
@@ -27,12 +27,7 @@ pub(crate) struct RepairCopies {
     items: Vec<StoredData>,
 }
 
-impl Rpc for RepairCopies {
-    const METHOD: u16 = 231;
-    const LANE: Lane = Lane::Control;
-    const ACCESS: Access = Access::Node;
-    type Response = ();
-}
+define_rpc!(RepairCopies => (), method = 231, lane = Control, access = Node);
 
 /// Returns those of `candidates` on which another copy of data on `holders` helps.
 fn select_destinations(state: &ClusterState, holders: &[NodeId], candidates: &[NodeId]) -> Vec<NodeId> {
