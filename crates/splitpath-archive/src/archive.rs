@@ -6,14 +6,15 @@ use std::sync::Arc;
 use anyhow::Result;
 use parking_lot::RwLock;
 use splitpath_control::{Control, PublicationId};
-use splitpath_runtime::{Environment, Router, WorkClass};
+use splitpath_runtime::{Environment, WorkClass};
 use tokio::sync::Semaphore;
 
 use crate::catalog::{ArchivedVersion, Catalog};
-use crate::protocol::register_handlers;
 use crate::publication::Manifest;
-use crate::query::MAX_CONCURRENT_QUERY_COUNT;
 use crate::store::Store;
+
+/// Bounds the threads and the memory that readers take from a node.
+pub(crate) const MAX_CONCURRENT_QUERY_COUNT: usize = 3;
 
 /// Stores, replicates and serves report versions. Clones share one service.
 #[derive(Clone)]
@@ -30,17 +31,11 @@ pub struct Archive {
 }
 
 impl Archive {
-    /// Opens `directory`, registers the handlers and starts the background repair.
-    pub async fn start(
-        environment: Environment,
-        directory: PathBuf,
-        control: Control,
-        router: &Router,
-    ) -> Result<Self> {
+    pub(crate) async fn open(environment: Environment, directory: PathBuf, control: Control) -> Result<Self> {
         let disk = environment.disk.clone();
         let store = Arc::new(environment.run_blocking(WorkClass::Io, || Store::open(disk, directory)).await?);
         let query_permits = Arc::new(Semaphore::new(MAX_CONCURRENT_QUERY_COUNT));
-        let archive = Self {
+        Ok(Self {
             environment,
             control,
             store,
@@ -48,12 +43,7 @@ impl Archive {
             catalog: Arc::default(),
             repair_alarm: Arc::default(),
             catch_up_lock: Arc::default(),
-        };
-        register_handlers(&archive, router);
-        if !archive.control.profile().is_vote_only {
-            tokio::spawn(archive.clone().run_repair());
-        }
-        Ok(archive)
+        })
     }
 
     pub fn get_control(&self) -> &Control {

@@ -1,12 +1,12 @@
 //! Counts the nodes that have every publication, which decides what may be removed or lost.
 
+use crate::protocol::{CheckCopies, HasPublications};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::Result;
 use futures::{StreamExt, stream};
-use serde::{Deserialize, Serialize};
-use splitpath_control::{ClusterState, ControlClient, Member, PublicationId};
+use splitpath_control::{ClusterState, ControlClient, Member};
 use splitpath_runtime::WorkClass;
 
 use crate::Archive;
@@ -15,14 +15,6 @@ use crate::publish::TARGET_COPY_COUNT;
 const LISTING_TIMEOUT: Duration = Duration::from_secs(1);
 const CONCURRENT_LISTING_COUNT: usize = 8;
 const CHECK_TIMEOUT: Duration = Duration::from_secs(30);
-
-/// Succeeds if the node has a file for each committed publication. It first replaces unreadable ones.
-#[derive(Serialize, Deserialize)]
-pub struct CheckCopies;
-
-/// Returns whether the node has a file for each publication up to the given head. It reads none of them.
-#[derive(Serialize, Deserialize)]
-pub struct HasPublications(pub Option<PublicationId>);
 
 impl Archive {
     pub(crate) async fn has_publications(&self, HasPublications(head): HasPublications) -> Result<bool> {

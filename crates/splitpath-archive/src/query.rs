@@ -1,5 +1,6 @@
 //! The queries that the command line and the HTTP API share.
 
+use crate::archive::MAX_CONCURRENT_QUERY_COUNT;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -10,8 +11,6 @@ use splitpath_report::{HourDiff, VersionFeed, VersionInfo};
 
 use crate::{Archive, DiffQuery, FeedQuery, HourQuery, ReportPage, VersionListQuery};
 
-/// Bounds the threads and the memory that readers take from a node.
-pub(crate) const MAX_CONCURRENT_QUERY_COUNT: usize = 3;
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// A read of the archive.

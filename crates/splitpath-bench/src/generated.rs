@@ -1,6 +1,6 @@
 //! One tap of a benchmark in this process: the real sender, with the generator as its source.
 
-use crate::load::{SaveSender, SentLoad};
+use crate::sent_load::{SaveSender, SentLoad};
 use crate::workload::Workload;
 use anyhow::Result;
 use splitpath_control::ControlClient;

@@ -4,6 +4,7 @@ mod export;
 mod generated;
 mod live;
 mod load;
+mod sent_load;
 mod summary;
 mod workload;
 

@@ -1,7 +1,7 @@
 //! One tap of a benchmark as an ordinary `splitpath tap` process, to which this process exports.
 
 use crate::export::export_workload;
-use crate::load::{SaveSender, SentLoad};
+use crate::sent_load::{SaveSender, SentLoad};
 use crate::workload::{BenchInput, Workload};
 use anyhow::{Context, Result, ensure};
 use rustix::process::{Pid, Signal, kill_process};

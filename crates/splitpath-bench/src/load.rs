@@ -2,14 +2,13 @@
 
 use crate::generated::send_generated_records;
 use crate::live::send_through_live_tap;
+use crate::sent_load::SentLoad;
 use crate::workload::{BenchInput, Workload};
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use splitpath_control::ControlClient;
 use splitpath_deployment::arguments::{SaveReport, SenderArguments};
 use splitpath_deployment::config::{read_config, write_text};
-use splitpath_deployment::usage::ResourceUsage;
-use splitpath_generator::GroundTruth;
 use splitpath_record::JoinSettings;
 use splitpath_record::time::{HOUR_MS, align_down};
 use std::path::PathBuf;
@@ -33,17 +32,6 @@ pub struct Arguments {
     /// Play the trace in real time, starting at this wall time [default: as fast as the nodes save]
     #[arg(long, value_name = "TIME", value_parser = splitpath_source::parse_time)]
     real_time_from: Option<u64>,
-}
-
-pub type SaveSender = watch::Sender<Vec<SaveReport>>;
-
-#[derive(Serialize, Deserialize)]
-pub struct SentLoad {
-    /// Of the tap, without a separate exporter.
-    pub usage: ResourceUsage,
-    /// The estimated part of `usage` that generating the records took.
-    pub generator_cpu_seconds: f64,
-    pub truth: GroundTruth,
 }
 
 /// Wall times are Unix times on the tap's own machine.

@@ -4,6 +4,7 @@
 //! does not depend on the number of such rules. The conditions on ports and protocols are precomputed bit sets.
 
 mod attribute_index;
+mod class;
 mod classifier;
 mod default_rules;
 mod parser;
@@ -13,12 +14,12 @@ mod rule_set;
 mod suffix_index;
 
 pub use attribute_index::HalfMatch;
+pub use class::{
+    Class, ClassIndex, ONE_SIDED_CLASS, ONE_SIDED_LABEL, OTHER_CLASS, OTHER_LABEL, OVERLOAD_CLASS, OVERLOAD_LABEL,
+};
 pub use classifier::{Classifier, Features, MatchedFeatures, NameMatch};
 pub use default_rules::DEFAULT_RULES;
-pub use rule_set::{
-    Class, ClassIndex, ONE_SIDED_CLASS, ONE_SIDED_LABEL, OTHER_CLASS, OTHER_LABEL, OVERLOAD_CLASS, OVERLOAD_LABEL,
-    RuleError, RuleSet,
-};
+pub use rule_set::{RuleError, RuleSet};
 
 /// The position of a rule in its file, from 0. The lowest matching index wins.
 type RuleIndex = u16;

@@ -6,8 +6,8 @@
 use crate::leader::voters::MAX_VOTER_COUNT;
 use crate::protocol::{Identification, Identify};
 use crate::recovery::read_voter_state;
-use crate::service::Service;
-use crate::{Command, Initialization, leader};
+use crate::service::{Service, commit_command};
+use crate::{Command, Initialization};
 use anyhow::{Context, ensure};
 use openraft::BasicNode;
 use splitpath_runtime::{Request, RetryPolicy, Router};
@@ -86,5 +86,5 @@ pub async fn initialize_state(service: &Service) -> anyhow::Result<()> {
         nodes: seeds.into_iter().map(|seed| seed.node).collect(),
         wall_time_ms: service.environment.host.get_wall_time_ms(),
     };
-    leader::commit_command(service, Command::Initialize(initialization)).await
+    commit_command(service, Command::Initialize(initialization)).await
 }

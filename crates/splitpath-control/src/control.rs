@@ -1,5 +1,7 @@
 //! A node's handle to the control state.
 
+use crate::config::ControlConfig;
+use crate::error::ControlError;
 use crate::identity::Identity;
 use crate::locator::{Locator, REQUEST_TIMEOUT};
 use crate::protocol::{Propose, ReadVersion};
@@ -10,14 +12,10 @@ use crate::raft::{self, Raft, SeededRuntime};
 use crate::recovery::{self, gate::RecoveryGate};
 use crate::service::Service;
 use crate::state::membership::NodeProfile;
-use crate::{
-    BootstrapConfig, ClusterState, Command, Initialization, NodeDescriptor, Rejection, bootstrap, follower, leader,
-    upgrade,
-};
+use crate::{ClusterState, Command, Initialization, NodeDescriptor, bootstrap, follower, leader, upgrade};
 use anyhow::{Context, anyhow, ensure};
 use splitpath_record::NodeId;
 use splitpath_runtime::{Environment, Router};
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::watch;
@@ -26,29 +24,6 @@ use tokio::time::timeout;
 
 /// The limit of each step of `shut_down`.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_millis(300);
-
-#[derive(Clone, Debug)]
-pub struct ControlConfig {
-    pub name: String,
-    /// The address at which other processes reach this node.
-    pub address: String,
-    pub directory: PathBuf,
-    /// The addresses of the founding nodes, the same on each of them. A node added later lists any running nodes.
-    pub seeds: Vec<String>,
-    /// Lets the seeds create a cluster if none of them has ever been in one. `None`: only join.
-    pub bootstrap: Option<BootstrapConfig>,
-    pub profile: NodeProfile,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum ControlError {
-    /// The state machine or the access check refused the request.
-    #[error(transparent)]
-    Rejected(#[from] Rejection),
-    /// No leader answered before the timeout. A proposal may still be applied.
-    #[error("{0}")]
-    Unavailable(String),
-}
 
 /// The control service of a node. Its tasks run until `shut_down`, or until the runtime stops.
 #[derive(Clone)]

@@ -3,8 +3,11 @@
 mod bootstrap;
 mod client;
 mod clock;
+mod config;
 mod control;
+mod error;
 mod follower;
+mod heartbeats;
 mod identity;
 mod leader;
 mod legacy;
@@ -18,7 +21,9 @@ mod upgrade;
 
 pub use client::ControlClient;
 pub use clock::ClusterClock;
-pub use control::{Control, ControlConfig, ControlError};
+pub use config::ControlConfig;
+pub use control::Control;
+pub use error::ControlError;
 pub use identity::IDENTITY_FILE_NAME;
 pub use leader::diagnostics::{DIAGNOSTICS_INTERVAL, DiagnosticsReport, ProcessRole};
 pub use leader::voters::choose_voters;

@@ -1,13 +1,13 @@
 //! What the control tasks and request handlers of one node share.
 
+use crate::heartbeats::HeartbeatTable;
 use crate::identity::Identity;
-use crate::leader::detector::HeartbeatTable;
 use crate::locator::Locator;
 use crate::raft::state_machine::AppliedState;
 use crate::raft::store::Store;
-use crate::raft::{Raft, SeededRuntime};
+use crate::raft::{EncodedCommand, Raft, SeededRuntime};
 use crate::recovery::gate::RecoveryGate;
-use crate::{ClusterState, ControlConfig, NodeDescriptor};
+use crate::{ClusterState, Command, ControlConfig, NodeDescriptor};
 use anyhow::Context;
 use parking_lot::Mutex;
 use splitpath_record::NodeId;
@@ -77,4 +77,9 @@ impl Service {
         let calls = addresses.iter().map(|address| self.environment.call(address, request, timeout));
         futures::future::join_all(calls).await.into_iter().flatten().collect()
     }
+}
+
+/// Commits `command` through the local Raft instance.
+pub async fn commit_command(service: &Service, command: Command) -> anyhow::Result<()> {
+    Ok(service.raft.client_write(EncodedCommand::from_command(&command)?).await?.data.result?)
 }

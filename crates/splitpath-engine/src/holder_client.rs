@@ -9,9 +9,9 @@ use futures::stream::FuturesUnordered;
 use splitpath_control::state::membership::MembershipState;
 use splitpath_control::state::processing::BlockSelection;
 use splitpath_control::state::streams::COPY_COUNT;
-use splitpath_record::{NodeId, SequenceSet, StreamId, TapId};
+use splitpath_record::{NodeId, SequenceSet, StreamId};
 use splitpath_runtime::{Rpc, RpcError};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 use tokio::time::Instant;
 
@@ -26,19 +26,6 @@ const STALLED_READ_DELAY_MS: u64 = 1500;
 /// A holder with a stalled disk is asked last for this long.
 const STALL_PENALTY: Duration = Duration::from_secs(30);
 const MAX_REPORTED_CAUSE_COUNT: usize = 3;
-
-/// The outcomes of earlier calls, which order the candidates of later ones.
-#[derive(Default)]
-pub(crate) struct HolderHistory {
-    last_holders: BTreeMap<TapId, NodeId>,
-    penalty_deadlines: BTreeMap<NodeId, Instant>,
-}
-
-impl HolderHistory {
-    fn is_penalized(&self, node: NodeId) -> bool {
-        self.penalty_deadlines.get(&node).is_some_and(|deadline| *deadline > Instant::now())
-    }
-}
 
 /// Puts the holder in the zone of `owner` first. The owners in other zones are divided between both `holders`.
 pub(crate) fn sort_by_distance(membership: &MembershipState, owner: NodeId, mut holders: [NodeId; 2]) -> [NodeId; 2] {

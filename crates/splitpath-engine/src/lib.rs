@@ -13,6 +13,7 @@ mod coordinator;
 mod corrector;
 mod holder;
 mod holder_client;
+mod holder_history;
 mod live_flows;
 mod load;
 mod owner;

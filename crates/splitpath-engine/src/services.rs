@@ -1,7 +1,7 @@
 //! The node's services, and the helpers that all engine roles share.
 
 use crate::EngineConfig;
-use crate::holder_client::HolderHistory;
+use crate::holder_history::HolderHistory;
 use crate::load::OwnerLoad;
 use crate::protocol::SegmentProgress;
 use anyhow::{Context, Result};

@@ -16,6 +16,7 @@ mod source;
 mod topology;
 mod trace;
 mod trace_files;
+mod trace_records;
 mod truth;
 
 pub use connection::CLIENT_PREFIXES;

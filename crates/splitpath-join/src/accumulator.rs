@@ -2,13 +2,9 @@
 
 use crate::label::{ClassTable, Label};
 use crate::prefetch::prefetch_element;
-use crate::summary::Summary;
+use crate::summary::{Link, Summary};
 use splitpath_record::time::{INTERVAL_MS, align_down};
-use splitpath_record::{Direction, TapId};
 use splitpath_report::{Counters, Totals};
-
-/// A tapped link and a direction on it.
-pub(crate) type Link = (TapId, Direction);
 
 /// The cells are emptied after at most this many additions. With the limits on a record, no sum can overflow before.
 const MAX_ADDITION_COUNT: usize = 1 << 23;
@@ -206,6 +202,7 @@ fn add_deltas(totals: &mut Totals, classes: &ClassTable, deltas: impl Iterator<I
 #[cfg(test)]
 mod tests {
     use super::*;
+    use splitpath_record::Direction;
 
     #[test]
     fn largest_additions_never_overflow_a_cell() {

@@ -3,12 +3,12 @@
 //! The encoding is a layout byte, the key, three time offsets in one word, the side flags, the label, the non-zero
 //! name digests and, for a flow that still waits for its second side, a postcard `PendingJoin`.
 
-use crate::accumulator::Link;
 use crate::boundary::{Boundary, MAX_REQUEST_DURATION_MS};
 use crate::head::Head;
 use crate::key::{FlowKey, IPV6_KEY_BYTES};
 use crate::label::Label;
 use crate::summary::HAS_TCP_FLAGS;
+use crate::summary::Link;
 use crate::{append_value, take_array, take_value};
 use serde::{Deserialize, Serialize};
 use splitpath_record::time::{HOUR_MS, INTERVAL_MS, MAX_TIME_MS, align_down};

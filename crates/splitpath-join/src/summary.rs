@@ -1,6 +1,5 @@
 //! Decoded records, and the values that are derived once per dictionary entry of a frame.
 
-use crate::accumulator::Link;
 use crate::entry::Entry;
 use crate::frame::{Frame, decode_attributes};
 use crate::names::{ResolvedName, compute_name_digest};
@@ -8,8 +7,11 @@ use crate::prefetch::prefetch_element;
 use hashbrown::HashMap;
 use splitpath_classify::{HalfMatch, NameMatch};
 use splitpath_record::tcp_flags::{FIN, PSH, RST, SYN};
-use splitpath_record::{Attributes, BlockRecord, Role, TapId, protocol};
+use splitpath_record::{Attributes, BlockRecord, Direction, Role, TapId, protocol};
 use std::cmp::Ordering;
+
+/// A tapped link and a direction on it.
+pub(crate) type Link = (TapId, Direction);
 
 /// Side flag: the side has a record. `FIN` and `RST` are side flags too.
 pub(crate) const IS_PRESENT: u8 = 2;

@@ -1,11 +1,12 @@
 //! Deletes expired batches: whole segments where possible, else after moving the batches that remain.
 
 use crate::log::Shared;
+use crate::requests::Expiry;
 use crate::segment::SegmentId;
 use anyhow::{Context, Result};
 use splitpath_record::{SequenceSet, StreamId};
 use splitpath_runtime::Disk;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::io;
 use std::path::Path;
 
@@ -13,15 +14,6 @@ use std::path::Path;
 const MOVE_BYTES: u64 = 2 << 20;
 /// Read errors count as permanent after this many scans.
 const MIN_RESCAN_COUNT: u32 = 16;
-
-/// What the log may delete.
-#[derive(Default)]
-pub struct Expiry {
-    /// A stream whose set is `0..u64::MAX` also leaves the inventory.
-    pub sequences: BTreeMap<StreamId, SequenceSet>,
-    /// The streams whose saved prefix must stay on disk.
-    pub unsealed_streams: Vec<StreamId>,
-}
 
 impl Shared {
     pub(crate) fn expire_batches(&self, expiry: &Expiry) -> Result<()> {

@@ -1,10 +1,12 @@
 //! The asynchronous interface of the log, and its group commit.
 
 use crate::catalog::Segment;
-use crate::expiry::Expiry;
 use crate::inventory::StreamInventory;
+use crate::options::LogOptions;
 use crate::reader::{Reader, StoredBlock, UnreadableSegment};
 use crate::recovery::{load_catalog, scan_segment};
+use crate::requests::Append;
+use crate::requests::Expiry;
 use crate::segment::{SegmentDirectory, SegmentId};
 use crate::writer::Writer;
 use anyhow::{Context, Result, anyhow};
@@ -24,22 +26,6 @@ use tokio::sync::{oneshot, watch};
 const MAX_QUEUED_BYTES: usize = 128 << 20;
 /// What a batch adds to the queue apart from its payload, so that empty batches are bounded too.
 const BATCH_OVERHEAD_BYTES: usize = 1024;
-
-#[derive(Clone, Copy, Debug)]
-pub struct LogOptions {
-    /// A segment is sealed once it has this size.
-    pub segment_bytes: u64,
-    /// Reads and writes of at least this size bypass the page cache.
-    pub min_direct_io_bytes: u64,
-}
-
-/// Batches of one stream that become durable together.
-pub struct Append {
-    pub stream: StreamId,
-    pub saved_prefix: Option<SavedPrefix>,
-    /// Sequence numbers and batches that have passed [`validate_batch`](crate::validate_batch).
-    pub batches: Vec<(u64, Batch)>,
-}
 
 #[derive(Default)]
 struct Queue {

@@ -2,8 +2,8 @@
 
 use crate::catalog::{Catalog, Segment};
 use crate::frame::{Entry, FrameBounds, encode_frame_head};
-use crate::log::Append;
 use crate::recovery::write_index;
+use crate::requests::Append;
 use crate::segment::{FORMAT_VERSION, SegmentDirectory, SegmentId};
 use anyhow::{Context, Result};
 use bytes::Bytes;

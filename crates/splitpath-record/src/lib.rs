@@ -3,6 +3,7 @@
 mod alarm;
 mod batch;
 mod block;
+mod block_info;
 mod builder;
 mod diagnostics;
 pub mod framing;
@@ -17,14 +18,16 @@ mod record;
 mod sequence_set;
 mod settings;
 mod source;
+mod source_progress;
 pub mod time;
 mod timeline;
 
 pub use alarm::{AlarmKind, AlarmSeverity};
-pub use batch::{Batch, BatchHeader, BlockInfo, SavedPrefix, StreamTotals, TapCounters};
+pub use batch::{Batch, BatchHeader, SavedPrefix, StreamTotals};
 pub use block::{
     Attributes, AttributesKey, BlockEntry, BlockError, BlockReader, BlockRecord, decode_block, decode_selected_records,
 };
+pub use block_info::{BlockInfo, TapCounters};
 pub use builder::BatchBuilder;
 pub use diagnostics::{ExporterActivity, InterfaceActivity, TapDiagnostics};
 pub use identifiers::{BlobRef, Digest, NodeId, StreamId, TapId};
@@ -39,5 +42,6 @@ pub use record::{
 };
 pub use sequence_set::SequenceSet;
 pub use settings::JoinSettings;
-pub use source::{InputOverrunError, Source, SourceProgress};
+pub use source::{InputOverrunError, Source};
+pub use source_progress::SourceProgress;
 pub use timeline::{ALL_TIME_MS, Timeline};

@@ -1,8 +1,8 @@
 //! The interface between a tap's sender and its input.
 
-use crate::{BatchBuilder, LedgerStore, SourceQuality, TapDiagnostics};
+use crate::source_progress::SourceProgress;
+use crate::{BatchBuilder, LedgerStore, TapDiagnostics};
 use anyhow::Result;
-use bytes::Bytes;
 
 /// A resumable sequence of records. Its methods may block, so the sender calls them on a blocking thread.
 pub trait Source: Send {
@@ -41,20 +41,3 @@ pub trait Source: Send {
 #[derive(Debug, thiserror::Error)]
 #[error("the spool does not keep up with the input, because its disk is slow or full")]
 pub struct InputOverrunError;
-
-/// The state of a source after a read.
-#[derive(Clone, Debug, Default)]
-pub struct SourceProgress {
-    /// The number of records that this read pushed, before interval cuts.
-    pub record_count: u64,
-    /// The source has no more records with `start_ms` below this.
-    pub watermark_ms: u64,
-    /// Identifies the next unread record. Opaque to everything but the source.
-    pub position: Bytes,
-    /// The defects that this read found, and whose time is unknown. They get the time range of the batch's records.
-    /// Those with a known time go to [`BatchBuilder::add_quality`] instead.
-    pub quality: SourceQuality,
-    /// The fraction of a finite source that has been read, from 0 to 1.
-    pub completed_fraction: Option<f64>,
-    pub is_finished: bool,
-}

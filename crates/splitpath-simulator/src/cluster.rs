@@ -5,12 +5,13 @@
 use crate::host::SimulatedHost;
 use crate::live_tap::LiveTap;
 use crate::logging::set_log_context;
+use crate::machine::{MachineIndex, Temporary};
 use crate::network::{Listener, SimulatedNetwork, deliver_packet, format_address};
 use crate::operator::Operator;
 use crate::process::Process;
 use crate::programs::{create_tap_observer, run_node_process, run_reader_process, run_tap_process};
 use crate::scenario::{Scenario, format_node_name};
-use crate::world::{MachineIndex, SharedWorld, Temporary, World};
+use crate::world::{SharedWorld, World};
 use anyhow::Result;
 use splitpath_control::{BootstrapConfig, ControlClient};
 use splitpath_node::{Node, NodeConfig};
@@ -390,5 +391,18 @@ impl Cluster {
         let live_tap = scenario.live_inputs[tap_index].clone().map(create_live_tap);
         let observer = create_tap_observer(world.clone(), name.clone(), slot.machine);
         self.start_process(name, run_tap_process(client, scenario.clone(), tap_index, live_tap, observer))
+    }
+}
+
+pub(crate) fn block_links(cluster: &Cluster, until_ms: u64, is_blocked: impl Fn(MachineIndex, MachineIndex) -> bool) {
+    let mut world = cluster.world.lock();
+    let machine_count = world.machines.len();
+    for source in 0..machine_count {
+        for destination in
+            (0..machine_count).filter(|&destination| destination != source && is_blocked(source, destination))
+        {
+            let blocked_until_ms = world.blocked_until_ms.entry((source, destination)).or_default();
+            *blocked_until_ms = until_ms.max(*blocked_until_ms);
+        }
     }
 }

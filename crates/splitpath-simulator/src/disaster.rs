@@ -1,30 +1,17 @@
 //! The loss of several machines at once. It comes before all other faults, once the cluster is fully redundant.
 
+use crate::cluster::block_links;
 use crate::cluster::{Cluster, DATA_DIRECTORY, Outage};
-use crate::faults::block_links;
-use crate::scenario::{MIN_NODE_COUNT, choose_value};
-use crate::world::MachineIndex;
+use crate::events::DisasterKind;
+use crate::machine::MachineIndex;
+use crate::random::choose_value;
+use crate::scenario::MIN_NODE_COUNT;
+use crate::world::Backup;
 use fastrand::Rng;
 use splitpath_history::Event;
 use splitpath_node::backup::write_backup_files;
 use std::collections::BTreeSet;
-use std::path::{Path, PathBuf};
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum DisasterKind {
-    /// Destroys the nodes and taps of one zone. The reports must become exact without the operator.
-    ZoneLoss,
-    /// Destroys the host of the first tap, and the nodes to which it has written.
-    TapSiteLoss,
-    /// Erases the disks of all nodes, and restores a backup on one.
-    Restore,
-}
-
-/// The result of `splitpath backup`.
-pub(crate) struct Backup {
-    pub started_at_ms: u64,
-    pub files: Vec<(PathBuf, Vec<u8>)>,
-}
+use std::path::Path;
 
 pub(crate) struct Disaster {
     kind: DisasterKind,

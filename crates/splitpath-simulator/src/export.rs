@@ -1,7 +1,7 @@
 //! The datagrams with which simulated routers export the records of a live tap.
 
 use crate::input::{OwnedRecord, RecordGroup};
-use crate::scenario::choose_value;
+use crate::random::choose_value;
 use fastrand::Rng;
 use splitpath_netflow::Exporter;
 use splitpath_netflow::testing::TestExporter;

@@ -2,11 +2,14 @@
 //!
 //! Faults overlap freely, with one limit: one machine at a time loses synced data, since two copies survive no more.
 
-use crate::cluster::{Cluster, Outage};
-use crate::disaster::{Disaster, DisasterKind};
+use crate::cluster::{Cluster, Outage, block_links};
+use crate::disaster::Disaster;
+use crate::events::DisasterKind;
+use crate::machine::{MachineIndex, Temporary};
 use crate::operator::has_announced_prefix;
-use crate::scenario::{MAX_SEND_PERCENT, Scenario, choose_value};
-use crate::world::{MachineIndex, Temporary, World};
+use crate::random::choose_value;
+use crate::scenario::{MAX_SEND_PERCENT, Scenario};
+use crate::world::World;
 use bytes::Bytes;
 use fastrand::Rng;
 use splitpath_history::Event;
@@ -404,17 +407,4 @@ fn draw_disk_faults(random: &mut Rng, kind: FaultKind, used_bytes: u64) -> DiskF
         _ => faults.sync_error_probability = probability,
     }
     faults
-}
-
-pub(crate) fn block_links(cluster: &Cluster, until_ms: u64, is_blocked: impl Fn(MachineIndex, MachineIndex) -> bool) {
-    let mut world = cluster.world.lock();
-    let machine_count = world.machines.len();
-    for source in 0..machine_count {
-        for destination in
-            (0..machine_count).filter(|&destination| destination != source && is_blocked(source, destination))
-        {
-            let blocked_until_ms = world.blocked_until_ms.entry((source, destination)).or_default();
-            *blocked_until_ms = until_ms.max(*blocked_until_ms);
-        }
-    }
 }

@@ -1,6 +1,7 @@
 //! The simulated clocks, random numbers and blocking threads of a process.
 
-use crate::world::{MachineIndex, SharedWorld};
+use crate::machine::MachineIndex;
+use crate::world::SharedWorld;
 use splitpath_runtime::{Host, WorkClass};
 use std::cell::Cell;
 use std::time::Duration;

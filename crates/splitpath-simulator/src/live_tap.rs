@@ -3,7 +3,8 @@
 //! A host's socket keeps every datagram until the spool has synced it, so the reports must still be exact.
 
 use crate::export::Burst;
-use crate::world::{MachineIndex, SharedWorld};
+use crate::machine::MachineIndex;
+use crate::world::SharedWorld;
 use anyhow::Result;
 use splitpath_control::ControlClient;
 use splitpath_netflow::testing::INSPECTED_MAPPING;

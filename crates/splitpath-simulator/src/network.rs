@@ -1,13 +1,13 @@
 //! The simulated network: delays, reorders, loses and duplicates requests and responses.
 
-use crate::world::{MachineIndex, SharedWorld, World};
+use crate::machine::MachineIndex;
+use crate::packet::{Packet, Payload};
+use crate::world::{SharedWorld, World};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use splitpath_runtime::memory::MemoryDisk;
 use splitpath_runtime::{Lane, Message, Network, Peer, Router, RpcError};
 use tokio::sync::oneshot;
-
-type Reply = oneshot::Sender<Result<Message, RpcError>>;
 
 pub(crate) fn format_address(machine: MachineIndex) -> String {
     format!("machine:{machine}")
@@ -15,19 +15,6 @@ pub(crate) fn format_address(machine: MachineIndex) -> String {
 
 fn parse_address(address: &str) -> Option<MachineIndex> {
     address.strip_prefix("machine:")?.parse().ok()
-}
-
-pub(crate) struct Packet {
-    source: MachineIndex,
-    pub destination: MachineIndex,
-    payload: Payload,
-    reply: Reply,
-}
-
-#[derive(Clone)]
-enum Payload {
-    Request { peer: Peer, method: u16, message: Message },
-    Response(Result<Message, RpcError>),
 }
 
 /// One process's access to the network.

@@ -1,8 +1,11 @@
 //! The simulated operator: carries out planned changes, and follows the documented recovery procedures.
 
-use crate::disaster::{Backup, DisasterKind};
-use crate::scenario::{MIN_NODE_COUNT, Scenario, choose_value, format_node_name};
-use crate::world::{MachineIndex, SharedWorld};
+use crate::events::{DisasterKind, Operation};
+use crate::machine::MachineIndex;
+use crate::random::choose_value;
+use crate::scenario::{MIN_NODE_COUNT, Scenario, format_node_name};
+use crate::world::Backup;
+use crate::world::SharedWorld;
 use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, stream};
 use splitpath_control::state::processing::{ProcessingCommand, RuleChange, RuleChangeMode, get_reclassifiable_from_ms};
@@ -24,29 +27,6 @@ pub(crate) const RELEASE_EVENT: &str = "ReleaseLostData";
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// How long after the start of the last fault a cluster without a leader gets the override. Every fault has ended.
 const OVERRIDE_DELAY_MS: u64 = 30_000;
-
-#[derive(Clone, Copy, Debug)]
-pub(crate) enum Operation {
-    /// Drains and removes a node, and then destroys its machine.
-    RemoveNode(MachineIndex),
-    /// Retires a running tap, and later restores it.
-    RetireTap {
-        tap_index: usize,
-        duration_ms: u64,
-    },
-    /// Makes random rule changes and dry runs.
-    ChangeRules {
-        change_count: u64,
-    },
-    WithdrawRecords {
-        tap_index: usize,
-    },
-    /// Commits so many commands without effect that the voters take snapshots and compact their logs.
-    FillRaftLog,
-    /// Replaces voters, and drains nodes for a moment.
-    ReassignRoles,
-    TakeBackup,
-}
 
 pub(crate) struct Operator {
     pub world: SharedWorld,

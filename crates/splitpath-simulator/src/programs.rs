@@ -1,8 +1,9 @@
 //! The programs that simulated processes run.
 
 use crate::live_tap::LiveTap;
+use crate::machine::MachineIndex;
 use crate::scenario::Scenario;
-use crate::world::{MachineIndex, SharedWorld};
+use crate::world::SharedWorld;
 use anyhow::{Result, bail};
 use splitpath_archive::{HourQuery, VersionSelection, fetch_reports};
 use splitpath_control::ControlClient;

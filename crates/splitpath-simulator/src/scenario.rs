@@ -1,12 +1,13 @@
 //! The cluster, traffic and settings that a seed selects.
 
-use crate::disaster::DisasterKind;
+use crate::events::DisasterKind;
+use crate::events::Operation;
 use crate::export::encode_bursts;
 use crate::input::{generate_oversized_input, read_groups, sum_bytes_by_hour};
 use crate::live_tap::LiveInput;
-use crate::operator::Operation;
-use crate::withdrawal::{ResendingSource, choose_intervals};
-use crate::world::MachineIndex;
+use crate::machine::MachineIndex;
+use crate::random::choose_value;
+use crate::resending_source::{ResendingSource, choose_intervals};
 use fastrand::Rng;
 use splitpath_control::state::membership::NodeProfile;
 use splitpath_engine::EngineConfig;
@@ -54,10 +55,6 @@ pub(crate) struct Scenario {
     pub storage: StorageConfig,
     pub engine: EngineConfig,
     pub expectation: Expectation,
-}
-
-pub(crate) fn choose_value<T: Copy>(random: &mut Rng, values: &[T]) -> T {
-    values[random.usize(..values.len())]
 }
 
 /// Returns the true label for one of [`Scenario::format_rules_variant`].

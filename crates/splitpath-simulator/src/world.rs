@@ -1,43 +1,18 @@
 //! The state that all simulated processes share: time, randomness, machine conditions, packets and the history.
 
-use crate::disaster::Backup;
-use crate::network::Packet;
+use crate::machine::{MachineConditions, MachineIndex};
+use crate::packet::Packet;
 use crate::processing_log::ProcessingLog;
 use parking_lot::Mutex;
 use splitpath_control::ClusterState;
 use splitpath_history::{Event, TimedEvent};
 use splitpath_record::{Batch, NodeId, StreamId, TapId};
 use std::collections::{BTreeMap, BTreeSet};
+use std::path::PathBuf;
 use std::sync::Arc;
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 pub(crate) type SharedWorld = Arc<Mutex<World>>;
-pub(crate) type MachineIndex = usize;
-
-/// A value that is in force until a time, and has its default afterwards.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Temporary<T> {
-    pub value: T,
-    pub until_ms: u64,
-}
-
-impl<T: Copy + Default> Temporary<T> {
-    pub fn get_value(&self, now_ms: u64) -> T {
-        if now_ms < self.until_ms { self.value } else { T::default() }
-    }
-}
-
-#[derive(Clone, Default)]
-pub(crate) struct MachineConditions {
-    pub clock_offset_ms: i64,
-    pub max_disk_delay_ms: Temporary<u64>,
-    pub max_compute_delay_ms: Temporary<u64>,
-    pub max_network_delay_ms: Temporary<u64>,
-    /// The probability that a packet is lost, and that a request is delivered twice.
-    pub packet_fault_probability: Temporary<f64>,
-    /// The machine neither sends packets nor refuses connections.
-    pub is_powered_off: Temporary<bool>,
-}
 
 #[derive(Default)]
 pub(crate) struct World {
@@ -124,4 +99,10 @@ impl World {
             self.failures.push(format!("version {version} of the control state has two contents"));
         }
     }
+}
+
+/// The result of `splitpath backup`.
+pub(crate) struct Backup {
+    pub started_at_ms: u64,
+    pub files: Vec<(PathBuf, Vec<u8>)>,
 }

@@ -5,12 +5,15 @@
 
 mod decoder;
 mod defects;
+mod detection;
 mod file_source;
 mod files;
 mod input;
+mod invalid_record;
 mod ipfix_file;
 mod link_decoder;
 pub mod live;
+mod position_encoding;
 mod record_buffer;
 mod record_file;
 mod shared_position;
@@ -23,10 +26,12 @@ pub mod testing;
 mod text;
 mod trace;
 
-pub use decoder::{DecodeOptions, DecodeResult, Decoder, InvalidRecord, MAX_UNIT_BYTES, create_decoder};
+pub use decoder::{DecodeOptions, DecodeResult, Decoder, MAX_UNIT_BYTES};
 pub use defects::Defects;
+pub use detection::create_decoder;
 pub use file_source::FileSource;
 pub use files::FileOptions;
+pub use invalid_record::InvalidRecord;
 pub use record_file::read_file_records;
 pub use shared_position::SourceKind;
 pub use shared_source::SharedPositionSource;

@@ -2,7 +2,8 @@
 
 use crate::files::LiveSampler;
 use crate::live::take_pending_times;
-use crate::shared_position::{POSITION_TAG, SourceKind, decode_position, encode_position};
+use crate::position_encoding::{decode_position, encode_position};
+use crate::shared_position::{POSITION_TAG, SourceKind};
 use anyhow::Result;
 use bytes::Bytes;
 use splitpath_record::{BatchBuilder, LedgerStore, Source, SourceProgress, SourceQuality, TapDiagnostics};

@@ -1,5 +1,6 @@
 //! Replicated storage of batches and blobs: the services of one node on top of its log.
 
+mod admission;
 mod batch_transfer;
 mod blobs;
 mod budget;
@@ -11,7 +12,9 @@ pub mod protocol;
 mod repair;
 mod saved_prefixes;
 mod scrub;
+mod startup;
 mod status;
+mod status_service;
 mod storage;
 mod stream_service;
 
@@ -21,5 +24,6 @@ pub use ledger_service::copy_ledger_blobs;
 pub use repair::loss::BlockingLoss;
 pub use saved_prefixes::fetch_saved_prefix;
 pub use splitpath_log::{StoredBlock, StreamInventory};
-pub use status::{ReplicationStatus, fetch_replication_status, fetch_storage_status};
+pub use status::ReplicationStatus;
+pub use status_service::{fetch_replication_status, fetch_storage_status};
 pub use storage::{Inventory, Storage, StorageCounters};

@@ -2,7 +2,7 @@
 
 use crate::budget::{DiskUsage, WritePriority};
 use crate::pending_reads::PendingReads;
-use crate::{ReplicationStatus, StorageConfig, batch_transfer, blobs, repair, stream_service};
+use crate::{ReplicationStatus, StorageConfig};
 use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -11,7 +11,7 @@ use splitpath_control::state::processing::BlobPurpose;
 use splitpath_control::{ClusterState, Control};
 use splitpath_log::{Append, BlobStore, Log, StoredBlock, StreamInventory, validate_batch};
 use splitpath_record::{DatedQuality, Digest, NodeId, SequenceSet, StreamId};
-use splitpath_runtime::{Environment, Router, Rpc};
+use splitpath_runtime::{Environment, Rpc};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Deref, Range};
 use std::path::PathBuf;
@@ -88,17 +88,14 @@ impl Deref for Storage {
 }
 
 impl Storage {
-    /// Recovers the log and the blobs in `directory`, registers the handlers and starts the background tasks.
-    /// Does not wait for a quorum.
-    pub async fn start(
+    pub(crate) async fn open(
         environment: Environment,
         directory: PathBuf,
         config: StorageConfig,
         control: Control,
-        router: &Router,
     ) -> Result<Self> {
         config.check_limits()?;
-        let storage = Self(Arc::new(SharedStorage {
+        Ok(Self(Arc::new(SharedStorage {
             log: Log::open(environment.clone(), directory.join("log"), config.get_log_options()).await?,
             blob_store: BlobStore::open(environment.clone(), directory.join("blobs"), config.min_direct_io_bytes)
                 .await?,
@@ -113,17 +110,7 @@ impl Storage {
             pending_reads: PendingReads::default(),
             replication_status: Mutex::default(),
             failures: Mutex::default(),
-        }));
-        storage.measure_file_system().await?;
-        stream_service::register_handlers(&storage, router);
-        batch_transfer::register_handlers(&storage, router);
-        blobs::register_handlers(&storage, router);
-        repair::register_handlers(&storage, router);
-        tokio::spawn(storage.clone().run_cleanup());
-        tokio::spawn(storage.clone().run_repair());
-        tokio::spawn(storage.clone().run_scrub());
-        tokio::spawn(storage.clone().run_rescans());
-        Ok(storage)
+        })))
     }
 
     pub fn get_inventory(&self) -> Inventory {

@@ -2,15 +2,12 @@
 //!
 //! Silence is counted in the leader's own ticks, so a leader that was paused does not mark every node as down.
 
-use super::commit_command;
 use super::handlers::create_lease_policy;
 use crate::protocol::{Announcement, POLL_DURATION};
-use crate::service::Service;
+use crate::service::{Service, commit_command};
 use crate::{Command, Member, MembershipCommand};
-use parking_lot::Mutex;
 use splitpath_record::NodeId;
-use std::collections::{BTreeMap, BTreeSet};
-use std::mem;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 const TICK_INTERVAL: Duration = Duration::from_millis(500);
@@ -28,16 +25,6 @@ const MAX_SUPPRESSION_DOUBLING_COUNT: u8 = 4;
 /// After a node has been up for this long (10 min), its failures are forgotten.
 const STABLE_TICK_COUNT: u64 = 1200;
 
-/// The nodes that have polled since the last tick.
-#[derive(Default)]
-pub struct HeartbeatTable(Mutex<BTreeSet<NodeId>>);
-
-impl HeartbeatTable {
-    pub fn record_heartbeat(&self, node: NodeId) {
-        self.0.lock().insert(node);
-    }
-}
-
 /// The ticks at which the leader last heard from a member, and last saw it as down.
 struct Observation {
     heartbeat_tick: u64,
@@ -53,10 +40,10 @@ pub async fn detect_failures(service: &Service, term: u64) {
         observations.insert(predecessor, Observation { heartbeat_tick, down_tick: first_tick });
     }
     // Polls that were recorded in an earlier term of this node say nothing about the present.
-    service.heartbeats.0.lock().clear();
+    service.heartbeats.take_nodes();
     for tick in first_tick.. {
         let state = service.get_applied_state();
-        let heartbeats = mem::take(&mut *service.heartbeats.0.lock());
+        let heartbeats = service.heartbeats.take_nodes();
         observations.retain(|node, _| state.membership.members.contains_key(node));
 
         let (mut failed_nodes, mut commands) = (Vec::new(), Vec::new());

@@ -6,8 +6,7 @@ pub mod handlers;
 mod resignation;
 pub mod voters;
 
-use crate::raft::EncodedCommand;
-use crate::service::Service;
+use crate::service::{Service, commit_command};
 use crate::{Command, bootstrap};
 use openraft::async_runtime::WatchReceiver;
 use openraft::{ReadPolicy, ServerState};
@@ -57,9 +56,4 @@ async fn initialize_state(service: &Service) -> anyhow::Result<()> {
         return commit_command(service, Command::InstallState(state.encode_snapshot())).await;
     }
     bootstrap::initialize_state(service).await
-}
-
-/// Commits `command` through the local Raft instance.
-pub async fn commit_command(service: &Service, command: Command) -> anyhow::Result<()> {
-    Ok(service.raft.client_write(EncodedCommand::from_command(&command)?).await?.data.result?)
 }

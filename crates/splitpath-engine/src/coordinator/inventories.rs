@@ -1,10 +1,8 @@
 //! What the nodes hold, and the saved prefixes and watermarks that follow from it.
 
-use super::Coordinator;
 use super::capacity::CapacityHistory;
 use super::overload::BusyTimes;
-use crate::protocol::{NodeReport, PollNode};
-use futures::future::join_all;
+use crate::protocol::NodeReport;
 use splitpath_control::state::streams::{COPY_COUNT, StreamKind, StreamStatus};
 use splitpath_control::{ClusterState, Member};
 use splitpath_record::time::{HOUR_MS, MAX_TIME_MS, SLICE_MS, align_down};
@@ -12,17 +10,7 @@ use splitpath_record::{NodeId, SequenceSet, SourceQuality, StreamId, TapId};
 use splitpath_storage::DiskUsage;
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
-use std::sync::Arc;
-use std::time::Duration;
 use tokio::time::Instant;
-use tokio_util::sync::CancellationToken;
-
-/// Limits the rate of polls while taps replay files faster than real time.
-const MIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
-const POLL_TIMEOUT: Duration = Duration::from_secs(10);
-const FAILED_POLL_DELAY: Duration = Duration::from_millis(500);
-/// Every saved batch is known to two nodes, so one unresponsive node need not be waited for.
-const REFRESH_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// The latest reports of the nodes. They may be out of date, but a saved prefix stays saved.
 #[derive(Default)]
@@ -54,7 +42,17 @@ pub(super) struct SavedInput {
 }
 
 impl Inventories {
-    fn insert_report(&mut self, state: &ClusterState, node: NodeId, report: NodeReport) {
+    /// Drops the reports of nodes that are down, and replaces sealed streams with the watermarks of their seals.
+    pub fn apply_state(&mut self, state: &ClusterState) {
+        self.reports.retain(|&node, _| state.membership.is_up(node));
+        self.streams.retain(|&stream, _| state.streams.get_status(stream) != Some(StreamStatus::Sealed));
+        for (&tap_id, tap) in &state.streams.taps {
+            self.record_watermark(tap_id, tap.last_seal.watermark_ms);
+        }
+        self.up_node_count = state.membership.select_nodes(Member::serves_data).count();
+    }
+
+    pub fn insert_report(&mut self, state: &ClusterState, node: NodeId, report: NodeReport) {
         for (stream, inventory) in &report.inventory.streams {
             if state.streams.get_status(*stream) == Some(StreamStatus::Sealed) {
                 continue;
@@ -75,7 +73,7 @@ impl Inventories {
     }
 
     /// Whether the cluster may have lost batches that only this coordinator still knows to be saved.
-    fn has_lost_prefix(&self, state: &ClusterState) -> bool {
+    pub fn has_lost_prefix(&self, state: &ClusterState) -> bool {
         self.streams.iter().any(|(&stream, reported)| {
             let known_count = state.streams.streams.get(&stream).map_or(0, |stream| stream.saved_prefix.batch_count);
             reported.batch_count > known_count
@@ -207,51 +205,4 @@ fn combine_watermarks(state: &ClusterState, watermarks_ms: &BTreeMap<TapId, u64>
         Some(latest_ms) => align_down(latest_ms, HOUR_MS) + HOUR_MS + state.settings.join.get_lookahead_ms(),
     };
     awaited_ms.fold(closing_ms, u64::min)
-}
-
-impl Coordinator {
-    /// Keeps the reports of all nodes that are up current. Returns once a reported prefix may be lost.
-    pub(super) async fn poll_nodes(self: &Arc<Self>) {
-        let loss = CancellationToken::new();
-        let list_nodes = |state: &ClusterState| {
-            self.inventories.send_if_modified(|inventories| {
-                if inventories.has_lost_prefix(state) {
-                    loss.cancel();
-                }
-                inventories.reports.retain(|&node, _| state.membership.is_up(node));
-                inventories.streams.retain(|&stream, _| state.streams.get_status(stream) != Some(StreamStatus::Sealed));
-                for (&tap_id, tap) in &state.streams.taps {
-                    inventories.record_watermark(tap_id, tap.last_seal.watermark_ms);
-                }
-                inventories.up_node_count = state.membership.select_nodes(Member::serves_data).count();
-                false
-            });
-            state.membership.select_nodes(Member::serves_data).collect()
-        };
-        loss.run_until_cancelled(self.services.run_for_each_key(list_nodes, |node| self.clone().poll_node(node))).await;
-    }
-
-    async fn poll_node(self: Arc<Self>, node: NodeId) {
-        let mut known_version = None;
-        loop {
-            known_version = self.fetch_report(PollNode { node, known_version }, POLL_TIMEOUT).await;
-            tokio::time::sleep(if known_version.is_some() { MIN_POLL_INTERVAL } else { FAILED_POLL_DELAY }).await;
-        }
-    }
-
-    /// Replaces the report of every responsive node with one that was made after this call began.
-    pub(super) async fn refresh_reports(&self) {
-        let state = self.services.control.get_state();
-        let requests =
-            state.membership.select_nodes(Member::serves_data).map(|node| PollNode { node, known_version: None });
-        join_all(requests.map(|request| self.fetch_report(request, REFRESH_TIMEOUT))).await;
-    }
-
-    /// Stores the node's report and returns its version. Unreachable nodes are left to the failure detector.
-    async fn fetch_report(&self, request: PollNode, timeout: Duration) -> Option<u64> {
-        let (report, _) = self.services.call_node(request.node, &request, timeout).await.ok()?;
-        let (version, state) = (report.version, self.services.control.get_state());
-        self.inventories.send_modify(|inventories| inventories.insert_report(&state, request.node, report));
-        Some(version)
-    }
 }

@@ -7,6 +7,7 @@ mod losses;
 mod open_sums;
 mod overload;
 mod planner;
+mod polling;
 mod publisher;
 mod reads;
 mod reduction;

@@ -3,27 +3,22 @@
 mod calendar;
 mod context;
 mod coverage;
+mod error;
 mod samples;
 mod series;
 mod statement;
 mod traffic;
-
-use serde::Serialize;
 
 use crate::{SectionKind, SectionReader};
 
 pub use calendar::{RangeParameters, Step, TimeRange, find_time_zone, parse_time, parse_utc_time};
 pub use context::{RangeContext, RegisteredTap};
 pub use coverage::{Coverage, CoverageGap, SampleCounts, SampleCoverage, VersionReference};
+pub use error::QueryError;
 pub use samples::{SampleQuery, SampleSet, UsageKind};
 pub use series::{DirectionRule, LinkSeries, MissingRule, Percentile, SampleRow};
 pub use statement::{BusyHour, DirectionUsage, LinkUsage, Statement, StatementOptions, StatementQuery, UndirectedRule};
 pub use traffic::{Dimension, TrafficOptions, TrafficQuery, TrafficReport, TrafficRow};
-
-/// The query is invalid or too large. Repeating it cannot succeed.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, serde::Deserialize)]
-#[error("{0}")]
-pub struct QueryError(pub String);
 
 /// A query that is answered by passing one version of each hour in its range to an [`Aggregator`].
 pub trait RangeQuery: Send + 'static {

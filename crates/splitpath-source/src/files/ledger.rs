@@ -3,7 +3,8 @@
 use super::entry::{EntryKind, FileEntry, FileSummary, LIVE_POSITION_TAG};
 use super::legacy::list_legacy_files;
 use super::pages::{Entries, PageStore, get_page_bytes};
-use crate::shared_position::{decode_position, encode_position, split_position};
+use crate::position_encoding::{decode_position, encode_position};
+use crate::shared_position::split_position;
 use crate::tally::sample_digests;
 use anyhow::{Context, Result};
 use bytes::Bytes;

@@ -2,7 +2,7 @@
 
 use super::entry::{EntryKind, FileSummary};
 use crate::input::Prefix;
-use crate::shared_position::decode_position;
+use crate::position_encoding::decode_position;
 use anyhow::Result;
 use serde::Deserialize;
 use splitpath_record::time::{DAY_MS, MIN_TIME_MS};

@@ -6,7 +6,7 @@
 use super::entry::{EntryKind, FileEntry, FileSummary, LIVE_POSITION_TAG};
 use super::ledger::LedgerRound;
 use super::pages::PageStore;
-use crate::shared_position::{decode_position, encode_position};
+use crate::position_encoding::{decode_position, encode_position};
 use crate::tally::{RecordTally, sample_digests};
 use anyhow::Result;
 use bytes::Bytes;

@@ -1,7 +1,7 @@
 //! Keeps the entries of any number of files in a bounded number of pages. Old entries lose digests, and at last their identity.
 
 use super::entry::{EntryKind, FileEntry, limit_range_count};
-use crate::shared_position::{decode_position, encode_position};
+use crate::position_encoding::{decode_position, encode_position};
 use anyhow::{Context, Result};
 use splitpath_record::{BlobRef, LedgerPage, LedgerStore, SequenceSet};
 use std::sync::Arc;

@@ -12,6 +12,7 @@ use super::{LiveOptions, POLL_TIMEOUT};
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 pub(super) use frame_group::FrameGroup;
+use frame_group::MAX_GROUP_BYTES;
 use parking_lot::{Condvar, Mutex};
 use splitpath_netflow::Exporter;
 use splitpath_record::SourceQuality;
@@ -24,8 +25,6 @@ use std::sync::{Arc, OnceLock};
 
 const MIN_SPOOL_BYTES: u64 = 64 << 10;
 pub(super) const MAX_SEGMENT_BYTES: u64 = 32 << 20;
-/// A buffer of this size is written before its interval ends.
-const MAX_GROUP_BYTES: usize = 4 << 20;
 /// A receiver that waits this long for buffer space is overrun: its socket will soon drop datagrams.
 const OVERRUN_TIMEOUT_MS: u64 = 250;
 /// An overrun interrupts saving, which must go on if the standby is missing or overrun too.

@@ -1,7 +1,7 @@
 //! How much of each run's spool is saved. The cluster keeps this, so it stays right if the spool is old or empty.
 
 use super::spool_directory::SegmentId;
-use crate::shared_position::{decode_position, encode_position};
+use crate::position_encoding::{decode_position, encode_position};
 use anyhow::Result;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};

@@ -3,7 +3,7 @@
 use super::intake::Intake;
 use super::receiver::{Readiness, Receiver};
 use super::spool_entry::Entry;
-use crate::decoder::create_format_decoder;
+use crate::detection::create_format_decoder;
 use crate::record_file::HEAD_BYTES;
 use crate::{Decoder, Defects, InvalidRecord, MAX_UNIT_BYTES, TraceWriter};
 use anyhow::{Context, Result, ensure};

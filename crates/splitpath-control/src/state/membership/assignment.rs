@@ -4,7 +4,8 @@ use splitpath_record::{NodeId, PARTITION_COUNT, PartitionSet};
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-type Assignment = BTreeMap<NodeId, PartitionSet>;
+/// The partitions of each owner.
+pub type Assignment = BTreeMap<NodeId, PartitionSet>;
 
 /// Gives each of `owners` (not empty) one partition, and a share of the rest in proportion to its positive weight.
 ///

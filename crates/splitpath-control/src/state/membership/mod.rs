@@ -7,6 +7,8 @@ mod voter_choice;
 pub use profile::NodeProfile;
 pub use voter_choice::{MAX_VOTER_COUNT, choose_voters};
 
+pub use assignment::Assignment;
+
 use super::{ClusterState, Rejection};
 use serde::{Deserialize, Serialize};
 use splitpath_record::{NodeId, PartitionSet};

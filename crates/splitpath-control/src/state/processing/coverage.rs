@@ -1,11 +1,9 @@
 //! A result that owners store in parts, each partition exactly once.
 
 use crate::Conflict;
+use crate::state::membership::Assignment;
 use serde::{Deserialize, Serialize};
 use splitpath_record::{BlobRef, NodeId, PartitionSet};
-use std::collections::BTreeMap;
-
-type Assignment = BTreeMap<NodeId, PartitionSet>;
 
 /// The stored result of some partitions.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

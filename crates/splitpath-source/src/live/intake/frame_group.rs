@@ -4,6 +4,8 @@ use crate::live::spool_entry::{Entry, append_frame};
 use bytes::Bytes;
 use splitpath_runtime::DIRECT_IO_ALIGNMENT;
 
+/// A buffer of this size is written before its interval ends.
+pub(crate) const MAX_GROUP_BYTES: usize = 4 << 20;
 const ALIGNMENT: usize = DIRECT_IO_ALIGNMENT as usize;
 /// A smaller group goes through the page cache, because padding would be a large part of it.
 const MIN_ALIGNED_BYTES: usize = 64 << 10;

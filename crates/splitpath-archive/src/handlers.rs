@@ -1,0 +1,79 @@
+//! Starts the archive, and handles its requests.
+
+use crate::archive::Archive;
+use crate::protocol::{CatchUp, CheckCopies, GetRepairAlarm, MAX_RANGE_LENGTH, ReadManifest, ReadRange, RunQuery};
+use crate::{ArchiveQuery, DiffQuery, HourQuery, VerifyArchive, VersionListQuery};
+use anyhow::{Result, ensure};
+use bytes::Bytes;
+use splitpath_control::Control;
+use splitpath_report::range::{QueryError, StatementQuery, TrafficQuery};
+use splitpath_runtime::{Environment, Request, Router, Rpc};
+use std::path::PathBuf;
+
+impl Archive {
+    /// Opens `directory`, registers the handlers and starts the background repair.
+    pub async fn start(
+        environment: Environment,
+        directory: PathBuf,
+        control: Control,
+        router: &Router,
+    ) -> Result<Self> {
+        let archive = Self::open(environment, directory, control).await?;
+        register_handlers(&archive, router);
+        if !archive.control.profile().is_vote_only {
+            tokio::spawn(archive.clone().run_repair());
+        }
+        Ok(archive)
+    }
+}
+
+pub fn register_handlers(archive: &Archive, router: &Router) {
+    let service = archive.clone();
+    router.register_body_handler(move |Request { header: ReadManifest(id), .. }| {
+        let manifest = service.access_store(move |store| store.read_manifest(id));
+        async { Ok(((), vec![Bytes::from(manifest.await?)])) }
+    });
+    let service = archive.clone();
+    router.register_body_handler(move |Request { header: ReadRange { id, offset, length }, .. }| {
+        let content = service.access_store(move |store| {
+            ensure!(length <= MAX_RANGE_LENGTH, "length {length} exceeds the limit of {MAX_RANGE_LENGTH} bytes");
+            store.read_range(id, offset, length)
+        });
+        async { Ok(((), vec![Bytes::from(content.await?)])) }
+    });
+    register_method(archive, router, |archive, request| async move { archive.accept_copy(request).await });
+    register_method(archive, router, |archive, CheckCopies| async move { archive.check_copies().await });
+    register_method(archive, router, |archive, request| async move { archive.has_publications(request).await });
+    register_method(archive, router, |archive, CatchUp| async move { archive.synchronize_catalog().await.map(drop) });
+    register_method(archive, router, |archive, VerifyArchive| async move { archive.verify_chain().await });
+    register_method(archive, router, |archive, GetRepairAlarm| async move { Ok(archive.repair_alarm.read().clone()) });
+    crate::plausibility::register_handler(archive, router);
+    register_query::<HourQuery>(archive, router);
+    register_query::<VersionListQuery>(archive, router);
+    register_query::<crate::FeedQuery>(archive, router);
+    register_query::<DiffQuery>(archive, router);
+    register_query::<TrafficQuery>(archive, router);
+    register_query::<StatementQuery>(archive, router);
+}
+
+/// Lets clients run `Q` with [`fetch_result`](crate::fetch_result).
+pub fn register_query<Q: ArchiveQuery>(archive: &Archive, router: &Router) {
+    let archive = archive.clone();
+    router.register_body_handler(move |request: Request<RunQuery<Q>>| {
+        let archive = archive.clone();
+        async move {
+            match archive.run_query(request.header.0).await {
+                Ok(output) => Ok((Ok(()), vec![Bytes::from(postcard::to_vec(&output)?)])),
+                Err(error) => Ok((Err(error.downcast::<QueryError>()?), Vec::new())),
+            }
+        }
+    });
+}
+
+fn register_method<R: Rpc, F>(archive: &Archive, router: &Router, method: fn(Archive, R) -> F)
+where
+    F: Future<Output = anyhow::Result<R::Response>> + Send + 'static,
+{
+    let archive = archive.clone();
+    router.register_handler(move |request: Request<R>| method(archive.clone(), request.header));
+}

@@ -1,0 +1,18 @@
+//! The settings of a node's control service.
+
+use crate::BootstrapConfig;
+use crate::state::membership::NodeProfile;
+use std::path::PathBuf;
+
+#[derive(Clone, Debug)]
+pub struct ControlConfig {
+    pub name: String,
+    /// The address at which other processes reach this node.
+    pub address: String,
+    pub directory: PathBuf,
+    /// The addresses of the founding nodes, the same on each of them. A node added later lists any running nodes.
+    pub seeds: Vec<String>,
+    /// Lets the seeds create a cluster if none of them has ever been in one. `None`: only join.
+    pub bootstrap: Option<BootstrapConfig>,
+    pub profile: NodeProfile,
+}

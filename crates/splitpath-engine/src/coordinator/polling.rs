@@ -1,0 +1,60 @@
+//! Polls the nodes for their reports.
+
+use super::Coordinator;
+use crate::protocol::PollNode;
+use futures::future::join_all;
+use splitpath_control::{ClusterState, Member};
+use splitpath_record::NodeId;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio_util::sync::CancellationToken;
+
+/// Limits the rate of polls while taps replay files faster than real time.
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
+const POLL_TIMEOUT: Duration = Duration::from_secs(10);
+const FAILED_POLL_DELAY: Duration = Duration::from_millis(500);
+
+/// Every saved batch is known to two nodes, so one unresponsive node need not be waited for.
+const REFRESH_TIMEOUT: Duration = Duration::from_millis(500);
+
+impl Coordinator {
+    /// Keeps the reports of all nodes that are up current. Returns once a reported prefix may be lost.
+    pub(super) async fn poll_nodes(self: &Arc<Self>) {
+        let loss = CancellationToken::new();
+        let list_nodes = |state: &ClusterState| {
+            self.inventories.send_if_modified(|inventories| {
+                if inventories.has_lost_prefix(state) {
+                    loss.cancel();
+                }
+                inventories.apply_state(state);
+                false
+            });
+            state.membership.select_nodes(Member::serves_data).collect()
+        };
+        loss.run_until_cancelled(self.services.run_for_each_key(list_nodes, |node| self.clone().poll_node(node))).await;
+    }
+
+    async fn poll_node(self: Arc<Self>, node: NodeId) {
+        let mut known_version = None;
+        loop {
+            known_version = self.fetch_report(PollNode { node, known_version }, POLL_TIMEOUT).await;
+            tokio::time::sleep(if known_version.is_some() { MIN_POLL_INTERVAL } else { FAILED_POLL_DELAY }).await;
+        }
+    }
+
+    /// Replaces the report of every responsive node with one that was made after this call began.
+    pub(super) async fn refresh_reports(&self) {
+        let state = self.services.control.get_state();
+        let requests =
+            state.membership.select_nodes(Member::serves_data).map(|node| PollNode { node, known_version: None });
+        join_all(requests.map(|request| self.fetch_report(request, REFRESH_TIMEOUT))).await;
+    }
+
+    /// Stores the node's report and returns its version. Unreachable nodes are left to the failure detector.
+    async fn fetch_report(&self, request: PollNode, timeout: Duration) -> Option<u64> {
+        let (report, _) = self.services.call_node(request.node, &request, timeout).await.ok()?;
+        let (version, state) = (report.version, self.services.control.get_state());
+        self.inventories.send_modify(|inventories| inventories.insert_report(&state, request.node, report));
+        Some(version)
+    }
+}

@@ -1,0 +1,21 @@
+//! The changes that callers ask of a log.
+
+use splitpath_record::{Batch, SavedPrefix, SequenceSet, StreamId};
+use std::collections::BTreeMap;
+
+/// Batches of one stream that become durable together.
+pub struct Append {
+    pub stream: StreamId,
+    pub saved_prefix: Option<SavedPrefix>,
+    /// Sequence numbers and batches that have passed [`validate_batch`](crate::validate_batch).
+    pub batches: Vec<(u64, Batch)>,
+}
+
+/// What the log may delete.
+#[derive(Default)]
+pub struct Expiry {
+    /// A stream whose set is `0..u64::MAX` also leaves the inventory.
+    pub sequences: BTreeMap<StreamId, SequenceSet>,
+    /// The streams whose saved prefix must stay on disk.
+    pub unsealed_streams: Vec<StreamId>,
+}

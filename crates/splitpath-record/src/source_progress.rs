@@ -1,0 +1,21 @@
+//! How far a source has been read.
+
+use crate::SourceQuality;
+use bytes::Bytes;
+
+/// The state of a source after a read.
+#[derive(Clone, Debug, Default)]
+pub struct SourceProgress {
+    /// The number of records that this read pushed, before interval cuts.
+    pub record_count: u64,
+    /// The source has no more records with `start_ms` below this.
+    pub watermark_ms: u64,
+    /// Identifies the next unread record. Opaque to everything but the source.
+    pub position: Bytes,
+    /// The defects that this read found, and whose time is unknown. They get the time range of the batch's records.
+    /// Those with a known time go to [`BatchBuilder::add_quality`] instead.
+    pub quality: SourceQuality,
+    /// The fraction of a finite source that has been read, from 0 to 1.
+    pub completed_fraction: Option<f64>,
+    pub is_finished: bool,
+}

@@ -1,0 +1,77 @@
+//! Chooses the decoder for the format of an input.
+
+use crate::Defects;
+use crate::decoder::{DecodeOptions, DecodeResult, Decoder};
+use crate::invalid_record::InvalidRecord;
+use crate::ipfix_file::IpfixDecoder;
+use crate::link_decoder::LinkDecoder;
+use crate::text::{CsvDecoder, JsonDecoder, RowLimiter};
+use crate::trace::{TRACE_MAGIC, TraceDecoder};
+use splitpath_netflow::{Collector, Observation, RecordOutput, is_ipfix};
+use splitpath_record::Record;
+
+/// Returns the decoder for a stream that begins with `head`, which holds at least its first non-blank line.
+pub fn create_decoder(head: &[u8], options: &DecodeOptions) -> Box<dyn Decoder> {
+    Box::new(LinkDecoder::new(create_format_decoder(head, options), options))
+}
+
+/// Like [`create_decoder`], but the decoder emits the records of all links, as they are in the input.
+pub(crate) fn create_format_decoder(head: &[u8], options: &DecodeOptions) -> Box<dyn Decoder> {
+    let decoder: Box<dyn Decoder> = match head.trim_ascii_start() {
+        _ if is_ipfix(head) => return Box::new(IpfixDecoder::new(options.exporter.clone())),
+        _ if head.starts_with(TRACE_MAGIC) => Box::new(TraceDecoder::default()),
+        [b'{' | b'[', ..] => Box::new(RowLimiter::new(JsonDecoder::new(options))),
+        _ => Box::new(RowLimiter::new(CsvDecoder::new(options))),
+    };
+    match options.exporter.to_arguments().into_iter().next() {
+        Some(argument) => Box::new(ExporterOptionCheck { decoder, argument, offset: 0 }),
+        None => decoder,
+    }
+}
+
+/// Makes the records invalid that have not passed through exporter semantics, so that `argument` had no effect.
+struct ExporterOptionCheck {
+    decoder: Box<dyn Decoder>,
+    argument: String,
+    offset: u64,
+}
+
+impl Decoder for ExporterOptionCheck {
+    fn decode_unit(&mut self, input: &[u8], is_last: bool, output: &mut dyn RecordOutput) -> DecodeResult {
+        let mut output = CheckedOutput { output, rejected_bytes: None };
+        let (offset, length) = (self.offset, self.decoder.decode_unit(input, is_last, &mut output)?);
+        self.offset += length as u64;
+        let byte_count @ Some(_) = output.rejected_bytes else { return Ok(length) };
+        let cause = format!("{} cannot take effect; it applies only to IPFIX, NetFlow and nfdump input", self.argument);
+        Err(Box::new(InvalidRecord { location: format!("byte {offset}"), cause, length, byte_count }))
+    }
+
+    fn scan_unit(&mut self, input: &[u8], is_last: bool, min_start_ms: &mut u64) -> DecodeResult {
+        self.decoder.scan_unit(input, is_last, min_start_ms)
+    }
+
+    fn swap_collector(&mut self, collector: &mut Collector) {
+        self.decoder.swap_collector(collector);
+    }
+
+    fn take_defects(&mut self) -> Defects {
+        self.decoder.take_defects()
+    }
+}
+
+/// Forwards the records that have observations, and sums the bytes of the others.
+struct CheckedOutput<'a> {
+    output: &'a mut dyn RecordOutput,
+    rejected_bytes: Option<u64>,
+}
+
+impl RecordOutput for CheckedOutput<'_> {
+    fn emit_records(&mut self, records: &[Record], observations: &[Observation]) {
+        if observations.is_empty() {
+            let byte_counts = records.iter().map(|record| record.byte_count);
+            self.rejected_bytes = byte_counts.chain(self.rejected_bytes).reduce(u64::saturating_add);
+        } else {
+            self.output.emit_records(records, observations);
+        }
+    }
+}

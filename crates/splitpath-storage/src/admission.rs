@@ -1,0 +1,67 @@
+//! Measures disk use, and decides which writes a node that is filling up still accepts.
+
+use crate::Storage;
+use crate::budget::{DiskUsage, REQUIRED_PERCENT, WritePriority, take_percent};
+use anyhow::{Context, Result, ensure};
+use splitpath_control::ClusterState;
+use splitpath_control::state::streams::COPY_COUNT;
+use splitpath_runtime::WorkClass;
+use std::sync::atomic::Ordering;
+
+/// A blob leaves this multiple of its size free, so that totals still fit once the large parts of a checkpoint do not.
+const BLOB_MARGIN_FACTOR: u64 = 8;
+
+impl Storage {
+    pub fn get_disk_usage(&self) -> DiskUsage {
+        let usable_bytes = self.file_system_bytes.load(Ordering::Relaxed).saturating_sub(self.config.reserve_bytes);
+        DiskUsage {
+            log_bytes: self.log.get_disk_bytes(),
+            blob_bytes: self.blob_store.get_disk_bytes(),
+            checkpoint_bytes: self.checkpoint_bytes.load(Ordering::Relaxed),
+            capacity_bytes: usable_bytes.min(self.config.disk_budget_bytes.unwrap_or(u64::MAX)),
+        }
+    }
+
+    pub(crate) fn record_checkpoint_size(&self, state: &ClusterState) {
+        let total_bytes = state.processing.live.get_recovery_checkpoint().1.get_live_flow_bytes() * COPY_COUNT as u64;
+        self.checkpoint_bytes.store(total_bytes / state.membership.assignment.len().max(1) as u64, Ordering::Relaxed);
+    }
+
+    /// Updates `file_system_bytes`, which changes when other programs use the file system.
+    pub(crate) async fn measure_file_system(&self) -> Result<()> {
+        let storage = self.clone();
+        let measure_bytes = move || {
+            let used_bytes = storage.get_disk_usage().get_used_bytes();
+            storage
+                .environment
+                .disk
+                .get_available_bytes(&storage.directory)
+                .map(|free_bytes| free_bytes.saturating_add(used_bytes))
+        };
+        let byte_count = self.environment.run_blocking(WorkClass::Io, measure_bytes).await;
+        self.file_system_bytes.store(byte_count.context("cannot measure the free disk space")?, Ordering::Relaxed);
+        Ok(())
+    }
+
+    /// Fails if the node has no space for `byte_count` more bytes at `priority`.
+    pub(crate) fn admit_write(&self, priority: WritePriority, byte_count: u64) -> Result<()> {
+        let usage = self.get_disk_usage();
+        let (is_within_budget, reserve_bytes) = match priority {
+            WritePriority::Ordinary => (!usage.is_full(), self.config.reserve_bytes),
+            WritePriority::Required => {
+                let has_space = usage.get_committed_bytes() < take_percent(usage.capacity_bytes, REQUIRED_PERCENT);
+                // If the log holds only input that is not ready, a refusal would never end.
+                (has_space || self.control.get_state().processing.is_drained(), self.config.reserve_bytes)
+            }
+            WritePriority::Blob => {
+                let reserve_bytes = self.config.reserve_bytes;
+                (true, reserve_bytes.min(reserve_bytes / 2 + byte_count * BLOB_MARGIN_FACTOR))
+            }
+        };
+        let limit_bytes = self.file_system_bytes.load(Ordering::Relaxed).saturating_sub(reserve_bytes);
+        let is_admitted = is_within_budget && usage.get_used_bytes() + byte_count <= limit_bytes;
+        self.counters.lock().refused_write_count += u64::from(!is_admitted);
+        ensure!(is_admitted, usage.describe_full_disk());
+        Ok(())
+    }
+}
