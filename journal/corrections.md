@@ -35,7 +35,7 @@ set of selected keys changed nothing.
 
 ## Targets
 Single runs of `scripts/measure_corrections.py` with the `quick` profile, on 32 cores at a load average of 25 to 60, with the log on
-tmpfs. Unpaced runs compress event time. [The manual](correction-runs.md) has the commands.
+tmpfs. Unpaced runs compress event time. [correction-runs.md](correction-runs.md) has the commands.
 
 | target | result | |
 |---|---|---|

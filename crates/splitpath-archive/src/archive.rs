@@ -9,9 +9,9 @@ use splitpath_control::{Control, PublicationId};
 use splitpath_runtime::{Environment, WorkClass};
 use tokio::sync::Semaphore;
 
-use crate::catalog::{ArchivedVersion, Catalog};
+use crate::catalog::{ArchivedVersion, VersionCatalog};
 use crate::publication::Manifest;
-use crate::store::Store;
+use crate::store::PublicationStore;
 
 /// Bounds the threads and the memory that readers take from a node.
 pub(crate) const MAX_CONCURRENT_QUERY_COUNT: usize = 3;
@@ -21,8 +21,8 @@ pub(crate) const MAX_CONCURRENT_QUERY_COUNT: usize = 3;
 pub struct Archive {
     pub(crate) environment: Environment,
     pub(crate) control: Control,
-    pub(crate) store: Arc<Store>,
-    pub(crate) catalog: Arc<RwLock<Catalog>>,
+    pub(crate) store: Arc<PublicationStore>,
+    pub(crate) catalog: Arc<RwLock<VersionCatalog>>,
     pub(crate) query_permits: Arc<Semaphore>,
     /// Set while the background repair keeps failing.
     pub(crate) repair_alarm: Arc<RwLock<Option<String>>>,
@@ -33,7 +33,8 @@ pub struct Archive {
 impl Archive {
     pub(crate) async fn open(environment: Environment, directory: PathBuf, control: Control) -> Result<Self> {
         let disk = environment.disk.clone();
-        let store = Arc::new(environment.run_blocking(WorkClass::Io, || Store::open(disk, directory)).await?);
+        let store =
+            Arc::new(environment.run_blocking(WorkClass::Io, || PublicationStore::open(disk, directory)).await?);
         let query_permits = Arc::new(Semaphore::new(MAX_CONCURRENT_QUERY_COUNT));
         Ok(Self {
             environment,
@@ -60,7 +61,7 @@ impl Archive {
     }
 
     /// Runs `operation` on a blocking thread.
-    pub(crate) fn access_store<T: Send + 'static, O: FnOnce(&Store) -> T + Send + 'static>(
+    pub(crate) fn access_store<T: Send + 'static, O: FnOnce(&PublicationStore) -> T + Send + 'static>(
         &self,
         operation: O,
     ) -> impl Future<Output = T> + use<T, O> {
@@ -68,12 +69,12 @@ impl Archive {
         self.environment.run_blocking(WorkClass::Io, move || operation(&store))
     }
 
-    /// Extends the catalog to `head`, which must be committed. This needs manifests only, not whole files.
-    pub(crate) async fn extend_catalog(&self, head: Option<PublicationId>) -> Result<()> {
+    /// Extends the catalog to `latest_id`, which must be committed. This needs manifests only, not whole files.
+    pub(crate) async fn extend_catalog(&self, latest_id: Option<PublicationId>) -> Result<()> {
         let _guard = self.catch_up_lock.lock().await;
         let known_count = self.catalog.read().chain.len() as u64;
         let mut manifests = Vec::new();
-        let mut next_id = head;
+        let mut next_id = latest_id;
         while let Some(id) = next_id.filter(|id| id.sequence >= known_count) {
             let manifest = match self.access_store(move |store| Manifest::decode(id, &store.read_manifest(id)?)).await {
                 Ok(manifest) => manifest,

@@ -10,12 +10,12 @@ use splitpath_record::time::HOUR_MS;
 use splitpath_report::{ReportVersion, Section, SectionReader, VersionHeader};
 
 use crate::publication::{Manifest, verify_section};
-use crate::store::Store;
+use crate::store::PublicationStore;
 
 /// A committed version.
 pub enum ArchivedVersion {
     Stored {
-        store: Arc<Store>,
+        store: Arc<PublicationStore>,
         publication: PublicationId,
         body_offset: u64,
         header: VersionHeader,
@@ -65,15 +65,20 @@ impl SectionReader for ArchivedVersion {
 
 /// A prefix of the committed chain. It only grows.
 #[derive(Default)]
-pub struct Catalog {
+pub struct VersionCatalog {
     /// Indexed by sequence.
     pub chain: Vec<PublicationId>,
     /// By hour start. Element `i` is version `i + 1`.
     hours: BTreeMap<u64, Vec<Arc<ArchivedVersion>>>,
 }
 
-impl Catalog {
-    pub fn append_publication(&mut self, store: &Arc<Store>, publication: PublicationId, manifest: Manifest) {
+impl VersionCatalog {
+    pub fn append_publication(
+        &mut self,
+        store: &Arc<PublicationStore>,
+        publication: PublicationId,
+        manifest: Manifest,
+    ) {
         self.chain.push(publication);
         for (body_offset, header) in manifest.into_located_headers() {
             let versions = self.hours.entry(header.hour_start_ms).or_default();

@@ -17,11 +17,11 @@ const CONCURRENT_LISTING_COUNT: usize = 8;
 const CHECK_TIMEOUT: Duration = Duration::from_secs(30);
 
 impl Archive {
-    pub(crate) async fn has_publications(&self, HasPublications(head): HasPublications) -> Result<bool> {
-        let Some(head) = head else { return Ok(true) };
-        let earlier = self.catalog.read().chain.get(..head.sequence as usize).map(<[_]>::to_vec);
+    pub(crate) async fn has_publications(&self, HasPublications(latest_id): HasPublications) -> Result<bool> {
+        let Some(latest_id) = latest_id else { return Ok(true) };
+        let earlier = self.catalog.read().chain.get(..latest_id.sequence as usize).map(<[_]>::to_vec);
         let Some(earlier) = earlier else { return Ok(false) };
-        self.access_store(move |store| store.has_files(&[earlier, vec![head]].concat())).await
+        self.access_store(move |store| store.has_files(&[earlier, vec![latest_id]].concat())).await
     }
 
     pub(crate) async fn check_copies(&self) -> Result<()> {
@@ -53,7 +53,7 @@ pub async fn is_archive_replicated(client: &ControlClient, state: &ClusterState)
 
 /// Whether nodes of two zones have all reports.
 pub async fn is_archive_in_two_zones(client: &ControlClient, state: &ClusterState) -> bool {
-    let (membership, request) = (&state.membership, &HasPublications(state.archive.head));
+    let (membership, request) = (&state.membership, &HasPublications(state.archive.latest_id));
     let check_node = move |node| async move {
         (node, client.environment().call(&membership.members[&node].address, request, LISTING_TIMEOUT).await)
     };

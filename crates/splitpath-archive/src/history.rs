@@ -32,7 +32,7 @@ pub struct DiffQuery {
     pub new_version: Option<u32>,
 }
 
-/// Asks a node to verify its copy of the archive against the committed head.
+/// Asks a node to verify its copy of the archive against the latest committed publication.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct VerifyArchive;
 

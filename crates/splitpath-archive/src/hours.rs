@@ -116,7 +116,7 @@ impl Archive {
     /// Reads the cluster state linearizably, and extends the catalog to it.
     pub async fn synchronize_catalog(&self) -> Result<Arc<ClusterState>> {
         let state = self.control.fetch_state().await.context("cannot confirm which versions are published")?;
-        self.extend_catalog(state.archive.head).await?;
+        self.extend_catalog(state.archive.latest_id).await?;
         Ok(state)
     }
 

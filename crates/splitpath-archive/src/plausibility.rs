@@ -24,7 +24,7 @@ struct ListImplausibleTraffic;
 
 define_rpc!(ListImplausibleTraffic => Vec<ImplausibleTraffic>, method = 420, lane = Bulk, access = Read);
 
-/// The last result, with the archive's head and the version of the link settings that it was computed from.
+/// The last result, with the latest publication and the version of the link settings that it was computed from.
 type CachedFindings = ((Option<PublicationId>, u32), Vec<ImplausibleTraffic>);
 
 /// A node that times out still finishes its check, and answers the next call from its cache.
@@ -40,7 +40,7 @@ pub(crate) fn register_handler(archive: &Archive, router: &Router) {
 async fn list_findings(archive: Archive, cache: Arc<Mutex<CachedFindings>>) -> Result<Vec<ImplausibleTraffic>> {
     let state = archive.synchronize_catalog().await?;
     let (links, mut cache) = (state.links.get_current(), cache.lock().await);
-    let key = (state.archive.head, links.version);
+    let key = (state.archive.latest_id, links.version);
     if cache.0 != key {
         let mut versions: Vec<_> = {
             let catalog = archive.catalog.read();

@@ -34,7 +34,7 @@ pub struct CopyPublication {
 #[derive(Serialize, Deserialize)]
 pub struct CheckCopies;
 
-/// Returns whether the node has a file for each publication up to the given head. It reads none of them.
+/// Returns whether the node has a file for each publication up to the given one. It reads none of them.
 #[derive(Serialize, Deserialize)]
 pub struct HasPublications(pub Option<PublicationId>);
 

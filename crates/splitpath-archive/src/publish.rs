@@ -76,12 +76,12 @@ impl PublicationDraft<'_> {
         let Self { archive, expected, published_until_ms, versions, .. } = self;
         let mut next = ArchiveState { published_until_ms, ..expected.clone() };
         if !versions.is_empty() {
-            let encode_file = move || encode_publication(expected.head, versions);
+            let encode_file = move || encode_publication(expected.latest_id, versions);
             let (id, content) = archive.environment.run_blocking(WorkClass::Io, encode_file).await;
             let copy_timeout = BASE_COPY_TIMEOUT + Duration::from_millis(content.len() as u64 / MIN_COPY_BYTES_PER_MS);
             archive.access_store(move |store| store.write_publication(id, &content)).await?;
             next.holders = archive.replicate_publication(id, copy_timeout).await?;
-            next.head = Some(id);
+            next.latest_id = Some(id);
         }
         Ok(ArchiveCommand { expected, next })
     }
@@ -99,7 +99,7 @@ impl Archive {
     ) -> Result<PublicationDraft<'_>> {
         let expected = state.archive.clone();
         let published_until_ms = expected.published_until_ms.max(align_down(published_until_ms, HOUR_MS));
-        self.extend_catalog(expected.head).await?;
+        self.extend_catalog(expected.latest_id).await?;
         Ok(PublicationDraft {
             archive: self,
             expected,

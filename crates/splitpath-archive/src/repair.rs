@@ -32,8 +32,8 @@ impl Archive {
             let mut pass = ScrubPass::default();
             let next_pass_time = Instant::now() + SCRUB_PERIOD;
             while Instant::now() < next_pass_time {
-                let head = self.control.get_state().archive.head;
-                let deadline = match self.repair_chain(head, &mut pass).await {
+                let latest_id = self.control.get_state().archive.latest_id;
+                let deadline = match self.repair_chain(latest_id, &mut pass).await {
                     Ok(()) => {
                         failure_count = 0;
                         *self.repair_alarm.write() = None;
@@ -51,7 +51,7 @@ impl Archive {
                     }
                 };
                 if let Ok(Err(_closed)) =
-                    timeout_at(deadline, states.wait_for(|state| state.archive.head != head)).await
+                    timeout_at(deadline, states.wait_for(|state| state.archive.latest_id != latest_id)).await
                 {
                     return;
                 }
@@ -59,21 +59,21 @@ impl Archive {
         }
     }
 
-    /// Verifies or restores the unverified publications, newest first, until `head` is no longer the newest.
-    async fn repair_chain(&self, head: Option<PublicationId>, pass: &mut ScrubPass) -> Result<()> {
-        self.extend_catalog(head).await?;
+    /// Verifies or restores the unverified publications, newest first, until `latest_id` is no longer the newest.
+    async fn repair_chain(&self, latest_id: Option<PublicationId>, pass: &mut ScrubPass) -> Result<()> {
+        self.extend_catalog(latest_id).await?;
         let chain = self.catalog.read().chain.clone();
         pass.unverified.extend(&chain[pass.queued_count..]);
         pass.queued_count = chain.len();
         let mut result = self.access_store(move |store| store.remove_superseded(&chain)).await;
         for id in pass.unverified.clone().into_iter().rev() {
             // Copying a new publication must not wait for idle CPU.
-            let class = if Some(id) == head { WorkClass::Io } else { WorkClass::Background };
+            let class = if Some(id) == latest_id { WorkClass::Io } else { WorkClass::Background };
             match self.restore_if_damaged(id, class).await {
                 Ok(_) => drop(pass.unverified.remove(&id)),
                 Err(error) => result = Err(error),
             }
-            if self.control.get_state().archive.head != head {
+            if self.control.get_state().archive.latest_id != latest_id {
                 break;
             }
         }

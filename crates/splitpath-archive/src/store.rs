@@ -10,14 +10,14 @@ use splitpath_runtime::{Disk, OpenMode};
 
 use crate::publication::{PREFIX_LENGTH, parse_manifest_length, verify_publication};
 
-pub struct Store {
+pub struct PublicationStore {
     disk: Arc<dyn Disk>,
     directory: PathBuf,
     /// Two writers of one publication would share a temporary file.
     write_lock: Mutex<()>,
 }
 
-impl Store {
+impl PublicationStore {
     pub fn open(disk: Arc<dyn Disk>, directory: PathBuf) -> Result<Self> {
         disk.create_directory(&directory).with_context(|| format!("cannot create {}", directory.display()))?;
         Ok(Self { disk, directory, write_lock: Mutex::new(()) })

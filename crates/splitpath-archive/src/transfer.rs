@@ -117,7 +117,7 @@ pub async fn copy_publications(
 ) -> Result<()> {
     let state = client.fetch_state().await?;
     let mut addresses: Vec<_> = state.membership.list_up_members().map(|(_, member)| member.address.clone()).collect();
-    let (mut next_id, mut failure_count) = (state.archive.head, 0);
+    let (mut next_id, mut failure_count) = (state.archive.latest_id, 0);
     while let Some(id) = next_id {
         let download = async {
             let manifest = request_manifest(client.environment(), &addresses[0], id).await?;

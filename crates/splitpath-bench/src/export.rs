@@ -1,6 +1,6 @@
 //! Sends one tap's share of a workload as an exporter would, in real time.
 
-use crate::workload::{BenchInput, Workload};
+use crate::workload::{BenchInput, BenchWorkload};
 use anyhow::{Result, bail};
 use splitpath_generator::{EXPORT_TICK_MS, GroundTruth, TraceExporter};
 use std::io::Write;
@@ -14,7 +14,7 @@ const TYPICAL_RECORDS_PER_MESSAGE: f64 = 18.0;
 
 /// Sends every message to all `destinations`, from the wall time `start_ms` on. Returns what the records hold.
 pub fn export_workload(
-    workload: &Workload,
+    workload: &BenchWorkload,
     tap_name: &str,
     destinations: &[SocketAddr],
     start_ms: u64,

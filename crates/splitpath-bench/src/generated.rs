@@ -1,7 +1,7 @@
 //! One tap of a benchmark in this process: the real sender, with the generator as its source.
 
 use crate::sent_load::{SaveSender, SentLoad};
-use crate::workload::Workload;
+use crate::workload::BenchWorkload;
 use anyhow::Result;
 use splitpath_control::ControlClient;
 use splitpath_deployment::arguments::{SaveReport, SenderArguments};
@@ -19,7 +19,7 @@ const GENERATOR_SAMPLE_RECORDS: f64 = 200_000.0;
 /// Sends in real time from the wall time `start_ms` on, or without it as fast as the nodes save.
 pub async fn send_generated_records(
     client: &ControlClient,
-    workload: &Workload,
+    workload: &BenchWorkload,
     sender: &SenderArguments,
     start_ms: Option<u64>,
     saves: SaveSender,

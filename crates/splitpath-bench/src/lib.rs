@@ -17,7 +17,7 @@ use splitpath_runtime::Host;
 use splitpath_runtime::os::OsHost;
 use std::net::SocketAddr;
 use std::path::PathBuf;
-use workload::{BenchInput, Workload};
+use workload::{BenchInput, BenchWorkload};
 
 /// The time that local tap processes get to start before their first batch is due.
 const LOCAL_START_DELAY_MS: u64 = 3000;
@@ -27,7 +27,7 @@ const LOCAL_START_DELAY_MS: u64 = 3000;
 pub struct Arguments {
     /// The steps of a benchmark on separate hosts. Without one, everything runs on this machine
     #[command(subcommand)]
-    step: Option<Step>,
+    step: Option<BenchStep>,
     /// The number of node processes
     #[arg(long, default_value_t = 4)]
     nodes: u16,
@@ -41,18 +41,18 @@ pub struct Arguments {
     #[arg(long, value_enum, default_value_t)]
     format: SummaryFormat,
     #[command(flatten)]
-    workload: Workload,
+    workload: BenchWorkload,
 }
 
 #[derive(clap::Subcommand)]
-enum Step {
+enum BenchStep {
     /// Write workload.toml and rules.toml, and print the tap names
     Prepare {
         /// Receives the two files
         #[arg(long, value_name = "DIR")]
         output_dir: PathBuf,
         #[command(flatten)]
-        workload: Workload,
+        workload: BenchWorkload,
     },
     /// Generate and send one tap's share of a workload
     Tap(load::Arguments),
@@ -87,7 +87,7 @@ enum Step {
 pub async fn run_command(arguments: Arguments) -> Result<()> {
     match arguments.step {
         None => run_local_benchmark(arguments).await,
-        Some(Step::Prepare { output_dir, workload }) => {
+        Some(BenchStep::Prepare { output_dir, workload }) => {
             let trace = Trace::new(workload.trace.clone())?;
             create_directory(&output_dir)?;
             write_text(&output_dir.join("rules.toml"), &trace.format_rules())?;
@@ -95,14 +95,14 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
             println!("{}", trace.tap_names().join(","));
             Ok(())
         }
-        Some(Step::Tap(arguments)) => load::send_load(arguments).await,
-        Some(Step::Export { workload, name, destinations, real_time_from }) => {
+        Some(BenchStep::Tap(arguments)) => load::send_load(arguments).await,
+        Some(BenchStep::Export { workload, name, destinations, real_time_from }) => {
             let start_ms = real_time_from.unwrap_or(OsHost::default().get_wall_time_ms());
             let truth = export::export_workload(&read_config(&workload)?, &name, &destinations, start_ms)?;
             println!("{}", serde_json::to_string(&truth)?);
             Ok(())
         }
-        Some(Step::Summarize { cluster, format, results }) => {
+        Some(BenchStep::Summarize { cluster, format, results }) => {
             summary::print_summary(&cluster.connect()?, &results, format).await
         }
     }

@@ -2,7 +2,7 @@
 
 use crate::export::export_workload;
 use crate::sent_load::{SaveSender, SentLoad};
-use crate::workload::{BenchInput, Workload};
+use crate::workload::{BenchInput, BenchWorkload};
 use anyhow::{Context, Result, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 use splitpath_deployment::arguments::SenderArguments;
@@ -21,7 +21,7 @@ const DRAIN_DELAY: Duration = Duration::from_millis(500);
 
 /// Exports in real time from the wall time `start_ms` on, and then closes the last hour.
 pub async fn send_through_live_tap(
-    workload: &Workload,
+    workload: &BenchWorkload,
     sender: &SenderArguments,
     spool_directory: &std::path::Path,
     start_ms: u64,

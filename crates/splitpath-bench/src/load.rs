@@ -3,7 +3,7 @@
 use crate::generated::send_generated_records;
 use crate::live::send_through_live_tap;
 use crate::sent_load::SentLoad;
-use crate::workload::{BenchInput, Workload};
+use crate::workload::{BenchInput, BenchWorkload};
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use splitpath_control::ControlClient;
@@ -49,7 +49,7 @@ pub struct TapResult {
 
 pub async fn send_load(arguments: Arguments) -> Result<()> {
     let Arguments { sender, workload, result: result_path, real_time_from } = arguments;
-    let (workload, client): (Workload, _) = (read_config(&workload)?, sender.cluster.connect()?);
+    let (workload, client): (BenchWorkload, _) = (read_config(&workload)?, sender.cluster.connect()?);
     let ((trace, _), host) = (workload.find_tap(&sender.name)?, &client.environment().host);
     let started_at_ms = real_time_from.unwrap_or(host.get_wall_time_ms());
     let (save_sender, mut saves) = watch::channel(Vec::new());

@@ -19,7 +19,7 @@ const CORRECTION_POLL_INTERVAL: Duration = Duration::from_millis(250);
 const USAGE_TIMEOUT: Duration = Duration::from_secs(20);
 
 #[derive(Serialize)]
-struct Summary {
+struct BenchSummary {
     taps: usize,
     nodes: usize,
     flows: u64,
@@ -61,7 +61,7 @@ pub async fn print_summary(client: &ControlClient, result_paths: &[PathBuf], for
     Ok(())
 }
 
-async fn compute_summary(client: &ControlClient, taps: Vec<TapResult>) -> Result<Summary> {
+async fn compute_summary(client: &ControlClient, taps: Vec<TapResult>) -> Result<BenchSummary> {
     let has_late_records = taps.iter().any(|tap| tap.has_late_records);
     while has_late_records && !splitpath_engine::fetch_status(client).await?.is_caught_up {
         tokio::time::sleep(CORRECTION_POLL_INTERVAL).await;
@@ -88,7 +88,7 @@ async fn compute_summary(client: &ControlClient, taps: Vec<TapResult>) -> Result
     let generator_cpu_seconds: f64 = taps.iter().map(|tap| tap.load.generator_cpu_seconds).sum();
     let node_cpu_seconds: f64 = nodes.iter().map(|node| node.cpu_seconds).sum();
     let cpu_seconds = tap_cpu_seconds + node_cpu_seconds;
-    Ok(Summary {
+    Ok(BenchSummary {
         taps: taps.len(),
         nodes: nodes.len(),
         flows,
@@ -115,7 +115,7 @@ async fn compute_summary(client: &ControlClient, taps: Vec<TapResult>) -> Result
     })
 }
 
-impl fmt::Display for Summary {
+impl fmt::Display for BenchSummary {
     fn fmt(&self, output: &mut fmt::Formatter) -> fmt::Result {
         let Self { taps, nodes, wall_seconds, tap_cpu_seconds, generator_cpu_seconds, node_cpu_seconds, .. } = self;
         let [flows, records] = [self.flows, self.records].map(|count| format_count(count.into()));

@@ -25,7 +25,7 @@ pub enum BenchInput {
 #[derive(Clone, clap::Args, Serialize, Deserialize)]
 #[command(about = None, long_about = None)]
 #[serde(deny_unknown_fields)]
-pub struct Workload {
+pub struct BenchWorkload {
     /// How the records reach the taps
     #[arg(long, value_enum, default_value_t)]
     #[serde(default)]
@@ -41,7 +41,7 @@ pub struct Workload {
     pub trace: TraceSettings,
 }
 
-impl Workload {
+impl BenchWorkload {
     pub fn get_lateness(&self) -> Option<Lateness> {
         self.late_one_in.map(|divisor| Lateness { divisor: divisor.get(), delay_ms: self.lateness_ms })
     }

@@ -5,7 +5,7 @@
 
 use crate::RuleIndex;
 use crate::parser::RuleDefinition;
-use crate::range_index::split_segments;
+use crate::range_index::split_subranges;
 use anyhow::{Result, ensure};
 use hashbrown::HashMap;
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,7 +15,7 @@ const MAX_MATRIX_WORDS: usize = 16 << 20;
 
 /// The conditions of one column of the matrix. An empty list accepts every value.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
-struct Column<'a> {
+struct ColumnConditions<'a> {
     ranges: [&'a [RangeInclusive<u16>]; 2],
     texts: [&'a [Vec<u8>]; 3],
 }
@@ -98,12 +98,12 @@ impl AttributeIndex {
     pub fn build(rules: &[RuleDefinition], leading_rules: &[RuleIndex]) -> Result<(Self, Vec<u16>)> {
         let get_column = |index: RuleIndex| {
             let rule = &rules[usize::from(index)];
-            Column {
+            ColumnConditions {
                 ranges: [&rule.server_ports, &rule.protocols],
                 texts: [&rule.client_protocols, &rule.server_protocols, &rule.content_types],
             }
         };
-        let mut columns: Vec<Column> = leading_rules.iter().copied().map(get_column).collect();
+        let mut columns: Vec<ColumnConditions> = leading_rules.iter().copied().map(get_column).collect();
         let mut shared_columns = HashMap::new();
         let assign_column = |index: RuleIndex| {
             leading_rules.binary_search(&index).unwrap_or_else(|_| {
@@ -157,14 +157,15 @@ impl AttributeIndex {
 }
 
 struct MatrixBuilder<'a> {
-    columns: Vec<Column<'a>>,
+    columns: Vec<ColumnConditions<'a>>,
     words: Vec<u64>,
 }
 
 impl MatrixBuilder<'_> {
-    fn create_row(&self, is_set: impl Fn(&Column) -> bool) -> Vec<u64> {
-        let pack_word =
-            |columns: &[Column]| columns.iter().rfold(0, |word, column| word << 1 | u64::from(is_set(column)));
+    fn create_row(&self, is_set: impl Fn(&ColumnConditions) -> bool) -> Vec<u64> {
+        let pack_word = |columns: &[ColumnConditions]| {
+            columns.iter().rfold(0, |word, column| word << 1 | u64::from(is_set(column)))
+        };
         // Every row has a first word, also if there are no rules.
         self.columns.chunks(64).map(pack_word).chain(self.columns.is_empty().then_some(0)).collect()
     }
@@ -190,9 +191,9 @@ impl MatrixBuilder<'_> {
         }
         let mut rows = vec![0; usize::from(max_value) + 1];
         let mut end = rows.len();
-        for segment in split_segments(&ranges, max_value.into())?.iter().rev() {
-            rows[segment.start as usize..end].fill(self.append_row(&base_row, &segment.rules)?);
-            end = segment.start as usize;
+        for subrange in split_subranges(&ranges, max_value.into())?.iter().rev() {
+            rows[subrange.start as usize..end].fill(self.append_row(&base_row, &subrange.rules)?);
+            end = subrange.start as usize;
         }
         Ok(rows)
     }

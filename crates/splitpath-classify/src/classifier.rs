@@ -118,7 +118,7 @@ impl Classifier {
         get_name: impl FnOnce() -> &'a [u8],
     ) -> ClassIndex {
         let NameMatch(name_rules @ [.., last_rule]) = &features.server_name;
-        let flow = Flow::new(&self.rule_set, features);
+        let flow = CandidateFlow::new(&self.rule_set, features);
         match flow.find_name_rule(name_rules) {
             NO_RULE if *last_rule != NO_RULE => self.classify_by_all_name_rules(*features, get_name()),
             name_rule => flow.find_class(name_rule),
@@ -128,7 +128,7 @@ impl Classifier {
     #[cold]
     fn classify_by_all_name_rules(&mut self, features: MatchedFeatures, name: &[u8]) -> ClassIndex {
         self.find_name_rules(name);
-        let flow = Flow::new(&self.rule_set, &features);
+        let flow = CandidateFlow::new(&self.rule_set, &features);
         flow.find_class(flow.find_name_rule(&self.matched_rules))
     }
 }
@@ -149,14 +149,14 @@ fn find_lower_rule(
 }
 
 /// One flow that is being classified.
-struct Flow<'a> {
+struct CandidateFlow<'a> {
     rule_set: &'a RuleSet,
     features: &'a MatchedFeatures<'a>,
     /// The first word of the matching attribute columns, which is the only one for most rule sets.
     first_word: u64,
 }
 
-impl<'a> Flow<'a> {
+impl<'a> CandidateFlow<'a> {
     #[inline(always)]
     fn new(rule_set: &'a RuleSet, features: &'a MatchedFeatures) -> Self {
         let MatchedFeatures { server, client_half, server_half, .. } = *features;

@@ -6,7 +6,7 @@
 use crate::leader::voters::MAX_VOTER_COUNT;
 use crate::protocol::{Identification, Identify};
 use crate::recovery::read_voter_state;
-use crate::service::{Service, commit_command};
+use crate::service::{ControlService, commit_command};
 use crate::{Command, Initialization};
 use anyhow::{Context, ensure};
 use openraft::BasicNode;
@@ -18,11 +18,11 @@ use std::time::Duration;
 const IDENTIFY_TIMEOUT: Duration = Duration::from_secs(3);
 const WARNING_DELAY: Duration = Duration::from_secs(10);
 
-pub fn register_handlers(service: &Arc<Service>, router: &Router) {
+pub fn register_handlers(service: &Arc<ControlService>, router: &Router) {
     service.register_handler(router, async |service, _: Request<Identify>| identify_node(&service).await);
 }
 
-async fn identify_node(service: &Service) -> anyhow::Result<Identification> {
+async fn identify_node(service: &ControlService) -> anyhow::Result<Identification> {
     let mut seeds = service.config.seeds.clone();
     seeds.sort();
     // A vote alone does not count: it may be for a founder that lost its disk before it replicated anything.
@@ -35,7 +35,7 @@ async fn identify_node(service: &Service) -> anyhow::Result<Identification> {
 }
 
 /// Creates the Raft group, if that is this node's job and no cluster exists.
-pub async fn create_raft_group(service: &Service) -> anyhow::Result<()> {
+pub async fn create_raft_group(service: &ControlService) -> anyhow::Result<()> {
     let addresses = &service.config.seeds;
     if service.config.bootstrap.is_none() || addresses.iter().min() != Some(&service.node.address) {
         return Ok(());
@@ -69,7 +69,7 @@ pub async fn create_raft_group(service: &Service) -> anyhow::Result<()> {
 }
 
 /// Commits the first command. The first leader calls this; it is normally the node that created the Raft group.
-pub async fn initialize_state(service: &Service) -> anyhow::Result<()> {
+pub async fn initialize_state(service: &ControlService) -> anyhow::Result<()> {
     let config = service.config.bootstrap.clone().context("this node has no bootstrap settings")?;
     let seeds = service.broadcast_request(&service.config.seeds, &Identify, IDENTIFY_TIMEOUT).await;
     // A voter that is left out would lose its vote at once, and the cluster its redundancy.

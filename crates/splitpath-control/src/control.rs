@@ -7,10 +7,10 @@ use crate::locator::{Locator, REQUEST_TIMEOUT};
 use crate::protocol::{Propose, ReadVersion};
 use crate::raft::network::ClientFactory;
 use crate::raft::state_machine::StateMachine;
-use crate::raft::store::Store;
+use crate::raft::store::RaftStore;
 use crate::raft::{self, Raft, SeededRuntime};
 use crate::recovery::{self, gate::RecoveryGate};
-use crate::service::Service;
+use crate::service::ControlService;
 use crate::state::membership::NodeProfile;
 use crate::{ClusterState, Command, Initialization, NodeDescriptor, bootstrap, follower, leader, upgrade};
 use anyhow::{Context, anyhow, ensure};
@@ -28,7 +28,7 @@ const SHUTDOWN_TIMEOUT: Duration = Duration::from_millis(300);
 /// The control service of a node. Its tasks run until `shut_down`, or until the runtime stops.
 #[derive(Clone)]
 pub struct Control {
-    service: Arc<Service>,
+    service: Arc<ControlService>,
     tasks: Arc<[AbortHandle]>,
 }
 
@@ -48,7 +48,8 @@ impl Control {
             identity.write_file(&environment, &config.directory).await?;
         }
 
-        let store = Store::open(environment.clone(), config.directory.join(identity.format_raft_file_name())).await?;
+        let store =
+            RaftStore::open(environment.clone(), config.directory.join(identity.format_raft_file_name())).await?;
         let writer_task = tokio::spawn(store.clone().run_writer()).abort_handle();
         let state_machine = StateMachine::new(store.clone());
         let applied = state_machine.subscribe();
@@ -59,7 +60,7 @@ impl Control {
         let raft = Raft::new(node.id, Arc::new(raft_config), clients, store.clone(), state_machine);
         let raft = SeededRuntime::scope(environment.host.generate_random(), raft).await.context("cannot start Raft")?;
 
-        let service = Arc::new(Service {
+        let service = Arc::new(ControlService {
             locator: Locator::new(environment.clone(), config.seeds.clone()),
             environment,
             config,
@@ -187,7 +188,7 @@ fn check_config(config: &ControlConfig, node: &NodeDescriptor) -> anyhow::Result
     Ok(ClusterState::default().apply_command(Command::Initialize(initialization))?)
 }
 
-async fn run_tasks(service: Arc<Service>, router: Router) {
+async fn run_tasks(service: Arc<ControlService>, router: Router) {
     let result = futures::try_join!(
         bootstrap::create_raft_group(&service),
         recovery::run_recovery(&service),

@@ -6,7 +6,7 @@ use crate::ControlError;
 use crate::identity::Identity;
 use crate::locator::REQUEST_TIMEOUT;
 use crate::protocol::{Announcement, Follow, FollowResponse, POLL_DURATION, Update};
-use crate::service::Service;
+use crate::service::ControlService;
 use anyhow::{Context, Result, ensure};
 use splitpath_runtime::{Request, Router};
 use std::mem;
@@ -19,7 +19,7 @@ const MAX_REJECTION_COUNT: u32 = 10;
 /// Each member adds this much to the least time between the polls of another node, which bounds the leader's request rate.
 const POLL_INTERVAL_PER_MEMBER: Duration = Duration::from_millis(1);
 
-pub fn register_handlers(service: &Arc<Service>, router: &Router) {
+pub fn register_handlers(service: &Arc<ControlService>, router: &Router) {
     service.register_handler(router, async |service, request: Request<Announcement>| {
         service.locator.accept_announcement(request.header);
         Ok(())
@@ -27,7 +27,7 @@ pub fn register_handlers(service: &Arc<Service>, router: &Router) {
 }
 
 /// Returns only with the reason why this node cannot be a member.
-pub async fn follow_leader(service: &Service) -> Result<()> {
+pub async fn follow_leader(service: &ControlService) -> Result<()> {
     let mut rejection_count = 0;
     loop {
         let start = Instant::now();
@@ -68,7 +68,7 @@ pub async fn follow_leader(service: &Service) -> Result<()> {
     }
 }
 
-async fn apply_update(service: &Service, update: Update) -> Result<()> {
+async fn apply_update(service: &ControlService, update: Update) -> Result<()> {
     match update {
         Update::Commands(commands) if commands.is_empty() => {}
         Update::Commands(commands) => {

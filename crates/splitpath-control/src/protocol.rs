@@ -1,6 +1,6 @@
 //! The requests of the control service, apart from Raft's own.
 
-use crate::raft::{EncodedCommand, Outcome};
+use crate::raft::{ApplyOutcome, EncodedCommand};
 use crate::{ClusterState, Command, MembershipState, NodeDescriptor, Rejection};
 use serde::{Deserialize, Serialize};
 use splitpath_record::{Digest, NodeId};
@@ -15,7 +15,7 @@ pub const POLL_DURATION: Duration = Duration::from_secs(1);
 define_rpc!(Identify => Identification, method = 100, lane = Control, access = Node);
 define_rpc!(Announcement => (), method = 101, lane = Control, access = Node);
 define_rpc!(Follow => LeaderResult<Result<FollowResponse, Rejection>>, method = 102, lane = Control, access = Node);
-define_rpc!(Propose => LeaderResult<Outcome>, method = 103, lane = Control, access = Tap);
+define_rpc!(Propose => LeaderResult<ApplyOutcome>, method = 103, lane = Control, access = Tap);
 define_rpc!(ReadVersion => LeaderResult<u64>, method = 104, lane = Control, access = Node);
 define_rpc!(ReadState => LeaderResult<Option<(ReadState, ClusterState)>>, method = 105, lane = Control, access = Read);
 define_rpc!(ListVoters => LeaderResult<VoterList>, method = 106, lane = Control, access = Read);

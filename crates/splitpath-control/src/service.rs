@@ -4,7 +4,7 @@ use crate::heartbeats::HeartbeatTable;
 use crate::identity::Identity;
 use crate::locator::Locator;
 use crate::raft::state_machine::AppliedState;
-use crate::raft::store::Store;
+use crate::raft::store::RaftStore;
 use crate::raft::{EncodedCommand, Raft, SeededRuntime};
 use crate::recovery::gate::RecoveryGate;
 use crate::{ClusterState, Command, ControlConfig, NodeDescriptor};
@@ -20,14 +20,14 @@ use tokio::time::Instant;
 /// Ends the handlers that wait for a quorum or a disk after their callers have timed out.
 const HANDLER_TIMEOUT: Duration = Duration::from_secs(20);
 
-pub struct Service {
+pub struct ControlService {
     pub environment: Environment,
     pub config: ControlConfig,
     pub node: NodeDescriptor,
     pub identity: Mutex<Identity>,
     /// Idle unless this node is, or is about to become, a voter.
     pub raft: Raft,
-    pub store: Store,
+    pub store: RaftStore,
     pub gate: Arc<RecoveryGate>,
     /// The state of the local Raft state machine. Only the leader reads it.
     pub applied: watch::Receiver<AppliedState>,
@@ -43,7 +43,7 @@ pub struct Service {
     pub failure: watch::Sender<Option<String>>,
 }
 
-impl Service {
+impl ControlService {
     pub fn get_applied_state(&self) -> Arc<ClusterState> {
         self.applied.borrow().state.clone()
     }
@@ -80,6 +80,6 @@ impl Service {
 }
 
 /// Commits `command` through the local Raft instance.
-pub async fn commit_command(service: &Service, command: Command) -> anyhow::Result<()> {
+pub async fn commit_command(service: &ControlService, command: Command) -> anyhow::Result<()> {
     Ok(service.raft.client_write(EncodedCommand::from_command(&command)?).await?.data.result?)
 }

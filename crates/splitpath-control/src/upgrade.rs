@@ -1,7 +1,7 @@
 //! Raises the cluster version once every node and running tap supports the next one.
 
 use crate::locator::REQUEST_TIMEOUT;
-use crate::service::Service;
+use crate::service::ControlService;
 use crate::{Command, ControlClient};
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
@@ -25,7 +25,7 @@ pub fn register_handlers(router: &Router) {
 }
 
 /// Keeps the version gate of `router` at the cluster version of this node's state.
-pub async fn follow_cluster_version(service: &Service, router: &Router) -> Result<()> {
+pub async fn follow_cluster_version(service: &ControlService, router: &Router) -> Result<()> {
     let (mut states, gate) = (service.state.subscribe(), router.get_version_gate());
     loop {
         gate.set_cluster_version(states.borrow_and_update().cluster_version);

@@ -1,7 +1,7 @@
 //! Answers a breakdown: plans the scans of the retained log, and collects the holders' samples. Any node serves it.
 
 use crate::breakdown_protocol::{FetchSampledRecords, SampleKeys};
-use crate::protocol::Page;
+use crate::protocol::HolderPage;
 use crate::services::Services;
 use anyhow::{Result, ensure};
 use bytes::Bytes;
@@ -161,7 +161,12 @@ async fn collect_sample(
 }
 
 /// Adds every page of `selections` to `accumulator`. Each request depends on the pages that were added before it.
-async fn fold_pages<A: Send + 'static, T: Send + 'static, R: Rpc<Response = Page<T>>, F: Fn(BlockSelection) -> R>(
+async fn fold_pages<
+    A: Send + 'static,
+    T: Send + 'static,
+    R: Rpc<Response = HolderPage<T>>,
+    F: Fn(BlockSelection) -> R,
+>(
     services: &Services,
     selections: Vec<BlockSelection>,
     accumulator: A,

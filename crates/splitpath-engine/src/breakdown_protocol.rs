@@ -1,6 +1,6 @@
 //! The two scans that a breakdown requests from holders.
 
-use crate::protocol::Page;
+use crate::protocol::HolderPage;
 use serde::{Deserialize, Serialize};
 use splitpath_breakdown::KeySample;
 use splitpath_control::state::processing::BlockSelection;
@@ -15,7 +15,7 @@ pub(crate) struct SampleKeys {
     pub threshold: f64,
 }
 
-define_rpc!(SampleKeys => Page<KeySample>, method = 371, lane = Bulk, access = Node);
+define_rpc!(SampleKeys => HolderPage<KeySample>, method = 371, lane = Bulk, access = Node);
 
 /// Returns, as the body, the records of `selection` that have one of `key_hashes`.
 #[derive(Serialize, Deserialize)]
@@ -26,4 +26,4 @@ pub(crate) struct FetchSampledRecords {
     pub range_ms: Range<u64>,
 }
 
-define_rpc!(FetchSampledRecords => Page<()>, method = 372, lane = Bulk, access = Node);
+define_rpc!(FetchSampledRecords => HolderPage<()>, method = 372, lane = Bulk, access = Node);

@@ -12,7 +12,7 @@ pub(crate) const MAX_COUNTER_COUNT: usize = 4096;
 /// Gaps after this many ranges of a stream's remaining batches are not recorded, which bounds the Raft state.
 const MAX_REMAINING_RANGE_COUNT: usize = 8;
 
-pub(crate) struct Catalog {
+pub(crate) struct SliceCatalog {
     planned_until_ms: u64,
     position: LogPosition,
     /// The entries of `extents` from this time on are buckets, so that a long backlog takes little memory.
@@ -28,11 +28,11 @@ pub(crate) type StreamInput = (StreamId, SequenceSet, u64);
 pub(crate) struct StepContent {
     pub end_ms: u64,
     pub streams: Vec<StreamInput>,
-    pub byte_count: u64,
+    pub size_bytes: u64,
     pub counters: InputCounters,
 }
 
-impl Catalog {
+impl SliceCatalog {
     /// The caller must then add the indexes of the remaining batches of `position`.
     pub fn new(planned_until_ms: u64, position: LogPosition) -> Self {
         Self {
@@ -92,7 +92,7 @@ impl Catalog {
 
     /// Returns the stored size of the remaining input.
     pub fn count_bytes(&self) -> u64 {
-        self.extents.values().map(|extent| extent.byte_count).sum()
+        self.extents.values().map(|extent| extent.size_bytes).sum()
     }
 
     pub fn find_first_slice(&self) -> Option<u64> {
@@ -110,7 +110,7 @@ impl Catalog {
         // Batches between the remaining ranges may have been deleted.
         let position = self.position.get(&stream);
         let sequences = position.map(|position| position.remaining.intersection(&extent.sequences.clone().into()));
-        (stream, sequences.unwrap_or_default(), extent.byte_count)
+        (stream, sequences.unwrap_or_default(), extent.size_bytes)
     }
 
     pub fn has_input_before(&self, time_ms: u64) -> bool {
@@ -129,7 +129,7 @@ impl Catalog {
         while let Some(entry) = self.extents.first_entry().filter(|entry| entry.key().0 < limit_ms) {
             let (slice_ms, stream) = *entry.key();
             let is_full = slice_ms >= self.bucketed_from_ms
-                || step.byte_count >= target_bytes
+                || step.size_bytes >= target_bytes
                 || step.counters.count_entries() >= MAX_COUNTER_COUNT;
             if last_slice_ms.replace(slice_ms) != Some(slice_ms) && is_full {
                 step.end_ms = slice_ms;
@@ -137,7 +137,7 @@ impl Catalog {
             }
             let extent = entry.remove();
             extent.add_counters_to(&mut step.counters, slice_ms, stream.tap);
-            step.byte_count += extent.byte_count;
+            step.size_bytes += extent.size_bytes;
             streams.entry(stream).or_default().merge(extent);
         }
         for (stream, extent) in streams {
@@ -184,7 +184,7 @@ mod tests {
         let mut index = SliceIndex::new();
         for sequence in sequences.iter() {
             for slice_index in &batches[sequence as usize] {
-                let extent = SliceExtent { sequences: sequence..sequence + 1, byte_count: 1, ..SliceExtent::default() };
+                let extent = SliceExtent { sequences: sequence..sequence + 1, size_bytes: 1, ..SliceExtent::default() };
                 index.entry(slice_index * SLICE_MS).or_default().merge(extent);
             }
         }
@@ -199,13 +199,13 @@ mod tests {
             reload_period in 1..5usize,
         ) {
             let batch_count = batches.len() as u64;
-            let mut catalog = Catalog::new(SLICE_MS, LogPosition::new());
+            let mut catalog = SliceCatalog::new(SLICE_MS, LogPosition::new());
             catalog.add_new_batches(STREAM, batch_count, read_slice_index(&batches, &(0..batch_count).into()));
             let (mut unread, mut start_ms) = (batches.clone(), SLICE_MS);
             for step_index in 0.. {
                 let remaining = catalog.get_position()[&STREAM].remaining.clone();
                 if step_index % reload_period == 0 {
-                    catalog = Catalog::new(start_ms, catalog.get_position().clone());
+                    catalog = SliceCatalog::new(start_ms, catalog.get_position().clone());
                     catalog.add_remaining_batches(STREAM, read_slice_index(&batches, &remaining));
                 }
                 if !catalog.has_input_before(60 * SLICE_MS) {
@@ -217,7 +217,7 @@ mod tests {
                 let read_blocks = sequences.iter().map(|sequence| {
                     unread[sequence as usize].extract_if(start_ms / SLICE_MS..step.end_ms / SLICE_MS, |_| true).count()
                 });
-                assert_eq!(read_blocks.sum::<usize>() as u64, step.byte_count);
+                assert_eq!(read_blocks.sum::<usize>() as u64, step.size_bytes);
                 start_ms = step.end_ms;
             }
             assert!(unread.iter().all(BTreeSet::is_empty));
@@ -226,8 +226,8 @@ mod tests {
 
     #[test]
     fn new_blocks_of_planned_slices_are_in_no_step() {
-        let mut catalog = Catalog::new(5 * SLICE_MS, LogPosition::new());
+        let mut catalog = SliceCatalog::new(5 * SLICE_MS, LogPosition::new());
         catalog.add_new_batches(STREAM, 1, read_slice_index(&[BTreeSet::from([2, 4, 5])], &(0..1).into()));
-        assert_eq!(catalog.take_step(6 * SLICE_MS, 100).byte_count, 1);
+        assert_eq!(catalog.take_step(6 * SLICE_MS, 100).size_bytes, 1);
     }
 }

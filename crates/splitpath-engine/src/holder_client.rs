@@ -1,6 +1,6 @@
 //! Sends requests about a stream's batches to whichever nodes hold them.
 
-use crate::protocol::{GetReadDelay, Page, ReadSliceIndex, SliceIndex};
+use crate::protocol::{GetReadDelay, HolderPage, ReadSliceIndex, SliceIndex};
 use crate::services::Services;
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
@@ -52,7 +52,7 @@ impl Services {
     }
 
     /// Returns pages that cover `sequences` exactly once, in order. Waits for as long as a batch is unavailable.
-    pub async fn fetch_pages<T, R: Rpc<Response = Page<T>>>(
+    pub async fn fetch_pages<T, R: Rpc<Response = HolderPage<T>>>(
         &self,
         stream: StreamId,
         mut sequences: SequenceSet,

@@ -26,7 +26,7 @@ pub use breakdown::BreakdownQuery;
 pub use config::EngineConfig;
 pub use coordinator::withdrawal::{PreviewWithdrawal, WithdrawRecords};
 pub use rules::{ChangeRules, DryRunResult, GetDryRun, GetRules};
-pub use status::{CorrectionStatus, EngineStatus, GetStatus, TapStatus, fetch_status};
+pub use status::{CorrectionStatus, EngineStatus, GetStatus, TapProgress, fetch_status};
 
 use services::Services;
 use splitpath_archive::Archive;
@@ -62,7 +62,7 @@ impl Engine {
             live_join_bytes: Default::default(),
             compiled_rules: Default::default(),
             key_sets: Default::default(),
-            segment_progress: Default::default(),
+            stage_progress: Default::default(),
             environment,
             config,
             control,

@@ -17,11 +17,11 @@ pub(crate) struct OwnerLoad {
 }
 
 impl OwnerLoad {
-    pub fn record_step(&mut self, byte_count: u64, is_shed: bool, elapsed: Duration) {
+    pub fn record_step(&mut self, size_bytes: u64, is_shed: bool, elapsed: Duration) {
         self.busy_time += elapsed;
         if !is_shed {
             let weight = (-elapsed.div_duration_f64(RATE_WINDOW)).exp();
-            self.classified_bytes = self.classified_bytes * weight + byte_count as f64;
+            self.classified_bytes = self.classified_bytes * weight + size_bytes as f64;
             self.classification_time = self.classification_time.mul_f64(weight) + elapsed;
         }
     }
@@ -39,7 +39,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn estimate_follows_costlier_rules_and_ignores_shed_steps() {
+    fn estimate_follows_slower_rules_and_ignores_shed_steps() {
         let (mut load, minute) = (OwnerLoad::default(), Duration::from_secs(60));
         load.record_step(10, false, Duration::from_millis(1));
         assert_eq!(load.estimate_classified_bytes(minute), None);

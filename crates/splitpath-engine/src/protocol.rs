@@ -27,12 +27,12 @@ pub(crate) struct NodeReport {
     pub version: u64,
     pub inventory: Inventory,
     pub load: OwnerLoad,
-    pub segment_progress: SegmentProgress,
+    pub stage_progress: StageProgress,
     pub alarms: Vec<String>,
 }
 
-/// For each correction, the end of the segment that a node is joining, and the share of its input that is done.
-pub(crate) type SegmentProgress = BTreeMap<Revision, (u64, f64)>;
+/// For each correction, the end of the stage that a node is joining, and the share of its input that is done.
+pub(crate) type StageProgress = BTreeMap<Revision, (u64, f64)>;
 
 define_rpc!(PollNode => NodeReport, method = 300, lane = Control, access = Node);
 
@@ -44,7 +44,7 @@ define_rpc!(GetReadDelay => u64, method = 331, lane = Control, access = Node);
 
 /// A holder's answer for a non-empty prefix of the requested batches. The caller requests the rest again.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Page<T> {
+pub(crate) struct HolderPage<T> {
     /// The answer covers exactly the requested batches below this sequence number.
     pub end_sequence: u64,
     pub content: T,
@@ -69,7 +69,7 @@ pub(crate) type SliceIndex = BTreeMap<u64, SliceExtent>;
 pub(crate) struct SliceExtent {
     /// From the first to the last batch that contributes.
     pub sequences: Range<u64>,
-    pub byte_count: u64,
+    pub size_bytes: u64,
     pub record_count: u64,
     pub counters: TapCounters,
     pub quality: Option<Box<SourceQuality>>,
@@ -85,7 +85,7 @@ impl SliceExtent {
 
     pub fn add_counters_to(&self, counters: &mut InputCounters, slice_start_ms: u64, tap: TapId) {
         let key = (align_down(slice_start_ms, INTERVAL_MS), tap);
-        if self.byte_count > 0 {
+        if self.size_bytes > 0 {
             *counters.traffic.entry(key).or_default() += self.counters;
         }
         if let Some(withdrawn) = &self.withdrawn {
@@ -103,7 +103,7 @@ impl SliceExtent {
             self.sequences =
                 self.sequences.start.min(other.sequences.start)..self.sequences.end.max(other.sequences.end);
         }
-        self.byte_count += other.byte_count;
+        self.size_bytes += other.size_bytes;
         self.record_count += other.record_count;
         self.counters += other.counters;
         if let Some(withdrawn) = other.withdrawn {
@@ -115,7 +115,7 @@ impl SliceExtent {
     }
 }
 
-define_rpc!(ReadSliceIndex => Page<SliceIndex>, method = 301, lane = Bulk, access = Node);
+define_rpc!(ReadSliceIndex => HolderPage<SliceIndex>, method = 301, lane = Bulk, access = Node);
 
 /// Returns the records of `selection` whose flow keys hash to `partitions`.
 #[derive(Clone, Serialize, Deserialize)]
@@ -145,7 +145,7 @@ pub(crate) struct SliceInput {
     pub length: usize,
 }
 
-define_rpc!(FetchRecords => Page<RecordPage>, method = 302, lane = Bulk, access = Node);
+define_rpc!(FetchRecords => HolderPage<RecordPage>, method = 302, lane = Bulk, access = Node);
 
 /// Returns the volumes that the records of `selection` contribute to each of `heads`.
 #[derive(Serialize, Deserialize)]
@@ -155,4 +155,4 @@ pub(crate) struct MeasureHeads {
     pub heads: Vec<HeadRange>,
 }
 
-define_rpc!(MeasureHeads => Page<Vec<HeadVolumes>>, method = 330, lane = Bulk, access = Node);
+define_rpc!(MeasureHeads => HolderPage<Vec<HeadVolumes>>, method = 330, lane = Bulk, access = Node);

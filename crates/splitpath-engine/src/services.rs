@@ -3,7 +3,7 @@
 use crate::EngineConfig;
 use crate::holder_history::HolderHistory;
 use crate::load::OwnerLoad;
-use crate::protocol::SegmentProgress;
+use crate::protocol::StageProgress;
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use splitpath_archive::Archive;
@@ -39,7 +39,7 @@ pub(crate) struct Services {
     pub compiled_rules: Mutex<BTreeMap<Digest, Weak<RuleSet>>>,
     /// The keys by which corrections have last filtered this node's data, with the lists that they came from.
     pub key_sets: tokio::sync::Mutex<VecDeque<(Vec<BlobRef>, Arc<KeySet>)>>,
-    pub segment_progress: Mutex<SegmentProgress>,
+    pub stage_progress: Mutex<StageProgress>,
     pub holder_history: Mutex<HolderHistory>,
     pub load: Mutex<OwnerLoad>,
     /// From this node's partitions of live work, which are a random sample of all flows.
@@ -130,9 +130,9 @@ impl Services {
         }
     }
 
-    pub fn record_join_memory(&self, revision: Revision, byte_count: usize) {
+    pub fn record_join_memory(&self, revision: Revision, size_bytes: usize) {
         if self.get_work_class(revision) == WorkClass::Compute {
-            *self.live_join_bytes.lock() = byte_count;
+            *self.live_join_bytes.lock() = size_bytes;
         }
     }
 

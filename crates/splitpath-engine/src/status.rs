@@ -19,7 +19,7 @@ define_rpc!(GetStatus => EngineStatus, method = 303, lane = Control, access = Re
 /// All times are event times, and 0 until there is one.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct EngineStatus {
-    pub taps: Vec<TapStatus>,
+    pub taps: Vec<TapProgress>,
     /// Every tap's saved watermark has reached this time.
     pub ready_until_ms: u64,
     /// Owners have committed the totals of the input before this time.
@@ -42,7 +42,7 @@ pub struct EngineStatus {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct TapStatus {
+pub struct TapProgress {
     pub name: String,
     pub watermark_ms: u64,
     /// The wall time for which the current leader has seen this watermark. `None` if it has seen no batch.

@@ -1,9 +1,9 @@
 //! Checks recorded histories against the promises.
 
 use crate::expired_hours::ExpiredHours;
-use crate::history_file::{Entry, Line, read_lines};
+use crate::history_file::{HistoryEntry, Line, read_lines};
 use crate::measurements::summarize_phases;
-use crate::workload::Workload;
+use crate::workload::FaultWorkload;
 use anyhow::{Result, ensure};
 use splitpath_history::{Expectation, TimedEvent, check_history};
 use splitpath_record::JoinSettings;
@@ -12,7 +12,7 @@ use std::path::PathBuf;
 const MAX_PRINTED_VIOLATION_COUNT: usize = 50;
 
 /// Prints the measurements, and fails if a promise is violated.
-pub fn check_histories(workload: &Workload, paths: &[PathBuf]) -> Result<()> {
+pub fn check_histories(workload: &FaultWorkload, paths: &[PathBuf]) -> Result<()> {
     let mut lines = Vec::new();
     for path in paths {
         lines.extend(read_lines(path)?);
@@ -27,9 +27,9 @@ pub fn check_histories(workload: &Workload, paths: &[PathBuf]) -> Result<()> {
     };
     println!("{}", summarize_phases(&lines, truth.hours.keys().copied(), expectation.join_window_ms).to_text());
 
-    let has_log_expired = lines.iter().any(|line| matches!(line.entry, Entry::FloorAdvanced { .. }));
+    let has_log_expired = lines.iter().any(|line| matches!(line.entry, HistoryEntry::FloorAdvanced { .. }));
     let convert_line = |Line { time_ms, entry }| match entry {
-        Entry::Event(event) => Some(TimedEvent { time_ms, event }),
+        HistoryEntry::Event(event) => Some(TimedEvent { time_ms, event }),
         _ => None,
     };
     let events: Vec<_> = lines.into_iter().filter_map(convert_line).collect();

@@ -3,7 +3,7 @@
 use crate::checker::check_histories;
 use crate::recorders::{record_reports, record_tap};
 use crate::runner::{RunOptions, run_local_test};
-use crate::workload::Workload;
+use crate::workload::FaultWorkload;
 use anyhow::Result;
 use splitpath_deployment::arguments::ClusterArguments;
 use std::io::{self, Write};
@@ -37,7 +37,7 @@ enum Action {
         #[arg(long, value_name = "DIR")]
         output_dir: PathBuf,
         #[command(flatten)]
-        workload: Box<Workload>,
+        workload: Box<FaultWorkload>,
     },
     /// Run one tap of a workload, and record every batch and acknowledgement. After a crash, run it again
     Tap {
@@ -79,14 +79,15 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         }
         Action::Tap { recording: Recording { cluster, workload, history }, name, home_node } => {
             let home_node = home_node.or(cluster.read_home_node()?);
-            record_tap(cluster.connect()?, &Workload::read_file(&workload)?, name, home_node, &history).await
+            record_tap(cluster.connect()?, &FaultWorkload::read_file(&workload)?, name, home_node, &history).await
         }
         Action::Read(Recording { cluster, workload, history }) => {
-            record_reports(&cluster.connect()?, &Workload::read_file(&workload)?, &history).await
+            record_reports(&cluster.connect()?, &FaultWorkload::read_file(&workload)?, &history).await
         }
         Action::Expected { workload } => {
-            Ok(io::stdout().write_all(Workload::read_file(&workload)?.compute_truth()?.format_report().as_bytes())?)
+            Ok(io::stdout()
+                .write_all(FaultWorkload::read_file(&workload)?.compute_truth()?.format_report().as_bytes())?)
         }
-        Action::Check { workload, histories } => check_histories(&Workload::read_file(&workload)?, &histories),
+        Action::Check { workload, histories } => check_histories(&FaultWorkload::read_file(&workload)?, &histories),
     }
 }

@@ -1,7 +1,7 @@
 //! The faults and membership changes that a local test injects. Each is undone before the next one starts.
 
 use crate::processes::{Processes, run_operator_command};
-use crate::workload::Workload;
+use crate::workload::FaultWorkload;
 use anyhow::{Result, ensure};
 use rustix::process::Signal;
 use splitpath_deployment::local::format_node_name;
@@ -54,7 +54,7 @@ pub enum Fault {
 /// Injects `fault`, and undoes it. Half of the faults of a single node hit the leader.
 pub async fn inject_fault(
     processes: &mut Processes,
-    workload: &Workload,
+    workload: &FaultWorkload,
     fault: Fault,
     random: &mut fastrand::Rng,
 ) -> Result<()> {
@@ -122,7 +122,7 @@ pub async fn inject_fault(
     processes.start_missing_nodes().await
 }
 
-async fn wait_for_hour_close(processes: &mut Processes, workload: &Workload) -> Result<()> {
+async fn wait_for_hour_close(processes: &mut Processes, workload: &FaultWorkload) -> Result<()> {
     let lead_ms = (HOUR_CLOSE_LEAD_MS * workload.get_speed()) as u64;
     let mut first_open_hour = None;
     while processes.is_any_tap_running()? {

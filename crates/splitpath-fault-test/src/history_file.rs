@@ -13,11 +13,11 @@ use std::sync::Arc;
 pub struct Line {
     /// Unix time. The machines' clocks must agree.
     pub time_ms: u64,
-    pub entry: Entry,
+    pub entry: HistoryEntry,
 }
 
 #[derive(Serialize, Deserialize)]
-pub enum Entry {
+pub enum HistoryEntry {
     Event(Event),
     SaveLatency {
         microseconds: u64,
@@ -48,7 +48,7 @@ impl HistoryWriter {
     }
 
     /// Writes without a buffer, so that the entry precedes the action that it records even if the process is killed.
-    pub fn write_entry(&self, entry: Entry) {
+    pub fn write_entry(&self, entry: HistoryEntry) {
         let line = serde_json::to_string(&Line { time_ms: get_time_ms(), entry }).expect("entries are serializable");
         // The line break comes first, to end a line that a killed process left incomplete.
         (&*self.0).write_all(format!("\n{line}").as_bytes()).expect("cannot write the history file");

@@ -1,6 +1,6 @@
 //! Derives save latency, report delay and partition movement from a history.
 
-use crate::history_file::{Entry, Line};
+use crate::history_file::{HistoryEntry, Line};
 use splitpath_history::Event;
 use splitpath_record::TapId;
 use splitpath_record::time::{HOUR_MS, format_time};
@@ -46,29 +46,29 @@ pub fn summarize_phases(lines: &[Line], hours: impl Iterator<Item = u64>, join_w
     let mut watermarks: BTreeMap<TapId, u64> = BTreeMap::new();
     let (mut closings, mut seen_versions) = (BTreeMap::new(), BTreeSet::new());
     for Line { time_ms, entry } in lines {
-        if let Entry::Phase(name) = entry {
+        if let HistoryEntry::Phase(name) = entry {
             phase_name = name;
         }
         let phase = phases.entry(phase_name).or_default();
         match entry {
-            Entry::Phase(_) => phase.count += 1,
-            Entry::SaveLatency { microseconds } => phase.save_latencies_us.push(*microseconds),
-            Entry::MovedPartitions { total_count } => {
+            HistoryEntry::Phase(_) => phase.count += 1,
+            HistoryEntry::SaveLatency { microseconds } => phase.save_latencies_us.push(*microseconds),
+            HistoryEntry::MovedPartitions { total_count } => {
                 phase.moved_partition_count += total_count.saturating_sub(moved_total);
                 moved_total = moved_total.max(*total_count);
             }
-            Entry::FloorAdvanced { floor_ms } => {
+            HistoryEntry::FloorAdvanced { floor_ms } => {
                 phase.floor_advance_count += u64::from(*floor_ms > highest_floor_ms);
                 highest_floor_ms = highest_floor_ms.max(*floor_ms);
             }
-            Entry::Event(Event::BatchSent { stream, batch, .. }) => {
+            HistoryEntry::Event(Event::BatchSent { stream, batch, .. }) => {
                 let watermark_ms = watermarks.entry(stream.tap).or_default();
                 let open_hours = hours_by_closing_watermark.range(*watermark_ms + 1..);
                 let closed_hours = open_hours.take_while(|(closing_ms, _)| **closing_ms <= batch.end.watermark_ms);
                 closings.extend(closed_hours.map(|(_, hour)| (hour, (*time_ms, phase_name))));
                 *watermark_ms = batch.end.watermark_ms;
             }
-            Entry::Event(Event::ReportsRead { reports, .. }) => {
+            HistoryEntry::Event(Event::ReportsRead { reports, .. }) => {
                 for report in reports.iter().filter(|report| seen_versions.insert((&report.hour, report.version))) {
                     phase.version_count += 1;
                     phase.shed_version_count += u64::from(report.taps.iter().any(|tap| tap.outcomes.shed_bytes > 0));
@@ -78,7 +78,7 @@ pub fn summarize_phases(lines: &[Line], hours: impl Iterator<Item = u64>, join_w
                     *worst_ms = (time_ms - closed_at_ms).max(*worst_ms);
                 }
             }
-            Entry::Event(_) => {}
+            HistoryEntry::Event(_) => {}
         }
     }
     Sheet::new("phases", COLUMNS, phases.into_iter().map(format_row))

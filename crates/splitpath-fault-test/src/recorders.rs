@@ -1,7 +1,7 @@
 //! The clients of the cluster under test: a tap and a report reader that record what they send and receive.
 
-use crate::history_file::{Entry, HistoryWriter, get_time_ms};
-use crate::workload::Workload;
+use crate::history_file::{HistoryEntry, HistoryWriter, get_time_ms};
+use crate::workload::FaultWorkload;
 use anyhow::{Context, Result};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -26,7 +26,7 @@ const QUIET_POLL_COUNT: u32 = 8;
 /// Sends the workload's records of the tap `name`, from where that tap stopped.
 pub async fn record_tap(
     client: ControlClient,
-    workload: &Workload,
+    workload: &FaultWorkload,
     name: String,
     home_node: Option<String>,
     path: &Path,
@@ -38,9 +38,9 @@ pub async fn record_tap(
     let records_per_second = NonZeroU64::new(rate.ceil() as u64);
     let config = TapConfig { home_node, records_per_second, startup_timeout: None, ..TapConfig::new(&name) };
     let observer = Arc::new(move |event: TapEvent| {
-        history.write_entry(Entry::Event(Event::from_tap_event(&name, event)));
+        history.write_entry(HistoryEntry::Event(Event::from_tap_event(&name, event)));
         if let TapEvent::BatchSaved { latency, .. } = event {
-            history.write_entry(Entry::SaveLatency { microseconds: latency.as_micros() as u64 });
+            history.write_entry(HistoryEntry::SaveLatency { microseconds: latency.as_micros() as u64 });
         }
     });
     run_tap(client.environment().clone(), client, config, workload.create_source(&trace, tap_index), observer).await?;
@@ -48,7 +48,7 @@ pub async fn record_tap(
 }
 
 /// Reads all versions of all hours from one node after another, until the cluster has published the whole workload.
-pub async fn record_reports(client: &ControlClient, workload: &Workload, path: &Path) -> Result<()> {
+pub async fn record_reports(client: &ControlClient, workload: &FaultWorkload, path: &Path) -> Result<()> {
     let final_watermark_ms = workload.create_trace()?.get_final_watermark_ms();
     let (state, longest_result) = Default::default();
     let reader = ReportReader { client, history: HistoryWriter::open(path)?, state, longest_result };
@@ -92,7 +92,7 @@ impl ReportReader<'_> {
             if reports.len() > longest_result.len() {
                 longest_result.clone_from(&reports);
             }
-            self.history.write_entry(Entry::Event(Event::ReportsRead { requested_at_ms, reports }));
+            self.history.write_entry(HistoryEntry::Event(Event::ReportsRead { requested_at_ms, reports }));
         }
         Ok(())
     }
@@ -115,11 +115,11 @@ impl ReportReader<'_> {
         let total_count = state.membership.moved_partition_count;
         let previous_state = self.state.replace(state.clone());
         if previous_state.membership.moved_partition_count != total_count {
-            self.history.write_entry(Entry::MovedPartitions { total_count });
+            self.history.write_entry(HistoryEntry::MovedPartitions { total_count });
         }
         let floor_ms = state.processing.live.get_floor().0;
         if floor_ms > previous_state.processing.live.get_floor().0 {
-            self.history.write_entry(Entry::FloorAdvanced { floor_ms });
+            self.history.write_entry(HistoryEntry::FloorAdvanced { floor_ms });
         }
         let have_taps_ended = state.streams.taps.iter().all(|(&id, tap)| {
             tap.last_seal.watermark_ms >= final_watermark_ms && state.streams.find_unsealed_stream(id).is_none()

@@ -2,11 +2,11 @@
 
 use crate::checker::check_histories;
 use crate::faults::{Fault, inject_fault};
-use crate::history_file::{Entry, HistoryWriter};
+use crate::history_file::{HistoryEntry, HistoryWriter};
 use crate::processes::Processes;
 use crate::recorders::record_reports;
 use crate::rule_changes::{change_rules_repeatedly, restore_rules};
-use crate::workload::Workload;
+use crate::workload::FaultWorkload;
 use anyhow::{Result, bail, ensure};
 use clap::ValueEnum;
 use splitpath_deployment::config::read_config;
@@ -41,7 +41,7 @@ pub struct RunOptions {
     #[arg(long, value_name = "DIR")]
     data_dir: Option<PathBuf>,
     #[command(flatten)]
-    workload: Workload,
+    workload: FaultWorkload,
 }
 
 pub async fn run_local_test(options: RunOptions) -> Result<()> {
@@ -89,7 +89,7 @@ async fn run_workload(processes: &mut Processes, options: &RunOptions, reader_pa
 async fn inject_faults(processes: &mut Processes, options: &RunOptions, history: &HistoryWriter) -> Result<()> {
     let mut random = fastrand::Rng::with_seed(options.workload.trace.seed);
     let mut faults = if options.faults.is_empty() { Fault::value_variants() } else { &options.faults }.to_vec();
-    history.write_entry(Entry::Phase("start".into()));
+    history.write_entry(HistoryEntry::Phase("start".into()));
     processes.taps = (0..processes.plan.taps.len()).map(|index| processes.spawn_tap(index)).collect::<Result<_>>()?;
     sleep(FAULT_GAP).await;
     let mut fault_count = 0;
@@ -98,7 +98,8 @@ async fn inject_faults(processes: &mut Processes, options: &RunOptions, history:
             random.shuffle(&mut faults);
         }
         let fault = faults[fault_count % faults.len()];
-        history.write_entry(Entry::Phase(fault.to_possible_value().expect("no fault is hidden").get_name().into()));
+        history
+            .write_entry(HistoryEntry::Phase(fault.to_possible_value().expect("no fault is hidden").get_name().into()));
         inject_fault(processes, &options.workload, fault, &mut random).await?;
         processes.wait_until_healthy().await?;
         sleep(FAULT_GAP).await;

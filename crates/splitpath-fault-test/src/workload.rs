@@ -15,7 +15,7 @@ use std::thread;
 pub const RULES_FILE_NAME: &str = "rules.toml";
 
 #[derive(Clone, clap::Args, Serialize, Deserialize)]
-pub struct Workload {
+pub struct FaultWorkload {
     /// The wall time over which the taps send the trace
     #[arg(long = "send-time", value_name = "DURATION", default_value = "2m", value_parser = parse_duration_ms)]
     pub send_time_ms: u64,
@@ -32,7 +32,7 @@ pub struct Workload {
     pub trace: TraceSettings,
 }
 
-impl Workload {
+impl FaultWorkload {
     pub fn read_file(path: &Path) -> Result<Self> {
         serde_json::from_str(&config::read_text(path)?)
             .with_context(|| format!("invalid workload in {}", path.display()))

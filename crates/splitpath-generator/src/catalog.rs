@@ -1,11 +1,11 @@
 //! The invented services of a trace and the rules that recognise them. Names and addresses are from reserved ranges.
 
 use crate::TraceSettings;
-use crate::profiles::{Identity, MIX_COUNT, Mix, PROFILES, Profile};
+use crate::profiles::{MIX_COUNT, Mix, PROFILES, Profile, ServiceIdentity};
 use crate::random::Random;
 use std::net::{Ipv4Addr, Ipv6Addr};
 
-/// An index into [`Catalog::labels`].
+/// An index into [`ServiceCatalog::labels`].
 pub(crate) type LabelIndex = u8;
 pub(crate) const ONE_SIDED_LABEL: LabelIndex = 0;
 pub(crate) const OVERLOAD_LABEL: LabelIndex = 1;
@@ -16,7 +16,7 @@ const HOST_NAMES: [&str; 8] = ["www", "api", "cdn", "static", "edge-1.eu", "edge
 /// The first half of 198.18.0.0/15 has this many networks, for prefix rules. Other services share the second half.
 const NETWORK_COUNT: u32 = 4096;
 
-pub(crate) struct Service {
+pub(crate) struct SyntheticService {
     pub profile: &'static Profile,
     pub label: LabelIndex,
     /// The number of the service's first server.
@@ -27,7 +27,7 @@ pub(crate) struct Service {
     names: [Box<str>; HOST_NAMES.len()],
 }
 
-impl Service {
+impl SyntheticService {
     #[inline]
     pub fn draw_name(&self, random: &mut Random) -> &[u8] {
         self.names[random.draw_zipf(HOST_NAMES.len() as u32) as usize].as_bytes()
@@ -36,19 +36,19 @@ impl Service {
     fn format_rule(&self) -> Option<String> {
         let Self { profile, application, first_server, .. } = self;
         let identity = match profile.identity {
-            Identity::Name if self.has_regex_rule => {
+            ServiceIdentity::Name if self.has_regex_rule => {
                 format!("server_name_regex = ['^([a-z0-9-]+\\.)+{application}\\.(example|test)$']\n")
             }
-            Identity::Name => format!("server_name = [\"{application}.example\"]\n"),
-            Identity::Prefix => {
+            ServiceIdentity::Name => format!("server_name = [\"{application}.example\"]\n"),
+            ServiceIdentity::Prefix => {
                 format!(
                     "server_prefix = [\"{}/28\", \"{}/48\"]\n",
                     get_server_ipv4(*first_server),
                     get_server_ipv6(*first_server)
                 )
             }
-            Identity::Conditions => String::new(),
-            Identity::Unknown => return None,
+            ServiceIdentity::Conditions => String::new(),
+            ServiceIdentity::Unknown => return None,
         };
         let Profile { label, conditions, .. } = profile;
         let rule = format!("[[rule]]\nlabel = \"{label}\"\napplication = \"{application}\"\n{identity}{conditions}");
@@ -88,16 +88,17 @@ struct ServiceRange {
     count: u32,
 }
 
-pub(crate) struct Catalog {
+pub(crate) struct ServiceCatalog {
     pub labels: Vec<&'static str>,
-    services: Vec<Service>,
+    services: Vec<SyntheticService>,
     /// For each mix, each profile's services, repeated as often as its weight.
     weighted_profiles: [Vec<ServiceRange>; MIX_COUNT],
 }
 
-impl Catalog {
+impl ServiceCatalog {
     pub fn new(settings: &TraceSettings) -> Self {
-        let has_many_services = |profile: &Profile| matches!(profile.identity, Identity::Name | Identity::Prefix);
+        let has_many_services =
+            |profile: &Profile| matches!(profile.identity, ServiceIdentity::Name | ServiceIdentity::Prefix);
         let family_count = PROFILES.iter().filter(|profile| has_many_services(profile)).count() as u32;
         let mut labels = vec!["unclassified-one-sided", "unclassified-overload"];
         let mut services = Vec::new();
@@ -117,32 +118,32 @@ impl Catalog {
             for number in 1..=count {
                 let stem = profile.stem;
                 let application = if has_many_services(profile) { format!("{stem}{number}") } else { stem.to_owned() };
-                let network = if profile.identity == Identity::Prefix {
+                let network = if profile.identity == ServiceIdentity::Prefix {
                     prefix_count += 1;
                     prefix_count
                 } else {
                     NETWORK_COUNT + random.draw_below(NETWORK_COUNT.into()) as u32
                 };
                 let names = HOST_NAMES.map(|host| match profile.identity {
-                    Identity::Name => format!("{host}.{application}.example").into(),
+                    ServiceIdentity::Name => format!("{host}.{application}.example").into(),
                     _ => Box::default(),
                 });
                 let has_regex_rule = random.draw_bool(settings.regex_share);
                 let first_server = network * SERVERS_PER_SERVICE;
-                services.push(Service { profile, label, first_server, application, has_regex_rule, names });
+                services.push(SyntheticService { profile, label, first_server, application, has_regex_rule, names });
             }
         }
         Self { labels, services, weighted_profiles }
     }
 
     #[inline]
-    pub fn draw_service(&self, mix: Mix, random: &mut Random) -> &Service {
+    pub fn draw_service(&self, mix: Mix, random: &mut Random) -> &SyntheticService {
         let ranges = &self.weighted_profiles[mix as usize];
         let range = ranges[random.draw_below(ranges.len() as u64) as usize];
         &self.services[(range.first_index + random.draw_zipf(range.count)) as usize]
     }
 
     pub fn format_rules(&self) -> String {
-        self.services.iter().filter_map(Service::format_rule).collect::<Vec<_>>().join("\n")
+        self.services.iter().filter_map(SyntheticService::format_rule).collect::<Vec<_>>().join("\n")
     }
 }

@@ -3,7 +3,7 @@
 use crate::Trace;
 use crate::catalog::{self, LabelIndex, ONE_SIDED_LABEL, OVERLOAD_LABEL, SERVERS_PER_SERVICE};
 use crate::population::{KEY_BITS, Population, Routing};
-use crate::profiles::{Identity, Mix, Profile};
+use crate::profiles::{Mix, Profile, ServiceIdentity};
 use crate::random::Random;
 use crate::settings::MAX_REPLY_DELAY_MS;
 use splitpath_record::tcp_flags::{FIN, PSH, RST, SYN};
@@ -42,7 +42,7 @@ pub(crate) struct Arrival {
     pub key_random: Random,
 }
 
-pub(crate) struct Connection<'a> {
+pub(crate) struct SyntheticConnection<'a> {
     pub label: LabelIndex,
     /// From the start of the trace.
     pub start_ms: u64,
@@ -64,7 +64,7 @@ pub(crate) struct Connection<'a> {
     closing_flags: u8,
 }
 
-impl<'a> Connection<'a> {
+impl<'a> SyntheticConnection<'a> {
     /// Returns `None` if the connection lasts less than `elapsed_ms`.
     #[inline(always)]
     pub fn simulate(
@@ -173,7 +173,7 @@ impl<'a> Connection<'a> {
     pub fn is_half_sufficient(&self, half: usize) -> bool {
         let profile = self.profile;
         !profile.needs_both_halves
-            && (half == CLIENT || profile.identity != Identity::Name || profile.has_certificate_name)
+            && (half == CLIENT || profile.identity != ServiceIdentity::Name || profile.has_certificate_name)
     }
 
     /// Returns the record of `half` that begins `elapsed_ms` into the connection, which is at most `duration_ms`.

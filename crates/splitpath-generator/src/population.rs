@@ -84,7 +84,7 @@ pub(crate) fn create_populations(settings: &TraceSettings) -> Vec<Population> {
     let split_share = if settings.tap_count > 1 { settings.split_share } else { 0.0 };
     let two_way_routings = [(Routing::SameLink, 1.0 - split_share), (Routing::Split, split_share)];
     let mut builder =
-        Builder { settings, populations: Vec::new(), random: Random::new(settings.seed, 0), key_count: 0 };
+        PopulationBuilder { settings, populations: Vec::new(), random: Random::new(settings.seed, 0), key_count: 0 };
     for class in &DURATION_CLASSES {
         let mix = if class.mix == Mix::Long { Mix::Long } else { Mix::Unanswered };
         builder.add_population(Routing::OneWay, class, mix, settings.one_way_share * class.one_way_percent / 100.0);
@@ -106,14 +106,14 @@ pub(crate) fn create_populations(settings: &TraceSettings) -> Vec<Population> {
     builder.populations
 }
 
-struct Builder<'a> {
+struct PopulationBuilder<'a> {
     settings: &'a TraceSettings,
     populations: Vec<Population>,
     random: Random,
     key_count: u64,
 }
 
-impl Builder<'_> {
+impl PopulationBuilder<'_> {
     fn add_population(&mut self, routing: Routing, class: &DurationClass, mix: Mix, share: f64) {
         if share <= 0.0 {
             return;

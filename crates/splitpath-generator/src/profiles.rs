@@ -18,7 +18,7 @@ pub(crate) const MIX_COUNT: usize = Mix::HotKey as usize + 1;
 
 /// What distinguishes the services of a profile.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Identity {
+pub(crate) enum ServiceIdentity {
     /// The domain `{stem}{number}.example`. Profiles with equal stems share their domains.
     Name,
     Prefix,
@@ -53,7 +53,7 @@ const CALL: WireFormat = WireFormat { app_protocols: ["stun", "rtp"], ..define_w
 pub(crate) struct Profile {
     pub label: &'static str,
     pub stem: &'static str,
-    pub identity: Identity,
+    pub identity: ServiceIdentity,
     pub wire: WireFormat,
     /// The relative frequency in each [`Mix`].
     pub weights: [u8; MIX_COUNT],
@@ -71,7 +71,7 @@ impl Profile {
     const fn new(
         label: &'static str,
         stem: &'static str,
-        identity: Identity,
+        identity: ServiceIdentity,
         wire: WireFormat,
         weights: [u8; MIX_COUNT],
     ) -> Self {
@@ -105,7 +105,7 @@ impl Profile {
     }
 }
 
-use Identity::{Conditions, Name, Prefix, Unknown};
+use ServiceIdentity::{Conditions, Name, Prefix, Unknown};
 
 /// In the order of their rules.
 #[rustfmt::skip]

@@ -1,7 +1,7 @@
 //! The services, links and load that the settings select.
 
 use crate::TraceSettings;
-use crate::catalog::Catalog;
+use crate::catalog::ServiceCatalog;
 use crate::load_curve::LoadCurve;
 use crate::population::{Population, create_populations};
 use crate::topology::Topology;
@@ -14,7 +14,7 @@ use splitpath_record::time::HOUR_MS;
 /// A `tap_index` is an index into [`Trace::tap_names`].
 pub struct Trace {
     pub(crate) settings: TraceSettings,
-    pub(crate) catalog: Catalog,
+    pub(crate) catalog: ServiceCatalog,
     pub(crate) topology: Topology,
     pub(crate) load_curve: LoadCurve,
     pub(crate) populations: Vec<Population>,
@@ -25,7 +25,7 @@ impl Trace {
     pub fn new(settings: TraceSettings) -> Result<Self> {
         settings.check_limits()?;
         Ok(Self {
-            catalog: Catalog::new(&settings),
+            catalog: ServiceCatalog::new(&settings),
             topology: Topology::new(&settings),
             load_curve: LoadCurve::new(&settings),
             populations: create_populations(&settings),

@@ -2,7 +2,7 @@
 
 use crate::GroundTruth;
 use crate::catalog::OVERLOAD_LABEL;
-use crate::connection::{Arrival, CLIENT, Connection, SERVER};
+use crate::connection::{Arrival, CLIENT, SERVER, SyntheticConnection};
 use crate::load_curve::LoadStep;
 use crate::population::{Population, Routing};
 use crate::random::Random;
@@ -52,7 +52,7 @@ impl Trace {
     ) {
         let period_ms = intersect_periods(&period_ms, &(0..self.settings.get_active_span_ms()));
         let (failing_link, failure_ms) = (self.topology.failing_link(), &self.topology.failure_period_ms);
-        let mut exporter = Exporter { trace: self, tap_index, truth, emit_record, arrivals: Vec::new() };
+        let mut exporter = RecordEmitter { trace: self, tap_index, truth, emit_record, arrivals: Vec::new() };
         if tap_index == failing_link {
             exporter.export_link(tap_index, intersect_periods(&period_ms, &(0..failure_ms.start)));
             exporter.export_link(tap_index, intersect_periods(&period_ms, &(failure_ms.end..u64::MAX)));
@@ -72,7 +72,7 @@ fn intersect_periods(left: &Range<u64>, right: &Range<u64>) -> Range<u64> {
     left.start.max(right.start)..left.end.min(right.end)
 }
 
-struct Exporter<'a, F> {
+struct RecordEmitter<'a, F> {
     trace: &'a Trace,
     tap_index: usize,
     truth: Option<&'a mut TruthAccumulator>,
@@ -81,14 +81,15 @@ struct Exporter<'a, F> {
     arrivals: Vec<Arrival>,
 }
 
-impl<F: FnMut(&Record)> Exporter<'_, F> {
+impl<F: FnMut(&Record)> RecordEmitter<'_, F> {
     /// Exports the keepalive traffic that makes each hot key one flow, however its bursts are spaced.
     fn export_tunnels(&mut self, period_ms: Range<u64>) {
         let settings = &self.trace.settings;
         let first_export_ms = period_ms.start.next_multiple_of(settings.export_timeout_ms);
         for elapsed_ms in (first_export_ms..period_ms.end).step_by(settings.export_timeout_ms as usize) {
             for key_index in 0..settings.hot_key_count {
-                let tunnel = Connection::create_tunnel(self.trace, key_index, settings.get_active_span_ms() - 1, 0);
+                let tunnel =
+                    SyntheticConnection::create_tunnel(self.trace, key_index, settings.get_active_span_ms() - 1, 0);
                 self.export_halves(&tunnel, [true; 2], elapsed_ms);
             }
         }
@@ -170,7 +171,7 @@ impl<F: FnMut(&Record)> Exporter<'_, F> {
         let mut name_buffer = [0; _];
         for arrival in arrivals {
             if let Some(connection) =
-                Connection::simulate(self.trace, population, arrival, elapsed_ms, &mut name_buffer)
+                SyntheticConnection::simulate(self.trace, population, arrival, elapsed_ms, &mut name_buffer)
             {
                 self.export_halves(&connection, visible_halves, elapsed_ms);
             }
@@ -178,7 +179,7 @@ impl<F: FnMut(&Record)> Exporter<'_, F> {
     }
 
     #[inline(always)]
-    fn export_halves(&mut self, connection: &Connection, visible_halves: [bool; 2], elapsed_ms: u64) {
+    fn export_halves(&mut self, connection: &SyntheticConnection, visible_halves: [bool; 2], elapsed_ms: u64) {
         // With a constant half, the connection's arrays stay in registers.
         if visible_halves[CLIENT] && connection.has_half[CLIENT] {
             self.export_half::<CLIENT>(connection, elapsed_ms);
@@ -189,7 +190,7 @@ impl<F: FnMut(&Record)> Exporter<'_, F> {
     }
 
     #[inline(always)]
-    fn export_half<const HALF: usize>(&mut self, connection: &Connection, elapsed_ms: u64) {
+    fn export_half<const HALF: usize>(&mut self, connection: &SyntheticConnection, elapsed_ms: u64) {
         let Trace { topology, settings, .. } = self.trace;
         let origin_ms = settings.start_ms + topology.clock_offsets_ms[self.tap_index];
         let record = connection.export_record(HALF, elapsed_ms, settings.export_timeout_ms, origin_ms);

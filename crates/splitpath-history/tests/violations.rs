@@ -129,7 +129,7 @@ fn wrong_label_or_flow_count_is_found() {
 }
 
 #[test]
-fn early_changed_withdrawn_or_needless_version_is_found() {
+fn early_changed_withdrawn_or_redundant_version_is_found() {
     let expected = [Promise::Publication];
     assert_eq!(list_violated_promises(|events| events.rotate_right(1)), expected);
     let changed = HourReport { reason: "edited".into(), ..create_report(BYTE_COUNT) };

@@ -119,7 +119,7 @@ impl Metrics {
             (
                 "cross_zone_call_bytes",
                 "Requests to other zones and their responses",
-                node.zone_traffic.get_byte_count(),
+                node.zone_traffic.get_transferred_bytes(),
             ),
             ("refused_writes", "Writes refused for lack of space", counters.refused_write_count),
             ("disk_errors", "Failed disk operations and damaged files", counters.disk_error_count),
@@ -156,7 +156,7 @@ impl Metrics {
         let standbys =
             engine.taps.iter().map(|tap| ([tap.name.as_str()], count_standbys(&diagnostics, &tap.name) as f64));
         self.add_family("tap_standbys", "Running standby processes of the tap", ["tap"], standbys);
-        // The last periodic survey, so that a scrape does not wait for an unresponsive node.
+        // The last repair round, so that a scrape does not wait for an unresponsive node.
         let Some(replication) = node.storage.get_replication_status() else { return Ok(()) };
         let zones = fetch_zone_status(client, &state, &client.fetch_voters().await?.voters, &replication).await;
         if let Some(zones) = &zones {

@@ -14,9 +14,9 @@ use tokio::sync::watch;
 use tokio::time::timeout;
 
 const MAX_CONNECTIONS: usize = 512;
-const MAX_HEAD_BYTES: usize = 32 << 10;
+const MAX_HEADER_BYTES: usize = 32 << 10;
 /// Also closes an idle connection.
-const HEAD_TIMEOUT: Duration = Duration::from_secs(20);
+const HEADER_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// Serves `router` over HTTPS, or over plain HTTP without `acceptor`.
 pub async fn serve_http(
@@ -40,6 +40,6 @@ pub async fn serve_http(
 
 async fn serve_connection(stream: impl AsyncRead + AsyncWrite + Unpin, router: Router) -> Result<()> {
     let mut builder = http1::Builder::new();
-    builder.timer(TokioTimer::new()).header_read_timeout(HEAD_TIMEOUT).max_buf_size(MAX_HEAD_BYTES);
+    builder.timer(TokioTimer::new()).header_read_timeout(HEADER_TIMEOUT).max_buf_size(MAX_HEADER_BYTES);
     Ok(builder.serve_connection(TokioIo::new(stream), TowerToHyperService::new(router)).await?)
 }

@@ -2,7 +2,7 @@
 
 use crate::label::{ClassTable, Label};
 use crate::prefetch::prefetch_element;
-use crate::summary::{Link, Summary};
+use crate::summary::{Link, RecordSummary};
 use splitpath_record::time::{INTERVAL_MS, align_down};
 use splitpath_report::{Counters, Totals};
 
@@ -18,7 +18,7 @@ const ADDITION_BURST_LENGTH: usize = 64;
 const MAX_PARALLEL_BYTES: usize = 256 << 20;
 
 /// Narrow sums, so that the matrix stays in cache: the bytes, and the packets above `FLOW_COUNT_BITS` bits of flows.
-type Cell = [u64; 2];
+type NarrowSums = [u64; 2];
 
 struct Delta {
     time_ms: u64,
@@ -30,9 +30,9 @@ struct Delta {
 /// One thread's sums, with a row for each link and a column for each label.
 #[repr(align(128))]
 pub(crate) struct CellMatrix {
-    cells: Vec<Cell>,
+    cells: Vec<NarrowSums>,
     /// The index of a cell and the value to add to it.
-    additions: [(usize, Cell); ADDITION_BURST_LENGTH],
+    additions: [(usize, NarrowSums); ADDITION_BURST_LENGTH],
     addition_count: usize,
     /// The additions that were applied since the cells were emptied.
     applied_count: usize,
@@ -51,7 +51,7 @@ impl Default for CellMatrix {
 impl CellMatrix {
     /// Counts a record of the current slice.
     #[inline(always)]
-    pub fn add_record(&mut self, record: &Summary, label: Label, is_first: bool) {
+    pub fn add_record(&mut self, record: &RecordSummary, label: Label, is_first: bool) {
         self.add_to_cell(record.origin.row_offset + label.0 as usize, record.byte_count, record.packet_count, is_first);
     }
 
@@ -99,8 +99,8 @@ impl CellMatrix {
 
 /// Empties `cell`, and returns its sums unless they are zero.
 #[inline(always)]
-fn take_counters(cell: &mut Cell) -> Option<Counters> {
-    let [byte_count, packets_and_flows] = (*cell != Cell::default()).then(|| std::mem::take(cell))?;
+fn take_counters(cell: &mut NarrowSums) -> Option<Counters> {
+    let [byte_count, packets_and_flows] = (*cell != NarrowSums::default()).then(|| std::mem::take(cell))?;
     let (packet_count, flow_count) = (packets_and_flows >> FLOW_COUNT_BITS, packets_and_flows % (1 << FLOW_COUNT_BITS));
     Some(Counters { bytes: byte_count.into(), packets: packet_count.into(), flows: flow_count.into() })
 }
@@ -149,9 +149,9 @@ impl Accumulator {
     /// Returns between 1 and `max_count` matrices that have all rows.
     pub fn get_matrices(&mut self, max_count: usize) -> &mut [CellMatrix] {
         let cell_count = self.links.len() * self.label_count;
-        let count = max_count.min(1 + MAX_PARALLEL_BYTES / (cell_count * size_of::<Cell>()).max(1));
+        let count = max_count.min(1 + MAX_PARALLEL_BYTES / (cell_count * size_of::<NarrowSums>()).max(1));
         self.matrices.resize_with(self.matrices.len().max(count), CellMatrix::default);
-        self.matrices[..count].iter_mut().for_each(|matrix| matrix.cells.resize(cell_count, Cell::default()));
+        self.matrices[..count].iter_mut().for_each(|matrix| matrix.cells.resize(cell_count, NarrowSums::default()));
         &mut self.matrices[..count]
     }
 

@@ -1,6 +1,6 @@
 //! Where one flow of a key ends and the next begins: idle timeouts and port reuse.
 
-use crate::summary::{HAS_TCP_FLAGS, IS_PAST_HANDSHAKE, IS_PRESENT, Summary};
+use crate::summary::{HAS_TCP_FLAGS, IS_PAST_HANDSHAKE, IS_PRESENT, RecordSummary};
 use splitpath_record::JoinSettings;
 use splitpath_record::tcp_flags::{FIN, RST, SYN};
 
@@ -9,7 +9,7 @@ pub(crate) const MAX_REQUEST_DURATION_MS: u64 = 1000;
 
 /// What decides whether a later record continues a flow. The arrays are indexed by side.
 #[derive(Clone, Copy, Default)]
-pub(crate) struct Boundary {
+pub(crate) struct FlowBoundary {
     pub is_tcp: bool,
     pub start_ms: u64,
     pub side_end_ms: [u64; 2],
@@ -18,7 +18,7 @@ pub(crate) struct Boundary {
     pub name_digests: [u64; 2],
 }
 
-impl Boundary {
+impl FlowBoundary {
     #[inline(always)]
     pub fn new(is_tcp: bool, start_ms: u64) -> Self {
         Self { is_tcp, start_ms, ..Self::default() }
@@ -26,7 +26,7 @@ impl Boundary {
 
     /// Returns the boundary of a flow with exactly one record from each side.
     #[inline(always)]
-    pub fn from_halves(is_tcp: bool, first: &Summary, second: &Summary) -> Self {
+    pub fn from_halves(is_tcp: bool, first: &RecordSummary, second: &RecordSummary) -> Self {
         Self {
             is_tcp,
             start_ms: first.start_ms.min(second.start_ms),
@@ -39,7 +39,7 @@ impl Boundary {
 
     /// Records are added in order of start, then of server name.
     #[inline(always)]
-    pub fn add_record(&mut self, record: &Summary) {
+    pub fn add_record(&mut self, record: &RecordSummary) {
         let side = record.side();
         self.side_end_ms[side] = self.side_end_ms[side].max(record.end_ms);
         self.side_flags[side] |= record.side_flags;
@@ -67,14 +67,14 @@ impl Boundary {
 
     /// Returns whether the `simultaneous` records, which have equal starts, begin a new flow.
     #[inline(always)]
-    pub fn is_ended_by(&self, simultaneous: &[Summary], settings: &JoinSettings) -> bool {
+    pub fn is_ended_by(&self, simultaneous: &[RecordSummary], settings: &JoinSettings) -> bool {
         simultaneous[0].start_ms > self.get_expiry_ms(settings)
             || simultaneous.iter().any(|record| self.is_port_reuse(record))
     }
 
     /// Returns whether `records` continue the flow and leave the same boundary, in whichever order they are added.
     #[inline(always)]
-    pub fn is_continued_by(&self, records: &[Summary], settings: &JoinSettings) -> bool {
+    pub fn is_continued_by(&self, records: &[RecordSummary], settings: &JoinSettings) -> bool {
         let (mut first_start_ms, mut last_start_ms, mut may_reuse_port) = (u64::MAX, 0, false);
         for record in records {
             (first_start_ms, last_start_ms) = (first_start_ms.min(record.start_ms), last_start_ms.max(record.start_ms));
@@ -95,7 +95,7 @@ impl Boundary {
     }
 
     #[inline(always)]
-    fn is_port_reuse(&self, record: &Summary) -> bool {
+    fn is_port_reuse(&self, record: &RecordSummary) -> bool {
         let side = record.side();
         let has_ended = self.end_ms() < record.start_ms;
         if record.side_flags & HAS_TCP_FLAGS == 0 {

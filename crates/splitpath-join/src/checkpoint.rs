@@ -4,8 +4,8 @@
 //! its partitions, a 32-bit length and that many bytes, copied from memory without re-encoding.
 
 use crate::flow::Flow;
-use crate::frame::Frame;
-use crate::label::ClassName;
+use crate::frame::IndexedFrame;
+use crate::label::ClassKey;
 use crate::legacy::unpack_run_v1;
 use crate::live_flows::FlowRun;
 use crate::{HeadRange, HeadVolumes, JoinError, Joiner, append_value, check_version, take_array, take_value};
@@ -20,7 +20,7 @@ use std::ops::Range;
 const FORMAT_VERSION: u8 = 2;
 
 #[derive(Serialize, Deserialize)]
-enum SectionKind {
+enum CheckpointSectionKind {
     /// Only in version 1: a run with its fingerprints, offsets and removed flows.
     IndexedRun,
     Frame,
@@ -31,7 +31,7 @@ enum SectionKind {
 
 enum SectionContent {
     Run(FlowRun),
-    Frame(Frame),
+    Frame(IndexedFrame),
     MeasuredHead(HeadRange, HeadVolumes),
 }
 
@@ -49,9 +49,9 @@ impl SectionContent {
 
     fn write_section(&self, partitions: &PartitionSet, output: &mut Vec<u8>) {
         let kind = match self {
-            Self::Run(_) => SectionKind::Run,
-            Self::Frame(_) => SectionKind::Frame,
-            Self::MeasuredHead(..) => SectionKind::MeasuredHead,
+            Self::Run(_) => CheckpointSectionKind::Run,
+            Self::Frame(_) => CheckpointSectionKind::Frame,
+            Self::MeasuredHead(..) => CheckpointSectionKind::MeasuredHead,
         };
         append_value(output, &(kind, partitions));
         output.extend([0; 4]);
@@ -69,7 +69,7 @@ impl SectionContent {
     }
 }
 
-fn take_section<'a>(input: &mut &'a [u8]) -> Option<(SectionKind, PartitionSet, &'a [u8])> {
+fn take_section<'a>(input: &mut &'a [u8]) -> Option<(CheckpointSectionKind, PartitionSet, &'a [u8])> {
     let (kind, partitions) = take_value(input)?;
     let length = u32::from_le_bytes(take_array(input)?);
     Some((kind, partitions, input.split_off(..length as usize)?))
@@ -131,7 +131,7 @@ impl Joiner {
     /// part is restored at most once. After an error, the joiner must be discarded.
     pub fn restore(&mut self, mut part: &[u8]) -> Result<(), JoinError> {
         check_version("checkpoint", &mut part, FORMAT_VERSION)?;
-        let (actual_ms, class_names): (u64, Vec<ClassName>) =
+        let (actual_ms, class_names): (u64, Vec<ClassKey>) =
             take_value(&mut part).ok_or(JoinError::InvalidCheckpoint)?;
         if actual_ms != self.time_ms {
             return Err(JoinError::TimeMismatch { subject: "checkpoint", actual_ms, expected_ms: self.time_ms });
@@ -143,16 +143,16 @@ impl Joiner {
             let partitions = partitions.intersection(&self.partitions);
             match kind {
                 _ if partitions.is_empty() => {}
-                SectionKind::IndexedRun => {
+                CheckpointSectionKind::IndexedRun => {
                     self.restore_run(
                         &unpack_run_v1(content).ok_or(JoinError::InvalidCheckpoint)?,
                         &class_indexes,
                         &partitions,
                     )?;
                 }
-                SectionKind::Run => self.restore_run(content, &class_indexes, &partitions)?,
-                SectionKind::Frame => {
-                    let mut frame = Frame::take_from(&mut Bytes::copy_from_slice(content), self.hash_seed)?;
+                CheckpointSectionKind::Run => self.restore_run(content, &class_indexes, &partitions)?,
+                CheckpointSectionKind::Frame => {
+                    let mut frame = IndexedFrame::take_from(&mut Bytes::copy_from_slice(content), self.hash_seed)?;
                     if !(joined_until_ms..self.time_ms).contains(&frame.slice_start_ms) {
                         return Err(JoinError::InvalidCheckpoint);
                     }
@@ -161,7 +161,7 @@ impl Joiner {
                         self.frames.push(frame.compact_entries(self.hash_seed));
                     }
                 }
-                SectionKind::MeasuredHead => {
+                CheckpointSectionKind::MeasuredHead => {
                     let measured = take_value::<(HeadRange, _)>(&mut &*content);
                     let measured = measured.filter(|(head, _)| partitions.contains(head.hash.partition));
                     let (head, volumes) = measured.ok_or(JoinError::InvalidCheckpoint)?;

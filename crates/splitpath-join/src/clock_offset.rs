@@ -24,13 +24,13 @@ pub struct ClockOffset {
 
 impl ClockOffset {
     /// Returns whether the offset is so large a part of the join window that halves may soon fail to meet.
-    pub fn threatens_join(&self, settings: &JoinSettings) -> bool {
+    pub fn exceeds_warning_threshold(&self, settings: &JoinSettings) -> bool {
         self.offset_ms.unsigned_abs() > settings.join_window_ms / WARNING_DIVISOR
     }
 }
 
 #[derive(Clone, Copy)]
-struct Sample {
+struct OffsetSample {
     other_tap: TapId,
     /// The start of this tap's half minus the start of the other half.
     difference_ms: i32,
@@ -38,7 +38,7 @@ struct Sample {
 
 /// The most recent samples of each tap, as the observer of the client half and of the server half.
 #[derive(Clone, Default)]
-pub struct ClockSamples(Vec<[VecDeque<Sample>; 2]>);
+pub struct ClockSamples(Vec<[VecDeque<OffsetSample>; 2]>);
 
 impl ClockSamples {
     /// Adds a flow whose server half started `delay_ms` after its client half.
@@ -49,7 +49,7 @@ impl ClockSamples {
         {
             let samples = &mut self.0[usize::from(tap)][role];
             samples.truncate(MAX_SAMPLE_COUNT - 1);
-            samples.push_front(Sample { other_tap, difference_ms });
+            samples.push_front(OffsetSample { other_tap, difference_ms });
         }
     }
 
@@ -64,7 +64,7 @@ impl ClockSamples {
         });
         for &tap in std::iter::repeat_n(&taps, REFINEMENT_ROUND_COUNT).flatten() {
             let get_estimate =
-                |sample: &Sample| i64::from(sample.difference_ms) + offsets_ms[usize::from(sample.other_tap)];
+                |sample: &OffsetSample| i64::from(sample.difference_ms) + offsets_ms[usize::from(sample.other_tap)];
             let medians: Vec<i64> =
                 self.0[tap].iter().filter_map(|samples| compute_median(samples.iter().map(get_estimate))).collect();
             offsets_ms[tap] = medians.iter().sum::<i64>() / medians.len() as i64;

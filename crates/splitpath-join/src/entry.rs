@@ -69,12 +69,12 @@ impl Shape {
 
 /// An encoded entry.
 #[derive(Clone, Copy)]
-pub(crate) struct Entry<'a> {
+pub(crate) struct FrameEntry<'a> {
     shape: Shape,
     encoded: &'a [u8],
 }
 
-impl<'a> Entry<'a> {
+impl<'a> FrameEntry<'a> {
     /// Encodes `source` in `buffer`. `get_indexes` translates each record's dictionary indexes.
     #[inline(always)]
     pub fn encode(

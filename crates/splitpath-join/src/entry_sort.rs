@@ -1,7 +1,7 @@
 //! Sorts entries by partition in two steps whose random accesses stay in the cache: entries are copied to one of 64
 //! buckets as they arrive, and then each bucket's locations are sorted. A few pages of entries are sorted in place.
 
-use crate::entry::{DictionaryIndexes, Entry, MAX_ENTRY_BYTES, MIN_ENTRY_BYTES, SORTED_SHAPE_BITS};
+use crate::entry::{DictionaryIndexes, FrameEntry, MAX_ENTRY_BYTES, MIN_ENTRY_BYTES, SORTED_SHAPE_BITS};
 use crate::prefetch::prefetch_element;
 use splitpath_record::{BlockEntry, BlockRecord, PARTITION_COUNT};
 use std::ops::Range;
@@ -17,16 +17,16 @@ const _: () = assert!(MAX_UNDISTRIBUTED_PAGE_COUNT * PAGE_BYTES <= 1 << u16::BIT
 const WRITE_PREFETCH_BYTES: usize = 192;
 
 #[derive(Default)]
-struct Bucket {
+struct SortBucket {
     open_page: Vec<u8>,
     pages: Vec<Vec<u8>>,
     /// The sort key (partition within the bucket, then shape) of each entry, and its offset in its page.
     descriptors: Vec<(u16, u16)>,
 }
 
-impl Bucket {
+impl SortBucket {
     #[inline(always)]
-    fn push_entry(&mut self, sort_key: u16, entry: Entry) {
+    fn push_entry(&mut self, sort_key: u16, entry: FrameEntry) {
         let Self { open_page, pages, descriptors } = self;
         if open_page.len() + MAX_ENTRY_BYTES > PAGE_BYTES {
             pages.push(std::mem::replace(open_page, Vec::with_capacity(PAGE_BYTES)));
@@ -46,7 +46,7 @@ pub(crate) struct EntrySorter {
     flushed_bytes: usize,
     /// The flushed entries while there are no buckets.
     undistributed_pages: Vec<Vec<u8>>,
-    buckets: Vec<Bucket>,
+    buckets: Vec<SortBucket>,
 }
 
 impl EntrySorter {
@@ -65,7 +65,7 @@ impl EntrySorter {
             self.flush_staging();
         }
         let buffer = self.staging[self.staged_bytes..].first_chunk_mut().expect("staging has space for an entry");
-        self.staged_bytes += Entry::encode(source, buffer, get_indexes).as_bytes().len();
+        self.staged_bytes += FrameEntry::encode(source, buffer, get_indexes).as_bytes().len();
     }
 
     #[inline(never)]
@@ -78,7 +78,7 @@ impl EntrySorter {
         if self.buckets.is_empty() && self.undistributed_pages.len() < MAX_UNDISTRIBUTED_PAGE_COUNT {
             return self.undistributed_pages.push(staged.to_vec());
         }
-        self.buckets.resize_with(BUCKET_COUNT, Bucket::default);
+        self.buckets.resize_with(BUCKET_COUNT, SortBucket::default);
         for page in std::mem::take(&mut self.undistributed_pages).iter().map(Vec::as_slice).chain([staged]) {
             for_each_sort_key(page, self.hash_seed, |sort_key, _, entry| {
                 self.buckets[usize::from(sort_key) / SORT_KEY_COUNT]
@@ -105,16 +105,16 @@ impl EntrySorter {
     }
 }
 
-fn iter_entries(mut page: &[u8]) -> impl Iterator<Item = Entry<'_>> {
-    std::iter::from_fn(move || Entry::from_prefix(page).inspect(|entry| page = &page[entry.as_bytes().len()..]))
+fn iter_entries(mut page: &[u8]) -> impl Iterator<Item = FrameEntry<'_>> {
+    std::iter::from_fn(move || FrameEntry::from_prefix(page).inspect(|entry| page = &page[entry.as_bytes().len()..]))
 }
 
 /// Calls `visit_entry` with the sort key (partition, then shape) of each entry of `page`, its offset and the entry.
 #[inline(always)]
-fn for_each_sort_key(page: &[u8], hash_seed: u64, mut visit_entry: impl FnMut(u16, usize, Entry)) {
+fn for_each_sort_key(page: &[u8], hash_seed: u64, mut visit_entry: impl FnMut(u16, usize, FrameEntry)) {
     let mut offset = 0;
     while let Some(&shape) = page.get(offset) {
-        offset += Entry::visit_prefix(
+        offset += FrameEntry::visit_prefix(
             &page[offset..],
             #[inline(always)]
             |entry| {
@@ -149,9 +149,9 @@ impl SortedEntries {
     }
 
     #[inline(always)]
-    pub fn get_entry(&self, location: u32) -> Entry<'_> {
+    pub fn get_entry(&self, location: u32) -> FrameEntry<'_> {
         let (page, offset) = self.locate_entry(location);
-        Entry::from_prefix(&page[offset..]).expect("a page has whole entries")
+        FrameEntry::from_prefix(&page[offset..]).expect("a page has whole entries")
     }
 
     pub fn memory_bytes(&self) -> usize {
@@ -200,7 +200,7 @@ impl SortedEntries {
     }
 
     /// A counting sort of the locations of the entries of `bucket`.
-    fn append_bucket(&mut self, first_partition: u16, bucket: Bucket) {
+    fn append_bucket(&mut self, first_partition: u16, bucket: SortBucket) {
         let mut cursors = [0u32; SORT_KEY_COUNT];
         let mut used_partitions = 0u64;
         for &(sort_key, _) in &bucket.descriptors {

@@ -3,8 +3,8 @@
 //! The encoding is a layout byte, the key, three time offsets in one word, the side flags, the label, the non-zero
 //! name digests and, for a flow that still waits for its second side, a postcard `PendingJoin`.
 
-use crate::boundary::{Boundary, MAX_REQUEST_DURATION_MS};
-use crate::head::Head;
+use crate::boundary::{FlowBoundary, MAX_REQUEST_DURATION_MS};
+use crate::head::FlowHead;
 use crate::key::{FlowKey, IPV6_KEY_BYTES};
 use crate::label::Label;
 use crate::summary::HAS_TCP_FLAGS;
@@ -25,7 +25,7 @@ const _: () = assert!(MAX_REQUEST_DURATION_MS + 2 * INTERVAL_MS < 1 << TIME_OFFS
 const MAX_STORED_COUNTER: i128 = 1 << 104;
 
 pub(crate) struct Flow<'a> {
-    pub boundary: Boundary,
+    pub boundary: FlowBoundary,
     pub label: Label,
     /// Present while the flow has one side only.
     pub pending_join: Option<Box<PendingJoin<'a>>>,
@@ -36,7 +36,7 @@ pub(crate) struct Flow<'a> {
 pub(crate) struct PendingJoin<'a> {
     /// The evidence of all records so far.
     #[serde(borrow)]
-    pub head: Head<'a>,
+    pub head: FlowHead<'a>,
     /// What was counted under the first label in the flow's latest hour, by interval start and link.
     counted: Vec<(u64, Link, Counters)>,
 }
@@ -76,7 +76,7 @@ impl<'a> Flow<'a> {
     /// Appends the flow, whose last record starts at most an interval after `slice_start_ms`, to `output`.
     #[inline(always)]
     pub fn write_to(&self, key: FlowKey, slice_start_ms: u64, output: &mut Vec<u8>) {
-        let Boundary { start_ms, side_end_ms, side_flags, name_digests, .. } = self.boundary;
+        let FlowBoundary { start_ms, side_end_ms, side_flags, name_digests, .. } = self.boundary;
         let base_ms = get_base_time_ms(slice_start_ms);
         let times = [start_ms, side_end_ms[0], side_end_ms[1]];
         let offsets = times.iter().rfold(0, |word, time_ms| word << TIME_OFFSET_BITS | time_ms.saturating_sub(base_ms));
@@ -140,7 +140,7 @@ impl<'a> Flow<'a> {
         };
         let tcp_flag_bits = if key.is_tcp() { !layout } else { 0 };
         let side_flags = [flags & 15 | tcp_flag_bits & HAS_TCP_FLAGS, flags >> 4 | tcp_flag_bits >> 1 & HAS_TCP_FLAGS];
-        let boundary = Boundary { is_tcp: key.is_tcp(), start_ms, side_end_ms, side_flags, name_digests };
+        let boundary = FlowBoundary { is_tcp: key.is_tcp(), start_ms, side_end_ms, side_flags, name_digests };
         Some((key, Self { boundary, label: Label(u32::from_le_bytes(label)), pending_join }))
     }
 }

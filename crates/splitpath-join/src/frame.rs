@@ -4,7 +4,7 @@
 //! and the dictionary of server names. Index 0 of the server names is the empty name.
 
 use crate::dictionary::{DictionarySubset, ValueBounds};
-use crate::entry::Entry;
+use crate::entry::FrameEntry;
 use crate::key::{Fingerprint, KeyHash};
 use crate::key_set::KeySet;
 use crate::label::Labeller;
@@ -45,8 +45,8 @@ impl<'a> FrameWriter<'a> {
     }
 
     #[inline(always)]
-    pub fn reserve_bytes(&mut self, byte_count: usize) {
-        self.output.reserve_exact(byte_count);
+    pub fn reserve_bytes(&mut self, size_bytes: usize) {
+        self.output.reserve_exact(size_bytes);
     }
 
     /// Appends the valid entry at the front of `input`.
@@ -54,7 +54,7 @@ impl<'a> FrameWriter<'a> {
     pub fn push_entry(&mut self, input: &[u8]) {
         let Self { output, attributes, server_names } = self;
         prefetch_spare_capacity(output);
-        Entry::visit_prefix(
+        FrameEntry::visit_prefix(
             input,
             #[inline(always)]
             |entry| {
@@ -109,7 +109,7 @@ pub(crate) fn decode_attributes(mut input: &[u8]) -> Option<(TapId, Attributes<'
 
 /// A validated frame with an index of its entries.
 #[derive(Clone)]
-pub(crate) struct Frame {
+pub(crate) struct IndexedFrame {
     pub slice_start_ms: u64,
     /// The partitions that the owner reads from this frame, ascending, with their entry indexes.
     pub partitions: Vec<(u16, Range<u32>)>,
@@ -127,7 +127,7 @@ pub(crate) struct Frame {
     server_names: Arc<ValueBounds>,
 }
 
-impl Frame {
+impl IndexedFrame {
     /// Removes one frame from the front of `input`.
     pub fn take_from(input: &mut Bytes, hash_seed: u64) -> Result<Self, JoinError> {
         let mut body = &input[..];
@@ -158,7 +158,7 @@ impl Frame {
                 prefetch_spare_capacity(&entry_offsets);
                 prefetch_spare_capacity(&fingerprints);
                 entry_offsets.push(offset as u32);
-                offset += Entry::visit_prefix(
+                offset += FrameEntry::visit_prefix(
                     &buffer[offset..],
                     #[inline(always)]
                     |entry| {
@@ -250,9 +250,10 @@ impl Frame {
         })
     }
 
-    pub fn iter_entries(&self) -> impl Iterator<Item = Entry<'_>> {
+    pub fn iter_entries(&self) -> impl Iterator<Item = FrameEntry<'_>> {
         let offsets = self.find_entries(0..u16::MAX).flat_map(|entries| &self.entry_offsets[entries]);
-        offsets.map(|&offset| Entry::from_prefix(&self.encoded[offset as usize..]).expect("the frame was validated"))
+        offsets
+            .map(|&offset| FrameEntry::from_prefix(&self.encoded[offset as usize..]).expect("the frame was validated"))
     }
 
     pub fn memory_bytes(&self) -> usize {

@@ -27,13 +27,13 @@ pub(crate) struct Item {
 
 /// The fingerprints of some partitions' items in one source.
 #[derive(Clone, Copy)]
-pub(crate) struct Column<'a> {
+pub(crate) struct FingerprintColumn<'a> {
     pub source_index: u32,
     first_item_index: u32,
     fingerprints: &'a [Fingerprint],
 }
 
-impl<'a> Column<'a> {
+impl<'a> FingerprintColumn<'a> {
     /// Returns the column of the `items` of a source that has `fingerprints`.
     pub fn new(source_index: u32, fingerprints: &'a [Fingerprint], items: Range<usize>) -> Self {
         Self { source_index, first_item_index: items.start as u32, fingerprints: &fingerprints[items] }
@@ -73,7 +73,7 @@ impl Grouper {
     /// The first `slice_column_count` of `columns` are the entries of the slice. Returns those whose fingerprint
     /// is unique, and every set of items with equal fingerprints that has such an entry, each in the order of `columns`.
     #[inline(never)]
-    pub fn find_matches(&mut self, columns: &[Column], slice_column_count: usize) -> (&[Item], &[Item]) {
+    pub fn find_matches(&mut self, columns: &[FingerprintColumn], slice_column_count: usize) -> (&[Item], &[Item]) {
         let (slice_columns, probed_columns) = columns.split_at(slice_column_count);
         let entry_count: usize = slice_columns.iter().map(|column| column.fingerprints.len()).sum();
         let bit_count =

@@ -3,7 +3,7 @@
 use crate::head_volumes::prorate_bytes;
 use crate::key::FlowKey;
 use crate::label::{Label, Labeller};
-use crate::summary::{FrameName, IS_PAST_HANDSHAKE, Summary};
+use crate::summary::{FrameName, IS_PAST_HANDSHAKE, RecordSummary};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use splitpath_classify::{HalfMatch, MatchedFeatures};
 use splitpath_record::{Endpoint, TapId};
@@ -21,7 +21,7 @@ enum Inspection {
 
 impl Inspection {
     #[inline(always)]
-    fn from_record(record: &Summary) -> Self {
+    fn from_record(record: &RecordSummary) -> Self {
         match record.origin.attributes.is_bypassed {
             true => Self::Bypassed,
             false if record.side_flags & IS_PAST_HANDSHAKE != 0 => Self::Inspected,
@@ -96,7 +96,7 @@ struct Half<'a> {
 
 impl<'a> Half<'a> {
     #[inline(always)]
-    fn from_record(record: &Summary<'a>) -> Self {
+    fn from_record(record: &RecordSummary<'a>) -> Self {
         let name = record.server_name();
         Self {
             is_present: true,
@@ -119,7 +119,7 @@ impl<'a> Half<'a> {
     }
 
     #[inline(always)]
-    fn add_record(&mut self, record: &Summary<'a>) {
+    fn add_record(&mut self, record: &RecordSummary<'a>) {
         if !self.is_present {
             *self = Self::from_record(record);
             return;
@@ -135,7 +135,7 @@ impl<'a> Half<'a> {
 
     /// Takes those of the `fields` of `record` that are still unset, or that win over a simultaneous record's.
     #[inline(never)]
-    fn update_fields(&mut self, record: &Summary<'a>, fields: u8) {
+    fn update_fields(&mut self, record: &RecordSummary<'a>, fields: u8) {
         let other = Self::from_record(record);
         let is_replaced = |evidence: &[u8], value: &[u8]| evidence.is_empty() || value < evidence;
         if fields & INSPECTION != 0 {
@@ -162,7 +162,7 @@ impl<'a> Half<'a> {
 
 /// What a flow's records have shown so far.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
-pub(crate) struct Head<'a> {
+pub(crate) struct FlowHead<'a> {
     #[serde(borrow)]
     halves: [Half<'a>; 2],
     /// Bit n is set if a `role` value points to side n as the server.
@@ -171,10 +171,10 @@ pub(crate) struct Head<'a> {
     is_split: bool,
 }
 
-impl<'a> Head<'a> {
+impl<'a> FlowHead<'a> {
     /// Adds `record`, which starts no earlier than those of all earlier calls.
     #[inline(always)]
-    pub fn add_record(&mut self, record: &Summary<'a>) {
+    pub fn add_record(&mut self, record: &RecordSummary<'a>) {
         self.halves[record.side()].add_record(record);
         self.declared_servers |= record.get_declared_server();
         self.is_split |= *self.first_tap.get_or_insert(record.origin.tap) != record.origin.tap;
@@ -219,11 +219,11 @@ impl<'a> Head<'a> {
     }
 }
 
-/// Returns what `Head::decide_label` would for a head with exactly one record from each side.
+/// Returns what `FlowHead::decide_label` would for a head with exactly one record from each side.
 #[inline(always)]
 pub(crate) fn decide_pair_label(
     key: FlowKey,
-    halves: [&Summary; 2],
+    halves: [&RecordSummary; 2],
     head_end_ms: u64,
     labeller: &mut Labeller,
 ) -> Label {
@@ -244,7 +244,7 @@ pub(crate) fn decide_pair_label(
 #[inline(never)]
 fn classify_reversed_pair(
     key: FlowKey,
-    [client, server]: [Summary; 2],
+    [client, server]: [RecordSummary; 2],
     head_end_ms: u64,
     labeller: &mut Labeller,
 ) -> Label {
@@ -254,8 +254,8 @@ fn classify_reversed_pair(
 #[inline(always)]
 fn classify_pair(
     server_endpoint: Endpoint,
-    server: &Summary,
-    client: &Summary,
+    server: &RecordSummary,
+    client: &RecordSummary,
     head_end_ms: u64,
     labeller: &mut Labeller,
 ) -> Label {
@@ -273,7 +273,7 @@ fn classify_pair(
 }
 
 #[inline(always)]
-pub(crate) fn select_pair_server_side([first, second]: [&Summary; 2]) -> usize {
+pub(crate) fn select_pair_server_side([first, second]: [&RecordSummary; 2]) -> usize {
     select_server_side(first.get_declared_server() | second.get_declared_server())
 }
 
@@ -285,6 +285,6 @@ fn select_server_side(declared_servers: u8) -> usize {
 
 /// Returns the bytes of `record` up to `head_end_ms`, which is not before its start.
 #[inline(always)]
-pub(crate) fn compute_volume(record: &Summary, head_end_ms: u64) -> u128 {
+pub(crate) fn compute_volume(record: &RecordSummary, head_end_ms: u64) -> u128 {
     prorate_bytes(record.byte_count, record.start_ms, record.end_ms, head_end_ms)
 }

@@ -10,7 +10,7 @@
 //! Only a head's volume needs more than such a record shows: see `head_volumes`.
 
 use crate::dictionary::Interner;
-use crate::entry::{Entry, MAX_ENTRY_BYTES};
+use crate::entry::{FrameEntry, MAX_ENTRY_BYTES};
 use crate::entry_sort::SortedEntries;
 use crate::key::FlowKey;
 use hashbrown::HashMap;
@@ -99,7 +99,7 @@ impl HotKey<'_> {
         });
         let mut buffer = [0; MAX_ENTRY_BYTES];
         for (record, is_combined) in &self.records {
-            output.extend_from_slice(Entry::encode_single(self.key, record, *is_combined, &mut buffer).as_bytes());
+            output.extend_from_slice(FrameEntry::encode_single(self.key, record, *is_combined, &mut buffer).as_bytes());
         }
     }
 }

@@ -1,14 +1,14 @@
 //! The input with which a joiner advances.
 
 use crate::JoinError;
-use crate::frame::Frame;
+use crate::frame::IndexedFrame;
 use crate::head_volumes::{HeadRange, HeadVolumes, MeasuredHeads};
 use bytes::Bytes;
 
 /// Validated frames, and the volumes of the heads that their combined records do not show.
 #[derive(Clone, Default)]
 pub struct JoinInput {
-    pub(crate) frames: Vec<Frame>,
+    pub(crate) frames: Vec<IndexedFrame>,
     pub(crate) measured_heads: MeasuredHeads,
 }
 
@@ -16,7 +16,7 @@ impl JoinInput {
     /// Adds `encoded`, which is a concatenation of frames from `ScatteredChunk::extract` for one slice.
     pub fn add_frames(&mut self, hash_seed: u64, slice_start_ms: u64, mut encoded: Bytes) -> Result<(), JoinError> {
         while !encoded.is_empty() {
-            let frame = Frame::take_from(&mut encoded, hash_seed)?;
+            let frame = IndexedFrame::take_from(&mut encoded, hash_seed)?;
             let (actual_ms, expected_ms) = (frame.slice_start_ms, slice_start_ms);
             if actual_ms != expected_ms {
                 return Err(JoinError::TimeMismatch { subject: "summary frame", actual_ms, expected_ms });
@@ -41,6 +41,6 @@ impl JoinInput {
     }
 
     pub fn memory_bytes(&self) -> usize {
-        self.frames.iter().map(Frame::memory_bytes).sum()
+        self.frames.iter().map(IndexedFrame::memory_bytes).sum()
     }
 }

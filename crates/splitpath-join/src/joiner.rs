@@ -3,13 +3,13 @@
 use crate::accumulator::Accumulator;
 use crate::clock_offset::ClockSamples;
 use crate::flow::Flow;
-use crate::frame::Frame;
+use crate::frame::IndexedFrame;
 use crate::head_volumes::MeasuredHeads;
 use crate::key::{FlowKey, PARTITIONS_PER_GROUP};
 use crate::label::{ClassTable, Labeller, SlicePolicy};
 use crate::live_flows::{FlowRun, RunBuilder};
 use crate::parallel::{choose_thread_count, map_in_parallel};
-use crate::slice_join::{MAX_BATCH_ENTRY_COUNT, SliceJoin};
+use crate::slice_join::{MAX_TILE_ENTRY_COUNT, SliceJoin};
 use crate::{JoinError, JoinInput, KeyHash};
 use bytes::Bytes;
 use splitpath_record::time::{INTERVAL_MS, SLICE_MS, align_down};
@@ -29,7 +29,7 @@ pub struct Joiner {
     pub(crate) partitions: PartitionSet,
     pub(crate) time_ms: u64,
     /// The input that is not yet joined.
-    pub(crate) frames: Vec<Frame>,
+    pub(crate) frames: Vec<IndexedFrame>,
     pub(crate) measured_heads: MeasuredHeads,
     /// The runs of each group of partitions.
     pub(crate) live_flows: BTreeMap<u16, Vec<FlowRun>>,
@@ -85,7 +85,7 @@ impl Joiner {
     /// Returns the approximate size of the live flows and of the input that is not yet joined.
     pub fn memory_bytes(&self) -> usize {
         let flow_bytes: usize = self.live_flows.values().flatten().map(FlowRun::memory_bytes).sum();
-        flow_bytes + self.frames.iter().map(Frame::memory_bytes).sum::<usize>()
+        flow_bytes + self.frames.iter().map(IndexedFrame::memory_bytes).sum::<usize>()
     }
 
     /// Takes all inputs of each of `slices`, by its start, and advances to the end of the last. Slices without records
@@ -122,7 +122,7 @@ impl Joiner {
         self.time_ms = time_ms;
         let joined_until_ms = self.get_joined_until_ms();
         self.frames.sort_by_key(|frame| frame.slice_start_ms);
-        while let Some(&Frame { slice_start_ms, .. }) = self.frames.first()
+        while let Some(&IndexedFrame { slice_start_ms, .. }) = self.frames.first()
             && slice_start_ms < joined_until_ms
         {
             // The available slices of an interval are joined as one, which spreads the fixed cost of small slices.
@@ -139,13 +139,13 @@ impl Joiner {
         let frame_count = self.frames.partition_point(|frame| frame.slice_start_ms < lookahead_end_ms);
         let frames = &mut self.frames[..frame_count];
         let slice_frames = frames.iter().filter(|frame| frame.slice_start_ms < slice_end_ms);
-        let thread_count = choose_thread_count(slice_frames.map(Frame::entry_count).sum());
+        let thread_count = choose_thread_count(slice_frames.map(IndexedFrame::entry_count).sum());
         let labellers = Labeller::get_or_create(&mut self.labellers, thread_count, policy, &mut self.classes);
         map_in_parallel(labellers, frames.iter_mut(), |labeller, frame| frame.resolve_names(hash_seed, labeller));
         self.accumulator.start_slice(slice_ms.start, &self.classes);
         let (measured_heads, live_flows) = (&self.measured_heads, &self.live_flows);
         let outputs = SliceJoin { settings, hash_seed, slice_ms, frames, measured_heads, live_flows }
-            .join_batches(labellers, &mut self.accumulator);
+            .join_tiles(labellers, &mut self.accumulator);
         self.frames.retain(|frame| frame.slice_start_ms >= slice_end_ms);
         map_in_parallel(labellers, self.live_flows.iter_mut(), |_, (group, runs)| {
             let later_outputs = outputs[outputs.partition_point(|(other, _)| other < group)..].iter();
@@ -215,8 +215,8 @@ impl Joiner {
             if !partitions.contains(partition) {
                 continue;
             }
-            // Every batch probes a whole run, so a large run that is sorted by partition is divided.
-            let width = if builder.flow_count() >= MAX_BATCH_ENTRY_COUNT { 1 } else { PARTITIONS_PER_GROUP };
+            // Every tile probes a whole run, so a large run that is sorted by partition is divided.
+            let width = if builder.flow_count() >= MAX_TILE_ENTRY_COUNT { 1 } else { PARTITIONS_PER_GROUP };
             if partition / width != previous_partition / width {
                 runs.extend(builder.take_run(previous_partition / PARTITIONS_PER_GROUP));
             }
@@ -241,7 +241,7 @@ impl Joiner {
     /// Returns the key of each live flow and of each entry that is not yet joined.
     pub fn iter_keys(&self) -> impl Iterator<Item = KeyHash> {
         let flows = self.live_flows.values().flatten().flat_map(FlowRun::iter_hashes).map(|(_, hash)| hash);
-        flows.chain(self.frames.iter().flat_map(Frame::iter_hashes))
+        flows.chain(self.frames.iter().flat_map(IndexedFrame::iter_hashes))
     }
 
     /// Drops the live flows and the unjoined input of every key but those that are kept. Totals are unchanged.

@@ -1,14 +1,14 @@
 //! Turns the records of one flow key into flows, labels them and counts them.
 
 use crate::accumulator::CellMatrix;
-use crate::boundary::Boundary;
+use crate::boundary::FlowBoundary;
 use crate::flow::Flow;
-use crate::head::{Head, compute_volume, decide_pair_label};
+use crate::head::{FlowHead, compute_volume, decide_pair_label};
 use crate::head_volumes::{HeadVolumes, MeasuredHeads};
 use crate::key::{Fingerprint, FlowKey};
 use crate::label::{Label, Labeller};
 use crate::live_flows::{RunBuilder, SHORT_LIFETIME_MS};
-use crate::summary::{Summary, group_by_start};
+use crate::summary::{RecordSummary, group_by_start};
 use splitpath_record::JoinSettings;
 use splitpath_report::Counters;
 use std::ops::Range;
@@ -30,7 +30,7 @@ pub(crate) struct KeyJoin<'a> {
 impl KeyJoin<'_> {
     /// A faster `join_records` for a key without live flow or lookahead that has two records, in order of side.
     #[inline(always)]
-    pub fn join_pair(&mut self, key: FlowKey, fingerprint: Fingerprint, first: &Summary, second: &Summary) {
+    pub fn join_pair(&mut self, key: FlowKey, fingerprint: Fingerprint, first: &RecordSummary, second: &RecordSummary) {
         if first.side() >= second.side()
             || first.start_ms.abs_diff(second.start_ms) > self.settings.join_window_ms
             || first.is_combined | second.is_combined
@@ -38,7 +38,7 @@ impl KeyJoin<'_> {
             std::hint::cold_path();
             return self.join_records(key, fingerprint, None, &mut [*first, *second]);
         }
-        let boundary = Boundary::from_halves(key.is_tcp(), first, second);
+        let boundary = FlowBoundary::from_halves(key.is_tcp(), first, second);
         let label =
             decide_pair_label(key, [first, second], boundary.start_ms + self.settings.join_window_ms, self.labeller);
         let is_in_order = first.compare_order(second).is_le();
@@ -49,7 +49,7 @@ impl KeyJoin<'_> {
 
     /// A faster `join_records` for a key without live flow or lookahead that has one record.
     #[inline(always)]
-    pub fn join_single(&mut self, key: FlowKey, fingerprint: Fingerprint, record: Summary) {
+    pub fn join_single(&mut self, key: FlowKey, fingerprint: Fingerprint, record: RecordSummary) {
         if record.end_ms + self.settings.join_window_ms >= self.lookahead_end_ms {
             return self.join_records(key, fingerprint, None, &mut [record]);
         }
@@ -65,7 +65,7 @@ impl KeyJoin<'_> {
         key: FlowKey,
         fingerprint: Fingerprint,
         flow: &mut Flow,
-        records: &[Summary],
+        records: &[RecordSummary],
         next_start_ms: Option<u64>,
     ) -> bool {
         let is_continued = flow.pending_join.is_none() && flow.boundary.is_continued_by(records, &self.settings);
@@ -87,9 +87,9 @@ impl KeyJoin<'_> {
         key: FlowKey,
         fingerprint: Fingerprint,
         mut flow: Option<Flow<'a>>,
-        records: &mut [Summary<'b>],
+        records: &mut [RecordSummary<'b>],
     ) {
-        records.sort_unstable_by(Summary::compare_order);
+        records.sort_unstable_by(RecordSummary::compare_order);
         let mut remaining = &*records;
         while let Some(simultaneous) = group_by_start(remaining).next()
             && simultaneous[0].start_ms < self.slice_ms.end
@@ -130,8 +130,8 @@ impl KeyJoin<'_> {
     /// Sets `flow` to the one that starts with the first of `records`. Counts the records of its head that are in the
     /// slice, and returns their number.
     #[inline(always)]
-    fn start_flow<'a>(&mut self, key: FlowKey, records: &[Summary<'a>], flow: &mut Option<Flow<'a>>) -> usize {
-        let (mut head, mut boundary) = (Head::default(), Boundary::new(key.is_tcp(), records[0].start_ms));
+    fn start_flow<'a>(&mut self, key: FlowKey, records: &[RecordSummary<'a>], flow: &mut Option<Flow<'a>>) -> usize {
+        let (mut head, mut boundary) = (FlowHead::default(), FlowBoundary::new(key.is_tcp(), records[0].start_ms));
         let (volumes, record_count) = self.read_head(key, &mut head, &mut boundary, records);
         let label = head.decide_label(key, volumes, self.labeller);
         let next_start_ms = records.get(record_count).map_or(self.lookahead_end_ms, |record| record.start_ms);
@@ -143,7 +143,7 @@ impl KeyJoin<'_> {
 
     /// Relabels `flow`, whose second side appears at the start of `records`, and moves the counters of that hour.
     #[cold]
-    fn join_late<'a>(&mut self, key: FlowKey, flow: &mut Flow<'a>, records: &[Summary<'a>]) {
+    fn join_late<'a>(&mut self, key: FlowKey, flow: &mut Flow<'a>, records: &[RecordSummary<'a>]) {
         let Some(mut pending_join) = flow.pending_join.take() else { return };
         self.read_head(key, &mut pending_join.head, &mut { flow.boundary }, records);
         let label = pending_join.head.decide_label(key, [0; 2], self.labeller);
@@ -160,9 +160,9 @@ impl KeyJoin<'_> {
     fn read_head<'a>(
         &self,
         key: FlowKey,
-        head: &mut Head<'a>,
-        boundary: &mut Boundary,
-        records: &[Summary<'a>],
+        head: &mut FlowHead<'a>,
+        boundary: &mut FlowBoundary,
+        records: &[RecordSummary<'a>],
     ) -> (HeadVolumes, usize) {
         let head_end_ms = records[0].start_ms + self.settings.join_window_ms;
         let (mut volumes, mut record_count, mut has_combined, mut at_slice_end) = ([0; 2], 0, false, None);
@@ -193,7 +193,7 @@ impl KeyJoin<'_> {
 
     /// Returns the volumes of the head with `records`, from the holders' measurements wherever there are any.
     #[cold]
-    fn apply_measured_volumes(&self, key: FlowKey, head_end_ms: u64, records: &[Summary]) -> HeadVolumes {
+    fn apply_measured_volumes(&self, key: FlowKey, head_end_ms: u64, records: &[RecordSummary]) -> HeadVolumes {
         let ranges = self.measured_heads.find_ranges(key, head_end_ms);
         let mut volumes = [0, 1].map(|side| ranges.iter().map(|(_, measured)| measured[side]).sum());
         for record in records {
@@ -205,12 +205,12 @@ impl KeyJoin<'_> {
     }
 
     #[inline(always)]
-    fn count_records<'a>(&mut self, flow: &mut Flow<'a>, records: &[Summary<'a>], starts_flow: bool) {
+    fn count_records<'a>(&mut self, flow: &mut Flow<'a>, records: &[RecordSummary<'a>], starts_flow: bool) {
         for (index, record) in records.iter().enumerate() {
             let is_first = starts_flow && index == 0;
             self.cells.add_record(record, flow.label, is_first);
             if let Some(pending_join) = &mut flow.pending_join {
-                let Summary { start_ms, byte_count, packet_count, origin, .. } = *record;
+                let RecordSummary { start_ms, byte_count, packet_count, origin, .. } = *record;
                 let counters =
                     Counters { bytes: byte_count.into(), packets: packet_count.into(), flows: is_first.into() };
                 pending_join.add_counters(start_ms, origin.get_link(), counters);

@@ -15,7 +15,7 @@ pub struct SlicePolicy {
 }
 
 /// A report row and its application.
-pub(crate) type ClassName = (String, String);
+pub(crate) type ClassKey = (String, String);
 
 /// The classes of one-sided and of overloaded flows, which come first in every table.
 const FIXED_CLASS_COUNT: usize = 2;
@@ -53,9 +53,9 @@ impl Label {
 /// The classes of all rule sets under which a joiner's flows were labelled.
 #[derive(Clone)]
 pub(crate) struct ClassTable {
-    names: Vec<ClassName>,
+    names: Vec<ClassKey>,
     /// Excludes the fixed classes.
-    indexes: BTreeMap<ClassName, u32>,
+    indexes: BTreeMap<ClassKey, u32>,
 }
 
 impl Default for ClassTable {
@@ -66,7 +66,7 @@ impl Default for ClassTable {
 }
 
 impl ClassTable {
-    pub fn names(&self) -> &[ClassName] {
+    pub fn names(&self) -> &[ClassKey] {
         &self.names
     }
 
@@ -75,12 +75,12 @@ impl ClassTable {
     }
 
     /// Adds the `names` of another table, and returns their indexes in this one.
-    pub fn import_names(&mut self, names: &[ClassName]) -> Vec<u32> {
+    pub fn import_names(&mut self, names: &[ClassKey]) -> Vec<u32> {
         let rule_classes = names.iter().skip(FIXED_CLASS_COUNT).map(|name| self.intern_name(name));
         (0..FIXED_CLASS_COUNT as u32).chain(rule_classes).collect()
     }
 
-    fn intern_name(&mut self, name: &ClassName) -> u32 {
+    fn intern_name(&mut self, name: &ClassKey) -> u32 {
         *self.indexes.entry(name.clone()).or_insert_with(|| {
             self.names.push(name.clone());
             self.names.len() as u32 - 1

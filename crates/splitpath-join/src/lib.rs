@@ -4,7 +4,6 @@
 //! gives the frames from all holders to a [`Joiner`], which turns them into totals. Both are pure and synchronous.
 
 mod accumulator;
-mod batch_join;
 mod boundary;
 mod checkpoint;
 mod clock_offset;
@@ -33,9 +32,10 @@ mod prefetch;
 #[cfg(feature = "reference-model")]
 pub mod reference_model;
 mod scatter;
-mod segment;
+mod scatter_buffer;
 mod slice_join;
 mod summary;
+mod tile_join;
 mod unmeasured_heads;
 
 pub use checkpoint::CheckpointParts;

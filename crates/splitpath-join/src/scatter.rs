@@ -1,6 +1,6 @@
 //! The holder's side: hashes each flow key once and serves the entries of any set of partitions.
 
-use crate::segment::{OpenSegment, Segment};
+use crate::scatter_buffer::{OpenScatterBuffer, ScatterBuffer};
 use crate::{JoinError, KeySet};
 use bytes::Bytes;
 use splitpath_record::{BlockEntry, BlockReader, PartitionSet, TapId};
@@ -12,8 +12,8 @@ pub struct Scatter {
     selected_keys: Option<Arc<KeySet>>,
     hot_key_entry_count: usize,
     slice_start_ms: Option<u64>,
-    open_segment: OpenSegment,
-    segments: Vec<Segment>,
+    open_scatter_buffer: OpenScatterBuffer,
+    scatter_buffers: Vec<ScatterBuffer>,
 }
 
 impl Scatter {
@@ -28,8 +28,8 @@ impl Scatter {
             selected_keys,
             hot_key_entry_count: usize::MAX,
             slice_start_ms: None,
-            open_segment: OpenSegment::new(hash_seed),
-            segments: Vec::new(),
+            open_scatter_buffer: OpenScatterBuffer::new(hash_seed),
+            scatter_buffers: Vec::new(),
         }
     }
 
@@ -54,7 +54,7 @@ impl Scatter {
         if !self.reserve_values(block.attributes().len(), server_names.len()) {
             return self.add_large_block(tap, &block, server_names);
         }
-        let OpenSegment { dictionaries, entries } = &mut self.open_segment;
+        let OpenScatterBuffer { dictionaries, entries } = &mut self.open_scatter_buffer;
         let attributes: Vec<u16> =
             block.attributes().iter().map(|value| dictionaries.intern_attributes(tap, value)).collect();
         let server_names = dictionaries.server_names.intern_values(server_names);
@@ -68,7 +68,7 @@ impl Scatter {
         )?)
     }
 
-    /// Adds a block whose dictionaries exceed one segment's, so each entry interns its own values.
+    /// Adds a block whose dictionaries exceed one scatter buffer's, so each entry interns its own values.
     #[cold]
     fn add_large_block(&mut self, tap: TapId, block: &BlockReader, server_names: &[&[u8]]) -> Result<(), JoinError> {
         Ok(block.for_each_entry(|entry| self.add_entry(tap, block, server_names, entry))?)
@@ -86,7 +86,7 @@ impl Scatter {
     #[inline(never)]
     fn add_entry(&mut self, tap: TapId, block: &BlockReader, server_names: &[&[u8]], entry: &BlockEntry) {
         self.reserve_values(entry.records().len(), entry.records().len());
-        let OpenSegment { dictionaries, entries } = &mut self.open_segment;
+        let OpenScatterBuffer { dictionaries, entries } = &mut self.open_scatter_buffer;
         entries.push_entry(entry, |record| {
             [
                 dictionaries.intern_attributes(tap, &block.attributes()[record.attributes_index as usize]),
@@ -96,24 +96,28 @@ impl Scatter {
     }
 
     pub fn finish(mut self) -> ScatteredChunk {
-        self.close_segment();
-        ScatteredChunk { slice_start_ms: self.slice_start_ms.unwrap_or_default(), segments: self.segments }
-    }
-
-    /// Starts a new segment if the open one is full. Returns whether the dictionaries then have capacity for the counts.
-    fn reserve_values(&mut self, attributes_count: usize, server_name_count: usize) -> bool {
-        let has_capacity = |segment: &OpenSegment| segment.has_capacity_for(attributes_count, server_name_count);
-        if !has_capacity(&self.open_segment) {
-            self.close_segment();
+        self.close_scatter_buffer();
+        ScatteredChunk {
+            slice_start_ms: self.slice_start_ms.unwrap_or_default(),
+            scatter_buffers: self.scatter_buffers,
         }
-        has_capacity(&self.open_segment)
     }
 
-    fn close_segment(&mut self) {
-        if !self.open_segment.is_empty() {
-            let next_segment = OpenSegment::new(self.hash_seed);
-            let segment = std::mem::replace(&mut self.open_segment, next_segment);
-            self.segments.push(segment.sort_by_partition(self.hot_key_entry_count));
+    /// Starts a new scatter buffer if the open one is full. Returns whether the dictionaries then have capacity for the counts.
+    fn reserve_values(&mut self, attributes_count: usize, server_name_count: usize) -> bool {
+        let has_capacity =
+            |scatter_buffer: &OpenScatterBuffer| scatter_buffer.has_capacity_for(attributes_count, server_name_count);
+        if !has_capacity(&self.open_scatter_buffer) {
+            self.close_scatter_buffer();
+        }
+        has_capacity(&self.open_scatter_buffer)
+    }
+
+    fn close_scatter_buffer(&mut self) {
+        if !self.open_scatter_buffer.is_empty() {
+            let next_scatter_buffer = OpenScatterBuffer::new(self.hash_seed);
+            let scatter_buffer = std::mem::replace(&mut self.open_scatter_buffer, next_scatter_buffer);
+            self.scatter_buffers.push(scatter_buffer.sort_by_partition(self.hot_key_entry_count));
         }
     }
 }
@@ -121,22 +125,28 @@ impl Scatter {
 /// The records of some blocks of one slice, indexed by partition.
 pub struct ScatteredChunk {
     slice_start_ms: u64,
-    segments: Vec<Segment>,
+    scatter_buffers: Vec<ScatterBuffer>,
 }
 
 impl ScatteredChunk {
     /// Returns frames with all records of `partitions`. Any concatenation of frames is an input of a `Joiner`.
     pub fn extract(&self, partitions: &PartitionSet) -> Vec<Bytes> {
-        self.segments.iter().filter_map(|segment| segment.write_frame(self.slice_start_ms, partitions)).collect()
+        self.scatter_buffers
+            .iter()
+            .filter_map(|scatter_buffer| scatter_buffer.write_frame(self.slice_start_ms, partitions))
+            .collect()
     }
 
     /// Returns about the size of what `extract` returns for `partitions`. The excess is less than the dictionaries.
     pub fn estimate_bytes(&self, partitions: &PartitionSet) -> usize {
-        self.segments.iter().map(|segment| segment.estimate_frame_bytes(segment.count_entries(partitions))).sum()
+        self.scatter_buffers
+            .iter()
+            .map(|scatter_buffer| scatter_buffer.estimate_frame_bytes(scatter_buffer.count_entries(partitions)))
+            .sum()
     }
 
     /// Returns the approximate number of bytes that the chunk occupies.
     pub fn memory_bytes(&self) -> usize {
-        self.segments.iter().map(Segment::memory_bytes).sum()
+        self.scatter_buffers.iter().map(ScatterBuffer::memory_bytes).sum()
     }
 }

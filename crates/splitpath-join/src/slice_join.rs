@@ -1,8 +1,7 @@
-//! Joins one slice, in batches of partitions that the threads take in turn.
+//! Joins one slice, in tiles of partitions that the threads take in turn.
 
 use crate::accumulator::Accumulator;
-use crate::batch_join::{BatchJoin, BatchOutput};
-use crate::frame::Frame;
+use crate::frame::IndexedFrame;
 use crate::head_volumes::MeasuredHeads;
 use crate::key::PARTITIONS_PER_GROUP;
 use crate::key_join::KeyJoin;
@@ -10,11 +9,12 @@ use crate::label::Labeller;
 use crate::live_flows::{FlowRun, RunBuilder};
 use crate::parallel::map_in_parallel;
 use crate::summary::OriginTable;
+use crate::tile_join::{TileJoin, TileOutput};
 use splitpath_record::{JoinSettings, PARTITION_COUNT};
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-pub(crate) const MAX_BATCH_ENTRY_COUNT: usize = 8192;
+pub(crate) const MAX_TILE_ENTRY_COUNT: usize = 8192;
 /// The number of split flows per slice and link from which clock offsets are estimated.
 const CLOCK_SAMPLES_PER_LINK: usize = 256;
 
@@ -24,22 +24,22 @@ pub(crate) struct SliceJoin<'a> {
     pub hash_seed: u64,
     pub slice_ms: Range<u64>,
     /// The slice, and then its lookahead. Their names are resolved.
-    pub frames: &'a [Frame],
+    pub frames: &'a [IndexedFrame],
     pub measured_heads: &'a MeasuredHeads,
     pub live_flows: &'a BTreeMap<u16, Vec<FlowRun>>,
 }
 
 impl SliceJoin<'_> {
-    /// Counts the slice in `accumulator`, with a thread for each of `labellers`. Returns each batch's group and output.
-    pub fn join_batches(&self, labellers: &mut [Labeller], accumulator: &mut Accumulator) -> Vec<(u16, BatchOutput)> {
+    /// Counts the slice in `accumulator`, with a thread for each of `labellers`. Returns each tile's group and output.
+    pub fn join_tiles(&self, labellers: &mut [Labeller], accumulator: &mut Accumulator) -> Vec<(u16, TileOutput)> {
         let origins = OriginTable::new(self.frames, |tap, attributes| {
             let half_match =
                 labellers[0].match_half(attributes.protocol, attributes.app_protocol, attributes.content_type);
             (half_match, accumulator.find_row((tap, attributes.direction)))
         });
-        let (decoders, batches) = (origins.create_decoders(self.hash_seed), self.list_batches());
-        let max_split_flow_count = (CLOCK_SAMPLES_PER_LINK * accumulator.link_count()).div_ceil(batches.len());
-        let matrices = accumulator.get_matrices(labellers.len().min(batches.len()));
+        let (decoders, tiles) = (origins.create_decoders(self.hash_seed), self.list_tiles());
+        let max_split_flow_count = (CLOCK_SAMPLES_PER_LINK * accumulator.link_count()).div_ceil(tiles.len());
+        let matrices = accumulator.get_matrices(labellers.len().min(tiles.len()));
         let create_thread_state = |(labeller, cells)| {
             let key_join = KeyJoin {
                 settings: self.settings,
@@ -50,22 +50,22 @@ impl SliceJoin<'_> {
                 cells,
                 new_runs: [self.slice_ms.start; _].map(RunBuilder::new),
             };
-            BatchJoin::new(key_join, self.frames, &decoders, max_split_flow_count)
+            TileJoin::new(key_join, self.frames, &decoders, max_split_flow_count)
         };
         let mut states: Vec<_> = labellers.iter_mut().zip(matrices).map(create_thread_state).collect();
-        map_in_parallel(&mut states, batches.into_iter(), |state, partitions| {
+        map_in_parallel(&mut states, tiles.into_iter(), |state, partitions| {
             let group = partitions.start / PARTITIONS_PER_GROUP;
-            (group, state.join_batch(partitions, self.live_flows.get(&group).map_or(&[], Vec::as_slice)))
+            (group, state.join_tile(partitions, self.live_flows.get(&group).map_or(&[], Vec::as_slice)))
         })
     }
 
-    /// Returns the partitions of each batch that has entries. All batches have one width: a power of two, at most a group.
-    fn list_batches(&self) -> Vec<Range<u16>> {
+    /// Returns the partitions of each tile that has entries. All tiles have one width: a power of two, at most a group.
+    fn list_tiles(&self) -> Vec<Range<u16>> {
         let frames = || self.frames.iter().take_while(|frame| frame.slice_start_ms < self.slice_ms.end);
-        let entry_count: usize = frames().map(Frame::entry_count).sum();
+        let entry_count: usize = frames().map(IndexedFrame::entry_count).sum();
         let partition_count = frames().map(|frame| frame.owned_partitions.len()).max().unwrap_or_default();
         let width_log2 =
-            (MAX_BATCH_ENTRY_COUNT * partition_count / entry_count).clamp(1, PARTITIONS_PER_GROUP.into()).ilog2();
+            (MAX_TILE_ENTRY_COUNT * partition_count / entry_count).clamp(1, PARTITIONS_PER_GROUP.into()).ilog2();
         let mut has_entries = vec![false; usize::from(PARTITION_COUNT >> width_log2)];
         for (partition, _) in frames().flat_map(|frame| &frame.partitions) {
             has_entries[usize::from(partition >> width_log2)] = true;

@@ -1,7 +1,7 @@
 //! Decoded records, and the values that are derived once per dictionary entry of a frame.
 
-use crate::entry::Entry;
-use crate::frame::{Frame, decode_attributes};
+use crate::entry::FrameEntry;
+use crate::frame::{IndexedFrame, decode_attributes};
 use crate::names::{ResolvedName, compute_name_digest};
 use crate::prefetch::prefetch_element;
 use hashbrown::HashMap;
@@ -55,7 +55,7 @@ impl Origin<'_> {
 
 /// The distinct origins of some frames. The frames of one tap share most, so they stay in the cache.
 pub(crate) struct OriginTable<'a> {
-    frames: &'a [Frame],
+    frames: &'a [IndexedFrame],
     origins: Vec<Origin<'a>>,
     /// The index in `origins` of each dictionary value of each frame.
     indexes: Vec<usize>,
@@ -63,7 +63,7 @@ pub(crate) struct OriginTable<'a> {
 
 impl<'a> OriginTable<'a> {
     /// `resolve` returns the `half_match` and the `row_offset` of an origin.
-    pub fn new(frames: &'a [Frame], mut resolve: impl FnMut(TapId, &Attributes) -> (HalfMatch, usize)) -> Self {
+    pub fn new(frames: &'a [IndexedFrame], mut resolve: impl FnMut(TapId, &Attributes) -> (HalfMatch, usize)) -> Self {
         let (mut origins, mut known_indexes) = (Vec::new(), HashMap::new());
         let mut add_origin = |encoded| {
             let (tap, attributes) = decode_attributes(encoded).expect("the frame was validated");
@@ -76,7 +76,7 @@ impl<'a> OriginTable<'a> {
             origins.push(Origin { half_match, row_offset, tap, side_flags, declared_servers, attributes });
             origins.len() - 1
         };
-        let values = frames.iter().flat_map(Frame::iter_attributes);
+        let values = frames.iter().flat_map(IndexedFrame::iter_attributes);
         let indexes =
             values.map(|encoded| *known_indexes.entry(encoded).or_insert_with(|| add_origin(encoded))).collect();
         Self { frames, origins, indexes }
@@ -102,17 +102,17 @@ pub(crate) struct RecordDecoder<'a> {
     origins: Box<[&'a Origin<'a>]>,
     /// Empty if the frame's names are not resolved.
     names: &'a [ResolvedName],
-    frame: &'a Frame,
+    frame: &'a IndexedFrame,
     hash_seed: u64,
 }
 
 impl RecordDecoder<'_> {
     #[inline(always)]
-    pub fn decode_record(&self, entry: Entry, record_index: usize) -> Summary<'_> {
+    pub fn decode_record(&self, entry: FrameEntry, record_index: usize) -> RecordSummary<'_> {
         let record: BlockRecord = entry.decode_record(record_index);
         let origin = self.origins[record.attributes_index as usize];
         let start_ms = self.slice_start_ms + u64::from(record.start_offset_ms);
-        Summary {
+        RecordSummary {
             start_ms,
             end_ms: start_ms + u64::from(record.duration_ms),
             byte_count: record.byte_count,
@@ -128,7 +128,7 @@ impl RecordDecoder<'_> {
 
     /// Appends the records of `entry` to `output`.
     #[inline(always)]
-    pub fn append_records<'a>(&'a self, entry: Entry, output: &mut Vec<Summary<'a>>) {
+    pub fn append_records<'a>(&'a self, entry: FrameEntry, output: &mut Vec<RecordSummary<'a>>) {
         // The second side is usually the client, which starts first, so this order leaves less to sort.
         output.push(self.decode_record(entry, entry.shape().record_count() - 1));
         if entry.shape().record_count() == 2 {
@@ -137,7 +137,7 @@ impl RecordDecoder<'_> {
     }
 
     #[inline(always)]
-    pub fn prefetch_names(&self, entry: Entry) {
+    pub fn prefetch_names(&self, entry: FrameEntry) {
         for [_, server_name_index] in entry.get_dictionary_indexes() {
             prefetch_element(self.names, server_name_index.into());
         }
@@ -181,7 +181,7 @@ impl<'a> FrameName<'a> {
 
 /// A decoded record without its key.
 #[derive(Clone, Copy)]
-pub(crate) struct Summary<'a> {
+pub(crate) struct RecordSummary<'a> {
     pub start_ms: u64,
     pub end_ms: u64,
     pub byte_count: u64,
@@ -194,7 +194,7 @@ pub(crate) struct Summary<'a> {
     is_second_side: bool,
 }
 
-impl<'a> Summary<'a> {
+impl<'a> RecordSummary<'a> {
     #[inline(always)]
     pub fn side(&self) -> usize {
         self.is_second_side.into()
@@ -223,7 +223,7 @@ impl<'a> Summary<'a> {
     }
 }
 
-/// Takes no `Summary`, which the caller would have to keep in memory. Reads the names only if both records have one.
+/// Takes no `RecordSummary`, which the caller would have to keep in memory. Reads the names only if both records have one.
 #[inline(never)]
 fn compare_simultaneous(left: &Origin, left_name: FrameName, right: &Origin, right_name: FrameName) -> Ordering {
     let name_order = match [left_name, right_name].map(FrameName::is_empty) {
@@ -234,6 +234,8 @@ fn compare_simultaneous(left: &Origin, left_name: FrameName, right: &Origin, rig
 }
 
 #[inline(always)]
-pub(crate) fn group_by_start<'a, 'b>(records: &'b [Summary<'a>]) -> impl Iterator<Item = &'b [Summary<'a>]> {
+pub(crate) fn group_by_start<'a, 'b>(
+    records: &'b [RecordSummary<'a>],
+) -> impl Iterator<Item = &'b [RecordSummary<'a>]> {
     records.chunk_by(|left, right| left.start_ms == right.start_ms)
 }

@@ -1,11 +1,11 @@
 //! Finds the heads that end within a combined record. Flow boundaries need no lookahead, so they are known as soon as
 //! all input of a slice has arrived.
 
-use crate::boundary::Boundary;
+use crate::boundary::FlowBoundary;
 use crate::flow::Flow;
-use crate::frame::Frame;
+use crate::frame::IndexedFrame;
 use crate::key::FlowKey;
-use crate::summary::{OriginTable, Summary, group_by_start};
+use crate::summary::{OriginTable, RecordSummary, group_by_start};
 use crate::{HeadRange, JoinInput, Joiner, KeySet};
 use splitpath_record::time::SLICE_MS;
 use std::collections::BTreeMap;
@@ -18,11 +18,11 @@ impl Joiner {
         if keys.is_empty() {
             return Vec::new();
         }
-        let frames: Vec<Frame> =
+        let frames: Vec<IndexedFrame> =
             self.frames.iter().chain(&input.frames).filter_map(|frame| frame.select_keys(&keys)).collect();
         let origins = OriginTable::new(&frames, |_, _| Default::default());
         let decoders = origins.create_decoders(self.hash_seed);
-        let mut records_by_key = BTreeMap::<FlowKey, Vec<Summary>>::new();
+        let mut records_by_key = BTreeMap::<FlowKey, Vec<RecordSummary>>::new();
         for (frame, decoder) in frames.iter().zip(&decoders) {
             frame
                 .iter_entries()
@@ -33,7 +33,7 @@ impl Joiner {
         let input_end_ms = frames.iter().map(|frame| frame.slice_start_ms + SLICE_MS).max().unwrap_or_default();
         let mut heads = Vec::new();
         for (key, mut records) in records_by_key {
-            records.sort_unstable_by(Summary::compare_order);
+            records.sort_unstable_by(RecordSummary::compare_order);
             let flows_ms = self.find_unmeasured_flows(live_flows.get(&key).map(|flow| flow.boundary), &records);
             heads.extend(flows_ms.into_iter().map(|flow_ms| HeadRange {
                 key: key.as_bytes().to_vec(),
@@ -47,7 +47,7 @@ impl Joiner {
     }
 
     /// Returns the starts of the head's records for each new flow whose head ends within a new combined record.
-    fn find_unmeasured_flows(&self, mut flow: Option<Boundary>, records: &[Summary]) -> Vec<Range<u64>> {
+    fn find_unmeasured_flows(&self, mut flow: Option<FlowBoundary>, records: &[RecordSummary]) -> Vec<Range<u64>> {
         let mut heads: Vec<(Range<u64>, bool)> = Vec::new();
         for simultaneous in group_by_start(records) {
             let start_ms = simultaneous[0].start_ms;
@@ -57,7 +57,10 @@ impl Joiner {
                     previous_ms.end = previous_ms.end.min(start_ms);
                 }
                 heads.push((start_ms..start_ms + self.settings.join_window_ms + 1, false));
-                Boundary::new(simultaneous[0].origin.attributes.protocol == splitpath_record::protocol::TCP, start_ms)
+                FlowBoundary::new(
+                    simultaneous[0].origin.attributes.protocol == splitpath_record::protocol::TCP,
+                    start_ms,
+                )
             });
             simultaneous.iter().for_each(|record| flow.add_record(record));
             if let Some((head_ms, is_unmeasured)) = heads.last_mut()

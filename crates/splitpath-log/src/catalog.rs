@@ -1,6 +1,6 @@
 //! What the log knows in memory about its segments and streams.
 
-use crate::frame::{Entry, FrameBounds};
+use crate::frame::{FrameBounds, LogEntry};
 use crate::index::{SegmentIndex, SegmentSummary, StreamSummary};
 use crate::inventory::StreamInventory;
 use crate::segment::SegmentId;
@@ -88,7 +88,7 @@ pub(crate) struct StreamState {
 }
 
 #[derive(Default)]
-pub(crate) struct Catalog {
+pub(crate) struct SegmentCatalog {
     pub segments: BTreeMap<SegmentId, Segment>,
     pub streams: BTreeMap<StreamId, StreamState>,
     /// The segments with expired batches that have not been considered for deletion yet.
@@ -101,7 +101,7 @@ pub(crate) struct Catalog {
     pub changes: watch::Sender<()>,
 }
 
-impl Catalog {
+impl SegmentCatalog {
     pub fn describe_streams(&self) -> BTreeMap<StreamId, StreamInventory> {
         let describe_stream = |state: &StreamState| StreamInventory {
             held: state.held.clone(),
@@ -174,13 +174,13 @@ impl Catalog {
     }
 
     /// Indexes a synced frame of the active segment.
-    pub fn add_frame(&mut self, id: SegmentId, entry: &Entry, bounds: FrameBounds) {
+    pub fn add_frame(&mut self, id: SegmentId, entry: &LogEntry, bounds: FrameBounds) {
         let segment = self.segments.entry(id).or_insert_with(|| Segment::IndexInMemory(Box::default()));
         let Segment::IndexInMemory(index) = segment else { unreachable!("a sealed segment is never appended to") };
         index.add_frame(entry, bounds);
         match entry {
-            Entry::SavedPrefix { stream, prefix } => self.add_stored_prefix(id, *stream, prefix),
-            &Entry::Batch { stream, sequence, ref header } => {
+            LogEntry::SavedPrefix { stream, prefix } => self.add_stored_prefix(id, *stream, prefix),
+            &LogEntry::Batch { stream, sequence, ref header } => {
                 let state = self.streams.entry(stream).or_default();
                 if sequence != state.held.get_bounds().end || sequence < state.saved_prefix.batch_count {
                     self.changes.send_replace(());

@@ -31,14 +31,14 @@ impl Shared {
             segments.map(|(id, _)| *id).filter(is_known).collect()
         };
         // Empty segments go first, because moving batches needs free space.
-        empty_segments.into_iter().try_for_each(|id| self.vacate_segment(id, &expiry.unsealed_streams))?;
+        empty_segments.into_iter().try_for_each(|id| self.compact_segment(id, &expiry.unsealed_streams))?;
         let shrunk_segments: BTreeSet<_> = {
             let catalog = catalog.read();
             &catalog.shrunk_segments - &catalog.unreadable_segments
         };
         for id in shrunk_segments {
             if self.is_mostly_expired(id)? {
-                self.vacate_segment(id, &expiry.unsealed_streams)?;
+                self.compact_segment(id, &expiry.unsealed_streams)?;
             }
             catalog.write().shrunk_segments.remove(&id);
         }
@@ -60,7 +60,7 @@ impl Shared {
     }
 
     /// Appends the held batches of segment `id` and the prefixes of `unsealed_streams` again, then deletes it.
-    fn vacate_segment(&self, id: SegmentId, unsealed_streams: &[StreamId]) -> Result<()> {
+    fn compact_segment(&self, id: SegmentId, unsealed_streams: &[StreamId]) -> Result<()> {
         self.writer.lock().close_segment(id);
         for (stream, mut unmoved) in self.list_held(id) {
             while !unmoved.is_empty() {

@@ -10,13 +10,13 @@ use splitpath_runtime::{PermanentError, get_limits};
 pub(crate) const MARKER_BYTES: usize = 8;
 
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) enum Entry {
+pub(crate) enum LogEntry {
     Batch { stream: StreamId, sequence: u64, header: BatchHeader },
     SavedPrefix { stream: StreamId, prefix: SavedPrefix },
 }
 
 /// Like [`decode_checked`], for the entries of one format version.
-pub(crate) type EntryDecoder = fn(&[u8]) -> Option<(Entry, usize)>;
+pub(crate) type EntryDecoder = fn(&[u8]) -> Option<(LogEntry, usize)>;
 
 /// The offsets of a frame in its segment.
 #[derive(Clone, Copy, Debug)]
@@ -31,7 +31,7 @@ pub fn validate_batch(batch: &Batch) -> Result<()> {
     let (length, max_length) = (batch.payload.len(), get_limits().max_batch_bytes);
     if length > max_length {
         let cause = format!("a batch of {length} bytes exceeds the limit of {max_length}");
-        return Err(PermanentError { cause, remedy: "run the same release on the tap and the nodes" }.into());
+        return Err(PermanentError { cause, hint: "run the same release on the tap and the nodes" }.into());
     }
     ensure!(
         verify_blocks(&batch.header, &batch.payload) == Some(length),
@@ -65,11 +65,11 @@ pub(crate) fn decode_checked<'a, T: Deserialize<'a>>(content: &'a [u8]) -> Optio
 }
 
 /// Returns the bytes of a frame that precede its payload.
-pub(crate) fn encode_frame_head(marker: u64, entry: &Entry) -> Vec<u8> {
-    let mut head = Vec::with_capacity(256);
-    head.extend(marker.to_le_bytes());
-    encode_checked(entry, &mut head);
-    head
+pub(crate) fn encode_frame_header(marker: u64, entry: &LogEntry) -> Vec<u8> {
+    let mut header = Vec::with_capacity(256);
+    header.extend(marker.to_le_bytes());
+    encode_checked(entry, &mut header);
+    header
 }
 
 /// Decodes the frame at offset `start` of `content`. Returns `None` unless it is complete and intact.
@@ -78,12 +78,12 @@ pub(crate) fn decode_frame(
     decode_entry: EntryDecoder,
     content: &[u8],
     start: usize,
-) -> Option<(Entry, FrameBounds)> {
+) -> Option<(LogEntry, FrameBounds)> {
     let (entry, entry_length) = decode_entry(content[start..].strip_prefix(&marker.to_le_bytes())?)?;
     let payload_start = start + MARKER_BYTES + entry_length;
     let end = match &entry {
-        Entry::Batch { header, .. } => payload_start + verify_blocks(header, &content[payload_start..])?,
-        Entry::SavedPrefix { .. } => payload_start,
+        LogEntry::Batch { header, .. } => payload_start + verify_blocks(header, &content[payload_start..])?,
+        LogEntry::SavedPrefix { .. } => payload_start,
     };
     Some((entry, FrameBounds { start: start as u64, payload_start: payload_start as u64, end: end as u64 }))
 }
@@ -93,7 +93,7 @@ pub(crate) fn scan_frames(
     marker: u64,
     decode_entry: EntryDecoder,
     content: &[u8],
-) -> impl Iterator<Item = (Entry, FrameBounds)> {
+) -> impl Iterator<Item = (LogEntry, FrameBounds)> {
     let mut offset = 0;
     std::iter::from_fn(move || {
         loop {

@@ -3,7 +3,7 @@
 //! Rows have the same encoding in memory and on disk, and a query decodes only the sections that it asks for. An
 //! index file is derived data: it is checksummed but not synced, and is rebuilt from its segment if it is damaged.
 
-use crate::frame::{Entry, FrameBounds, decode_checked, encode_checked, encode_value};
+use crate::frame::{FrameBounds, LogEntry, decode_checked, encode_checked, encode_value};
 use anyhow::{Context, Result, ensure};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -21,7 +21,7 @@ const MAX_SECTION_COUNT: usize = 1 << 14;
 
 /// Each row of a section is a sequence number and a value of the type named here.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) enum Section {
+pub(crate) enum IndexSection {
     /// [`FrameRow`], for every batch.
     Frames,
     /// [`QualityRow`], for each time range in which a batch reports defects.
@@ -36,7 +36,7 @@ pub(crate) type QualityRow = DatedQuality;
 /// The offset and description of a block.
 pub(crate) type BlockRow = (u64, BlockInfo);
 
-pub(crate) type SectionKey = (StreamId, Section);
+pub(crate) type SectionKey = (StreamId, IndexSection);
 
 /// What a segment holds of one stream. It stays in memory while the segment exists.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,13 +52,13 @@ pub(crate) struct StreamSummary {
 
 impl StreamSummary {
     /// Returns false if the segment certainly has no row in `sections`, which are all of one kind.
-    pub fn may_have_rows(&self, sections: &RangeInclusive<Section>) -> bool {
+    pub fn may_have_rows(&self, sections: &RangeInclusive<IndexSection>) -> bool {
         match *sections.start() {
-            Section::Frames => true,
-            Section::Quality => self.has_quality_rows,
-            Section::Slice(start_ms) => self
-                .slice_bounds_ms
-                .is_some_and(|(first_ms, last_ms)| start_ms <= last_ms && Section::Slice(first_ms) <= *sections.end()),
+            IndexSection::Frames => true,
+            IndexSection::Quality => self.has_quality_rows,
+            IndexSection::Slice(start_ms) => self.slice_bounds_ms.is_some_and(|(first_ms, last_ms)| {
+                start_ms <= last_ms && IndexSection::Slice(first_ms) <= *sections.end()
+            }),
         }
     }
 }
@@ -91,11 +91,11 @@ struct SectionInfo {
 }
 
 impl SegmentIndex {
-    pub fn add_frame(&mut self, entry: &Entry, bounds: FrameBounds) {
+    pub fn add_frame(&mut self, entry: &LogEntry, bounds: FrameBounds) {
         self.summary.length = bounds.end;
         match entry {
-            Entry::Batch { stream, sequence, header } => self.add_batch(*stream, *sequence, header, bounds),
-            Entry::SavedPrefix { stream, prefix } => {
+            LogEntry::Batch { stream, sequence, header } => self.add_batch(*stream, *sequence, header, bounds),
+            LogEntry::SavedPrefix { stream, prefix } => {
                 let longest = self.summary.saved_prefixes.entry(*stream).or_default();
                 if prefix.batch_count >= longest.batch_count {
                     longest.clone_from(prefix);
@@ -122,13 +122,13 @@ impl SegmentIndex {
         }
         indexed.insert_range(sequence..sequence + 1);
         summary.block_count += header.blocks.len() as u64;
-        self.add_row::<FrameRow>((stream, Section::Frames), sequence, (bounds.start, bounds.end - bounds.start));
+        self.add_row::<FrameRow>((stream, IndexSection::Frames), sequence, (bounds.start, bounds.end - bounds.start));
         for dated in &header.quality {
-            self.add_row::<&QualityRow>((stream, Section::Quality), sequence, dated);
+            self.add_row::<&QualityRow>((stream, IndexSection::Quality), sequence, dated);
         }
         let mut offset = bounds.payload_start;
         for info in &header.blocks {
-            self.add_row::<BlockRow>((stream, Section::Slice(info.slice_start_ms)), sequence, (offset, *info));
+            self.add_row::<BlockRow>((stream, IndexSection::Slice(info.slice_start_ms)), sequence, (offset, *info));
             offset += u64::from(info.length);
         }
     }
@@ -175,27 +175,27 @@ pub(crate) struct IndexFile {
     pub length: u64,
     file: Arc<dyn File>,
     table: Vec<SectionInfo>,
-    head_length: usize,
+    header_length: usize,
 }
 
 impl IndexFile {
     pub fn open(disk: &dyn Disk, path: &Path) -> Result<Self> {
         let file = disk.open_file(path, OpenMode::Existing)?;
         let length = file.get_length()?;
-        let head_length =
+        let header_length =
             framing::get_frame_length(&file.read_at(0, framing::PREFIX_BYTES)?).unwrap_or(0).min(length as usize);
         let ((summary, table), _): ((_, Vec<SectionInfo>), _) =
-            decode_checked(&file.read_at(0, head_length)?).context("the index head fails its checksum")?;
-        let expected_length = (head_length + sum_lengths(&table)) as u64;
+            decode_checked(&file.read_at(0, header_length)?).context("the index header fails its checksum")?;
+        let expected_length = (header_length + sum_lengths(&table)) as u64;
         ensure!(length == expected_length, "the index has {length} bytes, expected {expected_length}");
-        Ok(Self { summary, length, file, table, head_length })
+        Ok(Self { summary, length, file, table, header_length })
     }
 
     /// Returns the concatenated rows of the sections in `keys`.
     pub fn read_sections(&self, keys: RangeInclusive<SectionKey>) -> Result<Vec<u8>> {
         let (skipped, rest) = self.table.split_at(self.table.partition_point(|info| info.key < *keys.start()));
         let selected = &rest[..rest.partition_point(|info| info.key <= *keys.end())];
-        let content = self.file.read_at((self.head_length + sum_lengths(skipped)) as u64, sum_lengths(selected))?;
+        let content = self.file.read_at((self.header_length + sum_lengths(skipped)) as u64, sum_lengths(selected))?;
         let mut unverified = content.as_slice();
         for info in selected {
             let rows;

@@ -2,7 +2,7 @@
 //!
 //! Such a segment is read in place until it expires, because a rewrite would take hours. Its index is converted at start.
 
-use crate::frame::{Entry, EntryDecoder, FrameBounds, decode_checked};
+use crate::frame::{EntryDecoder, FrameBounds, LogEntry, decode_checked};
 use crate::index::{SegmentIndex, decode_rows};
 use crate::segment::{LEGACY_FORMAT_VERSION, SegmentDirectory, SegmentId};
 use serde::Deserialize;
@@ -45,7 +45,7 @@ struct IndexedBatch {
     blocks: BTreeMap<u64, BlockInfoV1>,
 }
 
-impl From<EntryV1> for Entry {
+impl From<EntryV1> for LogEntry {
     fn from(old: EntryV1) -> Self {
         match old {
             EntryV1::Batch { stream, sequence, header } => Self::Batch { stream, sequence, header: header.into() },
@@ -64,9 +64,9 @@ pub(crate) fn get_entry_decoder(segment: SegmentId) -> EntryDecoder {
 /// Returns the converted index of `segment`, if it has an intact one of version 1.
 pub(crate) fn convert_index(directory: &SegmentDirectory, segment: SegmentId) -> Option<SegmentIndex> {
     let content = directory.disk.read_file(&directory.get_versioned_index_path(segment, LEGACY_FORMAT_VERSION)).ok()?;
-    let (head, head_length) = decode_checked::<IndexHeadV1>(&content)?;
-    let (mut unread, mut batches) = (&content[head_length..], BTreeMap::<_, BTreeMap<_, IndexedBatch>>::new());
-    for (stream, section, length, checksum) in head.sections {
+    let (header, header_length) = decode_checked::<IndexHeadV1>(&content)?;
+    let (mut unread, mut batches) = (&content[header_length..], BTreeMap::<_, BTreeMap<_, IndexedBatch>>::new());
+    for (stream, section, length, checksum) in header.sections {
         let rows = unread.split_off(..length as usize).filter(|rows| crc32fast::hash(rows) == checksum)?;
         let batches = batches.entry(stream).or_default();
         match section {
@@ -88,7 +88,7 @@ pub(crate) fn convert_index(directory: &SegmentDirectory, segment: SegmentId) ->
             index.add_frame(&EntryV1::Batch { stream, sequence, header }.into(), bounds);
         }
     }
-    index.summary.length = head.length;
-    index.summary.saved_prefixes.extend(head.saved_prefixes.into_iter().map(|(stream, old)| (stream, old.into())));
+    index.summary.length = header.length;
+    index.summary.saved_prefixes.extend(header.saved_prefixes.into_iter().map(|(stream, old)| (stream, old.into())));
     Some(index)
 }

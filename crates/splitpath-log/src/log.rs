@@ -3,7 +3,7 @@
 use crate::catalog::Segment;
 use crate::inventory::StreamInventory;
 use crate::options::LogOptions;
-use crate::reader::{Reader, StoredBlock, UnreadableSegment};
+use crate::reader::{BatchReader, StoredBlock, UnreadableSegment};
 use crate::recovery::{load_catalog, scan_segment};
 use crate::requests::Append;
 use crate::requests::Expiry;
@@ -31,13 +31,13 @@ const BATCH_OVERHEAD_BYTES: usize = 1024;
 struct Queue {
     appends: Vec<Append>,
     waiters: Vec<oneshot::Sender<Result<(), String>>>,
-    byte_count: usize,
+    size_bytes: usize,
     has_committer: bool,
 }
 
 pub(crate) struct Shared {
     environment: Environment,
-    pub reader: Reader,
+    pub reader: BatchReader,
     /// Locked before the catalog, and by whatever adds, replaces or removes a segment.
     pub writer: Mutex<Writer>,
     queue: Mutex<Queue>,
@@ -64,7 +64,7 @@ impl Log {
         let catalog = catalog.await.with_context(|| format!("cannot open the log in {}", directory.path.display()))?;
         let catalog = Arc::new(RwLock::new(catalog));
         let writer = Writer::new(directory.clone(), catalog.clone(), environment.host.clone()).into();
-        let reader = Reader { directory, catalog };
+        let reader = BatchReader { directory, catalog };
         Ok(Self {
             shared: Arc::new(Shared { environment, reader, writer, queue: Mutex::default(), damage_count: 0.into() }),
         })
@@ -76,11 +76,11 @@ impl Log {
         let had_committer = {
             let mut queue = self.shared.queue.lock();
             anyhow::ensure!(
-                queue.byte_count < MAX_QUEUED_BYTES,
+                queue.size_bytes < MAX_QUEUED_BYTES,
                 "the disk is too slow: {} bytes wait to be written",
-                queue.byte_count
+                queue.size_bytes
             );
-            queue.byte_count +=
+            queue.size_bytes +=
                 append.batches.iter().map(|(_, batch)| BATCH_OVERHEAD_BYTES + batch.payload.len()).sum::<usize>();
             queue.appends.push(append);
             queue.waiters.push(sender);
@@ -242,7 +242,10 @@ impl Log {
         self.run_query(move |reader| reader.read_batches(stream, &sequences, max_bytes)).await
     }
 
-    async fn run_query<T: Send + 'static>(&self, query: impl Fn(&Reader) -> Result<T> + Send + 'static) -> Result<T> {
+    async fn run_query<T: Send + 'static>(
+        &self,
+        query: impl Fn(&BatchReader) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
         self.run_blocking(move |shared| shared.retry_after_rebuilds(|| query(&shared.reader))).await
     }
 
@@ -274,7 +277,7 @@ impl Shared {
 
     /// Scans segment `id` again. Its damaged batches are then no longer held, so that repair can replace them.
     fn rebuild_index(&self, id: SegmentId) -> Result<()> {
-        let Reader { directory, catalog } = &self.reader;
+        let BatchReader { directory, catalog } = &self.reader;
         self.writer.lock().close_segment(id);
         let Some(length) = catalog.read().segments.get(&id).map(Segment::get_length) else { return Ok(()) };
         let scan = match directory.disk.open_file(&directory.get_segment_path(id), OpenMode::Existing) {

@@ -1,8 +1,8 @@
 //! Blocking index queries and checksummed reads. No file stays open between calls.
 
-use crate::catalog::{Catalog, Segment};
-use crate::frame::{Entry, decode_frame};
-use crate::index::{BlockRow, FrameRow, IndexFile, QualityRow, Section, decode_rows};
+use crate::catalog::{Segment, SegmentCatalog};
+use crate::frame::{LogEntry, decode_frame};
+use crate::index::{BlockRow, FrameRow, IndexFile, IndexSection, QualityRow, decode_rows};
 use crate::legacy::get_entry_decoder;
 use crate::segment::{SegmentDirectory, SegmentId};
 use anyhow::{Context, Result, anyhow, ensure};
@@ -40,18 +40,18 @@ impl fmt::Display for UnreadableSegment {
     }
 }
 
-struct Row<T> {
+struct IndexRow<T> {
     segment: SegmentId,
     sequence: u64,
     value: T,
 }
 
-pub(crate) struct Reader {
+pub(crate) struct BatchReader {
     pub directory: Arc<SegmentDirectory>,
-    pub catalog: Arc<RwLock<Catalog>>,
+    pub catalog: Arc<RwLock<SegmentCatalog>>,
 }
 
-impl Reader {
+impl BatchReader {
     pub fn list_blocks(
         &self,
         stream: StreamId,
@@ -61,9 +61,9 @@ impl Reader {
         if time_ms.is_empty() {
             return Ok(Vec::new());
         }
-        let sections = Section::Slice(time_ms.start)..=Section::Slice(time_ms.end - 1);
+        let sections = IndexSection::Slice(time_ms.start)..=IndexSection::Slice(time_ms.end - 1);
         let rows = self.list_rows::<BlockRow>(stream, sequences, sections)?.into_iter();
-        let blocks = rows.map(|Row { segment, sequence, value: (offset, info) }| StoredBlock {
+        let blocks = rows.map(|IndexRow { segment, sequence, value: (offset, info) }| StoredBlock {
             stream,
             sequence,
             info,
@@ -74,7 +74,7 @@ impl Reader {
     }
 
     pub fn list_quality(&self, stream: StreamId, sequences: &SequenceSet) -> Result<Vec<(u64, QualityRow)>> {
-        let rows = self.list_rows(stream, sequences, Section::Quality..=Section::Quality)?;
+        let rows = self.list_rows(stream, sequences, IndexSection::Quality..=IndexSection::Quality)?;
         Ok(rows.into_iter().map(|row| (row.sequence, row.value)).collect())
     }
 
@@ -83,8 +83,8 @@ impl Reader {
         &self,
         stream: StreamId,
         sequences: &SequenceSet,
-        sections: RangeInclusive<Section>,
-    ) -> Result<Vec<Row<T>>> {
+        sections: RangeInclusive<IndexSection>,
+    ) -> Result<Vec<IndexRow<T>>> {
         let keys = (stream, *sections.start())..=(stream, *sections.end());
         let mut sources = Vec::new();
         // A batch can be in several segments. Only the newest one supplies its rows.
@@ -115,7 +115,7 @@ impl Reader {
             };
             let encoded_rows = copied_rows.map_or_else(read_sections, Ok).context(UnreadableSegment(segment))?;
             decode_rows(&encoded_rows, |sequence, value| {
-                rows.extend(assigned.contains(sequence).then_some(Row { segment, sequence, value }));
+                rows.extend(assigned.contains(sequence).then_some(IndexRow { segment, sequence, value }));
             })?;
         }
         rows.sort_by_key(|row| row.sequence);
@@ -135,26 +135,26 @@ impl Reader {
     }
 
     pub fn count_frame_bytes(&self, stream: StreamId, sequences: &SequenceSet) -> Result<u64> {
-        let rows = self.list_rows::<FrameRow>(stream, sequences, Section::Frames..=Section::Frames)?;
-        Ok(rows.iter().map(|Row { value: (_, length), .. }| length).sum())
+        let rows = self.list_rows::<FrameRow>(stream, sequences, IndexSection::Frames..=IndexSection::Frames)?;
+        Ok(rows.iter().map(|IndexRow { value: (_, length), .. }| length).sum())
     }
 
     pub fn read_batches(&self, stream: StreamId, sequences: &SequenceSet, max_bytes: u64) -> Result<Vec<(u64, Batch)>> {
-        let mut rows = self.list_rows::<FrameRow>(stream, sequences, Section::Frames..=Section::Frames)?;
-        let mut byte_count = 0;
-        rows.retain(|Row { value: (_, length), .. }| {
-            byte_count += length;
-            byte_count - length < max_bytes
+        let mut rows = self.list_rows::<FrameRow>(stream, sequences, IndexSection::Frames..=IndexSection::Frames)?;
+        let mut size_bytes = 0;
+        rows.retain(|IndexRow { value: (_, length), .. }| {
+            size_bytes += length;
+            size_bytes - length < max_bytes
         });
         let extents =
-            rows.iter().map(|&Row { segment, value: (offset, length), .. }| (segment, offset..offset + length));
-        let decode_batch = |(row, frame): (&Row<_>, Bytes)| match decode_frame(
+            rows.iter().map(|&IndexRow { segment, value: (offset, length), .. }| (segment, offset..offset + length));
+        let decode_batch = |(row, frame): (&IndexRow<_>, Bytes)| match decode_frame(
             row.segment.marker,
             get_entry_decoder(row.segment),
             &frame,
             0,
         ) {
-            Some((Entry::Batch { stream: found_stream, sequence, header }, bounds))
+            Some((LogEntry::Batch { stream: found_stream, sequence, header }, bounds))
                 if (found_stream, sequence) == (stream, row.sequence) =>
             {
                 Ok((sequence, Batch { header, payload: frame.slice(bounds.payload_start as usize..) }))

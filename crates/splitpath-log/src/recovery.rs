@@ -1,6 +1,6 @@
 //! Loads segments when the log is opened, and rebuilds the index of a torn or damaged one.
 
-use crate::catalog::{Catalog, Segment};
+use crate::catalog::{Segment, SegmentCatalog};
 use crate::frame::scan_frames;
 use crate::index::{IndexFile, SegmentIndex};
 use crate::legacy::{convert_index, get_entry_decoder};
@@ -12,8 +12,8 @@ use splitpath_runtime::{DIRECT_IO_ALIGNMENT, File, OpenMode};
 const SCAN_READ_BYTES: u64 = 256 << 10;
 
 /// Reads the summary of each segment, and scans those without a valid index file.
-pub(crate) fn load_catalog(directory: &SegmentDirectory) -> Result<Catalog> {
-    let mut catalog = Catalog::default();
+pub(crate) fn load_catalog(directory: &SegmentDirectory) -> Result<SegmentCatalog> {
+    let mut catalog = SegmentCatalog::default();
     for id in directory.list_segments()? {
         let file = directory.open_segment(id, OpenMode::Existing)?;
         let file_length = file.get_length()?;

@@ -1,7 +1,7 @@
 //! Appends frames to the active segment, with one write and one `fdatasync` for a group of requests.
 
-use crate::catalog::{Catalog, Segment};
-use crate::frame::{Entry, FrameBounds, encode_frame_head};
+use crate::catalog::{Segment, SegmentCatalog};
+use crate::frame::{FrameBounds, LogEntry, encode_frame_header};
 use crate::recovery::write_index;
 use crate::requests::Append;
 use crate::segment::{FORMAT_VERSION, SegmentDirectory, SegmentId};
@@ -21,14 +21,14 @@ struct ActiveSegment {
 
 pub(crate) struct Writer {
     directory: Arc<SegmentDirectory>,
-    catalog: Arc<RwLock<Catalog>>,
+    catalog: Arc<RwLock<SegmentCatalog>>,
     host: Arc<dyn Host>,
     next_number: u64,
     active: Option<ActiveSegment>,
 }
 
 impl Writer {
-    pub fn new(directory: Arc<SegmentDirectory>, catalog: Arc<RwLock<Catalog>>, host: Arc<dyn Host>) -> Self {
+    pub fn new(directory: Arc<SegmentDirectory>, catalog: Arc<RwLock<SegmentCatalog>>, host: Arc<dyn Host>) -> Self {
         let next_number = catalog.read().segments.keys().next_back().map_or(0, |id| id.number + 1);
         Self { directory, catalog, host, next_number, active: None }
     }
@@ -39,10 +39,10 @@ impl Writer {
         let mut added_names = BTreeSet::new();
         let catalog = self.catalog.read();
         for Append { stream, saved_prefix, batches } in appends {
-            entries.extend(saved_prefix.map(|prefix| (Entry::SavedPrefix { stream, prefix }, Bytes::new())));
+            entries.extend(saved_prefix.map(|prefix| (LogEntry::SavedPrefix { stream, prefix }, Bytes::new())));
             for (sequence, batch) in batches {
                 if !catalog.is_held(stream, sequence) && added_names.insert((stream, sequence)) {
-                    entries.push((Entry::Batch { stream, sequence, header: batch.header }, batch.payload));
+                    entries.push((LogEntry::Batch { stream, sequence, header: batch.header }, batch.payload));
                 }
             }
         }
@@ -52,7 +52,8 @@ impl Writer {
 
     /// Writes and syncs another copy of held batches.
     pub fn rewrite_batches(&mut self, stream: StreamId, batches: Vec<(u64, Batch)>) -> Result<()> {
-        let create_entry = |(sequence, Batch { header, payload })| (Entry::Batch { stream, sequence, header }, payload);
+        let create_entry =
+            |(sequence, Batch { header, payload })| (LogEntry::Batch { stream, sequence, header }, payload);
         self.write_entries(&Vec::from_iter(batches.into_iter().map(create_entry)))
     }
 
@@ -62,13 +63,13 @@ impl Writer {
             let catalog = self.catalog.read();
             let state = catalog.streams.get(&stream)?;
             (state.stored_prefix?.1 == id)
-                .then(|| (Entry::SavedPrefix { stream, prefix: state.saved_prefix.clone() }, Bytes::new()))
+                .then(|| (LogEntry::SavedPrefix { stream, prefix: state.saved_prefix.clone() }, Bytes::new()))
         };
         let entries: Vec<_> = streams.iter().filter_map(create_entry).collect();
         self.write_entries(&entries)
     }
 
-    fn write_entries(&mut self, entries: &[(Entry, Bytes)]) -> Result<()> {
+    fn write_entries(&mut self, entries: &[(LogEntry, Bytes)]) -> Result<()> {
         if entries.is_empty() {
             return Ok(());
         }
@@ -80,11 +81,11 @@ impl Writer {
         let offset = active.synced_length.next_multiple_of(if is_direct { DIRECT_IO_ALIGNMENT } else { 1 });
         let mut end = offset;
         for (entry, payload) in entries {
-            let head = encode_frame_head(active.id.marker, entry);
-            let (start, payload_start) = (end, end + head.len() as u64);
+            let header = encode_frame_header(active.id.marker, entry);
+            let (start, payload_start) = (end, end + header.len() as u64);
             end = payload_start + payload.len() as u64;
             frame_bounds.push(FrameBounds { start, payload_start, end });
-            parts.extend([Bytes::from(head), payload.clone()]);
+            parts.extend([Bytes::from(header), payload.clone()]);
         }
         if let Err(error) = self.write_durably(&active, offset, &parts, is_direct) {
             self.abandon_segment(&active);

@@ -3,7 +3,7 @@
 use crate::exporter::Exporter;
 use crate::flow::FlowDestination;
 use crate::interim::InterimTable;
-use crate::message::{IpfixFrame, Message};
+use crate::message::{ExportMessage, IpfixFrame};
 use crate::row::CollectedRow;
 use crate::sequence::Discontinuity;
 use crate::session::{Session, SessionContext};
@@ -99,7 +99,7 @@ impl Collector {
 
     /// Decodes one whole message, and any earlier data that waited for it.
     pub fn decode_message(&mut self, exporter: Exporter, bytes: &[u8], received_ms: u64, output: &mut dyn Output) {
-        let message = match Message::parse(bytes) {
+        let message = match ExportMessage::parse(bytes) {
             Ok(message) => message,
             Err(error) => {
                 return output.report_defect(&Defect::from_undecodable(&format!("invalid header: {error}"), bytes));
@@ -213,7 +213,7 @@ impl Collector {
     pub(crate) fn select_session(
         &mut self,
         exporter: Exporter,
-        message: &Message,
+        message: &ExportMessage,
         output: &mut dyn Output,
     ) -> SessionKey {
         let Some(key) = self.sessions.find_session(exporter, message) else {

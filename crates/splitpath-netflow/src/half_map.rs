@@ -19,9 +19,9 @@ const CACHE_LINE_WORD_COUNT: usize = 8;
 /// The first word of an empty slot is 0.
 #[derive(Clone, Copy)]
 #[repr(align(64))]
-struct Bucket<const WORD_COUNT: usize>([[u64; WORD_COUNT]; SLOT_COUNT]);
+struct HashBucket<const WORD_COUNT: usize>([[u64; WORD_COUNT]; SLOT_COUNT]);
 
-impl<const WORD_COUNT: usize> Bucket<WORD_COUNT> {
+impl<const WORD_COUNT: usize> HashBucket<WORD_COUNT> {
     const EMPTY: Self = Self([[0; _]; _]);
 
     /// The used slots come first.
@@ -49,13 +49,13 @@ pub(crate) fn get_fingerprint(key: HalfKey) -> u64 {
 pub(crate) struct HalfMap<const WORD_COUNT: usize> {
     hasher: DefaultHashBuilder,
     /// Its length is a power of two.
-    buckets: Vec<Bucket<WORD_COUNT>>,
+    buckets: Vec<HashBucket<WORD_COUNT>>,
     entry_count: usize,
 }
 
 impl<const WORD_COUNT: usize> Default for HalfMap<WORD_COUNT> {
     fn default() -> Self {
-        Self { hasher: DefaultHashBuilder::default(), buckets: vec![Bucket::EMPTY], entry_count: 0 }
+        Self { hasher: DefaultHashBuilder::default(), buckets: vec![HashBucket::EMPTY], entry_count: 0 }
     }
 }
 
@@ -119,7 +119,7 @@ impl<const WORD_COUNT: usize> HalfMap<WORD_COUNT> {
     fn refill_bucket(&mut self, mut index: usize) {
         loop {
             index = self.get_next_index(index);
-            let bucket = std::mem::replace(&mut self.buckets[index], Bucket::EMPTY);
+            let bucket = std::mem::replace(&mut self.buckets[index], HashBucket::EMPTY);
             self.store_entries(&bucket);
             if !bucket.is_full() {
                 return;
@@ -148,13 +148,13 @@ impl<const WORD_COUNT: usize> HalfMap<WORD_COUNT> {
     }
 
     #[inline(always)]
-    fn store_entries(&mut self, bucket: &Bucket<WORD_COUNT>) {
+    fn store_entries(&mut self, bucket: &HashBucket<WORD_COUNT>) {
         bucket.0[..bucket.count_entries()].iter().for_each(|&entry| self.store_entry(entry));
     }
 
     #[cold]
     fn double_capacity(&mut self) {
-        let buckets = vec![Bucket::EMPTY; 2 * self.buckets.len()];
+        let buckets = vec![HashBucket::EMPTY; 2 * self.buckets.len()];
         std::mem::replace(&mut self.buckets, buckets).iter().for_each(|bucket| self.store_entries(bucket));
     }
 
@@ -163,7 +163,7 @@ impl<const WORD_COUNT: usize> HalfMap<WORD_COUNT> {
         let mut index = self.buckets.iter().position(|bucket| !bucket.is_full()).unwrap_or(0);
         for _ in 0..self.buckets.len() {
             index = self.get_next_index(index);
-            let bucket = std::mem::replace(&mut self.buckets[index], Bucket::EMPTY);
+            let bucket = std::mem::replace(&mut self.buckets[index], HashBucket::EMPTY);
             for mut entry in bucket.0.into_iter().take(bucket.count_entries()) {
                 if is_kept(&mut entry) { self.store_entry(entry) } else { self.entry_count -= 1 }
             }

@@ -10,7 +10,7 @@ use crate::sampling::{Sampling, SamplingScope};
 use crate::sequence::{MessageSummary, RecordCounts};
 use crate::session::PendingSet;
 use crate::session_table::SessionTable;
-use crate::template::{Field, TemplateDefinition};
+use crate::template::{TemplateDefinition, TemplateField};
 use crate::{CollectorSettings, ExporterOptions, FieldMapping};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -66,7 +66,7 @@ struct SessionV1 {
 
 #[derive(Deserialize)]
 struct TemplateV1 {
-    fields: Vec<Field>,
+    fields: Vec<TemplateField>,
     _target_mask: u64,
     _min_record_length: usize,
     is_options: bool,

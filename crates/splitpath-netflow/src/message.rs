@@ -30,7 +30,7 @@ impl ExportTime {
     }
 }
 
-pub(crate) struct Message<'a> {
+pub(crate) struct ExportMessage<'a> {
     pub version: u16,
     pub time: ExportTime,
     pub sequence: u32,
@@ -40,7 +40,7 @@ pub(crate) struct Message<'a> {
     pub body: &'a [u8],
 }
 
-impl<'a> Message<'a> {
+impl<'a> ExportMessage<'a> {
     pub fn parse(message: &'a [u8]) -> Result<Self> {
         let mut body = message;
         let (version, length_or_count) = (body.try_get_u16()?, usize::from(body.try_get_u16()?));
@@ -90,9 +90,9 @@ pub(crate) fn is_padding(bytes: &[u8]) -> bool {
     bytes.iter().all(|&byte| byte == 0)
 }
 
-/// Returns whether a stream that begins with `head` is IPFIX.
-pub fn is_ipfix(head: &[u8]) -> bool {
-    head.starts_with(&IPFIX_VERSION.to_be_bytes())
+/// Returns whether a stream that begins with `leading_bytes` is IPFIX.
+pub fn is_ipfix(leading_bytes: &[u8]) -> bool {
+    leading_bytes.starts_with(&IPFIX_VERSION.to_be_bytes())
 }
 
 /// One message of an IPFIX file or TCP stream.

@@ -50,7 +50,7 @@ impl<'a> SetLayout<'a> {
     }
 }
 
-struct OriginTable {
+struct RecordOriginTable {
     /// One for each record.
     origins: [RecordOrigin; RUN_CAPACITY],
     /// The first `lookup_count` are the indexes of the records that need a look-up.
@@ -58,7 +58,7 @@ struct OriginTable {
     lookup_count: usize,
 }
 
-impl OriginTable {
+impl RecordOriginTable {
     #[inline(always)]
     fn for_each_lookup(&mut self, mut visit_lookup: impl FnMut(usize, &mut RecordOrigin)) {
         for &index in &self.lookup_indexes[..self.lookup_count] {
@@ -70,7 +70,7 @@ impl OriginTable {
 pub(crate) struct RecordRun<'a> {
     pub records: Vec<Record<'a>>,
     pub observations: Vec<Observation>,
-    table: Box<OriginTable>,
+    table: Box<RecordOriginTable>,
 }
 
 thread_local! {
@@ -85,7 +85,7 @@ impl<'a> RecordRun<'a> {
             let (sampling, lookup) = (Sampling::NONE, HalfLookup::default());
             let origin =
                 RecordOrigin { first_span_index: 0, is_reverse: false, sampling, lookup, directed_key: [0; _] };
-            let table = Box::new(OriginTable { origins: [origin; _], lookup_indexes: [0; _], lookup_count: 0 });
+            let table = Box::new(RecordOriginTable { origins: [origin; _], lookup_indexes: [0; _], lookup_count: 0 });
             RecordRun { records: Vec::new(), observations: Vec::new(), table }
         })
     }

@@ -1,6 +1,6 @@
 //! Reads sequence numbers: tells loss from reordering, duplicates and restarts.
 
-use crate::message::{ExportTime, IPFIX_VERSION, Message};
+use crate::message::{ExportMessage, ExportTime, IPFIX_VERSION};
 use serde::{Deserialize, Serialize};
 use splitpath_record::SourceQuality;
 use std::ops::Range;
@@ -18,7 +18,7 @@ const MAX_REORDER_DISTANCE: u32 = 4096;
 /// An exporter that restarts is silent for at least this long, unless its new numbers show the restart.
 const MIN_RESTART_SILENCE_MS: u64 = 30_000;
 /// After this many consecutive messages from before the expected number, they are the new numbering.
-const MAX_STRAY_COUNT: u8 = 64;
+const MAX_OUT_OF_SEQUENCE_COUNT: u8 = 64;
 
 /// The data records of one message.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -80,7 +80,7 @@ pub(crate) struct SequenceTracker {
     /// Above 0 if IPFIX numbers count the earlier records, as the standard says. Below 0 if they include the message's
     /// own records, as softflowd's do.
     standard_score: i8,
-    stray_count: u8,
+    out_of_sequence_count: u8,
 }
 
 impl SequenceTracker {
@@ -110,7 +110,7 @@ impl SequenceTracker {
     }
 
     /// Returns how many numbers are missing before `message`, or `None` if it cannot be a later one of this sequence.
-    pub fn measure_distance(&self, message: &Message) -> Option<u32> {
+    pub fn measure_distance(&self, message: &ExportMessage) -> Option<u32> {
         let newest = self.get_newest().filter(|newest| newest.time.may_share_boot(message.time))?;
         let step = message.sequence.wrapping_sub(newest.sequence);
         let distance = match self.version {
@@ -126,7 +126,7 @@ impl SequenceTracker {
         self.get_newest().is_some_and(|newest| sequence.wrapping_sub(newest.sequence).cast_signed() > 0)
     }
 
-    pub fn find_discontinuity(&self, message: &Message, max_silence_ms: u64) -> Option<Discontinuity> {
+    pub fn find_discontinuity(&self, message: &ExportMessage, max_silence_ms: u64) -> Option<Discontinuity> {
         let (settled, newest) = (self.settled?, self.get_newest()?);
         let silence_ms = message.time.unix_ms.checked_sub(newest.time.unix_ms)?;
         let step = message.sequence.wrapping_sub(settled.sequence);
@@ -181,13 +181,14 @@ impl SequenceTracker {
         let get_order =
             |message: MessageSummary| (message.sequence.wrapping_sub(settled.sequence), message.counts.flow_count > 0);
         if get_order(message).0 >= MAX_GAP_LENGTH || get_order(message) < get_order(settled) {
-            self.stray_count = self.stray_count.saturating_add(u8::from(message.sequence != settled.sequence));
-            if self.stray_count > MAX_STRAY_COUNT && self.spans.is_empty() {
-                (self.settled, self.stray_count) = (Some(message), 0);
+            self.out_of_sequence_count =
+                self.out_of_sequence_count.saturating_add(u8::from(message.sequence != settled.sequence));
+            if self.out_of_sequence_count > MAX_OUT_OF_SEQUENCE_COUNT && self.spans.is_empty() {
+                (self.settled, self.out_of_sequence_count) = (Some(message), 0);
             }
             return;
         }
-        self.stray_count = 0;
+        self.out_of_sequence_count = 0;
         let index = self.spans.partition_point(|span| get_order(span.first) <= get_order(message));
         let previous = index.checked_sub(1).map_or(settled, |index| self.spans[index].last);
         if get_order(message) < get_order(previous) {

@@ -3,7 +3,7 @@
 use crate::element::Target;
 use crate::flow::FlowDestination;
 use crate::flow_set::FlowSet;
-use crate::message::{ExportTime, FIRST_DATA_SET_ID, IPFIX_VERSION, Message, is_padding};
+use crate::message::{ExportMessage, ExportTime, FIRST_DATA_SET_ID, IPFIX_VERSION, is_padding};
 use crate::metadata::{Metadata, ProcessMetadata};
 use crate::profile::ExporterProfile;
 use crate::sampling::{Sampling, SamplingScope};
@@ -81,7 +81,7 @@ impl Session {
         (self.unconfirmed_ids, self.has_wait_timed_out) = (self.templates.keys().copied().collect(), false);
     }
 
-    pub fn decode_message(&mut self, mut message: Message, context: &mut SessionContext) {
+    pub fn decode_message(&mut self, mut message: ExportMessage, context: &mut SessionContext) {
         let (mut counts, time) = (RecordCounts::default(), message.time);
         if message.version == 5 {
             let definition = TemplateDefinition::create_v5(context.destination.options);
@@ -113,7 +113,7 @@ impl Session {
         &mut self,
         id: u16,
         content: &[u8],
-        message: &Message,
+        message: &ExportMessage,
         context: &mut SessionContext,
         counts: &mut RecordCounts,
     ) -> Result<()> {

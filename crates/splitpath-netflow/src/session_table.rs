@@ -5,7 +5,7 @@
 //! not either. A session therefore follows its sequence numbers from one transport session to the next.
 
 use crate::exporter::Exporter;
-use crate::message::Message;
+use crate::message::ExportMessage;
 use crate::metadata::ProcessMetadata;
 use crate::sequence::SequenceTracker;
 use crate::session::Session;
@@ -49,7 +49,7 @@ impl SessionTable {
     fn iter_candidates(
         &self,
         exporter: Exporter,
-        message: &Message,
+        message: &ExportMessage,
     ) -> impl Iterator<Item = (&SessionKey, &SessionEntry)> {
         let first = SessionKey {
             address: exporter.get_address(),
@@ -61,7 +61,7 @@ impl SessionTable {
     }
 
     /// Returns the session of `exporter`, or else the one whose sequence `message` continues.
-    pub fn find_session(&self, exporter: Exporter, message: &Message) -> Option<SessionKey> {
+    pub fn find_session(&self, exporter: Exporter, message: &ExportMessage) -> Option<SessionKey> {
         if let Some((key, _)) =
             self.iter_candidates(exporter, message).find(|(_, entry)| entry.transport == Some(exporter))
         {
@@ -112,7 +112,7 @@ impl SessionTable {
     pub fn begin_session(
         &mut self,
         exporter: Exporter,
-        message: &Message,
+        message: &ExportMessage,
         restarted_key: Option<SessionKey>,
     ) -> SessionKey {
         let latest =

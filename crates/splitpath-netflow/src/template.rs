@@ -13,7 +13,7 @@ pub(crate) const MAX_FIELD_COUNT: u16 = 512;
 const V9_SCOPE_ELEMENTS: [u16; 6] = [0, 144, 10, 141, 143, 145];
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Field {
+pub(crate) struct TemplateField {
     target: Target,
     length: u16,
 }
@@ -21,7 +21,7 @@ pub(crate) struct Field {
 /// The stored form of a template.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct TemplateDefinition {
-    pub fields: Vec<Field>,
+    pub fields: Vec<TemplateField>,
     /// The records describe the exporter and are not flows.
     pub is_options: bool,
     /// It comes from state format 1, which has no targets for the VLAN and other key fields.
@@ -40,7 +40,7 @@ impl TemplateDefinition {
                 _ if !target.accepts_length(length) => Target::Ignore,
                 _ => target,
             };
-            Field { target, length }
+            TemplateField { target, length }
         };
         Self {
             fields: elements.iter().enumerate().map(create_field).collect(),
@@ -125,7 +125,7 @@ impl From<TemplateDefinition> for Template {
     fn from(definition: TemplateDefinition) -> Self {
         let mut locations = [FieldLocation::default(); Target::COUNT];
         let (mut repeated_locations, mut fixed_lengths, mut tail_length) = (Vec::new(), Vec::new(), 0);
-        for &Field { target, length } in definition.fields.iter().filter(|field| field.length > 0) {
+        for &TemplateField { target, length } in definition.fields.iter().filter(|field| field.length > 0) {
             match length {
                 VARIABLE_LENGTH => fixed_lengths.push(std::mem::take(&mut tail_length)),
                 _ => tail_length += usize::from(length),
@@ -146,7 +146,7 @@ impl From<TemplateDefinition> for Template {
                 repeated_locations.push((target, location));
             }
         }
-        let encode_field = |field: &Field| [field.target as u8, (field.length >> 8) as u8, field.length as u8];
+        let encode_field = |field: &TemplateField| [field.target as u8, (field.length >> 8) as u8, field.length as u8];
         let digest = xxh3_64(&Vec::from_iter(definition.fields.iter().flat_map(encode_field)));
         let min_record_length = fixed_lengths.iter().map(|length| length + 1).sum::<usize>() + tail_length;
         let targets = definition.fields.iter().filter(|field| field.length > 0).map(|field| field.target).collect();

@@ -123,9 +123,9 @@ impl AlarmInput<'_> {
     fn iter_expiring_certificates(&self, now_ms: u64) -> impl Iterator<Item = Alarm> {
         let kind = AlarmKind::ExpiringCertificate;
         let describe_expiry = move |expiry_ms: u64| {
-            let remedy = "replace its file with one from `splitpath credential issue`";
+            let hint = "replace its file with one from `splitpath credential issue`";
             (expiry_ms < now_ms + EXPIRY_WARNING_MS)
-                .then(|| format!("its certificate expires at {}; {remedy}", format_time(expiry_ms)))
+                .then(|| format!("its certificate expires at {}; {hint}", format_time(expiry_ms)))
         };
         let nodes = self.certificates.nodes.iter().filter_map(move |(name, &expiry_ms)| {
             Some(Alarm {

@@ -15,17 +15,17 @@ const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
 pub struct ZoneTrafficMeter {
     network: Arc<dyn Network>,
     remote_addresses: RwLock<BTreeSet<String>>,
-    byte_count: AtomicU64,
+    transferred_bytes: AtomicU64,
 }
 
 impl ZoneTrafficMeter {
     pub(crate) fn new(network: Arc<dyn Network>) -> Self {
-        Self { network, remote_addresses: RwLock::default(), byte_count: AtomicU64::default() }
+        Self { network, remote_addresses: RwLock::default(), transferred_bytes: AtomicU64::default() }
     }
 
     /// Returns the size of all requests to other zones and of their responses, without framing and encryption.
-    pub fn get_byte_count(&self) -> u64 {
-        self.byte_count.load(Ordering::Relaxed)
+    pub fn get_transferred_bytes(&self) -> u64 {
+        self.transferred_bytes.load(Ordering::Relaxed)
     }
 
     pub(crate) async fn follow_membership(self: Arc<Self>, control: Control) {
@@ -40,7 +40,7 @@ impl ZoneTrafficMeter {
     }
 
     fn count_message(&self, message: &Message) {
-        self.byte_count.fetch_add((message.header.len() + message.get_body_length()) as u64, Ordering::Relaxed);
+        self.transferred_bytes.fetch_add((message.header.len() + message.get_body_length()) as u64, Ordering::Relaxed);
     }
 }
 

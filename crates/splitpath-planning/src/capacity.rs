@@ -19,7 +19,7 @@ const WEEK_MS: u64 = 7 * DAY_MS;
 const YEAR_MS: u64 = 365 * DAY_MS;
 /// A week with fewer samples may lack its busiest day.
 const MIN_WEEK_SAMPLE_COUNT: u64 = WEEK_MS / INTERVAL_MS * 9 / 10;
-const HORIZON_YEARS: u64 = 5;
+const MAX_FORECAST_YEARS: u64 = 5;
 const FORECAST_WEEK_COUNT: u64 = 53;
 
 #[derive(Clone, Debug, Default, clap::Args, Serialize, Deserialize, IntoParams)]
@@ -196,7 +196,7 @@ impl CapacityPlanner<'_> {
                 "no upgrade date without an active link with a capacity: see `splitpath links set-capacity`".to_owned()
             }),
             (fit.is_some() && capacity.is_some() && upgrade.expected.is_none())
-                .then(|| format!("the trend stays below {}% for {HORIZON_YEARS} years", self.threshold_percent)),
+                .then(|| format!("the trend stays below {}% for {MAX_FORECAST_YEARS} years", self.threshold_percent)),
             (members.iter_periods(context.published_ms.clone()).count() > 1)
                 .then(|| "the group's members changed during the history, which the trend takes for growth".to_owned()),
             series.describe_missing_directions(DirectionRule::Max).map(|_| {
@@ -256,7 +256,7 @@ impl CapacityPlanner<'_> {
     fn find_crossing_dates(&self, fit: Option<&GrowthFit>, links: &[&String], percent: u8) -> CrossingDates {
         let Some(fit) = fit else { return CrossingDates::default() };
         let (present_ms, mut dates) = (self.get_present_ms(), [const { None }; 3]);
-        for time_ms in (present_ms..present_ms + HORIZON_YEARS * YEAR_MS).step_by(DAY_MS as usize) {
+        for time_ms in (present_ms..present_ms + MAX_FORECAST_YEARS * YEAR_MS).step_by(DAY_MS as usize) {
             let Some(capacity) = self.sum_capacities(links, time_ms) else { continue };
             for (date, rate) in dates.iter_mut().zip(fit.predict_rates(convert_to_days(time_ms))) {
                 if date.is_none() && rate * 100.0 >= capacity as f64 * f64::from(percent) {

@@ -30,7 +30,7 @@ pub enum AlarmKind {
     ZoneDependence,
     /// A disk is full, failing or damaged, or data is lost.
     Storage,
-    /// An activity keeps failing, classification is shed, or the join is threatened.
+    /// An activity keeps failing, classification is shed, or a tap's clock is off.
     Processing,
     /// The certificate of a node or of a connected tap expires soon.
     ExpiringCertificate,

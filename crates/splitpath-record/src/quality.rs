@@ -126,10 +126,10 @@ impl DatedQuality {
     /// slice in each interval, which is the one least likely to be processed already.
     pub fn iter_slices(&self) -> impl Iterator<Item = (u64, SourceQuality)> {
         let (start_ms, end_ms) = (align_down(self.time_ms.start, INTERVAL_MS), self.time_ms.end);
-        let head_end_ms = end_ms.min(start_ms + MAX_MARKED_DISTANCE_MS);
-        let tail_start_ms = align_down(end_ms.saturating_sub(MAX_MARKED_DISTANCE_MS), INTERVAL_MS).max(head_end_ms);
+        let prefix_end_ms = end_ms.min(start_ms + MAX_MARKED_DISTANCE_MS);
+        let suffix_start_ms = align_down(end_ms.saturating_sub(MAX_MARKED_DISTANCE_MS), INTERVAL_MS).max(prefix_end_ms);
         let mark = SourceQuality { loss_marks: 1, ..SourceQuality::default() };
-        [start_ms..head_end_ms, tail_start_ms..end_ms]
+        [start_ms..prefix_end_ms, suffix_start_ms..end_ms]
             .into_iter()
             .filter(|_| self.quality.has_loss())
             .flat_map(|time_ms| time_ms.step_by(INTERVAL_MS as usize))

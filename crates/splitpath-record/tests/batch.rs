@@ -117,7 +117,7 @@ fn an_unknown_format_version_is_refused() {
 }
 
 #[test]
-fn halves_are_paired_across_segments_and_kept_when_they_leave_the_window() {
+fn halves_are_paired_across_row_groups_and_kept_when_they_leave_the_window() {
     let build_request = |index: u64| Record {
         start_ms: index * 7919 % 20_000,
         end_ms: 20_000 + index,

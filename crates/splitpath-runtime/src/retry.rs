@@ -6,11 +6,11 @@ use tokio::time::{Instant, sleep};
 
 /// An error that every further attempt would repeat. All other errors are transient.
 #[derive(Clone, Debug, thiserror::Error)]
-#[error("{cause}; {remedy}")]
+#[error("{cause}; {hint}")]
 pub struct PermanentError {
     pub cause: String,
     /// What an operator can do about it.
-    pub remedy: &'static str,
+    pub hint: &'static str,
 }
 
 /// Returns whether `error` is a [`PermanentError`], of this process or of the node that it called.
@@ -117,7 +117,7 @@ mod tests {
         let router = Router::default();
         router.register_handler(async |request: Request<FailingRequest>| {
             anyhow::ensure!(request.header.is_permanent, "the disk is busy");
-            Err(PermanentError { cause: "the block is invalid".into(), remedy: "release it" }).context("cannot read")
+            Err(PermanentError { cause: "the block is invalid".into(), hint: "release it" }).context("cannot read")
         });
         for expected in [false, true] {
             let request = Message::encode_value(&FailingRequest { is_permanent: expected }, Vec::new()).unwrap();

@@ -1,6 +1,6 @@
 //! Decides when a run has recovered, and checks its result.
 
-use crate::cluster::Cluster;
+use crate::cluster::SimulatedCluster;
 use crate::operator::RELEASE_EVENT;
 use crate::reference::compare_with_reference;
 use crate::scenario::Scenario;
@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 /// Describes the first component that has not recovered or finished. Sets `finished_at_ms` once no input is left.
-pub(crate) fn find_unfinished_work(cluster: &Cluster, finished_at_ms: &mut Option<u64>) -> Option<String> {
+pub(crate) fn find_unfinished_work(cluster: &SimulatedCluster, finished_at_ms: &mut Option<u64>) -> Option<String> {
     if let Some(tap) = cluster.list_unfinished_taps().first() {
         return Some(format!("tap {tap} has not finished"));
     }

@@ -8,7 +8,7 @@ use crate::logging::set_log_context;
 use crate::machine::{MachineIndex, Temporary};
 use crate::network::{Listener, SimulatedNetwork, deliver_packet, format_address};
 use crate::operator::Operator;
-use crate::process::Process;
+use crate::process::SimulatedProcess;
 use crate::programs::{create_tap_observer, run_node_process, run_reader_process, run_tap_process};
 use crate::scenario::{Scenario, format_node_name};
 use crate::world::{SharedWorld, World};
@@ -27,7 +27,7 @@ const RESTART_DELAY_MS: u64 = 500;
 pub(crate) const DATA_DIRECTORY: &str = "/data";
 
 struct RunningNode {
-    process: Process,
+    process: SimulatedProcess,
     router: Router,
     node: Arc<OnceLock<Node>>,
 }
@@ -73,7 +73,7 @@ struct TapSlot {
     disk: MemoryDisk,
     /// See [`LiveTap::received_count`].
     received_count: Arc<AtomicUsize>,
-    process: Option<Process>,
+    process: Option<SimulatedProcess>,
 }
 
 impl TapSlot {
@@ -100,17 +100,17 @@ impl Outage {
     }
 }
 
-pub(crate) struct Cluster {
+pub(crate) struct SimulatedCluster {
     pub world: SharedWorld,
     pub scenario: Arc<Scenario>,
     pub nodes: Vec<NodeSlot>,
     taps: Vec<TapSlot>,
-    clients: Vec<Process>,
+    clients: Vec<SimulatedProcess>,
     /// The operations that have not finished.
-    pub operations: Vec<Process>,
+    pub operations: Vec<SimulatedProcess>,
 }
 
-impl Cluster {
+impl SimulatedCluster {
     pub fn new(scenario: Arc<Scenario>, mut random: fastrand::Rng) -> Self {
         let create_node = |machine| NodeSlot {
             disk: MemoryDisk::new(random.u64(..)),
@@ -179,7 +179,7 @@ impl Cluster {
             }
         }
         self.taps = taps;
-        let run_client = |process: &mut Process| {
+        let run_client = |process: &mut SimulatedProcess| {
             let result = process.run_tick(now_ms, now_ms + TICK_MS);
             if let Some(Err(error)) = &result {
                 self.world.lock().failures.push(format!("{} failed: {error:#}", process.name));
@@ -352,9 +352,9 @@ impl Cluster {
         }
     }
 
-    fn start_process(&self, name: &str, main: impl Future<Output = Result<()>> + Send + 'static) -> Process {
+    fn start_process(&self, name: &str, main: impl Future<Output = Result<()>> + Send + 'static) -> SimulatedProcess {
         let seed = self.world.lock().random.u64(..);
-        Process::start(name, self.now_ms(), seed, main)
+        SimulatedProcess::start(name, self.now_ms(), seed, main)
     }
 
     fn start_node(&self, machine: MachineIndex) -> RunningNode {
@@ -381,7 +381,7 @@ impl Cluster {
         RunningNode { process: self.start_process(&name, main), router, node }
     }
 
-    fn start_tap(&self, slot: &TapSlot) -> Process {
+    fn start_tap(&self, slot: &TapSlot) -> SimulatedProcess {
         let (world, scenario, tap_index) = (&self.world, &self.scenario, slot.tap_index);
         let name = &scenario.taps[tap_index].name;
         let environment = self.create_environment(slot.machine, Peer::Tap(name.clone()), slot.disk.clone());
@@ -394,7 +394,11 @@ impl Cluster {
     }
 }
 
-pub(crate) fn block_links(cluster: &Cluster, until_ms: u64, is_blocked: impl Fn(MachineIndex, MachineIndex) -> bool) {
+pub(crate) fn block_links(
+    cluster: &SimulatedCluster,
+    until_ms: u64,
+    is_blocked: impl Fn(MachineIndex, MachineIndex) -> bool,
+) {
     let mut world = cluster.world.lock();
     let machine_count = world.machines.len();
     for source in 0..machine_count {

@@ -1,7 +1,7 @@
 //! The loss of several machines at once. It comes before all other faults, once the cluster is fully redundant.
 
 use crate::cluster::block_links;
-use crate::cluster::{Cluster, DATA_DIRECTORY, Outage};
+use crate::cluster::{DATA_DIRECTORY, Outage, SimulatedCluster};
 use crate::events::DisasterKind;
 use crate::machine::MachineIndex;
 use crate::random::choose_value;
@@ -26,7 +26,7 @@ impl Disaster {
     }
 
     /// Returns whether the disaster has happened.
-    pub fn apply_if_due(&mut self, random: &mut Rng, cluster: &mut Cluster) -> bool {
+    pub fn apply_if_due(&mut self, random: &mut Rng, cluster: &mut SimulatedCluster) -> bool {
         let world = cluster.world.lock();
         let lacks_backup = self.kind == DisasterKind::Restore && world.backup.is_none();
         if world.now_ms < self.due_ms || world.redundant_at_ms == 0 || lacks_backup {
@@ -63,7 +63,7 @@ impl Disaster {
 }
 
 /// Returns the holders of the first tap, and perhaps its other eligible nodes, as far as a majority of voters remains.
-fn choose_tap_site(random: &mut Rng, cluster: &Cluster) -> BTreeSet<MachineIndex> {
+fn choose_tap_site(random: &mut Rng, cluster: &SimulatedCluster) -> BTreeSet<MachineIndex> {
     let (world, includes_eligible) = (cluster.world.lock(), random.bool());
     let streams = &world.processing.state.streams;
     let tap = streams.find_tap(&cluster.scenario.taps[0].name).expect("the cluster was created with its taps");
@@ -82,7 +82,7 @@ fn choose_tap_site(random: &mut Rng, cluster: &Cluster) -> BTreeSet<MachineIndex
     running_nodes.map(|(machine, _)| machine).collect()
 }
 
-fn restore_cluster(random: &mut Rng, cluster: &mut Cluster) {
+fn restore_cluster(random: &mut Rng, cluster: &mut SimulatedCluster) {
     let is_power_loss = random.bool();
     for machine in 0..cluster.nodes.len() {
         cluster.stop_machine(machine, Outage { is_power_loss, duration_ms: random.u64(100..3000) });

@@ -2,7 +2,7 @@
 //!
 //! Faults overlap freely, with one limit: one machine at a time loses synced data, since two copies survive no more.
 
-use crate::cluster::{Cluster, Outage, block_links};
+use crate::cluster::{Outage, SimulatedCluster, block_links};
 use crate::disaster::Disaster;
 use crate::events::DisasterKind;
 use crate::machine::{MachineIndex, Temporary};
@@ -94,7 +94,7 @@ const TRANSIENT_KINDS: [FaultKind; 9] =
     [PauseNode, KillTap, PauseTap, Isolation, Partition, SlowNetwork, PacketLoss, SlowDisk, SlowProcessor];
 
 #[derive(Clone, Copy, Debug)]
-struct Fault {
+struct SimulatedFault {
     kind: FaultKind,
     machine: MachineIndex,
     duration_ms: u64,
@@ -109,7 +109,7 @@ pub(crate) struct FaultInjector {
     /// The machine whose disk loses synced data. It changes only while the cluster has full redundancy.
     unreliable_machine: MachineIndex,
     /// The later steps of faults that have started, with their times.
-    scheduled_steps: Vec<(u64, Fault)>,
+    scheduled_steps: Vec<(u64, SimulatedFault)>,
     pending_disaster: Option<Disaster>,
 }
 
@@ -151,7 +151,7 @@ impl FaultInjector {
     }
 
     /// Applies the faults that are due.
-    pub fn inject_faults(&mut self, cluster: &mut Cluster) {
+    pub fn inject_faults(&mut self, cluster: &mut SimulatedCluster) {
         self.pending_disaster.take_if(|disaster| disaster.apply_if_due(&mut self.random, cluster));
         let now_ms = cluster.now_ms();
         if self.pending_disaster.is_none()
@@ -172,7 +172,7 @@ impl FaultInjector {
         }
     }
 
-    fn draw_fault(&mut self, cluster: &Cluster) -> Fault {
+    fn draw_fault(&mut self, cluster: &SimulatedCluster) -> SimulatedFault {
         let kind = choose_value(&mut self.random, &self.enabled_kinds);
         let leader = cluster.list_running_nodes().find(|(_, node)| node.control.is_leader());
         let mut machine = match leader {
@@ -186,19 +186,19 @@ impl FaultInjector {
             machine = self.unreliable_machine;
         }
         let max_duration_ms = choose_value(&mut self.random, &[300, 3000, 10_000]);
-        Fault { kind, machine, duration_ms: self.random.u64(10..max_duration_ms) }
+        SimulatedFault { kind, machine, duration_ms: self.random.u64(10..max_duration_ms) }
     }
 
     /// Returns whether the last loss of data is repaired. A corrupt disk never is, as damage can remain undetected.
-    fn is_data_loss_repaired(&self, cluster: &Cluster) -> bool {
+    fn is_data_loss_repaired(&self, cluster: &SimulatedCluster) -> bool {
         let world = cluster.world.lock();
         world.redundant_at_ms > world.data_lost_at_ms
             && !cluster.nodes[self.unreliable_machine].is_disk_corrupt
             && self.scheduled_steps.iter().all(|(_, step)| step.kind != RestoreOldDisk)
     }
 
-    fn apply_fault(&mut self, cluster: &mut Cluster, fault: Fault) {
-        let Fault { kind, machine, duration_ms } = fault;
+    fn apply_fault(&mut self, cluster: &mut SimulatedCluster, fault: SimulatedFault) {
+        let SimulatedFault { kind, machine, duration_ms } = fault;
         let (now_ms, node_count, world) = (cluster.now_ms(), cluster.nodes.len(), cluster.world.clone());
         let until_ms = now_ms + duration_ms;
         let random = &mut self.random;
@@ -210,7 +210,7 @@ impl FaultInjector {
             }
             StopNode => {
                 cluster.start_shutdown(machine);
-                self.scheduled_steps.push((now_ms + random.u64(..300), Fault { kind: KillNode, ..fault }));
+                self.scheduled_steps.push((now_ms + random.u64(..300), SimulatedFault { kind: KillNode, ..fault }));
             }
             CrashDuringWrite => {
                 let remaining_operation_count = Some(random.u64(1..12));
@@ -236,7 +236,7 @@ impl FaultInjector {
                 match random.u8(..3) {
                     0 => cluster.kill_taps(machine, Outage { duration_ms, ..outage }),
                     1 => cluster.pause_taps(machine, now_ms + duration_ms),
-                    _ => self.scheduled_steps.push((now_ms, Fault { kind: Isolation, machine, duration_ms })),
+                    _ => self.scheduled_steps.push((now_ms, SimulatedFault { kind: Isolation, machine, duration_ms })),
                 }
             }
             ZoneOutage => {
@@ -276,7 +276,7 @@ impl FaultInjector {
                 let used_bytes: u64 = slot.disk.list_files().iter().map(|(_, length)| length).sum();
                 slot.disk.set_faults(draw_disk_faults(random, kind, used_bytes));
                 slot.may_fail = true;
-                self.scheduled_steps.push((until_ms, Fault { kind: RepairDisk, ..fault }));
+                self.scheduled_steps.push((until_ms, SimulatedFault { kind: RepairDisk, ..fault }));
             }
             RepairDisk => cluster.nodes[machine].disk.set_faults(DiskFaults::default()),
             Corruption => {
@@ -325,7 +325,8 @@ impl FaultInjector {
             OldDisk => {
                 let slot = &mut cluster.nodes[machine];
                 slot.backup = (!slot.is_disk_corrupt).then(|| slot.disk.take_power_loss_snapshot());
-                self.scheduled_steps.push((until_ms, Fault { kind: RestoreOldDisk, machine, duration_ms: 100 }));
+                self.scheduled_steps
+                    .push((until_ms, SimulatedFault { kind: RestoreOldDisk, machine, duration_ms: 100 }));
             }
             RestoreOldDisk => {
                 cluster.record_data_loss();
@@ -335,11 +336,12 @@ impl FaultInjector {
             }
             OldDiskInMinority => {
                 const STEP_MS: u64 = 5000;
-                self.scheduled_steps.push((now_ms, Fault { kind: OldDisk, machine, duration_ms: STEP_MS }));
+                self.scheduled_steps.push((now_ms, SimulatedFault { kind: OldDisk, machine, duration_ms: STEP_MS }));
                 for offset in 1..node_count {
                     let start_ms = if offset <= (node_count - 1) / 2 { now_ms } else { now_ms + STEP_MS };
                     let machine = (machine + offset) % node_count;
-                    self.scheduled_steps.push((start_ms, Fault { kind: Isolation, machine, duration_ms: STEP_MS }));
+                    self.scheduled_steps
+                        .push((start_ms, SimulatedFault { kind: Isolation, machine, duration_ms: STEP_MS }));
                 }
             }
         }
@@ -371,7 +373,7 @@ fn corrupt_content(disk: &MemoryDisk, content: &[u8]) {
     }
 }
 
-fn count_fault(cluster: &Cluster, kind: FaultKind) {
+fn count_fault(cluster: &SimulatedCluster, kind: FaultKind) {
     let mut world = cluster.world.lock();
     world.count_event(&format!("{kind:?}"));
     if kind != RepairDisk {
@@ -380,18 +382,18 @@ fn count_fault(cluster: &Cluster, kind: FaultKind) {
 }
 
 /// Returns a long failure of one node, while taps send or as the last hour closes. Another may be slow then.
-fn draw_single_failure(random: &mut Rng, scenario: &Scenario) -> Vec<(u64, Fault)> {
+fn draw_single_failure(random: &mut Rng, scenario: &Scenario) -> Vec<(u64, SimulatedFault)> {
     let machine = random.usize(..scenario.founder_count);
     let has_tap = machine < scenario.taps.len();
     let kind = choose_value(random, if has_tap { &[KillNode, PauseNode] } else { &[PowerLoss, Isolation] });
     let last_send_ms = scenario.fault_duration_ms * MAX_SEND_PERCENT / 100;
     let earliest_ms = choose_value(random, &[2000, last_send_ms]);
     let start_ms = random.u64(earliest_ms..last_send_ms + 1000);
-    let mut steps = vec![(start_ms, Fault { kind, machine, duration_ms: 30_000 })];
+    let mut steps = vec![(start_ms, SimulatedFault { kind, machine, duration_ms: 30_000 })];
     if scenario.founder_count >= 4 {
         steps.push((
             start_ms,
-            Fault { kind: PauseNode, machine: random.usize(..scenario.founder_count), duration_ms: 900 },
+            SimulatedFault { kind: PauseNode, machine: random.usize(..scenario.founder_count), duration_ms: 900 },
         ));
     }
     steps

@@ -28,4 +28,4 @@ mod withdrawal;
 mod world;
 
 pub use logging::install_logger;
-pub use simulation::{Outcome, describe_features, run_seed};
+pub use simulation::{SimulationOutcome, describe_features, run_seed};

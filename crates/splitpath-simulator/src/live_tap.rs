@@ -20,7 +20,7 @@ use std::time::Duration;
 const SYNC_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_GROUP_BURST_COUNT: usize = 8;
 
-pub(crate) struct LiveInput {
+pub(crate) struct SimulatedLiveInput {
     pub bursts: Vec<Burst>,
     /// The bursts after this time have no records.
     pub duration_ms: u64,
@@ -32,7 +32,7 @@ pub(crate) struct LiveInput {
 #[derive(Clone)]
 pub(crate) struct LiveTap {
     pub world: SharedWorld,
-    pub input: Arc<LiveInput>,
+    pub input: Arc<SimulatedLiveInput>,
     /// The bursts that have left the host's socket. It outlives the process.
     pub received_count: Arc<AtomicUsize>,
 }

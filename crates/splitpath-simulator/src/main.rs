@@ -40,7 +40,7 @@ struct Arguments {
 }
 
 #[derive(Default)]
-struct Summary {
+struct SeedSummary {
     passed_count: u64,
     failed_count: u64,
     /// For each event, the number of seeds that have it and its total count.
@@ -59,7 +59,7 @@ fn main() -> Result<()> {
         describe_features(0)
     );
     let seeds = Mutex::new((arguments.seed..=u64::MAX).filter(has_feature).take(arguments.count as usize));
-    let summary = Mutex::new(Summary::default());
+    let summary = Mutex::new(SeedSummary::default());
     let progress = ProgressBar::new(arguments.count);
     let take_seed = || seeds.lock().next().filter(|_| summary.lock().failed_count < arguments.max_failures);
     std::thread::scope(|scope| {
@@ -72,7 +72,7 @@ fn main() -> Result<()> {
         }
     });
     progress.finish_and_clear();
-    let Summary { passed_count, failed_count, statistics } = summary.into_inner();
+    let SeedSummary { passed_count, failed_count, statistics } = summary.into_inner();
     if arguments.statistics {
         println!("{:>8} {:>10} event", "seeds", "count");
         statistics.iter().for_each(|(name, (seed_count, count))| println!("{seed_count:8} {count:10} {name}"));
@@ -82,7 +82,7 @@ fn main() -> Result<()> {
     Ok(())
 }
 
-fn check_seed(seed: u64, arguments: &Arguments, summary: &Mutex<Summary>, progress: &ProgressBar) {
+fn check_seed(seed: u64, arguments: &Arguments, summary: &Mutex<SeedSummary>, progress: &ProgressBar) {
     let mut outcome = run_seed(seed);
     if arguments.check_determinism && run_seed(seed) != outcome {
         outcome.failures.insert(0, "two runs have different histories".into());

@@ -9,7 +9,7 @@ use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 /// Dropping it kills the process.
-pub(crate) struct Process {
+pub(crate) struct SimulatedProcess {
     pub name: Rc<str>,
     pub runtime: Runtime,
     pub paused_until_ms: u64,
@@ -18,7 +18,7 @@ pub(crate) struct Process {
     exit: oneshot::Receiver<Result<()>>,
 }
 
-impl Process {
+impl SimulatedProcess {
     /// The process exits when `main` returns.
     pub fn start(name: &str, now_ms: u64, seed: u64, main: impl Future<Output = Result<()>> + Send + 'static) -> Self {
         let mut builder = Builder::new_current_thread();

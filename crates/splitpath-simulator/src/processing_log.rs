@@ -111,17 +111,17 @@ impl ProcessingLog {
             .any(|old| matches!(old.phase, CorrectionPhase::Publishing) && find_successor(old.id).is_none());
         let is_truncated =
             old.corrections.iter().any(|old| find_successor(old.id).is_some_and(|new| new.revision != old.revision));
-        let mut new_segments = old
+        let mut new_stages = old
             .corrections
             .iter()
-            .filter(|old| old.get_segment().is_none())
-            .filter_map(|old| find_successor(old.id)?.get_segment());
+            .filter(|old| old.get_stage().is_none())
+            .filter_map(|old| find_successor(old.id)?.get_stage());
         let new_step = new.live.steps.back().filter(|_| new.counted_until_ms > old.counted_until_ms);
         select_names([
             ("finished correction", has_finished),
             ("interrupted correction", is_truncated),
-            ("filtered segment", new_segments.clone().any(|segment| segment.plan.is_filtered)),
-            ("distributed segment", new_segments.any(|segment| segment.plan.is_distributed)),
+            ("filtered stage", new_stages.clone().any(|stage| stage.plan.is_filtered)),
+            ("distributed stage", new_stages.any(|stage| stage.plan.is_distributed)),
             ("patched step", new_step.is_some_and(|step| !step.patches.is_empty())),
             ("replay", new.live.revision != old.live.revision),
             ("rebalancing", state.membership.assignment != self.state.membership.assignment),

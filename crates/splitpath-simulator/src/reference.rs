@@ -18,7 +18,7 @@ use std::sync::Arc;
 /// Counters by label.
 type Rows = BTreeMap<String, Counters>;
 
-struct Block {
+struct ReferenceBlock {
     stream: StreamId,
     sequence: u64,
     slice_ms: u64,
@@ -30,7 +30,7 @@ struct Block {
     records: Vec<OwnedRecord>,
 }
 
-impl Block {
+impl ReferenceBlock {
     fn list_records(&self) -> impl Iterator<Item = (TapId, Record<'_>)> {
         self.records.iter().map(|record| (self.stream.tap, record.as_record()))
     }
@@ -38,7 +38,7 @@ impl Block {
 
 struct Reference<'a> {
     world: &'a World,
-    blocks: Vec<Block>,
+    blocks: Vec<ReferenceBlock>,
     schedule: BTreeMap<u64, Arc<RuleSet>>,
 }
 
@@ -47,9 +47,10 @@ pub(crate) fn compare_with_reference(world: &World, reports: &[HourReport]) -> V
     let reference = Reference::new(world);
     let mut differences = Vec::new();
     let batch_counts = reference.count_named_batches(reports);
-    let is_saved = |block: &&Block| batch_counts.get(&block.stream).is_some_and(|count| block.sequence < *count);
+    let is_saved =
+        |block: &&ReferenceBlock| batch_counts.get(&block.stream).is_some_and(|count| block.sequence < *count);
     let saved_blocks: Vec<_> = reference.blocks.iter().filter(is_saved).collect();
-    let is_masked = |block: &Block| {
+    let is_masked = |block: &ReferenceBlock| {
         world
             .processing
             .withdrawals
@@ -98,7 +99,7 @@ impl<'a> Reference<'a> {
                 };
                 let unjoined_group =
                     world.processing.unjoined_blocks.iter().rposition(|group| group.blocks.iter().any(has_block));
-                blocks.push(Block {
+                blocks.push(ReferenceBlock {
                     stream,
                     sequence,
                     slice_ms: slice_start_ms,
@@ -126,7 +127,11 @@ impl<'a> Reference<'a> {
     }
 
     /// Returns the blocks that `report` was computed from, or `None` if it may have had late blocks of other hours.
-    fn find_input<'b>(&self, report: &HourReport, saved_blocks: &[&'b Block]) -> Option<Vec<&'b Block>> {
+    fn find_input<'b>(
+        &self,
+        report: &HourReport,
+        saved_blocks: &[&'b ReferenceBlock],
+    ) -> Option<Vec<&'b ReferenceBlock>> {
         let batch_counts = self.count_named_batches(std::slice::from_ref(report));
         let mut blocks = Vec::new();
         for &block in saved_blocks {
@@ -144,12 +149,12 @@ impl<'a> Reference<'a> {
     }
 
     /// Returns the rows of each hour.
-    fn compute_rows(&self, blocks: &[&Block]) -> BTreeMap<String, Rows> {
+    fn compute_rows(&self, blocks: &[&ReferenceBlock]) -> BTreeMap<String, Rows> {
         let (processing, mut hours) = (&self.world.processing, BTreeMap::<String, Rows>::new());
         let groups =
             processing.unjoined_blocks.iter().enumerate().map(|(index, group)| (Some(index), &group.withdrawals));
         for (group, earlier_withdrawals) in groups.chain([(None, &processing.withdrawals)]) {
-            let is_joined = |block: &&&Block| {
+            let is_joined = |block: &&&ReferenceBlock| {
                 let mut withdrawals = earlier_withdrawals.entries.iter().filter(|entry| {
                     block.sequence < entry.get_batch_count(block.stream)
                         && entry.request.time_ms.contains(&block.slice_ms)

@@ -4,7 +4,7 @@ use crate::events::DisasterKind;
 use crate::events::Operation;
 use crate::export::encode_bursts;
 use crate::input::{generate_oversized_input, read_groups, sum_bytes_by_hour};
-use crate::live_tap::LiveInput;
+use crate::live_tap::SimulatedLiveInput;
 use crate::machine::MachineIndex;
 use crate::random::choose_value;
 use crate::resending_source::{ResendingSource, choose_intervals};
@@ -31,7 +31,7 @@ pub(crate) const MIN_NODE_COUNT: usize = 3;
 const VOTE_ONLY_ZONE: &str = "v";
 
 pub(crate) struct Scenario {
-    pub features: Features,
+    pub features: ScenarioFeatures,
     pub founder_count: usize,
     /// The nodes beyond `founder_count` join at random times.
     pub node_count: usize,
@@ -44,7 +44,7 @@ pub(crate) struct Scenario {
     /// By tap index, the intervals that the tap sends a second time.
     pub resent_ms: Vec<Option<std::ops::Range<u64>>>,
     /// By tap index. The other taps read a finite source.
-    pub live_inputs: Vec<Option<Arc<LiveInput>>>,
+    pub live_inputs: Vec<Option<Arc<SimulatedLiveInput>>>,
     /// By tap index and start of the hour.
     pub input_bytes: Vec<BTreeMap<u64, i128>>,
     /// The zone of each machine as a letter. Empty if the cluster has no zones.
@@ -69,7 +69,7 @@ pub(crate) fn format_node_name(machine: usize) -> String {
 
 /// The optional parts of a scenario. They combine freely.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Features {
+pub(crate) struct ScenarioFeatures {
     has_late_records: bool,
     pub has_retirement: bool,
     has_rule_changes: bool,
@@ -93,7 +93,7 @@ pub(crate) struct Features {
     pub disaster: Option<DisasterKind>,
 }
 
-impl Features {
+impl ScenarioFeatures {
     pub fn generate(random: &mut Rng) -> Self {
         // A third of the seeds has no cause for corrections, so version 1 of each hour must be the ground truth.
         let probability = choose_value(random, &[0.0, 0.3, 0.8]);
@@ -147,7 +147,7 @@ impl Features {
 
 impl Scenario {
     pub fn generate(random: &mut Rng) -> Self {
-        let features = Features::generate(random);
+        let features = ScenarioFeatures::generate(random);
         let zone_letters =
             if features.has_zones { choose_value(random, &["ababv", "ababv", "abababv", "abcabc", "abc"]) } else { "" };
         let (founder_count, joining_count) = match features.disaster {
@@ -222,7 +222,7 @@ impl Scenario {
             groups.splice(..0, generate_oversized_input(random, self.trace.settings().start_ms));
         }
         self.input_bytes.push(sum_bytes_by_hour(&groups));
-        let create_input = || LiveInput {
+        let create_input = || SimulatedLiveInput {
             bursts: encode_bursts(random, &groups, send_duration_ms),
             duration_ms: send_duration_ms,
             max_spool_bytes: choose_value(random, &[64 << 10, 256 << 10, 16 << 20]),
@@ -292,7 +292,7 @@ impl Scenario {
     }
 }
 
-fn generate_storage_config(random: &mut Rng, features: Features) -> StorageConfig {
+fn generate_storage_config(random: &mut Rng, features: ScenarioFeatures) -> StorageConfig {
     StorageConfig {
         segment_bytes: choose_value(random, &[4 << 10, 16 << 10, 128 << 10]),
         reserve_bytes: choose_value(random, &[0, 2 << 10, 1 << 20]),
@@ -305,7 +305,7 @@ fn generate_storage_config(random: &mut Rng, features: Features) -> StorageConfi
 }
 
 /// Returns limits that are as small relative to the trace as the defaults are relative to a carrier's traffic.
-fn generate_engine_config(random: &mut Rng, features: Features) -> EngineConfig {
+fn generate_engine_config(random: &mut Rng, features: ScenarioFeatures) -> EngineConfig {
     let defaults = EngineConfig::default();
     if features.is_single_failure {
         return defaults;

@@ -1,20 +1,20 @@
 //! Runs one seed: a phase with faults, a recovery phase in which every hour must close, and the checks.
 
 use crate::checks::{count_versions, find_unfinished_work, list_violations};
-use crate::cluster::Cluster;
+use crate::cluster::SimulatedCluster;
 use crate::faults::FaultInjector;
-use crate::scenario::{Features, Scenario};
+use crate::scenario::{Scenario, ScenarioFeatures};
 use splitpath_limits::{Limits, set_thread_limits};
 use std::collections::BTreeMap;
 use std::panic::catch_unwind;
 use std::sync::Arc;
 
 /// The time after the start of the last fault in which the reports must become complete and exact.
-const HEALING_TIMEOUT_MS: u64 = 180_000;
+const RECOVERY_TIMEOUT_MS: u64 = 180_000;
 const CHECK_INTERVAL_MS: u64 = 1000;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Outcome {
+pub struct SimulationOutcome {
     /// Empty if the seed has passed.
     pub failures: Vec<String>,
     /// A hash of every packet and history event, with their times.
@@ -24,17 +24,19 @@ pub struct Outcome {
 }
 
 /// Simulates the scenario and faults of `seed` on the calling thread. Equal seeds give equal outcomes.
-pub fn run_seed(seed: u64) -> Outcome {
-    catch_unwind(|| simulate_cluster(seed))
-        .unwrap_or_else(|_| Outcome { failures: vec!["a simulated process panicked".into()], ..Outcome::default() })
+pub fn run_seed(seed: u64) -> SimulationOutcome {
+    catch_unwind(|| simulate_cluster(seed)).unwrap_or_else(|_| SimulationOutcome {
+        failures: vec!["a simulated process panicked".into()],
+        ..SimulationOutcome::default()
+    })
 }
 
 /// Returns the optional parts of the scenario of `seed`, such as `has_zones: true, ..., disaster: Some(ZoneLoss)`.
 pub fn describe_features(seed: u64) -> String {
-    format!("{:?}", Features::generate(&mut fastrand::Rng::with_seed(seed)))
+    format!("{:?}", ScenarioFeatures::generate(&mut fastrand::Rng::with_seed(seed)))
 }
 
-fn simulate_cluster(seed: u64) -> Outcome {
+fn simulate_cluster(seed: u64) -> SimulationOutcome {
     set_thread_limits(Limits::DEFAULT);
     let mut random = fastrand::Rng::with_seed(seed);
     let scenario = Arc::new(Scenario::generate(&mut random));
@@ -48,7 +50,7 @@ fn simulate_cluster(seed: u64) -> Outcome {
     );
     set_thread_limits(scenario.limits);
     let mut injector = FaultInjector::new(random.fork(), &scenario);
-    let mut cluster = Cluster::new(scenario.clone(), random);
+    let mut cluster = SimulatedCluster::new(scenario.clone(), random);
     let recovery_result = run_until_recovered(&mut cluster, &mut injector);
     let mut world = cluster.world.lock();
     let failures = recovery_result.map_or_else(|failure| vec![failure], |()| list_violations(&world, &scenario));
@@ -57,10 +59,14 @@ fn simulate_cluster(seed: u64) -> Outcome {
     let totals = [("simulated seconds", world.now_ms / 1000), ("packets", world.packet_count)];
     let totals = totals.into_iter().chain(count_versions(&world.history));
     world.statistics.extend(totals.map(|(name, count)| (name.to_owned(), count)));
-    Outcome { failures, history_hash: world.packet_hasher.digest(), statistics: std::mem::take(&mut world.statistics) }
+    SimulationOutcome {
+        failures,
+        history_hash: world.packet_hasher.digest(),
+        statistics: std::mem::take(&mut world.statistics),
+    }
 }
 
-fn run_until_recovered(cluster: &mut Cluster, injector: &mut FaultInjector) -> Result<(), String> {
+fn run_until_recovered(cluster: &mut SimulatedCluster, injector: &mut FaultInjector) -> Result<(), String> {
     let fault_duration_ms = cluster.scenario.fault_duration_ms;
     let mut finished_at_ms = None;
     loop {
@@ -72,7 +78,7 @@ fn run_until_recovered(cluster: &mut Cluster, injector: &mut FaultInjector) -> R
             continue;
         }
         let Some(description) = find_unfinished_work(cluster, &mut finished_at_ms) else { return Ok(()) };
-        if now_ms >= fault_duration_ms + HEALING_TIMEOUT_MS {
+        if now_ms >= fault_duration_ms + RECOVERY_TIMEOUT_MS {
             let world = cluster.world.lock();
             return Err(format!("{description}; status {}; {}", world.last_status, world.redundancy_blocker));
         }

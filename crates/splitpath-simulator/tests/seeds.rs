@@ -48,7 +48,7 @@ const EXPECTED_EVENTS: [&str; 46] = [
     "fault during unrestored shedding",
     "late records during a correction",
     "interrupted correction",
-    "filtered segment",
+    "filtered stage",
     "patched step",
     "rebalancing during a correction",
     "finished correction during a reclassification",

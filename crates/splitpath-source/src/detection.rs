@@ -10,16 +10,16 @@ use crate::trace::{TRACE_MAGIC, TraceDecoder};
 use splitpath_netflow::{Collector, Observation, RecordOutput, is_ipfix};
 use splitpath_record::Record;
 
-/// Returns the decoder for a stream that begins with `head`, which holds at least its first non-blank line.
-pub fn create_decoder(head: &[u8], options: &DecodeOptions) -> Box<dyn Decoder> {
-    Box::new(LinkDecoder::new(create_format_decoder(head, options), options))
+/// Returns the decoder for a stream that begins with `leading_bytes`, which holds at least its first non-blank line.
+pub fn create_decoder(leading_bytes: &[u8], options: &DecodeOptions) -> Box<dyn Decoder> {
+    Box::new(LinkDecoder::new(create_format_decoder(leading_bytes, options), options))
 }
 
 /// Like [`create_decoder`], but the decoder emits the records of all links, as they are in the input.
-pub(crate) fn create_format_decoder(head: &[u8], options: &DecodeOptions) -> Box<dyn Decoder> {
-    let decoder: Box<dyn Decoder> = match head.trim_ascii_start() {
-        _ if is_ipfix(head) => return Box::new(IpfixDecoder::new(options.exporter.clone())),
-        _ if head.starts_with(TRACE_MAGIC) => Box::new(TraceDecoder::default()),
+pub(crate) fn create_format_decoder(leading_bytes: &[u8], options: &DecodeOptions) -> Box<dyn Decoder> {
+    let decoder: Box<dyn Decoder> = match leading_bytes.trim_ascii_start() {
+        _ if is_ipfix(leading_bytes) => return Box::new(IpfixDecoder::new(options.exporter.clone())),
+        _ if leading_bytes.starts_with(TRACE_MAGIC) => Box::new(TraceDecoder::default()),
         [b'{' | b'[', ..] => Box::new(RowLimiter::new(JsonDecoder::new(options))),
         _ => Box::new(RowLimiter::new(CsvDecoder::new(options))),
     };
@@ -38,7 +38,7 @@ struct ExporterOptionCheck {
 
 impl Decoder for ExporterOptionCheck {
     fn decode_unit(&mut self, input: &[u8], is_last: bool, output: &mut dyn RecordOutput) -> DecodeResult {
-        let mut output = CheckedOutput { output, rejected_bytes: None };
+        let mut output = ObservationFilter { output, rejected_bytes: None };
         let (offset, length) = (self.offset, self.decoder.decode_unit(input, is_last, &mut output)?);
         self.offset += length as u64;
         let byte_count @ Some(_) = output.rejected_bytes else { return Ok(length) };
@@ -60,12 +60,12 @@ impl Decoder for ExporterOptionCheck {
 }
 
 /// Forwards the records that have observations, and sums the bytes of the others.
-struct CheckedOutput<'a> {
+struct ObservationFilter<'a> {
     output: &'a mut dyn RecordOutput,
     rejected_bytes: Option<u64>,
 }
 
-impl RecordOutput for CheckedOutput<'_> {
+impl RecordOutput for ObservationFilter<'_> {
     fn emit_records(&mut self, records: &[Record], observations: &[Observation]) {
         if observations.is_empty() {
             let byte_counts = records.iter().map(|record| record.byte_count);

@@ -26,7 +26,7 @@ pub(crate) struct Prefix {
     pub digest: u64,
 }
 
-pub(crate) struct Input {
+pub(crate) struct InputWindow {
     file: Arc<File>,
     reader: Box<dyn Read + Send>,
     is_compressed: bool,
@@ -41,7 +41,7 @@ pub(crate) struct Input {
     hasher: Option<Xxh3Default>,
 }
 
-impl Input {
+impl InputWindow {
     /// Opens a plain, gzip or zstd file. A byte order mark is removed, and UTF-16 after one becomes UTF-8.
     pub fn open(path: &Path, needs_digest: bool) -> Result<Self> {
         ensure!(path.metadata()?.is_file(), "expected a regular file, because it is read more than once");

@@ -1,6 +1,6 @@
 //! Runs a decoder over one file.
 
-use crate::input::Input;
+use crate::input::InputWindow;
 use crate::sink::RecordSink;
 use crate::{DecodeOptions, DecodeResult, Decoder, Defects, create_decoder};
 use anyhow::{Context, Result};
@@ -9,18 +9,18 @@ use splitpath_record::Record;
 use std::path::Path;
 
 /// The number of bytes from which the format is detected.
-pub(crate) const HEAD_BYTES: usize = 512;
+pub(crate) const LEADING_BYTES: usize = 512;
 /// Vector parsers leave the end of a window to the portable ones, so a shorter window is extended first.
 const MIN_RUN_BYTES: usize = 1024;
 
 pub(crate) struct RecordFile {
-    pub input: Input,
+    pub input: InputWindow,
     decoder: Box<dyn Decoder>,
 }
 
 impl RecordFile {
-    pub fn new(mut input: Input, options: &DecodeOptions) -> Result<Self> {
-        while input.window().len() < HEAD_BYTES && !input.is_at_end() {
+    pub fn new(mut input: InputWindow, options: &DecodeOptions) -> Result<Self> {
+        while input.window().len() < LEADING_BYTES && !input.is_at_end() {
             input.extend_window()?;
         }
         Ok(Self { decoder: create_decoder(input.window(), options), input })
@@ -62,7 +62,7 @@ impl RecordFile {
     }
 
     #[inline]
-    fn consume_unit(&mut self, mut decode: impl FnMut(&mut dyn Decoder, &Input) -> DecodeResult) -> Result<bool> {
+    fn consume_unit(&mut self, mut decode: impl FnMut(&mut dyn Decoder, &InputWindow) -> DecodeResult) -> Result<bool> {
         loop {
             let length = decode(self.decoder.as_mut(), &self.input)?;
             if length > 0 || self.input.is_at_end() {
@@ -82,7 +82,7 @@ pub fn read_file_records(
 ) -> Result<()> {
     let format_path = || path.display().to_string();
     let mut file =
-        Input::open(path, false).and_then(|input| RecordFile::new(input, options)).with_context(format_path)?;
+        InputWindow::open(path, false).and_then(|input| RecordFile::new(input, options)).with_context(format_path)?;
     let mut result = Ok(());
     while result.is_ok() {
         let mut emit_record = |record: &Record| {

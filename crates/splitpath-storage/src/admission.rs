@@ -38,13 +38,13 @@ impl Storage {
                 .get_available_bytes(&storage.directory)
                 .map(|free_bytes| free_bytes.saturating_add(used_bytes))
         };
-        let byte_count = self.environment.run_blocking(WorkClass::Io, measure_bytes).await;
-        self.file_system_bytes.store(byte_count.context("cannot measure the free disk space")?, Ordering::Relaxed);
+        let size_bytes = self.environment.run_blocking(WorkClass::Io, measure_bytes).await;
+        self.file_system_bytes.store(size_bytes.context("cannot measure the free disk space")?, Ordering::Relaxed);
         Ok(())
     }
 
-    /// Fails if the node has no space for `byte_count` more bytes at `priority`.
-    pub(crate) fn admit_write(&self, priority: WritePriority, byte_count: u64) -> Result<()> {
+    /// Fails if the node has no space for `size_bytes` more bytes at `priority`.
+    pub(crate) fn admit_write(&self, priority: WritePriority, size_bytes: u64) -> Result<()> {
         let usage = self.get_disk_usage();
         let (is_within_budget, reserve_bytes) = match priority {
             WritePriority::Ordinary => (!usage.is_full(), self.config.reserve_bytes),
@@ -55,11 +55,11 @@ impl Storage {
             }
             WritePriority::Blob => {
                 let reserve_bytes = self.config.reserve_bytes;
-                (true, reserve_bytes.min(reserve_bytes / 2 + byte_count * BLOB_MARGIN_FACTOR))
+                (true, reserve_bytes.min(reserve_bytes / 2 + size_bytes * BLOB_MARGIN_FACTOR))
             }
         };
         let limit_bytes = self.file_system_bytes.load(Ordering::Relaxed).saturating_sub(reserve_bytes);
-        let is_admitted = is_within_budget && usage.get_used_bytes() + byte_count <= limit_bytes;
+        let is_admitted = is_within_budget && usage.get_used_bytes() + size_bytes <= limit_bytes;
         self.counters.lock().refused_write_count += u64::from(!is_admitted);
         ensure!(is_admitted, usage.describe_full_disk());
         Ok(())

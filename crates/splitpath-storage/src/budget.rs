@@ -73,8 +73,8 @@ impl DiskUsage {
     }
 }
 
-pub(crate) fn take_percent(byte_count: u64, percent: u64) -> u64 {
-    byte_count / 100 * percent
+pub(crate) fn take_percent(size_bytes: u64, percent: u64) -> u64 {
+    size_bytes / 100 * percent
 }
 
 #[derive(Clone, Copy)]

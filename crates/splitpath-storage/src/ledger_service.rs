@@ -56,7 +56,7 @@ impl Storage {
         let blob = ledger.value.content.list_blobs().find(|blob| blob.digest == digest);
         let blob = blob.ok_or_else(|| PermanentError {
             cause: format!("blob {digest} was removed from the tap's ledger"),
-            remedy: "start the tap again",
+            hint: "start the tap again",
         })?;
         Ok(((), vec![self.get_blob(blob).await?]))
     }

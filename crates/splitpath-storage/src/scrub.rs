@@ -51,9 +51,9 @@ impl Storage {
         Ok(())
     }
 
-    async fn count_scrubbed_bytes(&self, byte_count: u64) {
-        self.counters.lock().scrubbed_bytes += byte_count;
-        pace_transfer(byte_count, self.config.scrub_bytes_per_second).await;
+    async fn count_scrubbed_bytes(&self, size_bytes: u64) {
+        self.counters.lock().scrubbed_bytes += size_bytes;
+        pace_transfer(size_bytes, self.config.scrub_bytes_per_second).await;
     }
 
     /// Retries what could not be read, because a read error can be transient.

@@ -170,11 +170,11 @@ impl Storage {
     /// Validates and syncs the batches of `append`, if there is space at `priority`. Returns their payload bytes.
     pub(crate) async fn store_batches(&self, append: Append, priority: WritePriority) -> Result<u64> {
         append.batches.iter().try_for_each(|(_, batch)| validate_batch(batch))?;
-        let byte_count = append.batches.iter().map(|(_, batch)| batch.payload.len() as u64).sum();
+        let size_bytes = append.batches.iter().map(|(_, batch)| batch.payload.len() as u64).sum();
         // An empty batch only carries a watermark, which lets processing go on.
-        self.admit_write(if byte_count == 0 { WritePriority::Required } else { priority }, byte_count)?;
+        self.admit_write(if size_bytes == 0 { WritePriority::Required } else { priority }, size_bytes)?;
         self.monitor_write("appending to the log", self.log.append_batches(append)).await?;
-        Ok(byte_count)
+        Ok(size_bytes)
     }
 
     /// Returns the local control state once it satisfies `is_expected`.
@@ -247,7 +247,7 @@ impl Storage {
     }
 }
 
-/// Sleeps for the time that `byte_count` bytes take at `bytes_per_second`.
-pub(crate) async fn pace_transfer(byte_count: u64, bytes_per_second: u64) {
-    tokio::time::sleep(Duration::from_secs_f64(byte_count as f64 / bytes_per_second as f64)).await;
+/// Sleeps for the time that `size_bytes` bytes take at `bytes_per_second`.
+pub(crate) async fn pace_transfer(size_bytes: u64, bytes_per_second: u64) {
+    tokio::time::sleep(Duration::from_secs_f64(size_bytes as f64 / bytes_per_second as f64)).await;
 }

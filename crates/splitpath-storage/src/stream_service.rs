@@ -147,10 +147,10 @@ impl StreamService {
             });
         let priority = if is_required { WritePriority::Required } else { WritePriority::Ordinary };
         let started_at = Instant::now();
-        let byte_count =
+        let size_bytes =
             self.storage.store_batches(Append { stream, saved_prefix: Some(saved_prefix), batches }, priority).await?;
         let mut counters = self.storage.counters.lock();
-        counters.appended_bytes += byte_count;
+        counters.appended_bytes += size_bytes;
         counters.append_count += 1;
         counters.append_duration += started_at.elapsed();
         Ok(())

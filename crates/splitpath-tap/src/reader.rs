@@ -19,7 +19,7 @@ use tokio::time::{Instant, sleep_until};
 /// The period of the empty batches with which an idle source advances its watermark.
 const IDLE_BATCH_INTERVAL: Duration = Duration::from_secs(1);
 
-struct Input {
+struct SourceState {
     source: Box<dyn Source>,
     builder: BatchBuilder,
 }
@@ -35,7 +35,7 @@ struct BatchLimits {
     watermark_bound: WatermarkBound,
 }
 
-impl Input {
+impl SourceState {
     /// Reads once, and adds to `previous`, the progress of the current batch. Returns the batch if it is complete.
     fn read_once(&mut self, previous: &SourceProgress, limits: BatchLimits) -> Result<(SourceProgress, Option<Batch>)> {
         let remaining_count = limits.max_record_count - previous.record_count;
@@ -53,9 +53,9 @@ impl Input {
     }
 }
 
-pub(crate) struct Reader {
+pub(crate) struct SourceReader {
     environment: Environment,
-    input: Arc<parking_lot::Mutex<Input>>,
+    input: Arc<parking_lot::Mutex<SourceState>>,
     /// The watermark and source position after the last batch.
     end: (u64, Bytes),
     sent_batch_count: u64,
@@ -65,7 +65,7 @@ pub(crate) struct Reader {
     clock: watch::Receiver<Option<ClusterClock>>,
 }
 
-impl Reader {
+impl SourceReader {
     /// `saved_prefix` starts at the point from which the stream resumes.
     pub fn new(
         environment: Environment,
@@ -75,7 +75,7 @@ impl Reader {
         clock: watch::Receiver<Option<ClusterClock>>,
     ) -> Self {
         let resume_point = saved_prefix.borrow().clone();
-        let input = Arc::new(Input { source, builder: BatchBuilder::resume_after(&resume_point) }.into());
+        let input = Arc::new(SourceState { source, builder: BatchBuilder::resume_after(&resume_point) }.into());
         let end = (resume_point.watermark_ms, resume_point.source_position);
         Self { environment, input, end, sent_batch_count: 0, kind, saved_prefix, clock }
     }
@@ -165,7 +165,7 @@ impl Reader {
                     is_supplement: self.kind == StreamKind::Supplement,
                 },
             };
-            let read_once = move |input: &mut Input| {
+            let read_once = move |input: &mut SourceState| {
                 saved_position.iter().try_for_each(|position| input.source.release_saved(position))?;
                 input.read_once(&previous, limits)
             };
@@ -176,7 +176,7 @@ impl Reader {
         }
     }
 
-    async fn access_input<T: Send + 'static>(&self, work: impl FnOnce(&mut Input) -> T + Send + 'static) -> T {
+    async fn access_input<T: Send + 'static>(&self, work: impl FnOnce(&mut SourceState) -> T + Send + 'static) -> T {
         let input = self.input.clone();
         self.environment.run_blocking(WorkClass::Io, move || work(&mut input.lock())).await
     }

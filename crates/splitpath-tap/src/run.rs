@@ -5,11 +5,11 @@ use crate::diagnostics::DiagnosticsReporter;
 use crate::eligible::maintain_eligible_set;
 use crate::ledger::ClusterLedgerStore;
 use crate::placement::{Placement, collect_nodes, collect_zones};
-use crate::reader::Reader;
+use crate::reader::SourceReader;
 use crate::retry::retry_operation;
 use crate::seal::{find_conflicting_stream, seal_previous_streams, seal_stream};
 use crate::sender::{FencedError, Sender};
-use crate::window::{Destination, Window};
+use crate::window::{Destination, SendWindow};
 use crate::{TapConfig, TapEvent, TapObserver, TapSummary};
 use anyhow::{Result, anyhow, ensure};
 use futures::FutureExt;
@@ -57,11 +57,11 @@ pub async fn run_tap(
     let (ledger_store, ledger_requests) =
         ClusterLedgerStore::new(client.clone(), stream, prefix_receiver.clone(), tap_position);
     source.attach_ledger(Box::new(ledger_store));
-    let mut reader = Reader::new(environment.clone(), source, kind, prefix_receiver, clock_receiver);
+    let mut reader = SourceReader::new(environment.clone(), source, kind, prefix_receiver, clock_receiver);
     let read_diagnostics = reader.create_diagnostics_reader();
     let mut reporter =
         DiagnosticsReporter::new(&client, &config.name, ProcessRole::Writer(kind), resume_point.cumulative_quality);
-    let mut window = Window::new(stream, resume_point);
+    let mut window = SendWindow::new(stream, resume_point);
     window.set_destinations(&destinations, Instant::now());
     let (window, destinations_changed) = (window.into(), Notify::new());
     let sender = Sender { environment, stream, window, destinations_changed, saved_prefix, observer };

@@ -1,6 +1,6 @@
 //! Carries out the window's requests, and reports what they save.
 
-use crate::window::{OutgoingRequest, PendingBatch, Window};
+use crate::window::{OutgoingRequest, PendingBatch, SendWindow};
 use crate::{TapEvent, TapObserver, TapSummary};
 use anyhow::Result;
 use futures::StreamExt;
@@ -25,7 +25,7 @@ pub struct FencedError(pub StreamId);
 pub(crate) struct Sender {
     pub environment: Environment,
     pub stream: StreamId,
-    pub window: Mutex<Window>,
+    pub window: Mutex<SendWindow>,
     pub destinations_changed: Notify,
     pub saved_prefix: watch::Sender<SavedPrefix>,
     pub observer: TapObserver,

@@ -124,7 +124,7 @@ impl Replica {
 }
 
 /// The unsaved batches of a stream, and its eligible nodes in order of preference.
-pub(crate) struct Window {
+pub(crate) struct SendWindow {
     stream: StreamId,
     saved_prefix: SavedPrefix,
     /// The length of the last prefix that owners wait for: it completed a slice, or ended with late records.
@@ -137,7 +137,7 @@ pub(crate) struct Window {
     first_copy_at: Option<Instant>,
 }
 
-impl Window {
+impl SendWindow {
     pub fn new(stream: StreamId, saved_prefix: SavedPrefix) -> Self {
         Self {
             stream,

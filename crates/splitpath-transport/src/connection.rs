@@ -1,7 +1,7 @@
 //! One outgoing connection, on which calls are multiplexed.
 
 use crate::Credential;
-use crate::frame::{Frame, SUCCESS, read_frame, write_frame};
+use crate::frame::{RpcFrame, SUCCESS, read_frame, write_frame};
 use anyhow::{Result, bail};
 use parking_lot::Mutex;
 use splitpath_runtime::{Message, RpcError};
@@ -15,7 +15,7 @@ const MAX_QUEUED_CALLS: usize = 8;
 struct Call {
     method: u16,
     request: Message,
-    responder: oneshot::Sender<Frame>,
+    responder: oneshot::Sender<RpcFrame>,
 }
 
 #[derive(Clone)]
@@ -57,7 +57,7 @@ async fn exchange_frames(
     address: &str,
     credential: &Credential,
     calls: &mut mpsc::Receiver<Call>,
-    responders: &Mutex<HashMap<u32, oneshot::Sender<Frame>>>,
+    responders: &Mutex<HashMap<u32, oneshot::Sender<RpcFrame>>>,
 ) -> Result<Infallible> {
     let (certificate, stream) = credential.connect_to(address).await?;
     let (mut reader, mut writer) = tokio::io::split(stream);
@@ -70,7 +70,7 @@ async fn exchange_frames(
             credential.check_revocation(&certificate)?;
             call_id = call_id.wrapping_add(1);
             responders.lock().insert(call_id, call.responder);
-            write_frame(&mut writer, &Frame { method: call.method, call_id, message: call.request }).await?;
+            write_frame(&mut writer, &RpcFrame { method: call.method, call_id, message: call.request }).await?;
         }
         bail!("the client was dropped")
     };

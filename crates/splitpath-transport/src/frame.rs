@@ -22,14 +22,14 @@ pub const SUCCESS: u16 = 0;
 pub const FAILURE: u16 = 1;
 
 #[derive(Debug)]
-pub struct Frame {
+pub struct RpcFrame {
     pub method: u16,
     pub call_id: u32,
     pub message: Message,
 }
 
 /// Reads one frame. Its lengths are checked before any memory is allocated.
-pub async fn read_frame(reader: &mut (impl AsyncRead + Unpin)) -> io::Result<Frame> {
+pub async fn read_frame(reader: &mut (impl AsyncRead + Unpin)) -> io::Result<RpcFrame> {
     let mut prefix = [0; PREFIX_BYTES];
     reader.read_exact(&mut prefix[..1]).await?;
     timeout(FRAME_TIMEOUT, async {
@@ -45,7 +45,7 @@ pub async fn read_frame(reader: &mut (impl AsyncRead + Unpin)) -> io::Result<Fra
             .map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?;
         let header = read_bytes(reader, header_length).await?;
         let body = vec![read_bytes(reader, body_length).await?];
-        Ok(Frame { method, call_id, message: Message { header, body } })
+        Ok(RpcFrame { method, call_id, message: Message { header, body } })
     })
     .await?
 }
@@ -61,7 +61,7 @@ async fn read_bytes(reader: &mut (impl AsyncRead + Unpin), length: usize) -> io:
 }
 
 /// Writes and flushes one frame.
-pub async fn write_frame(writer: &mut (impl AsyncWrite + Unpin), frame: &Frame) -> io::Result<()> {
+pub async fn write_frame(writer: &mut (impl AsyncWrite + Unpin), frame: &RpcFrame) -> io::Result<()> {
     let Message { header, body } = &frame.message;
     let body_length = frame.message.get_body_length();
     let mut buffer = Vec::with_capacity((PREFIX_BYTES + header.len() + body_length).min(COALESCE_BYTES));

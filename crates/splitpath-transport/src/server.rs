@@ -1,6 +1,6 @@
 //! Accepts connections and passes their requests to a [`Router`].
 
-use crate::frame::{FAILURE, Frame, SUCCESS, read_frame, write_frame};
+use crate::frame::{FAILURE, RpcFrame, SUCCESS, read_frame, write_frame};
 use crate::negotiation::get_negotiated_version;
 use crate::{Credential, accept_connections};
 use anyhow::{Context, Result};
@@ -33,7 +33,7 @@ async fn serve_connection(socket: BufReader<TcpStream>, credential: Credential, 
     let pending_bytes = Arc::new(Semaphore::new(MAX_PENDING_BYTES));
     let read_requests = async {
         loop {
-            let Frame { method, call_id, message } = read_frame(&mut reader).await?;
+            let RpcFrame { method, call_id, message } = read_frame(&mut reader).await?;
             let size = (message.header.len() + message.get_body_length()).max(MAX_PENDING_BYTES / MAX_PENDING_REQUESTS);
             let permit = pending_bytes.clone().acquire_many_owned(size as u32).await?;
             let response =
@@ -52,7 +52,7 @@ async fn serve_connection(socket: BufReader<TcpStream>, credential: Credential, 
                 Ok(message) => (SUCCESS, message),
                 Err(error) => (FAILURE, Message::encode_value(&error, Vec::new())?),
             };
-            write_frame(&mut writer, &Frame { method, call_id, message }).await?;
+            write_frame(&mut writer, &RpcFrame { method, call_id, message }).await?;
         }
     };
     tokio::select! {

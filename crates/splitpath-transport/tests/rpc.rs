@@ -6,7 +6,7 @@ use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 use serde::{Deserialize, Serialize};
 use splitpath_runtime::{Message, Request, RpcError, define_rpc, get_limits};
-use splitpath_transport::frame::{Frame, read_frame, write_frame};
+use splitpath_transport::frame::{RpcFrame, read_frame, write_frame};
 use splitpath_transport::testing::start_endpoint;
 use std::time::Duration;
 
@@ -51,7 +51,7 @@ proptest! {
         method: u16, call_id: u32, header: Vec<u8>, lengths in vec(0..100_000usize, 0..5), cut: prop::sample::Index,
     ) {
         let body: Vec<Bytes> = lengths.iter().map(|&length| vec![length as u8; length].into()).collect();
-        let frame = Frame { method, call_id, message: Message { header: header.into(), body } };
+        let frame = RpcFrame { method, call_id, message: Message { header: header.into(), body } };
         tokio::runtime::Builder::new_current_thread().enable_time().build()?.block_on(async {
             let mut encoded = Vec::new();
             write_frame(&mut encoded, &frame).await.unwrap();

@@ -6,7 +6,7 @@ mod live_tap;
 
 use anyhow::Result;
 use clap::Parser;
-use commands::Command;
+use commands::CliCommand;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use std::io::{self, IsTerminal};
 use std::process::ExitCode;
@@ -19,7 +19,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[command(version, about)]
 struct Arguments {
     #[command(subcommand)]
-    command: Command,
+    command: CliCommand,
     /// Log filter, such as `debug` or `warn,splitpath_engine=debug`
     #[arg(long, global = true, env = "SPLITPATH_LOG", value_name = "FILTER", default_value = DEFAULT_LOG_FILTER)]
     #[arg(help_heading = "Logging")]

@@ -11,7 +11,7 @@ use splitpath_runtime::{Environment, Router};
 use splitpath_transport::testing::start_endpoint;
 use tempfile::TempDir;
 
-pub struct TestNode {
+pub struct ArchiveNode {
     pub archive: Archive,
     pub control: Control,
     pub router: Router,
@@ -22,16 +22,16 @@ pub struct TestNode {
 }
 
 /// Starts a cluster with the taps `link0` to `link23`.
-pub async fn start_cluster(node_count: usize) -> Vec<TestNode> {
+pub async fn start_cluster(node_count: usize) -> Vec<ArchiveNode> {
     let endpoints = futures::future::join_all((0..node_count).map(|_| start_endpoint())).await;
     let seeds: Vec<_> = endpoints.iter().map(|(.., address)| address.clone()).collect();
     let bootstrap =
         BootstrapConfig { taps: splitpath_report::testing::list_tap_names().collect(), ..Default::default() };
-    let start_node = |endpoint| TestNode::start(endpoint, seeds.clone(), Some(bootstrap.clone()));
+    let start_node = |endpoint| ArchiveNode::start(endpoint, seeds.clone(), Some(bootstrap.clone()));
     futures::future::join_all(endpoints.into_iter().map(start_node)).await
 }
 
-impl TestNode {
+impl ArchiveNode {
     async fn start(
         endpoint: (Environment, Router, String),
         seeds: Vec<String>,

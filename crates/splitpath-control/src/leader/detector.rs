@@ -4,7 +4,7 @@
 
 use super::handlers::create_lease_policy;
 use crate::protocol::{Announcement, POLL_DURATION};
-use crate::service::{Service, commit_command};
+use crate::service::{ControlService, commit_command};
 use crate::{Command, Member, MembershipCommand};
 use splitpath_record::NodeId;
 use std::collections::BTreeMap;
@@ -26,18 +26,18 @@ const MAX_SUPPRESSION_DOUBLING_COUNT: u8 = 4;
 const STABLE_TICK_COUNT: u64 = 1200;
 
 /// The ticks at which the leader last heard from a member, and last saw it as down.
-struct Observation {
+struct MemberTicks {
     heartbeat_tick: u64,
     down_tick: u64,
 }
 
-pub async fn detect_failures(service: &Service, term: u64) {
+pub async fn detect_failures(service: &ControlService, term: u64) {
     let mut observations = BTreeMap::new();
     let first_tick = MAX_INHERITED_TICK_COUNT;
     if let Some((predecessor, contact_time)) = service.last_leader_contact.lock().take() {
         let silent_tick_count = contact_time.elapsed().div_duration_f64(TICK_INTERVAL) as u64;
         let heartbeat_tick = first_tick.saturating_sub(silent_tick_count);
-        observations.insert(predecessor, Observation { heartbeat_tick, down_tick: first_tick });
+        observations.insert(predecessor, MemberTicks { heartbeat_tick, down_tick: first_tick });
     }
     // Polls that were recorded in an earlier term of this node say nothing about the present.
     service.heartbeats.take_nodes();
@@ -48,7 +48,7 @@ pub async fn detect_failures(service: &Service, term: u64) {
 
         let (mut failed_nodes, mut commands) = (Vec::new(), Vec::new());
         for (&node, member) in &state.membership.members {
-            let observation = observations.entry(node).or_insert(Observation { heartbeat_tick: tick, down_tick: tick });
+            let observation = observations.entry(node).or_insert(MemberTicks { heartbeat_tick: tick, down_tick: tick });
             if heartbeats.contains(&node) {
                 observation.heartbeat_tick = tick;
             }
@@ -98,7 +98,7 @@ fn release_damping(node: NodeId, member: &Member, up_tick_count: u64) -> Option<
     }
 }
 
-fn send_announcement(service: &Service, term: u64, address: String) {
+fn send_announcement(service: &ControlService, term: u64, address: String) {
     let environment = service.environment.clone();
     let announcement = Announcement { term, address: service.node.address.clone() };
     tokio::spawn(async move { environment.call(&address, &announcement, POLL_DURATION).await });

@@ -2,7 +2,7 @@
 
 use super::handlers::create_redirection;
 use crate::protocol::LeaderResult;
-use crate::service::Service;
+use crate::service::ControlService;
 use crate::state::streams::StreamKind;
 use anyhow::ensure;
 use parking_lot::Mutex;
@@ -68,12 +68,12 @@ impl DiagnosticsTable {
     }
 }
 
-fn check_leadership(service: &Service) -> LeaderResult<()> {
+fn check_leadership(service: &ControlService) -> LeaderResult<()> {
     let leader = *service.leader.borrow();
     if leader == Some(service.node.id) { Ok(()) } else { Err(create_redirection(service)) }
 }
 
-pub fn register_handlers(service: &Arc<Service>, router: &Router) {
+pub fn register_handlers(service: &Arc<ControlService>, router: &Router) {
     let table = Arc::new(Mutex::new(DiagnosticsTable::default()));
     let written_table = table.clone();
     service.register_handler(router, move |service, Request::<DiagnosticsReport> { peer, header: report, .. }| {

@@ -5,8 +5,8 @@ use crate::protocol::{
     ReadVersion, ReadWallClock, Update, VoterList,
 };
 use crate::raft::state_machine::AppliedState;
-use crate::raft::{EncodedCommand, Outcome};
-use crate::service::Service;
+use crate::raft::{ApplyOutcome, EncodedCommand};
+use crate::service::ControlService;
 use crate::{ClusterState, Command, MembershipCommand, Rejection};
 use openraft::async_runtime::WatchReceiver;
 use openraft::{LinearizerOption, ReadPolicy};
@@ -16,7 +16,7 @@ use tokio::time::timeout;
 
 const MAX_AUDIT_CHARACTERS: usize = 400;
 
-pub fn register_handlers(service: &Arc<Service>, router: &Router) {
+pub fn register_handlers(service: &Arc<ControlService>, router: &Router) {
     service.register_handler(router, async |service, _: Request<ReadWallClock>| {
         Ok(service.environment.host.get_wall_time_ms())
     });
@@ -81,7 +81,7 @@ pub(super) fn create_lease_policy() -> LinearizerOption {
     LinearizerOption::new(None, true)
 }
 
-pub(super) fn create_redirection(service: &Service) -> NotLeader {
+pub(super) fn create_redirection(service: &ControlService) -> NotLeader {
     let followed = *service.leader.borrow();
     let leader_address =
         followed.and_then(|leader| service.state.borrow().membership.get_address(leader).map(Into::into));
@@ -93,20 +93,20 @@ pub(super) fn create_redirection(service: &Service) -> NotLeader {
 }
 
 /// Confirms the leadership according to `policy`, and returns the initialized state.
-async fn read_state(service: &Service, policy: LinearizerOption) -> LeaderResult<Arc<ClusterState>> {
+async fn read_state(service: &ControlService, policy: LinearizerOption) -> LeaderResult<Arc<ClusterState>> {
     service.raft.ensure_linearizable(policy).await.map_err(|_| create_redirection(service))?;
     wait_for_version_after(service, 0).await;
     Some(service.get_applied_state()).filter(|state| state.is_initialized()).ok_or_else(|| create_redirection(service))
 }
 
-async fn write_command(service: &Service, command: &Command) -> LeaderResult<Outcome> {
+async fn write_command(service: &ControlService, command: &Command) -> LeaderResult<ApplyOutcome> {
     match EncodedCommand::from_command(command) {
         Ok(command) => Ok(service.raft.client_write(command).await.map_err(|_| create_redirection(service))?.data),
-        Err(rejection) => Ok(Outcome { version: 0, result: Err(rejection) }),
+        Err(rejection) => Ok(ApplyOutcome { version: 0, result: Err(rejection) }),
     }
 }
 
-async fn wait_for_version_after(service: &Service, version: u64) {
+async fn wait_for_version_after(service: &ControlService, version: u64) {
     _ = timeout(POLL_DURATION, service.applied.clone().wait_for(|applied| applied.state.version > version)).await;
 }
 
@@ -123,7 +123,7 @@ fn check_follower(applied: &AppliedState, request: &Follow) -> Result<(), Reject
     state.membership.check_registration(&request.node)
 }
 
-async fn serve_poll(service: &Service, request: Follow) -> LeaderResult<Result<FollowResponse, Rejection>> {
+async fn serve_poll(service: &ControlService, request: Follow) -> LeaderResult<Result<FollowResponse, Rejection>> {
     let policy = if request.is_connected { create_lease_policy() } else { ReadPolicy::ReadIndex.into() };
     let state = read_state(service, policy).await?;
     if let Err(rejection) = check_follower(&service.applied.borrow(), &request) {

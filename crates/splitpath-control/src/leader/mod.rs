@@ -6,14 +6,14 @@ pub mod handlers;
 mod resignation;
 pub mod voters;
 
-use crate::service::{Service, commit_command};
+use crate::service::{ControlService, commit_command};
 use crate::{Command, bootstrap};
 use openraft::async_runtime::WatchReceiver;
 use openraft::{ReadPolicy, ServerState};
 use splitpath_runtime::{RetryPolicy, WorkClass};
 
 /// Runs the leader's tasks during each term in which this node leads. Returns when Raft has stopped.
-pub async fn run_leader_tasks(service: &Service) -> anyhow::Result<()> {
+pub async fn run_leader_tasks(service: &ControlService) -> anyhow::Result<()> {
     let mut metrics = service.raft.server_metrics();
     loop {
         let Ok(current) = metrics.wait_until(|metrics| metrics.state == ServerState::Leader).await else {
@@ -28,7 +28,7 @@ pub async fn run_leader_tasks(service: &Service) -> anyhow::Result<()> {
     }
 }
 
-async fn lead_term(service: &Service, term: u64) {
+async fn lead_term(service: &ControlService, term: u64) {
     let mut backoff = RetryPolicy::BACKGROUND.create_backoff();
     while service.raft.ensure_linearizable(ReadPolicy::ReadIndex).await.is_err() {
         backoff.wait_after_failure().await;
@@ -48,7 +48,7 @@ async fn lead_term(service: &Service, term: u64) {
 }
 
 /// Commits the converted state of cluster version 1, or else the first state of a new cluster.
-async fn initialize_state(service: &Service) -> anyhow::Result<()> {
+async fn initialize_state(service: &ControlService) -> anyhow::Result<()> {
     let legacy_log = service.applied.borrow().legacy_log.clone();
     if !legacy_log.is_empty() {
         let state = service.environment.run_blocking(WorkClass::Io, move || legacy_log.convert_state()).await?;

@@ -3,7 +3,7 @@
 //! Raft commits without the leader's disk, so such a leader would keep the leadership, but it cannot publish a report.
 
 use super::voters::transfer_leadership;
-use crate::service::Service;
+use crate::service::ControlService;
 use openraft::async_runtime::WatchReceiver;
 use std::time::Duration;
 use tokio::time::sleep;
@@ -11,7 +11,7 @@ use tokio::time::sleep;
 /// How long the leader's sync of an entry may trail its commit. The commit shows that other voters' disks work.
 const SYNC_TIMEOUT: Duration = Duration::from_secs(3);
 
-pub async fn resign_on_disk_failure(service: &Service) {
+pub async fn resign_on_disk_failure(service: &ControlService) {
     let (metrics, own_id) = (service.raft.metrics(), service.node.id);
     loop {
         let committed = metrics.borrow_watched().last_applied;

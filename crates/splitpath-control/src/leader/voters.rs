@@ -1,6 +1,6 @@
 //! Chooses the Raft voters among the members, and replaces those that are gone.
 
-use crate::service::Service;
+use crate::service::ControlService;
 pub use crate::state::membership::{MAX_VOTER_COUNT, choose_voters};
 use crate::{Member, MembershipState};
 use anyhow::{Context, Result};
@@ -16,7 +16,7 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 const REPLACEMENT_DELAY: Duration = Duration::from_secs(10);
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(10);
 
-pub async fn maintain_voters(service: &Service) {
+pub async fn maintain_voters(service: &ControlService) {
     let mut down_since = BTreeMap::new();
     loop {
         let state = service.get_applied_state();
@@ -35,7 +35,10 @@ pub async fn maintain_voters(service: &Service) {
 /// Starts a transfer to the one of `candidates` that has acknowledged the most in this term, and returns it.
 ///
 /// A failed transfer ends the term before a dead candidate is marked as down, so it must not be chosen again.
-pub async fn transfer_leadership(service: &Service, candidates: impl IntoIterator<Item = NodeId>) -> Result<NodeId> {
+pub async fn transfer_leadership(
+    service: &ControlService,
+    candidates: impl IntoIterator<Item = NodeId>,
+) -> Result<NodeId> {
     let replication = service.raft.metrics().borrow_watched().replication.clone().unwrap_or_default();
     let progress = candidates.into_iter().filter_map(|node| Some(((*replication.get(&node)?)?, node)));
     let (_, successor) = progress.max().context("no successor has acknowledged an entry of this leader")?;
@@ -44,7 +47,7 @@ pub async fn transfer_leadership(service: &Service, candidates: impl IntoIterato
 }
 
 async fn update_voters(
-    service: &Service,
+    service: &ControlService,
     membership: &MembershipState,
     has_failed: impl Fn(NodeId) -> bool,
 ) -> Result<()> {

@@ -21,7 +21,7 @@ const MAX_CAPACITY: u64 = 1_000_000_000_000_000;
 #[derive(Clone, Default, PartialEq, Deserialize)]
 pub struct ArchiveStateV1 {
     /// The sequence and digest of the newest publication.
-    pub head: Option<(u64, Digest)>,
+    pub latest_id: Option<(u64, Digest)>,
     pub holders: Vec<NodeId>,
     pub published_until_ms: u64,
 }

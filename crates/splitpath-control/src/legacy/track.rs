@@ -41,7 +41,7 @@ pub enum BoundaryV1 {
 pub struct StepV1 {
     pub time_ms: Range<u64>,
     pub reads: Arc<[StreamReadV1]>,
-    pub byte_count: u64,
+    pub size_bytes: u64,
     pub rules: Digest,
     pub is_shed: bool,
     pub boundary: BoundaryV1,
@@ -67,7 +67,7 @@ pub struct CoverageV1 {
 pub struct SpanV1 {
     pub time_ms: Range<u64>,
     pub is_ended: bool,
-    pub byte_count: u64,
+    pub size_bytes: u64,
     pub counters: InputCountersV1,
     pub position: LogPositionV1,
     pub totals: CoverageV1,
@@ -211,11 +211,11 @@ impl TrackV1 {
         }
         let span = self.spans.back_mut()?;
         (span.time_ms.end, span.is_ended) = (end, step.boundary != BoundaryV1::None);
-        span.byte_count += step.byte_count;
+        span.size_bytes += step.size_bytes;
         span.position = self.position.clone();
         counters.traffic.into_iter().for_each(|(key, added)| *span.counters.traffic.entry(key).or_default() += added);
         counters.quality.into_iter().for_each(|(key, added)| *span.counters.quality.entry(key).or_default() += added);
-        self.planned_bytes += step.byte_count;
+        self.planned_bytes += step.size_bytes;
         if step.boundary == BoundaryV1::Checkpoint {
             let checkpoint = self.checkpoints.entry(end).or_default();
             (checkpoint.position, checkpoint.live_flows) = (self.position.clone(), span.totals.clone());

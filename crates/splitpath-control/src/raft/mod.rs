@@ -21,10 +21,10 @@ pub const MAX_COMMAND_BYTES: usize = 8 << 20;
 /// Draws election timeouts from a task-local seed. Every task that calls openraft runs in `SeededRuntime::scope`.
 pub type SeededRuntime = openraft_rt::deterministic_rng::DeterministicRng<openraft::TokioRuntime>;
 
-openraft::declare_raft_types!(pub Types: D = EncodedCommand, R = Outcome, AsyncRuntime = SeededRuntime);
+openraft::declare_raft_types!(pub Types: D = EncodedCommand, R = ApplyOutcome, AsyncRuntime = SeededRuntime);
 
 pub type Raft = openraft::Raft<Types, state_machine::StateMachine>;
-pub type Entry = alias::EntryOf<Types>;
+pub type RaftEntry = alias::EntryOf<Types>;
 pub type LogId = alias::LogIdOf<Types>;
 pub type Vote = alias::VoteOf<Types>;
 pub type SnapshotMeta = alias::SnapshotMetaOf<Types>;
@@ -79,7 +79,7 @@ impl fmt::Debug for EncodedCommand {
 
 /// The result of applying a log entry, and the state's version after it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Outcome {
+pub struct ApplyOutcome {
     pub version: u64,
     pub result: Result<(), Rejection>,
 }

@@ -2,7 +2,7 @@
 
 use super::{LogId, Snapshot, SnapshotMeta, Types, Vote};
 use crate::recovery::gate::RecoveryGate;
-use crate::service::Service;
+use crate::service::ControlService;
 use anyhow::ensure;
 use bytes::Bytes;
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
@@ -33,7 +33,7 @@ struct Envelope<T> {
 }
 
 #[derive(Serialize, Deserialize)]
-enum AppendResponse {
+enum RaftAppendResponse {
     Accepted(Option<LogId>),
     Conflict(LogId, Option<Vec<LogId>>),
     HigherVote(Vote),
@@ -52,7 +52,7 @@ struct InstallSnapshot {
     meta: SnapshotMeta,
 }
 
-define_rpc!(Envelope<AppendEntriesRequest<Types>> => AppendResponse, method = 110, lane = Control, access = Node);
+define_rpc!(Envelope<AppendEntriesRequest<Types>> => RaftAppendResponse, method = 110, lane = Control, access = Node);
 define_rpc!(Envelope<RequestVote> => VoteResponse<Types>, method = 111, lane = Control, access = Node);
 define_rpc!(Envelope<InstallSnapshot> => SnapshotResponse<Types>, method = 112, lane = Control, access = Node);
 define_rpc!(
@@ -60,14 +60,14 @@ define_rpc!(
     method = 113, lane = Control, access = Node
 );
 
-pub fn register_handlers(service: &Arc<Service>, router: &Router) {
+pub fn register_handlers(service: &Arc<ControlService>, router: &Router) {
     service.register_handler(router, async |service, request: Request<Envelope<AppendEntriesRequest<Types>>>| {
         Ok(match service.raft.append_entries(open_envelope(&service, request.header)?).await? {
-            Ok(log_id) => AppendResponse::Accepted(log_id),
+            Ok(log_id) => RaftAppendResponse::Accepted(log_id),
             Err(AppendError::Conflict { log_id, hint }) => {
-                AppendResponse::Conflict(log_id, hint.map(|hint| hint.log_ids))
+                RaftAppendResponse::Conflict(log_id, hint.map(|hint| hint.log_ids))
             }
-            Err(AppendError::HigherVote(vote)) => AppendResponse::HigherVote(vote),
+            Err(AppendError::HigherVote(vote)) => RaftAppendResponse::HigherVote(vote),
         })
     });
     service.register_handler(router, async |service, request: Request<Envelope<RequestVote>>| {
@@ -84,7 +84,7 @@ pub fn register_handlers(service: &Arc<Service>, router: &Router) {
     });
 }
 
-fn open_envelope<T>(service: &Service, envelope: Envelope<T>) -> anyhow::Result<T> {
+fn open_envelope<T>(service: &ControlService, envelope: Envelope<T>) -> anyhow::Result<T> {
     ensure!(envelope.target == service.node.id, "node {} is no longer at {}", envelope.target, service.node.address);
     service.gate.check_replication(envelope.source_address)?;
     Ok(envelope.message)
@@ -144,11 +144,11 @@ impl RaftNetworkV2<Types> for Client {
     ) -> CallResult<AppendResult<Types>> {
         let timeout = if request.entries.is_empty() { HEARTBEAT_TIMEOUT } else { APPEND_TIMEOUT };
         Ok(match self.send_message(request, Vec::new(), timeout).await? {
-            AppendResponse::Accepted(log_id) => Ok(log_id),
-            AppendResponse::Conflict(log_id, hint) => {
+            RaftAppendResponse::Accepted(log_id) => Ok(log_id),
+            RaftAppendResponse::Conflict(log_id, hint) => {
                 Err(AppendError::Conflict { log_id, hint: hint.map(ConflictHint::new) })
             }
-            AppendResponse::HigherVote(vote) => Err(AppendError::HigherVote(vote)),
+            RaftAppendResponse::HigherVote(vote) => Err(AppendError::HigherVote(vote)),
         })
     }
 

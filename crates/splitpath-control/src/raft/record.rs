@@ -1,6 +1,6 @@
 //! The file format of the Raft store: a magic number, then records framed by length and CRC-32.
 
-use super::{Entry, LogId, SnapshotMeta, Vote};
+use super::{LogId, RaftEntry, SnapshotMeta, Vote};
 use crate::legacy::{LEGACY_CLUSTER_VERSION, LegacyLog};
 use crate::state::encoding::decode_exactly;
 use bytes::Bytes;
@@ -15,9 +15,9 @@ const LEGACY_MAGIC: &[u8; 8] = b"SPRAFT\0\x02";
 
 /// One change of the store.
 #[derive(Serialize, Deserialize)]
-pub enum Record {
+pub enum StoreRecord {
     Vote(Vote),
-    Entry(Entry),
+    Entry(RaftEntry),
     /// Removes the entries from this index on.
     Truncate(u64),
     /// Removes the entries up to and including this one.
@@ -25,12 +25,12 @@ pub enum Record {
     Snapshot(SnapshotMeta, Bytes),
 }
 
-pub fn encode_record(record: &Record, output: &mut Vec<u8>) {
+pub fn encode_record(record: &StoreRecord, output: &mut Vec<u8>) {
     framing::append_frame(output, 0, |output| postcard::to_extend(record, output).expect("records are serializable"));
 }
 
 /// Returns the records of `file` in the current format, and the number of torn or corrupt bytes after them.
-pub fn decode_file(file: &[u8]) -> anyhow::Result<(Vec<Record>, usize)> {
+pub fn decode_file(file: &[u8]) -> anyhow::Result<(Vec<StoreRecord>, usize)> {
     let is_legacy = file.starts_with(LEGACY_MAGIC);
     anyhow::ensure!(is_legacy || file.starts_with(MAGIC) || MAGIC.starts_with(file), "unknown file format or version");
     let (mut records, mut input) = (Vec::new(), file.get(MAGIC.len()..).unwrap_or_default());
@@ -43,12 +43,12 @@ pub fn decode_file(file: &[u8]) -> anyhow::Result<(Vec<Record>, usize)> {
     Ok((records, input.len()))
 }
 
-fn convert_legacy_record(mut record: Record) -> Record {
+fn convert_legacy_record(mut record: StoreRecord) -> StoreRecord {
     match &mut record {
-        Record::Entry(Entry { payload: EntryPayload::Normal(command), .. }) => {
+        StoreRecord::Entry(RaftEntry { payload: EntryPayload::Normal(command), .. }) => {
             command.0 = [&[LEGACY_CLUSTER_VERSION], &command.0[..]].concat().into();
         }
-        Record::Snapshot(_, snapshot) => {
+        StoreRecord::Snapshot(_, snapshot) => {
             *snapshot = LegacyLog { snapshot: Some(snapshot.clone()), commands: Vec::new() }.encode_snapshot();
         }
         _ => {}

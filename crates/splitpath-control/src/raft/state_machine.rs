@@ -1,8 +1,8 @@
 //! Applies committed entries on a voter, and keeps the recent commands for the nodes that follow it.
 
-use super::record::Record;
-use super::store::Store;
-use super::{EncodedCommand, LogId, MAX_COMMAND_BYTES, Outcome, Snapshot, SnapshotMeta, Types};
+use super::record::StoreRecord;
+use super::store::RaftStore;
+use super::{ApplyOutcome, EncodedCommand, LogId, MAX_COMMAND_BYTES, Snapshot, SnapshotMeta, Types};
 use crate::legacy::{LEGACY_CLUSTER_VERSION, LegacyLog};
 use crate::state::encoding::decode_exactly;
 use crate::{ClusterState, Rejection};
@@ -67,14 +67,14 @@ impl AppliedState {
 }
 
 pub struct StateMachine {
-    store: Store,
+    store: RaftStore,
     meta: SnapshotMeta,
     applied: watch::Sender<AppliedState>,
 }
 
 impl StateMachine {
     /// Starts empty. openraft restores it from the snapshot and the log in `store`.
-    pub fn new(store: Store) -> Self {
+    pub fn new(store: RaftStore) -> Self {
         Self { store, meta: SnapshotMeta::default(), applied: watch::Sender::default() }
     }
 
@@ -112,7 +112,7 @@ impl RaftStateMachine<Types> for StateMachine {
             }
             let result = result?;
             if let Some(responder) = responder {
-                responder.send(Outcome { version: self.applied.borrow().state.version, result });
+                responder.send(ApplyOutcome { version: self.applied.borrow().state.version, result });
             }
         }
         Ok(())
@@ -135,7 +135,7 @@ impl RaftStateMachine<Types> for StateMachine {
             _ => applied.state = ClusterState::decode_snapshot(&snapshot)?.into(),
         }
         if self.store.get_snapshot().is_none_or(|stored| stored.meta != *meta) {
-            self.store.write_record(Record::Snapshot(meta.clone(), snapshot)).await?;
+            self.store.write_record(StoreRecord::Snapshot(meta.clone(), snapshot)).await?;
         }
         self.meta = meta.clone();
         self.applied.send_replace(applied);
@@ -148,7 +148,7 @@ impl RaftStateMachine<Types> for StateMachine {
 }
 
 pub struct SnapshotBuilder {
-    store: Store,
+    store: RaftStore,
     meta: SnapshotMeta,
     state: Arc<ClusterState>,
     legacy_log: LegacyLog,
@@ -160,7 +160,7 @@ impl RaftSnapshotBuilder<Types> for SnapshotBuilder {
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
         let snapshot =
             if self.legacy_log.is_empty() { self.state.encode_snapshot() } else { self.legacy_log.encode_snapshot() };
-        self.store.write_record(Record::Snapshot(self.meta.clone(), snapshot.clone())).await?;
+        self.store.write_record(StoreRecord::Snapshot(self.meta.clone(), snapshot.clone())).await?;
         Ok(Snapshot { meta: self.meta.clone(), snapshot })
     }
 }

@@ -2,8 +2,8 @@
 //!
 //! Every prefix of the file is a consistent store that lacks only later changes: damage is no worse than an old disk.
 
-use super::record::{MAGIC, Record, decode_file, encode_record};
-use super::{Entry, LogId, MAX_COMMAND_BYTES, Snapshot, Types, Vote};
+use super::record::{MAGIC, StoreRecord, decode_file, encode_record};
+use super::{LogId, MAX_COMMAND_BYTES, RaftEntry, Snapshot, Types, Vote};
 use anyhow::Context;
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{EntryPayload, LogIdOptionExt, LogState, RaftLogReader};
@@ -22,7 +22,7 @@ struct Content {
     vote: Option<Vote>,
     snapshot: Option<Snapshot>,
     last_purged: Option<LogId>,
-    entries: BTreeMap<u64, Entry>,
+    entries: BTreeMap<u64, RaftEntry>,
     /// The encoded records that are applied to the fields above but not yet written.
     unwritten: Vec<u8>,
     /// Called once `unwritten` is durable.
@@ -31,44 +31,44 @@ struct Content {
 }
 
 impl Content {
-    fn apply_record(&mut self, record: Record) {
+    fn apply_record(&mut self, record: StoreRecord) {
         match record {
-            Record::Vote(vote) => self.vote = Some(vote),
-            Record::Entry(entry) => drop(self.entries.insert(entry.log_id.index, entry)),
-            Record::Truncate(index) => drop(self.entries.split_off(&index)),
-            Record::Purge(log_id) => {
+            StoreRecord::Vote(vote) => self.vote = Some(vote),
+            StoreRecord::Entry(entry) => drop(self.entries.insert(entry.log_id.index, entry)),
+            StoreRecord::Truncate(index) => drop(self.entries.split_off(&index)),
+            StoreRecord::Purge(log_id) => {
                 self.entries = self.entries.split_off(&(log_id.index + 1));
                 self.last_purged = Some(log_id);
                 self.needs_compaction = true;
             }
             // A snapshot that was built locally can finish after a newer one was installed.
-            Record::Snapshot(meta, _)
+            StoreRecord::Snapshot(meta, _)
                 if self.snapshot.as_ref().is_some_and(|newer| newer.meta.last_log_id > meta.last_log_id) => {}
-            Record::Snapshot(meta, snapshot) => self.snapshot = Some(Snapshot { meta, snapshot }),
+            StoreRecord::Snapshot(meta, snapshot) => self.snapshot = Some(Snapshot { meta, snapshot }),
         }
     }
 
     /// Returns a whole file without obsolete records.
     fn encode_file(&self) -> Vec<u8> {
         let mut output = MAGIC.to_vec();
-        (self.vote.map(Record::Vote).into_iter())
-            .chain(self.snapshot.clone().map(|Snapshot { meta, snapshot }| Record::Snapshot(meta, snapshot)))
-            .chain(self.last_purged.map(Record::Purge))
-            .chain(self.entries.values().cloned().map(Record::Entry))
+        (self.vote.map(StoreRecord::Vote).into_iter())
+            .chain(self.snapshot.clone().map(|Snapshot { meta, snapshot }| StoreRecord::Snapshot(meta, snapshot)))
+            .chain(self.last_purged.map(StoreRecord::Purge))
+            .chain(self.entries.values().cloned().map(StoreRecord::Entry))
             .for_each(|record| encode_record(&record, &mut output));
         output
     }
 }
 
 #[derive(Clone)]
-pub struct Store {
+pub struct RaftStore {
     environment: Environment,
     path: Arc<Path>,
     content: Arc<Mutex<Content>>,
     write_request: Arc<Notify>,
 }
 
-impl Store {
+impl RaftStore {
     /// Loads the valid prefix of the file at `path`, if any. Changes complete only while `run_writer` runs.
     pub async fn open(environment: Environment, path: PathBuf) -> anyhow::Result<Self> {
         let (disk, file_path) = (environment.disk.clone(), path.clone());
@@ -110,7 +110,7 @@ impl Store {
     /// Returns a whole file with the entries before `end_index`.
     pub fn encode_prefix(&self, end_index: u64) -> Vec<u8> {
         let mut file = self.content.lock().encode_file();
-        encode_record(&Record::Truncate(end_index), &mut file);
+        encode_record(&StoreRecord::Truncate(end_index), &mut file);
         file
     }
 
@@ -119,13 +119,13 @@ impl Store {
     }
 
     /// Applies `record`, and waits until it is durable.
-    pub(super) async fn write_record(&self, record: Record) -> io::Result<()> {
+    pub(super) async fn write_record(&self, record: StoreRecord) -> io::Result<()> {
         let (sender, receiver) = oneshot::channel();
         self.submit_records([record], move || _ = sender.send(()));
         receiver.await.map_err(io::Error::other)
     }
 
-    fn submit_records(&self, records: impl IntoIterator<Item = Record>, callback: impl FnOnce() + Send + 'static) {
+    fn submit_records(&self, records: impl IntoIterator<Item = StoreRecord>, callback: impl FnOnce() + Send + 'static) {
         let mut content = self.content.lock();
         for record in records {
             encode_record(&record, &mut content.unwritten);
@@ -164,15 +164,15 @@ fn write_output(disk: &dyn Disk, path: &Path, file: Option<Arc<dyn File>>, outpu
     Ok(file)
 }
 
-impl RaftLogReader<Types> for Store {
-    async fn try_get_log_entries<R: RangeBounds<u64>>(&mut self, range: R) -> io::Result<Vec<Entry>> {
+impl RaftLogReader<Types> for RaftStore {
+    async fn try_get_log_entries<R: RangeBounds<u64>>(&mut self, range: R) -> io::Result<Vec<RaftEntry>> {
         let content = self.content.lock();
         let entries = content.entries.range((range.start_bound(), std::ops::Bound::Unbounded));
         Ok(entries.take_while(|(index, _)| range.contains(index)).map(|(_, entry)| entry.clone()).collect())
     }
 
     /// Bounds the bytes of one replication request.
-    async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<Entry>> {
+    async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<RaftEntry>> {
         let mut entries = self.try_get_log_entries(start..end).await?;
         let mut total_bytes = 0;
         entries.retain(|entry| {
@@ -190,7 +190,7 @@ impl RaftLogReader<Types> for Store {
     }
 }
 
-impl RaftLogStorage<Types> for Store {
+impl RaftLogStorage<Types> for RaftStore {
     type LogReader = Self;
 
     async fn get_log_state(&mut self) -> io::Result<LogState<Types>> {
@@ -204,24 +204,24 @@ impl RaftLogStorage<Types> for Store {
     }
 
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
-        self.write_record(Record::Vote(*vote)).await
+        self.write_record(StoreRecord::Vote(*vote)).await
     }
 
-    async fn append<I: IntoIterator<Item = Entry>>(
+    async fn append<I: IntoIterator<Item = RaftEntry>>(
         &mut self,
         entries: I,
         callback: IOFlushed<Types>,
     ) -> io::Result<()> {
-        self.submit_records(entries.into_iter().map(Record::Entry), move || callback.io_completed(Ok(())));
+        self.submit_records(entries.into_iter().map(StoreRecord::Entry), move || callback.io_completed(Ok(())));
         Ok(())
     }
 
     async fn truncate_after(&mut self, last_log_id: Option<LogId>) -> io::Result<()> {
-        self.write_record(Record::Truncate(last_log_id.next_index())).await
+        self.write_record(StoreRecord::Truncate(last_log_id.next_index())).await
     }
 
     async fn purge(&mut self, log_id: LogId) -> io::Result<()> {
-        self.submit_records([Record::Purge(log_id)], || ());
+        self.submit_records([StoreRecord::Purge(log_id)], || ());
         Ok(())
     }
 }

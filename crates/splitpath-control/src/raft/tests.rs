@@ -1,7 +1,7 @@
 //! openraft's storage suites, and the reopening that they do not cover.
 
 use super::state_machine::StateMachine;
-use super::store::Store;
+use super::store::RaftStore;
 use super::*;
 use crate::{Initialization, MembershipCommand, MembershipState, NodeDescriptor};
 use openraft::storage::RaftStateMachine;
@@ -12,8 +12,8 @@ use splitpath_transport::testing::start_endpoint;
 use std::path::Path;
 use tempfile::TempDir;
 
-async fn open_store(path: &Path) -> Store {
-    let store = Store::open(start_endpoint().await.0, path.into()).await.unwrap();
+async fn open_store(path: &Path) -> RaftStore {
+    let store = RaftStore::open(start_endpoint().await.0, path.into()).await.unwrap();
     tokio::spawn(store.clone().run_writer());
     store
 }
@@ -22,21 +22,21 @@ fn create_nodes() -> Vec<NodeDescriptor> {
     vec![NodeDescriptor { id: 1, name: "first".into(), address: "first:1".into(), profile: Default::default() }]
 }
 
-struct Builder;
+struct TestStoreBuilder;
 
-impl StoreBuilder<Types, Store, StateMachine, TempDir> for Builder {
-    async fn build(&self) -> Result<(TempDir, Store, StateMachine), StorageError<Types>> {
+impl StoreBuilder<Types, RaftStore, StateMachine, TempDir> for TestStoreBuilder {
+    async fn build(&self) -> Result<(TempDir, RaftStore, StateMachine), StorageError<Types>> {
         let directory = TempDir::new().unwrap();
         let store = open_store(&directory.path().join("raft")).await;
         Ok((directory, store.clone(), StateMachine::new(store)))
     }
 }
 
-impl ApplicationStoreBuilder<Types, Store, StateMachine, TempDir> for Builder {
+impl ApplicationStoreBuilder<Types, RaftStore, StateMachine, TempDir> for TestStoreBuilder {
     type State = MembershipState;
 
     /// The second command changes the state before it is rejected.
-    fn entries(&self) -> Vec<Entry> {
+    fn entries(&self) -> Vec<RaftEntry> {
         let commands = [
             Command::Initialize(Initialization { nodes: create_nodes(), ..Default::default() }),
             Command::Membership(MembershipCommand::MarkDown(vec![1])),
@@ -44,12 +44,12 @@ impl ApplicationStoreBuilder<Types, Store, StateMachine, TempDir> for Builder {
         ];
         let payloads =
             commands.iter().map(|command| EntryPayload::Normal(EncodedCommand::from_command(command).unwrap()));
-        payloads.zip(0..).map(|(payload, index)| Entry { log_id: log_id::<Types>(1, 1, index), payload }).collect()
+        payloads.zip(0..).map(|(payload, index)| RaftEntry { log_id: log_id::<Types>(1, 1, index), payload }).collect()
     }
 
-    fn expected_responses(&self) -> Vec<Outcome> {
+    fn expected_responses(&self) -> Vec<ApplyOutcome> {
         let rejection = Rejection::Invalid("no node would be left to own the partitions".into());
-        [(1, Ok(())), (1, Err(rejection)), (2, Ok(()))].map(|(version, result)| Outcome { version, result }).into()
+        [(1, Ok(())), (1, Err(rejection)), (2, Ok(()))].map(|(version, result)| ApplyOutcome { version, result }).into()
     }
 
     fn expected_state(&self) -> MembershipState {
@@ -63,21 +63,21 @@ impl ApplicationStoreBuilder<Types, Store, StateMachine, TempDir> for Builder {
 
 #[tokio::test]
 async fn store_passes_openraft_suites() {
-    SeededRuntime::scope(1, Suite::test_all(Builder)).await.unwrap();
-    SeededRuntime::scope(1, ApplicationSuite::test_all(&Builder)).await.unwrap();
+    SeededRuntime::scope(1, Suite::test_all(TestStoreBuilder)).await.unwrap();
+    SeededRuntime::scope(1, ApplicationSuite::test_all(&TestStoreBuilder)).await.unwrap();
 }
 
 #[tokio::test]
 async fn torn_or_corrupt_file_reopens_as_an_earlier_state() {
-    async fn describe_store(store: &mut Store) -> (Option<Vote>, Vec<LogId>) {
+    async fn describe_store(store: &mut RaftStore) -> (Option<Vote>, Vec<LogId>) {
         let entries = store.try_get_log_entries(..).await.unwrap();
         (store.read_vote().await.unwrap(), entries.iter().map(|entry| entry.log_id).collect())
     }
     let directory = TempDir::new().unwrap();
     let path = directory.path().join("raft");
     let mut store = open_store(&path).await;
-    let entries = Builder.entries().into_iter().map(record::Record::Entry);
-    let records = [record::Record::Vote(Vote::new(2, 1)), record::Record::Truncate(2)];
+    let entries = TestStoreBuilder.entries().into_iter().map(record::StoreRecord::Entry);
+    let records = [record::StoreRecord::Vote(Vote::new(2, 1)), record::StoreRecord::Truncate(2)];
     let mut states = vec![(0, describe_store(&mut store).await)];
     for record in entries.chain(records) {
         store.write_record(record).await.unwrap();
@@ -101,13 +101,13 @@ async fn intact_data_of_another_version_is_refused_and_zeros_are_a_torn_tail() {
     let unknown_record = [&1u32.to_le_bytes()[..], &crc32fast::hash(&[99]).to_le_bytes(), &[99]].concat();
     for (tail, is_accepted) in [(vec![0; 512], true), (unknown_record, false)] {
         std::fs::write(&path, [&record::MAGIC[..], &tail].concat()).unwrap();
-        assert_eq!(Store::open(environment.clone(), path.clone()).await.is_ok(), is_accepted);
+        assert_eq!(RaftStore::open(environment.clone(), path.clone()).await.is_ok(), is_accepted);
     }
 
     let command = EncodedCommand::from_command(&Command::Membership(MembershipCommand::MarkDown(vec![1]))).unwrap();
     for content in [command.0.slice(..command.0.len() - 1), [&command.0[..], &[0]].concat().into()] {
         let payload = EntryPayload::Normal(EncodedCommand(content));
-        let entry = Entry { log_id: log_id::<Types>(1, 1, 0), payload };
+        let entry = RaftEntry { log_id: log_id::<Types>(1, 1, 0), payload };
         let mut state_machine = StateMachine::new(open_store(&directory.path().join("empty")).await);
         assert!(state_machine.apply(futures::stream::iter([Ok((entry, None))])).await.is_err());
     }

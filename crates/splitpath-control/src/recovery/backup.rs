@@ -3,7 +3,7 @@
 use crate::ControlClient;
 use crate::identity::{IDENTITY_FILE_NAME, Identity};
 use crate::locator::REQUEST_TIMEOUT;
-use crate::service::Service;
+use crate::service::ControlService;
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use openraft::{LogIdOptionExt, ReadPolicy};
@@ -24,7 +24,7 @@ impl ControlClient {
     }
 }
 
-pub(super) async fn encode_control_files(service: &Service) -> Result<ControlFiles> {
+pub(super) async fn encode_control_files(service: &ControlService) -> Result<ControlFiles> {
     service.raft.ensure_linearizable(ReadPolicy::ReadIndex).await.context("the leader has changed; try again")?;
     let cluster_id = Some(service.get_applied_state().settings.cluster_id);
     // With the leader's node id, a restored directory could vote in the name of a running node.

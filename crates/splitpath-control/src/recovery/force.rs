@@ -4,8 +4,8 @@ use super::voter_states::VoterStates;
 use super::{FENCE_TERM_STEP, NO_CANDIDATE, read_voter_state, restore};
 use crate::ControlClient;
 use crate::locator::REQUEST_TIMEOUT;
-use crate::raft::{Entry, LogId, Vote};
-use crate::service::Service;
+use crate::raft::{LogId, RaftEntry, Vote};
+use crate::service::ControlService;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use openraft::raft::AppendEntriesRequest;
 use openraft::{BasicNode, EntryPayload};
@@ -45,7 +45,7 @@ impl ForceVoters {
     }
 }
 
-pub(super) async fn append_configuration(service: &Service, request: ForceVoters) -> Result<()> {
+pub(super) async fn append_configuration(service: &ControlService, request: ForceVoters) -> Result<()> {
     let ForceVoters { voters, term, last_log_id } = request;
     let local = read_voter_state(service).await?;
     ensure!(!local.has_leader && local.last_log_id == Some(last_log_id), "the cluster has made progress meanwhile");
@@ -58,14 +58,14 @@ pub(super) async fn append_configuration(service: &Service, request: ForceVoters
     // The restore is recorded first, so that no leader serves a tap from the old state.
     let restore = restore::create_command(service).await?.map(EntryPayload::Normal);
     let payloads = restore.into_iter().chain([EntryPayload::Membership(voters.into())]);
-    let create_entry = |(payload, index)| Entry { log_id: LogId::new(vote.leader_id, index), payload };
+    let create_entry = |(payload, index)| RaftEntry { log_id: LogId::new(vote.leader_id, index), payload };
     let entries = payloads.zip(last_log_id.index + 1..).map(create_entry).collect();
     let request = AppendEntriesRequest { vote, prev_log_id: Some(last_log_id), entries, leader_commit: None };
     service.raft.append_entries(request).await?.map(drop).map_err(|error| anyhow!("{error}"))
 }
 
 /// Forces the quorum for `splitpath restore`, and removes the restore marker once this node has a leader.
-pub async fn complete_restore(service: &Service) -> Result<()> {
+pub async fn complete_restore(service: &ControlService) -> Result<()> {
     let Some(mode) = restore::read_marker(service).await? else { return Ok(()) };
     let (mut is_ready, mut must_force) = (service.is_ready.subscribe(), mode == restore::RestoreMode::ForceQuorum);
     while timeout(RESTORE_CHECK_INTERVAL, is_ready.wait_for(|&is_ready| is_ready)).await.is_err() {
@@ -78,7 +78,7 @@ pub async fn complete_restore(service: &Service) -> Result<()> {
 }
 
 /// Fails if another voter answers, because its state is newer than a backup.
-async fn force_sole_voter(service: &Service) -> Result<()> {
+async fn force_sole_voter(service: &ControlService) -> Result<()> {
     let local = read_voter_state(service).await?;
     let addresses = service.config.seeds.iter().cloned().chain([local.node.address]).collect();
     let states = VoterStates::collect(&service.environment, addresses, local.cluster_id).await;

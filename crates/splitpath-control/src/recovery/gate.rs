@@ -9,7 +9,7 @@ use tokio::sync::Notify;
 pub struct RecoveringError;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Phase {
+enum GatePhase {
     Recovering,
     /// The voter supports no candidate, itself included, whose log ends before `floor`.
     Recovered {
@@ -18,7 +18,7 @@ enum Phase {
 }
 
 pub struct RecoveryGate {
-    phase: Mutex<Phase>,
+    phase: Mutex<GatePhase>,
     /// Notified whenever a message is refused.
     pub(super) refusal: Notify,
     /// The last leader or candidate that was refused. It can be a voter that the local log does not name yet.
@@ -28,12 +28,12 @@ pub struct RecoveryGate {
 impl RecoveryGate {
     /// A new identity has promised nothing, so it needs no recovery.
     pub fn new(is_new_identity: bool) -> Self {
-        let phase = if is_new_identity { Phase::Recovered { floor: None } } else { Phase::Recovering };
+        let phase = if is_new_identity { GatePhase::Recovered { floor: None } } else { GatePhase::Recovering };
         Self { phase: phase.into(), refusal: Notify::new(), refused_address: Mutex::default() }
     }
 
     pub fn is_recovering(&self) -> bool {
-        *self.phase.lock() == Phase::Recovering
+        *self.phase.lock() == GatePhase::Recovering
     }
 
     /// Fails unless this node may accept a message from the leader or candidate at `source_address`.
@@ -47,15 +47,15 @@ impl RecoveryGate {
     }
 
     pub(super) fn allows_candidate(&self, last_log_id: Option<LogId>) -> bool {
-        matches!(*self.phase.lock(), Phase::Recovered { floor } if last_log_id >= floor)
+        matches!(*self.phase.lock(), GatePhase::Recovered { floor } if last_log_id >= floor)
     }
 
     /// Ends the recovery. Every query of the voters gives a sufficient floor, so the lowest one is kept.
     pub(super) fn lower_floor(&self, floor: Option<LogId>) {
         let mut phase = self.phase.lock();
         *phase = match *phase {
-            Phase::Recovering => Phase::Recovered { floor },
-            Phase::Recovered { floor: previous } => Phase::Recovered { floor: floor.min(previous) },
+            GatePhase::Recovering => GatePhase::Recovered { floor },
+            GatePhase::Recovered { floor: previous } => GatePhase::Recovered { floor: floor.min(previous) },
         };
     }
 

@@ -15,7 +15,7 @@ pub mod voter_states;
 
 use crate::leader::voters::MAX_VOTER_COUNT;
 use crate::raft::{LogId, Vote};
-use crate::service::Service;
+use crate::service::ControlService;
 use anyhow::{Result, ensure};
 use openraft::async_runtime::WatchReceiver;
 use openraft::raft::VoteRequest;
@@ -49,7 +49,7 @@ define_rpc!(Fence => VoterState, method = 121, lane = Control, access = Node);
 define_rpc!(force::ForceVoters => (), method = 122, lane = Control, access = Admin);
 define_rpc!(backup::BackUpControlState => backup::ControlFiles, method = 123, lane = Control, access = Admin);
 
-pub fn register_handlers(service: &Arc<Service>, router: &Router) {
+pub fn register_handlers(service: &Arc<ControlService>, router: &Router) {
     service.register_handler(router, async |service, _: Request<ReadVoterState>| read_voter_state(&service).await);
     service.register_handler(router, async |service, request: Request<Fence>| {
         ensure!(request.header.voters.contains(&service.node.id), "this node is not one of the fenced voters");
@@ -64,7 +64,7 @@ pub fn register_handlers(service: &Arc<Service>, router: &Router) {
     });
 }
 
-pub async fn read_voter_state(service: &Service) -> Result<VoterState> {
+pub async fn read_voter_state(service: &ControlService) -> Result<VoterState> {
     let (node, cluster_id) = (service.node.clone(), service.identity.lock().cluster_id);
     let (gate, has_leader) = (service.gate.clone(), service.leader.borrow().is_some());
     let state = service.raft.with_raft_state(move |state| VoterState {
@@ -80,7 +80,7 @@ pub async fn read_voter_state(service: &Service) -> Result<VoterState> {
 }
 
 /// Durably raises the local vote to at least `vote`, whatever the local log and the current leader's lease.
-async fn adopt_vote(service: &Service, vote: Vote) -> Result<()> {
+async fn adopt_vote(service: &ControlService, vote: Vote) -> Result<()> {
     let last_log_id = Some(LogId::new(Vote::new(u64::MAX, NO_CANDIDATE).leader_id, 0));
     loop {
         let current = service.raft.with_raft_state(|state| *state.vote_ref()).await?;
@@ -92,7 +92,7 @@ async fn adopt_vote(service: &Service, vote: Vote) -> Result<()> {
 }
 
 /// Opens the gate. A node without a log recovers only once Raft needs it.
-pub async fn run_recovery(service: &Service) -> Result<()> {
+pub async fn run_recovery(service: &ControlService) -> Result<()> {
     if !service.gate.is_recovering() {
         return Ok(());
     }
@@ -117,7 +117,7 @@ pub async fn run_recovery(service: &Service) -> Result<()> {
 }
 
 struct Recovery<'a> {
-    service: &'a Service,
+    service: &'a ControlService,
     has_fenced: bool,
 }
 

@@ -2,7 +2,7 @@
 
 use crate::Command;
 use crate::raft::EncodedCommand;
-use crate::service::Service;
+use crate::service::ControlService;
 use crate::state::processing::ProcessingCommand;
 use anyhow::{Context, Result};
 use splitpath_runtime::{Disk, WorkClass};
@@ -34,13 +34,13 @@ impl RestoreMode {
     }
 }
 
-pub(super) async fn read_marker(service: &Service) -> Result<Option<RestoreMode>> {
+pub(super) async fn read_marker(service: &ControlService) -> Result<Option<RestoreMode>> {
     let (disk, directory) = (service.environment.disk.clone(), service.config.directory.clone());
     let names = service.environment.run_blocking(WorkClass::Io, move || disk.list_directory(&directory)).await?;
     Ok(RestoreMode::ALL.into_iter().find(|mode| names.iter().any(|name| name == mode.get_file_name())))
 }
 
-pub(super) async fn remove_marker(service: &Service) -> Result<()> {
+pub(super) async fn remove_marker(service: &ControlService) -> Result<()> {
     while let Some(mode) = read_marker(service).await? {
         let (disk, directory) = (service.environment.disk.clone(), service.config.directory.clone());
         let remove_file = move || {
@@ -56,7 +56,7 @@ pub(super) async fn remove_marker(service: &Service) -> Result<()> {
 }
 
 /// Returns the command that must precede a forced quorum if this node's log comes from a backup.
-pub(super) async fn create_command(service: &Service) -> Result<Option<EncodedCommand>> {
+pub(super) async fn create_command(service: &ControlService) -> Result<Option<EncodedCommand>> {
     let wall_time_ms = service.environment.host.get_wall_time_ms();
     let command =
         EncodedCommand::from_command(&Command::Processing(ProcessingCommand::RecordRestore { wall_time_ms }))?;

@@ -1,4 +1,4 @@
-//! The head of the chain of publications. The versions themselves are stored outside Raft.
+//! The end of the chain of publications. The versions themselves are stored outside Raft.
 
 use serde::{Deserialize, Serialize};
 use splitpath_record::{Digest, NodeId};
@@ -18,8 +18,8 @@ pub struct PublicationId {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ArchiveState {
     /// The newest publication.
-    pub head: Option<PublicationId>,
-    /// The nodes that synced `head` before it was committed. All other nodes copy it afterwards.
+    pub latest_id: Option<PublicationId>,
+    /// The nodes that synced `latest_id` before it was committed. All other nodes copy it afterwards.
     pub holders: Vec<NodeId>,
     /// Every hour that starts before this time is published. One without a stored version has no records.
     pub published_until_ms: u64,
@@ -28,7 +28,7 @@ pub struct ArchiveState {
 impl ArchiveState {
     /// Publications are numbered from 1, so this is also the number of the newest one.
     pub fn count_publications(&self) -> u64 {
-        self.head.map_or(0, |head| head.sequence + 1)
+        self.latest_id.map_or(0, |latest_id| latest_id.sequence + 1)
     }
 }
 
@@ -39,7 +39,7 @@ pub struct ArchiveCommand {
     pub next: ArchiveState,
 }
 
-pub(crate) fn apply(state: &mut ClusterState, command: ArchiveCommand) -> Result<(), Rejection> {
+pub(crate) fn apply_command(state: &mut ClusterState, command: ArchiveCommand) -> Result<(), Rejection> {
     if state.archive != command.expected && state.archive != command.next {
         return Err(Rejection::Invalid(format!(
             "the publication was prepared for {:?}, but the archive is at {:?}",

@@ -43,8 +43,8 @@ impl BillingState {
         self.version += 1;
         match self.documents.iter().map(|(key, content)| key.len() + content.len()).sum() {
             ..=MAX_TOTAL_BYTES => Ok(()),
-            byte_count => Err(Rejection::Invalid(format!(
-                "{byte_count} bytes of contracts and bills exceed the limit of {MAX_TOTAL_BYTES}"
+            size_bytes => Err(Rejection::Invalid(format!(
+                "{size_bytes} bytes of contracts and bills exceed the limit of {MAX_TOTAL_BYTES}"
             ))),
         }
     }

@@ -23,7 +23,7 @@ pub enum CredentialsCommand {
     Revoke { id: Digest },
 }
 
-pub(crate) fn apply(state: &mut ClusterState, command: CredentialsCommand) -> Result<(), Rejection> {
+pub(crate) fn apply_command(state: &mut ClusterState, command: CredentialsCommand) -> Result<(), Rejection> {
     let CredentialsState { revoked_ids, tokens } = &mut state.credentials;
     match command {
         CredentialsCommand::AddToken { id, .. } if revoked_ids.contains(&id) => {

@@ -37,7 +37,7 @@ impl LinksState {
 }
 
 /// Makes `settings` current. Its version must follow the current one.
-pub(crate) fn apply(state: &mut ClusterState, settings: LinkSettings) -> Result<(), Rejection> {
+pub(crate) fn apply_command(state: &mut ClusterState, settings: LinkSettings) -> Result<(), Rejection> {
     if state.links.find_version(settings.version).is_some_and(|stored| *stored == settings) {
         return Ok(());
     }

@@ -103,7 +103,7 @@ impl ClusterState {
     /// Applies `command`. Raft calls this on a copy that it discards after a rejection, so commands are atomic.
     pub fn apply_command(&mut self, command: Command) -> Result<(), Rejection> {
         match command {
-            Command::Initialize(initialization) => settings::apply(self, initialization),
+            Command::Initialize(initialization) => settings::apply_command(self, initialization),
             Command::InstallState(_) if self.is_initialized() => {
                 Err(Rejection::Invalid("the state is already installed".into()))
             }
@@ -116,16 +116,16 @@ impl ClusterState {
                 Ok(())
             }
             Command::Membership(command) => {
-                membership::apply(self, command).map(|()| processing::reassign_pending(self))
+                membership::apply_command(self, command).map(|()| processing::reassign_pending(self))
             }
             Command::Streams(command @ streams::StreamsCommand::ChangeTap { .. }) => {
-                streams::apply(self, command).map(|()| links::record_inactive_periods(self))
+                streams::apply_command(self, command).map(|()| links::record_inactive_periods(self))
             }
-            Command::Streams(command) => streams::apply(self, command),
-            Command::Processing(command) => processing::apply(self, command),
-            Command::Archive(command) => archive::apply(self, command),
-            Command::Credentials(command) => credentials::apply(self, command),
-            Command::SetLinks(settings) => links::apply(self, settings),
+            Command::Streams(command) => streams::apply_command(self, command),
+            Command::Processing(command) => processing::apply_command(self, command),
+            Command::Archive(command) => archive::apply_command(self, command),
+            Command::Credentials(command) => credentials::apply_command(self, command),
+            Command::SetLinks(settings) => links::apply_command(self, settings),
             Command::WriteBilling(write) => self.billing.apply_write(write),
         }?;
         self.version += 1;

@@ -33,7 +33,7 @@ pub struct Initialization {
     pub wall_time_ms: u64,
 }
 
-pub(crate) fn apply(state: &mut ClusterState, initialization: Initialization) -> Result<(), Rejection> {
+pub(crate) fn apply_command(state: &mut ClusterState, initialization: Initialization) -> Result<(), Rejection> {
     if state.is_initialized() {
         return Err(Rejection::Invalid("the cluster is already initialized".into()));
     }

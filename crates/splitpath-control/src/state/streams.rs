@@ -330,7 +330,7 @@ fn seal_stream(state: &mut ClusterState, stream_id: StreamId, saved_prefix: Save
     Ok(())
 }
 
-pub(crate) fn apply(state: &mut ClusterState, command: StreamsCommand) -> Result<(), Rejection> {
+pub(crate) fn apply_command(state: &mut ClusterState, command: StreamsCommand) -> Result<(), Rejection> {
     match command {
         StreamsCommand::Open { stream, kind, writer_id, eligible, zones } => {
             check_eligible(&eligible)?;

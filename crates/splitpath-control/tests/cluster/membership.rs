@@ -1,6 +1,6 @@
 //! Bootstrap, replication, joining and failure detection.
 
-use crate::support::{Cluster, create_empty_command, get_name};
+use crate::support::{ControlCluster, create_empty_command, get_name};
 use splitpath_control::state::streams::StreamsCommand;
 use splitpath_control::{Command, ControlError};
 use splitpath_record::StreamId;
@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep};
 async fn first_assignment_has_all_seeds_without_an_election_timeout() {
     for node_count in [1, 2, 3, 24] {
         let start = Instant::now();
-        let cluster = Cluster::start(node_count).await;
+        let cluster = ControlCluster::start(node_count).await;
         assert!(start.elapsed() < Duration::from_millis(500), "{:?} of virtual time", start.elapsed());
         let state = cluster.get_state();
         assert_eq!((state.version, state.membership.assignment.len()), (1, node_count));
@@ -23,7 +23,7 @@ async fn first_assignment_has_all_seeds_without_an_election_timeout() {
 
 #[tokio::test(start_paused = true)]
 async fn client_sees_no_secret_and_tap_may_change_only_its_own_streams() {
-    let cluster = Cluster::start(3).await;
+    let cluster = ControlCluster::start(3).await;
     let client = cluster.create_client(Peer::Tap("east".into()));
     let state = client.fetch_state().await.unwrap();
     assert_eq!(state.settings.hash_seed, 0);
@@ -48,7 +48,7 @@ async fn client_sees_no_secret_and_tap_may_change_only_its_own_streams() {
 
 #[tokio::test(start_paused = true)]
 async fn leader_resigns_only_if_its_own_disk_fails() {
-    let mut cluster = Cluster::new(3, 0);
+    let mut cluster = ControlCluster::new(3, 0);
     cluster.memory_disks = (0..3).map(|index| (index, MemoryDisk::new(0))).collect();
     cluster.start_nodes(0..3).await;
     cluster.wait_until_healthy().await;
@@ -68,7 +68,7 @@ async fn leader_resigns_only_if_its_own_disk_fails() {
 
 #[tokio::test(start_paused = true)]
 async fn election_time_counts_towards_the_failure_timeout_of_the_killed_leader() {
-    let mut cluster = Cluster::start(5).await;
+    let mut cluster = ControlCluster::start(5).await;
     sleep(Duration::from_secs(3)).await;
     let start = Instant::now();
     cluster.kill_nodes([cluster.find_leader().unwrap()]).await;
@@ -79,7 +79,7 @@ async fn election_time_counts_towards_the_failure_timeout_of_the_killed_leader()
 #[tokio::test(start_paused = true)]
 async fn partitioned_leader_alone_loses_its_partitions() {
     for (blocks_input, blocks_output) in [(true, true), (true, false), (false, true)] {
-        let cluster = Cluster::start(7).await;
+        let cluster = ControlCluster::start(7).await;
         let leader = cluster.find_leader().unwrap();
         let share = cluster.get_state().membership.assignment[&cluster.nodes[&leader].node_id()].len();
         cluster.block_links(|source, target| blocks_output && source == leader || blocks_input && target == leader);
@@ -96,7 +96,7 @@ async fn partitioned_leader_alone_loses_its_partitions() {
 
 #[tokio::test(start_paused = true)]
 async fn spare_nodes_replace_failed_voters() {
-    let mut cluster = Cluster::start(3).await;
+    let mut cluster = ControlCluster::start(3).await;
     cluster.start_nodes(3..8).await;
     for index in 0..5 {
         sleep(Duration::from_secs(20)).await;
@@ -108,7 +108,7 @@ async fn spare_nodes_replace_failed_voters() {
 
 #[tokio::test(start_paused = true)]
 async fn state_survives_log_purge_and_restart_of_all_nodes() {
-    let mut cluster = Cluster::start(3).await;
+    let mut cluster = ControlCluster::start(3).await;
     cluster.kill_nodes([2]).await;
     for _ in 0..12 {
         cluster.commit_commands(1, 500).await;
@@ -133,7 +133,7 @@ async fn state_survives_log_purge_and_restart_of_all_nodes() {
 
 #[tokio::test(start_paused = true)]
 async fn empty_disks_get_new_ids_and_replace_their_voters() {
-    let mut cluster = Cluster::start(3).await;
+    let mut cluster = ControlCluster::start(3).await;
     let before = cluster.get_state();
     for index in 0..3 {
         cluster.kill_nodes([index]).await;
@@ -149,7 +149,7 @@ async fn empty_disks_get_new_ids_and_replace_their_voters() {
 
 #[tokio::test(start_paused = true)]
 async fn majority_of_empty_disks_creates_no_second_cluster() {
-    let mut cluster = Cluster::start(3).await;
+    let mut cluster = ControlCluster::start(3).await;
     cluster.kill_nodes(0..3).await;
     (0..2).for_each(|index| cluster.erase_disk(index));
     for indexes in [0..2, 2..3] {
@@ -161,7 +161,7 @@ async fn majority_of_empty_disks_creates_no_second_cluster() {
 
 #[tokio::test(start_paused = true)]
 async fn duplicate_name_and_foreign_directory_are_refused() {
-    let (mut cluster, other) = (Cluster::start(3).await, Cluster::start(6).await);
+    let (mut cluster, other) = (ControlCluster::start(3).await, ControlCluster::start(6).await);
     cluster.start_named_node(3, get_name(1)).await;
     std::fs::rename(other.get_directory(5), cluster.get_directory(4)).unwrap();
     cluster.start_nodes([4]).await;
@@ -172,7 +172,7 @@ async fn duplicate_name_and_foreign_directory_are_refused() {
 
 #[tokio::test(start_paused = true)]
 async fn voter_moves_to_another_address() {
-    let mut cluster = Cluster::start(3).await;
+    let mut cluster = ControlCluster::start(3).await;
     cluster.kill_nodes([2]).await;
     std::fs::rename(cluster.get_directory(2), cluster.get_directory(3)).unwrap();
     cluster.start_named_node(3, get_name(2)).await;

@@ -1,12 +1,12 @@
 //! The operator's membership commands, and flap damping.
 
-use crate::support::{Cluster, get_name};
+use crate::support::{ControlCluster, get_name};
 use splitpath_control::{Command, ControlError, MembershipCommand};
 use splitpath_runtime::Peer;
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
-async fn propose_change(cluster: &Cluster, command: MembershipCommand) -> Result<(), ControlError> {
+async fn propose_change(cluster: &ControlCluster, command: MembershipCommand) -> Result<(), ControlError> {
     cluster.create_admin_client().propose(Command::Membership(command)).await?;
     sleep(Duration::from_secs(3)).await;
     Ok(())
@@ -14,7 +14,7 @@ async fn propose_change(cluster: &Cluster, command: MembershipCommand) -> Result
 
 #[tokio::test(start_paused = true)]
 async fn leader_is_drained_and_removed_but_two_nodes_must_remain() {
-    let cluster = Cluster::start(3).await;
+    let cluster = ControlCluster::start(3).await;
     let node = cluster.nodes[&0].node_id();
     assert!(cluster.nodes[&0].is_leader());
     let error = propose_change(&cluster, MembershipCommand::Remove(vec![node])).await.unwrap_err();
@@ -35,7 +35,7 @@ async fn leader_is_drained_and_removed_but_two_nodes_must_remain() {
 #[tokio::test(start_paused = true)]
 async fn drain_does_not_reduce_the_failures_that_the_voters_survive() {
     for (node_count, drained_count, expected_voter_count) in [(3, 1, 3), (4, 1, 3), (4, 2, 3), (5, 2, 5), (6, 1, 5)] {
-        let mut cluster = Cluster::start(node_count).await;
+        let mut cluster = ControlCluster::start(node_count).await;
         let nodes = (0..drained_count).map(|index| cluster.nodes[&index].node_id()).collect();
         propose_change(&cluster, MembershipCommand::SetDraining { nodes, is_draining: true }).await.unwrap();
         assert_eq!(cluster.create_admin_client().fetch_voters().await.unwrap().voters.len(), expected_voter_count);
@@ -48,7 +48,7 @@ async fn drain_does_not_reduce_the_failures_that_the_voters_survive() {
 #[tokio::test(start_paused = true)]
 async fn draining_leader_does_not_keep_choosing_a_dead_successor() {
     for dead_index in 1..4 {
-        let mut cluster = Cluster::start(4).await;
+        let mut cluster = ControlCluster::start(4).await;
         let node = cluster.nodes[&0].node_id();
         cluster.kill_nodes([dead_index]).await;
         let command = MembershipCommand::SetDraining { nodes: vec![node], is_draining: true };
@@ -59,7 +59,7 @@ async fn draining_leader_does_not_keep_choosing_a_dead_successor() {
 
 #[tokio::test(start_paused = true)]
 async fn operator_replaces_each_voter() {
-    let cluster = Cluster::start(7).await;
+    let cluster = ControlCluster::start(7).await;
     let client = cluster.create_admin_client();
     for index in 0..7 {
         let [former, successor] = [index, (index + 5) % 7].map(|index| cluster.nodes[&index].node_id());
@@ -72,7 +72,7 @@ async fn operator_replaces_each_voter() {
 
 #[tokio::test(start_paused = true)]
 async fn flapping_node_moves_its_partitions_only_four_times() {
-    let cluster = Cluster::start(8).await;
+    let cluster = ControlCluster::start(8).await;
     let assignment = cluster.get_state().membership.assignment.clone();
     for _ in 0..20 {
         cluster.block_links(|source, _| source == 3);
@@ -89,7 +89,7 @@ async fn flapping_node_moves_its_partitions_only_four_times() {
 
 #[tokio::test(start_paused = true)]
 async fn client_skips_silent_addresses_without_waiting_for_their_timeouts() {
-    let cluster = Cluster::start(3).await;
+    let cluster = ControlCluster::start(3).await;
     let addresses = vec!["silent-0".to_owned(), "silent-1".to_owned(), get_name(0)];
     addresses[..2].iter().for_each(|address| cluster.drop_client_packets(address));
     let (client, started_at) =
@@ -104,7 +104,7 @@ async fn client_skips_silent_addresses_without_waiting_for_their_timeouts() {
 async fn one_wrong_node_clock_never_advances_the_cluster_clock() {
     const TIME_MS: u64 = 1_800_000_000_000;
     for (wrong_index, wrong_ms) in [(0, 2 * TIME_MS), (1, 2 * TIME_MS), (0, 0), (1, 0)] {
-        let mut cluster = Cluster::new(3, 0);
+        let mut cluster = ControlCluster::new(3, 0);
         cluster.wall_times_ms = (0..3).map(|index| if index == wrong_index { wrong_ms } else { TIME_MS }).collect();
         cluster.start_nodes(0..3).await;
         cluster.wait_until_healthy().await;

@@ -1,6 +1,6 @@
 //! Voters that return with an old disk, and the operator's override.
 
-use crate::support::{Cluster, DiskImage, create_empty_command, get_name};
+use crate::support::{ControlCluster, DiskImage, create_empty_command, get_name};
 use splitpath_control::QuorumDiagnosis;
 use splitpath_runtime::Peer;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
@@ -10,7 +10,7 @@ use tokio::time::{sleep, timeout};
 #[tokio::test(start_paused = true)]
 async fn old_disk_does_not_elect_a_voter_that_missed_commits() {
     for reaches_leader_at_start in [false, true] {
-        let mut cluster = Cluster::start(3).await;
+        let mut cluster = ControlCluster::start(3).await;
         let image = cluster.copy_disk(1);
         cluster.block_links(|source, target| source + target == 2);
         let version = cluster.commit_commands(0, 10).await;
@@ -35,7 +35,7 @@ async fn old_disk_does_not_elect_a_voter_that_missed_commits() {
 
 #[tokio::test(start_paused = true)]
 async fn old_disk_does_not_follow_a_deposed_leader() {
-    let mut cluster = Cluster::start(5).await;
+    let mut cluster = ControlCluster::start(5).await;
     let image = cluster.copy_disk(2);
     cluster.block_links(|source, target| (source < 2) != (target < 2));
     sleep(Duration::from_secs(10)).await;
@@ -51,8 +51,8 @@ async fn old_disk_does_not_follow_a_deposed_leader() {
 
 #[tokio::test(start_paused = true)]
 async fn forgotten_acknowledgement_does_not_complete_a_lost_commit() {
-    let mut cluster = Cluster::start(5).await;
-    let connect_only = async |cluster: &Cluster, nodes: &[usize]| {
+    let mut cluster = ControlCluster::start(5).await;
+    let connect_only = async |cluster: &ControlCluster, nodes: &[usize]| {
         cluster.block_links(|source, target| !nodes.contains(&source) || !nodes.contains(&target));
         sleep(Duration::from_millis(100)).await;
     };
@@ -82,7 +82,7 @@ async fn forgotten_acknowledgement_does_not_complete_a_lost_commit() {
 /// Otherwise node 0, with an old disk, could ask only nodes 1 and 2 and miss what nodes 0, 3 and 4 have committed.
 #[tokio::test(start_paused = true)]
 async fn adding_one_voter_needs_a_majority_of_the_former_voters() {
-    let mut cluster = Cluster::start(4).await;
+    let mut cluster = ControlCluster::start(4).await;
     cluster.start_nodes([4]).await;
     cluster.seeds.push(get_name(4));
     cluster.wait_until("node 4 is a member", || cluster.get_state().membership.members.len() == 5).await;
@@ -100,7 +100,7 @@ async fn adding_one_voter_needs_a_majority_of_the_former_voters() {
 #[tokio::test(start_paused = true)]
 async fn whole_cluster_restarts_with_an_old_disk_and_without_one_voter() {
     for node_count in [4, 5, 9] {
-        let mut cluster = Cluster::start(node_count).await;
+        let mut cluster = ControlCluster::start(node_count).await;
         let image = cluster.copy_disk(1);
         let version = cluster.commit_commands(0, 10).await;
         cluster.kill_nodes((0..node_count).filter(|&index| index != 1)).await;
@@ -113,7 +113,7 @@ async fn whole_cluster_restarts_with_an_old_disk_and_without_one_voter() {
 
 #[tokio::test(start_paused = true)]
 async fn seeds_that_restart_before_the_cluster_exists_still_create_it() {
-    let mut cluster = Cluster::new(7, 0);
+    let mut cluster = ControlCluster::new(7, 0);
     cluster.start_nodes(0..6).await;
     sleep(Duration::from_secs(1)).await;
     cluster.kill_nodes(0..6).await;
@@ -124,7 +124,7 @@ async fn seeds_that_restart_before_the_cluster_exists_still_create_it() {
 #[tokio::test(start_paused = true)]
 async fn founder_that_loses_its_disk_at_any_moment_leaves_one_cluster() {
     for delay_ms in 0..30 {
-        let mut cluster = Cluster::new(3, delay_ms);
+        let mut cluster = ControlCluster::new(3, delay_ms);
         cluster.start_nodes([2, 1, 0]).await;
         sleep(Duration::from_millis(delay_ms)).await;
         cluster.kill_nodes([0]).await;
@@ -137,7 +137,7 @@ async fn founder_that_loses_its_disk_at_any_moment_leaves_one_cluster() {
 
 #[tokio::test(start_paused = true)]
 async fn override_releases_voters_that_cannot_prove_their_disks_current() {
-    let mut cluster = Cluster::start(3).await;
+    let mut cluster = ControlCluster::start(3).await;
     let client = cluster.create_admin_client();
     let version = cluster.commit_commands(0, 10).await;
     assert!(QuorumDiagnosis::fetch(&client).await.force_voters(&client).await.is_err());
@@ -156,7 +156,7 @@ async fn override_releases_voters_that_cannot_prove_their_disks_current() {
 
 #[tokio::test(start_paused = true)]
 async fn diagnosis_names_a_restarted_voter_that_waits_for_lost_entries() {
-    let mut cluster = Cluster::start(3).await;
+    let mut cluster = ControlCluster::start(3).await;
     cluster.block_links(|source, target| source + target == 2);
     let image = cluster.copy_disk(1);
     cluster.commit_commands(0, 10).await;
@@ -172,8 +172,8 @@ async fn diagnosis_names_a_restarted_voter_that_waits_for_lost_entries() {
 }
 
 /// Returns a cluster in which only nodes 0 and 3 have the entry that makes node 3 a learner, and node 0's earlier disk.
-async fn start_with_unknown_learner() -> (Cluster, DiskImage) {
-    let mut cluster = Cluster::start(3).await;
+async fn start_with_unknown_learner() -> (ControlCluster, DiskImage) {
+    let mut cluster = ControlCluster::start(3).await;
     cluster.start_nodes([3]).await;
     cluster.wait_until("node 3 is a member", || cluster.get_state().membership.members.len() == 4).await;
     let image = cluster.copy_disk(0);
@@ -208,7 +208,7 @@ async fn override_continues_from_a_learner_that_the_voters_do_not_know() {
 
 #[tokio::test(start_paused = true)]
 async fn override_after_a_lost_majority_stops_nodes_that_saw_lost_commands() {
-    let mut cluster = Cluster::start(7).await;
+    let mut cluster = ControlCluster::start(7).await;
     let client = cluster.create_admin_client();
     cluster.block_links(|source, target| [4, 5].contains(&source) != [4, 5].contains(&target));
     cluster.commit_commands(6, 1).await;
@@ -231,7 +231,7 @@ async fn random_old_disks_and_partitions_lose_no_commit() {
     let seed_count = std::env::var("SPLITPATH_SEED_COUNT").map_or(5, |count| count.parse().unwrap());
     for seed in 0..seed_count {
         let node_count = 3 + seed as usize % 5;
-        let mut cluster = Cluster::new(node_count, seed);
+        let mut cluster = ControlCluster::new(node_count, seed);
         cluster.start_nodes(0..node_count).await;
         let client = cluster.create_admin_client();
         let writer = tokio::spawn(async move {

@@ -41,7 +41,7 @@ impl Host for SeededHost {
 }
 
 #[derive(Default)]
-struct Topology {
+struct TestTopology {
     routers: BTreeMap<String, Router>,
     /// Pairs of source and destination address whose messages are dropped.
     blocked_links: BTreeSet<(String, String)>,
@@ -50,7 +50,7 @@ struct Topology {
 }
 
 struct MemoryNetwork {
-    topology: Arc<Mutex<Topology>>,
+    topology: Arc<Mutex<TestTopology>>,
     address: String,
     peer: Peer,
 }
@@ -87,12 +87,12 @@ impl Network for MemoryNetwork {
 
 pub type DiskImage = Vec<(PathBuf, Vec<u8>)>;
 
-pub struct Cluster {
+pub struct ControlCluster {
     directory: TempDir,
     random_counter: Arc<AtomicU64>,
     /// By node index; 0 for the others.
     pub wall_times_ms: Vec<u64>,
-    topology: Arc<Mutex<Topology>>,
+    topology: Arc<Mutex<TestTopology>>,
     pub seeds: Vec<String>,
     pub nodes: BTreeMap<usize, Control>,
     /// The nodes that start on these disks instead of the real one.
@@ -109,7 +109,7 @@ pub fn create_empty_command() -> Command {
     Command::Membership(MembershipCommand::MarkDown(Vec::new()))
 }
 
-impl Cluster {
+impl ControlCluster {
     /// Returns a cluster with `seed_count` founding nodes, none of them started.
     pub fn new(seed_count: usize, random_seed: u64) -> Self {
         Self {

@@ -14,11 +14,11 @@ pub(super) type BusyTimes = BTreeMap<NodeId, Duration>;
 
 pub(super) struct LagMeter {
     max_lag: Duration,
-    samples: VecDeque<Sample>,
+    samples: VecDeque<ReadinessSample>,
 }
 
 /// The event time since the previous sample became ready between `created_at` and `updated_at`.
-struct Sample {
+struct ReadinessSample {
     ready_until_ms: u64,
     created_at: Instant,
     updated_at: Instant,
@@ -35,7 +35,7 @@ impl LagMeter {
         let replaced =
             self.samples.pop_back_if(|last| is_full || now - last.created_at < self.max_lag / SAMPLES_PER_LAG);
         let created_at = replaced.map_or(now, |sample| sample.created_at);
-        self.samples.push_back(Sample { ready_until_ms, created_at, updated_at: now, busy_times });
+        self.samples.push_back(ReadinessSample { ready_until_ms, created_at, updated_at: now, busy_times });
     }
 
     /// Whether an owner has been busy for more than the maximum lag since the slice at `time_ms` became ready.

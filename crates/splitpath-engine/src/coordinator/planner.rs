@@ -4,7 +4,7 @@ use super::Coordinator;
 use super::inventories::SavedInput;
 use super::reads::{PlanContext, is_closing_slice};
 use super::steps::StepBuilder;
-use crate::catalog::Catalog;
+use crate::catalog::SliceCatalog;
 use crate::protocol::{BUCKET_MS, SliceExtent, SliceIndex};
 use crate::services::{Retry, log_durations};
 use anyhow::{Context, Result};
@@ -29,7 +29,7 @@ const MAX_LATE_RANGE_COUNT: usize = 64;
 struct Planner {
     /// The track's `plan_count` that `catalog` corresponds to.
     plan_count: u64,
-    catalog: Catalog,
+    catalog: SliceCatalog,
     /// The late slices of the batches that no plan has taken into account yet.
     late_slices_ms: BTreeMap<StreamId, SequenceSet>,
     steps: StepBuilder,
@@ -91,7 +91,7 @@ impl Coordinator {
     async fn load_planner(&self, revision: Revision) -> Result<Planner> {
         let state = self.services.control.get_state();
         let track = state.processing.find_track(revision).context("the revision has been replaced")?;
-        let mut catalog = Catalog::new(track.planned_until_ms, (*track.position).clone());
+        let mut catalog = SliceCatalog::new(track.planned_until_ms, (*track.position).clone());
         let selections =
             track.position.iter().map(|(&stream, position)| select_batches(stream, position.remaining.clone()));
         self.add_remaining_batches(&mut catalog, selections.collect()).await;
@@ -105,7 +105,7 @@ impl Coordinator {
         })
     }
 
-    async fn add_remaining_batches(&self, catalog: &mut Catalog, selections: Vec<BlockSelection>) {
+    async fn add_remaining_batches(&self, catalog: &mut SliceCatalog, selections: Vec<BlockSelection>) {
         let inputs =
             selections.into_iter().map(|selection| self.fetch_live_input(selection, catalog.get_bucketed_from_ms()));
         for (stream, index, _) in join_all(inputs).await {

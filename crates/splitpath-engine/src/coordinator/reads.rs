@@ -4,7 +4,7 @@
 
 use super::inventories::Inventories;
 use crate::EngineConfig;
-use crate::catalog::{Catalog, StreamInput};
+use crate::catalog::{SliceCatalog, StreamInput};
 use splitpath_control::ClusterState;
 use splitpath_control::state::processing::{Prefetch, StreamRead, get_closed_until_ms};
 use splitpath_record::time::SLICE_MS;
@@ -38,7 +38,7 @@ pub(super) struct ReadPlanner {
 
 impl ReadPlanner {
     /// Returns the track's prefetch with one more read of each stream that has enough new input, if any has.
-    pub fn extend_prefetch(&mut self, context: &PlanContext, catalog: &Catalog) -> Option<Prefetch> {
+    pub fn extend_prefetch(&mut self, context: &PlanContext, catalog: &SliceCatalog) -> Option<Prefetch> {
         let (state, track) = (context.state, &context.state.processing.live);
         let (slice_ms, inputs) = catalog.get_first_slice_input()?;
         let time_ms = track.planned_until_ms..slice_ms + SLICE_MS;
@@ -47,7 +47,7 @@ impl ReadPlanner {
         if is_closing_slice(state, slice_ms) {
             min_bytes = min_bytes.min(MIN_CLOSING_BYTES_PER_OWNER * state.membership.assignment.len() as u64);
         }
-        unread.retain(|(_, _, byte_count)| *byte_count >= min_bytes);
+        unread.retain(|(_, _, size_bytes)| *size_bytes >= min_bytes);
         if unread.is_empty() {
             return None;
         }
@@ -67,22 +67,22 @@ impl ReadPlanner {
     fn assign_holders(&mut self, context: &PlanContext, mut inputs: Vec<StreamInput>) -> Vec<StreamRead> {
         // Both holders of a busy link serve half of it. Otherwise one node's network would limit the step.
         for index in 0..inputs.len() {
-            let (stream, sequences, byte_count) = inputs[index].clone();
+            let (stream, sequences, size_bytes) = inputs[index].clone();
             let bounds = sequences.get_bounds();
-            if byte_count >= 2 * context.config.chunk_bytes && sequences.len() > 1 {
+            if size_bytes >= 2 * context.config.chunk_bytes && sequences.len() > 1 {
                 let first_half = (0..bounds.start.midpoint(bounds.end)).into();
-                inputs[index] = (stream, sequences.intersection(&first_half), byte_count / 2);
-                inputs.push((stream, sequences.difference(&first_half), byte_count / 2));
+                inputs[index] = (stream, sequences.intersection(&first_half), size_bytes / 2);
+                inputs.push((stream, sequences.difference(&first_half), size_bytes / 2));
             }
         }
-        inputs.sort_by_key(|(_, _, byte_count)| Reverse(*byte_count));
+        inputs.sort_by_key(|(_, _, size_bytes)| Reverse(*size_bytes));
         let PlanContext { state, inventories, .. } = context;
-        let reads = inputs.into_iter().map(|(stream, sequences, byte_count)| {
+        let reads = inputs.into_iter().map(|(stream, sequences, size_bytes)| {
             let holder = inventories.choose_holder(state, stream, &sequences, &self.loads);
             let other_zone_holder = inventories.choose_other_zone_holder(state, stream, &sequences, holder);
             std::iter::once(holder)
                 .chain(other_zone_holder)
-                .for_each(|node| *self.loads.entry(node).or_default() += byte_count);
+                .for_each(|node| *self.loads.entry(node).or_default() += size_bytes);
             StreamRead { stream, sequences, holder, other_zone_holder }
         });
         reads.collect()
@@ -105,9 +105,9 @@ fn subtract_prefetch(
             reads.push(read.clone());
         }
     }
-    let rest = inputs.into_iter().filter_map(|(stream, sequences, byte_count)| {
+    let rest = inputs.into_iter().filter_map(|(stream, sequences, size_bytes)| {
         let rest = unread.remove(&stream).filter(|rest| !rest.is_empty())?;
-        let rest_bytes = u128::from(byte_count) * u128::from(rest.len()) / u128::from(sequences.len());
+        let rest_bytes = u128::from(size_bytes) * u128::from(rest.len()) / u128::from(sequences.len());
         Some((stream, rest, rest_bytes as u64))
     });
     (reads, rest.collect())

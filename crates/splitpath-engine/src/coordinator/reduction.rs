@@ -59,8 +59,8 @@ pub(super) fn register_handler(services: Arc<Services>, router: &Router) {
 pub(super) async fn sum_totals(services: &Services, blobs: Vec<BlobRef>) -> Result<Totals> {
     let reducer = &Reducer { services, cache: CommitCache::default() };
     let (limits, group_size) = (get_limits(), blobs.len().isqrt() + 1);
-    let byte_count: usize = blobs.iter().map(|blob| blob.length as usize).sum();
-    let count = NonZeroUsize::new((byte_count * MIN_SHARD_DIVISOR / limits.target_page_bytes).min(group_size));
+    let size_bytes: usize = blobs.iter().map(|blob| blob.length as usize).sum();
+    let count = NonZeroUsize::new((size_bytes * MIN_SHARD_DIVISOR / limits.target_page_bytes).min(group_size));
     let Some(count) = count.filter(|count| count.get() > 1 && blobs.len() > limits.local_commit_count) else {
         let reads = blobs.iter().map(|blob| services.storage.get_blob(blob).boxed());
         return reducer.merge_contents(reads.collect()).await;

@@ -3,7 +3,7 @@
 use super::Coordinator;
 use super::corrections::describe_correction;
 use super::planner::has_batches_beyond;
-use crate::status::{EngineStatus, GetStatus, STATUS_TIMEOUT, TapStatus};
+use crate::status::{EngineStatus, GetStatus, STATUS_TIMEOUT, TapProgress};
 use anyhow::{Context, Result};
 use splitpath_control::ClusterState;
 use splitpath_control::state::processing::{TrackState, get_closed_until_ms, list_stale_policies};
@@ -30,7 +30,7 @@ impl Coordinator {
         let (state, saved) = self.get_saved_input();
         let (live, inventories) = (&state.processing.live, self.inventories.borrow());
         let offsets = self.services.clock_samples.lock().estimate_offsets();
-        let taps = state.streams.taps.iter().map(|(tap_id, tap)| TapStatus {
+        let taps = state.streams.taps.iter().map(|(tap_id, tap)| TapProgress {
             name: tap.name.clone(),
             watermark_ms: saved.watermarks_ms[tap_id],
             source_quality: inventories.get_source_quality(&state, *tap_id),
@@ -54,7 +54,7 @@ impl Coordinator {
         EngineStatus {
             ready_until_ms,
             processed_until_ms: live.summed_until_ms,
-            pending_bytes: live.spans.iter().map(|span| span.byte_count).sum(),
+            pending_bytes: live.spans.iter().map(|span| span.size_bytes).sum(),
             published_until_ms: state.archive.published_until_ms,
             is_caught_up: state.archive.published_until_ms >= get_closed_until_ms(ready_until_ms, &state.settings.join)
                 && !has_pending_changes(&state)
@@ -102,14 +102,14 @@ format!("the disk budget or retention period holds less than the open hour: late
 }
 
 fn describe_clock_alarm(state: &ClusterState, offset: &ClockOffset) -> Option<String> {
-    let tap = state.streams.taps.get(&offset.tap).filter(|_| offset.threatens_join(&state.settings.join))?;
+    let tap = state.streams.taps.get(&offset.tap).filter(|_| offset.exceeds_warning_threshold(&state.settings.join))?;
     Some(format!(
         "the clock of tap {:?} is {:+} ms from the other taps'; halves more than {} ms apart are not joined",
         tap.name, offset.offset_ms, state.settings.join.join_window_ms
     ))
 }
 
-fn describe_wait(state: &ClusterState, ready_until_ms: u64, taps: &[TapStatus]) -> String {
+fn describe_wait(state: &ClusterState, ready_until_ms: u64, taps: &[TapProgress]) -> String {
     let (live, settings) = (&state.processing.live, &state.settings.join);
     let closed_until_ms = get_closed_until_ms(ready_until_ms, settings);
     if taps.is_empty() {
@@ -135,11 +135,11 @@ fn describe_wait(state: &ClusterState, ready_until_ms: u64, taps: &[TapStatus]) 
 }
 
 /// Names the taps whose watermark is below `required_ms`, slowest first.
-fn describe_taps_before(taps: &[TapStatus], required_ms: u64) -> String {
+fn describe_taps_before(taps: &[TapProgress], required_ms: u64) -> String {
     let mut taps: Vec<_> =
         taps.iter().filter(|tap| tap.awaited_from_ms.is_some_and(|time_ms| time_ms < required_ms)).collect();
     taps.sort_by_key(|tap| tap.watermark_ms);
-    let describe_tap = |tap: &&TapStatus| match tap.unchanged_for_ms.filter(|_| tap.watermark_ms > 0) {
+    let describe_tap = |tap: &&TapProgress| match tap.unchanged_for_ms.filter(|_| tap.watermark_ms > 0) {
         Some(duration_ms) => {
             format!("{} (at {} for {} s)", tap.name, format_time(tap.watermark_ms), duration_ms / 1000)
         }

@@ -4,9 +4,9 @@ use super::inventories::Inventories;
 use super::overload::LagMeter;
 use super::reads::{PlanContext, ReadPlanner};
 use crate::EngineConfig;
-use crate::catalog::{Catalog, MAX_COUNTER_COUNT, StepContent};
+use crate::catalog::{MAX_COUNTER_COUNT, SliceCatalog, StepContent};
 use splitpath_control::state::processing::{
-    BlockStatuses, Boundary, InputCounters, Step, Track, TrackState, get_closed_until_ms, get_next_step_policy,
+    BlockStatuses, InputCounters, PlanStep, StepBoundary, Track, TrackState, get_closed_until_ms, get_next_step_policy,
 };
 use splitpath_control::state::streams::COPY_COUNT;
 use splitpath_record::time::HOUR_MS;
@@ -61,10 +61,14 @@ impl StepBuilder {
     }
 
     /// Takes the input of the next step from `catalog`. Returns `None` if no step is due.
-    pub fn create_step(&mut self, context: &PlanContext, catalog: &mut Catalog) -> Option<(Step, InputCounters)> {
+    pub fn create_step(
+        &mut self,
+        context: &PlanContext,
+        catalog: &mut SliceCatalog,
+    ) -> Option<(PlanStep, InputCounters)> {
         let (state, processing, track) = (context.state, &context.state.processing, &context.state.processing.live);
         let (start_ms, commit_time_ms) = (track.planned_until_ms, self.find_required_commit(context));
-        let has_unstored_input = list_unstored_steps(track).any(|step| step.byte_count > 0);
+        let has_unstored_input = list_unstored_steps(track).any(|step| step.size_bytes > 0);
         // An empty step stores a checkpoint that had no space when the last input was planned.
         let is_due = commit_time_ms.is_some()
             || catalog.has_input_before(self.ready_until_ms)
@@ -91,9 +95,9 @@ impl StepBuilder {
             [*sequences, _] = BlockStatuses::new(processing, None, *stream, sequences.clone()).select_joined(start_ms);
             !sequences.is_empty()
         });
-        let step = Step {
+        let step = PlanStep {
             time_ms: start_ms..content.end_ms,
-            byte_count: content.byte_count,
+            size_bytes: content.size_bytes,
             rules: policy.rules,
             is_shed,
             boundary: self.choose_boundary(context, &content, commit_time_ms == Some(content.end_ms)),
@@ -126,7 +130,7 @@ impl StepBuilder {
     /// Whether a checkpoint is justified after a further step of `step_bytes`, and the disks have space for it.
     fn is_checkpoint_due(&self, context: &PlanContext, step_bytes: u64, is_before_close: bool) -> bool {
         let track = &context.state.processing.live;
-        let unstored_bytes = step_bytes + list_unstored_steps(track).map(|step| step.byte_count).sum::<u64>();
+        let unstored_bytes = step_bytes + list_unstored_steps(track).map(|step| step.size_bytes).sum::<u64>();
         let is_justified = context.now - self.checkpoint_planned_at
             >= Duration::from_millis(context.config.checkpoint_interval_ms)
             || unstored_bytes >= context.get_checkpoint_bytes(is_before_close) * context.count_owners();
@@ -134,7 +138,7 @@ impl StepBuilder {
         is_justified && (context.inventories.get_excess_bytes() == 0 || count_unfinished_checkpoints(track) == 0)
     }
 
-    fn choose_boundary(&mut self, context: &PlanContext, step: &StepContent, must_commit: bool) -> Boundary {
+    fn choose_boundary(&mut self, context: &PlanContext, step: &StepContent, must_commit: bool) -> StepBoundary {
         let (track, now) = (&context.state.processing.live, context.now);
         // During a backlog the hour has closed already, so its report gains nothing.
         let hour_end_ms = self.ready_until_ms.next_multiple_of(HOUR_MS);
@@ -142,22 +146,22 @@ impl StepBuilder {
             && CHECKPOINT_LEADS_MS.iter().any(|lead_ms| {
                 (track.planned_until_ms + 1..=step.end_ms).contains(&hour_end_ms.saturating_sub(*lead_ms))
             });
-        if self.is_checkpoint_due(context, step.byte_count, is_before_close)
+        if self.is_checkpoint_due(context, step.size_bytes, is_before_close)
             || list_unstored_steps(track).count() + 1 >= MAX_STEPS_PER_CHECKPOINT
         {
             (self.commit_planned_at, self.checkpoint_planned_at) = (now, now);
-            return Boundary::Checkpoint;
+            return StepBoundary::Checkpoint;
         }
         let span = track.spans.back().filter(|span| !span.is_ended);
         if must_commit
-            || step.byte_count + span.map_or(0, |span| span.byte_count) >= context.get_span_bytes()
+            || step.size_bytes + span.map_or(0, |span| span.size_bytes) >= context.get_span_bytes()
             || step.counters.count_entries() + span.map_or(0, |span| span.counters.count_entries()) >= MAX_COUNTER_COUNT
             || now - self.commit_planned_at >= context.config.get_commit_interval()
         {
             self.commit_planned_at = now;
-            return Boundary::Commit;
+            return StepBoundary::Commit;
         }
-        Boundary::None
+        StepBoundary::None
     }
 }
 
@@ -191,8 +195,8 @@ impl PlanContext<'_> {
 }
 
 /// Returns the steps after the last planned checkpoint, newest first.
-fn list_unstored_steps(track: &Track) -> impl Iterator<Item = &Step> {
-    track.steps.iter().rev().map(|step| &**step).take_while(|step| step.boundary != Boundary::Checkpoint)
+fn list_unstored_steps(track: &Track) -> impl Iterator<Item = &PlanStep> {
+    track.steps.iter().rev().map(|step| &**step).take_while(|step| step.boundary != StepBoundary::Checkpoint)
 }
 
 fn count_unfinished_checkpoints(track: &Track) -> usize {
@@ -213,10 +217,10 @@ mod tests {
     use splitpath_record::time::{INTERVAL_MS, SLICE_MS};
 
     /// Returns the next step, `elapsed_seconds` after the planner's start. Batches 0 and 1 have a block of each slice.
-    fn create_step(fixture: &StateFixture, ready_until_ms: u64, elapsed_seconds: u64) -> Option<Step> {
+    fn create_step(fixture: &StateFixture, ready_until_ms: u64, elapsed_seconds: u64) -> Option<PlanStep> {
         let (config, inventories, started_at) = (&EngineConfig::default(), &Inventories::default(), Instant::now());
-        let mut catalog = Catalog::new(fixture.state.processing.live.planned_until_ms, Default::default());
-        let extent = SliceExtent { sequences: 0..2, byte_count: 1, ..SliceExtent::default() };
+        let mut catalog = SliceCatalog::new(fixture.state.processing.live.planned_until_ms, Default::default());
+        let extent = SliceExtent { sequences: 0..2, size_bytes: 1, ..SliceExtent::default() };
         catalog.add_new_batches(STREAM, 2, (0..600).map(|index| (index * SLICE_MS, extent.clone())).collect());
         let (mut builder, now) =
             (StepBuilder::new(config, started_at), started_at + Duration::from_secs(elapsed_seconds));
@@ -229,10 +233,10 @@ mod tests {
         let (fixture, open_ms) = (StateFixture::with_hours(1), HOUR_MS + INTERVAL_MS);
         assert_eq!(create_step(&fixture, get_close_ms(1), 600), None);
         for (ready_until_ms, elapsed_seconds, expected) in [
-            (open_ms, 59, (open_ms, Boundary::None)),
-            (open_ms, 60, (open_ms, Boundary::Commit)),
-            (open_ms, 600, (open_ms, Boundary::Checkpoint)),
-            (open_ms + HOUR_MS, 0, (get_close_ms(2), Boundary::Commit)),
+            (open_ms, 59, (open_ms, StepBoundary::None)),
+            (open_ms, 60, (open_ms, StepBoundary::Commit)),
+            (open_ms, 600, (open_ms, StepBoundary::Checkpoint)),
+            (open_ms + HOUR_MS, 0, (get_close_ms(2), StepBoundary::Commit)),
         ] {
             let step = create_step(&fixture, ready_until_ms, elapsed_seconds).unwrap();
             assert_eq!((step.time_ms.end, step.boundary), expected);

@@ -100,7 +100,7 @@ impl Coordinator {
             let sequences = floor.get_needed_sequences(stream).intersection(&(0..batch_count).into());
             let selection = BlockSelection { stream, sequences, time_ms: retained_from_ms..end };
             for (part, index) in self.fetch_divided_index(&state, selection, u64::MAX).await {
-                for (slice_ms, extent) in index.into_iter().filter(|(_, extent)| extent.byte_count > 0) {
+                for (slice_ms, extent) in index.into_iter().filter(|(_, extent)| extent.size_bytes > 0) {
                     let mut withdrawals = state.processing.withdrawals.entries.iter();
                     if !withdrawals.any(|withdrawal| withdrawal.has_block(stream, part.get_bounds().start, slice_ms)) {
                         add_counters(slice_ms, extent.counters);

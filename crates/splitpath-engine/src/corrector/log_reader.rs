@@ -1,6 +1,6 @@
 //! Reads past event time from the log in steps, with the input that a correction removes and adds kept apart.
 
-use crate::catalog::Catalog;
+use crate::catalog::SliceCatalog;
 use crate::live_flows::KeyFilter;
 use crate::owner::{InputQuota, read_records};
 use crate::protocol::FetchRecords;
@@ -10,7 +10,7 @@ use futures::future::{join_all, try_join_all};
 use futures::{StreamExt, stream};
 use splitpath_control::ClusterState;
 use splitpath_control::state::processing::{
-    BlockSelection, BlockStatuses, Correction, LabelPolicy, PolicySchedule, Segment, StreamPosition, StreamRead,
+    BlockSelection, BlockStatuses, Correction, CorrectionStage, LabelPolicy, PolicySchedule, StreamPosition, StreamRead,
 };
 use splitpath_join::JoinInput;
 use splitpath_record::{NodeId, PartitionSet, SequenceSet, StreamId};
@@ -23,12 +23,12 @@ use tokio_util::task::AbortOnDropHandle;
 /// Filtered steps are small, and a holder scans one while it reads the next from its disk.
 const CONCURRENT_FILTERED_STEP_COUNT: usize = 3;
 
-/// Some partitions of one segment.
-pub(super) struct SegmentJob {
+/// Some partitions of one stage.
+pub(super) struct StageJob {
     pub services: Arc<Services>,
     pub state: Arc<ClusterState>,
     pub correction: Arc<Correction>,
-    pub segment: Segment,
+    pub stage: CorrectionStage,
     pub partitions: PartitionSet,
     /// The other owners request the same blocks at about the same time.
     pub is_shared: bool,
@@ -69,7 +69,7 @@ pub(super) struct LogReader {
 }
 
 impl LogReader {
-    pub fn start(job: &Arc<SegmentJob>, time_ms: Range<u64>, scope: ReadScope) -> Self {
+    pub fn start(job: &Arc<StageJob>, time_ms: Range<u64>, scope: ReadScope) -> Self {
         let (job, (sender, steps)) = (job.clone(), mpsc::channel(1));
         let task = spawn_task(async move {
             let step_count = if matches!(scope, ReadScope::Keys(None)) { 1 } else { CONCURRENT_FILTERED_STEP_COUNT };
@@ -96,13 +96,13 @@ impl LogReader {
     }
 }
 
-impl SegmentJob {
+impl StageJob {
     pub fn get_budget_bytes(&self) -> usize {
         self.services.get_join_budget(WorkClass::Background, &self.partitions)
     }
 
     fn get_holder(&self, stream: StreamId) -> NodeId {
-        self.segment.plan.holders.get(&stream).copied().unwrap_or_default()
+        self.stage.plan.holders.get(&stream).copied().unwrap_or_default()
     }
 
     /// Returns the policies without and with the correction.
@@ -162,20 +162,20 @@ impl SegmentJob {
 
 /// Divides a range of time into steps, in each of which the policies and the statuses of a batch's blocks are constant.
 struct StepDivider {
-    job: Arc<SegmentJob>,
-    catalog: Catalog,
+    job: Arc<StageJob>,
+    catalog: SliceCatalog,
     policies: [PolicySchedule; 2],
     remaining_ms: Range<u64>,
     total_bytes: u64,
 }
 
 impl StepDivider {
-    async fn load(job: &Arc<SegmentJob>, time_ms: Range<u64>, scope: &ReadScope) -> Self {
-        let position = job.segment.batch_counts.iter().map(|(&stream, &batch_count)| {
+    async fn load(job: &Arc<StageJob>, time_ms: Range<u64>, scope: &ReadScope) -> Self {
+        let position = job.stage.batch_counts.iter().map(|(&stream, &batch_count)| {
             let remaining = job.select_batches(stream, time_ms.start, scope).take_before(batch_count);
             (stream, StreamPosition { batch_count, remaining, consumed_bytes: 0 })
         });
-        let catalog = Catalog::new(time_ms.start, position.collect());
+        let catalog = SliceCatalog::new(time_ms.start, position.collect());
         let selections = catalog.get_position().iter().map(|(&stream, position)| BlockSelection {
             stream,
             sequences: position.remaining.clone(),
@@ -212,7 +212,7 @@ impl StepDivider {
         let (processing, policy_ends_ms) =
             (&job.state.processing, self.policies.iter().map(|schedule| schedule.get_period_end_ms(start)));
         let limit_ms = policy_ends_ms.fold(end.min(processing.get_status_end_ms(start)), u64::min);
-        let is_divided = job.segment.plan.is_distributed || job.segment.plan.is_filtered;
+        let is_divided = job.stage.plan.is_distributed || job.stage.plan.is_filtered;
         let owner_count = if is_divided { job.state.membership.assignment.len().max(1) as u64 } else { 1 };
         let content = self.catalog.take_step(limit_ms, job.services.config.step_bytes * owner_count);
         self.remaining_ms.start = content.end_ms;

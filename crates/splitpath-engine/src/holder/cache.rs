@@ -36,18 +36,18 @@ pub(super) struct ChunkCache<T> {
 
 struct CacheState<T> {
     /// In the order of their last access.
-    entries: VecDeque<Entry<T>>,
+    entries: VecDeque<ChunkEntry<T>>,
     /// The start of the furthest step requested so far, and the first sequence of each of its requested chunks.
     cursors: BTreeMap<(Revision, StreamId), (u64, BTreeSet<u64>)>,
     absent_partitions: BTreeMap<Revision, PartitionSet>,
 }
 
 /// A chunk and its size in bytes.
-type Cell<T> = Arc<OnceCell<(Arc<T>, usize)>>;
+type ChunkCell<T> = Arc<OnceCell<(Arc<T>, usize)>>;
 
-struct Entry<T> {
+struct ChunkEntry<T> {
     selection: BlockSelection,
-    cell: Cell<T>,
+    cell: ChunkCell<T>,
     /// The revision whose owners the chunk is reserved for.
     reservation: Option<Revision>,
     /// The chunk was hashed for the first time, so a request for it comes from an owner that has caught up.
@@ -113,7 +113,7 @@ impl<T> ChunkCache<T> {
                 self.reservation_end.notify_waiters();
             }
             if !served.is_all() {
-                state.entries.push_back(Entry { reservation, served, accessed_at: Instant::now(), ..entry });
+                state.entries.push_back(ChunkEntry { reservation, served, accessed_at: Instant::now(), ..entry });
             }
         }
         state.evict_until_below(None, self.capacity_bytes / 2, Duration::ZERO);
@@ -137,7 +137,7 @@ impl<T> CacheState<T> {
     }
 
     /// Returns `None` if the chunk is new and must wait for space.
-    fn find_or_admit(&mut self, request: &FetchRecords, capacity_bytes: usize) -> Option<Cell<T>> {
+    fn find_or_admit(&mut self, request: &FetchRecords, capacity_bytes: usize) -> Option<ChunkCell<T>> {
         let selection = &request.selection;
         if let Some(entry) = self.entries.iter().rev().find(|entry| entry.selection == *selection) {
             return Some(entry.cell.clone());
@@ -162,8 +162,8 @@ impl<T> CacheState<T> {
                 self.cursors.pop_first();
             }
         }
-        let (selection, cell, served) = (selection.clone(), Cell::default(), PartitionSet::default());
-        self.entries.push_back(Entry {
+        let (selection, cell, served) = (selection.clone(), ChunkCell::default(), PartitionSet::default());
+        self.entries.push_back(ChunkEntry {
             selection,
             cell: cell.clone(),
             reservation,
@@ -182,7 +182,7 @@ impl<T> CacheState<T> {
         min_idle_time: Duration,
     ) -> bool {
         let entries = self.entries.iter().filter(|entry| entry.reservation == reservation);
-        let mut used_bytes: usize = entries.map(Entry::get_charged_bytes).sum();
+        let mut used_bytes: usize = entries.map(ChunkEntry::get_charged_bytes).sum();
         let mut served_by_all = PartitionSet::all();
         self.entries.retain(|entry| {
             let is_evicted =
@@ -201,7 +201,7 @@ impl<T> CacheState<T> {
     }
 }
 
-impl<T> Entry<T> {
+impl<T> ChunkEntry<T> {
     fn get_charged_bytes(&self) -> usize {
         self.cell.get().map_or(0, |(_, size)| *size).max(MIN_ENTRY_BYTES)
     }

@@ -69,7 +69,7 @@ impl Holder {
             version,
             inventory,
             load: *self.services.load.lock(),
-            segment_progress: self.services.segment_progress.lock().clone(),
+            stage_progress: self.services.stage_progress.lock().clone(),
             alarms,
         })
     }

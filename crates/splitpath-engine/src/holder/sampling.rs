@@ -2,7 +2,7 @@
 
 use super::Holder;
 use crate::breakdown_protocol::{FetchSampledRecords, SampleKeys};
-use crate::protocol::Page;
+use crate::protocol::HolderPage;
 use anyhow::{Context, Result};
 use splitpath_breakdown::{KeySample, RecordSelector};
 use splitpath_control::state::processing::BlockSelection;
@@ -39,9 +39,9 @@ pub(super) fn register_handlers(holder: Arc<Holder>, router: &Router) {
         let scan = scanner.clone().scan_page(selection, create_selector, RecordSelector::add_block, is_full);
         let environment = scanner.holder.services.environment.clone();
         async move {
-            let Page { end_sequence, content } = scan.await?;
+            let HolderPage { end_sequence, content } = scan.await?;
             let body = environment.run_blocking(WorkClass::Background, || content.encode_page()).await;
-            Ok((Page { end_sequence, content: () }, vec![body.into()]))
+            Ok((HolderPage { end_sequence, content: () }, vec![body.into()]))
         }
     });
 }
@@ -53,19 +53,19 @@ impl Scanner {
         create_content: impl FnOnce() -> T + Send + 'static,
         add_block: impl Fn(&mut T, &[u8]) -> Result<(), BlockError> + Copy + Send + 'static,
         is_full: fn(&T) -> bool,
-    ) -> Result<Page<T>> {
+    ) -> Result<HolderPage<T>> {
         let _permit =
             timeout(QUEUE_TIMEOUT, self.permits.acquire()).await.context("the node is busy with breakdowns")??;
         let (environment, started_at) = (&self.holder.services.environment, Instant::now());
         let mut content = environment.run_blocking(WorkClass::Background, create_content).await;
         loop {
-            let Page { end_sequence, content: blocks } = self.holder.read_chunk(&selection).await?;
+            let HolderPage { end_sequence, content: blocks } = self.holder.read_chunk(&selection).await?;
             let scan =
                 move || blocks.iter().try_for_each(|(_, block)| add_block(&mut content, block)).map(|()| content);
             content = environment.run_blocking(WorkClass::Background, scan).await?;
             selection.sequences.take_before(end_sequence);
             if selection.sequences.is_empty() || is_full(&content) || started_at.elapsed() >= PAGE_DURATION {
-                return Ok(Page { end_sequence, content });
+                return Ok(HolderPage { end_sequence, content });
             }
         }
     }

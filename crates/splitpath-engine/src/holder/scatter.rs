@@ -2,7 +2,7 @@
 
 use super::Holder;
 use crate::holder_client::sort_by_distance;
-use crate::protocol::{FetchRecords, MeasureHeads, Page, RecordPage, SliceInput};
+use crate::protocol::{FetchRecords, HolderPage, MeasureHeads, RecordPage, SliceInput};
 use anyhow::Result;
 use bytes::Bytes;
 use splitpath_control::state::processing::BlockSelection;
@@ -26,7 +26,7 @@ pub(super) struct Chunk {
     is_requested: AtomicBool,
 }
 
-type Response = (Page<RecordPage>, Vec<Bytes>);
+type Response = (HolderPage<RecordPage>, Vec<Bytes>);
 
 impl Chunk {
     fn get_memory_bytes(&self) -> usize {
@@ -36,9 +36,9 @@ impl Chunk {
     /// Returns a non-empty prefix of `partitions` whose records fit into a page, and about their size.
     fn limit_partitions(&self, mut partitions: PartitionSet) -> (PartitionSet, usize) {
         loop {
-            let byte_count = self.slices.iter().map(|(_, slice)| slice.estimate_bytes(&partitions)).sum();
-            if byte_count <= get_limits().target_page_bytes || partitions.len() == 1 {
-                return (partitions, byte_count);
+            let size_bytes = self.slices.iter().map(|(_, slice)| slice.estimate_bytes(&partitions)).sum();
+            if size_bytes <= get_limits().target_page_bytes || partitions.len() == 1 {
+                return (partitions, size_bytes);
             }
             partitions = partitions.iter().take(partitions.len() / 2).collect();
         }
@@ -53,7 +53,7 @@ impl Chunk {
                 body.extend(parts);
             }
         }
-        (Page { end_sequence: self.end_sequence, content: RecordPage { partitions, slices: inputs } }, body)
+        (HolderPage { end_sequence: self.end_sequence, content: RecordPage { partitions, slices: inputs } }, body)
     }
 }
 
@@ -103,7 +103,7 @@ impl Holder {
     }
 
     /// Returns the blocks of the first chunk of `selection`, each with the start of its slice.
-    pub(super) async fn read_chunk(&self, selection: &BlockSelection) -> Result<Page<Vec<(u64, Bytes)>>> {
+    pub(super) async fn read_chunk(&self, selection: &BlockSelection) -> Result<HolderPage<Vec<(u64, Bytes)>>> {
         let storage = &self.services.storage;
         let held = self.find_held_prefix(selection.stream, &selection.sequences)?;
         let mut blocks = storage.list_blocks(selection.stream, &held, selection.time_ms.clone()).await?;
@@ -114,7 +114,7 @@ impl Holder {
         let end_sequence = find_decoded_end(&blocks, &contents).unwrap_or(end_sequence);
         blocks.retain(|block| block.sequence < end_sequence);
         let blocks = blocks.iter().map(|block| block.info.slice_start_ms).zip(contents).collect();
-        Ok(Page { end_sequence, content: blocks })
+        Ok(HolderPage { end_sequence, content: blocks })
     }
 
     /// Returns the first chunk of `selection` and its size in memory.
@@ -126,7 +126,7 @@ impl Holder {
     ) -> Result<(Chunk, usize)> {
         let (hash_seed, tap) = (self.get_hash_seed()?, selection.stream.tap);
         let _permit = self.get_load_permits(work_class).acquire().await?;
-        let Page { end_sequence, content: blocks } = self.read_chunk(selection).await?;
+        let HolderPage { end_sequence, content: blocks } = self.read_chunk(selection).await?;
         let slices =
             self.services.environment.run_blocking(work_class, move || scatter_blocks(hash_seed, tap, keys, blocks));
         let chunk = Chunk {
@@ -138,13 +138,13 @@ impl Holder {
         Ok((chunk, memory_bytes))
     }
 
-    pub(super) async fn measure_heads(self: Arc<Self>, request: MeasureHeads) -> Result<Page<Vec<HeadVolumes>>> {
+    pub(super) async fn measure_heads(self: Arc<Self>, request: MeasureHeads) -> Result<HolderPage<Vec<HeadVolumes>>> {
         let (hash_seed, work_class) = (self.get_hash_seed()?, self.services.get_work_class(request.revision));
         let _permit = self.get_load_permits(work_class).acquire().await?;
-        let Page { end_sequence, content: blocks } = self.read_chunk(&request.selection).await?;
+        let HolderPage { end_sequence, content: blocks } = self.read_chunk(&request.selection).await?;
         let measure = move || measure_heads(hash_seed, &request.heads, blocks.iter().map(|(_, block)| &block[..]));
         let volumes = self.services.environment.run_blocking(work_class, measure).await;
-        Ok(Page { end_sequence, content: volumes.map_err(describe_invalid_block)? })
+        Ok(HolderPage { end_sequence, content: volumes.map_err(describe_invalid_block)? })
     }
 
     /// Each class has its own permits, so that live work never waits for a thread of lower priority.
@@ -160,13 +160,13 @@ impl Holder {
 }
 
 /// Returns the first batch that does not fit into a chunk with those before it. The first batch always fits.
-fn find_chunk_end(blocks: &[StoredBlock], max_byte_count: u64) -> Option<u64> {
+fn find_chunk_end(blocks: &[StoredBlock], max_size_bytes: u64) -> Option<u64> {
     let max_record_count = get_limits().target_chunk_bytes as u64 / DECODED_RECORD_BYTES;
-    let (mut byte_count, mut record_count) = (0, 0);
+    let (mut size_bytes, mut record_count) = (0, 0);
     let excess_block = blocks.iter().find(|block| {
-        byte_count += u64::from(block.info.length);
+        size_bytes += u64::from(block.info.length);
         record_count += u64::from(block.info.record_count);
-        block.sequence != blocks[0].sequence && (byte_count > max_byte_count || record_count > max_record_count)
+        block.sequence != blocks[0].sequence && (size_bytes > max_size_bytes || record_count > max_record_count)
     });
     excess_block.map(|block| block.sequence)
 }
@@ -184,7 +184,7 @@ fn find_decoded_end(blocks: &[StoredBlock], contents: &[Bytes]) -> Option<u64> {
 
 /// The block has its checksum, so the tap wrote it like this and every copy is equal.
 fn describe_invalid_block(error: JoinError) -> PermanentError {
-    PermanentError { cause: error.to_string(), remedy: "upgrade the nodes to the release that the tap runs" }
+    PermanentError { cause: error.to_string(), hint: "upgrade the nodes to the release that the tap runs" }
 }
 
 fn scatter_blocks(

@@ -1,7 +1,7 @@
 //! Summarizes held batches by slice.
 
 use super::Holder;
-use crate::protocol::{BUCKET_MS, Page, ReadSliceIndex, SliceExtent, SliceIndex};
+use crate::protocol::{BUCKET_MS, HolderPage, ReadSliceIndex, SliceExtent, SliceIndex};
 use anyhow::Result;
 use splitpath_control::state::processing::BlockSelection;
 use splitpath_record::SourceQuality;
@@ -15,7 +15,7 @@ const MAX_PAGE_BLOCK_COUNT: u64 = 1 << 15;
 const MAX_PAGE_SLICE_COUNT: usize = 1 << 15;
 
 impl Holder {
-    pub(super) async fn read_slice_index(self: Arc<Self>, request: ReadSliceIndex) -> Result<Page<SliceIndex>> {
+    pub(super) async fn read_slice_index(self: Arc<Self>, request: ReadSliceIndex) -> Result<HolderPage<SliceIndex>> {
         let ReadSliceIndex { selection: BlockSelection { stream, sequences, time_ms }, bucketed_from_ms } = request;
         let get_key_ms =
             |slice_ms| if slice_ms < bucketed_from_ms { slice_ms } else { align_down(slice_ms, BUCKET_MS) };
@@ -36,7 +36,7 @@ impl Holder {
                 let estimated_bytes = block.info.estimated_bytes;
                 index.entry(get_key_ms(block.info.slice_start_ms)).or_default().merge(SliceExtent {
                     sequences: block.sequence..block.sequence + 1,
-                    byte_count: block.info.length.into(),
+                    size_bytes: block.info.length.into(),
                     record_count: block.info.record_count.into(),
                     counters: block.info.counters,
                     withdrawn: None,
@@ -55,6 +55,6 @@ impl Holder {
                 });
             }
         }
-        Ok(Page { end_sequence, content: index })
+        Ok(HolderPage { end_sequence, content: index })
     }
 }

@@ -9,7 +9,7 @@ use crate::holder_client::sort_by_distance;
 use crate::protocol::FetchRecords;
 use crate::services::{Services, log_durations, spawn_task};
 use anyhow::{Context, Result};
-use splitpath_control::state::processing::{BlockSelection, Revision, Step, StreamRead, get_closed_until_ms};
+use splitpath_control::state::processing::{BlockSelection, PlanStep, Revision, StreamRead, get_closed_until_ms};
 use splitpath_join::JoinInput;
 use splitpath_record::{PARTITION_COUNT, PartitionSet, StreamId};
 use std::collections::BTreeMap;
@@ -38,7 +38,7 @@ pub(super) struct Fetcher {
 struct Fetch {
     start_ms: u64,
     partitions: PartitionSet,
-    input: AbortOnDropHandle<Result<(Arc<Step>, JoinInput)>>,
+    input: AbortOnDropHandle<Result<(Arc<PlanStep>, JoinInput)>>,
 }
 
 impl Fetcher {
@@ -52,7 +52,7 @@ impl Fetcher {
         start_ms: u64,
         partitions: PartitionSet,
         replay_until_ms: u64,
-    ) -> Result<(Arc<Step>, JoinInput)> {
+    ) -> Result<(Arc<PlanStep>, JoinInput)> {
         let fetched = (&mut self.start_fetch(start_ms, &partitions, replay_until_ms).input).await;
         self.cancel_fetch();
         let (step, input) = fetched??;
@@ -104,7 +104,7 @@ struct ReadSet {
 }
 
 impl ReadSet {
-    async fn fetch_input(mut self, start_ms: u64) -> Result<(Arc<Step>, JoinInput)> {
+    async fn fetch_input(mut self, start_ms: u64) -> Result<(Arc<PlanStep>, JoinInput)> {
         let step = self.prefetch_until_planned(start_ms).await?;
         let started_at = Instant::now();
         self.replace_reads(&step.time_ms, &step.reads);
@@ -118,7 +118,7 @@ impl ReadSet {
     }
 
     /// Follows the track's prefetch, and returns the step at `start_ms` once it is planned.
-    async fn prefetch_until_planned(&mut self, start_ms: u64) -> Result<Arc<Step>> {
+    async fn prefetch_until_planned(&mut self, start_ms: u64) -> Result<Arc<PlanStep>> {
         let mut states = self.services.control.subscribe();
         let mut known_prefetch = None;
         loop {

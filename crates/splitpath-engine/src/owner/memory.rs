@@ -24,8 +24,8 @@ impl InputQuota {
         Self { max_bytes: join_bytes / HELD_STEP_COUNT, used_bytes: AtomicUsize::new(0) }
     }
 
-    pub fn add_bytes(&self, byte_count: usize) -> Result<(), QuotaExceeded> {
-        let used_bytes = self.used_bytes.fetch_add(byte_count, Ordering::Relaxed) + byte_count;
+    pub fn add_bytes(&self, size_bytes: usize) -> Result<(), QuotaExceeded> {
+        let used_bytes = self.used_bytes.fetch_add(size_bytes, Ordering::Relaxed) + size_bytes;
         if used_bytes > self.max_bytes { Err(QuotaExceeded(self.max_bytes)) } else { Ok(()) }
     }
 }
@@ -58,7 +58,7 @@ impl PartitionLimit {
     }
 
     /// Notes that twice the partitions would fit, while replays start at `checkpoint_ms`.
-    pub fn record_surplus(&mut self, checkpoint_ms: u64) {
+    pub fn record_spare_capacity(&mut self, checkpoint_ms: u64) {
         if checkpoint_ms > self.exceeded_at_ms {
             *self = Self { max_count: Self::NONE.max_count.min(2 * self.max_count), exceeded_at_ms: checkpoint_ms };
         }
@@ -74,10 +74,10 @@ mod tests {
         let (mut limit, pending, loaded) = (PartitionLimit::NONE, (0..100).into(), (90..200).into());
         limit.record_excess(100, 60_000);
         limit.record_excess(50, 30_000);
-        limit.record_surplus(60_000);
+        limit.record_spare_capacity(60_000);
         assert_eq!(limit.select_partitions(&pending, &loaded), (0..15).chain(90..100).collect());
-        limit.record_surplus(90_000);
-        limit.record_surplus(90_000);
+        limit.record_spare_capacity(90_000);
+        limit.record_spare_capacity(90_000);
         assert_eq!(limit.select_partitions(&pending, &loaded).len(), 50);
     }
 }

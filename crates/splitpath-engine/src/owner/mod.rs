@@ -19,7 +19,7 @@ use memory::PartitionLimit;
 use shards::{Shard, Shards};
 use splitpath_classify::RuleSet;
 use splitpath_control::ClusterState;
-use splitpath_control::state::processing::{Boundary, Output, OutputKind, Revision, Step};
+use splitpath_control::state::processing::{OutputKind, OwnerOutput, PlanStep, Revision, StepBoundary};
 use splitpath_join::{JoinInput, SlicePolicy};
 use splitpath_runtime::WorkClass;
 use std::sync::Arc;
@@ -139,7 +139,7 @@ impl Worker {
         if peak_bytes > budget_bytes {
             self.divide_work(loaded.len(), time_ms);
         } else if peak_bytes < budget_bytes / 3 {
-            self.partition_limit.record_surplus(checkpoint_ms);
+            self.partition_limit.record_spare_capacity(checkpoint_ms);
             let state = self.services.control.get_state();
             let assigned = state.membership.assignment.get(&self.services.control.node_id());
             self.memory_alarm
@@ -177,7 +177,7 @@ impl Worker {
     }
 
     /// Advances the earliest shard of `task` by `step`, and commits its totals if that ends the task's span.
-    async fn process_step(&mut self, task: &Task, step: Arc<Step>, input: JoinInput) -> Result<()> {
+    async fn process_step(&mut self, task: &Task, step: Arc<PlanStep>, input: JoinInput) -> Result<()> {
         let fetched_at = Instant::now();
         let rules = self.services.compile_rules(step.rules, self.revision).await?;
         let policy = SlicePolicy { rules: self.rules.insert(rules).clone(), is_shed: step.is_shed };
@@ -194,8 +194,8 @@ impl Worker {
             _ = async { states.wait_for(is_obsolete).await.is_ok() } => return Ok(()),
         };
         let work_class = self.services.get_work_class(self.revision);
-        let (end_ms, is_span_end) = (step.time_ms.end, step.boundary != Boundary::None);
-        let is_committed = task.get_output() == Output { time_ms: end_ms, kind: OutputKind::Totals };
+        let (end_ms, is_span_end) = (step.time_ms.end, step.boundary != StepBoundary::None);
+        let is_committed = task.get_output() == OwnerOutput { time_ms: end_ms, kind: OutputKind::Totals };
         let process = move || -> Result<_> {
             joiner.process_input(input, end_ms, &policy)?;
             let totals = is_span_end.then(|| joiner.take_totals());
@@ -206,7 +206,7 @@ impl Worker {
         let (prepare, join, memory_bytes) = (started_at - fetched_at, started_at.elapsed(), joiner.memory_bytes());
         log_durations!(self.services, step.time_ms, memory_bytes, ?prepare, ?join, "joined a step");
         if work_class == WorkClass::Compute {
-            self.services.load.lock().record_step(step.byte_count, step.is_shed, started_at.elapsed());
+            self.services.load.lock().record_step(step.size_bytes, step.is_shed, started_at.elapsed());
             self.services.clock_samples.lock().clone_from(joiner.clock_samples());
         }
         self.processed_until_ms = self.processed_until_ms.max(end_ms);

@@ -4,7 +4,9 @@ use crate::live_flows::FlowLoader;
 use crate::services::Services;
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use splitpath_control::state::processing::{BlobPurpose, Checkpoint, Output, OutputKind, Part, Revision, TrackChange};
+use splitpath_control::state::processing::{
+    BlobPurpose, Checkpoint, OutputKind, OwnerOutput, Part, Revision, TrackChange,
+};
 use splitpath_join::Joiner;
 use splitpath_record::PartitionSet;
 use splitpath_record::time::format_time;
@@ -27,7 +29,7 @@ pub(crate) fn encode_totals(totals: &splitpath_report::Totals) -> Vec<Vec<u8>> {
 pub(super) async fn commit_output(
     services: Arc<Services>,
     revision: Revision,
-    output: Output,
+    output: OwnerOutput,
     mut contents: impl Iterator<Item = (PartitionSet, Bytes)> + Send + 'static,
 ) {
     let activity = format!("committing {:?} of revision {revision}", output.kind);

@@ -1,7 +1,7 @@
 //! Reads the records of a step from their holders, page by page.
 
 use super::memory::InputQuota;
-use crate::protocol::{FetchRecords, MeasureHeads, Page, RecordPage, SliceInput};
+use crate::protocol::{FetchRecords, HolderPage, MeasureHeads, RecordPage, SliceInput};
 use crate::services::Services;
 use anyhow::{Result, ensure};
 use bytes::Bytes;
@@ -38,7 +38,7 @@ pub(crate) async fn read_records(
             ..request.clone()
         };
         let Some((page, body)) = services.fetch_page(stream, sequences, holder, create_request).await else { continue };
-        let Page { end_sequence, content: RecordPage { partitions: served, slices } } = page;
+        let HolderPage { end_sequence, content: RecordPage { partitions: served, slices } } = page;
         for (sequence, partitions) in [(first_sequence, partitions.difference(&served)), (end_sequence, served)] {
             if !partitions.is_empty() {
                 unread.entry(sequence).and_modify(|other| *other = other.union(&partitions)).or_insert(partitions);

@@ -1,6 +1,6 @@
 //! Decides what an owner has to do next. No I/O and no clock.
 
-use splitpath_control::state::processing::{Coverage, Output, OutputKind, Track};
+use splitpath_control::state::processing::{OutputKind, OwnerOutput, PartitionCommits, Track};
 use splitpath_record::{NodeId, PartitionSet};
 use std::ops::Range;
 
@@ -41,14 +41,14 @@ impl Task {
         }
     }
 
-    pub fn get_output(&self) -> Output {
-        Output { time_ms: self.time_ms.end, kind: self.kind }
+    pub fn get_output(&self) -> OwnerOutput {
+        OwnerOutput { time_ms: self.time_ms.end, kind: self.kind }
     }
 }
 
 /// Returns the earliest output of `track` that is pending with `node`, apart from what `upload` is about to commit.
 pub(super) fn find_task(track: &Track, node: NodeId, upload: Option<&Task>) -> Option<Task> {
-    let create_task = |kind, time_ms, coverage: &Coverage| {
+    let create_task = |kind, time_ms, coverage: &PartitionCommits| {
         let mut task = Task { kind, time_ms, partitions: coverage.pending.get(&node)?.clone() };
         if let Some(upload) = upload.filter(|upload| upload.get_output() == task.get_output()) {
             task.partitions = task.partitions.difference(&upload.partitions);
@@ -66,14 +66,14 @@ pub(super) fn find_task(track: &Track, node: NodeId, upload: Option<&Task>) -> O
 #[cfg(test)]
 mod tests {
     use super::*;
-    use splitpath_control::state::processing::Boundary;
+    use splitpath_control::state::processing::StepBoundary;
     use splitpath_control::state::processing::testing::StateFixture;
     use splitpath_record::time::SLICE_MS;
 
     #[test]
     fn totals_precede_live_flows_whose_upload_is_not_repeated() {
         let mut fixture = StateFixture::default();
-        fixture.plan_step(SLICE_MS, Boundary::Checkpoint).unwrap();
+        fixture.plan_step(SLICE_MS, StepBoundary::Checkpoint).unwrap();
         let totals = find_task(&fixture.state.processing.live, 1, None).unwrap();
         fixture.commit_part(1, totals.get_output(), totals.partitions.clone()).unwrap();
         let live_flows = find_task(&fixture.state.processing.live, 1, None).unwrap();

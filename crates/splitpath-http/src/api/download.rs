@@ -80,8 +80,8 @@ impl DownloadBudget {
 
 /// Charges a download to `budget` until it is sent, or refuses it. One that exceeds the whole budget is sent alone.
 pub async fn charge_download(State(budget): State<DownloadBudget>, response: Response) -> Response {
-    let Some(&RetainedBytes(byte_count @ 1..)) = response.extensions().get() else { return response };
-    let Ok(permit) = budget.free_bytes.try_acquire_many_owned(byte_count.min(budget.total_bytes) as u32) else {
+    let Some(&RetainedBytes(size_bytes @ 1..)) = response.extensions().get() else { return response };
+    let Ok(permit) = budget.free_bytes.try_acquire_many_owned(size_bytes.min(budget.total_bytes) as u32) else {
         return refuse_as_busy("other clients have not yet read their large responses");
     };
     response.map(|body| {

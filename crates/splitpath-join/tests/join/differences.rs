@@ -1,7 +1,7 @@
 //! A correction that joins only the changed keys must equal a full replay, cell for cell.
 
 use crate::harness::{
-    Block, END_MS, HASH_SEED, HOUR_BOUNDARY_MS, POLICY, START_MS, TapRecord, build_blocks, create_policy,
+    END_MS, HASH_SEED, HOUR_BOUNDARY_MS, POLICY, START_MS, TapBlock, TestRecord, build_blocks, create_policy,
 };
 use crate::strategies::{generate_records, generate_settings, parse_endpoint};
 use proptest::prelude::*;
@@ -21,16 +21,16 @@ use std::sync::{Arc, LazyLock};
 static OTHER_POLICY: LazyLock<SlicePolicy> =
     LazyLock::new(|| create_policy(r#"rule = [{ label = "changed", server_port = [443] }]"#));
 
-type Log = BTreeMap<u64, Vec<Block>>;
+type TestLog = BTreeMap<u64, Vec<TapBlock>>;
 
 /// The records and rules of one side of a correction.
 struct History {
-    log: Log,
+    log: TestLog,
     /// `OTHER_POLICY` is in force for this input.
     other_rules_ms: Range<u64>,
 }
 
-fn read_input(log: &Log, time_ms: Range<u64>, keys: Option<&[KeyHash]>) -> JoinInput {
+fn read_input(log: &TestLog, time_ms: Range<u64>, keys: Option<&[KeyHash]>) -> JoinInput {
     let (mut input, keys) = (JoinInput::default(), keys.map(|keys| Arc::new(KeySet::from_iter(keys.iter().copied()))));
     for (&slice_ms, blocks) in log.range(time_ms) {
         let mut scatter = Scatter::with_keys(HASH_SEED, keys.clone());
@@ -53,9 +53,9 @@ impl History {
 #[derive(Clone, Debug, Default)]
 struct Case {
     settings: JoinSettings,
-    kept: Vec<TapRecord<'static>>,
-    withdrawn: Vec<TapRecord<'static>>,
-    late: Vec<TapRecord<'static>>,
+    kept: Vec<TestRecord<'static>>,
+    withdrawn: Vec<TestRecord<'static>>,
+    late: Vec<TestRecord<'static>>,
     /// Before and after the correction.
     other_rules_ms: [Range<u64>; 2],
     /// The live join has reached this time when the correction patches it. All changes are earlier.
@@ -150,7 +150,7 @@ proptest! {
 }
 
 /// Returns a record of 1,000 bytes on one TCP key, at `time_ms` relative to `START_MS`.
-fn create_record(is_reply: bool, time_ms: Range<u64>, tcp_flags: u8, server_name: &'static str) -> TapRecord<'static> {
+fn create_record(is_reply: bool, time_ms: Range<u64>, tcp_flags: u8, server_name: &'static str) -> TestRecord<'static> {
     let mut endpoints = ["10.0.0.9:50000", "10.0.0.1:443"].map(parse_endpoint);
     endpoints.rotate_left(is_reply.into());
     let ([source, destination], server_name) = (endpoints, server_name.as_bytes());
@@ -160,7 +160,7 @@ fn create_record(is_reply: bool, time_ms: Range<u64>, tcp_flags: u8, server_name
     (is_reply.into(), Record { byte_count: 1000, ..record })
 }
 
-fn create_exchange(time_ms: Range<u64>) -> Vec<TapRecord<'static>> {
+fn create_exchange(time_ms: Range<u64>) -> Vec<TestRecord<'static>> {
     [false, true].map(|is_reply| create_record(is_reply, time_ms.clone(), PSH, "")).into()
 }
 

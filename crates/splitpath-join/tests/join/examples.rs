@@ -1,7 +1,7 @@
 //! Cases with known totals, and sizes that random records do not reach.
 
 use crate::harness::{
-    END_MS, HASH_SEED, HOUR_BOUNDARY_MS, POLICY, START_MS, TapRecord, build_blocks, create_joiner, create_policy,
+    END_MS, HASH_SEED, HOUR_BOUNDARY_MS, POLICY, START_MS, TestRecord, build_blocks, create_joiner, create_policy,
     fetch_input, join_records, process_records,
 };
 use crate::strategies::parse_endpoint;
@@ -14,7 +14,7 @@ use splitpath_report::Totals;
 use std::collections::BTreeMap;
 
 /// Returns a client half of 100 bytes that names `a.test`, and a server half of 1,000 bytes.
-fn create_halves(start_ms: u64, duration_ms: u64) -> [TapRecord<'static>; 2] {
+fn create_halves(start_ms: u64, duration_ms: u64) -> [TestRecord<'static>; 2] {
     let [client, server] = ["10.0.0.9:50000", "10.0.0.1:443"].map(parse_endpoint);
     let record = Record { start_ms, end_ms: start_ms + duration_ms, protocol: UDP, ..Record::default() };
     [
@@ -166,7 +166,7 @@ fn clock_offsets_are_estimated_apart_from_the_reply_delay() {
     assert_eq!(estimates.len(), offsets_ms.len());
     for (estimate, expected_ms) in estimates.iter().zip(offsets_ms) {
         assert!(estimate.offset_ms.abs_diff(expected_ms) <= 20, "{estimate:?}, expected {expected_ms} ms");
-        assert_eq!(estimate.threatens_join(&Default::default()), expected_ms == -9000);
+        assert_eq!(estimate.exceeds_warning_threshold(&Default::default()), expected_ms == -9000);
     }
 }
 

@@ -14,8 +14,8 @@ pub const HOUR_BOUNDARY_MS: u64 = 500_000 * HOUR_MS;
 pub const START_MS: u64 = HOUR_BOUNDARY_MS - HOUR_MS;
 pub const END_MS: u64 = HOUR_BOUNDARY_MS + 1000 * HOUR_MS;
 
-pub type TapRecord<'a> = (TapId, Record<'a>);
-pub type Block = (TapId, Bytes);
+pub type TestRecord<'a> = (TapId, Record<'a>);
+pub type TapBlock = (TapId, Bytes);
 
 /// Every feature of a head decides some rule.
 const RULES: &str = r#"
@@ -39,7 +39,7 @@ pub fn create_policy(rules: &str) -> SlicePolicy {
 }
 
 /// Returns the blocks of each slice, from batches of at most `batch_size` records.
-pub fn build_blocks(records: &[TapRecord], batch_size: usize) -> BTreeMap<u64, Vec<Block>> {
+pub fn build_blocks(records: &[TestRecord], batch_size: usize) -> BTreeMap<u64, Vec<TapBlock>> {
     let mut records = records.to_vec();
     records.sort_by_key(|&(tap, _)| tap);
     let mut builder = BatchBuilder::new(0);
@@ -57,7 +57,7 @@ pub fn build_blocks(records: &[TapRecord], batch_size: usize) -> BTreeMap<u64, V
     slices
 }
 
-pub fn scatter_blocks(blocks: &[Block]) -> ScatteredChunk {
+pub fn scatter_blocks(blocks: &[TapBlock]) -> ScatteredChunk {
     let mut scatter = Scatter::new(HASH_SEED);
     blocks.iter().for_each(|(tap, block)| scatter.add_block(*tap, block).unwrap());
     scatter.finish()
@@ -66,7 +66,7 @@ pub fn scatter_blocks(blocks: &[Block]) -> ScatteredChunk {
 /// Returns the input of `joiner` from holders that combine every key with `hot_key_entry_count` entries.
 pub fn fetch_input(
     joiner: &Joiner,
-    slices: &[(u64, Vec<Block>)],
+    slices: &[(u64, Vec<TapBlock>)],
     blocks_per_chunk: usize,
     hot_key_entry_count: usize,
 ) -> JoinInput {
@@ -97,14 +97,14 @@ pub fn create_joiner(time_ms: u64) -> Joiner {
 }
 
 /// Gives all slices of `records` to `joiner`.
-pub fn process_records(joiner: &mut Joiner, records: &[TapRecord], policy: &SlicePolicy) {
+pub fn process_records(joiner: &mut Joiner, records: &[TestRecord], policy: &SlicePolicy) {
     let slices = build_blocks(records, usize::MAX).into_iter();
     let slices = slices.map(|(start_ms, blocks)| (start_ms, scatter_blocks(&blocks).extract(&PartitionSet::all())));
     joiner.process_slices(slices.collect(), policy).unwrap();
 }
 
 /// Returns the totals of `records` from one joiner with the default settings.
-pub fn join_records(records: &[TapRecord]) -> Totals {
+pub fn join_records(records: &[TestRecord]) -> Totals {
     let mut joiner = create_joiner(START_MS);
     process_records(&mut joiner, records, &POLICY);
     joiner.advance_to(END_MS, &POLICY);

@@ -1,6 +1,6 @@
 //! The join equals the reference model under any chunking, ownership and checkpoints.
 
-use crate::harness::{END_MS, HASH_SEED, POLICY, START_MS, TapRecord, build_blocks, fetch_input, join_records};
+use crate::harness::{END_MS, HASH_SEED, POLICY, START_MS, TestRecord, build_blocks, fetch_input, join_records};
 use crate::strategies::{generate_hot_key, generate_records, generate_settings};
 use proptest::prelude::*;
 use proptest::strategy::ValueTree;
@@ -14,7 +14,7 @@ use std::collections::BTreeMap;
 
 /// What happens to the owners before a slice.
 #[derive(Clone, Copy, Debug)]
-enum Event {
+enum OwnerEvent {
     Nothing,
     Restore {
         owner_count: u16,
@@ -25,22 +25,26 @@ enum Event {
 }
 
 #[derive(Clone, Copy, Debug)]
-struct Step {
-    event: Event,
+struct SliceStep {
+    event: OwnerEvent,
     /// The number of slices with records that the owners get at once.
     slice_count: usize,
     blocks_per_chunk: usize,
     hot_key_entry_count: usize,
 }
 
-const PLAIN_STEP: Step =
-    Step { event: Event::Nothing, slice_count: 1, blocks_per_chunk: usize::MAX, hot_key_entry_count: usize::MAX };
+const PLAIN_STEP: SliceStep = SliceStep {
+    event: OwnerEvent::Nothing,
+    slice_count: 1,
+    blocks_per_chunk: usize::MAX,
+    hot_key_entry_count: usize::MAX,
+};
 
-fn generate_steps() -> impl Strategy<Value = Vec<Step>> {
-    let restore = (1..4u16).prop_map(|owner_count| Event::Restore { owner_count });
-    let event = prop_oneof![Just(Event::Nothing), restore, Just(Event::Merge), Just(Event::HandOver)];
+fn generate_steps() -> impl Strategy<Value = Vec<SliceStep>> {
+    let restore = (1..4u16).prop_map(|owner_count| OwnerEvent::Restore { owner_count });
+    let event = prop_oneof![Just(OwnerEvent::Nothing), restore, Just(OwnerEvent::Merge), Just(OwnerEvent::HandOver)];
     let step = (event, 1..5usize, 1..4usize, prop_oneof![Just(2), Just(usize::MAX)]).prop_map(
-        |(event, slice_count, blocks_per_chunk, hot_key_entry_count)| Step {
+        |(event, slice_count, blocks_per_chunk, hot_key_entry_count)| SliceStep {
             event,
             slice_count,
             blocks_per_chunk,
@@ -50,7 +54,7 @@ fn generate_steps() -> impl Strategy<Value = Vec<Step>> {
     prop::collection::vec(step, 1..6)
 }
 
-fn apply_event(event: Event, owners: &mut Vec<Joiner>, settings: JoinSettings) {
+fn apply_event(event: OwnerEvent, owners: &mut Vec<Joiner>, settings: JoinSettings) {
     let time_ms = owners[0].time_ms();
     let parts: Vec<_> = owners.iter().flat_map(Joiner::start_checkpoint).collect();
     assert!(parts.iter().fold(PartitionSet::default(), |listed, (partitions, _)| listed.union(partitions)).is_all());
@@ -63,14 +67,14 @@ fn apply_event(event: Event, owners: &mut Vec<Joiner>, settings: JoinSettings) {
         owner
     };
     match event {
-        Event::Nothing => {}
-        Event::Restore { owner_count } => {
+        OwnerEvent::Nothing => {}
+        OwnerEvent::Restore { owner_count } => {
             let get_partitions =
                 |index| (0..PARTITION_COUNT).filter(|partition| partition / 100 % owner_count == index).collect();
             *owners = (0..owner_count).map(get_partitions).map(restore_owner).collect();
         }
-        Event::Merge => owners.split_off(1).into_iter().for_each(|other| owners[0].merge(other).unwrap()),
-        Event::HandOver => {
+        OwnerEvent::Merge => owners.split_off(1).into_iter().for_each(|other| owners[0].merge(other).unwrap()),
+        OwnerEvent::HandOver => {
             let lower_half = PartitionSet::from(0..PARTITION_COUNT / 2);
             let moved = owners[0].partitions().difference(&lower_half);
             owners[0].retain(&lower_half);
@@ -81,10 +85,10 @@ fn apply_event(event: Event, owners: &mut Vec<Joiner>, settings: JoinSettings) {
 
 /// Returns the totals produced up to the start of each step, then up to the end, by those times.
 fn run_owners(
-    records: &[TapRecord],
+    records: &[TestRecord],
     settings: JoinSettings,
     batch_size: usize,
-    steps: &[Step],
+    steps: &[SliceStep],
 ) -> BTreeMap<u64, Totals> {
     let mut owners = vec![Joiner::new(settings, HASH_SEED, PartitionSet::all(), START_MS)];
     let mut slices = build_blocks(records, batch_size);
@@ -125,7 +129,7 @@ proptest! {
         batch_size in 10..400usize,
         steps in generate_steps(),
     ) {
-        let steps: Vec<_> = steps.into_iter().map(|step| Step { hot_key_entry_count: 2, ..step }).collect();
+        let steps: Vec<_> = steps.into_iter().map(|step| SliceStep { hot_key_entry_count: 2, ..step }).collect();
         for records in hot_keys {
             let (_, totals) = run_owners(&records, JoinSettings::default(), batch_size, &steps).pop_last().unwrap();
             prop_assert_eq!(totals, compute_totals(&records, &JoinSettings::default(), &POLICY.rules));

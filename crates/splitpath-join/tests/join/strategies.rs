@@ -1,6 +1,6 @@
 //! Random records on a few keys, with times on and next to every threshold.
 
-use crate::harness::{HOUR_BOUNDARY_MS, TapRecord};
+use crate::harness::{HOUR_BOUNDARY_MS, TestRecord};
 use proptest::prelude::*;
 use proptest::sample::{Index, select};
 use splitpath_record::protocol::{TCP, UDP};
@@ -38,12 +38,12 @@ pub fn generate_settings() -> impl Strategy<Value = JoinSettings> {
     prop_oneof![3 => Just(JoinSettings::default()), 1 => custom]
 }
 
-pub fn generate_records() -> impl Strategy<Value = Vec<TapRecord<'static>>> {
+pub fn generate_records() -> impl Strategy<Value = Vec<TestRecord<'static>>> {
     prop::collection::vec(generate_sequence(), 1..8).prop_map(|sequences| sequences.concat())
 }
 
 /// Dense records of one key: a few kinds of records, repeated with other times, names and counters.
-pub fn generate_hot_key() -> impl Strategy<Value = Vec<TapRecord<'static>>> {
+pub fn generate_hot_key() -> impl Strategy<Value = Vec<TestRecord<'static>>> {
     let names = select(&["a.test", "b.test", "www.b.test", "c.test"][..]);
     let repetition = (any::<Index>(), select(&GAPS_MS[..18]), select(&GAPS_MS[..18]), 0..100u64, names);
     (generate_sequence(), prop::collection::vec(repetition, 5..100)).prop_map(|(kinds, repetitions)| {
@@ -58,7 +58,7 @@ pub fn generate_hot_key() -> impl Strategy<Value = Vec<TapRecord<'static>>> {
 }
 
 /// Records of one key in time order. A side is kept for several records, which makes late joins frequent.
-fn generate_sequence() -> impl Strategy<Value = Vec<TapRecord<'static>>> {
+fn generate_sequence() -> impl Strategy<Value = Vec<TestRecord<'static>>> {
     let step = (
         select(GAPS_MS),
         select(GAPS_MS),

@@ -1,6 +1,6 @@
 //! The result does not depend on the number of threads.
 
-use crate::harness::{END_MS, POLICY, START_MS, TapRecord, create_joiner, process_records};
+use crate::harness::{END_MS, POLICY, START_MS, TestRecord, create_joiner, process_records};
 use crate::strategies::parse_endpoint;
 use splitpath_join::reference_model::compute_totals;
 use splitpath_record::protocol::{TCP, UDP};
@@ -9,7 +9,7 @@ use splitpath_record::{Endpoint, JoinSettings, Record};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Returns one of many records on 100,000 keys, in two intervals.
-fn create_record(index: u64) -> TapRecord<'static> {
+fn create_record(index: u64) -> TestRecord<'static> {
     let draw_below = |bound: u64| xxh3_64_with_seed(&index.to_le_bytes(), bound) % bound;
     let (key, start_ms) = (draw_below(100_000), START_MS + draw_below(600_000));
     let client = Endpoint { port: 1024 + (key / 2) as u16, ..parse_endpoint("10.0.0.9:1") };

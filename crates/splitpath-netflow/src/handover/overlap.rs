@@ -5,7 +5,7 @@
 //! well after the first new one are new, whatever their numbers say. In between, the saved sequence numbers decide.
 
 use super::progress::{ExportProgress, MessageDigest, SenderKey, SessionProgress, compute_digest};
-use crate::message::Message;
+use crate::message::ExportMessage;
 use crate::sequence::MessageSummary;
 use crate::session_table::SessionKey;
 use crate::{Collector, Defect, Exporter, Observation, Output, RecordOutput};
@@ -49,7 +49,7 @@ struct Anchor {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-enum Phase {
+enum OverlapPhase {
     BeforeAnchor,
     AfterAnchor,
     /// The exporter has begun a new numbering since the anchor.
@@ -61,7 +61,7 @@ struct InheritedSession {
     key: SenderKey,
     saved: SessionProgress,
     anchor: Option<Anchor>,
-    phase: Phase,
+    phase: OverlapPhase,
     /// The sender whose session has taken over the saved sequence numbers.
     successor: Option<SenderKey>,
     /// The arrival time of its first new message.
@@ -70,30 +70,30 @@ struct InheritedSession {
 
 impl InheritedSession {
     /// `is_restart` says that the message has an initial number that this copy has already had.
-    fn is_saved(&mut self, message: &Message, digest: MessageDigest, received_ms: u64, is_restart: bool) -> bool {
+    fn is_saved(&mut self, message: &ExportMessage, digest: MessageDigest, received_ms: u64, is_restart: bool) -> bool {
         let sequence = &self.saved.sequence;
         let Some((settled, newest)) = sequence.get_settled().zip(sequence.get_newest()) else { return false };
         let (is_older, is_newer) =
             (message.time.unix_ms < settled.time.unix_ms, message.time.unix_ms > newest.time.unix_ms);
         let has_saved_number = sequence.contains_number(message.sequence);
         let Some(anchor) = self.anchor else { return is_older || !is_newer && has_saved_number };
-        if (digest == anchor.digest || received_ms > anchor.received_ms) && self.phase == Phase::BeforeAnchor {
-            self.phase = Phase::AfterAnchor;
+        if (digest == anchor.digest || received_ms > anchor.received_ms) && self.phase == OverlapPhase::BeforeAnchor {
+            self.phase = OverlapPhase::AfterAnchor;
         }
         match self.phase {
             _ if self.saved.recent_digests.contains(&digest) => true,
-            Phase::BeforeAnchor if received_ms + MAX_ARRIVAL_DIFFERENCE_MS < anchor.received_ms => true,
+            OverlapPhase::BeforeAnchor if received_ms + MAX_ARRIVAL_DIFFERENCE_MS < anchor.received_ms => true,
             // A pause of this process can delay the saved messages after the anchor, but not beyond the new ones.
             _ if self.successor.is_some() && received_ms > self.continued_ms + MAX_ARRIVAL_DIFFERENCE_MS => false,
             // The digests still cover the whole session, whose first numbers can be ambiguous.
             _ if self.saved.recent_digests.contains(&MessageDigest::default()) => false,
-            Phase::BeforeAnchor => is_older || has_saved_number,
-            Phase::AfterAnchor if is_restart && self.successor.is_none() => {
-                self.phase = Phase::Renumbered;
+            OverlapPhase::BeforeAnchor => is_older || has_saved_number,
+            OverlapPhase::AfterAnchor if is_restart && self.successor.is_none() => {
+                self.phase = OverlapPhase::Renumbered;
                 false
             }
-            Phase::AfterAnchor => !is_newer && has_saved_number && self.saved.constant_sequence.is_none(),
-            Phase::Renumbered => false,
+            OverlapPhase::AfterAnchor => !is_newer && has_saved_number && self.saved.constant_sequence.is_none(),
+            OverlapPhase::Renumbered => false,
         }
     }
 }
@@ -122,7 +122,7 @@ impl AnchorSearch {
             key,
             saved: saved.clone(),
             anchor: None,
-            phase: Phase::BeforeAnchor,
+            phase: OverlapPhase::BeforeAnchor,
             successor: None,
             continued_ms: 0,
         };
@@ -142,7 +142,7 @@ impl AnchorSearch {
             let Some((exporter, newest)) = entry.transport.zip(entry.session.sequence.get_newest()) else { continue };
             let (key, received_ms) = (SenderKey { version, domain, exporter }, entry.session.profile.last_received_ms);
             let anchor = Anchor { key, digest: MessageDigest::default(), received_ms };
-            self.add_anchor(anchor, Phase::AfterAnchor, |saved| {
+            self.add_anchor(anchor, OverlapPhase::AfterAnchor, |saved| {
                 let identify_message = |message: MessageSummary| (message.sequence, message.time.unix_ms);
                 saved.sequence.get_newest().map(identify_message) == Some(identify_message(newest))
             });
@@ -151,9 +151,9 @@ impl AnchorSearch {
 
     /// `is_read` says that this spool's own saved position is past the message, so the handover begins after it.
     pub fn add_message(&mut self, exporter: Exporter, bytes: &[u8], received_ms: u64, is_read: bool) {
-        let Ok(message) = Message::parse(bytes) else { return };
+        let Ok(message) = ExportMessage::parse(bytes) else { return };
         let anchor = Anchor { key: SenderKey::new(exporter, &message), digest: compute_digest(bytes), received_ms };
-        let phase = if is_read { Phase::AfterAnchor } else { Phase::BeforeAnchor };
+        let phase = if is_read { OverlapPhase::AfterAnchor } else { OverlapPhase::BeforeAnchor };
         self.add_anchor(anchor, phase, |saved| saved.recent_digests.contains(&anchor.digest));
         self.has_older_message |=
             find_domain_sessions(&mut self.handover.sessions, &anchor.key).iter().any(|session| {
@@ -164,7 +164,7 @@ impl AnchorSearch {
             });
     }
 
-    fn add_anchor(&mut self, anchor: Anchor, phase: Phase, is_latest: impl Fn(&SessionProgress) -> bool) {
+    fn add_anchor(&mut self, anchor: Anchor, phase: OverlapPhase, is_latest: impl Fn(&SessionProgress) -> bool) {
         // A router can send its copies from two ports or addresses, but two senders can also send equal templates.
         let measure_similarity = |key: &SenderKey| (key.has_same_origin(&anchor.key), *key == anchor.key);
         let sessions = find_domain_sessions(&mut self.handover.sessions, &anchor.key);
@@ -256,7 +256,7 @@ impl Handover {
         output: &mut dyn Output,
     ) -> bool {
         let is_shared = exporter != Exporter::Local && received_ms >= self.bounds.shared_from_ms;
-        let Some(message) = Message::parse(bytes).ok().filter(|_| is_shared) else { return false };
+        let Some(message) = ExportMessage::parse(bytes).ok().filter(|_| is_shared) else { return false };
         let key = SenderKey::new(exporter, &message);
         let can_be_saved = received_ms < self.bounds.shared_until_ms
             && (self.bounds.includes_connections || matches!(exporter, Exporter::Udp(_)));
@@ -316,7 +316,7 @@ impl Handover {
             let own_sequence = std::mem::replace(&mut session.sequence, inherited.saved.sequence.clone());
             let [own_number, saved_number] =
                 [&own_sequence, &session.sequence].map(|sequence| Some(sequence.get_newest()?.sequence));
-            discarded.has_loss |= own_number != saved_number && inherited.phase != Phase::BeforeAnchor;
+            discarded.has_loss |= own_number != saved_number && inherited.phase != OverlapPhase::BeforeAnchor;
             if inherited.anchor.is_none() {
                 discarded.has_loss = true;
                 if inherited.saved.sequence.measure_distance(&message).is_none() {
@@ -360,7 +360,7 @@ impl Handover {
 fn find_inherited_session<'a>(
     sessions: &'a mut [InheritedSession],
     key: SenderKey,
-    message: &Message,
+    message: &ExportMessage,
 ) -> Option<&'a mut InheritedSession> {
     let rank_session = |session: &InheritedSession| match session.successor.or(session.anchor.map(|anchor| anchor.key))
     {

@@ -1,6 +1,6 @@
 //! How far each exporter's messages are read, in terms that do not depend on one spool.
 
-use crate::message::Message;
+use crate::message::ExportMessage;
 use crate::sequence::SequenceTracker;
 use crate::{Collector, Defect, DefectKind, Exporter, Output};
 use serde::{Deserialize, Serialize};
@@ -39,7 +39,7 @@ pub(super) struct SenderKey {
 }
 
 impl SenderKey {
-    pub fn new(exporter: Exporter, message: &Message) -> Self {
+    pub fn new(exporter: Exporter, message: &ExportMessage) -> Self {
         Self { version: message.version, domain: message.domain, exporter }
     }
 
@@ -106,7 +106,7 @@ pub struct ExportProgress {
 impl ExportProgress {
     /// Records a message that no earlier batch covers.
     pub fn add_message(&mut self, exporter: Exporter, bytes: &[u8], received_ms: u64) {
-        let Some(message) = Message::parse(bytes).ok().filter(|_| exporter != Exporter::Local) else { return };
+        let Some(message) = ExportMessage::parse(bytes).ok().filter(|_| exporter != Exporter::Local) else { return };
         let key = SenderKey::new(exporter, &message);
         if self.sessions.len() >= MAX_SESSION_COUNT
             && !self.sessions.contains_key(&key)

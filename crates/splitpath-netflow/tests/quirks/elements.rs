@@ -18,21 +18,28 @@ fn all_time_elements_agree() {
         [(152, start_ms), (161, 6998)],
         [(153, end_ms), (161, 6998)],
     ] {
-        assert_eq!([9, 10].map(|version| Fixture::new(version).decode_ages(&times)), [[9001, 2003]; 2], "{times:?}");
+        assert_eq!(
+            [9, 10].map(|version| CollectorFixture::new(version).decode_ages(&times)),
+            [[9001, 2003]; 2],
+            "{times:?}"
+        );
     }
-    assert_eq!(Fixture::new(10).decode_ages(&[(150, NOW_MS / 1000 - 9), (151, NOW_MS / 1000 - 2)]), [9000, 2000]);
+    assert_eq!(
+        CollectorFixture::new(10).decode_ages(&[(150, NOW_MS / 1000 - 9), (151, NOW_MS / 1000 - 2)]),
+        [9000, 2000]
+    );
 }
 
 #[test]
 fn uptime_is_anchored_and_may_wrap() {
     let times = [(22, u64::from(u32::MAX) - 999), (21, 500)];
-    let mut v9 = Fixture::new(9);
+    let mut v9 = CollectorFixture::new(9);
     v9.exporter.uptime_ms = 2000;
     assert_eq!(v9.decode_ages(&times), [3000, 1500]);
     assert_eq!(v9.decode_ages(&[(22, 0), (21, 5)]), [2000, 1995]);
-    let mut ipfix = Fixture::new(10);
+    let mut ipfix = CollectorFixture::new(10);
     assert_eq!(ipfix.decode_ages(&times), [1500, 0]);
-    let mut ipfix = Fixture::new(10);
+    let mut ipfix = CollectorFixture::new(10);
     ipfix.send_options(&encode_integers(&[(143, 1), (160, NOW_MS - 2000 - (1 << 32)), (86, 99)]));
     assert_eq!(ipfix.decode_ages(&times), [3000, 1500]);
     assert_eq!(ipfix.results.quality, SourceQuality::default());
@@ -40,7 +47,7 @@ fn uptime_is_anchored_and_may_wrap() {
 
 #[test]
 fn two_way_record_gives_each_half_that_has_traffic() {
-    let mut fixture = Fixture::new(10);
+    let mut fixture = CollectorFixture::new(10);
     let reverse_fields =
         [encode_integer(REVERSE, 1, 4, 70), encode_integer(6871, 16398, 1, 2), encode_integer(6871, 16399, 1, 9)];
     let [forward, reverse] = fixture.decode_flow(&[(1, 30), (239, 2), (61, 0)], &reverse_fields)[..] else { panic!() };
@@ -51,7 +58,7 @@ fn two_way_record_gives_each_half_that_has_traffic() {
 
 #[test]
 fn deltas_are_preferred_and_never_added_to_other_counters() {
-    let decode_bytes = |counters| Fixture::new(10).decode_flow(counters, &[])[0].byte_count;
+    let decode_bytes = |counters| CollectorFixture::new(10).decode_flow(counters, &[])[0].byte_count;
     assert_eq!(
         [&[(85, 9), (23, 8), (1, 7)][..], &[(85, 9), (23, 8)], &[(85, 9)], &[(85, 9), (1, 0)]].map(decode_bytes),
         [7, 8, 9, 0]
@@ -60,7 +67,7 @@ fn deltas_are_preferred_and_never_added_to_other_counters() {
 
 #[test]
 fn vendor_fields_become_normalised_evidence() {
-    let mut fixture = Fixture::new(10);
+    let mut fixture = CollectorFixture::new(10);
     fixture.send_options(&[encode_integer(0, 95, 4, 0x0d00_01c5), encode_text(0, 96, b"SSL\0\0")]);
     let fields = [
         encode_integer(0, 95, 4, 0x0d00_01c5),
@@ -91,7 +98,7 @@ fn vendor_fields_become_normalised_evidence() {
 
 #[test]
 fn unused_address_family_and_odd_lengths_are_skipped() {
-    let mut fixture = Fixture::new(10);
+    let mut fixture = CollectorFixture::new(10);
     let fields = [
         (8, 4, 0),
         (27, 16, 5),
@@ -115,7 +122,7 @@ fn unused_address_family_and_odd_lengths_are_skipped() {
 
 #[test]
 fn invalid_records_are_rejected_with_their_bytes() {
-    let mut fixture = Fixture::new(10);
+    let mut fixture = CollectorFixture::new(10);
     for fields in [
         &[(1, 7), (152, 5), (153, 6)][..],
         &[(1, 8), (152, NOW_MS), (153, NOW_MS - 60_001)],
@@ -140,7 +147,7 @@ fn mutated_messages_give_only_valid_records() {
     ];
     for seed in 0..seed_count {
         let (random, mut fixture) =
-            (&mut fastrand::Rng::with_seed(seed), Fixture::new([5, 9, 10, 10][seed as usize % 4]));
+            (&mut fastrand::Rng::with_seed(seed), CollectorFixture::new([5, 9, 10, 10][seed as usize % 4]));
         fixture.collector.settings.options.has_running_totals = random.bool();
         for _ in 0..20 {
             let mut draw_integer = |_| {
@@ -168,14 +175,14 @@ fn mutated_messages_give_only_valid_records() {
 
 #[test]
 fn payload_bytes_are_estimates_and_yield_to_ip_bytes() {
-    assert_eq!(Fixture::new(10).decode_bytes(&[(231, 5), (232, 6)]), [(5, true), (6, true)]);
-    assert_eq!(Fixture::new(10).decode_bytes(&[(231, 5), (1, 7)]), [(7, false)]);
-    assert_eq!(Fixture::new(10).decode_bytes(&[(1, 7), (232, 1)]), [(7, false)], "Huawei");
+    assert_eq!(CollectorFixture::new(10).decode_bytes(&[(231, 5), (232, 6)]), [(5, true), (6, true)]);
+    assert_eq!(CollectorFixture::new(10).decode_bytes(&[(231, 5), (1, 7)]), [(7, false)]);
+    assert_eq!(CollectorFixture::new(10).decode_bytes(&[(1, 7), (232, 1)]), [(7, false)], "Huawei");
 }
 
 #[test]
 fn element_23_follows_the_vendor_or_names_the_option() {
-    let (mut fixture, counters) = (Fixture::new(9), [(1, 100), (2, 2), (23, 9900), (24, 8)]);
+    let (mut fixture, counters) = (CollectorFixture::new(9), [(1, 100), (2, 2), (23, 9900), (24, 8)]);
     assert_eq!(fixture.decode_bytes(&[(1, 76), (23, 76), (57590, 9)]), [(76, false); 2], "nProbe");
     assert_eq!(fixture.decode_bytes(&[(1, 76), (23, 76)]), [(76, false)]);
     let fortinet_application = [encode_text(0, 95, b"\x14\0\0\x30\x44\0\0\0\0")];
@@ -194,7 +201,8 @@ fn element_23_follows_the_vendor_or_names_the_option() {
 #[test]
 fn only_host_and_common_name_tags_give_a_server_name() {
     let decode_name = |values: [&[u8]; 2]| {
-        Fixture::new(10).decode_flow(&[(1, 7)], &values.map(|value| encode_text(9, 12235, value)))[0].server_name
+        CollectorFixture::new(10).decode_flow(&[(1, 7)], &values.map(|value| encode_text(9, 12235, value)))[0]
+            .server_name
     };
     assert_eq!(decode_name([b"\x03\0\0\x50\x34\x02", b"\x0d\0\x01\xc5\x34\x01a.test"]), b"a.test");
     assert_eq!(decode_name([b"\x03\0\0\x50\x34\x01/index", b"\x03\0\0\x50\x34\x02b.test"]), b"b.test");
@@ -203,14 +211,15 @@ fn only_host_and_common_name_tags_give_a_server_name() {
 
 #[test]
 fn boot_time_in_the_record_and_slightly_inverted_times_are_accepted() {
-    assert_eq!(Fixture::new(10).decode_ages(&[(160, NOW_MS - 9000), (22, 1000), (21, 2000)]), [8000, 7000]);
-    assert_eq!(Fixture::new(10).decode_ages(&[(160, NOW_MS - 9000), (22, 2061), (21, 2000)]), [7000, 7000]);
-    assert_eq!(Fixture::new(10).decode_ages(&[(152, NOW_MS - 39), (153, NOW_MS - 100)]), [100, 100]);
+    assert_eq!(CollectorFixture::new(10).decode_ages(&[(160, NOW_MS - 9000), (22, 1000), (21, 2000)]), [8000, 7000]);
+    assert_eq!(CollectorFixture::new(10).decode_ages(&[(160, NOW_MS - 9000), (22, 2061), (21, 2000)]), [7000, 7000]);
+    assert_eq!(CollectorFixture::new(10).decode_ages(&[(152, NOW_MS - 39), (153, NOW_MS - 100)]), [100, 100]);
 }
 
 #[test]
 fn syn_without_ack_gives_the_client_role() {
-    let decode_role = |flags, fields: &[Field]| Fixture::new(10).decode_flow(&[(1, 7), (6, flags)], fields)[0].role;
+    let decode_role =
+        |flags, fields: &[TestField]| CollectorFixture::new(10).decode_flow(&[(1, 7), (6, flags)], fields)[0].role;
     assert_eq!(
         [0x02, 0xc2, 0x12, 0].map(|flags| decode_role(flags, &[])),
         [Role::Client, Role::Client, Role::Unknown, Role::Unknown]
@@ -222,7 +231,7 @@ fn syn_without_ack_gives_the_client_role() {
 fn translated_destination_replaces_the_outside_address() {
     let decode_destination = |translated_source| {
         let addresses = [encode_integer(0, 225, 4, translated_source), encode_integer(0, 226, 4, 0xc0a8_0001)];
-        let destination = Fixture::new(10).decode_flow(&[(1, 7), (228, 8443)], &addresses)[0].destination;
+        let destination = CollectorFixture::new(10).decode_flow(&[(1, 7), (228, 8443)], &addresses)[0].destination;
         (IpAddr::from(destination.address), destination.port)
     };
     assert_eq!(decode_destination(0x0a00_0001), ([192, 168, 0, 1].into(), 8443));
@@ -235,7 +244,7 @@ fn fixed_fields_may_follow_variable_ones_in_every_record_of_a_set() {
         let name = encode_text(35632, 188, &b"A".repeat(length as usize));
         [vec![name], build_flow(&[], &[encode_text(0, 82, b"eth0")]), encode_integers(&[(1, length)])].concat()
     };
-    let mut fixture = Fixture::new(10);
+    let mut fixture = CollectorFixture::new(10);
     fixture.send_template(256, 0, &build_fields(0));
     fixture.send_data(256, &Vec::from_iter((0..150).flat_map(build_fields)));
     let decoded = fixture.results.records.iter().map(|record| (record.server_name.to_vec(), record.byte_count));

@@ -10,23 +10,23 @@ use std::ops::Range;
 pub const NOW_MS: u64 = 1_800_000_000_000;
 pub const REVERSE: u32 = 29305;
 
-pub type Field = (FieldSpecifier, Vec<u8>);
+pub type TestField = (FieldSpecifier, Vec<u8>);
 
-pub fn encode_integer(enterprise: u32, id: u16, length: u16, value: u64) -> Field {
+pub fn encode_integer(enterprise: u32, id: u16, length: u16, value: u64) -> TestField {
     ((enterprise, id, length), u128::from(value).to_be_bytes()[16 - usize::from(length)..].to_vec())
 }
 
 /// Returns standard elements of 8 bytes each.
-pub fn encode_integers(values: &[(u16, u64)]) -> Vec<Field> {
+pub fn encode_integers(values: &[(u16, u64)]) -> Vec<TestField> {
     values.iter().map(|&(id, value)| encode_integer(0, id, 8, value)).collect()
 }
 
-pub fn encode_text(enterprise: u32, id: u16, text: &[u8]) -> Field {
+pub fn encode_text(enterprise: u32, id: u16, text: &[u8]) -> TestField {
     ((enterprise, id, u16::MAX), [&[255], &(text.len() as u16).to_be_bytes()[..], text].concat())
 }
 
 /// Returns the fields of one TCP flow key, then `integers` and `other_fields`.
-pub fn build_flow(integers: &[(u16, u64)], other_fields: &[Field]) -> Vec<Field> {
+pub fn build_flow(integers: &[(u16, u64)], other_fields: &[TestField]) -> Vec<TestField> {
     let key = [(8, 4, 0x0a00_0001), (12, 4, 0x0a00_0002), (7, 2, 50_000), (11, 2, 443), (4, 1, 6)];
     [&key.map(|(id, length, value)| encode_integer(0, id, length, value))[..], &encode_integers(integers), other_fields]
         .concat()
@@ -59,14 +59,14 @@ impl Output for Results {
     }
 }
 
-pub struct Fixture {
+pub struct CollectorFixture {
     pub exporter: TestExporter,
     pub port: u16,
     pub collector: Collector,
     pub results: Results,
 }
 
-impl Fixture {
+impl CollectorFixture {
     pub fn new(version: u16) -> Self {
         Self {
             exporter: TestExporter::new(version, NOW_MS),
@@ -93,22 +93,22 @@ impl Fixture {
         self.collector = Collector::decode(&self.collector.encode()).unwrap();
     }
 
-    pub fn send_template(&mut self, id: u16, scope_count: u16, fields: &[Field]) {
+    pub fn send_template(&mut self, id: u16, scope_count: u16, fields: &[TestField]) {
         let specifiers: Vec<_> = fields.iter().map(|field| field.0).collect();
         self.send_set(&self.exporter.encode_template(id, scope_count, &specifiers), 0);
     }
 
-    pub fn send_data(&mut self, id: u16, fields: &[Field]) {
+    pub fn send_data(&mut self, id: u16, fields: &[TestField]) {
         let content: Vec<u8> = fields.iter().flat_map(|field| field.1.clone()).chain([0xab; 2]).collect();
         self.send_set(&encode_set(id, &content), 1);
     }
 
-    pub fn send_options(&mut self, fields: &[Field]) {
+    pub fn send_options(&mut self, fields: &[TestField]) {
         self.send_template(257, 1, fields);
         self.send_data(257, fields);
     }
 
-    pub fn decode_flow(&mut self, integers: &[(u16, u64)], other_fields: &[Field]) -> Vec<Record<'static>> {
+    pub fn decode_flow(&mut self, integers: &[(u16, u64)], other_fields: &[TestField]) -> Vec<Record<'static>> {
         let fields = build_flow(integers, other_fields);
         self.send_template(256, 0, &fields);
         self.send_data(256, &fields);

@@ -7,7 +7,7 @@ use splitpath_record::time::{DAY_MS, HOUR_MS};
 #[test]
 fn running_totals_become_deltas() {
     for counter_id in [1, 85] {
-        let mut fixture = Fixture::new(10);
+        let mut fixture = CollectorFixture::new(10);
         fixture.collector.settings.options.has_running_totals = counter_id == 1;
         let mut decode_interim = |start_ms, end_ms, total| {
             let record = fixture
@@ -24,7 +24,7 @@ fn running_totals_become_deltas() {
 
 #[test]
 fn running_total_without_its_predecessor_is_an_estimate() {
-    let mut fixture = Fixture::new(10);
+    let mut fixture = CollectorFixture::new(10);
     let mut decode_total = |total| fixture.decode_flow(&[(85, total), (152, NOW_MS - 5000), (153, NOW_MS)], &[]);
     assert_eq!(list_bytes(&[decode_total(5), decode_total(7)].concat()), [(5, false), (2, false)]);
     for _ in 0..2 {
@@ -36,7 +36,7 @@ fn running_total_without_its_predecessor_is_an_estimate() {
 
 #[test]
 fn interim_records_lose_a_repeated_syn_and_start() {
-    let mut fixture = Fixture::new(9);
+    let mut fixture = CollectorFixture::new(9);
     let mut decode_interim = |start_ms, end_ms, flags, reason| {
         let record = fixture
             .decode_flow(&[(1, 5), (6, flags), (136, reason), (152, NOW_MS + start_ms), (153, NOW_MS + end_ms)], &[])
@@ -58,7 +58,7 @@ fn firewall_teardown_adds_only_what_its_updates_lack() {
         (&[(2, 300)], 300),
         (&[(5, 3 << 30), (5, 3 << 30), (2, (2 << 30) + 9)], (6 << 30) + 9),
     ] {
-        let mut fixture = Fixture::new(9);
+        let mut fixture = CollectorFixture::new(9);
         assert_eq!(fixture.decode_bytes(&[(148, 7), (233, 1), (152, NOW_MS)]), []);
         let decode_event = |&(event, byte_count)| {
             fixture.decode_bytes(&[(148, 7), (233, event), (231, byte_count), (232, 0), (152, NOW_MS)])
@@ -71,7 +71,7 @@ fn firewall_teardown_adds_only_what_its_updates_lack() {
 #[test]
 fn totals_are_separate_for_each_key_field_of_the_exporter() {
     for key_element in [10, 32, 58, 61, 234, 351] {
-        let mut fixture = Fixture::new(10);
+        let mut fixture = CollectorFixture::new(10);
         let mut decode_total =
             |key, total| fixture.decode_bytes(&[(key_element, key), (85, total), (152, NOW_MS)])[0].0;
         assert_eq!([decode_total(0, 1000), decode_total(1, 800), decode_total(0, 1001)], [1000, 800, 1]);
@@ -79,8 +79,8 @@ fn totals_are_separate_for_each_key_field_of_the_exporter() {
 }
 
 #[test]
-fn final_total_may_overtake_an_interim_one() {
-    let mut fixture = Fixture::new(10);
+fn final_total_may_arrive_before_an_interim_one() {
+    let mut fixture = CollectorFixture::new(10);
     let mut decode_total =
         |total, reason| fixture.decode_bytes(&[(85, total), (136, reason), (152, NOW_MS - 61_000)])[0].0;
     assert_eq!([decode_total(300, 3), decode_total(200, 2)], [300, 0]);
@@ -90,7 +90,7 @@ fn final_total_may_overtake_an_interim_one() {
 fn repeated_start_may_have_any_age() {
     for age_ms in [DAY_MS, 1 << 31, 40 * DAY_MS, (1 << 32) - 90_000] {
         for is_uptime in [false, true] {
-            let mut fixture = Fixture::new(9);
+            let mut fixture = CollectorFixture::new(9);
             for elapsed_ms in [0, 60_000, 120_000] {
                 let times = match is_uptime {
                     true => [(22, (1 << 32) - age_ms), (21, elapsed_ms)],
@@ -110,14 +110,14 @@ fn repeated_start_may_have_any_age() {
 
 #[test]
 fn first_delta_covers_the_announced_active_timeout() {
-    let mut fixture = Fixture::new(10);
+    let mut fixture = CollectorFixture::new(10);
     fixture.send_options(&encode_integers(&[(144, 1), (36, 60)]));
     assert_eq!(fixture.decode_ages(&[(152, NOW_MS - DAY_MS), (153, NOW_MS)]), [60_000, 0]);
 }
 
 #[test]
 fn long_records_raise_an_alarm_that_ends_an_hour_after_them() {
-    let mut fixture = Fixture::new(10);
+    let mut fixture = CollectorFixture::new(10);
     fixture.decode_bytes(&[(1, 1000), (152, NOW_MS - 60_000)]);
     for expects_alarm in [false, true] {
         assert_eq!(fixture.decode_bytes(&[(1, 100), (152, NOW_MS - HOUR_MS), (136, 1)]), [(100, false)]);
@@ -130,7 +130,7 @@ fn long_records_raise_an_alarm_that_ends_an_hour_after_them() {
 
 #[test]
 fn teardown_does_not_repeat_updates_that_were_evicted() {
-    let mut fixture = Fixture::new(9);
+    let mut fixture = CollectorFixture::new(9);
     let build_event = |event, byte_count| [(233, event), (231, byte_count), (152, NOW_MS)];
     assert_eq!(fixture.decode_bytes(&build_event(5, 100)), [(100, true)]);
     for _ in 0..2 {

@@ -14,7 +14,7 @@ fn sampled_records_are_scaled_and_marked() {
         (&[(143, 1), (34, 0), (305, 1), (306, 9)], (70, true)),
         (&[(143, 1), (309, 2), (310, 6)], (21, true)),
     ] {
-        let mut fixture = Fixture::new(10);
+        let mut fixture = CollectorFixture::new(10);
         fixture.send_options(&encode_integers(options));
         assert_eq!(list_bytes(&fixture.decode_flow(&[(1, 7)], &[])), [expected]);
         assert_eq!(list_bytes(&fixture.decode_flow(&[(1, 7), (34, 2)], &[])), [(14, true)]);
@@ -25,7 +25,7 @@ fn sampled_records_are_scaled_and_marked() {
 
 #[test]
 fn record_waits_for_its_sampler_and_is_never_exact_without_it() {
-    let mut fixture = Fixture::new(9);
+    let mut fixture = CollectorFixture::new(9);
     assert_eq!([0, 3, 4].map(|sampler| fixture.decode_flow(&[(1, 7), (48, sampler)], &[]).len()), [1, 0, 0]);
     fixture.send_options(&encode_integers(&[(1, 0), (48, 3), (50, 100)]));
     fixture.advance_clock(1000);
@@ -36,7 +36,7 @@ fn record_waits_for_its_sampler_and_is_never_exact_without_it() {
 
 #[test]
 fn sampling_template_without_a_record_delays_briefly_and_marks_estimates() {
-    let mut fixture = Fixture::new(9);
+    let mut fixture = CollectorFixture::new(9);
     fixture.send_template(257, 1, &encode_integers(&[(1, 0), (34, 0)]));
     assert!(fixture.decode_flow(&[(1, 7)], &[]).is_empty());
     assert_eq!(fixture.advance_clock(10_000), NOW_MS + 10_000);
@@ -45,7 +45,7 @@ fn sampling_template_without_a_record_delays_briefly_and_marks_estimates() {
 
 #[test]
 fn process_wide_options_apply_to_other_domains_only_of_that_process() {
-    let mut fixture = Fixture::new(9);
+    let mut fixture = CollectorFixture::new(9);
     assert_eq!(fixture.decode_bytes(&[(1, 7), (48, 4)]), []);
     fixture.exporter.domain = 6;
     fixture.send_options(&encode_integers(&[(1, 1), (48, 4), (50, 1000)]));
@@ -63,7 +63,7 @@ fn process_wide_options_apply_to_other_domains_only_of_that_process() {
 
 #[test]
 fn options_apply_to_their_scope() {
-    let mut fixture = Fixture::new(10);
+    let mut fixture = CollectorFixture::new(10);
     for options in [&[(145, 256), (34, 10)], &[(145, 300), (34, 1000)], &[(149, 0), (34, 5)]] {
         fixture.send_options(&encode_integers(options));
     }
@@ -71,7 +71,7 @@ fn options_apply_to_their_scope() {
     fixture.exporter.domain = 1;
     assert_eq!(fixture.decode_bytes(&[(1, 7)]), [(7, false)]);
 
-    let mut fixture = Fixture::new(9);
+    let mut fixture = CollectorFixture::new(9);
     for [interface, direction, interval] in [[1, 0, 10], [1, 1, 20], [2, 0, 30]] {
         fixture.send_options(&encode_integers(&[(2, interface), (61, direction), (34, interval)]));
     }
@@ -85,7 +85,7 @@ fn options_apply_to_their_scope() {
 #[test]
 fn restarted_exporter_keeps_its_rate_until_it_announces_another() {
     for (new_interval, expected) in [(None, 70), (Some(100), 700)] {
-        let mut fixture = Fixture::new(10);
+        let mut fixture = CollectorFixture::new(10);
         fixture.send_options(&encode_integers(&[(144, 1), (34, 10)]));
         fixture.decode_bytes(&[(1, 7)]);
         (fixture.exporter.sequence, fixture.exporter.export_seconds) = (0, fixture.exporter.export_seconds + 5);

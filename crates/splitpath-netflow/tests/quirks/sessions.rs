@@ -8,7 +8,7 @@ use std::net::IpAddr;
 
 #[test]
 fn data_waits_for_its_own_exporters_template_and_the_options_after_it() {
-    let (mut fixture, flow) = (Fixture::new(9), build_flow(&[(1, 7)], &[]));
+    let (mut fixture, flow) = (CollectorFixture::new(9), build_flow(&[(1, 7)], &[]));
     fixture.send_data(256, &flow);
     fixture.send_data(300, &flow);
     (fixture.port, fixture.exporter.sequence) = (2, 0);
@@ -24,7 +24,7 @@ fn data_waits_for_its_own_exporters_template_and_the_options_after_it() {
 #[test]
 fn withdrawn_or_invalid_template_is_not_used() {
     for template_set in [&[1, 0, 0, 0][..], &[0, 2, 0, 0], &[1, 0, 0, 9, 0, 1]] {
-        let mut fixture = Fixture::new(10);
+        let mut fixture = CollectorFixture::new(10);
         fixture.decode_flow(&[(1, 7)], &[]);
         fixture.send_set(&encode_set(2, template_set), 0);
         fixture.send_data(256, &build_flow(&[(1, 7)], &[]));
@@ -45,7 +45,7 @@ fn lost_messages_are_counted_and_duplicates_are_dropped() {
         ..Record::default()
     };
     for version in [5, 9, 10] {
-        let mut fixture = Fixture::new(version);
+        let mut fixture = CollectorFixture::new(version);
         let record = if version == 5 {
             record
         } else {
@@ -73,7 +73,7 @@ fn lost_messages_are_counted_and_duplicates_are_dropped() {
 
 #[test]
 fn many_senders_without_templates_do_not_evict_a_working_exporter() {
-    let (mut fixture, flow) = (Fixture::new(10), build_flow(&[(1, 7)], &[]));
+    let (mut fixture, flow) = (CollectorFixture::new(10), build_flow(&[(1, 7)], &[]));
     fixture.send_template(256, 0, &flow);
     for port in (1..600).rev() {
         (fixture.port, fixture.exporter.sequence) = (port, u32::from(port - 1) << 16);
@@ -85,7 +85,7 @@ fn many_senders_without_templates_do_not_evict_a_working_exporter() {
 #[test]
 fn session_follows_its_sequence_to_a_new_port() {
     for version in [9, 10] {
-        let mut fixture = Fixture::new(version);
+        let mut fixture = CollectorFixture::new(version);
         fixture.decode_bytes(&[(1, 7)]);
         for (port, lost_count) in [(2, 0), (1, 0), (3, 2)] {
             (fixture.port, fixture.exporter.sequence) = (port, fixture.exporter.sequence + lost_count);
@@ -98,7 +98,7 @@ fn session_follows_its_sequence_to_a_new_port() {
 #[test]
 fn templates_and_boot_time_do_not_outlive_a_restart() {
     for version in [9, 10] {
-        let mut fixture = Fixture::new(version);
+        let mut fixture = CollectorFixture::new(version);
         (fixture.exporter.sequence, fixture.exporter.uptime_ms) = (900_000, 864_000_000);
         fixture.send_options(&encode_integers(&[(143, 1), (160, NOW_MS - 864_000_000)]));
         fixture.decode_bytes(&[(1, 7), (2, 1), (21, 0)]);
@@ -116,7 +116,7 @@ fn templates_and_boot_time_do_not_outlive_a_restart() {
 
 #[test]
 fn growth_of_the_exporters_loss_totals_is_a_loss() {
-    let mut fixture = Fixture::new(10);
+    let mut fixture = CollectorFixture::new(10);
     fixture.exporter.sequence = 500;
     for total in [40, 40, 59] {
         fixture.exporter.export_seconds += 600;
@@ -134,7 +134,7 @@ fn growth_of_the_exporters_loss_totals_is_a_loss() {
 fn reordering_is_no_loss_and_each_loss_has_its_size_and_times() {
     for seed in 0..400 {
         let (version, is_inclusive) = [(5, false), (9, false), (10, false), (10, true)][seed as usize % 4];
-        let (mut random, mut fixture) = (fastrand::Rng::with_seed(seed), Fixture::new(version));
+        let (mut random, mut fixture) = (fastrand::Rng::with_seed(seed), CollectorFixture::new(version));
         fixture.exporter.sequence = [0, u32::MAX - 40, random.u32(..)][random.usize(..3)];
         if version > 5 {
             let templates = fixture.exporter.encode_record_templates();
@@ -179,7 +179,7 @@ fn reordering_is_no_loss_and_each_loss_has_its_size_and_times() {
 
 #[test]
 fn state_of_a523f5e_keeps_its_templates_options_totals_and_waiting_data() {
-    let mut fixture = Fixture::new(10);
+    let mut fixture = CollectorFixture::new(10);
     let state = include_bytes!("../../../../samples/a523f5e/exporter-state.bin");
     (fixture.collector, fixture.port, fixture.exporter.sequence) = (Collector::decode(state).unwrap(), 11_851, 4);
     // The time at which the state was recorded.

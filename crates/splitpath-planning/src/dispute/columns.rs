@@ -7,7 +7,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::table::{SampleTable, TableRow};
 
-/// Titles and remarks can precede the header.
+/// Titles and comments can precede the header.
 const MAX_TITLE_ROW_COUNT: usize = 100;
 const TIME_WORDS: &[&str] = &["time", "timestamp", "datetime", "date", "start", "from", "epoch", "ts"];
 const IN_WORDS: &[&str] = &[

@@ -60,7 +60,7 @@ fn compute_scaled_error(pairs: impl Iterator<Item = (f64, f64)> + Clone) -> f64 
 /// Returns the alignment under which the curves have the most similar shape, whatever their scale.
 pub(super) fn find_alignment(own: &DirectionValues, peer: &DirectionValues) -> Alignment {
     let unshifted_count = Alignment::default().iter_pairs(own, peer).count();
-    let compute_misfit = |alignment: Alignment| {
+    let compute_alignment_error = |alignment: Alignment| {
         let pairs =
             alignment.iter_pairs(own, peer).map(|(index, direction, value)| (get_value(own, index, direction), value));
         let has_overlap =
@@ -72,7 +72,11 @@ pub(super) fn find_alignment(own: &DirectionValues, peer: &DirectionValues) -> A
     };
     let shifts = (0..=MAX_SHIFT).flat_map(|distance| [distance, -distance]).skip(1);
     let alignments = shifts.flat_map(|shift| [false, true].map(|is_swapped| Alignment { shift, is_swapped }));
-    alignments.filter_map(compute_misfit).min_by(|left, right| left.1.total_cmp(&right.1)).unwrap_or_default().0
+    alignments
+        .filter_map(compute_alignment_error)
+        .min_by(|left, right| left.1.total_cmp(&right.1))
+        .unwrap_or_default()
+        .0
 }
 
 pub(super) struct FramingFit {

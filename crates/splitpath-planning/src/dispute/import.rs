@@ -16,7 +16,7 @@ use super::times::{is_time, parse_times};
 /// Polls that are further apart give only a mean over several intervals, which is no sample.
 const MAX_STEP_MS: u64 = INTERVAL_MS * 3 / 2;
 /// This many rows without a time can precede or follow the samples, such as units or totals.
-const MAX_REMARK_ROW_COUNT: usize = 20;
+const MAX_COMMENT_ROW_COUNT: usize = 20;
 /// A shorter series of byte counts can rise throughout by chance.
 const MIN_COUNTER_ROW_COUNT: usize = 3;
 /// Above every 64-bit counter.
@@ -61,12 +61,12 @@ fn read_samples(content: &[u8], options: &ImportOptions, zone: &TimeZone) -> Res
     let is_data = |row: &&TableRow| row.cells != header_row.cells && !row.cells[0].1.starts_with('#');
     let mut rows: Vec<_> = table.rows[columns.header_index..].iter().filter(is_data).collect();
     // A damaged time starts with a digit, and must be an error even in the first or last row.
-    let is_remark = |row: &&&TableRow| {
+    let is_comment = |row: &&&TableRow| {
         !get_time(row).starts_with(|first: char| first.is_ascii_digit()) || get_time(row).to_lowercase().contains("th")
     };
-    let is_remark = |row: &&&TableRow| is_remark(row) && !is_time(&get_time(row));
-    rows.truncate(rows.len() - rows.iter().rev().take(MAX_REMARK_ROW_COUNT).take_while(is_remark).count());
-    rows.drain(..rows.iter().take(MAX_REMARK_ROW_COUNT).take_while(is_remark).count());
+    let is_comment = |row: &&&TableRow| is_comment(row) && !is_time(&get_time(row));
+    rows.truncate(rows.len() - rows.iter().rev().take(MAX_COMMENT_ROW_COUNT).take_while(is_comment).count());
+    rows.drain(..rows.iter().take(MAX_COMMENT_ROW_COUNT).take_while(is_comment).count());
     let times_ms = parse_times(&Vec::from_iter(rows.iter().map(|row| (row.number, get_time(row)))), zone)?;
 
     let iter_cells = |column| {

@@ -28,8 +28,8 @@ pub(super) fn find_decimal_separator<'a>(
     cells: impl Iterator<Item = (u64, &'a str)> + Clone,
     implied: Option<char>,
 ) -> Result<char> {
-    let find_misfit = |separator| cells.clone().find(|(_, text)| normalize_number(text, separator).is_none());
-    match (find_misfit('.'), find_misfit(',')) {
+    let find_unparsable = |separator| cells.clone().find(|(_, text)| normalize_number(text, separator).is_none());
+    match (find_unparsable('.'), find_unparsable(',')) {
         (None, Some(_)) => Ok('.'),
         (Some(_), None) => Ok(','),
         (Some((row, text)), Some((other_row, other))) => {

@@ -114,10 +114,10 @@ fn format_cell(value: Data) -> String {
 
 /// Unpacks the archive once, since the sizes that it declares can be false.
 fn check_unpacked_size(content: &[u8]) -> Result<()> {
-    let (mut archive, mut byte_count) = (zip::ZipArchive::new(Cursor::new(content))?, 0);
+    let (mut archive, mut size_bytes) = (zip::ZipArchive::new(Cursor::new(content))?, 0);
     for index in 0..archive.len() {
-        byte_count += io::copy(&mut archive.by_index(index)?.take(MAX_UNPACKED_BYTES + 1), &mut io::sink())?;
-        ensure!(byte_count <= MAX_UNPACKED_BYTES, "it unpacks to more than {MAX_UNPACKED_BYTES} bytes");
+        size_bytes += io::copy(&mut archive.by_index(index)?.take(MAX_UNPACKED_BYTES + 1), &mut io::sink())?;
+        ensure!(size_bytes <= MAX_UNPACKED_BYTES, "it unpacks to more than {MAX_UNPACKED_BYTES} bytes");
     }
     Ok(())
 }

@@ -24,13 +24,13 @@ enum ParsedTime {
 }
 
 /// Parses with one order of day and month.
-struct TimeParser {
+struct PeerTimeParser {
     /// The one that matched last is first.
     formats: Vec<String>,
     is_day_first: bool,
 }
 
-impl TimeParser {
+impl PeerTimeParser {
     fn new(is_day_first: bool) -> Self {
         let dates = UNAMBIGUOUS_DATES.into_iter().chain(if is_day_first { DAY_FIRST_DATES } else { MONTH_FIRST_DATES });
         Self {
@@ -77,13 +77,13 @@ impl TimeParser {
 
 /// Whether `text` is a time in any of the known spellings.
 pub(super) fn is_time(text: &str) -> bool {
-    [true, false].into_iter().any(|is_day_first| TimeParser::new(is_day_first).parse_time(text).is_some())
+    [true, false].into_iter().any(|is_day_first| PeerTimeParser::new(is_day_first).parse_time(text).is_some())
 }
 
 /// Parses `cells`, each with its row number, into milliseconds. Times without an offset are in `zone`.
 pub(super) fn parse_times(cells: &[(u64, String)], zone: &TimeZone) -> Result<Vec<u64>> {
     let [day_first, month_first] = [true, false].map(|is_day_first| {
-        let mut parser = TimeParser::new(is_day_first);
+        let mut parser = PeerTimeParser::new(is_day_first);
         cells.iter().map_while(|(_, text)| parser.parse_time(text)).collect::<Vec<_>>()
     });
     if let Some((row, text)) = cells.get(day_first.len().max(month_first.len())) {

@@ -157,9 +157,9 @@ fn format_billable_rate(segment: &ChargeSegment) -> String {
 fn describe_segment(segment: &ChargeSegment) -> String {
     let ContractTerms { direction_rule, percentile, framing_bytes, max_ratio, .. } = &segment.terms;
     let ratio = max_ratio.map(|limit| {
-        let verdict = if segment.exceeds_max_ratio { "ABOVE" } else { "within" };
+        let comparison = if segment.exceeds_max_ratio { "ABOVE" } else { "within" };
         let ratio = segment.ratio.map_or_else(|| "undefined".to_owned(), |ratio| ratio.to_string());
-        format!(" The traffic ratio is {ratio}, {verdict} the limit of {limit}.")
+        format!(" The traffic ratio is {ratio}, {comparison} the limit of {limit}.")
     });
     format!(
         "Billable from {}: {} (percentile {percentile}, direction rule {}, {framing_bytes} framing bytes per packet).{}\n",

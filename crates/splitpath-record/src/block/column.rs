@@ -20,9 +20,9 @@ pub(super) enum Encoding {
 
 /// Indexes wrap at the capacity, so that counts from an invalid block need no check on each access.
 #[derive(Clone, Copy)]
-pub(super) struct Column([u32; COLUMN_CAPACITY + CACHE_LINE_VALUE_COUNT]);
+pub(super) struct ColumnBuffer([u32; COLUMN_CAPACITY + CACHE_LINE_VALUE_COUNT]);
 
-impl Column {
+impl ColumnBuffer {
     pub const ZEROS: Self = Self([0; _]);
 
     #[inline(always)]

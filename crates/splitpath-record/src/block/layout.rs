@@ -1,11 +1,11 @@
-//! The block header and the columns of a segment.
+//! The block header and the columns of a row group.
 
-use super::column::{COLUMN_CAPACITY, Column, Encoding};
+use super::column::{COLUMN_CAPACITY, ColumnBuffer, Encoding};
 use serde::{Deserialize, Serialize};
 
 pub(super) const FORMAT_VERSION: u8 = 3;
-/// The largest number of entries in a segment. Its columns then fit in the L1 cache.
-pub(super) const SEGMENT_ENTRY_COUNT: usize = COLUMN_CAPACITY / 2;
+/// The largest number of entries in a row group. Its columns then fit in the L1 cache.
+pub(super) const ROW_GROUP_ENTRY_COUNT: usize = COLUMN_CAPACITY / 2;
 
 /// Entry flag: the entry has two records, one from each side.
 pub(super) const IS_PAIR: u32 = 1;
@@ -39,9 +39,9 @@ pub(super) struct BlockHeader {
     pub stored_names_length: u32,
 }
 
-/// Precedes a segment's columns, which its mantissa stream follows.
+/// Precedes a row group's columns, which its mantissa stream follows.
 #[derive(Default, Serialize, Deserialize)]
-pub(super) struct SegmentHeader {
+pub(super) struct RowGroupHeader {
     pub counts: ColumnCounts,
     /// The time differences between entries are those of `end`, by which exporters order records, not of `start`.
     pub is_ordered_by_end: bool,
@@ -50,7 +50,7 @@ pub(super) struct SegmentHeader {
     pub mantissa_length: usize,
 }
 
-impl SegmentHeader {
+impl RowGroupHeader {
     /// An entry's time is its first record's start offset plus its duration masked with this.
     #[inline(always)]
     pub fn get_duration_mask(&self) -> u32 {
@@ -70,7 +70,7 @@ pub(super) struct ColumnCounts {
 
 impl ColumnCounts {
     pub fn is_valid(&self) -> bool {
-        (1..=SEGMENT_ENTRY_COUNT).contains(&self.entries) && self.ipv6_entries.max(self.pairs) <= self.entries
+        (1..=ROW_GROUP_ENTRY_COUNT).contains(&self.entries) && self.ipv6_entries.max(self.pairs) <= self.entries
     }
 
     #[inline(always)]
@@ -84,32 +84,32 @@ impl ColumnCounts {
     }
 }
 
-/// The unpacked columns of one segment.
+/// The unpacked columns of one row group.
 pub(super) struct Columns {
     /// Per entry: the flags, the code of the lower port, and the higher port.
-    pub prefixes: Column,
+    pub prefixes: ColumnBuffer,
     /// Per entry: the difference between its first record's time and the previous entry's.
-    pub time_differences: Column,
+    pub time_differences: ColumnBuffer,
     /// Per entry: the duration of its first record.
-    pub durations: Column,
-    pub explicit_ports: Column,
+    pub durations: ColumnBuffer,
+    pub explicit_ports: ColumnBuffer,
     /// The inside and the outside address.
-    pub ipv4_addresses: [Column; 2],
+    pub ipv4_addresses: [ColumnBuffer; 2],
     /// The four words of the inside address, then of the outside address.
-    pub ipv6_words: [[Column; 4]; 2],
+    pub ipv6_words: [[ColumnBuffer; 4]; 2],
     /// Per pair: the differences of the second record's start and duration from the first's.
-    pub pair_differences: [Column; 2],
+    pub pair_differences: [ColumnBuffer; 2],
     /// Per record: twice the attributes index, plus 1 if the record has a server name.
-    pub attributes: Column,
+    pub attributes: ColumnBuffer,
     /// Per record: the bit lengths of the byte count and the packet count. The bits below their leading 1 are in the
     /// mantissa stream, since heavy tails would make every chunk wide.
-    pub counter_lengths: [Column; 2],
-    pub server_name_indexes: Column,
+    pub counter_lengths: [ColumnBuffer; 2],
+    pub server_name_indexes: ColumnBuffer,
 }
 
 impl Columns {
     pub fn allocate() -> Box<Self> {
-        let zeros = Column::ZEROS;
+        let zeros = ColumnBuffer::ZEROS;
         Box::new(Self {
             prefixes: zeros,
             time_differences: zeros,
@@ -125,7 +125,7 @@ impl Columns {
     }
 
     /// Yields the columns that have values, in stored order, each with its value count and encoding.
-    pub fn iter_stored(&mut self, counts: &ColumnCounts) -> impl Iterator<Item = (&mut Column, usize, Encoding)> {
+    pub fn iter_stored(&mut self, counts: &ColumnCounts) -> impl Iterator<Item = (&mut ColumnBuffer, usize, Encoding)> {
         use Encoding::{MinWidth, VaryingBits};
         use std::slice::from_mut;
         let groups = [

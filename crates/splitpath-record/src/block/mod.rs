@@ -1,7 +1,7 @@
 //! The block: one batch's records of one slice, self-contained and bit-packed.
 //!
-//! A block is a version byte, a postcard `BlockHeader`, three dictionaries (terms, attributes, server names), segments
-//! and 8 zero bytes. A segment holds up to 512 entries in columns. An entry is one flow key with one record, or with
+//! A block is a version byte, a postcard `BlockHeader`, three dictionaries (terms, attributes, server names), row groups
+//! and 8 zero bytes. A row group holds up to 512 entries in columns. An entry is one flow key with one record, or with
 //! one record from each side.
 
 mod attributes_key;
@@ -13,8 +13,8 @@ mod mantissa;
 mod names;
 mod pairing;
 mod reader;
-mod segment_reader;
-mod segment_writer;
+mod row_group_reader;
+mod row_group_writer;
 mod staging;
 mod writer;
 mod writer_set;

@@ -32,7 +32,7 @@ pub(super) struct PaddedName {
 impl PaddedName {
     pub const EMPTY: Self = Self { hash: 0, groups: [[0; _]; _] };
 
-    /// Copies the first 255 bytes of `name`. `block_id` separates the blocks that share a `NameTable`.
+    /// Copies the first 255 bytes of `name`. `block_id` separates the blocks that share a `NameIndexCache`.
     #[inline(always)]
     pub fn set_name(&mut self, name: &[u8], block_id: u64) {
         if !(PART_BYTES..GROUP_BYTES).contains(&name.len()) {
@@ -84,15 +84,15 @@ impl PaddedName {
 
 /// A direct-mapped table from name hash to name index. A collision only stores a name again, so chosen names cannot
 /// slow a tap down, and the table needs no clearing.
-pub(super) struct NameTable(Box<[u32; 1 << SLOT_COUNT_LOG2]>);
+pub(super) struct NameIndexCache(Box<[u32; 1 << SLOT_COUNT_LOG2]>);
 
-impl Default for NameTable {
+impl Default for NameIndexCache {
     fn default() -> Self {
         Self(vec![0; 1 << SLOT_COUNT_LOG2].try_into().expect("the lengths are equal"))
     }
 }
 
-impl NameTable {
+impl NameIndexCache {
     /// Returns the slot index and the hash tag of `name`.
     #[inline(always)]
     fn locate_name(name: &PaddedName) -> (usize, u32) {
@@ -121,7 +121,7 @@ pub(super) struct NameDictionary {
 impl NameDictionary {
     /// Prefetches the stored name that `intern_name` will compare, without a branch on whether there is one.
     #[inline(always)]
-    pub fn prefetch_name(&self, name: &PaddedName, table: &NameTable) {
+    pub fn prefetch_name(&self, name: &PaddedName, table: &NameIndexCache) {
         let Some(last_index) = self.offsets.len().checked_sub(1) else { return };
         let offset = self.offsets[last_index.min(table.get_candidate(name) as usize)] as usize;
         prefetch_element(&self.encoded, offset);
@@ -130,7 +130,7 @@ impl NameDictionary {
 
     /// Returns the index of `name`, and adds it unless `table` finds it.
     #[inline(always)]
-    pub fn intern_name(&mut self, name: &PaddedName, table: &mut NameTable) -> u32 {
+    pub fn intern_name(&mut self, name: &PaddedName, table: &mut NameIndexCache) -> u32 {
         let candidate = table.get_candidate(name);
         if self
             .offsets
@@ -140,7 +140,7 @@ impl NameDictionary {
             return candidate;
         }
         let (index, offset, length) = (self.name_count(), self.encoded.len(), name.get_stored_length());
-        let (slot_index, hash_tag) = NameTable::locate_name(name);
+        let (slot_index, hash_tag) = NameIndexCache::locate_name(name);
         table.0[slot_index] = hash_tag | index & NAME_INDEX_MASK;
         self.offsets.push(offset as u32);
         for group in &name.groups[..length.div_ceil(GROUP_BYTES)] {

@@ -10,7 +10,7 @@ use std::ops::Range;
 pub(super) const HASH_MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
 /// The largest number of records that are paired in one call.
 pub(super) const GROUP_RECORD_COUNT: usize = 128;
-/// Twice the records of a segment.
+/// Twice the records of a row group.
 const MIN_WINDOW_RECORD_COUNT: usize = 2048;
 /// A slot holds 16 bits of a record's index, and 16 bits of its key's hash.
 const MAX_WINDOW_RECORD_COUNT: usize = 1 << u16::BITS;

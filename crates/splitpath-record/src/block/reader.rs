@@ -3,7 +3,7 @@
 use super::compression::decompress_names;
 use super::dictionary::read_values;
 use super::layout::{BlockHeader, ENTRY_PREFIX_WIDTH, FORMAT_VERSION};
-use super::segment_reader::SegmentReader;
+use super::row_group_reader::RowGroupReader;
 use super::{Attributes, BlockEntry, BlockRecord};
 use crate::time::{INTERVAL_MS, MAX_TIME_MS, SLICE_MS};
 use crate::{Endpoint, Record};
@@ -17,8 +17,8 @@ pub enum BlockError {
     UnsupportedVersion(u8),
     #[error("block header or dictionary is truncated or invalid")]
     InvalidHeader,
-    #[error("block segment at entry {0} is truncated or has a value out of range")]
-    InvalidSegment(u32),
+    #[error("block row group at entry {0} is truncated or has a value out of range")]
+    InvalidRowGroup(u32),
 }
 
 /// A parsed block header with its dictionaries, which borrow from the encoded block.
@@ -28,7 +28,7 @@ pub struct BlockReader<'a> {
     name_dictionary: Cow<'a, [u8]>,
     /// The range of each server name in `name_dictionary`.
     name_ranges: Vec<Range<u32>>,
-    segments: &'a [u8],
+    row_groups: &'a [u8],
 }
 
 impl<'a> BlockReader<'a> {
@@ -84,7 +84,7 @@ impl<'a> BlockReader<'a> {
             _ => None,
         };
         let attributes = packed_attributes.into_iter().map(unpack_attributes).collect::<Option<_>>()?;
-        Some(Self { header, attributes, name_dictionary, name_ranges, segments: input })
+        Some(Self { header, attributes, name_dictionary, name_ranges, row_groups: input })
     }
 
     #[inline]
@@ -117,7 +117,7 @@ impl<'a> BlockReader<'a> {
     /// Calls `visit_entry` with each entry, in no particular order, up to the first invalid one.
     #[inline]
     pub fn for_each_entry(&self, visit_entry: impl FnMut(&BlockEntry)) -> Result<(), BlockError> {
-        self.visit_segments(|_| true, visit_entry)
+        self.visit_row_groups(|_| true, visit_entry)
     }
 
     /// Like `for_each_entry`, for the entries whose protocol and endpoints `is_selected` accepts.
@@ -127,7 +127,7 @@ impl<'a> BlockReader<'a> {
         mut is_selected: impl FnMut(u8, &[Endpoint; 2]) -> bool,
         visit_entry: impl FnMut(&BlockEntry),
     ) -> Result<(), BlockError> {
-        let select_entries = |reader: &mut SegmentReader| {
+        let select_entries = |reader: &mut RowGroupReader| {
             reader.retain_entries(
                 #[inline(always)]
                 |index, endpoints| match self.attributes.get(index) {
@@ -136,19 +136,19 @@ impl<'a> BlockReader<'a> {
                 },
             )
         };
-        self.visit_segments(select_entries, visit_entry)
+        self.visit_row_groups(select_entries, visit_entry)
     }
 
     #[inline(always)]
-    fn visit_segments(
+    fn visit_row_groups(
         &self,
-        mut select_entries: impl FnMut(&mut SegmentReader) -> bool,
+        mut select_entries: impl FnMut(&mut RowGroupReader) -> bool,
         mut visit_entry: impl FnMut(&BlockEntry),
     ) -> Result<(), BlockError> {
-        let (mut input, mut reader, mut entry_index) = (self.segments, SegmentReader::new(), 0);
+        let (mut input, mut reader, mut entry_index) = (self.row_groups, RowGroupReader::new(), 0);
         while entry_index < self.header.entry_count {
-            let error = BlockError::InvalidSegment(entry_index);
-            entry_index += reader.load_segment(&mut input, &mut select_entries).ok_or(error)? as u32;
+            let error = BlockError::InvalidRowGroup(entry_index);
+            entry_index += reader.load_row_group(&mut input, &mut select_entries).ok_or(error)? as u32;
             if entry_index > self.header.entry_count {
                 return Err(error);
             }

@@ -4,9 +4,9 @@ use super::compression::compress_names;
 use super::dictionary::Dictionary;
 use super::layout::{BlockHeader, FORMAT_VERSION};
 use super::mantissa::PADDING_BYTES;
-use super::names::{NameDictionary, NameTable};
+use super::names::{NameDictionary, NameIndexCache};
 use super::pairing::{GROUP_RECORD_COUNT, HASH_MULTIPLIER, PairingTable};
-use super::segment_writer::SegmentWriter;
+use super::row_group_writer::RowGroupWriter;
 use super::staging::{RecordRing, StagedRecord, StagedReferences};
 use super::{Attributes, AttributesKey};
 use crate::{BlockInfo, Record, TapCounters};
@@ -20,9 +20,9 @@ const ATTRIBUTES_SLOT_BITS: u32 = 11;
 /// Direct-mapped caches and scratch space shared by the blocks of a batch. A collision costs only size or time.
 pub(super) struct WriterCaches {
     pub pairing: PairingTable,
-    pub names: NameTable,
+    pub names: NameIndexCache,
     attributes: Box<[CachedAttributes; 1 << ATTRIBUTES_SLOT_BITS]>,
-    segment_writer: SegmentWriter,
+    row_group_writer: RowGroupWriter,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -37,9 +37,9 @@ impl Default for WriterCaches {
     fn default() -> Self {
         Self {
             pairing: PairingTable::default(),
-            names: NameTable::default(),
+            names: NameIndexCache::default(),
             attributes: Box::new([CachedAttributes::default(); _]),
-            segment_writer: SegmentWriter::default(),
+            row_group_writer: RowGroupWriter::default(),
         }
     }
 }
@@ -57,7 +57,7 @@ pub(super) struct BlockWriter {
     /// The `record_count` at which `free_ring_slots` must be called.
     record_limit: usize,
     entry_count: usize,
-    packed_segments: Vec<u8>,
+    packed_row_groups: Vec<u8>,
     terms: Dictionary,
     attributes: Dictionary,
     pub server_names: NameDictionary,
@@ -72,7 +72,7 @@ impl BlockWriter {
         self.info = BlockInfo { slice_start_ms, is_late, ..BlockInfo::default() };
         (self.record_count, self.paired_count, self.packed_count, self.record_limit, self.entry_count) =
             (0, 0, 0, 0, 0);
-        self.packed_segments.clear();
+        self.packed_row_groups.clear();
         self.terms.clear();
         self.attributes.clear();
         self.server_names.clear();
@@ -119,7 +119,7 @@ impl BlockWriter {
         }
         self.pair_new_records(caches);
         if self.is_window_full(caches) {
-            self.pack_segment(caches);
+            self.pack_row_group(caches);
         } else if self.record_count == self.records.capacity() && self.record_count < window_record_count {
             self.records.set_capacity(2 * self.record_count);
         }
@@ -136,13 +136,13 @@ impl BlockWriter {
         caches.pairing.pair_records(&mut self.records, group, self.packed_count);
     }
 
-    fn pack_segment(&mut self, caches: &mut WriterCaches) {
+    fn pack_row_group(&mut self, caches: &mut WriterCaches) {
         let mut unpacked = self.packed_count..self.record_count;
-        self.entry_count += caches.segment_writer.write_segment(
+        self.entry_count += caches.row_group_writer.write_row_group(
             &mut self.records,
             &mut unpacked,
             &mut caches.pairing,
-            &mut self.packed_segments,
+            &mut self.packed_row_groups,
         );
         self.packed_count = unpacked.start;
     }
@@ -177,7 +177,7 @@ impl BlockWriter {
         const MAX_HEADER_BYTES: usize = 46;
         self.pair_new_records(caches);
         while self.packed_count < self.record_count {
-            self.pack_segment(caches);
+            self.pack_row_group(caches);
         }
         let sum_lengths = |writer: &Self| writer.list_sections().iter().map(|section| section.len()).sum::<usize>();
         self.compressed_names = compress_names(
@@ -198,7 +198,7 @@ impl BlockWriter {
             self.terms.as_bytes(),
             self.attributes.as_bytes(),
             self.get_stored_names(),
-            &self.packed_segments,
+            &self.packed_row_groups,
             &[0; PADDING_BYTES],
         ]
     }

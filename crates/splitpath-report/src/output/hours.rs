@@ -8,7 +8,7 @@ use super::{Report, Sheet, Value, compute_percent, format_count, format_line, fo
 use crate::units::shorten_time;
 use crate::{HourReport, LabelRow, OutcomeBytes, TapRow};
 
-const HEADLINE_LABEL_COUNT: usize = 4;
+const SUMMARY_LABEL_COUNT: usize = 4;
 const LABEL_COLUMNS: [&str; 5] = ["label", "share_percent", "bytes", "packets", "flows"];
 pub(super) const OUTCOME_COLUMNS: [&str; 5] =
     ["matched_percent", "split_percent", "one_sided_percent", "bypassed_percent", "shed_percent"];
@@ -86,7 +86,7 @@ fn format_hour(report: &HourReport) -> String {
     rows.sort_by_key(|row| Reverse(row.bytes));
     let mut text = format_line(&format!("Hour {}, version {} ({})", report.hour, report.version, report.reason));
     if !rows.is_empty() {
-        text += &format_line(&format_headline(&rows, report.total_bytes));
+        text += &format_line(&format_label_summary(&rows, report.total_bytes));
         let label_rows = rows.iter().map(|row| list_label_values(row, report.total_bytes));
         text += &Sheet::new("Labels", &LABEL_COLUMNS, label_rows).to_text();
         text += &Sheet::new("Taps", &list_tap_columns(), report.taps.iter().map(list_tap_values)).to_text();
@@ -108,10 +108,10 @@ fn format_hour(report: &HourReport) -> String {
 }
 
 /// Formats `rows`, which descend by bytes, as "video-streaming 41%, conferencing 9%, unclassified 6%".
-fn format_headline(rows: &[&LabelRow], total_bytes: i128) -> String {
+fn format_label_summary(rows: &[&LabelRow], total_bytes: i128) -> String {
     let (unclassified, classified): (Vec<&LabelRow>, Vec<_>) =
         rows.iter().partition(|row| row.label.starts_with("unclassified-"));
-    let shares = classified.iter().take(HEADLINE_LABEL_COUNT).map(|row| (row.label.as_str(), row.bytes));
+    let shares = classified.iter().take(SUMMARY_LABEL_COUNT).map(|row| (row.label.as_str(), row.bytes));
     let shares = shares.chain([("unclassified", unclassified.iter().map(|row| row.bytes).sum())]);
     let format_share = |(label, bytes)| format!("{label} {:.0}%", compute_percent(bytes, total_bytes));
     shares.map(format_share).collect::<Vec<_>>().join(", ")

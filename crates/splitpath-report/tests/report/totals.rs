@@ -7,13 +7,13 @@ use splitpath_record::time::INTERVAL_MS;
 use splitpath_report::{Counters, FlowOutcome, Interval, Totals, decode_concatenated};
 
 /// Interval index, tap, class index and bytes.
-type Delta = (u64, u16, u8, i64);
+type TestDelta = (u64, u16, u8, i64);
 
-fn generate_deltas() -> impl Strategy<Value = Vec<Delta>> {
+fn generate_deltas() -> impl Strategy<Value = Vec<TestDelta>> {
     prop::collection::vec((0..30u64, 0..3u16, 0..5u8, any::<i64>()), 0..60)
 }
 
-fn sum_deltas<'a>(deltas: impl IntoIterator<Item = &'a Delta>, sign: i128) -> Totals {
+fn sum_deltas<'a>(deltas: impl IntoIterator<Item = &'a TestDelta>, sign: i128) -> Totals {
     let mut totals = Totals::default();
     for &(interval, tap, class, bytes) in deltas {
         let class = totals.intern_class(&format!("label{}", class / 2), &format!("application{class}"));

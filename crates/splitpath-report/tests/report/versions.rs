@@ -65,7 +65,7 @@ fn version_preserves_its_content() {
 }
 
 #[test]
-fn table_has_the_planners_headline_and_the_source_quality() {
+fn table_has_a_label_summary_and_the_source_quality() {
     let rows =
         [("conferencing", 9), ("video-streaming", 85), ("unclassified-overload", 2), ("unclassified-one-sided", 4)];
     let mut content = create_labelled_hour(&rows);

@@ -44,7 +44,7 @@ pub(super) fn read_at(file: &File, offset: u64, length: usize) -> io::Result<Byt
             match rustix::io::pread(file, buffer, aligned_offset + filled_length as u64)?.0.len() {
                 0 => return Err(io::ErrorKind::UnexpectedEof.into()),
                 // SAFETY: `pread` has initialized this many bytes at the start of the spare capacity.
-                byte_count => unsafe { allocation.set_len(allocation.len() + byte_count) },
+                size_bytes => unsafe { allocation.set_len(allocation.len() + size_bytes) },
             }
         }
         Ok(())

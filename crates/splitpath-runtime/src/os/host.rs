@@ -72,8 +72,8 @@ impl Host for OsHost {
         system.refresh_memory();
         system.refresh_processes_specifics(ProcessesToUpdate::Some(&[pid]), false, ProcessRefreshKind::nothing());
         let group_limits = system.process(pid).and_then(Process::cgroup_limits);
-        let byte_count = group_limits.map_or(system.total_memory(), |limits| limits.total_memory);
+        let size_bytes = group_limits.map_or(system.total_memory(), |limits| limits.total_memory);
         // The size is 0 if /proc is hidden from the process.
-        if byte_count == 0 { usize::MAX } else { byte_count as usize }
+        if size_bytes == 0 { usize::MAX } else { size_bytes as usize }
     }
 }

@@ -33,7 +33,7 @@ const STORED_FORMATS: &[(&str, &str, &[&str])] = &[
         &["#VersionHeader;", "#HourSummary;", "#TapCounterSection;"],
     ),
     ("revocation-list", "security/revocation.rs#FORMAT_VERSION;", &["security/revocation.rs"]),
-    ("segment", "log/src/segment.rs#FORMAT_VERSION;", &["log/src/frame.rs#Entry;", "log/src/index.rs"]),
+    ("segment", "log/src/segment.rs#FORMAT_VERSION;", &["log/src/frame.rs#LogEntry;", "log/src/index.rs"]),
     ("shared-position", "shared_position.rs#POSITION_TAG;", &["shared_position.rs"]),
     ("spool", "spool_directory.rs#FORMAT_VERSION;", &["spool_entry.rs", "spool_decoder.rs"]),
     ("spool-position", "spool_position.rs#POSITION_TAG;", &["spool_position.rs"]),

@@ -4,7 +4,7 @@ use super::ledger::LedgerRound;
 use super::pages::PageStore;
 use super::reader::{FileReader, FileVersion, ReadOptions};
 use super::repeats::RepeatedRecords;
-use super::survey::{FileHead, FileSurvey};
+use super::scan::{FileScan, LeadingBytes};
 use crate::start_index::StartIndex;
 use crate::tally::{MAX_TIME_UNIT_MS, RecordTally};
 use anyhow::Result;
@@ -43,7 +43,7 @@ pub(super) fn scan_start_times(
 /// is related to one of them. Only then does the tally cover the whole file.
 pub(super) fn find_repeats(
     file: &ScannedFile,
-    head: &FileHead,
+    leading_bytes: &LeadingBytes,
     options: &ReadOptions,
     state: &Collector,
     round: &LedgerRound,
@@ -58,9 +58,9 @@ pub(super) fn find_repeats(
     let mut time_ms = SequenceSet::from(start_index.get_min_start_after(0)..u64::MAX);
     // For an old file, finding its latest time costs less than comparing it with all later files.
     if round.count_page_bytes(&time_ms) > file.version.length {
-        let mut survey = FileSurvey::new(open_reader()?, &[]);
-        survey.read_records(|_| true)?;
-        time_ms = survey.tally.get_time_ms();
+        let mut scan = FileScan::new(open_reader()?, &[]);
+        scan.read_records(|_| true)?;
+        time_ms = scan.tally.get_time_ms();
     }
     if time_ms.is_empty() {
         // A withdrawn file can give no records at all under the exporter state that has counted it.
@@ -73,12 +73,12 @@ pub(super) fn find_repeats(
     let Some(end_ms) = entries.iter().map(|entry| entry.summary.time_ms.get_bounds().end + TIME_MARGIN_MS).max() else {
         return Ok(Default::default());
     };
-    let mut survey = FileSurvey::new(open_reader()?, &entries);
-    survey.match_content(&file.version.path, head)?;
-    survey.read_records(|offset| start_index.get_min_start_after(offset) <= end_ms)?;
-    if !survey.has_related_entry() {
+    let mut scan = FileScan::new(open_reader()?, &entries);
+    scan.match_content(&file.version.path, leading_bytes)?;
+    scan.read_records(|offset| start_index.get_min_start_after(offset) <= end_ms)?;
+    if !scan.has_related_entry() {
         return Ok(Default::default());
     }
-    survey.read_records(|_| true)?;
-    Ok((RepeatedRecords::from_survey(&survey, round.get_withdrawals_ms()), survey.tally))
+    scan.read_records(|_| true)?;
+    Ok((RepeatedRecords::from_scan(&scan, round.get_withdrawals_ms()), scan.tally))
 }

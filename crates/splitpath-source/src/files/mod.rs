@@ -9,8 +9,8 @@ mod open_file;
 mod pages;
 mod reader;
 mod repeats;
+mod scan;
 mod sender;
-mod survey;
 
 pub(crate) use live_sample::LiveSampler;
 pub(crate) use reader::FileVersion;

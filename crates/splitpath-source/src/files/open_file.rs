@@ -4,7 +4,7 @@ use super::entry::FileSummary;
 use super::ledger::LedgerRound;
 use super::reader::FileReader;
 use super::repeats::RepeatedRecords;
-use super::survey::FileHead;
+use super::scan::LeadingBytes;
 use crate::sink::{RecordFilter, RecordSink};
 use crate::tally::RecordTally;
 use anyhow::Result;
@@ -16,7 +16,7 @@ const MAX_STEP_UNIT_COUNT: usize = 1 << 17;
 /// The first file of the queue, while it is read.
 pub(super) struct OpenFile {
     pub reader: FileReader,
-    pub head: FileHead,
+    pub leading_bytes: LeadingBytes,
     pub tally: RecordTally,
     pub repeats: RepeatedRecords,
     /// The file continues the exporter state of resent files.
@@ -53,7 +53,11 @@ impl OpenFile {
     pub fn summarize_read_part(&self, round: &LedgerRound) -> FileSummary {
         let prefix = self.reader.records.input.compute_prefix();
         FileSummary {
-            content: self.reader.overflow.is_empty().then(|| [self.head.compute_prefix(prefix.length), prefix]),
+            content: self
+                .reader
+                .overflow
+                .is_empty()
+                .then(|| [self.leading_bytes.compute_prefix(prefix.length), prefix]),
             continued_sums: self.repeats.continued_sums.clone(),
             withdrawal_count: round.get_withdrawals_ms().len(),
             ..FileSummary::from_tally(&self.tally)

@@ -146,7 +146,7 @@ fn group_pages(pages: Vec<LedgerPage>) -> Vec<Vec<LedgerPage>> {
             sizes.zip(0usize..).min().expect("there are several groups")
         };
         let index = match find_smallest_pair(&groups, get_page_bytes) {
-            (byte_count, index) if byte_count as usize <= MAX_PAGE_DIGEST_COUNT * size_of::<u64>() => index,
+            (size_bytes, index) if size_bytes as usize <= MAX_PAGE_DIGEST_COUNT * size_of::<u64>() => index,
             _ => find_smallest_pair(&groups[..groups.len() - RECENT_PAGE_COUNT], |page| page.file_count).1,
         };
         let next = groups.remove(index + 1);

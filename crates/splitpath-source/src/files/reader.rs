@@ -1,6 +1,6 @@
 //! One pass over one file.
 
-use crate::input::Input;
+use crate::input::InputWindow;
 use crate::record_buffer::RecordBuffer;
 use crate::record_file::RecordFile;
 use crate::sink::RecordSink;
@@ -68,7 +68,7 @@ pub(super) struct FileReader {
 
 impl FileReader {
     pub fn open(path: &Path, options: &ReadOptions, exporter_state: &Collector, needs_digest: bool) -> Result<Self> {
-        let mut records = RecordFile::new(Input::open(path, needs_digest)?, &options.decode)?;
+        let mut records = RecordFile::new(InputWindow::open(path, needs_digest)?, &options.decode)?;
         records.swap_collector(&mut exporter_state.clone());
         Ok(Self {
             records,

@@ -1,7 +1,7 @@
 //! Decides which records of a file are already saved, or why that cannot be told.
 
 use super::entry::{EntryKind, FileSummary};
-use super::survey::FileSurvey;
+use super::scan::FileScan;
 use splitpath_record::time::{INTERVAL_MS, align_down, format_time};
 use splitpath_record::{BatchBuilder, Record, SequenceSet};
 use std::ops::Range;
@@ -77,23 +77,23 @@ pub(super) struct RepeatedRecords {
 }
 
 impl RepeatedRecords {
-    /// `survey` must have read the whole file.
-    pub fn from_survey(survey: &FileSurvey, withdrawals_ms: &[Range<u64>]) -> Self {
-        let file = FileSummary { time_ms: survey.tally.get_time_ms(), ..FileSummary::from_tally(&survey.tally) };
-        let shared_records = Vec::from_iter(survey.entries.iter().map(|entry| survey.list_shared_records(entry)));
+    /// `scan` must have read the whole file.
+    pub fn from_scan(scan: &FileScan, withdrawals_ms: &[Range<u64>]) -> Self {
+        let file = FileSummary { time_ms: scan.tally.get_time_ms(), ..FileSummary::from_tally(&scan.tally) };
+        let shared_records = Vec::from_iter(scan.entries.iter().map(|entry| scan.list_shared_records(entry)));
         let mut repeats =
-            Self { withdrawals_ms: withdrawals_ms.to_vec(), known_length: survey.known_length, ..Self::default() };
-        for prefix in &survey.prefix_matches {
-            let entry = &survey.entries[prefix.entry_index].summary;
+            Self { withdrawals_ms: withdrawals_ms.to_vec(), known_length: scan.known_length, ..Self::default() };
+        for prefix in &scan.prefix_matches {
+            let entry = &scan.entries[prefix.entry_index].summary;
             repeats.prefixes.push((prefix.record_count, entry.withdrawal_count));
             repeats.continued_sums.extend((entry.kind == EntryKind::Interrupted).then_some(entry.digest_sum));
             repeats.prefix_count = repeats.prefix_count.max(prefix.record_count);
             repeats.is_file_known |= prefix.record_count == file.record_count
-                && !survey.is_invalid
+                && !scan.is_invalid
                 && entry.kind == EntryKind::Complete
                 && entry.get_counted_ms(withdrawals_ms) == entry.time_ms;
         }
-        for (entry, shared) in survey.entries.iter().zip(&shared_records).filter(|(entry, _)| entry.has_all_digests()) {
+        for (entry, shared) in scan.entries.iter().zip(&shared_records).filter(|(entry, _)| entry.has_all_digests()) {
             let saved_copies = shared.iter().flat_map(|(saved_count, copies)| copies.iter().take(*saved_count));
             repeats.records.extend(saved_copies.map(|&(_, index)| (index, entry.summary.withdrawal_count)));
         }
@@ -102,7 +102,7 @@ impl RepeatedRecords {
         let later_count = repeats.records.iter().filter(|(index, _)| *index >= repeats.prefix_count).count();
         repeats.repeated_count = repeats.prefix_count + later_count as u64;
         for (entry_index, shared) in shared_records.iter().enumerate() {
-            repeats.check_entry(survey, &file, entry_index, shared);
+            repeats.check_entry(scan, &file, entry_index, shared);
         }
         repeats
     }
@@ -110,14 +110,14 @@ impl RepeatedRecords {
     /// Adds a refusal if the records that seem new may repeat or replace those of the entry.
     fn check_entry(
         &mut self,
-        survey: &FileSurvey,
+        scan: &FileScan,
         file: &FileSummary,
         entry_index: usize,
         shared: &[(usize, &[(u64, u64)])],
     ) {
         let (entry, has_all_digests) =
-            (&survey.entries[entry_index].summary, survey.entries[entry_index].has_all_digests());
-        let is_prefix = survey.prefix_matches.iter().any(|prefix| prefix.entry_index == entry_index);
+            (&scan.entries[entry_index].summary, scan.entries[entry_index].has_all_digests());
+        let is_prefix = scan.prefix_matches.iter().any(|prefix| prefix.entry_index == entry_index);
         let has_same_halves = (entry.record_count, entry.half_sum) == (file.record_count, file.half_sum);
         let counted_ms = entry.get_counted_ms(&self.withdrawals_ms);
         let withdrawn_from_ms = entry.time_ms.difference(&counted_ms).iter().next();
@@ -142,7 +142,7 @@ impl RepeatedRecords {
         let is_new = |index| self.find_withdrawal_count(index).is_none();
         let (cause, time_ms) = match entry.kind {
             _ if self.repeated_count == file.record_count => return,
-            _ if survey.truncated_entry_index == Some(entry_index) && withdrawn_from_ms.is_none() => {
+            _ if scan.truncated_entry_index == Some(entry_index) && withdrawn_from_ms.is_none() => {
                 (RefusalCause::ExtendedRow, counted_ms)
             }
             _ if is_changed => (RefusalCause::ChangedRecords, counted_ms),
@@ -161,7 +161,7 @@ impl RepeatedRecords {
                 (RefusalCause::UnknownOverlap, common_ms)
             }
             _ if copy_indexes().any(is_new) => (RefusalCause::FurtherCopies, common_ms),
-            _ if survey.list_rounded_copies(&survey.entries[entry_index]).any(is_new) => {
+            _ if scan.list_rounded_copies(&scan.entries[entry_index]).any(is_new) => {
                 let unit_ms = file.time_unit_ms.max(entry.time_unit_ms);
                 let widen_range = |range: &Range<u64>| range.start.saturating_sub(unit_ms)..range.end + unit_ms;
                 let file_ms = file.time_ms.ranges().iter().map(widen_range).collect();

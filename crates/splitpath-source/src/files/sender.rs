@@ -6,7 +6,7 @@ use super::ledger::LedgerRound;
 use super::open_file::OpenFile;
 use super::pages::PageStore;
 use super::reader::{FileReader, FileVersion, ReadOptions, add_unreadable_file, is_system_error};
-use super::survey::FileHead;
+use super::scan::LeadingBytes;
 use crate::defects::CollectorOutput;
 use crate::tally::RecordTally;
 use crate::{DecodeOptions, Defects};
@@ -194,9 +194,10 @@ impl FileSender {
     /// Opens the first file, completes it if it is known, or returns its refusal.
     fn start_file(&mut self, version: &FileVersion) -> Result<Option<String>> {
         let (round, pages) = self.round.as_mut().zip(self.pages.as_mut()).expect("a round has begun");
-        let (file, options, head) = (&self.files[0], &self.read_options, FileHead::read_file(&version.path)?);
+        let (file, options, leading_bytes) =
+            (&self.files[0], &self.read_options, LeadingBytes::read_file(&version.path)?);
         let mut state = &round.exporter_states.current;
-        let (mut repeats, mut tally) = find_repeats(file, &head, options, state, round, pages)?;
+        let (mut repeats, mut tally) = find_repeats(file, &leading_bytes, options, state, round, pages)?;
         let resent_from_ms = repeats.withdrawn_from_ms.filter(|_| !repeats.is_file_known && !state.is_empty());
         if let Some(from_ms) = resent_from_ms {
             let (withdrawal_count, states) = (round.get_withdrawals_ms().len(), &mut round.exporter_states);
@@ -208,7 +209,7 @@ impl FileSender {
                 states.resent = Some((withdrawal_count, collector));
             }
             state = &round.exporter_states.resent.as_ref().expect("it was just set").1;
-            (repeats, tally) = find_repeats(file, &head, options, state, round, pages)?;
+            (repeats, tally) = find_repeats(file, &leading_bytes, options, state, round, pages)?;
         } else {
             state = &round.exporter_states.current;
         }
@@ -223,8 +224,14 @@ impl FileSender {
             ));
         }
         let (reader, is_resent) = (FileReader::open(&version.path, options, state, true)?, resent_from_ms.is_some());
-        self.open_file =
-            Some(OpenFile { reader, head, tally: RecordTally::default(), repeats, is_resent, pushed_count: 0 });
+        self.open_file = Some(OpenFile {
+            reader,
+            leading_bytes,
+            tally: RecordTally::default(),
+            repeats,
+            is_resent,
+            pushed_count: 0,
+        });
         Ok(None)
     }
 

@@ -5,8 +5,8 @@ mod staging_file;
 
 use super::clock::LiveClock;
 use super::reject_file::RejectFile;
-use super::spool_directory::{SegmentId, SpoolDirectory};
-use super::spool_entry::Entry;
+use super::spool_directory::{SpoolDirectory, SpoolSegmentId};
+use super::spool_entry::SpoolEntry;
 use super::spool_position::SpoolOffset;
 use super::{LiveOptions, POLL_TIMEOUT};
 use anyhow::{Result, ensure};
@@ -34,7 +34,7 @@ const MAX_LISTED_EXPORTER_COUNT: usize = 512;
 
 /// What the readers may read.
 pub(super) struct SyncedState {
-    pub segment_lengths: BTreeMap<SegmentId, u64>,
+    pub segment_lengths: BTreeMap<SpoolSegmentId, u64>,
     /// The latest writes by their start, so that a reader that keeps up does not read the disk.
     pub recent_groups: VecDeque<(SpoolOffset, Bytes)>,
     /// Without one, nothing changes while a reader waits.
@@ -142,7 +142,7 @@ impl Intake {
 
     /// Returns whether `buffer` must be written without waiting for the end of the sync interval.
     pub fn is_group_full(&self, buffer: &IntakeBuffer) -> bool {
-        buffer.group.get_byte_count() >= MAX_GROUP_BYTES.min(self.get_segment_bytes() as usize)
+        buffer.group.get_size_bytes() >= MAX_GROUP_BYTES.min(self.get_segment_bytes() as usize)
     }
 
     pub fn request_stop(&self) {
@@ -161,7 +161,7 @@ impl Intake {
     }
 
     /// Returns the synced length of each segment.
-    pub fn list_segments(&self) -> BTreeMap<SegmentId, u64> {
+    pub fn list_segments(&self) -> BTreeMap<SpoolSegmentId, u64> {
         self.synced.lock().segment_lengths.clone()
     }
 
@@ -177,7 +177,7 @@ impl Intake {
     /// Waits while the buffer is full. A receiver calls this before it reads more input.
     pub fn wait_for_buffer_space(&self) {
         let (mut buffer, started_ms) = (self.buffer.lock(), self.clock.get_time_ms());
-        while buffer.group.get_byte_count() as u64 >= self.get_segment_bytes() && !self.is_stopping() {
+        while buffer.group.get_size_bytes() as u64 >= self.get_segment_bytes() && !self.is_stopping() {
             self.buffer_changed.wait_for(&mut buffer, POLL_TIMEOUT);
             let now_ms = self.clock.get_time_ms();
             if now_ms >= (started_ms + OVERRUN_TIMEOUT_MS).max(buffer.overrun_ms + MIN_OVERRUN_INTERVAL_MS) {
@@ -195,7 +195,7 @@ impl Intake {
         self.buffer.lock().overrun_ms
     }
 
-    pub fn append_entry(&self, entry: &Entry, payload: &[u8]) {
+    pub fn append_entry(&self, entry: &SpoolEntry, payload: &[u8]) {
         let buffer = &mut *self.buffer.lock();
         let frame = buffer.group.append_frame(self.run_id, entry, payload);
         if let Some(file) = &mut buffer.staging_file {
@@ -206,7 +206,7 @@ impl Intake {
             self.buffer_changed.notify_all();
         }
         let arrival_times_ms = &mut buffer.arrival_times_ms;
-        if let Entry::Message { exporter: Exporter::Udp(sender) | Exporter::Tcp(sender), received_ms } = *entry
+        if let SpoolEntry::Message { exporter: Exporter::Udp(sender) | Exporter::Tcp(sender), received_ms } = *entry
             && let address = sender.ip().to_canonical()
             && (arrival_times_ms.len() < MAX_LISTED_EXPORTER_COUNT || arrival_times_ms.contains_key(&address))
         {
@@ -216,7 +216,7 @@ impl Intake {
 
     pub fn append_defects(&self, quality: SourceQuality) {
         if quality != SourceQuality::default() {
-            self.append_entry(&Entry::Defects(quality), &[]);
+            self.append_entry(&SpoolEntry::Defects(quality), &[]);
         }
     }
 }

@@ -2,10 +2,10 @@
 
 use super::intake::Intake;
 use super::spool_decoder::{EntryOutput, SpoolDecoder};
-use super::spool_directory::SegmentId;
-use super::spool_entry::Entry;
+use super::spool_directory::SpoolSegmentId;
+use super::spool_entry::SpoolEntry;
 use super::spool_position::{SplitFrame, SpoolOffset, SpoolPosition};
-use super::spool_reader::{Frame, SegmentReader};
+use super::spool_reader::{SpoolFrame, SpoolSegmentReader};
 use super::{LiveOptions, POLL_TIMEOUT};
 use crate::Defects;
 use crate::defects::CollectorOutput;
@@ -63,7 +63,7 @@ pub(super) struct SharedProgress {
 pub(super) struct SpoolCursor {
     intake: Arc<Intake>,
     options: LiveOptions,
-    reader: SegmentReader,
+    reader: SpoolSegmentReader,
     pub decoder: SpoolDecoder,
     pub position: SpoolPosition,
     watermark_ms: u64,
@@ -76,7 +76,7 @@ pub(super) struct SpoolCursor {
     bytes_until_snapshot: u64,
     has_read_all: bool,
     /// The segment in which the state last differed from the link group's. Comparing it again would be costly.
-    mismatched_segment: Option<SegmentId>,
+    mismatched_segment: Option<SpoolSegmentId>,
 }
 
 impl SpoolCursor {
@@ -113,7 +113,7 @@ impl SpoolCursor {
             directory.write_snapshot(segment, link, decoder.encode_snapshot())?;
         }
         Ok(Self {
-            reader: SegmentReader::open(directory, segment)?,
+            reader: SpoolSegmentReader::open(directory, segment)?,
             intake,
             options,
             decoder,
@@ -128,7 +128,7 @@ impl SpoolCursor {
         })
     }
 
-    pub fn get_read_segment(&self) -> SegmentId {
+    pub fn get_read_segment(&self) -> SpoolSegmentId {
         self.reader.end.segment
     }
 
@@ -154,7 +154,7 @@ impl SpoolCursor {
     }
 
     /// Scans the messages for those with which the other spool's saved input ends.
-    fn create_handover(&mut self, lengths: &BTreeMap<SegmentId, u64>) -> Result<Handover> {
+    fn create_handover(&mut self, lengths: &BTreeMap<SpoolSegmentId, u64>) -> Result<Handover> {
         let (Intake { directory, clock, started_ms, .. }, is_standby) = (&*self.intake, self.options.is_standby);
         let bounds = HandoverBounds {
             shared_from_ms: self.position.get_exclusive_end_ms(lengths).saturating_sub(MAX_CLOCK_OFFSET_MS),
@@ -165,10 +165,10 @@ impl SpoolCursor {
         let mut first_received_ms = *started_ms;
         search.add_snapshot(&self.decoder.collector);
         for (&segment, &length) in lengths.range(self.reader.end.segment..) {
-            let mut reader = SegmentReader::open(directory, segment)?;
+            let mut reader = SpoolSegmentReader::open(directory, segment)?;
             reader.synced_length = length;
-            while let Some(Frame { end, entry, payload }) = reader.read_frame()? {
-                if let Some(Entry::Message { exporter, received_ms }) = entry {
+            while let Some(SpoolFrame { end, entry, payload }) = reader.read_frame()? {
+                if let Some(SpoolEntry::Message { exporter, received_ms }) = entry {
                     let is_read = self.position.covers_segment(segment, end.offset);
                     search.add_message(exporter, payload, received_ms, is_read);
                     first_received_ms = first_received_ms.min(received_ms);
@@ -232,13 +232,13 @@ impl SpoolCursor {
     /// Returns the number of records that the next frame adds to `builder`, or `None` if the reader has no frame.
     fn read_frame(&mut self, builder: &mut BatchBuilder, defects: &mut Defects) -> Result<Option<u64>> {
         let Self { decoder, position, overflow, options, .. } = self;
-        let Some(Frame { end, entry, payload }) = self.reader.read_frame()? else { return Ok(None) };
+        let Some(SpoolFrame { end, entry, payload }) = self.reader.read_frame()? else { return Ok(None) };
         let is_new = position.advance_to(end);
         let defects = if is_new { defects } else { &mut Defects::default() };
         let output = &mut CollectorOutput { records: &mut discard_record, defects, source: &"spool" };
         if is_new {
             if decoder.handover.is_none() && self.next_handover.is_none()
-                || matches!(entry, Some(Entry::Stopped)) && end.segment.run_id == self.intake.run_id
+                || matches!(entry, Some(SpoolEntry::Stopped)) && end.segment.run_id == self.intake.run_id
             {
                 position.split_frames.drain(..).for_each(|split| report_lost_records(&split, output));
             }
@@ -256,7 +256,7 @@ impl SpoolCursor {
         if let Some((_, handover)) = position.handover.as_ref().filter(|(offset, _)| *offset == end) {
             decoder.handover = Some(handover.clone().continue_after(decoder.handover.take()));
         }
-        let is_shared = (!is_new || decoder.handover.is_some()) && matches!(entry, Some(Entry::Message { .. }));
+        let is_shared = (!is_new || decoder.handover.is_some()) && matches!(entry, Some(SpoolEntry::Message { .. }));
         let is_this_frame =
             |split: &SplitFrame| split.end == end || is_shared && split.payload_hash == xxh3_64(payload);
         let split_index = position.split_frames.iter().position(is_this_frame);
@@ -300,13 +300,13 @@ impl SpoolCursor {
     }
 
     /// Decodes, without output, the input that arrived before `end_ms`. Returns the segment that it has reached.
-    pub fn discard_input(&mut self, end_ms: u64) -> Result<SegmentId> {
+    pub fn discard_input(&mut self, end_ms: u64) -> Result<SpoolSegmentId> {
         self.decoder.handover = Some(Handover::for_standby().continue_after(self.decoder.handover.take()));
         for _ in 0..MAX_DISCARDED_FRAME_COUNT {
             if self.decoder.drained_ms >= end_ms {
                 break;
             }
-            if let Some(Frame { entry, payload, .. }) = self.reader.read_frame()? {
+            if let Some(SpoolFrame { entry, payload, .. }) = self.reader.read_frame()? {
                 let (defects, progress) = (&mut Defects::default(), &mut ExportProgress::default());
                 let output = EntryOutput { records: &mut discard_record, defects, progress, is_split: false };
                 self.decoder.decode_entry(entry, payload, &self.options, output)?;
@@ -371,7 +371,7 @@ impl SpoolCursor {
                 directory.delete_snapshot(next_segment, link)?;
             }
         }
-        self.reader = SegmentReader::open(directory, next_segment)?;
+        self.reader = SpoolSegmentReader::open(directory, next_segment)?;
         Ok(true)
     }
 }
@@ -409,7 +409,7 @@ impl SpoolCursor {
     pub fn split_decoder(&mut self) -> Result<(Self, LinkFilter)> {
         let options = LiveOptions { decode: <_>::default(), ..self.options.clone() };
         let (position, decoder) = (SpoolPosition::decode(&self.position.encode())?, SpoolDecoder::new(&options));
-        let reader = SegmentReader::open(&self.intake.directory, self.reader.end.segment)?;
+        let reader = SpoolSegmentReader::open(&self.intake.directory, self.reader.end.segment)?;
         let filter = std::mem::replace(&mut self.decoder.filter, LinkFilter::new(&options.decode));
         let shared = Self {
             intake: self.intake.clone(),
@@ -428,7 +428,7 @@ impl SpoolCursor {
 
     /// Returns false if the reader has no frame.
     pub fn decode_shared_frame(&mut self, records: &mut dyn RecordOutput, defects: &mut Defects) -> Result<bool> {
-        let Some(Frame { end, entry, payload }) = self.reader.read_frame()? else { return Ok(false) };
+        let Some(SpoolFrame { end, entry, payload }) = self.reader.read_frame()? else { return Ok(false) };
         self.position.advance_to(end);
         let output = EntryOutput { records, defects, progress: &mut self.position.progress, is_split: false };
         self.watermark_ms = self.watermark_ms.max(self.decoder.decode_entry(entry, payload, &self.options, output)?);

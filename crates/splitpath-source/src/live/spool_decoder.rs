@@ -1,7 +1,7 @@
 //! Turns the spool's entries into the records of one link. Its output is a function of its snapshot and the entries.
 
 use super::LiveOptions;
-use super::spool_entry::{Entry, RunSettings};
+use super::spool_entry::{RunSettings, SpoolEntry};
 use crate::defects::CollectorOutput;
 use crate::link_decoder::{LinkFilter, LinkOutput};
 use crate::trace::TraceDecoder;
@@ -89,14 +89,14 @@ impl SpoolDecoder {
     /// Returns the watermark that holds after `entry`, or 0 if it states none. `entry` is `None` for damaged bytes.
     pub fn decode_entry(
         &mut self,
-        entry: Option<Entry>,
+        entry: Option<SpoolEntry>,
         payload: &[u8],
         options: &LiveOptions,
         EntryOutput { records, defects, progress, is_split }: EntryOutput,
     ) -> Result<u64> {
         let Self { collector, filter, handover, drained_ms } = self;
-        let entry = entry.map(Entry::into_current_format);
-        if let Some(Entry::Start(RunSettings { mappings, started_ms, .. })) = &entry {
+        let entry = entry.map(SpoolEntry::into_current_format);
+        if let Some(SpoolEntry::Start(RunSettings { mappings, started_ms, .. })) = &entry {
             filter.options.set_mappings(mappings.clone());
             *drained_ms = *started_ms;
         }
@@ -106,7 +106,8 @@ impl SpoolDecoder {
             if has_input { (defects, progress) } else { (&mut Defects::default(), &mut ExportProgress::default()) };
         // Where another process has saved its own copy of the input, only new messages can show a loss.
         let is_in_overlap = handover.as_ref().is_some_and(|handover| handover.covers_arrival_time(*drained_ms));
-        let is_local_loss = matches!(entry, None | Some(Entry::Defects(_) | Entry::Start(_) | Entry::Stopped));
+        let is_local_loss =
+            matches!(entry, None | Some(SpoolEntry::Defects(_) | SpoolEntry::Start(_) | SpoolEntry::Stopped));
         let defects = if is_in_overlap && is_local_loss { &mut Defects::default() } else { defects };
         let records = &mut LinkOutput { filter, records };
         let output = &mut CollectorOutput { records, defects, source: &"spool" };
@@ -116,12 +117,12 @@ impl SpoolDecoder {
                 let cause = format!("{} bytes are damaged", payload.len());
                 output.report_defect(&Defect::from_undecodable(&cause, payload));
             }
-            Some(Entry::Start(settings)) => {
+            Some(SpoolEntry::Start(settings)) => {
                 progress.add_start(settings.started_ms, collector);
                 collector.close_interrupted_streams(output);
                 collector.settings = settings.collector;
             }
-            Some(Entry::Message { exporter, received_ms }) => {
+            Some(SpoolEntry::Message { exporter, received_ms }) => {
                 let output = &mut CollectorOutput { records, defects, source: &exporter };
                 let message = (exporter, payload, received_ms);
                 if handover
@@ -132,30 +133,32 @@ impl SpoolDecoder {
                     progress.add_message(exporter, payload, received_ms);
                 }
             }
-            Some(Entry::Closed(exporter)) => {
+            Some(SpoolEntry::Closed(exporter)) => {
                 progress.close_exporter(exporter, collector);
                 collector.close_exporter(exporter, output);
             }
-            Some(Entry::Records) => decode_trace(payload, records)?,
-            Some(Entry::ObservedRecords(observations)) => decode_observed_trace(payload, &observations, records)?,
-            Some(Entry::Defects(quality)) => output.defects.quality += quality,
-            Some(Entry::Drained(time_ms)) => {
+            Some(SpoolEntry::Records) => decode_trace(payload, records)?,
+            Some(SpoolEntry::ObservedRecords(observations)) => decode_observed_trace(payload, &observations, records)?,
+            Some(SpoolEntry::Defects(quality)) => output.defects.quality += quality,
+            Some(SpoolEntry::Drained(time_ms)) => {
                 *drained_ms = time_ms;
                 handover.take_if(|handover| !handover.advance_to(collector, progress, time_ms, output));
                 let decoded_until_ms = collector.expire_pending_sets(time_ms, output);
                 watermark_ms = progress.advance_to(time_ms, options.compute_watermark_ms(decoded_until_ms), output);
             }
-            Some(Entry::DatedDefects(qualities)) => output.defects.dated_quality.extend(qualities),
-            Some(Entry::Stopped) => {
+            Some(SpoolEntry::DatedDefects(qualities)) => output.defects.dated_quality.extend(qualities),
+            Some(SpoolEntry::Stopped) => {
                 collector.report_open_gaps(output);
                 progress.report_listening_gaps(output);
             }
-            Some(Entry::End(final_watermark_ms)) => {
+            Some(SpoolEntry::End(final_watermark_ms)) => {
                 collector.expire_pending_sets(u64::MAX, output);
                 watermark_ms = final_watermark_ms;
             }
-            Some(Entry::Group { .. } | Entry::Padding) => {}
-            Some(Entry::StartV1(_) | Entry::DefectsV1(_)) => unreachable!("into_current_format replaces these"),
+            Some(SpoolEntry::Group { .. } | SpoolEntry::Padding) => {}
+            Some(SpoolEntry::StartV1(_) | SpoolEntry::DefectsV1(_)) => {
+                unreachable!("into_current_format replaces these")
+            }
         }
         Ok(if has_input { watermark_ms } else { 0 })
     }

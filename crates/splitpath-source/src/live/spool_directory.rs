@@ -16,13 +16,13 @@ const FORMAT_VERSION: u32 = 2;
 
 /// Each start of the tap is a run with its own segments, so that a restored disk never reuses a position.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(super) struct SegmentId {
+pub(super) struct SpoolSegmentId {
     /// Increases with the run's start time, and exceeds the id of every earlier run of the spool.
     pub run_id: u64,
     pub index: u32,
 }
 
-impl SegmentId {
+impl SpoolSegmentId {
     fn format_file_name(self, extension: &str) -> String {
         format!("{}-{:08}.{extension}", self.run_id, self.index)
     }
@@ -85,21 +85,21 @@ impl SpoolDirectory {
         let _ = self.lock.as_ref().map(std::fs::File::unlock);
     }
 
-    pub fn get_segment_path(&self, segment: SegmentId) -> PathBuf {
+    pub fn get_segment_path(&self, segment: SpoolSegmentId) -> PathBuf {
         self.path.join(segment.format_file_name("spool"))
     }
 
     /// `link` is `None` for the link that has the tap's name.
-    pub fn get_snapshot_path(&self, segment: SegmentId, link: Option<&str>) -> PathBuf {
+    pub fn get_snapshot_path(&self, segment: SpoolSegmentId, link: Option<&str>) -> PathBuf {
         let link_part = link.map(|name| format!("{:016x}.", xxh3_64(name.as_bytes()))).unwrap_or_default();
         self.path.join(segment.format_file_name(&format!("{link_part}state")))
     }
 
     /// Returns the length of each segment. Syncs them, because the previous process may have been killed before it did.
-    pub fn recover_segments(&self) -> io::Result<BTreeMap<SegmentId, u64>> {
+    pub fn recover_segments(&self) -> io::Result<BTreeMap<SpoolSegmentId, u64>> {
         let parse_name = |name: String| {
             let (run_id, index) = name.strip_suffix(".spool")?.split_once('-')?;
-            Some(SegmentId { run_id: run_id.parse().ok()?, index: index.parse().ok()? })
+            Some(SpoolSegmentId { run_id: run_id.parse().ok()?, index: index.parse().ok()? })
         };
         let mut lengths = BTreeMap::new();
         for segment in self.disk.list_directory(&self.path)?.into_iter().filter_map(parse_name) {
@@ -112,7 +112,7 @@ impl SpoolDirectory {
     }
 
     /// Writes and syncs `frames`. After a failure, the same call rewrites them, which makes a new sync meaningful.
-    pub fn write_frames(&self, segment: SegmentId, offset: u64, frames: &Bytes) -> io::Result<()> {
+    pub fn write_frames(&self, segment: SpoolSegmentId, offset: u64, frames: &Bytes) -> io::Result<()> {
         let file = self.disk.open_file(&self.get_segment_path(segment), OpenMode::Create)?;
         if (offset | frames.len() as u64).is_multiple_of(DIRECT_IO_ALIGNMENT) {
             file.write_direct_at(offset, std::slice::from_ref(frames))?;
@@ -124,7 +124,7 @@ impl SpoolDirectory {
     }
 
     /// Deletes the segment's snapshots first, and durably, so that no reader starts before a missing segment.
-    pub fn delete_segment(&self, segment: SegmentId) -> io::Result<()> {
+    pub fn delete_segment(&self, segment: SpoolSegmentId) -> io::Result<()> {
         let [prefix, segment_name] = ["", "spool"].map(|extension| segment.format_file_name(extension));
         for name in self.disk.list_directory(&self.path)? {
             if name.starts_with(&prefix) && name != segment_name {
@@ -135,7 +135,7 @@ impl SpoolDirectory {
         ignore_not_found(self.disk.remove_file(&self.get_segment_path(segment)))
     }
 
-    pub fn delete_snapshot(&self, segment: SegmentId, link: Option<&str>) -> io::Result<()> {
+    pub fn delete_snapshot(&self, segment: SpoolSegmentId, link: Option<&str>) -> io::Result<()> {
         let result = self.disk.remove_file(&self.get_snapshot_path(segment, link));
         ignore_not_found(result.and_then(|()| self.disk.sync_directory(&self.path)))
     }
@@ -143,9 +143,9 @@ impl SpoolDirectory {
     /// Returns the first of `segments` at which `link` has a snapshot.
     pub fn find_snapshot(
         &self,
-        segments: impl IntoIterator<Item = SegmentId>,
+        segments: impl IntoIterator<Item = SpoolSegmentId>,
         link: Option<&str>,
-    ) -> io::Result<Option<SegmentId>> {
+    ) -> io::Result<Option<SpoolSegmentId>> {
         for segment in segments {
             match self.disk.open_file(&self.get_snapshot_path(segment, link), OpenMode::Existing) {
                 Ok(_) => return Ok(Some(segment)),
@@ -155,13 +155,13 @@ impl SpoolDirectory {
         Ok(None)
     }
 
-    pub fn write_snapshot(&self, segment: SegmentId, link: Option<&str>, mut content: Vec<u8>) -> io::Result<()> {
+    pub fn write_snapshot(&self, segment: SpoolSegmentId, link: Option<&str>, mut content: Vec<u8>) -> io::Result<()> {
         content.extend(compute_checksum(segment.run_id, &content));
         self.disk.replace_file(&self.get_snapshot_path(segment, link), &content)
     }
 
     /// Returns `None` if the file is damaged.
-    pub fn read_snapshot(&self, segment: SegmentId, link: Option<&str>) -> io::Result<Option<Vec<u8>>> {
+    pub fn read_snapshot(&self, segment: SpoolSegmentId, link: Option<&str>) -> io::Result<Option<Vec<u8>>> {
         let mut content = self.disk.read_file(&self.get_snapshot_path(segment, link))?;
         let checksum = content.split_off(content.len().saturating_sub(4));
         Ok((checksum == compute_checksum(segment.run_id, &content)).then_some(content))

@@ -22,7 +22,7 @@ pub(super) struct RunSettings {
 
 /// A variant's index is stored, so new ones go last.
 #[derive(Serialize, Deserialize)]
-pub(super) enum Entry {
+pub(super) enum SpoolEntry {
     /// `Start` in format 1.
     #[serde(skip_serializing)]
     StartV1(CollectorSettingsV1),
@@ -57,7 +57,7 @@ pub(super) enum Entry {
     Padding,
 }
 
-impl Entry {
+impl SpoolEntry {
     pub fn into_current_format(self) -> Self {
         match self {
             Self::StartV1(old) => {
@@ -69,7 +69,7 @@ impl Entry {
     }
 }
 
-pub(super) fn append_frame(output: &mut Vec<u8>, run_id: u64, entry: &Entry, payload: &[u8]) {
+pub(super) fn append_frame(output: &mut Vec<u8>, run_id: u64, entry: &SpoolEntry, payload: &[u8]) {
     output.extend_from_slice(FRAME_MARKER);
     framing::append_frame(output, run_id as u32, |content| {
         postcard::to_extend(entry, content).expect("an entry is serializable");
@@ -84,7 +84,7 @@ pub(super) fn get_frame_length(input: &[u8]) -> usize {
 }
 
 /// Returns the entry and the payload of the frame at the front of `input`, unless it is damaged or incomplete.
-pub(super) fn parse_frame(input: &[u8], run_id: u64) -> Option<(Entry, &[u8])> {
+pub(super) fn parse_frame(input: &[u8], run_id: u64) -> Option<(SpoolEntry, &[u8])> {
     let (content, _) = framing::split_frame(input.strip_prefix(FRAME_MARKER)?, run_id as u32)?;
     postcard::take_from_bytes(content).ok()
 }

@@ -1,6 +1,6 @@
 //! How much of each run's spool is saved. The cluster keeps this, so it stays right if the spool is old or empty.
 
-use super::spool_directory::SegmentId;
+use super::spool_directory::SpoolSegmentId;
 use crate::position_encoding::{decode_position, encode_position};
 use anyhow::Result;
 use bytes::Bytes;
@@ -18,7 +18,7 @@ const MAX_DELETED_RUN_COUNT: usize = 8;
 /// The end of a frame.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct SpoolOffset {
-    pub segment: SegmentId,
+    pub segment: SpoolSegmentId,
     pub offset: u64,
 }
 
@@ -72,7 +72,7 @@ impl SpoolPosition {
     }
 
     /// Returns whether the last frame that was read is missing from the spool with `segments`.
-    pub fn is_from_other_spool(&self, segments: &BTreeMap<SegmentId, u64>) -> bool {
+    pub fn is_from_other_spool(&self, segments: &BTreeMap<SpoolSegmentId, u64>) -> bool {
         self.get_last_offset().is_some_and(|end| segments.get(&end.segment) < Some(&end.offset))
     }
 
@@ -86,12 +86,12 @@ impl SpoolPosition {
     }
 
     /// Returns whether the first `offset` bytes of `segment` were read.
-    pub fn covers_segment(&self, segment: SegmentId, offset: u64) -> bool {
+    pub fn covers_segment(&self, segment: SpoolSegmentId, offset: u64) -> bool {
         self.find_run(segment.run_id).is_some_and(|index| SpoolOffset { segment, offset } <= self.run_ends[index])
     }
 
     /// Returns the time before which the unread input of the spool with `segments` reached no spool that was read since.
-    pub fn get_exclusive_end_ms(&self, segments: &BTreeMap<SegmentId, u64>) -> u64 {
+    pub fn get_exclusive_end_ms(&self, segments: &BTreeMap<SpoolSegmentId, u64>) -> u64 {
         let last_index = segments.keys().filter_map(|segment| self.find_run(segment.run_id)).max();
         let later_ends = &self.run_ends[last_index.unwrap_or(self.run_ends.len())..];
         later_ends
@@ -112,7 +112,7 @@ impl SpoolPosition {
     }
 
     /// Bounds the position's size, given the spool's `segments`.
-    pub fn remove_old_runs(&mut self, segments: &BTreeMap<SegmentId, u64>) {
+    pub fn remove_old_runs(&mut self, segments: &BTreeMap<SpoolSegmentId, u64>) {
         let is_deleted = |end: &SpoolOffset| segments.keys().all(|segment| segment.run_id != end.segment.run_id);
         let old_count = self.run_ends.len().saturating_sub(MAX_DELETED_RUN_COUNT);
         let removed = self.run_ends.extract_if(..old_count, |end| is_deleted(end));

@@ -1,7 +1,7 @@
 //! Reads the frames of one segment.
 
-use super::spool_directory::{SegmentId, SpoolDirectory};
-use super::spool_entry::{Entry, FRAME_MARKER, get_frame_length, parse_frame};
+use super::spool_directory::{SpoolDirectory, SpoolSegmentId};
+use super::spool_entry::{FRAME_MARKER, SpoolEntry, get_frame_length, parse_frame};
 use super::spool_position::SpoolOffset;
 use bytes::Bytes;
 use splitpath_runtime::{File, OpenMode};
@@ -10,14 +10,14 @@ use std::sync::Arc;
 
 const READ_BYTES: usize = 256 << 10;
 
-pub(super) struct Frame<'a> {
+pub(super) struct SpoolFrame<'a> {
     pub end: SpoolOffset,
     /// `None` for damaged bytes.
-    pub entry: Option<Entry>,
+    pub entry: Option<SpoolEntry>,
     pub payload: &'a [u8],
 }
 
-pub(super) struct SegmentReader {
+pub(super) struct SpoolSegmentReader {
     /// The end of the last frame read.
     pub end: SpoolOffset,
     /// The number of bytes that may be read, which always ends at a frame boundary unless the segment is damaged.
@@ -27,8 +27,8 @@ pub(super) struct SegmentReader {
     consumed_length: usize,
 }
 
-impl SegmentReader {
-    pub fn open(directory: &SpoolDirectory, segment: SegmentId) -> io::Result<Self> {
+impl SpoolSegmentReader {
+    pub fn open(directory: &SpoolDirectory, segment: SpoolSegmentId) -> io::Result<Self> {
         let file = directory.disk.open_file(&directory.get_segment_path(segment), OpenMode::Existing)?;
         Ok(Self {
             end: SpoolOffset { segment, offset: 0 },
@@ -46,7 +46,7 @@ impl SegmentReader {
     }
 
     /// Returns `None` at `synced_length`. Damage extends to the next marker, so the frames after it are still read.
-    pub fn read_frame(&mut self) -> io::Result<Option<Frame<'_>>> {
+    pub fn read_frame(&mut self) -> io::Result<Option<SpoolFrame<'_>>> {
         while self.buffer.len() - self.consumed_length < get_frame_length(&self.buffer[self.consumed_length..])
             && self.extend_buffer()?
         {}
@@ -60,7 +60,7 @@ impl SegmentReader {
         };
         self.consumed_length += length;
         self.end.offset += length as u64;
-        Ok(Some(Frame {
+        Ok(Some(SpoolFrame {
             end: self.end,
             entry,
             payload: &self.buffer[self.consumed_length - payload_length..self.consumed_length],

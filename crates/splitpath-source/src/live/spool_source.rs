@@ -4,7 +4,7 @@ use super::intake::{Intake, IntakeHandle};
 use super::intake_threads::{LiveInputs, start_threads};
 use super::link_group::{GroupMembership, LinkGroup};
 use super::spool_cursor::SpoolCursor;
-use super::spool_directory::{SegmentId, SpoolDirectory};
+use super::spool_directory::{SpoolDirectory, SpoolSegmentId};
 use super::spool_position::SpoolPosition;
 use super::spool_writer::SpoolWriter;
 use super::{LiveOptions, udp_receiver};
@@ -28,7 +28,7 @@ const MISSING_EXPORTER_TIMEOUT_MS: u64 = 30_000;
 struct SharedSpool {
     intake: Arc<Intake>,
     /// The oldest segment that each link needs, by `LiveOptions::get_extra_link_name`.
-    needed_segments: Mutex<BTreeMap<Option<String>, SegmentId>>,
+    needed_segments: Mutex<BTreeMap<Option<String>, SpoolSegmentId>>,
     group: Arc<Mutex<LinkGroup>>,
 }
 
@@ -52,7 +52,7 @@ pub struct SpoolSource {
     /// The intake's latest overrun when saving resumed.
     known_overrun_ms: u64,
     /// The last segment that was saved at `resume_from`, until any segment is released.
-    resumed_segment: Option<SegmentId>,
+    resumed_segment: Option<SpoolSegmentId>,
 }
 
 impl SpoolSource {
@@ -85,7 +85,7 @@ impl SpoolSource {
     ) -> Result<(Self, SpoolWriter)> {
         let intake = Arc::new(Intake::new(options.clone(), directory, host)?);
         let links = options.decode.link.split_by_link().into_iter();
-        let needed_segments = links.map(|link| (link.extra_link_name().map(str::to_owned), SegmentId::default()));
+        let needed_segments = links.map(|link| (link.extra_link_name().map(str::to_owned), SpoolSegmentId::default()));
         let spool = SharedSpool {
             intake: intake.clone(),
             needed_segments: Mutex::new(needed_segments.collect()),
@@ -129,7 +129,7 @@ impl SpoolSource {
     fn open_cursor(&self, position: SpoolPosition) -> Result<SpoolCursor> {
         // The lock keeps the other links from deleting the segment at which the cursor starts.
         let mut needed_segments = self.spool.needed_segments.lock();
-        needed_segments.insert(self.options.get_extra_link_name().map(str::to_owned), SegmentId::default());
+        needed_segments.insert(self.options.get_extra_link_name().map(str::to_owned), SpoolSegmentId::default());
         SpoolCursor::open(self.spool.intake.clone(), self.options.clone(), position)
     }
 
@@ -165,17 +165,17 @@ impl SpoolSource {
         Ok(())
     }
 
-    fn find_last_saved_segment(&self, position: &[u8]) -> Result<Option<SegmentId>> {
+    fn find_last_saved_segment(&self, position: &[u8]) -> Result<Option<SpoolSegmentId>> {
         // After a takeover, the position ends in the other spool until this one gets input, which a full one cannot.
         let (position, segments) = (SpoolPosition::decode(position)?, self.spool.intake.list_segments());
         Ok(segments.into_keys().rfind(|&segment| position.covers_segment(segment, 1)))
     }
 
     /// Deletes the segments that no link needs, given that this link needs no entry before `last_segment`.
-    fn release_segments(&mut self, last_segment: SegmentId) -> Result<()> {
+    fn release_segments(&mut self, last_segment: SpoolSegmentId) -> Result<()> {
         let (Intake { directory, synced, .. }, link) = (&*self.spool.intake, self.options.get_extra_link_name());
         let mut needed_segments = self.spool.needed_segments.lock();
-        let mut segments: Vec<SegmentId> = synced.lock().segment_lengths.keys().copied().collect();
+        let mut segments: Vec<SpoolSegmentId> = synced.lock().segment_lengths.keys().copied().collect();
         segments.truncate(segments.binary_search(&last_segment).map_or(0, |index| index + 1));
         let Some(needed) = directory.find_snapshot(segments.iter().rev().copied(), link)? else {
             return Ok(());

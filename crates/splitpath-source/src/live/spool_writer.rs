@@ -2,8 +2,8 @@
 
 use super::clock::LiveClock;
 use super::intake::{FrameGroup, Intake};
-use super::spool_directory::SegmentId;
-use super::spool_entry::{Entry, RunSettings, append_frame};
+use super::spool_directory::SpoolSegmentId;
+use super::spool_entry::{RunSettings, SpoolEntry, append_frame};
 use super::spool_position::SpoolOffset;
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
@@ -23,7 +23,7 @@ const RECENT_GROUP_COUNT: usize = 2;
 pub struct SpoolWriter {
     pub(super) intake: Arc<Intake>,
     clock: LiveClock,
-    segment: SegmentId,
+    segment: SpoolSegmentId,
     length: u64,
     /// What belongs at `length`. A failed write may have left a part of it there, so it must not move or change.
     unsynced_frames: Bytes,
@@ -36,8 +36,8 @@ impl SpoolWriter {
     pub(super) fn begin_run(intake: Arc<Intake>) -> Result<Self> {
         let Intake { options, clock, run_id, started_ms, .. } = &*intake;
         let (collector, mappings) = (options.to_collector_settings(), options.decode.link.mappings().to_vec());
-        let entry = Entry::Start(RunSettings { collector, mappings, started_ms: *started_ms });
-        let (clock, segment, mut frame) = (*clock, SegmentId { run_id: *run_id, index: 0 }, Vec::new());
+        let entry = SpoolEntry::Start(RunSettings { collector, mappings, started_ms: *started_ms });
+        let (clock, segment, mut frame) = (*clock, SpoolSegmentId { run_id: *run_id, index: 0 }, Vec::new());
         append_frame(&mut frame, *run_id, &entry, &[]);
         let mut writer = Self {
             intake,
@@ -54,19 +54,19 @@ impl SpoolWriter {
 
     /// Buffers one IPFIX or NetFlow message that arrives now.
     pub fn append_message(&self, exporter: Exporter, message: &[u8]) {
-        self.intake.append_entry(&Entry::Message { exporter, received_ms: self.clock.get_time_ms() }, message);
+        self.intake.append_entry(&SpoolEntry::Message { exporter, received_ms: self.clock.get_time_ms() }, message);
     }
 
     /// Buffers the records of a whole binary trace.
     pub fn append_trace(&self, trace: &[u8]) {
-        self.intake.append_entry(&Entry::Records, trace);
+        self.intake.append_entry(&SpoolEntry::Records, trace);
     }
 
     /// States that all input that arrived before `drained_ms` is buffered, which advances the watermark.
     pub fn append_drained_time(&mut self, drained_ms: u64) {
         let (intake, mut quality) = (&self.intake, SourceQuality::default());
         if self.clock.check_agreement(intake.host.get_wall_time_ms(), &mut quality) {
-            intake.append_entry(&Entry::Drained(drained_ms), &[]);
+            intake.append_entry(&SpoolEntry::Drained(drained_ms), &[]);
             if Some(intake.options.compute_watermark_ms(drained_ms)) == intake.options.until_ms {
                 self.has_reached_until = true;
                 intake.request_stop();
@@ -78,8 +78,8 @@ impl SpoolWriter {
     /// Syncs the buffer. Returns false while the spool is full. After an error, the next call repeats the write.
     pub fn sync_group(&mut self) -> Result<bool> {
         self.sync_frames()?;
-        let byte_count = self.intake.buffer.lock().group.get_byte_count();
-        if byte_count == 0 {
+        let size_bytes = self.intake.buffer.lock().group.get_size_bytes();
+        if size_bytes == 0 {
             return Ok(true);
         }
         let space = self.check_space();
@@ -92,7 +92,7 @@ impl SpoolWriter {
                 FrameGroup::with_capacity(0)
             }
             Ok(()) => {
-                let next_group = FrameGroup::with_capacity(byte_count + byte_count / 2);
+                let next_group = FrameGroup::with_capacity(size_bytes + size_bytes / 2);
                 let mut buffer = self.intake.buffer.lock();
                 self.intake.buffer_changed.notify_all();
                 self.frame_count = buffer.frame_count;
@@ -112,10 +112,10 @@ impl SpoolWriter {
         let is_complete = self.has_reached_until || !self.intake.is_stopping();
         let until_ms = self.intake.options.until_ms.filter(|_| is_complete);
         if until_ms.is_some() || !self.intake.options.is_standby {
-            self.intake.append_entry(&Entry::Stopped, &[]);
+            self.intake.append_entry(&SpoolEntry::Stopped, &[]);
         }
         if let Some(until_ms) = until_ms {
-            self.intake.append_entry(&Entry::End(until_ms), &[]);
+            self.intake.append_entry(&SpoolEntry::End(until_ms), &[]);
         }
         self.intake.request_stop();
         let result = self

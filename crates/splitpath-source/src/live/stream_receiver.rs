@@ -2,9 +2,9 @@
 
 use super::intake::Intake;
 use super::receiver::{Readiness, Receiver};
-use super::spool_entry::Entry;
+use super::spool_entry::SpoolEntry;
 use crate::detection::create_format_decoder;
-use crate::record_file::HEAD_BYTES;
+use crate::record_file::LEADING_BYTES;
 use crate::{Decoder, Defects, InvalidRecord, MAX_UNIT_BYTES, TraceWriter};
 use anyhow::{Context, Result, ensure};
 use rustix::net::sockopt::{
@@ -53,10 +53,10 @@ fn receive_connection(
     set_tcp_keepidle(&connection, KEEPALIVE_IDLE_TIME)?;
     // A fixed size ends the kernel's own tuning, so it is set only if the kernel grants all of it.
     let max_buffer_bytes = std::fs::read_to_string("/proc/sys/net/core/rmem_max").unwrap_or_default();
-    if max_buffer_bytes.trim().parse().is_ok_and(|byte_count: usize| byte_count >= TCP_BUFFER_BYTES) {
+    if max_buffer_bytes.trim().parse().is_ok_and(|size_bytes: usize| size_bytes >= TCP_BUFFER_BYTES) {
         set_socket_recv_buffer_size(&connection, TCP_BUFFER_BYTES)?;
     }
-    if let Err(error) = Stream::new(receiver, connection, Exporter::Tcp(peer)).spool_messages() {
+    if let Err(error) = InputStream::new(receiver, connection, Exporter::Tcp(peer)).spool_messages() {
         tracing::warn!("closed an exporter's connection: {error:#}");
     }
     Ok(())
@@ -65,9 +65,13 @@ fn receive_connection(
 pub(super) fn receive_local_stream(receiver: &Receiver, input: File) -> Result<()> {
     // This fails unless the input is a pipe, and then only shortens the pauses.
     _ = fcntl_setpipe_size(&input, PIPE_BUFFER_BYTES);
-    let mut stream = Stream::new(receiver, input, Exporter::Local);
-    let has_head = |head: &[u8]| is_ipfix(head) || head.len() >= HEAD_BYTES || head.trim_ascii_start().contains(&b'\n');
-    while !has_head(&stream.unread) && stream.read_more()? {}
+    let mut stream = InputStream::new(receiver, input, Exporter::Local);
+    let has_leading_bytes = |leading_bytes: &[u8]| {
+        is_ipfix(leading_bytes)
+            || leading_bytes.len() >= LEADING_BYTES
+            || leading_bytes.trim_ascii_start().contains(&b'\n')
+    };
+    while !has_leading_bytes(&stream.unread) && stream.read_more()? {}
     ensure!(
         !matches!(stream.unread[..], [0x1f, 0x8b, ..] | [0x28, 0xb5, 0x2f, 0xfd, ..] | [0xfe | 0xff, 0xfe | 0xff, ..]),
         "standard input is compressed or UTF-16; pipe it through zcat, zstdcat or iconv"
@@ -75,7 +79,7 @@ pub(super) fn receive_local_stream(receiver: &Receiver, input: File) -> Result<(
     if is_ipfix(&stream.unread) { stream.spool_messages() } else { stream.spool_records() }.context("standard input")
 }
 
-struct Stream<'a, R> {
+struct InputStream<'a, R> {
     receiver: &'a Receiver,
     input: R,
     exporter: Exporter,
@@ -86,7 +90,7 @@ struct Stream<'a, R> {
     is_at_end: bool,
 }
 
-impl<'a, R: AsFd> Stream<'a, R> {
+impl<'a, R: AsFd> InputStream<'a, R> {
     fn new(receiver: &'a Receiver, input: R, exporter: Exporter) -> Self {
         Self { receiver, input, exporter, drained_ms: None, unread: Vec::new(), is_at_end: false }
     }
@@ -120,7 +124,7 @@ impl<'a, R: AsFd> Stream<'a, R> {
         let mut spool_until_end = || loop {
             let (received_ms, mut rest) = (intake.clock.get_time_ms(), &self.unread[..]);
             while let Ok(Some(frame)) = read_ipfix_frame(rest) {
-                intake.append_entry(&Entry::Message { exporter, received_ms }, frame.message);
+                intake.append_entry(&SpoolEntry::Message { exporter, received_ms }, frame.message);
                 rest = &rest[frame.message.len()..];
             }
             self.unread.drain(..self.unread.len() - rest.len());
@@ -133,7 +137,7 @@ impl<'a, R: AsFd> Stream<'a, R> {
         self.reject_unread(result.as_ref().err());
         // After a stop, the next run finds the stream open and reports the interruption.
         if self.is_at_end || result.is_err() {
-            intake.append_entry(&Entry::Closed(exporter), &[]);
+            intake.append_entry(&SpoolEntry::Closed(exporter), &[]);
         }
         result
     }
@@ -213,12 +217,13 @@ fn spool_units(intake: &Intake, decoder: &mut dyn Decoder, input: &[u8], is_last
     let TraceOutput { writer, record_count, observations } = output;
     if record_count > 0 {
         intake.options.decode.link.check_fields(&observations.first().copied().unwrap_or_default())?;
-        let entry = if observations.is_empty() { Entry::Records } else { Entry::ObservedRecords(observations) };
+        let entry =
+            if observations.is_empty() { SpoolEntry::Records } else { SpoolEntry::ObservedRecords(observations) };
         intake.append_entry(&entry, &writer.finish()?);
     }
     for mut defects in [defects, decoder.take_defects()] {
         if !defects.dated_quality.is_empty() {
-            intake.append_entry(&Entry::DatedDefects(std::mem::take(&mut defects.dated_quality)), &[]);
+            intake.append_entry(&SpoolEntry::DatedDefects(std::mem::take(&mut defects.dated_quality)), &[]);
         }
         intake.append_defects(intake.reject_file.record_defects(defects));
     }

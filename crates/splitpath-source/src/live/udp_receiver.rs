@@ -1,7 +1,7 @@
 //! Spools the datagrams of one socket, and counts those that were dropped.
 
 use super::receiver::{Readiness, Receiver};
-use super::spool_entry::Entry;
+use super::spool_entry::SpoolEntry;
 use anyhow::{Context, Result};
 use rustix::net::sockopt::{set_socket_recv_buffer_size, socket_recv_buffer_size};
 use splitpath_netflow::Exporter;
@@ -41,7 +41,7 @@ pub(super) fn receive_datagrams(receiver: &Receiver, (socket, is_inherited): (Ud
             match socket.recv_from(&mut datagram) {
                 Ok((length, sender)) if receiver.set.is_allowed(sender) => {
                     intake.append_entry(
-                        &Entry::Message { exporter: Exporter::Udp(sender), received_ms },
+                        &SpoolEntry::Message { exporter: Exporter::Udp(sender), received_ms },
                         &datagram[..length],
                     );
                 }

@@ -1,11 +1,11 @@
 //! IPv4 and IPv6 addresses.
 
-use super::field::{Field, build_low_mask, match_byte, match_range};
+use super::field::{TextField, build_low_mask, match_byte, match_range};
 use splitpath_record::Address;
 use std::net::IpAddr;
 
 #[inline(always)]
-pub(super) fn parse_address(field: Field) -> Option<Address> {
+pub(super) fn parse_address(field: TextField) -> Option<Address> {
     match parse_ipv4(field).or_else(|| parse_ipv6(field)) {
         Some(bits) => Some(Address(bits.to_be_bytes())),
         None => parse_general_address(field),
@@ -13,7 +13,7 @@ pub(super) fn parse_address(field: Field) -> Option<Address> {
 }
 
 #[cold]
-fn parse_general_address(field: Field) -> Option<Address> {
+fn parse_general_address(field: TextField) -> Option<Address> {
     Some(str::from_utf8(field.trim_whitespace()).ok()?.parse::<IpAddr>().ok()?.into())
 }
 
@@ -26,7 +26,7 @@ fn load_group(window: &[u8; 64], offset: usize, length: usize) -> Option<u32> {
 
 /// The fast path for dotted decimal. Returns the IPv4-mapped address.
 #[inline(always)]
-fn parse_ipv4(field: Field) -> Option<u128> {
+fn parse_ipv4(field: TextField) -> Option<u128> {
     /// The smallest octet of each length, which excludes leading zeros.
     const MIN_OCTETS: [u32; 5] = [0, 0, 10, 100, 256];
     let (window, text) = (field.load_window::<64>()?, field.load_window::<16>()?);
@@ -52,7 +52,7 @@ fn parse_ipv4(field: Field) -> Option<u128> {
 
 /// The fast path for hexadecimal groups, with at most one `::` between two of them.
 #[inline(never)]
-fn parse_ipv6(field: Field) -> Option<u128> {
+fn parse_ipv6(field: TextField) -> Option<u128> {
     let (window, text) = (field.load_window::<64>()?, field.load_window::<48>()?);
     let length_mask = build_low_mask(field.length);
     let colons = match_byte(text, b':') & length_mask;

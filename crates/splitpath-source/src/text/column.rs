@@ -1,6 +1,6 @@
 //! The columns of a text record.
 
-use super::field::Field;
+use super::field::TextField;
 use splitpath_record::{Address, Attributes};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -137,7 +137,7 @@ impl Column {
 /// The fields of one row or object.
 pub(super) trait Fields<'a> {
     /// Returns an empty field if the column is absent.
-    fn get_field(&self, column: Column) -> Field<'a>;
+    fn get_field(&self, column: Column) -> TextField<'a>;
 
     /// Returns whether a required column is absent. A CSV header is checked once instead.
     fn is_missing(&self, _column: Column) -> bool {

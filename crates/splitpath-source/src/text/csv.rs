@@ -4,8 +4,8 @@ use super::address::parse_address;
 use super::avx512::{CsvSplitter, VectorReader};
 use super::column::{Column, Dialect, Fields};
 use super::csv_header::{Header, join_names};
-use super::csv_row::{Row, RowError, RowSplitter};
-use super::field::Field;
+use super::csv_row::{CsvRow, RowError, RowSplitter};
+use super::field::TextField;
 use super::nfdump::{NO_RECORDS_LINE, NfdumpReader, SUMMARY_LINE, SUMMARY_ROW_COUNT};
 use super::record_parser::{FieldError, RecordParser, describe_row};
 use super::row_limit::TextDecoder;
@@ -17,19 +17,19 @@ use splitpath_netflow::{Collector, RecordOutput};
 const DELIMITERS: [u8; 4] = *b",;\t|";
 
 struct RowFields<'a> {
-    row: Row<'a>,
+    row: CsvRow<'a>,
     header: &'a Header,
 }
 
 impl<'a> Fields<'a> for RowFields<'a> {
     #[inline(always)]
-    fn get_field(&self, column: Column) -> Field<'a> {
+    fn get_field(&self, column: Column) -> TextField<'a> {
         self.row.get_field(self.header.get_field_index(column))
     }
 }
 
 /// Returns whether `row` has an IP address. Such a row is never skipped as a title or comment.
-fn has_address(row: Row) -> bool {
+fn has_address(row: CsvRow) -> bool {
     row.iter_fields().any(|field| parse_address(field).is_some())
 }
 

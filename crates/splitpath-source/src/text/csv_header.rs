@@ -1,7 +1,7 @@
 //! The header row of a CSV file.
 
 use super::column::{COLUMN_COUNT, Column, Dialect};
-use super::csv_row::Row;
+use super::csv_row::CsvRow;
 
 /// A row with this many column names is the header.
 const MIN_HEADER_NAME_COUNT: usize = 3;
@@ -16,14 +16,14 @@ pub(super) struct Header {
 
 impl Header {
     /// Returns `None` if `row` is not a header, and the cause if it is an invalid one.
-    pub fn parse(row: Row) -> Option<Result<Self, String>> {
+    pub fn parse(row: CsvRow) -> Option<Result<Self, String>> {
         Dialect::ALL
             .into_iter()
             .filter_map(|dialect| Self::parse_dialect(row, dialect))
             .reduce(|first, second| first.or_else(|cause| second.or(Err(cause))))
     }
 
-    fn parse_dialect(row: Row, dialect: Dialect) -> Option<Result<Self, String>> {
+    fn parse_dialect(row: CsvRow, dialect: Dialect) -> Option<Result<Self, String>> {
         let columns: Vec<_> = row
             .iter_fields()
             .zip(0..)

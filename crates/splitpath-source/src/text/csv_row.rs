@@ -4,7 +4,7 @@
 //! choose the evidence, and simple writers do not escape it, so there a stray quote is an ordinary character.
 
 use super::address::parse_address;
-use super::field::{Field, match_byte};
+use super::field::{TextField, match_byte};
 use crate::MAX_UNIT_BYTES;
 use memchr::{memchr, memchr_iter, memchr2};
 
@@ -19,7 +19,7 @@ const OFFSET_CAPACITY: usize = MAX_FIELD_COUNT + 2 * CHUNK_BYTES;
 
 /// One row. Its fields are separated by one byte each in `text`.
 #[derive(Clone, Copy)]
-pub(super) struct Row<'a> {
+pub(super) struct CsvRow<'a> {
     text: &'a [u8],
     /// The offset of each field, then one more than the end of the last.
     field_offsets: &'a [u32],
@@ -28,7 +28,7 @@ pub(super) struct Row<'a> {
     pub line_count: usize,
 }
 
-impl<'a> Row<'a> {
+impl<'a> CsvRow<'a> {
     #[inline(always)]
     pub fn field_count(&self) -> usize {
         self.field_offsets.len() - 1
@@ -36,14 +36,16 @@ impl<'a> Row<'a> {
 
     /// Returns an empty field if `index` is out of range.
     #[inline(always)]
-    pub fn get_field(&self, index: usize) -> Field<'a> {
+    pub fn get_field(&self, index: usize) -> TextField<'a> {
         match self.field_offsets.get(index..index + 2) {
-            Some(&[start, next]) => Field { tail: &self.text[start as usize..], length: (next - start - 1) as usize },
-            _ => Field::EMPTY,
+            Some(&[start, next]) => {
+                TextField { tail: &self.text[start as usize..], length: (next - start - 1) as usize }
+            }
+            _ => TextField::EMPTY,
         }
     }
 
-    pub fn iter_fields(self) -> impl Iterator<Item = Field<'a>> {
+    pub fn iter_fields(self) -> impl Iterator<Item = TextField<'a>> {
         (0..self.field_count()).map(move |index| self.get_field(index))
     }
 
@@ -82,22 +84,25 @@ impl Default for RowSplitter {
 impl RowSplitter {
     /// Returns the first row of `input`, or `None` if it is incomplete or `input` is empty.
     #[inline(always)]
-    pub fn split_row<'a>(&'a mut self, input: &'a [u8], is_last: bool) -> Result<Option<Row<'a>>, RowError> {
+    pub fn split_row<'a>(&'a mut self, input: &'a [u8], is_last: bool) -> Result<Option<CsvRow<'a>>, RowError> {
         match self.split_unquoted_row(input) {
-            Some((field_count, length)) => {
-                Ok(Some(Row { text: input, field_offsets: &self.field_offsets[..=field_count], length, line_count: 1 }))
-            }
+            Some((field_count, length)) => Ok(Some(CsvRow {
+                text: input,
+                field_offsets: &self.field_offsets[..=field_count],
+                length,
+                line_count: 1,
+            })),
             None => self.split_general_row(input, is_last),
         }
     }
 
     /// Returns the field at `index` and the length of the first row, if that row is complete and has no quotes.
     #[inline(always)]
-    pub fn find_unquoted_field<'a>(&self, input: &'a [u8], index: usize) -> Option<(Field<'a>, usize)> {
+    pub fn find_unquoted_field<'a>(&self, input: &'a [u8], index: usize) -> Option<(TextField<'a>, usize)> {
         let end = memchr2(self.terminator, b'"', input).filter(|&end| input[end] == self.terminator)?;
         let mut delimiters = memchr_iter(self.delimiter, &input[..end]);
         let start = if index == 0 { 0 } else { delimiters.nth(index - 1)? + 1 };
-        Some((Field { tail: &input[start..], length: delimiters.next().unwrap_or(end) - start }, end + 1))
+        Some((TextField { tail: &input[start..], length: delimiters.next().unwrap_or(end) - start }, end + 1))
     }
 
     /// The fast path for a row without quotes that ends within whole chunks. Returns its field count and length.
@@ -135,7 +140,7 @@ impl RowSplitter {
 
     /// Copies the row's fields to `unquoted_text` one at a time.
     #[inline(never)]
-    fn split_general_row(&mut self, input: &[u8], is_last: bool) -> Result<Option<Row<'_>>, RowError> {
+    fn split_general_row(&mut self, input: &[u8], is_last: bool) -> Result<Option<CsvRow<'_>>, RowError> {
         if input.is_empty() {
             return Ok(None);
         }
@@ -166,9 +171,9 @@ impl RowSplitter {
             rest = rest.get(end + 1..).unwrap_or_default();
             if is_row_end {
                 let line_count = 1 + memchr_iter(self.terminator, &self.unquoted_text).count();
-                self.unquoted_text.extend_from_slice(Field::EMPTY.tail);
+                self.unquoted_text.extend_from_slice(TextField::EMPTY.tail);
                 let (field_offsets, length) = (&self.field_offsets[..field_index + 2], input.len() - rest.len());
-                return Ok(Some(Row { text: &self.unquoted_text, field_offsets, length, line_count }));
+                return Ok(Some(CsvRow { text: &self.unquoted_text, field_offsets, length, line_count }));
             }
         }
         Err(RowError { field_index: MAX_FIELD_COUNT, cause: "the row has too many fields" })
@@ -199,7 +204,7 @@ impl RowSplitter {
         let fields = text.split(|&byte| byte == self.delimiter || byte == self.terminator);
         text.contains(&self.terminator)
             && fields.clone().nth(MIN_RECORD_FIELD_COUNT).is_some()
-            && fields.filter(|field| parse_address(Field::from_value(field)).is_some()).nth(1).is_some()
+            && fields.filter(|field| parse_address(TextField::from_value(field)).is_some()).nth(1).is_some()
     }
 }
 

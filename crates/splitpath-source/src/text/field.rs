@@ -4,13 +4,13 @@ use wide::u8x16;
 
 /// A value together with the bytes after it, so that parsers can load a fixed width and ignore the excess.
 #[derive(Clone, Copy)]
-pub(super) struct Field<'a> {
+pub(super) struct TextField<'a> {
     /// Begins with the value.
     pub tail: &'a [u8],
     pub length: usize,
 }
 
-impl<'a> Field<'a> {
+impl<'a> TextField<'a> {
     pub const EMPTY: Self = Self { tail: &[0; 64], length: 0 };
 
     pub fn from_value(value: &'a [u8]) -> Self {
@@ -86,12 +86,12 @@ fn match_lanes<const WIDTH: usize>(window: &[u8; WIDTH], compare: impl Fn(u8x16)
 
 #[cfg(test)]
 pub(super) mod testing {
-    use super::Field;
+    use super::TextField;
     use proptest::test_runner::{Config, RngSeed};
 
     /// Calls `parse` with `value` followed by other bytes, as in the middle of a file.
-    pub fn parse_padded<T>(value: &str, parse: impl FnOnce(Field) -> T) -> T {
-        parse(Field { tail: format!("{value}{}", "1.:a".repeat(16)).as_bytes(), length: value.len() })
+    pub fn parse_padded<T>(value: &str, parse: impl FnOnce(TextField) -> T) -> T {
+        parse(TextField { tail: format!("{value}{}", "1.:a".repeat(16)).as_bytes(), length: value.len() })
     }
 
     pub fn build_config() -> Config {

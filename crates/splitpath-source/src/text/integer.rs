@@ -1,6 +1,6 @@
 //! Decimal integers.
 
-use super::field::Field;
+use super::field::TextField;
 
 const ASCII_ZEROS: u64 = u64::from_le_bytes([b'0'; 8]);
 
@@ -18,18 +18,20 @@ fn parse_word(window: &[u8; 8], length: usize) -> Option<u64> {
 
 /// The fast path for up to 8 digits. An empty field gives 0.
 #[inline(always)]
-pub(super) fn parse_short_digits(field: Field) -> Option<u64> {
+pub(super) fn parse_short_digits(field: TextField) -> Option<u64> {
     parse_word(field.load_window()?, field.length)
 }
 
 /// The fast path for 8 to 19 digits.
 #[inline(always)]
-pub(super) fn parse_long_digits(field: Field) -> Option<u64> {
-    let (head, low_digits) = field.as_bytes().split_last_chunk()?;
+pub(super) fn parse_long_digits(field: TextField) -> Option<u64> {
+    let (high_digits, low_digits) = field.as_bytes().split_last_chunk()?;
     let first_word = field.tail.first_chunk()?;
-    let high = match head.len() {
-        0..=8 => parse_word(first_word, head.len())?,
-        9..=11 => parse_word(first_word, head.len() - 8)? * 100_000_000 + parse_word(head.last_chunk()?, 8)?,
+    let high = match high_digits.len() {
+        0..=8 => parse_word(first_word, high_digits.len())?,
+        9..=11 => {
+            parse_word(first_word, high_digits.len() - 8)? * 100_000_000 + parse_word(high_digits.last_chunk()?, 8)?
+        }
         _ => return None,
     };
     Some(high * 100_000_000 + parse_word(low_digits, 8)?)
@@ -37,13 +39,13 @@ pub(super) fn parse_long_digits(field: Field) -> Option<u64> {
 
 /// Parses an integer of at most `max_value`. An empty field gives 0.
 #[inline(always)]
-pub(super) fn parse_integer(field: Field, max_value: u64) -> Option<u64> {
+pub(super) fn parse_integer(field: TextField, max_value: u64) -> Option<u64> {
     parse_short_digits(field).or_else(|| parse_general_integer(field)).filter(|&value| value <= max_value)
 }
 
 /// Also accepts surrounding whitespace, and the `.0` that data frame libraries append in columns with empty values.
 #[cold]
-fn parse_general_integer(field: Field) -> Option<u64> {
+fn parse_general_integer(field: TextField) -> Option<u64> {
     match field.trim_whitespace() {
         [] => Some(0),
         text => str::from_utf8(text.strip_suffix(b".0").unwrap_or(text)).ok()?.parse().ok(),

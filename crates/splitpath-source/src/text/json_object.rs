@@ -4,7 +4,7 @@
 //! that of the previous object instead of being parsed. Escaped strings and nested values go through `serde_json`.
 
 use super::column::{COLUMN_COUNT, Column, Dialect, Fields};
-use super::field::{Field, match_byte, match_range};
+use super::field::{TextField, match_byte, match_range};
 use bytes::Bytes;
 use memchr::{memchr_iter, memchr2, memchr3};
 use serde::de::{DeserializeOwned, IgnoredAny};
@@ -32,7 +32,7 @@ struct MemberPrefix {
 
 /// Where a column's value is.
 #[derive(Clone, Copy, Default)]
-enum Value {
+enum ValueLocation {
     #[default]
     Absent,
     InInput {
@@ -47,7 +47,7 @@ pub(super) struct ObjectSplitter {
     dialect: Dialect,
     /// The prefixes seen at each member index.
     prefixes: Vec<Vec<MemberPrefix>>,
-    values: [Value; COLUMN_COUNT],
+    values: [ValueLocation; COLUMN_COUNT],
     unescaped_values: [Bytes; COLUMN_COUNT],
 }
 
@@ -61,17 +61,17 @@ pub(super) struct Object<'a> {
 impl<'a> Fields<'a> for Object<'a> {
     #[inline(always)]
     fn is_missing(&self, column: Column) -> bool {
-        matches!(self.splitter.values[column as usize], Value::Absent)
+        matches!(self.splitter.values[column as usize], ValueLocation::Absent)
     }
 
     #[inline(always)]
-    fn get_field(&self, column: Column) -> Field<'a> {
+    fn get_field(&self, column: Column) -> TextField<'a> {
         match self.splitter.values[column as usize] {
-            Value::Absent => Field::EMPTY,
-            Value::InInput { offset, length } => {
-                Field { tail: &self.input[offset as usize..], length: length as usize }
+            ValueLocation::Absent => TextField::EMPTY,
+            ValueLocation::InInput { offset, length } => {
+                TextField { tail: &self.input[offset as usize..], length: length as usize }
             }
-            Value::Unescaped => Field::from_value(&self.splitter.unescaped_values[column as usize]),
+            ValueLocation::Unescaped => TextField::from_value(&self.splitter.unescaped_values[column as usize]),
         }
     }
 }
@@ -171,7 +171,7 @@ impl ObjectSplitter {
             _ => return self.read_general_value(input, offset, column, newline_count),
         };
         if let Some(column) = column {
-            self.values[column as usize] = Value::InInput { offset: start as u32, length: length as u32 };
+            self.values[column as usize] = ValueLocation::InInput { offset: start as u32, length: length as u32 };
         }
         Ok(end)
     }
@@ -189,7 +189,7 @@ impl ObjectSplitter {
         }
         if let Some(column) = column {
             self.unescaped_values[column as usize] = value;
-            self.values[column as usize] = Value::Unescaped;
+            self.values[column as usize] = ValueLocation::Unescaped;
         }
         Ok(end)
     }
@@ -211,7 +211,8 @@ impl ObjectSplitter {
         let (IgnoredAny, end) = deserialize_value(input, offset)?;
         *newline_count += count_newlines(&input[offset..end]);
         if let Some(column) = column.filter(|column| !column.is_evidence()) {
-            self.values[column as usize] = Value::InInput { offset: offset as u32, length: (end - offset) as u32 };
+            self.values[column as usize] =
+                ValueLocation::InInput { offset: offset as u32, length: (end - offset) as u32 };
         }
         Ok(end)
     }

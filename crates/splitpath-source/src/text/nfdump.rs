@@ -4,7 +4,7 @@
 
 use super::address::parse_address;
 use super::column::{Column, Fields};
-use super::field::Field;
+use super::field::TextField;
 use super::integer::parse_integer;
 use super::record_parser::{FieldError, RecordParser, parse_counter};
 use super::time::split_fraction;
@@ -74,15 +74,15 @@ struct StandardFields<'a, F>(&'a F);
 
 impl<'a, F: Fields<'a>> Fields<'a> for StandardFields<'_, F> {
     #[inline(always)]
-    fn get_field(&self, column: Column) -> Field<'a> {
+    fn get_field(&self, column: Column) -> TextField<'a> {
         let field = self.0.get_field(column);
         match column {
             Column::End => self.0.get_field(Column::Start),
-            Column::TcpFlags => Field::EMPTY,
+            Column::TcpFlags => TextField::EMPTY,
             Column::Protocol => {
                 let name = field.trim_whitespace();
                 let known = PROTOCOL_NUMBERS.iter().find(|(known, _)| name.eq_ignore_ascii_case(known.as_bytes()));
-                known.map_or(field, |(_, number)| Field::from_value(number.as_bytes()))
+                known.map_or(field, |(_, number)| TextField::from_value(number.as_bytes()))
             }
             _ => field,
         }
@@ -208,19 +208,19 @@ fn parse_end<'a>(parser: &mut RecordParser, fields: &impl Fields<'a>) -> Result<
 
 /// nfdump writes the milliseconds of `t_event` without leading zeros: `.15` is 15 ms.
 fn parse_event_time(parser: &mut RecordParser, text: &[u8]) -> Option<u64> {
-    let mut parts = text.splitn(2, |&byte| byte == b'.').map(Field::from_value);
-    Some(parser.times.parse_field(parts.next()?).ok()? + parse_integer(parts.next().unwrap_or(Field::EMPTY), 999)?)
+    let mut parts = text.splitn(2, |&byte| byte == b'.').map(TextField::from_value);
+    Some(parser.times.parse_field(parts.next()?).ok()? + parse_integer(parts.next().unwrap_or(TextField::EMPTY), 999)?)
 }
 
 /// Parses decimal seconds, optionally after `HH:MM:`, as milliseconds.
 fn parse_duration(text: &[u8]) -> Option<u64> {
     let (whole, fraction) = text.split_at(text.iter().take_while(|byte| matches!(byte, b'0'..=b':')).count());
     let (fraction_ms, []) = split_fraction(fraction) else { return None };
-    let add_part = |sum: u64, part| Some(sum * 60 + parse_integer(Field::from_value(part), u32::MAX.into())?);
+    let add_part = |sum: u64, part| Some(sum * 60 + parse_integer(TextField::from_value(part), u32::MAX.into())?);
     Some(whole.splitn(3, |&byte| byte == b':').try_fold(0, add_part)? * 1000 + fraction_ms)
 }
 
-fn parse_flag_letters(field: Field) -> Option<u8> {
+fn parse_flag_letters(field: TextField) -> Option<u8> {
     let mut letters = field.trim_whitespace().iter().filter(|&&letter| letter != b'.');
     letters.try_fold(0, |flags, letter| {
         Some(flags | 1 << FLAG_LETTERS.iter().position(|known| known.eq_ignore_ascii_case(letter))?)

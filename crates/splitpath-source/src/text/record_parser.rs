@@ -2,7 +2,7 @@
 
 use super::address::parse_address;
 use super::column::{Column, Fields};
-use super::field::{Field, build_low_mask, match_range, pack_keyword};
+use super::field::{TextField, build_low_mask, match_range, pack_keyword};
 use super::integer::parse_integer;
 use super::time::{TimeParser, convert_unix_time};
 use crate::InvalidRecord;
@@ -179,7 +179,7 @@ fn read_integer<'a>(fields: &impl Fields<'a>, column: Column, max_value: u64) ->
 }
 
 #[inline(always)]
-fn parse_protocol(field: Field) -> Option<u8> {
+fn parse_protocol(field: TextField) -> Option<u8> {
     match field.trim_whitespace() {
         [b'0'..=b'9', ..] => parse_integer(field, u8::MAX.into()).map(|number| number as u8),
         name => protocol::parse_name(name),
@@ -261,14 +261,14 @@ fn find_keyword<T: Copy, const COUNT: usize>(word: u64, keywords: &[(u64, T); CO
 }
 
 #[cold]
-fn pack_lowercase(field: Field) -> Option<u64> {
+fn pack_lowercase(field: TextField) -> Option<u64> {
     let text = field.trim_whitespace();
     (text.len() < 8).then(|| u64::from_le_bytes(pack_keyword(text).to_le_bytes().map(|byte| byte.to_ascii_lowercase())))
 }
 
 /// Returns the value in ASCII lower case without surrounding whitespace, copied to `buffer` only if necessary.
 #[inline(always)]
-fn normalize_evidence<'a>(field: Field<'a>, buffer: &'a mut Vec<u8>) -> &'a [u8] {
+fn normalize_evidence<'a>(field: TextField<'a>, buffer: &'a mut Vec<u8>) -> &'a [u8] {
     if let Some(window) = field.load_window::<48>()
         && (match_range(window, b'A', b'Z') | match_range(window, 0, b' ')) & build_low_mask(field.length) == 0
     {

@@ -1,6 +1,6 @@
 //! Times: RFC 3339, Unix time in s, ms, µs or ns, and local times in a stated zone.
 
-use super::field::{Field, pack_keyword};
+use super::field::{TextField, pack_keyword};
 use super::integer::parse_long_digits;
 use anyhow::anyhow;
 use jiff::Timestamp;
@@ -38,7 +38,7 @@ impl TimeParser {
     }
 
     #[inline(always)]
-    pub fn parse_field(&mut self, field: Field) -> TimeResult {
+    pub fn parse_field(&mut self, field: TextField) -> TimeResult {
         match parse_long_digits(field) {
             Some(value) => convert_unix_time(value, 0),
             None => self.parse_text(field.trim_whitespace()),
@@ -70,7 +70,7 @@ impl TimeParser {
     fn parse_general_time(&self, text: &[u8]) -> TimeResult {
         let digit_count = text.iter().take_while(|byte| byte.is_ascii_digit()).count();
         if let (1.., (fraction_ms, [])) = (digit_count, split_fraction(&text[digit_count..])) {
-            let value = parse_long_digits(Field::from_value(&text[..digit_count])).ok_or(EXPECTED_RANGE)?;
+            let value = parse_long_digits(TextField::from_value(&text[..digit_count])).ok_or(EXPECTED_RANGE)?;
             return convert_unix_time(value, fraction_ms);
         }
         let text = str::from_utf8(text).ok().filter(|text| text.contains(':')).ok_or(EXPECTED_TIME)?;
@@ -113,7 +113,7 @@ fn check_range(time_ms: u64) -> TimeResult {
 
 /// Parses a time as in a record's `start` column, and returns it in milliseconds since the Unix epoch.
 pub fn parse_time(text: &str) -> anyhow::Result<u64> {
-    TimeParser::new(None).parse_field(Field::from_value(text.as_bytes())).map_err(|expected| {
+    TimeParser::new(None).parse_field(TextField::from_value(text.as_bytes())).map_err(|expected| {
         let expected = if expected == EXPECTED_ZONE { "a time with Z or a UTC offset" } else { expected };
         anyhow!("expected {expected}, got {text:?}")
     })

@@ -1,6 +1,6 @@
 //! Watermarks and resumption of `FileSource`.
 
-use crate::fixture::{Fixture, HEADER, HOUR_START_MS, compress_gzip, convert_to_trace, format_file, format_row};
+use crate::fixture::{FileFixture, HEADER, HOUR_START_MS, compress_gzip, convert_to_trace, format_file, format_row};
 use bytes::Bytes;
 use splitpath_record::time::HOUR_MS;
 use splitpath_record::{BatchBuilder, Source, decode_block};
@@ -9,7 +9,7 @@ use splitpath_source::{FileOptions, FileSource, read_file_records};
 
 #[test]
 fn the_watermark_is_the_earliest_unread_start_and_finally_the_latest_start() {
-    let mut fixture = Fixture::new(1);
+    let mut fixture = FileFixture::new(1);
     let paths = [("a.csv", [5, 1, 9]), ("b.csv", [HOUR_MS, 3, 8])].map(|(name, offsets)| {
         fixture
             .write_file(name, HEADER.to_owned() + &offsets.map(|offset| format_row(HOUR_START_MS + offset, 1)).concat())
@@ -21,7 +21,7 @@ fn the_watermark_is_the_earliest_unread_start_and_finally_the_latest_start() {
 
 #[test]
 fn a_single_pass_resumes_and_sets_only_the_final_watermark() {
-    let mut fixture = Fixture::new(7);
+    let mut fixture = FileFixture::new(7);
     fixture.options.is_single_pass = true;
     let paths = [("a.csv", 50..100), ("b.csv", 0..50)].map(|(name, ids)| fixture.write_file(name, format_file(ids)));
     while !fixture.run_batches(&paths, 3).unwrap() {}
@@ -33,7 +33,7 @@ fn a_single_pass_resumes_and_sets_only_the_final_watermark() {
 #[test]
 fn until_limits_and_sets_the_final_watermark() {
     for until_ms in [HOUR_START_MS + 2500, HOUR_START_MS + 9 * HOUR_MS] {
-        let mut fixture = Fixture::new(1);
+        let mut fixture = FileFixture::new(1);
         fixture.options.until_ms = Some(until_ms);
         fixture.run_command(&[fixture.write_file("a.csv", format_file(0..10))]);
         assert_eq!(fixture.watermarks.last(), Some(&until_ms));
@@ -49,7 +49,7 @@ fn a_large_unordered_file_has_an_advancing_watermark_in_every_compression() {
     let trace = convert_to_trace(&text);
     for content in [gzip_members, zstd_frames, text, compress_gzip(&trace), trace] {
         // A batch exceeds a trace frame, which is the unit of a trace's watermark.
-        let mut fixture = Fixture::new(2001);
+        let mut fixture = FileFixture::new(2001);
         let paths = [fixture.write_file("link", content)];
         while !fixture.run_batches(&paths, 7).unwrap() {}
         fixture.assert_saved_once_on_time(0..30_000);
@@ -59,7 +59,7 @@ fn a_large_unordered_file_has_an_advancing_watermark_in_every_compression() {
 
 #[test]
 fn a_command_with_many_files_resumes_from_a_bounded_position_and_sends_nothing_twice() {
-    let mut fixture = Fixture::new(7);
+    let mut fixture = FileFixture::new(7);
     fixture.options.until_ms = Some(HOUR_START_MS);
     let paths: Vec<_> = (0..450)
         .map(|index| fixture.write_file(&format!("{index}.csv"), format_file(index * 2..index * 2 + 2)))
@@ -78,7 +78,7 @@ fn a_command_with_many_files_resumes_from_a_bounded_position_and_sends_nothing_t
 
 #[test]
 fn later_commands_send_only_new_files_and_appended_rows() {
-    let mut fixture = Fixture::new(3);
+    let mut fixture = FileFixture::new(3);
     fixture.options.until_ms = Some(HOUR_START_MS);
     let [first, second] =
         [("a.csv", 0..5), ("b.csv", 5..10)].map(|(name, ids)| fixture.write_file(name, format_file(ids)));
@@ -92,7 +92,7 @@ fn later_commands_send_only_new_files_and_appended_rows() {
 
 #[test]
 fn an_original_stays_known_after_its_copy_was_extended() {
-    let mut fixture = Fixture::new(3);
+    let mut fixture = FileFixture::new(3);
     for (name, ids) in [("a.csv", 0..5), ("b.csv", 0..7), ("a.csv", 0..5)] {
         fixture.run_command(&[fixture.write_file(name, format_file(ids))]);
     }
@@ -101,7 +101,7 @@ fn an_original_stays_known_after_its_copy_was_extended() {
 
 #[test]
 fn a_copy_of_a_saved_file_sends_nothing_beside_its_original_even_across_crashes() {
-    let mut fixture = Fixture::new(1);
+    let mut fixture = FileFixture::new(1);
     let paths = [
         fixture.write_file("a.csv", format_file(0..3)),
         fixture.write_file("b.csv", format_file(3..6)),
@@ -114,7 +114,7 @@ fn a_copy_of_a_saved_file_sends_nothing_beside_its_original_even_across_crashes(
 
 #[test]
 fn a_valid_record_from_the_future_is_saved_without_advancing_the_watermark() {
-    let mut fixture = Fixture::new(1);
+    let mut fixture = FileFixture::new(1);
     fixture.options.max_plausible_start_ms = Some(HOUR_START_MS + HOUR_MS);
     fixture.run_command(&[fixture.write_file("a.csv", format_file(0..3) + &format_row(HOUR_START_MS * 2, 3))]);
     fixture.assert_saved_once_on_time(0..4);
@@ -123,7 +123,7 @@ fn a_valid_record_from_the_future_is_saved_without_advancing_the_watermark() {
 
 #[test]
 fn equal_files_of_one_command_count_once_across_crashes() {
-    let mut fixture = Fixture::new(1);
+    let mut fixture = FileFixture::new(1);
     let paths = ["a.csv", "b.csv"].map(|name| fixture.write_file(name, format_file(0..2)));
     while !fixture.run_batches(&paths, 1).unwrap() {}
     assert_eq!(fixture.saved_ids, [0, 1]);
@@ -131,7 +131,7 @@ fn equal_files_of_one_command_count_once_across_crashes() {
 
 #[test]
 fn a_repaired_file_loses_and_repeats_nothing() {
-    let mut fixture = Fixture::new(4);
+    let mut fixture = FileFixture::new(4);
     let repaired = format_file(1..10) + &format_row(HOUR_START_MS, 0);
     let damaged = repaired.replacen(&HOUR_START_MS.to_string(), "noon", 1);
     fixture.assert_command_fails(&[fixture.write_file("a.csv", damaged)], "a.csv: line 11, column 1 (start): expected");
@@ -142,7 +142,7 @@ fn a_repaired_file_loses_and_repeats_nothing() {
 
 #[test]
 fn an_invalid_record_from_the_future_does_not_advance_the_watermark() {
-    let mut fixture = Fixture::new(1);
+    let mut fixture = FileFixture::new(1);
     let mistyped = format_row(HOUR_START_MS, 3).replacen("179", "279", 1);
     fixture.assert_command_fails(&[fixture.write_file("a.csv", format_file(0..3) + &mistyped)], "line 5, column 2");
     assert_eq!(fixture.watermarks.last(), Some(&(HOUR_START_MS + 2000)));
@@ -156,7 +156,7 @@ fn a_truncated_archive_or_trace_is_an_error_until_it_is_complete() {
         zstd::encode_all(text.as_bytes(), 1).unwrap(),
         convert_to_trace(text.as_bytes()),
     ] {
-        let mut fixture = Fixture::new(1000);
+        let mut fixture = FileFixture::new(1000);
         fixture.assert_command_fails(&[fixture.write_file("link", &content[..content.len() / 2])], "link: ");
         fixture.run_command(&[fixture.write_file("link", content)]);
         fixture.assert_saved_once_on_time(0..20_000);
@@ -166,7 +166,7 @@ fn a_truncated_archive_or_trace_is_an_error_until_it_is_complete() {
 #[test]
 fn a_file_whose_saved_part_changed_is_refused() {
     for batch_count in [1, 10] {
-        let mut fixture = Fixture::new(5);
+        let mut fixture = FileFixture::new(5);
         fixture.run_batches(&[fixture.write_file("a.csv", format_file(0..10))], batch_count).unwrap();
         let changed = format_file(0..10).replacen("udp", "tcp", 1);
         fixture
@@ -176,7 +176,7 @@ fn a_file_whose_saved_part_changed_is_refused() {
 
 #[test]
 fn a_saved_last_row_may_get_its_line_terminator_but_no_more_digits() {
-    let (mut fixture, text) = (Fixture::new(5), format_file(0..2));
+    let (mut fixture, text) = (FileFixture::new(5), format_file(0..2));
     fixture.run_command(&[fixture.write_file("a.csv", text.trim_end())]);
     fixture
         .assert_command_fails(&[fixture.write_file("a.csv", format!("{}0\n", text.trim_end()))], "has been extended");
@@ -186,7 +186,7 @@ fn a_saved_last_row_may_get_its_line_terminator_but_no_more_digits() {
 
 #[test]
 fn nothing_is_sent_from_an_archive_with_a_wrong_checksum() {
-    let (mut fixture, mut content) = (Fixture::new(5), compress_gzip(format_file(0..5000).as_bytes()));
+    let (mut fixture, mut content) = (FileFixture::new(5), compress_gzip(format_file(0..5000).as_bytes()));
     let checksum_offset = content.len() - 8;
     content[checksum_offset] ^= 1;
     fixture.assert_command_fails(&[fixture.write_file("a.csv.gz", content)], "damaged");
@@ -195,7 +195,7 @@ fn nothing_is_sent_from_an_archive_with_a_wrong_checksum() {
 
 #[test]
 fn unusable_paths_and_oversized_rows_are_refused() {
-    let mut fixture = Fixture::new(5);
+    let mut fixture = FileFixture::new(5);
     let path = fixture.write_file("a.csv", HEADER.to_owned() + &"x".repeat(2 << 20));
     fixture.assert_command_fails(&[path.with_file_name("missing.csv")], "missing.csv: No such file");
     fixture.assert_command_fails(&[fixture.directory.path().to_owned()], "expected a regular file");
@@ -222,7 +222,7 @@ fn batches_hold_the_records_of_the_file_however_many_attributes_it_has() {
         );
     }
     for content in [convert_to_trace(text.as_bytes()), text.into_bytes()] {
-        let (fixture, mut expected, mut actual) = (Fixture::new(1), Vec::new(), Vec::new());
+        let (fixture, mut expected, mut actual) = (FileFixture::new(1), Vec::new(), Vec::new());
         let path = fixture.write_file("link", content);
         read_file_records(&path, &Default::default(), |record| {
             record.cut_at_intervals(|piece| expected.push(format!("{piece:?}")));

@@ -1,6 +1,6 @@
 //! However records are delivered, each counts once or its file is refused, and new records are never refused.
 
-use crate::fixture::{Fixture, HEADER, HOUR_START_MS, compress_gzip, convert_to_trace, format_row};
+use crate::fixture::{FileFixture, HEADER, HOUR_START_MS, compress_gzip, convert_to_trace, format_row};
 use fastrand::Rng;
 use splitpath_record::time::{HOUR_MS, INTERVAL_MS};
 use std::collections::BTreeSet;
@@ -65,7 +65,7 @@ impl Deliveries {
 /// part is known until then.
 fn check_deliveries(seed: u64, max_part_count: u64) -> [usize; 2] {
     let mut deliveries = Deliveries { random: Rng::with_seed(seed), next_id: 0, files: Vec::new() };
-    let (mut fixture, mut outcome_counts) = (Fixture::new(max_part_count as usize / 4), [0; 2]);
+    let (mut fixture, mut outcome_counts) = (FileFixture::new(max_part_count as usize / 4), [0; 2]);
     for _ in 0..70 {
         let (ids, content) = deliveries.create_file(max_part_count);
         let random = &mut deliveries.random;

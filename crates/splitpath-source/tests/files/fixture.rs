@@ -31,7 +31,7 @@ pub fn compress_gzip(content: &[u8]) -> Vec<u8> {
 }
 
 pub fn convert_to_trace(text: &[u8]) -> Vec<u8> {
-    let (fixture, mut writer) = (Fixture::new(1), TraceWriter::new(Vec::new()).unwrap());
+    let (fixture, mut writer) = (FileFixture::new(1), TraceWriter::new(Vec::new()).unwrap());
     read_file_records(&fixture.write_file("a.csv", text), &Default::default(), |record| {
         Ok(writer.write_record(record)?)
     })
@@ -40,7 +40,7 @@ pub fn convert_to_trace(text: &[u8]) -> Vec<u8> {
 }
 
 /// A directory of input files, and what a cluster has saved from one tap.
-pub struct Fixture {
+pub struct FileFixture {
     pub directory: TempDir,
     pub options: FileOptions,
     pub batch_record_count: usize,
@@ -51,7 +51,7 @@ pub struct Fixture {
     pub late_block_count: usize,
 }
 
-impl Fixture {
+impl FileFixture {
     pub fn new(batch_record_count: usize) -> Self {
         Self {
             directory: TempDir::new().unwrap(),

@@ -1,6 +1,6 @@
 //! Large files, edited files, withdrawals, exporter state and outliers.
 
-use crate::fixture::{Fixture, HEADER, HOUR_START_MS, format_file, format_row};
+use crate::fixture::{FileFixture, HEADER, HOUR_START_MS, format_file, format_row};
 use splitpath_netflow::testing::TestExporter;
 use splitpath_record::Record;
 use splitpath_record::time::{DAY_MS, HOUR_MS, INTERVAL_MS};
@@ -13,7 +13,7 @@ fn format_dense_file(ids: impl IntoIterator<Item = u64>) -> String {
 #[test]
 fn a_sampled_file_counts_once_in_any_order_and_a_partial_overlap_is_refused() {
     const COUNT: u64 = 270_000;
-    let mut fixture = Fixture::new(65_536);
+    let mut fixture = FileFixture::new(65_536);
     fixture.send_file(format_dense_file(0..COUNT));
     fixture.send_file(format_dense_file((0..COUNT).rev().chain([COUNT])));
     for overlap in [0..1, COUNT..COUNT + 1, 1234..1250] {
@@ -32,7 +32,7 @@ fn a_sampled_file_counts_once_in_any_order_and_a_partial_overlap_is_refused() {
 
 #[test]
 fn an_edited_file_is_refused_until_the_wrong_interval_is_withdrawn() {
-    let (mut fixture, correct) = (Fixture::new(100), format_file(0..600));
+    let (mut fixture, correct) = (FileFixture::new(100), format_file(0..600));
     fixture.send_file(correct.replace(",400\n", ",4000\n"));
     fixture.assert_file_refused(&correct, "saved records of that file have changed");
     fixture.withdraw_records(HOUR_START_MS + INTERVAL_MS..HOUR_START_MS + HOUR_MS);
@@ -44,7 +44,7 @@ fn an_edited_file_is_refused_until_the_wrong_interval_is_withdrawn() {
 
 #[test]
 fn a_file_with_rescaled_counters_or_further_copies_is_refused() {
-    let (mut fixture, text) = (Fixture::new(100), format_file(1..50));
+    let (mut fixture, text) = (FileFixture::new(100), format_file(1..50));
     fixture.send_file(&text);
     fixture.assert_file_refused(HEADER.to_owned() + &text[HEADER.len()..].replace('\n', "000\n"), "have changed");
     fixture.assert_file_refused(text.repeat(2), "further copies");
@@ -52,7 +52,7 @@ fn a_file_with_rescaled_counters_or_further_copies_is_refused() {
 
 #[test]
 fn equal_rows_of_one_file_all_count_across_crashes() {
-    let mut fixture = Fixture::new(1500);
+    let mut fixture = FileFixture::new(1500);
     let paths = [fixture.write_file("a.csv", format_dense_file([7; 5000]))];
     while !fixture.run_batches(&paths, 1).unwrap() {}
     fixture.run_command(&paths);
@@ -61,7 +61,7 @@ fn equal_rows_of_one_file_all_count_across_crashes() {
 
 #[test]
 fn a_command_with_overlapping_files_resumes_after_crashes() {
-    let mut fixture = Fixture::new(3000);
+    let mut fixture = FileFixture::new(3000);
     let paths = [("a.csv", 0..7000), ("b.csv", 5000..15_000)]
         .map(|(name, ids)| fixture.write_file(name, format_dense_file(ids)));
     while !fixture.run_batches(&paths, 1).unwrap() {}
@@ -70,7 +70,7 @@ fn a_command_with_overlapping_files_resumes_after_crashes() {
 
 #[test]
 fn the_ledger_stays_within_its_budget_and_still_identifies_every_file() {
-    let mut fixture = Fixture::new(5000);
+    let mut fixture = FileFixture::new(5000);
     fixture.ledger.set_budget_bytes(40_000);
     for index in (0..60).chain(0..60) {
         fixture.send_file(format_dense_file(index * 1000..(index + 1) * 1000));
@@ -84,7 +84,7 @@ fn the_ledger_stays_within_its_budget_and_still_identifies_every_file() {
 
 #[test]
 fn only_the_withdrawn_pieces_of_a_long_record_are_sent_again() {
-    let mut fixture = Fixture::new(100);
+    let mut fixture = FileFixture::new(100);
     let text = format!("{HEADER}{HOUR_START_MS},{},udp,192.0.2.1,192.0.2.2,1,2,900\n", HOUR_START_MS + 3 * INTERVAL_MS);
     fixture.send_file(&text);
     fixture.withdraw_records(HOUR_START_MS + INTERVAL_MS..HOUR_START_MS + 2 * INTERVAL_MS);
@@ -94,7 +94,7 @@ fn only_the_withdrawn_pieces_of_a_long_record_are_sent_again() {
 
 #[test]
 fn a_watched_file_that_was_cut_inside_a_row_is_completed() {
-    let (mut fixture, text) = (Fixture::new(100), format_file(0..10));
+    let (mut fixture, text) = (FileFixture::new(100), format_file(0..10));
     for length in [text.len() - 20, text.len()] {
         assert!(fixture.watch_file(&text.as_bytes()[..length], usize::MAX).unwrap());
     }
@@ -103,7 +103,7 @@ fn a_watched_file_that_was_cut_inside_a_row_is_completed() {
 
 #[test]
 fn the_times_of_a_lost_page_are_refused_until_they_are_withdrawn() {
-    let mut fixture = Fixture::new(100);
+    let mut fixture = FileFixture::new(100);
     fixture.send_file(format_file(0..10));
     fixture.ledger.access_ledger(|ledger| ledger.content.pages[0].entries = None);
     fixture.assert_file_refused(format_file(0..10), "cannot identify");
@@ -115,7 +115,7 @@ fn the_times_of_a_lost_page_are_refused_until_they_are_withdrawn() {
 
 #[test]
 fn templates_outlast_their_file_and_a_run_resumes_inside_a_message() {
-    let (mut fixture, mut exporter) = (Fixture::new(3), TestExporter::new(10, HOUR_START_MS));
+    let (mut fixture, mut exporter) = (FileFixture::new(3), TestExporter::new(10, HOUR_START_MS));
     let create_record = |byte_count| Record {
         start_ms: HOUR_START_MS,
         end_ms: HOUR_START_MS,
@@ -144,7 +144,7 @@ fn records_over_an_hour_after_the_others_move_no_watermark_unless_they_exceed_a_
     {
         let rows: String = (0..count).map(|id| format_row(latest_ms + delay_ms, 8 + id)).collect();
         for text in [format_file(0..8) + &rows, format!("{HEADER}{rows}{}", format_file(0..8))] {
-            let mut fixture = Fixture::new(1);
+            let mut fixture = FileFixture::new(1);
             fixture.send_file(text);
             fixture.assert_saved_once_on_time(0..8 + count);
             assert_eq!(fixture.watermarks.last(), Some(&(latest_ms + if is_outlier { 0 } else { delay_ms })));
@@ -161,7 +161,7 @@ fn a_part_with_rounded_times_is_refused_in_either_order_and_other_times_are_new(
         };
         let (exact, rounded) = (format_part(1..300, 1, 0), format_part(200..400, unit_ms, offset_ms));
         for (first, second) in [(&exact, &rounded), (&rounded, &exact)] {
-            let mut fixture = Fixture::new(100);
+            let mut fixture = FileFixture::new(100);
             fixture.send_file(first);
             fixture.assert_file_refused(second, "rounding of their times");
             fixture.send_file(format_part(200..400, unit_ms, 3 * unit_ms));
@@ -173,7 +173,7 @@ fn a_part_with_rounded_times_is_refused_in_either_order_and_other_times_are_new(
 
 #[test]
 fn a_budget_too_small_for_all_summaries_holds_and_old_files_are_refused() {
-    let mut fixture = Fixture::new(100);
+    let mut fixture = FileFixture::new(100);
     fixture.ledger.set_budget_bytes(4000);
     for index in 0..300 {
         fixture.send_file(format_file(index * 10..(index + 1) * 10));

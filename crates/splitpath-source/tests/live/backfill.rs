@@ -6,7 +6,7 @@ use splitpath_source::{FileOptions, FileSource, SharedPositionSource, SourceKind
 use std::ops::Range;
 
 /// With `is_crashing`, the run ends without its commit.
-fn receive_rows(fixture: &mut Fixture, byte_counts: Range<u64>, is_crashing: bool) {
+fn receive_rows(fixture: &mut LiveFixture, byte_counts: Range<u64>, is_crashing: bool) {
     let position = std::mem::take(&mut fixture.position);
     let stream = fixture.open_stream(format!("{CSV_HEADER}{}", format_rows(byte_counts)));
     fixture.position = position;
@@ -14,7 +14,7 @@ fn receive_rows(fixture: &mut Fixture, byte_counts: Range<u64>, is_crashing: boo
     if is_crashing { fixture.save_until(&mut source, |_| false) } else { fixture.save_all(source) }
 }
 
-fn send_file(fixture: &mut Fixture, byte_counts: Range<u64>) -> anyhow::Result<()> {
+fn send_file(fixture: &mut LiveFixture, byte_counts: Range<u64>) -> anyhow::Result<()> {
     let path = fixture.directory.path().join("backfill.csv");
     std::fs::write(&path, format!("{CSV_HEADER}{}", format_rows(byte_counts)))?;
     let files = FileSource::open([path], FileOptions::default())?;
@@ -25,7 +25,7 @@ fn send_file(fixture: &mut Fixture, byte_counts: Range<u64>) -> anyhow::Result<(
 
 #[test]
 fn a_file_adds_only_the_records_that_a_quiet_live_tap_has_missed() {
-    let mut fixture = Fixture::new();
+    let mut fixture = LiveFixture::new();
     receive_rows(&mut fixture, 0..100, false);
     receive_rows(&mut fixture, 200..300, false);
     send_file(&mut fixture, 20..250).unwrap();
@@ -35,7 +35,7 @@ fn a_file_adds_only_the_records_that_a_quiet_live_tap_has_missed() {
 #[test]
 fn a_file_that_overlaps_sampled_live_records_is_refused_until_they_are_withdrawn() {
     for is_crashing in [false, true] {
-        let mut fixture = Fixture::new();
+        let mut fixture = LiveFixture::new();
         receive_rows(&mut fixture, 0..5000, is_crashing);
         receive_rows(&mut fixture, 6000..11_000, is_crashing);
         for overlapping in [4999..6000, 5000..6001, 1000..3000, 0..11_000] {
@@ -52,7 +52,7 @@ fn a_file_that_overlaps_sampled_live_records_is_refused_until_they_are_withdrawn
 
 #[test]
 fn repeated_crashes_keep_the_position_small_and_the_latest_runs_recognisable() {
-    let mut fixture = Fixture::new();
+    let mut fixture = LiveFixture::new();
     (0..24).for_each(|index| receive_rows(&mut fixture, index * 100..(index + 1) * 100, true));
     assert!(fixture.position.len() < 3000, "{}", fixture.position.len());
     assert!(send_file(&mut fixture, 0..1500).is_err() && send_file(&mut fixture, 2399..2500).is_err());

@@ -1,7 +1,7 @@
 //! Frames that exceed a batch, links that share a spool, and a spool on a full disk.
 
-use crate::fixture::{Fixture, START_MS, create_record};
-use crate::simulated_host::SimulatedHost;
+use crate::fixture::{LiveFixture, START_MS, create_record};
+use crate::simulated_host::ManualClockHost;
 use splitpath_netflow::testing::TestExporter;
 use splitpath_netflow::{Exporter, LinkOptions};
 use splitpath_record::{Record, Source, SourceQuality};
@@ -16,7 +16,7 @@ const SENDER: Exporter =
 fn position_inside_a_frame_resumes_there_or_reports_the_remaining_records() {
     set_thread_limits(Limits::DEFAULT.scale_down(Limits::MAX_DIVISOR));
     for keeps_spool in [true, false] {
-        let (mut fixture, hosts) = (Fixture::new(), [0, 1].map(SimulatedHost::new));
+        let (mut fixture, hosts) = (LiveFixture::new(), [0, 1].map(ManualClockHost::new));
         let (source, mut writer) = hosts[0].open_spool(&fixture.options);
         writer.append_message(SENDER, &fixture.exporter.encode_record_templates());
         writer.append_message(SENDER, &fixture.encode_records(0..1000));
@@ -38,12 +38,12 @@ fn position_inside_a_frame_resumes_there_or_reports_the_remaining_records() {
 #[test]
 fn standbys_continue_inside_a_message() {
     set_thread_limits(Limits::DEFAULT.scale_down(Limits::MAX_DIVISOR));
-    let mut fixture = Fixture::new();
+    let mut fixture = LiveFixture::new();
     fixture.options.is_standby = true;
     let messages =
         [fixture.exporter.encode_record_templates(), fixture.encode_records(0..900), fixture.encode_records(900..1800)];
     let sources = [[0, 1, 2], [0, 2, 1]].map(|order| {
-        let (source, mut writer) = SimulatedHost::new(order[1] as u64).open_spool(&fixture.options);
+        let (source, mut writer) = ManualClockHost::new(order[1] as u64).open_spool(&fixture.options);
         order.into_iter().for_each(|index| writer.append_message(SENDER, &messages[index]));
         writer.sync_group().unwrap();
         source
@@ -57,8 +57,8 @@ fn standbys_continue_inside_a_message() {
 #[test]
 fn links_of_one_spool_resume_separately_and_the_slowest_one_keeps_its_segments() {
     let (mut random, host, mut exporter) =
-        (fastrand::Rng::with_seed(1), SimulatedHost::new(0), TestExporter::new(10, START_MS));
-    let (mut fixtures, mut expected) = ([(); 3].map(|()| Fixture::new()), [const { Vec::new() }; 3]);
+        (fastrand::Rng::with_seed(1), ManualClockHost::new(0), TestExporter::new(10, START_MS));
+    let (mut fixtures, mut expected) = ([(); 3].map(|()| LiveFixture::new()), [const { Vec::new() }; 3]);
     let mut options = fixtures[0].options.clone();
     options.max_spool_bytes = 256 << 10;
     for run_index in 0..20 {
@@ -97,8 +97,8 @@ fn links_of_one_spool_resume_separately_and_the_slowest_one_keeps_its_segments()
 fn links_share_one_decoder_and_leave_it_when_they_stall_restart_or_overflow() {
     for (seed, limit_divisor) in [(1, 1), (2, 16), (3, Limits::MAX_DIVISOR)] {
         set_thread_limits(Limits::DEFAULT.scale_down(limit_divisor));
-        let (mut random, host) = (fastrand::Rng::with_seed(seed), SimulatedHost::new(0));
-        let (mut fixtures, mut expected) = ([(); 3].map(|()| Fixture::new()), [const { Vec::new() }; 3]);
+        let (mut random, host) = (fastrand::Rng::with_seed(seed), ManualClockHost::new(0));
+        let (mut fixtures, mut expected) = ([(); 3].map(|()| LiveFixture::new()), [const { Vec::new() }; 3]);
         let (mut options, mut exporter) = (fixtures[0].options.clone(), TestExporter::new(10, START_MS));
         options.max_spool_bytes = 64 << 20;
         options.decode.link = LinkOptions::new("link", &["0", "1=b", "2=c"].map(|text| text.parse().unwrap())).unwrap();
@@ -149,7 +149,7 @@ fn links_share_one_decoder_and_leave_it_when_they_stall_restart_or_overflow() {
 
 #[test]
 fn small_spool_continues_on_a_disk_that_another_spool_has_filled() {
-    let (mut fixture, host) = (Fixture::new(), SimulatedHost::new(0));
+    let (mut fixture, host) = (LiveFixture::new(), ManualClockHost::new(0));
     host.disk.set_faults(DiskFaults { capacity_bytes: Some(3 << 19), ..DiskFaults::default() });
     let (_busy_source, mut busy_writer) = host.open_spool(&fixture.options);
     while host.sync_input(&mut busy_writer) {

@@ -1,19 +1,19 @@
 //! The watched directory.
 
-use crate::fixture::{CSV_HEADER, Fixture, START_MS, format_rows};
+use crate::fixture::{CSV_HEADER, LiveFixture, START_MS, format_rows};
 use splitpath_record::{Source, SourceQuality};
 use splitpath_source::live::DirectorySource;
 use std::fs::{self, File};
 use std::io::Write;
 use std::time::{Duration, SystemTime};
 
-fn append_to_file(fixture: &Fixture, name: &str, content: impl AsRef<[u8]>) {
+fn append_to_file(fixture: &LiveFixture, name: &str, content: impl AsRef<[u8]>) {
     let mut file = File::options().create(true).append(true).open(fixture.directory.path().join(name)).unwrap();
     file.write_all(content.as_ref()).unwrap();
     file.set_modified(SystemTime::now() - Duration::from_secs(60)).unwrap();
 }
 
-fn open_directory(fixture: &mut Fixture) -> DirectorySource {
+fn open_directory(fixture: &mut LiveFixture) -> DirectorySource {
     fixture.options.until_ms = Some(START_MS + 1);
     let options = splitpath_source::FileOptions { tap_name: fixture.options.tap_name.clone(), ..Default::default() };
     let sources = DirectorySource::open_links(fixture.directory.path(), vec![fixture.options.clone()], &options);
@@ -22,7 +22,7 @@ fn open_directory(fixture: &mut Fixture) -> DirectorySource {
 
 #[test]
 fn files_are_sent_once_across_restarts_and_then_moved() {
-    let (mut fixture, mut random) = (Fixture::new(), fastrand::Rng::with_seed(1));
+    let (mut fixture, mut random) = (LiveFixture::new(), fastrand::Rng::with_seed(1));
     for index in 0..70 {
         let invalid_row = format_rows([5]).replace("udp", "?");
         append_to_file(
@@ -62,7 +62,7 @@ fn files_are_sent_once_across_restarts_and_then_moved() {
 
 #[test]
 fn extended_copied_and_unreadable_files_repeat_nothing() {
-    let mut fixture = Fixture::new();
+    let mut fixture = LiveFixture::new();
     append_to_file(&fixture, "a.csv", format!("{CSV_HEADER}{}", format_rows(0..5)));
     let mut source = open_directory(&mut fixture);
     while fixture.saved_byte_counts.len() < 5 {

@@ -34,7 +34,7 @@ pub fn format_rows(byte_counts: impl IntoIterator<Item = u64>) -> String {
     byte_counts.into_iter().map(|count| format!("{START_MS},{START_MS},udp,10.0.0.1,10.0.0.2,1,2,{count}\n")).collect()
 }
 
-pub struct Fixture {
+pub struct LiveFixture {
     pub directory: TempDir,
     pub options: LiveOptions,
     pub exporter: TestExporter,
@@ -47,7 +47,7 @@ pub struct Fixture {
     pub saved_byte_counts: Vec<u64>,
 }
 
-impl Fixture {
+impl LiveFixture {
     pub fn new() -> Self {
         let directory = TempDir::new().unwrap();
         let options = LiveOptions {

@@ -1,6 +1,6 @@
 //! Sockets and streams: what is counted, refused and reported, and how the watermark follows.
 
-use crate::fixture::{CSV_HEADER, Fixture, START_MS, create_record, format_rows};
+use crate::fixture::{CSV_HEADER, LiveFixture, START_MS, create_record, format_rows};
 use splitpath_record::{BatchBuilder, InputOverrunError, Record, Source, SourceQuality};
 use splitpath_source::live::{LiveInputs, SpoolSource};
 use std::io::Write;
@@ -14,7 +14,7 @@ fn get_time_ms() -> u64 {
 
 #[test]
 fn text_stream_continues_after_invalid_rows_under_a_small_spool_limit() {
-    let mut fixture = Fixture::new();
+    let mut fixture = LiveFixture::new();
     (fixture.options.until_ms, fixture.options.max_spool_bytes) = (Some(START_MS + 1), 64 << 10);
     let invalid_row = format_rows([77]).replace("udp", "<b>");
     let text = format!("\u{feff}{CSV_HEADER}{}{invalid_row}{}", format_rows(0..10_000), format_rows(10_000..20_000));
@@ -28,14 +28,14 @@ fn text_stream_continues_after_invalid_rows_under_a_small_spool_limit() {
 
 #[test]
 fn unclosed_quote_in_a_stream_rejects_one_row() {
-    let mut fixture = Fixture::new();
+    let mut fixture = LiveFixture::new();
     fixture.save_all(fixture.open_stream(format!("{CSV_HEADER}\"x,\n{}", format_rows(0..40_000))));
     assert_eq!((fixture.saved_byte_counts.len(), fixture.quality.rejected_records), (40_000, 1));
 }
 
 #[test]
 fn broken_connection_is_counted_and_leaves_the_others_working() {
-    let (mut fixture, listener) = (Fixture::new(), TcpListener::bind("127.0.0.1:0").unwrap());
+    let (mut fixture, listener) = (LiveFixture::new(), TcpListener::bind("127.0.0.1:0").unwrap());
     let address = listener.local_addr().unwrap();
     let mut source = fixture.open_spool(LiveInputs { tcp_listeners: vec![listener], ..LiveInputs::default() });
     for (byte_counts, tail) in [(0..10, &[0xff; 20][..]), (10..20, &[0, 10, 0]), (20..30, &[])] {
@@ -54,7 +54,7 @@ fn broken_connection_is_counted_and_leaves_the_others_working() {
 
 #[test]
 fn connection_that_a_stop_interrupts_counts_as_a_gap() {
-    let (mut fixture, listener) = (Fixture::new(), TcpListener::bind("127.0.0.1:0").unwrap());
+    let (mut fixture, listener) = (LiveFixture::new(), TcpListener::bind("127.0.0.1:0").unwrap());
     let mut connection = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
     let mut source = fixture.open_spool(LiveInputs { tcp_listeners: vec![listener], ..LiveInputs::default() });
     connection.write_all(&[fixture.exporter.encode_record_templates(), fixture.encode_records([1])].concat()).unwrap();
@@ -66,7 +66,7 @@ fn connection_that_a_stop_interrupts_counts_as_a_gap() {
 
 #[test]
 fn every_datagram_is_saved_or_counted_as_dropped() {
-    let mut fixture = Fixture::new();
+    let mut fixture = LiveFixture::new();
     let inputs = fixture.bind_udp();
     rustix::net::sockopt::set_socket_recv_buffer_size(&inputs.udp_sockets[0], 8192).unwrap();
     fixture.send_templates();
@@ -78,7 +78,7 @@ fn every_datagram_is_saved_or_counted_as_dropped() {
 
 #[test]
 fn overrun_tap_with_a_standby_stops_reading_once() {
-    let mut fixture = Fixture::new();
+    let mut fixture = LiveFixture::new();
     (fixture.options.is_standby, fixture.options.max_spool_bytes) = (true, 64 << 10);
     let mut source = fixture.open_spool(fixture.bind_udp());
     fixture.send_templates();
@@ -98,7 +98,7 @@ fn overrun_tap_with_a_standby_stops_reading_once() {
 
 #[test]
 fn unlisted_exporter_is_refused_and_counted() {
-    let mut fixture = Fixture::new();
+    let mut fixture = LiveFixture::new();
     let source = fixture
         .open_spool(LiveInputs { allowed_exporters: vec!["127.0.0.2/32".parse().unwrap()], ..fixture.bind_udp() });
     fixture.send_templates();
@@ -109,7 +109,7 @@ fn unlisted_exporter_is_refused_and_counted() {
 
 #[test]
 fn watermark_follows_the_clock_but_waits_for_templates_and_ignores_future_records() {
-    let mut fixture = Fixture::new();
+    let mut fixture = LiveFixture::new();
     let mut source = fixture.open_spool(fixture.bind_udp());
     let future_ms = get_time_ms() + 86_400_000;
     let message =
@@ -127,7 +127,7 @@ fn watermark_follows_the_clock_but_waits_for_templates_and_ignores_future_record
 
 #[test]
 fn socket_source_ends_when_its_watermark_reaches_until() {
-    let mut fixture = Fixture::new();
+    let mut fixture = LiveFixture::new();
     fixture.options.until_ms = Some(get_time_ms() - 59_000);
     fixture.save_all(fixture.open_spool(fixture.bind_udp()));
     assert_eq!(Some(fixture.watermark_ms), fixture.options.until_ms);
@@ -135,8 +135,8 @@ fn socket_source_ends_when_its_watermark_reaches_until() {
 
 #[test]
 fn spool_refuses_a_second_process_and_another_tap() {
-    let mut fixture = Fixture::new();
-    let describe_refusal = |fixture: &Fixture| {
+    let mut fixture = LiveFixture::new();
+    let describe_refusal = |fixture: &LiveFixture| {
         format!("{:#}", SpoolSource::open(fixture.options.clone(), LiveInputs::default()).err().unwrap())
     };
     let source = fixture.open_spool(LiveInputs::default());

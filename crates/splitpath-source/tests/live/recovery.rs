@@ -1,17 +1,17 @@
 //! Restarts with a spool that is intact, old, empty or damaged.
 
-use crate::fixture::{CSV_HEADER, Fixture, START_MS, format_rows};
+use crate::fixture::{CSV_HEADER, LiveFixture, START_MS, format_rows};
 use splitpath_record::{BatchBuilder, Source, SourceQuality};
 use splitpath_source::live::SpoolSource;
 use splitpath_source::{FileOptions, FileSource, SharedPositionSource, SourceKind};
 use std::fs;
 use std::path::PathBuf;
 
-fn copy_spool(fixture: &Fixture) -> Vec<(PathBuf, Vec<u8>)> {
+fn copy_spool(fixture: &LiveFixture) -> Vec<(PathBuf, Vec<u8>)> {
     fixture.list_spool_files("").into_iter().map(|path| (path.clone(), fs::read(path).unwrap())).collect()
 }
 
-fn restore_spool(fixture: &Fixture, files: &[(PathBuf, Vec<u8>)]) {
+fn restore_spool(fixture: &LiveFixture, files: &[(PathBuf, Vec<u8>)]) {
     fixture.list_spool_files("").iter().for_each(|path| fs::remove_file(path).unwrap());
     files.iter().for_each(|(path, content)| fs::write(path, content).unwrap());
 }
@@ -19,7 +19,8 @@ fn restore_spool(fixture: &Fixture, files: &[(PathBuf, Vec<u8>)]) {
 #[test]
 fn restarts_at_any_batch_repeat_nothing_and_lose_nothing_unless_the_disk_is_replaced() {
     for seed in 0..8 {
-        let (mut random, mut fixture, replaces_disk) = (fastrand::Rng::with_seed(seed), Fixture::new(), seed % 2 == 1);
+        let (mut random, mut fixture, replaces_disk) =
+            (fastrand::Rng::with_seed(seed), LiveFixture::new(), seed % 2 == 1);
         let (mut old_disks, mut sent_count) = (vec![Vec::new()], 0);
         for run_index in 0..if replaces_disk { 7 } else { 14 } {
             let mut source = fixture.open_spool(fixture.bind_udp());
@@ -70,7 +71,7 @@ fn restarts_at_any_batch_repeat_nothing_and_lose_nothing_unless_the_disk_is_repl
 
 #[test]
 fn damaged_frame_and_torn_tail_are_counted_and_the_rest_is_read() {
-    let mut fixture = Fixture::new();
+    let mut fixture = LiveFixture::new();
     let source = fixture.open_spool(fixture.bind_udp());
     fixture.send_templates();
     (0..9).for_each(|index| fixture.send_records(index * 20..index * 20 + 20));
@@ -96,7 +97,7 @@ fn damaged_frame_and_torn_tail_are_counted_and_the_rest_is_read() {
 
 #[test]
 fn damaged_snapshot_costs_only_the_wait_for_templates() {
-    let mut fixture = Fixture::new();
+    let mut fixture = LiveFixture::new();
     for byte_count in 0..4 {
         let source = fixture.open_spool(fixture.bind_udp());
         fixture.send_records([byte_count]);
@@ -110,7 +111,7 @@ fn damaged_snapshot_costs_only_the_wait_for_templates() {
 
 #[test]
 fn spool_that_the_cluster_no_longer_lists_is_refused() {
-    let mut fixture = Fixture::new();
+    let mut fixture = LiveFixture::new();
     fixture.stop_and_save(fixture.open_spool(fixture.bind_udp()));
     let old_disk = copy_spool(&fixture);
     (0..10).for_each(|_| fixture.stop_and_save(fixture.open_spool(fixture.bind_udp())));
@@ -121,7 +122,7 @@ fn spool_that_the_cluster_no_longer_lists_is_refused() {
 
 #[test]
 fn stream_and_ipfix_file_alternate_under_one_name() {
-    let mut fixture = Fixture::new();
+    let mut fixture = LiveFixture::new();
     let path = fixture.directory.path().join("late.ipfix");
     let mut messages = [
         fixture.encode_records([2]),
@@ -145,7 +146,7 @@ fn stream_and_ipfix_file_alternate_under_one_name() {
 #[test]
 fn final_watermark_marks_the_intervals_of_data_that_waits_in_the_spool() {
     for has_template in [false, true] {
-        let mut fixture = Fixture::new();
+        let mut fixture = LiveFixture::new();
         let source = fixture.open_spool(fixture.bind_udp());
         fixture.send_records([1]);
         if has_template {
@@ -172,7 +173,7 @@ fn final_watermark_marks_the_intervals_of_data_that_waits_in_the_spool() {
 #[test]
 fn input_that_a_crash_leaves_unsynced_is_recovered_once() {
     for is_old_copy in [false, true] {
-        let mut fixture = Fixture::new();
+        let mut fixture = LiveFixture::new();
         let mut source = fixture.open_spool(fixture.bind_udp());
         fixture.send_templates();
         fixture.send_records(0..10);

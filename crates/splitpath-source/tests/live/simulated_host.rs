@@ -9,13 +9,13 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 #[derive(Clone)]
-pub struct SimulatedHost {
+pub struct ManualClockHost {
     pub disk: MemoryDisk,
     seed: u64,
     started_at: Instant,
 }
 
-impl SimulatedHost {
+impl ManualClockHost {
     pub fn new(seed: u64) -> Self {
         Self { disk: MemoryDisk::new(seed), seed, started_at: Instant::now() }
     }
@@ -36,7 +36,7 @@ impl SimulatedHost {
     }
 }
 
-impl Host for SimulatedHost {
+impl Host for ManualClockHost {
     fn get_wall_time_ms(&self) -> u64 {
         START_MS + self.started_at.elapsed().as_millis() as u64
     }

@@ -1,7 +1,7 @@
 //! Two spools of one tap: a standby's takeover, a replaced host, and what a restart may have missed.
 
-use crate::fixture::{Fixture, START_MS, create_record};
-use crate::simulated_host::SimulatedHost;
+use crate::fixture::{LiveFixture, START_MS, create_record};
+use crate::simulated_host::ManualClockHost;
 use splitpath_netflow::Exporter;
 use splitpath_netflow::testing::TestExporter;
 use splitpath_record::{AlarmKind, Record, Source, SourceQuality};
@@ -15,28 +15,28 @@ fn create_sender(exporter_index: usize, port: u16) -> Exporter {
 }
 
 /// Saves all synced input. Each read has far fewer records than a batch.
-fn save_synced_input(fixture: &mut Fixture, source: &mut SpoolSource) {
+fn save_synced_input(fixture: &mut LiveFixture, source: &mut SpoolSource) {
     fixture.save_batch(source, 1 << 20);
     source.release_saved(&fixture.position).unwrap();
 }
 
 struct TapHost {
-    host: SimulatedHost,
+    host: ManualClockHost,
     source: SpoolSource,
     writer: SpoolWriter,
 }
 
 impl TapHost {
-    fn start(host: &SimulatedHost, fixture: &Fixture) -> Self {
+    fn start(host: &ManualClockHost, fixture: &LiveFixture) -> Self {
         let (source, writer) = host.open_spool(&fixture.options);
         Self { host: host.clone(), source, writer }
     }
 
-    fn take_over(&mut self, fixture: &Fixture) {
+    fn take_over(&mut self, fixture: &LiveFixture) {
         self.source = fixture.resume_source(self.source.clone());
     }
 
-    async fn save_after(&mut self, fixture: &mut Fixture, delay_seconds: u64) {
+    async fn save_after(&mut self, fixture: &mut LiveFixture, delay_seconds: u64) {
         advance(Duration::from_secs(delay_seconds)).await;
         assert!(self.host.sync_input(&mut self.writer));
         save_synced_input(fixture, &mut self.source);
@@ -45,10 +45,10 @@ impl TapHost {
 
 /// Three exporters send to two taps, of which the active one fails again and again. Each copy is reordered and delayed
 /// on its own. Returns the number of records sent.
-async fn run_takeovers(fixture: &mut Fixture, seed: u64, loss_probability: f64) -> u64 {
+async fn run_takeovers(fixture: &mut LiveFixture, seed: u64, loss_probability: f64) -> u64 {
     let mut random = fastrand::Rng::with_seed(seed);
     (fixture.options.is_standby, fixture.options.max_spool_bytes) = (true, 1 << 20);
-    let mut taps = [0, 1].map(|index| TapHost::start(&SimulatedHost::new(index), fixture));
+    let mut taps = [0, 1].map(|index| TapHost::start(&ManualClockHost::new(index), fixture));
     // The sequence numbers wrap during the run.
     let mut exporters = [9, 10, 10]
         .map(|version| TestExporter { sequence: u32::MAX - random.u32(..900), ..TestExporter::new(version, 0) });
@@ -101,7 +101,7 @@ async fn run_takeovers(fixture: &mut Fixture, seed: u64, loss_probability: f64) 
 #[tokio::test(start_paused = true)]
 async fn takeovers_save_every_record_once_and_report_no_sequence_gap() {
     for seed in 0..40 {
-        let mut fixture = Fixture::new();
+        let mut fixture = LiveFixture::new();
         let record_count = run_takeovers(&mut fixture, seed, 0.0).await;
         let first_wrong = (0..).zip(&fixture.saved_byte_counts).find(|(expected, saved)| expected != *saved);
         assert_eq!((first_wrong, fixture.saved_byte_counts.len() as u64), (None, record_count), "seed {seed}");
@@ -113,7 +113,7 @@ async fn takeovers_save_every_record_once_and_report_no_sequence_gap() {
 #[tokio::test(start_paused = true)]
 async fn takeovers_between_incomplete_copies_repeat_nothing_and_report_every_loss() {
     for seed in 0..40 {
-        let mut fixture = Fixture::new();
+        let mut fixture = LiveFixture::new();
         let lost_count = run_takeovers(&mut fixture, seed, 0.02).await - fixture.saved_byte_counts.len() as u64;
         let repeated = fixture.saved_byte_counts.array_windows().find(|[left, right]| left == right);
         assert_eq!(repeated, None, "seed {seed}");
@@ -125,9 +125,9 @@ async fn takeovers_between_incomplete_copies_repeat_nothing_and_report_every_los
 
 #[tokio::test(start_paused = true)]
 async fn running_totals_and_an_exporter_restart_continue_across_a_takeover() {
-    let mut fixture = Fixture::new();
+    let mut fixture = LiveFixture::new();
     (fixture.options.is_standby, fixture.options.decode.exporter.has_running_totals) = (true, true);
-    let mut taps = [0, 1].map(|index| TapHost::start(&SimulatedHost::new(index), &fixture));
+    let mut taps = [0, 1].map(|index| TapHost::start(&ManualClockHost::new(index), &fixture));
     taps[0].take_over(&fixture);
     let mut exporter = TestExporter::new(10, START_MS);
     for second in 1..=40 {
@@ -157,9 +157,9 @@ async fn running_totals_and_an_exporter_restart_continue_across_a_takeover() {
 
 #[tokio::test(start_paused = true)]
 async fn paused_standby_repeats_nothing_of_routers_with_equal_templates() {
-    let mut fixture = Fixture::new();
+    let mut fixture = LiveFixture::new();
     fixture.options.is_standby = true;
-    let [mut active, mut standby] = [0, 1].map(|index| TapHost::start(&SimulatedHost::new(index), &fixture));
+    let [mut active, mut standby] = [0, 1].map(|index| TapHost::start(&ManualClockHost::new(index), &fixture));
     active.take_over(&fixture);
     let mut messages = Vec::new();
     for (index, byte_counts) in [0..20, 20..40].into_iter().enumerate() {
@@ -182,14 +182,14 @@ async fn paused_standby_repeats_nothing_of_routers_with_equal_templates() {
 
 #[tokio::test(start_paused = true)]
 async fn messages_that_wait_in_a_socket_buffer_are_neither_repeated_nor_marked() {
-    let mut fixture = Fixture::new();
+    let mut fixture = LiveFixture::new();
     fixture.options.is_standby = true;
     let mut messages = vec![fixture.exporter.encode_record_templates()];
     messages.extend((0..40).map(|index| fixture.encode_records([index])));
     let receive_messages = |tap: &TapHost, indexes: std::ops::Range<usize>| {
         messages[indexes].iter().for_each(|message| tap.writer.append_message(create_sender(0, 9000), message));
     };
-    let mut first = TapHost::start(&SimulatedHost::new(0), &fixture);
+    let mut first = TapHost::start(&ManualClockHost::new(0), &fixture);
     first.take_over(&fixture);
     receive_messages(&first, 0..10);
     first.save_after(&mut fixture, 1).await;
@@ -197,7 +197,7 @@ async fn messages_that_wait_in_a_socket_buffer_are_neither_repeated_nor_marked()
     first.writer.sync_group().unwrap();
     // The second process starts long after its socket.
     advance(Duration::from_secs(10)).await;
-    let mut second = TapHost::start(&SimulatedHost::new(1), &fixture);
+    let mut second = TapHost::start(&ManualClockHost::new(1), &fixture);
     receive_messages(&second, 0..41);
     second.writer.sync_group().unwrap();
     second.take_over(&fixture);
@@ -211,9 +211,9 @@ async fn messages_that_wait_in_a_socket_buffer_are_neither_repeated_nor_marked()
 
 #[tokio::test(start_paused = true)]
 async fn full_spool_is_freed_if_only_a_seal_has_saved_it() {
-    let mut fixture = Fixture::new();
+    let mut fixture = LiveFixture::new();
     fixture.options.max_spool_bytes = 64 << 10;
-    let mut tap = TapHost::start(&SimulatedHost::new(0), &fixture);
+    let mut tap = TapHost::start(&ManualClockHost::new(0), &fixture);
     tap.take_over(&fixture);
     while tap.host.sync_input(&mut tap.writer) {
         tap.writer.append_message(create_sender(0, 9000), &fixture.exporter.encode_record_templates());
@@ -227,7 +227,7 @@ async fn full_spool_is_freed_if_only_a_seal_has_saved_it() {
 
 /// Sends the messages `0..5` to one process and `next_indexes` to the next one, and returns the resulting defects.
 async fn restart_tap(keeps_spool: bool, next_indexes: std::ops::Range<usize>) -> SourceQuality {
-    let (mut fixture, hosts) = (Fixture::new(), [0, 1].map(SimulatedHost::new));
+    let (mut fixture, hosts) = (LiveFixture::new(), [0, 1].map(ManualClockHost::new));
     let encode_pair = |index| [fixture.exporter.encode_record_templates(), fixture.encode_records([index])];
     let messages = Vec::from_iter((0..10).map(encode_pair));
     let expected_count = 5 + next_indexes.len();
@@ -257,7 +257,7 @@ async fn tap_that_stopped_listening_has_lost_input_unless_sequence_numbers_prove
 
 #[tokio::test(start_paused = true)]
 async fn returning_host_sends_only_the_input_that_its_replacement_lacked() {
-    let (mut fixture, hosts) = (Fixture::new(), [0, 1].map(SimulatedHost::new));
+    let (mut fixture, hosts) = (LiveFixture::new(), [0, 1].map(ManualClockHost::new));
     let mut taps = vec![TapHost::start(&hosts[0], &fixture)];
     taps[0].take_over(&fixture);
     for byte_count in 0..3 {
@@ -284,9 +284,9 @@ async fn returning_host_sends_only_the_input_that_its_replacement_lacked() {
 
 #[tokio::test(start_paused = true)]
 async fn standby_that_receives_nothing_raises_an_alarm_and_marks_its_takeover() {
-    let mut fixture = Fixture::new();
+    let mut fixture = LiveFixture::new();
     fixture.options.is_standby = true;
-    let [mut active, mut standby] = [0, 1].map(|index| TapHost::start(&SimulatedHost::new(index), &fixture));
+    let [mut active, mut standby] = [0, 1].map(|index| TapHost::start(&ManualClockHost::new(index), &fixture));
     active.take_over(&fixture);
     advance(Duration::from_secs(60)).await;
     for message in [fixture.exporter.encode_record_templates(), fixture.encode_records([1])] {

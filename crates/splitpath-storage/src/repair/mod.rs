@@ -75,9 +75,9 @@ impl Repair {
         self.lost_since = lost.as_ref().map(|_| self.lost_since.unwrap_or_else(Instant::now));
         if let Some(lost) = lost
             && self.lost_since.is_some_and(|since| since.elapsed() >= RECOMPUTATION_DELAY)
-            && let remedy @ RecoveryPlan::Recompute { .. } = lost.plan_recovery(&state)
+            && let plan @ RecoveryPlan::Recompute { .. } = lost.plan_recovery(&state)
         {
-            tracing::warn!(?lost, ?remedy, "continuing without lost data that can be recomputed");
+            tracing::warn!(?lost, ?plan, "continuing without lost data that can be recomputed");
             storage.control.propose(Command::Processing(ProcessingCommand::RecomputeLostData(lost))).await?;
             return Ok(true);
         }

@@ -81,10 +81,10 @@ impl Storage {
         match item {
             StoredData::Batches { stream, sequences } => {
                 while Instant::now() < deadline
-                    && let Some(byte_count) =
+                    && let Some(size_bytes) =
                         self.copy_next_batches(source, *stream, sequences, WritePriority::Ordinary).await?
                 {
-                    self.count_repaired_bytes(byte_count).await;
+                    self.count_repaired_bytes(size_bytes).await;
                 }
             }
             StoredData::Blob(blob) => {
@@ -96,9 +96,9 @@ impl Storage {
         Ok(())
     }
 
-    async fn count_repaired_bytes(&self, byte_count: u64) {
-        self.counters.lock().repaired_bytes += byte_count;
-        pace_transfer(byte_count, self.config.repair_bytes_per_second).await;
+    async fn count_repaired_bytes(&self, size_bytes: u64) {
+        self.counters.lock().repaired_bytes += size_bytes;
+        pace_transfer(size_bytes, self.config.repair_bytes_per_second).await;
     }
 }
 

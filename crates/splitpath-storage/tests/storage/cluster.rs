@@ -19,7 +19,7 @@ pub const STREAM: StreamId = StreamId { tap: 0, epoch: 0 };
 /// Detects a hang. No test measures speed.
 const TIMEOUT: Duration = Duration::from_secs(120);
 
-pub struct TestNode {
+pub struct StorageNode {
     pub id: NodeId,
     pub storage: Storage,
     pub control: Control,
@@ -31,7 +31,7 @@ pub struct TestNode {
 }
 
 /// Starts `N` nodes with the taps `east` and `west`, and opens [`STREAM`] with all nodes eligible.
-pub async fn start_cluster<const N: usize>(config: StorageConfig) -> [TestNode; N] {
+pub async fn start_cluster<const N: usize>(config: StorageConfig) -> [StorageNode; N] {
     let endpoints = join_all([(); N].map(|()| start_endpoint())).await;
     let seeds = Vec::from_iter(endpoints.iter().map(|endpoint| endpoint.2.clone()));
     let nodes = join_all(endpoints.into_iter().map(|endpoint| start_node(endpoint, &seeds, &config))).await;
@@ -48,7 +48,7 @@ pub async fn start_cluster<const N: usize>(config: StorageConfig) -> [TestNode; 
     nodes.try_into().ok().unwrap()
 }
 
-async fn start_node(endpoint: (Environment, Router, String), seeds: &[String], config: &StorageConfig) -> TestNode {
+async fn start_node(endpoint: (Environment, Router, String), seeds: &[String], config: &StorageConfig) -> StorageNode {
     let ((environment, router, address), directory) = (endpoint, TempDir::new().unwrap());
     let control_config = ControlConfig {
         name: address.replace([':', '.'], "-"),
@@ -64,7 +64,7 @@ async fn start_node(endpoint: (Environment, Router, String), seeds: &[String], c
     let environment = Environment { disk: Arc::new(disk.clone()), ..environment };
     let storage =
         Storage::start(environment.clone(), "/".into(), config.clone(), control.clone(), &router).await.unwrap();
-    TestNode { id: control.node_id(), storage, control, router, disk, environment, address, _directory: directory }
+    StorageNode { id: control.node_id(), storage, control, router, disk, environment, address, _directory: directory }
 }
 
 /// Returns batch `sequence` of [`STREAM`], which has one record of 1000 bytes.
@@ -80,7 +80,7 @@ pub fn create_prefix(batch_count: u64) -> SavedPrefix {
     last.map(|last| SavedPrefix::from_last_batch(last, &create_batch(last).header)).unwrap_or_default()
 }
 
-impl TestNode {
+impl StorageNode {
     pub async fn change_streams(&self, command: StreamsCommand) {
         self.control.propose(Command::Streams(command)).await.unwrap();
     }

@@ -10,12 +10,12 @@ fn list_destinations(nodes: &[NodeId]) -> Vec<Destination> {
 }
 
 /// Returns a window whose nodes 1, 2 and 3 are idle and authoritative.
-fn create_window(now: Instant) -> Window {
+fn create_window(now: Instant) -> SendWindow {
     create_window_with(&list_destinations(&[1, 2, 3]), now)
 }
 
-fn create_window_with(destinations: &[Destination], now: Instant) -> Window {
-    let mut window = Window::new(StreamId { tap: 0, epoch: 0 }, SavedPrefix::default());
+fn create_window_with(destinations: &[Destination], now: Instant) -> SendWindow {
+    let mut window = SendWindow::new(StreamId { tap: 0, epoch: 0 }, SavedPrefix::default());
     window.set_destinations(destinations, now);
     for expected_incarnation in [None, Some(INCARNATION)] {
         let requests = window.take_requests(now);
@@ -28,7 +28,7 @@ fn create_window_with(destinations: &[Destination], now: Instant) -> Window {
     window
 }
 
-fn send_batch(window: &mut Window, watermark_ms: u64, now: Instant) -> Vec<OutgoingRequest> {
+fn send_batch(window: &mut SendWindow, watermark_ms: u64, now: Instant) -> Vec<OutgoingRequest> {
     let mut batch = Batch::default();
     batch.header.watermark_ms = watermark_ms;
     window.push_batch(PendingBatch { batch, record_count: 0, completed_fraction: None, scheduled_at: now });

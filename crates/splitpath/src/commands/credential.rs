@@ -80,7 +80,7 @@ struct RegistryArguments {
 }
 
 /// A certificate, or a token, which does not expire.
-struct Entry {
+struct CredentialEntry {
     id: Digest,
     holder: Peer,
     expiry_ms: Option<u64>,
@@ -92,10 +92,14 @@ impl RegistryArguments {
         self.authority.clone().unwrap_or_else(|| self.cluster.cluster.with_file_name(AUTHORITY_DIRECTORY_NAME))
     }
 
-    async fn list_entries(&self) -> Result<Vec<Entry>> {
+    async fn list_entries(&self) -> Result<Vec<CredentialEntry>> {
         let credentials = &self.cluster.connect()?.fetch_state().await?.credentials;
-        let create_entry =
-            |id, holder, expiry_ms| Entry { id, holder, expiry_ms, is_revoked: credentials.revoked_ids.contains(&id) };
+        let create_entry = |id, holder, expiry_ms| CredentialEntry {
+            id,
+            holder,
+            expiry_ms,
+            is_revoked: credentials.revoked_ids.contains(&id),
+        };
         let mut entries: Vec<_> =
             credentials.tokens.iter().map(|(&id, holder)| create_entry(id, holder.clone(), None)).collect();
         let path = self.get_authority_path();
@@ -147,7 +151,8 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         }
         Action::Revoke { registry, id } => {
             let entry = registry.list_entries().await?.into_iter().find(|entry| format_short_id(entry.id) == id);
-            let Entry { id, holder, .. } = entry.with_context(|| format!("no credential has the id {id:?}"))?;
+            let CredentialEntry { id, holder, .. } =
+                entry.with_context(|| format!("no credential has the id {id:?}"))?;
             let own_id = registry.cluster.read_credential()?.certificate.id;
             ensure!(id != own_id, "this command uses that credential; issue another admin credential, and use it");
             registry.cluster.connect()?.propose(Command::Credentials(CredentialsCommand::Revoke { id })).await?;

@@ -24,7 +24,7 @@ mod taps;
 mod versions;
 
 #[derive(clap::Subcommand)]
-pub enum Command {
+pub enum CliCommand {
     /// Run a local cluster on a synthetic day, print its report and serve the dashboard
     Demo(demo::Arguments),
     /// Run record files through a temporary local cluster and print the reports
@@ -91,38 +91,38 @@ pub enum Command {
     Convert(convert::Arguments),
 }
 
-pub async fn run_command(command: Command) -> anyhow::Result<()> {
+pub async fn run_command(command: CliCommand) -> anyhow::Result<()> {
     match command {
-        Command::Demo(arguments) => demo::run_command(arguments).await,
-        Command::Replay(arguments) => replay::run_command(arguments).await,
-        Command::Cluster(arguments) => cluster::run_command(arguments).await,
-        Command::Provision(arguments) => provision::run_command(arguments).await,
-        Command::Credential(arguments) => credential::run_command(arguments).await,
-        Command::Node(arguments) => node::run_command(arguments).await,
-        Command::Tap(arguments) => tap::run_command(arguments).await,
-        Command::Corrections(arguments) => corrections::run_command(arguments).await,
-        Command::Records(arguments) => records::run_command(arguments).await,
-        Command::Rules(arguments) => rules::run_command(arguments).await,
-        Command::Taps(arguments) => taps::run_command(arguments).await,
-        Command::Report(arguments) => report::run_command(arguments).await,
-        Command::Nodes(arguments) => nodes::run_command(arguments).await,
-        Command::Traffic(arguments) => range::print_traffic(arguments).await,
-        Command::Statement(arguments) => range::print_statement(arguments).await,
-        Command::Contracts(command) => billing::run_contract_command(command).await,
-        Command::Bills(command) => billing::run_bill_command(command).await,
-        Command::Dispute(arguments) => range::print_dispute(arguments).await,
-        Command::Capacity(arguments) => range::print_capacity(arguments).await,
-        Command::Compare(arguments) => range::print_comparison(arguments).await,
-        Command::Breakdown(arguments) => range::print_breakdown(arguments).await,
-        Command::Versions(arguments) => versions::run_command(arguments).await,
-        Command::Links(arguments) => links::run_command(arguments).await,
-        Command::Backup(arguments) => backup::write_backup(arguments).await,
-        Command::Restore(arguments) => backup::restore_backup(arguments),
-        Command::ReleaseLostData(arguments) => release::run_command(arguments).await,
-        Command::Status(arguments) => status::run_command(arguments).await,
-        Command::Convert(arguments) => convert::run_command(arguments).await,
-        Command::Bench(arguments) => splitpath_bench::run_command(*arguments).await,
-        Command::FaultTest(arguments) => splitpath_fault_test::run_command(arguments).await,
-        Command::Generate(arguments) => generate::run_command(arguments).await,
+        CliCommand::Demo(arguments) => demo::run_command(arguments).await,
+        CliCommand::Replay(arguments) => replay::run_command(arguments).await,
+        CliCommand::Cluster(arguments) => cluster::run_command(arguments).await,
+        CliCommand::Provision(arguments) => provision::run_command(arguments).await,
+        CliCommand::Credential(arguments) => credential::run_command(arguments).await,
+        CliCommand::Node(arguments) => node::run_command(arguments).await,
+        CliCommand::Tap(arguments) => tap::run_command(arguments).await,
+        CliCommand::Corrections(arguments) => corrections::run_command(arguments).await,
+        CliCommand::Records(arguments) => records::run_command(arguments).await,
+        CliCommand::Rules(arguments) => rules::run_command(arguments).await,
+        CliCommand::Taps(arguments) => taps::run_command(arguments).await,
+        CliCommand::Report(arguments) => report::run_command(arguments).await,
+        CliCommand::Nodes(arguments) => nodes::run_command(arguments).await,
+        CliCommand::Traffic(arguments) => range::print_traffic(arguments).await,
+        CliCommand::Statement(arguments) => range::print_statement(arguments).await,
+        CliCommand::Contracts(command) => billing::run_contract_command(command).await,
+        CliCommand::Bills(command) => billing::run_bill_command(command).await,
+        CliCommand::Dispute(arguments) => range::print_dispute(arguments).await,
+        CliCommand::Capacity(arguments) => range::print_capacity(arguments).await,
+        CliCommand::Compare(arguments) => range::print_comparison(arguments).await,
+        CliCommand::Breakdown(arguments) => range::print_breakdown(arguments).await,
+        CliCommand::Versions(arguments) => versions::run_command(arguments).await,
+        CliCommand::Links(arguments) => links::run_command(arguments).await,
+        CliCommand::Backup(arguments) => backup::write_backup(arguments).await,
+        CliCommand::Restore(arguments) => backup::restore_backup(arguments),
+        CliCommand::ReleaseLostData(arguments) => release::run_command(arguments).await,
+        CliCommand::Status(arguments) => status::run_command(arguments).await,
+        CliCommand::Convert(arguments) => convert::run_command(arguments).await,
+        CliCommand::Bench(arguments) => splitpath_bench::run_command(*arguments).await,
+        CliCommand::FaultTest(arguments) => splitpath_fault_test::run_command(arguments).await,
+        CliCommand::Generate(arguments) => generate::run_command(arguments).await,
     }
 }

@@ -17,7 +17,7 @@ pub struct Arguments {
     /// The host of each node. RPC uses PORT (default 7400), and HTTPS the next port. The two copies of all data go
     /// to different zones
     #[arg(long, required = true, value_delimiter = ',', value_name = "HOST[:PORT][@ZONE],...", value_parser = parse_host)]
-    hosts: Vec<Host>,
+    hosts: Vec<HostAddress>,
     /// Those of --hosts that only vote. Two zones need one in a third zone to survive the loss of either
     #[arg(long, value_delimiter = ',', value_name = "HOST,...")]
     vote_only: Vec<String>,
@@ -42,7 +42,7 @@ pub struct Arguments {
 }
 
 #[derive(Clone)]
-struct Host {
+struct HostAddress {
     /// As the operator wrote it. It is also the node's name.
     name: String,
     authority: http::uri::Authority,
@@ -50,13 +50,13 @@ struct Host {
     zone: Option<String>,
 }
 
-fn parse_host(text: &str) -> Result<Host> {
+fn parse_host(text: &str) -> Result<HostAddress> {
     let (text, zone) = text.split_once('@').map_or((text, None), |(host, zone)| (host, Some(zone.to_owned())));
     ensure!(zone.as_deref() != Some(""), "the zone after @ is empty");
     let authority: http::uri::Authority = text.parse()?;
     let port = if text == authority.host() { Some(DEFAULT_PORT) } else { authority.port_u16() };
     let port = port.filter(|port| (1..u16::MAX).contains(port)).context("the port must be from 1 to 65534")?;
-    Ok(Host { name: text.to_owned(), authority, port, zone })
+    Ok(HostAddress { name: text.to_owned(), authority, port, zone })
 }
 
 fn parse_assignment(text: &str) -> Result<(String, String)> {
@@ -86,12 +86,12 @@ impl Arguments {
         self.extra_links.iter().filter(|(_, tap)| tap == tap_name).map(|(link, _)| link.clone()).collect()
     }
 
-    fn has_standby(&self, tap_name: &str, host: &Host) -> bool {
+    fn has_standby(&self, tap_name: &str, host: &HostAddress) -> bool {
         self.standbys.iter().any(|(tap, host_name)| tap == tap_name && *host_name == host.name)
     }
 }
 
-impl Host {
+impl HostAddress {
     fn format_address(&self) -> String {
         format!("{}:{}", self.authority.host(), self.port)
     }
@@ -113,14 +113,14 @@ impl Host {
 
 pub async fn run_command(arguments: Arguments) -> Result<()> {
     let Arguments { hosts, output_dir, .. } = &arguments;
-    let addresses: Vec<String> = hosts.iter().map(Host::format_address).collect();
+    let addresses: Vec<String> = hosts.iter().map(HostAddress::format_address).collect();
     ensure!(hosts.len() >= 2, "--hosts names 1 host, but every batch is saved on two nodes: at least 2 are needed");
     ensure!(BTreeSet::from_iter(&addresses).len() == hosts.len(), "--hosts names a host twice");
     arguments.check_zones()?;
-    let get_directory = |host: &Host| output_dir.join("hosts").join(&host.name);
-    let get_tap_path = |name: &str, host: &Host| get_directory(host).join(format!("tap-{name}.toml"));
+    let get_directory = |host: &HostAddress| output_dir.join("hosts").join(&host.name);
+    let get_tap_path = |name: &str, host: &HostAddress| get_directory(host).join(format!("tap-{name}.toml"));
     let is_provisioned =
-        |name: &str, host: &Host| get_tap_path(name, host).exists() && !arguments.has_standby(name, host);
+        |name: &str, host: &HostAddress| get_tap_path(name, host).exists() && !arguments.has_standby(name, host);
     let taps = assign_taps(&arguments.taps, hosts, is_provisioned)?;
     let standbys = assign_standbys(&arguments.standbys, &taps, hosts)?;
     let mut link_names: Vec<String> = taps.iter().map(|(name, _)| name.to_string()).collect();
@@ -187,10 +187,10 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
 /// A tap without `@HOST` stays on a host for which `is_provisioned` holds.
 fn assign_taps<'a>(
     taps: &'a [String],
-    hosts: &'a [Host],
-    is_provisioned: impl Fn(&str, &Host) -> bool,
-) -> Result<Vec<(&'a str, &'a Host)>> {
-    let assign_tap = |(tap, next_host): (&'a String, &'a Host)| {
+    hosts: &'a [HostAddress],
+    is_provisioned: impl Fn(&str, &HostAddress) -> bool,
+) -> Result<Vec<(&'a str, &'a HostAddress)>> {
+    let assign_tap = |(tap, next_host): (&'a String, &'a HostAddress)| {
         let default_host = hosts.iter().find(|host| is_provisioned(tap, host)).unwrap_or(next_host);
         let (name, host_name) = tap.split_once('@').unwrap_or((tap, &default_host.name));
         ensure!(!name.contains('/'), "tap name {name:?} is part of a file name, and must not contain a slash");
@@ -202,9 +202,9 @@ fn assign_taps<'a>(
 
 fn assign_standbys<'a>(
     standbys: &'a [(String, String)],
-    taps: &[(&str, &Host)],
-    hosts: &'a [Host],
-) -> Result<Vec<(&'a str, &'a Host)>> {
+    taps: &[(&str, &HostAddress)],
+    hosts: &'a [HostAddress],
+) -> Result<Vec<(&'a str, &'a HostAddress)>> {
     let assign_standby = |(tap, host_name): &'a (String, String)| {
         let assignment = taps.iter().find(|(name, _)| name == tap);
         let (_, first_host) = assignment.with_context(|| format!("tap {tap:?} of --standbys is not in --taps"))?;

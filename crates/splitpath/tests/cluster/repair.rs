@@ -7,12 +7,12 @@ use std::process::Command;
 
 const CLUSTER_SIZE: usize = 4;
 
-struct Scenario {
+struct RepairScenario {
     trace: TestTrace,
     cluster: TestCluster,
 }
 
-impl Scenario {
+impl RepairScenario {
     fn start() -> Self {
         let trace = TestTrace::generate("--taps 2 --rate 5 --duration 3h");
         let cluster = TestCluster::start(CLUSTER_SIZE, &trace.taps, &trace.get_rules_path());
@@ -60,7 +60,7 @@ impl Scenario {
 
 #[test]
 fn every_node_in_turn_returns_with_an_empty_disk() {
-    let scenario = Scenario::start();
+    let scenario = RepairScenario::start();
     scenario.send_tap(0);
     scenario.damage_each_node(|path| fs::remove_dir_all(path).unwrap());
     scenario.check_final_report();
@@ -68,7 +68,7 @@ fn every_node_in_turn_returns_with_an_empty_disk() {
 
 #[test]
 fn every_node_in_turn_returns_with_an_old_disk() {
-    let scenario = Scenario::start();
+    let scenario = RepairScenario::start();
     scenario.cluster.stop_nodes();
     for number in 1..=CLUSTER_SIZE {
         let path = scenario.cluster.directory.path().join(format!("node-{number}"));
@@ -86,7 +86,7 @@ fn every_node_in_turn_returns_with_an_old_disk() {
 
 #[test]
 fn scrub_finds_corrupt_segments_on_every_node_in_turn() {
-    let scenario = Scenario::start();
+    let scenario = RepairScenario::start();
     scenario.send_tap(0);
     scenario.damage_each_node(|storage_path| {
         for path in fs::read_dir(storage_path.join("log")).unwrap().map(|entry| entry.unwrap().path()) {
@@ -100,9 +100,9 @@ fn scrub_finds_corrupt_segments_on_every_node_in_turn() {
 
 #[test]
 fn torn_checkpoints_raft_logs_and_reports_are_restored_on_every_node_in_turn() {
-    let scenario = Scenario::start();
+    let scenario = RepairScenario::start();
     scenario.cluster.reconfigure_nodes(CLUSTER_SIZE, "engine", "step_bytes = 50000\ncheckpoint_bytes = 100000");
-    let Scenario { trace, cluster } = &scenario;
+    let RepairScenario { trace, cluster } = &scenario;
     for tap in &trace.taps {
         expect_success(cluster.build_tap_command(tap, "").arg(trace.get_tap_path(tap)));
     }
@@ -121,7 +121,7 @@ fn torn_checkpoints_raft_logs_and_reports_are_restored_on_every_node_in_turn() {
 
 #[test]
 fn copies_of_a_node_that_stays_down_are_replaced() {
-    let scenario = Scenario::start();
+    let scenario = RepairScenario::start();
     scenario.cluster.reconfigure_nodes(CLUSTER_SIZE, "engine", "step_bytes = 50000\ncheckpoint_bytes = 100000");
     scenario.send_tap(0);
     scenario.check_final_report();

@@ -47,7 +47,7 @@ fn wait_until_within_budget(cluster: &TestCluster, fields: &[&str], budget_bytes
         let status = cluster.fetch_status();
         let disks = status["replication"]["disks"].as_object().unwrap().values();
         let used_bytes = disks.map(|disk| fields.iter().map(|field| disk[field].as_u64().unwrap()).sum::<u64>());
-        let is_within_budget = used_bytes.max().is_some_and(|byte_count| byte_count < budget_bytes);
+        let is_within_budget = used_bytes.max().is_some_and(|size_bytes| size_bytes < budget_bytes);
         (is_within_budget && status["retained_from"].is_string()).then_some(()).ok_or(status.to_string())
     });
 }

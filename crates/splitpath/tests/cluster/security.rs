@@ -141,11 +141,11 @@ fn http_tokens_have_roles_and_can_be_revoked() {
 fn provisioned_hosts_form_a_cluster_that_serves_https() {
     let trace = TestTrace::generate("--taps 2 --rate 5");
     // A stopped local cluster provides free ports.
-    let donor = TestCluster::start(2, &trace.taps, &trace.get_rules_path());
-    let hosts =
-        [1, 2].map(|number| read_setting(&donor.directory.path().join(format!("node-{number}.toml")), "address"));
+    let other_cluster = TestCluster::start(2, &trace.taps, &trace.get_rules_path());
+    let hosts = [1, 2]
+        .map(|number| read_setting(&other_cluster.directory.path().join(format!("node-{number}.toml")), "address"));
     let hosts = hosts.map(|address| address.replace("127.0.0.1", "localhost"));
-    drop(donor);
+    drop(other_cluster);
 
     let directory = TempDir::new().unwrap();
     let mut command =

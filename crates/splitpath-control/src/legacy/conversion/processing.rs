@@ -7,9 +7,9 @@ use crate::legacy::track::{
     StreamPositionV1, StreamReadV1, TrackV1,
 };
 use crate::state::processing::{
-    BlockSelection, Boundary, Checkpoint, ClosedHours, Coverage, ExpiredCounts, InputCounters, LateBlocks, LogPosition,
-    Part, PolicySchedule, ProcessingState, RulesState, Span, Step, StreamPosition, StreamRead, Track,
-    get_closed_until_ms,
+    BlockSelection, Checkpoint, ClosedHours, ExpiredCounts, InputCounters, LateBlocks, LogPosition, Part,
+    PartitionCommits, PlanStep, PolicySchedule, ProcessingState, RulesState, Span, StepBoundary, StreamPosition,
+    StreamRead, Track, get_closed_until_ms,
 };
 use splitpath_record::JoinSettings;
 use std::sync::Arc;
@@ -105,8 +105,8 @@ impl From<StreamPositionV1> for StreamPosition {
     }
 }
 
-impl From<StepV1> for Step {
-    fn from(StepV1 { time_ms, reads, byte_count, rules, is_shed, boundary }: StepV1) -> Self {
+impl From<StepV1> for PlanStep {
+    fn from(StepV1 { time_ms, reads, size_bytes, rules, is_shed, boundary }: StepV1) -> Self {
         let convert_read = |StreamReadV1 { stream, sequences, holder }| StreamRead {
             stream,
             sequences,
@@ -114,14 +114,14 @@ impl From<StepV1> for Step {
             other_zone_holder: None,
         };
         let boundary = match boundary {
-            BoundaryV1::None => Boundary::None,
-            BoundaryV1::Commit => Boundary::Commit,
-            BoundaryV1::Checkpoint => Boundary::Checkpoint,
+            BoundaryV1::None => StepBoundary::None,
+            BoundaryV1::Commit => StepBoundary::Commit,
+            BoundaryV1::Checkpoint => StepBoundary::Checkpoint,
         };
         Self {
             time_ms,
             reads: reads.iter().cloned().map(convert_read).collect(),
-            byte_count,
+            size_bytes,
             rules,
             is_shed,
             boundary,
@@ -131,9 +131,9 @@ impl From<StepV1> for Step {
 }
 
 impl From<SpanV1> for Span {
-    fn from(SpanV1 { time_ms, is_ended, byte_count, counters, position, totals }: SpanV1) -> Self {
+    fn from(SpanV1 { time_ms, is_ended, size_bytes, counters, position, totals }: SpanV1) -> Self {
         let (counters, position, totals) = (counters.into(), convert_position(position), totals.into());
-        Self { time_ms, is_ended, byte_count, counters, position, totals }
+        Self { time_ms, is_ended, size_bytes, counters, position, totals }
     }
 }
 
@@ -153,7 +153,7 @@ impl From<CheckpointV1> for Checkpoint {
     }
 }
 
-impl From<CoverageV1> for Coverage {
+impl From<CoverageV1> for PartitionCommits {
     fn from(CoverageV1 { pending, parts }: CoverageV1) -> Self {
         Self { pending, parts: parts.into_iter().map(|(partitions, blob)| Part { partitions, blob }).collect() }
     }

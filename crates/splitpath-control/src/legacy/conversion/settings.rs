@@ -1,4 +1,4 @@
-//! Converts the link settings, the credentials and the head of the archive.
+//! Converts the link settings, the credentials and the latest publication.
 
 use super::collections::convert_values;
 use crate::legacy::state::{ArchiveStateV1, LinkSettingsV1, PeerV1};
@@ -34,7 +34,11 @@ impl From<PeerV1> for Peer {
 }
 
 impl From<ArchiveStateV1> for ArchiveState {
-    fn from(ArchiveStateV1 { head, holders, published_until_ms }: ArchiveStateV1) -> Self {
-        Self { head: head.map(|(sequence, digest)| PublicationId { sequence, digest }), holders, published_until_ms }
+    fn from(ArchiveStateV1 { latest_id, holders, published_until_ms }: ArchiveStateV1) -> Self {
+        Self {
+            latest_id: latest_id.map(|(sequence, digest)| PublicationId { sequence, digest }),
+            holders,
+            published_until_ms,
+        }
     }
 }

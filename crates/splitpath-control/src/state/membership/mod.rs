@@ -276,7 +276,7 @@ impl MembershipState {
     }
 }
 
-pub(crate) fn apply(state: &mut ClusterState, command: MembershipCommand) -> Result<(), Rejection> {
+pub(crate) fn apply_command(state: &mut ClusterState, command: MembershipCommand) -> Result<(), Rejection> {
     let membership = &mut state.membership;
     match command {
         MembershipCommand::Register(node) => membership.register_node(node)?,

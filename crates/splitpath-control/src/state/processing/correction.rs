@@ -1,10 +1,10 @@
 //! A correction: the difference between the counted results and those after one change of their input or rules.
 //!
-//! The coordinator divides the event time that the change can affect into [`Segment`]s. For each, nodes join the changed
+//! The coordinator divides the affected event time into [`CorrectionStage`]s. For each, nodes join the changed
 //! keys with and without the change, and store the difference of the totals and a [`Patch`] of the keys whose state
 //! still differs. One entry then adds the differences to the hours, and the patches to the checkpoints and the live flows.
 
-use super::coverage::{Coverage, Patch};
+use super::coverage::{PartitionCommits, Patch};
 use super::late_blocks::LateBlocks;
 use super::policies::PolicySchedule;
 use super::track::Revision;
@@ -31,17 +31,17 @@ pub enum CorrectionKind {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum CorrectionPhase {
-    /// The coordinator chooses the next segment. `is_final` is that of the previous one.
+    /// The coordinator chooses the next stage. `is_final` is that of the previous one.
     Planning {
         is_final: bool,
     },
-    Joining(Box<Segment>),
-    /// No state differs any more, or the last segment ends where the live track's plan does.
+    Joining(Box<CorrectionStage>),
+    /// No state differs any more, or the last stage ends where the live track's plan does.
     Publishing,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SegmentPlan {
+pub struct StagePlan {
     /// Has no checkpoint inside.
     pub time_ms: Range<u64>,
     /// From this time on, both joins have the same input and policies.
@@ -57,19 +57,19 @@ pub struct SegmentPlan {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Segment {
-    pub plan: SegmentPlan,
+pub struct CorrectionStage {
+    pub plan: StagePlan,
     /// The batches that were known when it was planned. Equal requests of all nodes let holders hash once.
     pub batch_counts: BTreeMap<StreamId, u64>,
-    pub totals: Coverage,
+    pub totals: PartitionCommits,
     pub patch: Patch,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct SegmentResult {
+pub struct StageResult {
     pub end_ms: u64,
     pub totals: Vec<BlobRef>,
-    /// `None` once neither a checkpoint nor the next segment needs it.
+    /// `None` once neither a checkpoint nor the next stage needs it.
     pub patch: Option<Arc<Patch>>,
 }
 
@@ -86,9 +86,9 @@ pub struct Correction {
     pub reason: String,
     /// The number of withdrawals that preceded it.
     pub withdrawal_count: u64,
-    /// The wall time of its first segment.
+    /// The wall time of its first stage.
     pub started_at_ms: Option<u64>,
-    pub results: Vec<SegmentResult>,
+    pub results: Vec<StageResult>,
     pub phase: CorrectionPhase,
 }
 
@@ -118,16 +118,16 @@ impl Correction {
         }
     }
 
-    pub fn get_segment(&self) -> Option<&Segment> {
-        if let CorrectionPhase::Joining(segment) = &self.phase { Some(segment) } else { None }
+    pub fn get_stage(&self) -> Option<&CorrectionStage> {
+        if let CorrectionPhase::Joining(stage) = &self.phase { Some(stage) } else { None }
     }
 
-    /// Returns the end of the last complete segment, or else the start of the changes.
+    /// Returns the end of the last complete stage, or else the start of the changes.
     pub fn get_joined_until_ms(&self) -> u64 {
         self.results.last().map_or(self.time_ms.start, |result| result.end_ms)
     }
 
-    /// Returns the patch at the end of the last complete segment, unless it is empty.
+    /// Returns the patch at the end of the last complete stage, unless it is empty.
     pub fn get_last_patch(&self) -> Option<&Arc<Patch>> {
         self.results.last()?.patch.as_ref().filter(|patch| !patch.is_empty())
     }
@@ -135,7 +135,7 @@ impl Correction {
     pub fn pauses_live_track(&self) -> bool {
         match &self.phase {
             CorrectionPhase::Planning { is_final } => *is_final,
-            CorrectionPhase::Joining(segment) => segment.plan.is_final,
+            CorrectionPhase::Joining(stage) => stage.plan.is_final,
             CorrectionPhase::Publishing => self.get_last_patch().is_some() && self.get_dry_run_id().is_none(),
         }
     }
@@ -147,10 +147,8 @@ impl Correction {
 
     pub(super) fn list_blobs(&self) -> impl Iterator<Item = &BlobRef> {
         let patches = self.results.iter().filter_map(|result| result.patch.as_deref());
-        let pending = self
-            .get_segment()
-            .into_iter()
-            .flat_map(|segment| segment.totals.list_blobs().chain(segment.patch.list_blobs()));
+        let pending =
+            self.get_stage().into_iter().flat_map(|stage| stage.totals.list_blobs().chain(stage.patch.list_blobs()));
         self.results.iter().flat_map(|result| &result.totals).chain(patches.flat_map(Patch::list_blobs)).chain(pending)
     }
 }

@@ -1,8 +1,8 @@
 //! The phases of a running correction, up to the entry that commits it.
 
 use super::ProcessingState;
-use super::correction::{Correction, CorrectionKind, CorrectionPhase, Segment, SegmentPlan, SegmentResult};
-use super::coverage::{Coverage, Part, Patch};
+use super::correction::{Correction, CorrectionKind, CorrectionPhase, CorrectionStage, StagePlan, StageResult};
+use super::coverage::{Part, PartitionCommits, Patch};
 use super::plan::InputCounters;
 use super::retention::record_expired_counts;
 use super::track::{Revision, StoredSums, get_closed_until_ms};
@@ -19,15 +19,15 @@ const MAX_PATCH_COUNT: usize = 16;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum CorrectionChange {
-    /// Adds the segment that follows `result_count` complete ones. `None` if there is no further one.
-    PlanSegment {
+    /// Adds the stage that follows `result_count` complete ones. `None` if there is no further one.
+    PlanStage {
         sums_version: u64,
         result_count: usize,
         wall_time_ms: u64,
-        plan: Option<SegmentPlan>,
+        plan: Option<StagePlan>,
     },
     /// The first commit of a partition by its pending owner wins.
-    CommitSegment {
+    CommitStage {
         end_ms: u64,
         owner: NodeId,
         totals: Vec<Part>,
@@ -69,7 +69,7 @@ pub fn is_correction_publishable(state: &ClusterState, correction: &Correction) 
 }
 
 impl ProcessingState {
-    /// Frees the patches of complete segments that neither a checkpoint nor the next segment needs.
+    /// Frees the patches of complete stages that neither a checkpoint nor the next stage needs.
     pub(super) fn drop_unused_patches(&mut self) {
         for correction in &mut self.corrections {
             for result in Arc::make_mut(correction).results.iter_mut().rev().skip(1) {
@@ -83,7 +83,7 @@ impl ProcessingState {
         for index in 0..self.corrections.len() {
             let correction = &self.corrections[index];
             let end_ms =
-                correction.get_segment().map_or(correction.get_joined_until_ms(), |segment| segment.plan.time_ms.end);
+                correction.get_stage().map_or(correction.get_joined_until_ms(), |stage| stage.plan.time_ms.end);
             if correction.is_expired()
                 || (end_ms <= time_ms && !matches!(correction.phase, CorrectionPhase::Publishing))
             {
@@ -115,7 +115,7 @@ impl ProcessingState {
 
     fn attach_patches(&mut self, correction: &Correction) {
         let live = &mut self.live;
-        for SegmentResult { end_ms, patch, .. } in &correction.results {
+        for StageResult { end_ms, patch, .. } in &correction.results {
             if let Some(checkpoint) = live.checkpoints.get_mut(end_ms) {
                 Arc::make_mut(checkpoint).patches.extend(patch.clone().filter(|patch| !patch.is_empty()));
             }
@@ -137,23 +137,23 @@ pub(super) fn change_correction(
     let correction = Arc::make_mut(&mut state.processing.corrections[index]);
     match (change, &mut correction.phase) {
         (
-            CorrectionChange::PlanSegment { sums_version, result_count, wall_time_ms, plan },
+            CorrectionChange::PlanStage { sums_version, result_count, wall_time_ms, plan },
             CorrectionPhase::Planning { .. },
         ) if (sums_version, result_count) == (state.processing.sums_version, correction.results.len()) => {
             correction.started_at_ms.get_or_insert(wall_time_ms);
             let phase = create_next_phase(state, &state.processing.corrections[index], plan)?;
             Arc::make_mut(&mut state.processing.corrections[index]).phase = phase;
         }
-        (CorrectionChange::CommitSegment { end_ms, owner, totals, patch }, CorrectionPhase::Joining(segment))
-            if end_ms == segment.plan.time_ms.end =>
+        (CorrectionChange::CommitStage { end_ms, owner, totals, patch }, CorrectionPhase::Joining(stage))
+            if end_ms == stage.plan.time_ms.end =>
         {
-            segment.totals.add_parts(owner, totals)?;
-            segment.patch.keys.extend(patch.keys);
-            segment.patch.flows.extend(patch.flows);
-            if segment.totals.is_complete() {
-                let (totals, patch) = (segment.totals.list_blobs().cloned().collect(), segment.patch.clone());
-                correction.results.push(SegmentResult { end_ms, totals, patch: Some(Arc::new(patch)) });
-                correction.phase = CorrectionPhase::Planning { is_final: segment.plan.is_final };
+            stage.totals.add_parts(owner, totals)?;
+            stage.patch.keys.extend(patch.keys);
+            stage.patch.flows.extend(patch.flows);
+            if stage.totals.is_complete() {
+                let (totals, patch) = (stage.totals.list_blobs().cloned().collect(), stage.patch.clone());
+                correction.results.push(StageResult { end_ms, totals, patch: Some(Arc::new(patch)) });
+                correction.phase = CorrectionPhase::Planning { is_final: stage.plan.is_final };
                 state.processing.drop_unused_patches();
             }
         }
@@ -167,7 +167,7 @@ pub(super) fn change_correction(
 fn create_next_phase(
     state: &ClusterState,
     correction: &Correction,
-    plan: Option<SegmentPlan>,
+    plan: Option<StagePlan>,
 ) -> Result<CorrectionPhase, Conflict> {
     let (live, assignment) = (&state.processing.live, &state.membership.assignment);
     let (joined_until_ms, has_patch) = (correction.get_joined_until_ms(), correction.get_last_patch().is_some());
@@ -182,12 +182,12 @@ fn create_next_phase(
     if !is_contiguous || end <= start || (end > limit_ms && !correction.is_expired()) {
         return Err(Conflict::Plan);
     }
-    // The same node gets every segment, and so keeps the differing flows in memory.
+    // The same node gets every stage, and so keeps the differing flows in memory.
     let node = assignment.keys().nth(correction.id as usize % assignment.len().max(1)).ok_or(Conflict::Partitions)?;
     let single_node = BTreeMap::from([(*node, PartitionSet::all())]);
-    let totals = Coverage::new(if plan.is_distributed { assignment } else { &single_node });
+    let totals = PartitionCommits::new(if plan.is_distributed { assignment } else { &single_node });
     let batch_counts = state.processing.planned_batch_counts.clone();
-    Ok(CorrectionPhase::Joining(Box::new(Segment { plan, batch_counts, totals, patch: Patch::default() })))
+    Ok(CorrectionPhase::Joining(Box::new(CorrectionStage { plan, batch_counts, totals, patch: Patch::default() })))
 }
 
 fn publish_correction(state: &mut ClusterState, index: usize, sums: CorrectedSums) -> Result<(), Rejection> {
@@ -223,5 +223,5 @@ fn publish_correction(state: &mut ClusterState, index: usize, sums: CorrectedSum
         processing.attach_patches(&correction);
         processing.truncate_corrections(correction.time_ms.start);
     }
-    archive::apply(state, sums.publication)
+    archive::apply_command(state, sums.publication)
 }

@@ -33,12 +33,12 @@ impl Patch {
 
 /// Every partition is either in one of `parts` or pending with one owner.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Coverage {
+pub struct PartitionCommits {
     pub pending: Assignment,
     pub parts: Vec<Part>,
 }
 
-impl Coverage {
+impl PartitionCommits {
     pub(super) fn new(assignment: &Assignment) -> Self {
         let mut pending = assignment.clone();
         pending.retain(|_, partitions| !partitions.is_empty());

@@ -1,6 +1,6 @@
 //! The progress from saved batches to published hours.
 //!
-//! The coordinator plans [`Step`]s, owners commit the totals of [`Span`]s and the live flows of [`Checkpoint`]s, and
+//! The coordinator plans [`PlanStep`]s, owners commit the totals of [`Span`]s and the live flows of [`Checkpoint`]s, and
 //! the coordinator sums the commits and publishes closed hours. All of this happens within the live [`Track`]. Whatever
 //! changes event time that is already planned goes through a [`Correction`].
 
@@ -24,15 +24,15 @@ mod tests;
 mod track;
 mod withdrawal;
 
-pub use correction::{Correction, CorrectionKind, CorrectionPhase, Segment, SegmentPlan, SegmentResult};
+pub use correction::{Correction, CorrectionKind, CorrectionPhase, CorrectionStage, StagePlan, StageResult};
 pub use correction_progress::{CorrectedSums, CorrectionChange, SumsLocation, is_correction_publishable};
 pub use correction_start::{CorrectionScope, list_stale_policies};
-pub use coverage::{Coverage, Part, Patch};
+pub use coverage::{Part, PartitionCommits, Patch};
 pub use input::BlockStatuses;
 pub use late_blocks::LateBlocks;
 pub use loss::{LostData, RecoveryPlan, ReleasedLosses};
 pub use plan::{
-    BlockSelection, Boundary, InputCounters, LogPosition, Plan, Prefetch, PrefetchChange, Step, StreamPosition,
+    BlockSelection, InputCounters, LogPosition, Plan, PlanStep, Prefetch, PrefetchChange, StepBoundary, StreamPosition,
     StreamRead, subtract_counters,
 };
 pub use policies::{LabelPolicy, PolicySchedule, RuleSchedule};
@@ -43,7 +43,7 @@ pub use rules::{
 };
 pub use stored_data::BlobPurpose;
 pub use track::{
-    Checkpoint, ClosedHours, Output, OutputKind, Revision, Span, SpanSum, StoredSums, Track, get_closed_until_ms,
+    Checkpoint, ClosedHours, OutputKind, OwnerOutput, Revision, Span, SpanSum, StoredSums, Track, get_closed_until_ms,
 };
 pub use withdrawal::{BlockStatus, Withdrawal, WithdrawalCommand, WithdrawalRequest, Withdrawals};
 
@@ -136,7 +136,7 @@ pub enum TrackChange {
     /// Adds an owner's parts of an output. The first commit of a partition by its pending owner wins.
     Commit {
         owner: NodeId,
-        output: Output,
+        output: OwnerOutput,
         parts: Vec<Part>,
     },
     Sum {
@@ -226,8 +226,8 @@ impl ProcessingState {
 pub(crate) fn reassign_pending(state: &mut ClusterState) {
     state.processing.live.reassign_pending(&state.membership.assignment);
     for correction in &mut state.processing.corrections {
-        if let CorrectionPhase::Joining(segment) = &mut Arc::make_mut(correction).phase {
-            segment.totals.reassign_pending(&state.membership.assignment);
+        if let CorrectionPhase::Joining(stage) = &mut Arc::make_mut(correction).phase {
+            stage.totals.reassign_pending(&state.membership.assignment);
         }
     }
 }
@@ -276,7 +276,7 @@ fn extend_plan(state: &mut ClusterState, mut plan: Plan) -> Result<(), Rejection
     live.prefetch = prefetch.or(live.prefetch.take()).filter(|_| plan.step.is_none());
     live.ready_until_ms = live.ready_until_ms.max(plan.ready_until_ms);
     if plan.adds_checkpoint {
-        live.add_checkpoint(plan.wall_time_ms, Coverage::new(&state.membership.assignment));
+        live.add_checkpoint(plan.wall_time_ms, PartitionCommits::new(&state.membership.assignment));
     }
     let Some((step, counters)) = plan.step else { return Ok(()) };
     if track_state == TrackState::Paused || step.rules != policy.rules || step.time_ms.end > policy_end_ms {
@@ -333,7 +333,7 @@ fn publish_hours(state: &mut ClusterState, publication: ArchiveCommand) -> Resul
     }
     state.processing.published_batch_counts.clone_from(&state.processing.planned_batch_counts);
     state.processing.republished_from_ms = None;
-    archive::apply(state, publication)
+    archive::apply_command(state, publication)
 }
 
 /// Returns the first hour that the live track has still to publish.
@@ -352,7 +352,7 @@ pub fn find_publishable_hours(state: &ClusterState) -> Option<std::ops::Range<u6
     (!hours_ms.is_empty() && hours_ms.end <= closed_until_ms).then_some(hours_ms)
 }
 
-pub(crate) fn apply(state: &mut ClusterState, command: ProcessingCommand) -> Result<(), Rejection> {
+pub(crate) fn apply_command(state: &mut ClusterState, command: ProcessingCommand) -> Result<(), Rejection> {
     match command {
         ProcessingCommand::Track { revision, change } => change_track(state, revision, change)?,
         ProcessingCommand::StartCorrection(scope) => correction_start::start_correction(state, scope)?,

@@ -30,17 +30,17 @@ pub struct BlockSelection {
 
 /// Consecutive slices that owners fetch at once. A step never changes, so processing it is repeatable.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Step {
+pub struct PlanStep {
     pub time_ms: Range<u64>,
     /// The input is every block in `time_ms` of these batches, whether on time or late.
     pub reads: Vec<StreamRead>,
     /// The stored size of the input.
-    pub byte_count: u64,
+    pub size_bytes: u64,
     /// The rules for the flows whose heads close in this step.
     pub rules: Digest,
     /// Those flows get `unclassified-overload` instead of the result of the rules.
     pub is_shed: bool,
-    pub boundary: Boundary,
+    pub boundary: StepBoundary,
     /// Owners apply them in order, before the input. The state machine sets them.
     pub patches: Vec<Arc<Patch>>,
 }
@@ -86,7 +86,7 @@ impl PrefetchChange {
 
 /// What owners store at the end of a step.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Boundary {
+pub enum StepBoundary {
     #[default]
     None,
     /// The totals of the span that this step ends.
@@ -153,7 +153,7 @@ pub struct Plan {
     /// For each stream, the event times in which the newly considered batches have blocks that no step will read.
     pub late_slices_ms: BTreeMap<StreamId, SequenceSet>,
     /// `None` if the plan only records the position, the watermark, late input or a prefetch.
-    pub step: Option<(Step, InputCounters)>,
+    pub step: Option<(PlanStep, InputCounters)>,
     /// Replaces the track's prefetch. A step removes it.
     pub prefetch: Option<PrefetchChange>,
     /// Adds a checkpoint after the last step of the earlier plans.

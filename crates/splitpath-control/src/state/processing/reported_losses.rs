@@ -122,5 +122,5 @@ pub(super) fn publish_notes(
     super::check_archive(state, &publication)?;
     let losses = &mut state.processing.losses;
     losses.published_count = entry_count.clamp(losses.published_count, losses.entries.len());
-    archive::apply(state, publication)
+    archive::apply_command(state, publication)
 }

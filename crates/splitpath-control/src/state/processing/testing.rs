@@ -77,10 +77,10 @@ impl StateFixture {
     }
 
     /// Plans a step, with one more batch.
-    pub fn plan_step(&mut self, end_ms: u64, boundary: Boundary) -> Result<(), Rejection> {
+    pub fn plan_step(&mut self, end_ms: u64, boundary: StepBoundary) -> Result<(), Rejection> {
         let (time_ms, (policy, _)) =
             (self.state.processing.live.planned_until_ms..end_ms, get_next_step_policy(&self.state));
-        let step = Step { time_ms, boundary, rules: policy.rules, byte_count: STEP_BYTES, ..Step::default() };
+        let step = PlanStep { time_ms, boundary, rules: policy.rules, size_bytes: STEP_BYTES, ..PlanStep::default() };
         self.extend_plan(Plan {
             ready_until_ms: end_ms,
             step: Some((step, InputCounters::default())),
@@ -94,16 +94,21 @@ impl StateFixture {
         self.extend_plan(Plan { late_slices_ms, ..Plan::default() }).unwrap();
     }
 
-    pub fn commit_part(&mut self, owner: NodeId, output: Output, partitions: PartitionSet) -> Result<(), Rejection> {
+    pub fn commit_part(
+        &mut self,
+        owner: NodeId,
+        output: OwnerOutput,
+        partitions: PartitionSet,
+    ) -> Result<(), Rejection> {
         self.change_track(TrackChange::Commit { owner, output, parts: vec![create_part(partitions, 0)] })
     }
 
     /// Plans, commits, checkpoints and sums one span.
     pub fn process_until(&mut self, end_ms: u64) {
-        self.plan_step(end_ms, Boundary::Checkpoint).unwrap();
+        self.plan_step(end_ms, StepBoundary::Checkpoint).unwrap();
         for (owner, partitions) in self.state.membership.assignment.clone() {
             for kind in [OutputKind::Totals, OutputKind::LiveFlows] {
-                self.commit_part(owner, Output { time_ms: end_ms, kind }, partitions.clone()).unwrap();
+                self.commit_part(owner, OwnerOutput { time_ms: end_ms, kind }, partitions.clone()).unwrap();
             }
         }
         let sum = SpanSum { end_ms, open_hours: Vec::new(), closed_hours: Vec::new() };
@@ -157,22 +162,22 @@ impl StateFixture {
         self.apply_processing(ProcessingCommand::Correction { revision: self.get_correction(id).revision, change })
     }
 
-    pub fn plan_segment(&mut self, id: Revision, plan: Option<SegmentPlan>) -> Result<(), Rejection> {
+    pub fn plan_stage(&mut self, id: Revision, plan: Option<StagePlan>) -> Result<(), Rejection> {
         let (sums_version, result_count) = (self.state.processing.sums_version, self.get_correction(id).results.len());
         self.change_correction(
             id,
-            CorrectionChange::PlanSegment { sums_version, result_count, wall_time_ms: self.wall_time_ms, plan },
+            CorrectionChange::PlanStage { sums_version, result_count, wall_time_ms: self.wall_time_ms, plan },
         )
     }
 
-    /// Plans a segment for one node, and commits it with a key list of `key_bytes` in its patch.
-    pub fn join_segment(&mut self, id: Revision, time_ms: Range<u64>, key_bytes: u64) {
+    /// Plans a stage for one node, and commits it with a key list of `key_bytes` in its patch.
+    pub fn join_stage(&mut self, id: Revision, time_ms: Range<u64>, key_bytes: u64) {
         let end_ms = time_ms.end;
-        self.plan_segment(id, Some(SegmentPlan { time_ms, ..SegmentPlan::default() })).unwrap();
-        let owner = *self.get_correction(id).get_segment().unwrap().totals.pending.keys().next().unwrap();
+        self.plan_stage(id, Some(StagePlan { time_ms, ..StagePlan::default() })).unwrap();
+        let owner = *self.get_correction(id).get_stage().unwrap().totals.pending.keys().next().unwrap();
         let keys = Vec::from_iter((key_bytes > 0).then(|| create_part(PartitionSet::all(), key_bytes)));
         let (totals, patch) = (vec![create_part(PartitionSet::all(), 0)], Patch { keys, flows: Vec::new() });
-        self.change_correction(id, CorrectionChange::CommitSegment { end_ms, owner, totals, patch }).unwrap();
+        self.change_correction(id, CorrectionChange::CommitStage { end_ms, owner, totals, patch }).unwrap();
     }
 
     pub fn publish_correction(&mut self, id: Revision) -> Result<(), Rejection> {

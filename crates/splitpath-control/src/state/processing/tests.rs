@@ -19,8 +19,8 @@ fn advance_floor(fixture: &mut StateFixture, hour_index: u64) -> Result<(), Reje
 fn commits_cover_each_partition_once_whatever_a_stale_owner_does() {
     let mut fixture = StateFixture::default();
     let original = fixture.state.membership.assignment.clone();
-    let output = Output { time_ms: HOUR_MS, kind: OutputKind::Totals };
-    fixture.plan_step(HOUR_MS, Boundary::Commit).unwrap();
+    let output = OwnerOutput { time_ms: HOUR_MS, kind: OutputKind::Totals };
+    fixture.plan_step(HOUR_MS, StepBoundary::Commit).unwrap();
     fixture.commit_part(1, output, original[&1].clone()).unwrap();
     assert_eq!(fixture.commit_part(1, output, original[&1].clone()), Err(Conflict::Partitions.into()));
     fixture.apply_command(Command::Membership(MembershipCommand::MarkDown(vec![3]))).unwrap();
@@ -53,8 +53,8 @@ fn only_late_records_saved_before_its_close_delay_an_hour() {
     let id = fixture.start_late_correction();
     fixture.add_late_slice(9 * SLICE_MS);
     assert_eq!(list_joined(&fixture, Some(id), 9 * SLICE_MS), [vec![0, 2], vec![0, 1, 2]]);
-    fixture.join_segment(id, 9 * SLICE_MS..20 * SLICE_MS, 0);
-    fixture.plan_segment(id, None).unwrap();
+    fixture.join_stage(id, 9 * SLICE_MS..20 * SLICE_MS, 0);
+    fixture.plan_stage(id, None).unwrap();
     assert!(fixture.publish_until(1).is_err());
     fixture.publish_correction(id).unwrap();
     fixture.publish_until(1).unwrap();
@@ -66,33 +66,33 @@ fn differing_flows_are_patched_in_every_later_checkpoint_and_in_the_next_step() 
     let mut fixture = StateFixture::with_hours(2);
     fixture.add_late_slice(SLICE_MS);
     let id = fixture.start_late_correction();
-    let across_checkpoint = SegmentPlan { time_ms: SLICE_MS..get_close_ms(2), ..SegmentPlan::default() };
-    assert_eq!(fixture.plan_segment(id, Some(across_checkpoint)), Err(Conflict::Plan.into()));
-    fixture.join_segment(id, SLICE_MS..get_close_ms(1), 7);
-    assert_eq!(fixture.plan_segment(id, None), Err(Conflict::Plan.into()));
-    fixture.join_segment(id, get_close_ms(1)..get_close_ms(2), 7);
-    fixture.plan_segment(id, None).unwrap();
+    let across_checkpoint = StagePlan { time_ms: SLICE_MS..get_close_ms(2), ..StagePlan::default() };
+    assert_eq!(fixture.plan_stage(id, Some(across_checkpoint)), Err(Conflict::Plan.into()));
+    fixture.join_stage(id, SLICE_MS..get_close_ms(1), 7);
+    assert_eq!(fixture.plan_stage(id, None), Err(Conflict::Plan.into()));
+    fixture.join_stage(id, get_close_ms(1)..get_close_ms(2), 7);
+    fixture.plan_stage(id, None).unwrap();
     assert_eq!(fixture.state.processing.get_track_state(), TrackState::Paused);
-    assert_eq!(fixture.plan_step(3 * HOUR_MS, Boundary::None), Err(Conflict::Plan.into()));
+    assert_eq!(fixture.plan_step(3 * HOUR_MS, StepBoundary::None), Err(Conflict::Plan.into()));
 
     fixture.publish_correction(id).unwrap();
-    fixture.plan_step(3 * HOUR_MS, Boundary::None).unwrap();
+    fixture.plan_step(3 * HOUR_MS, StepBoundary::None).unwrap();
     let live = &fixture.state.processing.live;
     assert!(live.checkpoints.values().map(|checkpoint| checkpoint.patches.len()).eq([0, 1, 1]));
     assert_eq!((live.steps[0].patches.len(), live.patches.len()), (1, 0));
 }
 
 #[test]
-fn correction_repeats_only_the_segments_that_another_one_has_changed() {
+fn correction_repeats_only_the_stages_that_another_one_has_changed() {
     let mut fixture = StateFixture::with_hours(3);
     fixture.reclassify_flows(0..3 * HOUR_MS);
     let long_id = fixture.start_correction(CorrectionScope::Policies);
-    fixture.join_segment(long_id, 0..get_close_ms(1), 7);
-    fixture.join_segment(long_id, get_close_ms(1)..get_close_ms(2), 7);
+    fixture.join_stage(long_id, 0..get_close_ms(1), 7);
+    fixture.join_stage(long_id, get_close_ms(1)..get_close_ms(2), 7);
     fixture.add_late_slice(get_close_ms(1));
     let id = fixture.start_late_correction();
-    fixture.join_segment(id, get_close_ms(1)..get_close_ms(2), 0);
-    fixture.plan_segment(id, None).unwrap();
+    fixture.join_stage(id, get_close_ms(1)..get_close_ms(2), 0);
+    fixture.plan_stage(id, None).unwrap();
     fixture.publish_correction(id).unwrap();
     let long = fixture.get_correction(long_id);
     assert_eq!((long.get_joined_until_ms(), long.revision > id), (get_close_ms(1), true));
@@ -120,7 +120,7 @@ fn batch_stays_until_its_late_blocks_are_counted() {
     let id = fixture.start_correction(CorrectionScope::ExpiredRecords);
     assert_eq!(list_joined(&fixture, Some(id), SLICE_MS), [vec![], vec![1]]);
     assert!(fixture.state.processing.get_expired_sequences(STREAM).iter().eq([0, 2]));
-    fixture.plan_segment(id, None).unwrap();
+    fixture.plan_stage(id, None).unwrap();
     fixture.publish_correction(id).unwrap();
     assert!(fixture.state.processing.get_expired_sequences(STREAM).iter().eq([0, 1, 2]));
 }
@@ -199,8 +199,8 @@ fn idle_track_accepts_one_checkpoint_with_the_pending_patches() {
     fixture.state.processing.live.checkpoints.remove(&get_close_ms(1));
     fixture.add_late_slice(SLICE_MS);
     let id = fixture.start_late_correction();
-    fixture.join_segment(id, SLICE_MS..get_close_ms(1), 7);
-    fixture.plan_segment(id, None).unwrap();
+    fixture.join_stage(id, SLICE_MS..get_close_ms(1), 7);
+    fixture.plan_stage(id, None).unwrap();
     assert_eq!(add_checkpoint(&mut fixture), Err(Conflict::Plan.into()));
     fixture.publish_correction(id).unwrap();
     add_checkpoint(&mut fixture).unwrap();

@@ -1,7 +1,7 @@
 //! The live work's progress through event time: its plan, commits and checkpoints.
 
-use super::coverage::{Coverage, Patch};
-use super::plan::{Boundary, InputCounters, LogPosition, Prefetch, Step};
+use super::coverage::{PartitionCommits, Patch};
+use super::plan::{InputCounters, LogPosition, PlanStep, Prefetch, StepBoundary};
 use crate::{Conflict, Rejection};
 use serde::{Deserialize, Serialize};
 use splitpath_record::time::{HOUR_MS, align_down};
@@ -27,11 +27,11 @@ pub struct Span {
     pub time_ms: Range<u64>,
     /// The last step has a boundary. Until then, steps are appended and nothing can be committed.
     pub is_ended: bool,
-    pub byte_count: u64,
+    pub size_bytes: u64,
     pub counters: InputCounters,
     /// The position after the last step.
     pub position: Arc<LogPosition>,
-    pub totals: Coverage,
+    pub totals: PartitionCommits,
 }
 
 /// Everything that is needed to continue from one event time.
@@ -43,7 +43,7 @@ pub struct Checkpoint {
     /// The stored size of the input of all earlier steps.
     pub planned_bytes: u64,
     /// As the live track had them at this time.
-    pub live_flows: Coverage,
+    pub live_flows: PartitionCommits,
     /// What corrections have changed in them since, in order. The live track's own steps carry the same changes.
     pub patches: Vec<Arc<Patch>>,
     /// The sums of the hours that were open. Set when the span that ends here is summed.
@@ -69,7 +69,7 @@ pub struct Track {
     pub planned_bytes: u64,
     pub position: Arc<LogPosition>,
     /// The steps from the newest usable checkpoint to `planned_until_ms`.
-    pub steps: VecDeque<Arc<Step>>,
+    pub steps: VecDeque<Arc<PlanStep>>,
     /// Starts at `planned_until_ms`.
     pub prefetch: Option<Arc<Prefetch>>,
     /// The spans from `summed_until_ms` to `planned_until_ms`.
@@ -143,13 +143,13 @@ impl Track {
         self.position.get(&stream).map_or(0, |position| position.batch_count)
     }
 
-    pub fn find_step(&self, start_ms: u64) -> Option<&Arc<Step>> {
+    pub fn find_step(&self, start_ms: u64) -> Option<&Arc<PlanStep>> {
         self.steps.binary_search_by_key(&start_ms, |step| step.time_ms.start).ok().map(|index| &self.steps[index])
     }
 
     pub(super) fn append_step(
         &mut self,
-        step: Step,
+        step: PlanStep,
         counters: &InputCounters,
         wall_time_ms: u64,
         assignment: &BTreeMap<NodeId, PartitionSet>,
@@ -160,19 +160,19 @@ impl Track {
             return Err(Rejection::Invalid(format!("step {start}..{end} is not a prefix of {planned_ms}..{ready_ms}")));
         }
         if self.spans.back().is_none_or(|span| span.is_ended) {
-            let totals = Coverage::new(assignment);
+            let totals = PartitionCommits::new(assignment);
             self.spans.push_back(Arc::new(Span { time_ms: start..start, totals, ..Span::default() }));
         }
         let span = Arc::make_mut(self.spans.back_mut().expect("a span is open"));
         span.time_ms.end = end;
-        span.is_ended = step.boundary != Boundary::None;
-        span.byte_count += step.byte_count;
+        span.is_ended = step.boundary != StepBoundary::None;
+        span.size_bytes += step.size_bytes;
         span.counters.merge(counters);
         span.position = self.position.clone();
-        self.planned_bytes += step.byte_count;
-        let live_flows = (step.boundary == Boundary::Checkpoint).then(|| span.totals.clone());
+        self.planned_bytes += step.size_bytes;
+        let live_flows = (step.boundary == StepBoundary::Checkpoint).then(|| span.totals.clone());
         self.planned_until_ms = end;
-        self.steps.push_back(Arc::new(Step { patches: std::mem::take(&mut self.patches), ..step }));
+        self.steps.push_back(Arc::new(PlanStep { patches: std::mem::take(&mut self.patches), ..step }));
         if let Some(live_flows) = live_flows {
             self.add_checkpoint(wall_time_ms, live_flows);
         }
@@ -180,7 +180,7 @@ impl Track {
     }
 
     /// Adds a checkpoint at `planned_until_ms`.
-    pub(super) fn add_checkpoint(&mut self, wall_time_ms: u64, live_flows: Coverage) {
+    pub(super) fn add_checkpoint(&mut self, wall_time_ms: u64, live_flows: PartitionCommits) {
         let checkpoint = Checkpoint {
             position: self.position.clone(),
             wall_time_ms,
@@ -192,7 +192,7 @@ impl Track {
         self.checkpoints.insert(self.planned_until_ms, Arc::new(checkpoint));
     }
 
-    pub(super) fn get_coverage_mut(&mut self, output: Output) -> Result<&mut Coverage, Conflict> {
+    pub(super) fn get_coverage_mut(&mut self, output: OwnerOutput) -> Result<&mut PartitionCommits, Conflict> {
         let coverage = match output.kind {
             OutputKind::Totals => {
                 let span = self.spans.iter_mut().find(|span| span.is_ended && span.time_ms.end == output.time_ms);
@@ -243,7 +243,7 @@ impl Track {
 
 /// A result that owners store. Outputs are ordered as an owner produces them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Output {
+pub struct OwnerOutput {
     /// The end of a span.
     pub time_ms: u64,
     pub kind: OutputKind,

@@ -60,7 +60,7 @@ impl<'a> DifferenceReader<'a> {
         Self { services, correction, changes, summed_until_ms, time_ms: 0, differences: HourDifferences::default() }
     }
 
-    /// Adds the differences up to `until_ms`, which is inside no segment.
+    /// Adds the differences up to `until_ms`, which is inside no stage.
     pub async fn advance_to(&mut self, until_ms: u64) -> Result<()> {
         let from_ms = std::mem::replace(&mut self.time_ms, until_ms);
         let summed_ms = from_ms..until_ms.min(self.summed_until_ms);

@@ -4,7 +4,7 @@ mod changed_input;
 mod differences;
 mod progress;
 mod publication;
-mod segments;
+mod stages;
 
 pub(super) use progress::describe_correction;
 
@@ -14,7 +14,7 @@ use anyhow::{Context, Result};
 use changed_input::ChangedInput;
 use splitpath_control::ClusterState;
 use splitpath_control::state::processing::{
-    CorrectionChange, CorrectionPhase, Revision, SegmentPlan, is_correction_publishable,
+    CorrectionChange, CorrectionPhase, Revision, StagePlan, is_correction_publishable,
 };
 use std::sync::Arc;
 
@@ -38,7 +38,7 @@ impl Coordinator {
         }
     }
 
-    /// Proposes the next segment or the publication, if one is possible. `cached` keeps the changed input between calls.
+    /// Proposes the next stage or the publication, if one is possible. `cached` keeps the changed input between calls.
     async fn advance_correction(&self, revision: Revision, cached: &mut Option<ChangedInput>) -> Result<()> {
         let state = self.services.control.get_state();
         let correction = state.processing.find_correction(revision).context("the correction has ended")?;
@@ -54,14 +54,13 @@ impl Coordinator {
         if !is_planning {
             return self.publish_correction(revision, changes).await;
         }
-        let plan =
-            segments::plan_segment(&state, correction, &changes.record_counts, &self.services.config).map(|plan| {
-                SegmentPlan {
-                    holders: segments::choose_holders(&state, plan.time_ms.start, &self.inventories.borrow()),
-                    ..plan
-                }
-            });
-        let change = CorrectionChange::PlanSegment {
+        let plan = stages::plan_stage(&state, correction, &changes.record_counts, &self.services.config).map(|plan| {
+            StagePlan {
+                holders: stages::choose_holders(&state, plan.time_ms.start, &self.inventories.borrow()),
+                ..plan
+            }
+        });
+        let change = CorrectionChange::PlanStage {
             sums_version,
             result_count: correction.results.len(),
             wall_time_ms: self.services.environment.host.get_wall_time_ms(),

@@ -1,6 +1,6 @@
 //! Estimates how far a correction is.
 
-use super::segments::get_enclosing_bytes;
+use super::stages::get_enclosing_bytes;
 use crate::coordinator::inventories::Inventories;
 use crate::status::CorrectionStatus;
 use splitpath_control::ClusterState;
@@ -31,24 +31,24 @@ pub(in crate::coordinator) fn describe_correction(
 /// Returns the joined share of the log that the changes span.
 pub(super) fn get_completed_fraction(state: &ClusterState, correction: &Correction, inventories: &Inventories) -> f64 {
     let (live, joined_until_ms) = (&state.processing.live, correction.get_joined_until_ms());
-    let (segment_ms, segment_fraction) = match &correction.phase {
+    let (stage_ms, stage_fraction) = match &correction.phase {
         CorrectionPhase::Publishing => return 1.0,
         CorrectionPhase::Planning { .. } => (joined_until_ms..joined_until_ms, 0.0),
-        CorrectionPhase::Joining(segment) => {
-            let remaining = segment.totals.pending.iter().map(|(node, partitions)| {
+        CorrectionPhase::Joining(stage) => {
+            let remaining = stage.totals.pending.iter().map(|(node, partitions)| {
                 let progress =
-                    inventories.reports.get(node).and_then(|report| report.segment_progress.get(&correction.revision));
-                let progress = progress.filter(|(end_ms, _)| *end_ms == segment.plan.time_ms.end);
+                    inventories.reports.get(node).and_then(|report| report.stage_progress.get(&correction.revision));
+                let progress = progress.filter(|(end_ms, _)| *end_ms == stage.plan.time_ms.end);
                 partitions.len() as f64 * (1.0 - progress.map_or(0.0, |(_, fraction)| *fraction))
             });
-            (segment.plan.time_ms.clone(), 1.0 - remaining.sum::<f64>() / f64::from(PARTITION_COUNT))
+            (stage.plan.time_ms.clone(), 1.0 - remaining.sum::<f64>() / f64::from(PARTITION_COUNT))
         }
     };
-    let [total, segment] = [&correction.time_ms, &segment_ms].map(|time_ms| get_enclosing_bytes(live, time_ms));
+    let [total, stage] = [&correction.time_ms, &stage_ms].map(|time_ms| get_enclosing_bytes(live, time_ms));
     if correction.is_expired() || total.is_empty() {
-        return segment_fraction.min(MAX_JOINING_FRACTION);
+        return stage_fraction.min(MAX_JOINING_FRACTION);
     }
-    let joined_bytes = (segment.start - total.start) as f64 + (segment.end - segment.start) as f64 * segment_fraction;
+    let joined_bytes = (stage.start - total.start) as f64 + (stage.end - stage.start) as f64 * stage_fraction;
     (joined_bytes / (total.end - total.start) as f64).min(MAX_JOINING_FRACTION)
 }
 
@@ -69,7 +69,7 @@ mod tests {
             (status.completed_fraction, status.estimated_remaining_ms)
         };
         assert_eq!(get_estimate(&fixture), (0.0, None));
-        fixture.join_segment(id, 0..get_close_ms(1), 0);
+        fixture.join_stage(id, 0..get_close_ms(1), 0);
         assert_eq!(get_estimate(&fixture), (0.25, Some(3000)));
     }
 }

@@ -59,8 +59,8 @@ impl Coordinator {
             publication: editor.draft.finish().await?,
         };
         services.change_correction(revision, CorrectionChange::Publish(Box::new(sums))).await??;
-        let (reason, segment_count) = (&correction.reason, correction.results.len());
-        tracing::info!(reason, segment_count, elapsed = ?started_at.elapsed(), "published a correction");
+        let (reason, stage_count) = (&correction.reason, correction.results.len());
+        tracing::info!(reason, stage_count, elapsed = ?started_at.elapsed(), "published a correction");
         Ok(())
     }
 

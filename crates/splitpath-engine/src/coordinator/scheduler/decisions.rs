@@ -182,9 +182,8 @@ impl Scheduler {
         if requested == Some(CorrectionScope::Withdrawals) {
             return requested.filter(|_| is_idle);
         }
-        let read_until_ms = list_running(state).map(|running| {
-            running.get_segment().map_or(running.get_joined_until_ms(), |segment| segment.plan.time_ms.end)
-        });
+        let read_until_ms = list_running(state)
+            .map(|running| running.get_stage().map_or(running.get_joined_until_ms(), |stage| stage.plan.time_ms.end));
         if running_late.is_empty()
             && conditions.now >= self.late_throttle.get_deadline()
             && let Some(scope) =

@@ -35,7 +35,7 @@ impl SchedulerFixture {
 
     fn finish_last_correction(&mut self) {
         let id = self.cluster.state.processing.corrections.last().unwrap().id;
-        self.cluster.plan_segment(id, None).unwrap();
+        self.cluster.plan_stage(id, None).unwrap();
         self.cluster.publish_correction(id).unwrap();
     }
 

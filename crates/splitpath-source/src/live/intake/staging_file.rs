@@ -4,9 +4,9 @@
 //! old, so each frame proves its own number, and recovery only ever appends to a segment.
 
 use super::frame_group::{FrameGroup, prefetch_destination};
-use crate::live::spool_directory::{SegmentId, SpoolDirectory};
-use crate::live::spool_entry::{Entry, FRAME_MARKER, get_frame_length, parse_frame};
-use crate::live::spool_reader::{Frame, SegmentReader};
+use crate::live::spool_directory::{SpoolDirectory, SpoolSegmentId};
+use crate::live::spool_entry::{FRAME_MARKER, SpoolEntry, get_frame_length, parse_frame};
+use crate::live::spool_reader::{SpoolFrame, SpoolSegmentReader};
 use memmap2::MmapMut;
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind, Write};
@@ -40,7 +40,8 @@ impl StagingFile {
         // A write allocates the blocks, so that a full disk is an error here instead of a signal later.
         file.write_all(&vec![0; MAX_FILE_BYTES.min(max_spool_bytes as usize / 2)])?;
         // SAFETY: the directory's lock excludes other taps, so nothing else changes or truncates the file.
-        Ok(Self { content: unsafe { MmapMut::map_mut(&file)? }, offset: 0 })
+        let content = unsafe { MmapMut::map_mut(&file)? };
+        Ok(Self { content, offset: 0 })
     }
 
     /// Overwrites the oldest frames with `frame`, which has `number` earlier ones in its run.
@@ -65,7 +66,7 @@ impl StagingFile {
 /// Appends the staged frames that the last run did not write to its last segment, and updates `segment_lengths`.
 pub(in crate::live) fn recover_staged_frames(
     directory: &SpoolDirectory,
-    segment_lengths: &mut BTreeMap<SegmentId, u64>,
+    segment_lengths: &mut BTreeMap<SpoolSegmentId, u64>,
 ) -> io::Result<()> {
     let content = match directory.disk.read_file(&get_path(directory)) {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
@@ -100,14 +101,14 @@ pub(in crate::live) fn recover_staged_frames(
 fn count_written_frames(
     directory: &SpoolDirectory,
     run_id: u64,
-    segment_lengths: &BTreeMap<SegmentId, u64>,
+    segment_lengths: &BTreeMap<SpoolSegmentId, u64>,
 ) -> io::Result<Option<u64>> {
-    for (&segment, &length) in segment_lengths.range(SegmentId { run_id, index: 0 }..).rev() {
-        let (mut reader, mut result) = (SegmentReader::open(directory, segment)?, None);
+    for (&segment, &length) in segment_lengths.range(SpoolSegmentId { run_id, index: 0 }..).rev() {
+        let (mut reader, mut result) = (SpoolSegmentReader::open(directory, segment)?, None);
         reader.synced_length = length;
-        while let Some(Frame { entry, .. }) = reader.read_frame()? {
+        while let Some(SpoolFrame { entry, .. }) = reader.read_frame()? {
             match entry {
-                Some(Entry::Group { frame_count }) => result = Some(Some(u64::from_le_bytes(frame_count))),
+                Some(SpoolEntry::Group { frame_count }) => result = Some(Some(u64::from_le_bytes(frame_count))),
                 None => result = Some(None),
                 Some(_) => {}
             }
@@ -116,5 +117,5 @@ fn count_written_frames(
             return Ok(frame_count);
         }
     }
-    Ok(segment_lengths.contains_key(&SegmentId { run_id, index: 0 }).then_some(0))
+    Ok(segment_lengths.contains_key(&SpoolSegmentId { run_id, index: 0 }).then_some(0))
 }

@@ -27,9 +27,9 @@ const fn locate_byte(mut index: usize) -> (Column, usize, usize) {
 
 /// The text of a row's attributes.
 #[derive(Clone, Copy)]
-pub(super) struct Spelling(__m512i);
+pub(super) struct RawAttributes(__m512i);
 
-impl Spelling {
+impl RawAttributes {
     pub const EMPTY: Self = Self(build_vector!(|_index| PADDING));
 
     /// `starts` and `lengths` have one byte for each [`Column`]. Also returns whether every field fits in its lane.
@@ -57,8 +57,8 @@ impl Spelling {
     }
 }
 
-pub(super) struct Entry {
-    spelling: Spelling,
+pub(super) struct AttributeEntry {
+    raw_attributes: RawAttributes,
     hash: u64,
     pub key: AttributesKey,
     /// Without its text.
@@ -67,7 +67,7 @@ pub(super) struct Entry {
     content_type: Box<[u8]>,
 }
 
-impl Entry {
+impl AttributeEntry {
     #[inline(always)]
     pub fn get_attributes(&self) -> Attributes<'_> {
         Attributes { app_protocol: &self.app_protocol, content_type: &self.content_type, ..self.scalars }
@@ -75,21 +75,21 @@ impl Entry {
 }
 
 #[derive(Default)]
-pub(super) struct AttributesCache(HashTable<Entry>);
+pub(super) struct AttributesCache(HashTable<AttributeEntry>);
 
 impl AttributesCache {
     #[inline(always)]
-    pub fn find_entry(&self, spelling: &Spelling, hash: u64) -> Option<&Entry> {
-        self.0.find(hash, |entry| bytemuck::bytes_of(&entry.spelling.0) == bytemuck::bytes_of(&spelling.0))
+    pub fn find_entry(&self, raw_attributes: &RawAttributes, hash: u64) -> Option<&AttributeEntry> {
+        self.0.find(hash, |entry| bytemuck::bytes_of(&entry.raw_attributes.0) == bytemuck::bytes_of(&raw_attributes.0))
     }
 
     /// `record` is that of a row with `spelling`, which the cache lacks.
-    pub fn insert_entry(&mut self, spelling: Spelling, hash: u64, record: &Record) {
+    pub fn insert_entry(&mut self, raw_attributes: RawAttributes, hash: u64, record: &Record) {
         if self.0.len() == MAX_ENTRY_COUNT {
             self.0.clear();
         }
-        let entry = Entry {
-            spelling,
+        let entry = AttributeEntry {
+            raw_attributes,
             hash,
             key: AttributesKey::create_unique(),
             scalars: Attributes::from_packed(Attributes::pack_scalars(record), &[], &[]),

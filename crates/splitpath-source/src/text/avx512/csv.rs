@@ -2,7 +2,7 @@
 
 use super::VectorReader;
 use super::layout::{FieldLayout, GroupSplitter, MAX_GROUP_ROW_COUNT, RowBounds, compute_starts};
-use super::vector::{BYTE_INDEXES, RowText, VECTOR_BYTES, Window, load_vector, match_byte, splat_byte};
+use super::vector::{BYTE_INDEXES, RowText, RowWindow, VECTOR_BYTES, load_vector, match_byte, splat_byte};
 use std::arch::x86_64::*;
 
 /// A record has more than 32 bytes, so a vector with more terminators ends the group.
@@ -28,13 +28,13 @@ impl VectorReader<CsvSplitter> {
 
 impl GroupSplitter for CsvSplitter {
     #[inline(always)]
-    fn get_window<'a>(&'a self, input: &'a [u8], _row_index: usize) -> Option<&'a Window> {
+    fn get_window<'a>(&'a self, input: &'a [u8], _row_index: usize) -> Option<&'a RowWindow> {
         input.first_chunk()
     }
 
     #[target_feature(enable = "avx512vbmi,avx512vbmi2,avx512vl,bmi1,bmi2,popcnt")]
     unsafe fn split_rows(&mut self, input: &[u8], rows: &mut [RowBounds; MAX_GROUP_ROW_COUNT]) -> usize {
-        let group_length = input.len().saturating_sub(size_of::<Window>()).min(GROUP_BYTES);
+        let group_length = input.len().saturating_sub(size_of::<RowWindow>()).min(GROUP_BYTES);
         let (row_count, has_quotes) = self.find_separators(&input[..group_length]);
         let mut row_start = 0;
         for (index, (row, &terminator_offset)) in rows.iter_mut().zip(&self.terminator_offsets[..row_count]).enumerate()
@@ -85,7 +85,7 @@ impl CsvSplitter {
     /// `ends` has the offsets in `window` of the next separators, modulo 256.
     #[inline]
     #[target_feature(enable = "avx512vbmi,avx512vbmi2,avx512vl,bmi1,bmi2,popcnt")]
-    fn split_row(&self, window: &Window, row_end: usize, mut ends: __m512i, has_quotes: bool) -> Option<RowBounds> {
+    fn split_row(&self, window: &RowWindow, row_end: usize, mut ends: __m512i, has_quotes: bool) -> Option<RowBounds> {
         let last_index = match_byte(ends, u8::try_from(row_end).ok()?).trailing_zeros() as usize;
         if last_index + 1 != self.layout.field_count || row_end == 0 {
             return None;

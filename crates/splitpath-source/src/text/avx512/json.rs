@@ -1,12 +1,12 @@
 //! Finds the values of flat JSON objects that take one line each and have no escapes.
 //!
-//! A line is separated into its values, which then form a row as in CSV, and its *skeleton*: the keys and punctuation.
-//! Each distinct skeleton is parsed once.
+//! A line is separated into its values, which then form a row as in CSV, and its *line pattern*: the keys and punctuation.
+//! Each distinct line pattern is parsed once.
 
 use super::VectorReader;
 use super::layout::{FieldLayout, GroupSplitter, MAX_GROUP_ROW_COUNT, RowBounds, compute_starts};
 use super::vector::{
-    BYTE_INDEXES, MAX_ROW_BYTES, RowText, VECTOR_BYTES, Window, build_mask, load_vector, match_byte, match_range,
+    BYTE_INDEXES, MAX_ROW_BYTES, RowText, RowWindow, VECTOR_BYTES, build_mask, load_vector, match_byte, match_range,
     splat_byte,
 };
 use crate::text::column::{Column, Dialect, STANDARD_COLUMN_COUNT};
@@ -14,16 +14,16 @@ use std::arch::x86_64::*;
 
 const GROUP_LINE_COUNT: usize = 16;
 const MAX_LINE_BYTES: usize = 1024;
-/// Writers that omit empty values have a skeleton for each set of keys.
-const MAX_SKELETON_COUNT: usize = 32;
+/// Writers that omit empty values have a line pattern for each set of keys.
+const MAX_LINE_PATTERN_COUNT: usize = 32;
 
 pub(in crate::text) struct JsonSplitter {
     /// The values of each line of the group, `MAX_ROW_BYTES` apart.
     values: [u8; (GROUP_LINE_COUNT + 1) * MAX_ROW_BYTES],
     /// Those of the current line.
     value_ends: [u8; MAX_ROW_BYTES + VECTOR_BYTES],
-    skeleton: [u8; MAX_LINE_BYTES + VECTOR_BYTES],
-    /// `None` for a skeleton that needs the portable path.
+    line_pattern: [u8; MAX_LINE_BYTES + VECTOR_BYTES],
+    /// `None` for a line pattern that needs the portable path.
     layouts: Vec<(Vec<u8>, Option<FieldLayout>)>,
 }
 
@@ -32,18 +32,18 @@ struct LineLengths {
     line: usize,
     /// With one separator after each value.
     values: usize,
-    skeleton: usize,
+    line_pattern: usize,
 }
 
 impl VectorReader<JsonSplitter> {
     pub fn for_json() -> Option<Box<Self>> {
-        Self::new(JsonSplitter { values: [0; _], value_ends: [0; _], skeleton: [0; _], layouts: Vec::new() })
+        Self::new(JsonSplitter { values: [0; _], value_ends: [0; _], line_pattern: [0; _], layouts: Vec::new() })
     }
 }
 
 impl GroupSplitter for JsonSplitter {
     #[inline(always)]
-    fn get_window<'a>(&'a self, _input: &'a [u8], row_index: usize) -> Option<&'a Window> {
+    fn get_window<'a>(&'a self, _input: &'a [u8], row_index: usize) -> Option<&'a RowWindow> {
         self.values.get(row_index * MAX_ROW_BYTES..)?.first_chunk()
     }
 
@@ -62,7 +62,7 @@ impl JsonSplitter {
     #[target_feature(enable = "avx512vbmi,avx512vbmi2,avx512vl,bmi1,bmi2,popcnt,pclmulqdq")]
     fn split_line(&mut self, input: &[u8], row_index: usize) -> Option<RowBounds> {
         let lengths = self.separate_line(input, row_index)?;
-        let layout = self.find_layout(lengths.skeleton)?;
+        let layout = self.find_layout(lengths.line_pattern)?;
         let text = RowText::load(self.get_window(input, row_index)?);
         let mut ends = load_vector(self.value_ends.first_chunk()?);
         let starts = compute_starts(ends);
@@ -84,13 +84,13 @@ impl JsonSplitter {
         (is_valid & all_fields == all_fields).then(|| layout.order_by_column(starts, ends, lengths.line))
     }
 
-    /// Fills `values`, `value_ends` and `skeleton`. A value runs from a colon outside strings, and one optional space,
+    /// Fills `values`, `value_ends` and `line_pattern`. A value runs from a colon outside strings, and one optional space,
     /// to the next comma or closing brace outside strings.
     #[inline]
     #[target_feature(enable = "avx512vbmi,avx512vbmi2,avx512vl,bmi1,bmi2,popcnt,pclmulqdq")]
     fn separate_line(&mut self, input: &[u8], row_index: usize) -> Option<LineLengths> {
         let values = &mut self.values[row_index * MAX_ROW_BYTES..];
-        let (mut lengths, mut value_count) = (LineLengths { line: 0, values: 0, skeleton: 0 }, 0);
+        let (mut lengths, mut value_count) = (LineLengths { line: 0, values: 0, line_pattern: 0 }, 0);
         let (mut strings, mut members, mut colons, mut refused) = (0, 0, 0, 0);
         for chunk in input.as_chunks().0.iter().take(MAX_LINE_BYTES / VECTOR_BYTES) {
             let chunk = load_vector(chunk);
@@ -106,11 +106,11 @@ impl JsonSplitter {
             refused |= match_byte(chunk, b'\\') & line | match_range(chunk, 0, b' ') & value_bytes & !strings;
             refused |= newlines & value_bytes;
 
-            let (kept, skeleton) = (value_bytes | separators, !(value_bytes | spaces) & line);
+            let (kept, line_pattern) = (value_bytes | separators, !(value_bytes | spaces) & line);
             let offsets = _mm512_add_epi8(BYTE_INDEXES, splat_byte(lengths.values as u8));
             append_bytes(&mut self.value_ends, &mut value_count, offsets, _pext_u64(separators, kept));
             append_bytes(values, &mut lengths.values, chunk, kept);
-            append_bytes(&mut self.skeleton, &mut lengths.skeleton, chunk, skeleton);
+            append_bytes(&mut self.line_pattern, &mut lengths.line_pattern, chunk, line_pattern);
             lengths.line += line.count_ones() as usize;
             if refused != 0 || lengths.values > MAX_ROW_BYTES {
                 return None;
@@ -123,13 +123,13 @@ impl JsonSplitter {
     }
 
     #[inline(always)]
-    fn find_layout(&mut self, skeleton_length: usize) -> Option<FieldLayout> {
-        let skeleton = &self.skeleton[..skeleton_length];
-        if let Some(&(_, layout)) = self.layouts.iter().find(|(known, _)| known == skeleton) {
+    fn find_layout(&mut self, line_pattern_length: usize) -> Option<FieldLayout> {
+        let line_pattern = &self.line_pattern[..line_pattern_length];
+        if let Some(&(_, layout)) = self.layouts.iter().find(|(known, _)| known == line_pattern) {
             return layout;
         }
-        self.layouts.truncate(MAX_SKELETON_COUNT - 1);
-        self.layouts.push_mut((skeleton.to_vec(), parse_skeleton(skeleton))).1
+        self.layouts.truncate(MAX_LINE_PATTERN_COUNT - 1);
+        self.layouts.push_mut((line_pattern.to_vec(), parse_line_pattern(line_pattern))).1
     }
 }
 
@@ -150,10 +150,10 @@ fn append_bytes(output: &mut [u8], length: &mut usize, bytes: __m512i, selection
     *length += selection.count_ones() as usize;
 }
 
-/// Parses a skeleton such as `{"start":, "end":}`. Only the portable path knows whether absent ports are valid.
+/// Parses a line pattern such as `{"start":, "end":}`. Only the portable path knows whether absent ports are valid.
 #[cold]
-fn parse_skeleton(skeleton: &[u8]) -> Option<FieldLayout> {
-    let members = skeleton.strip_prefix(b"{")?;
+fn parse_line_pattern(line_pattern: &[u8]) -> Option<FieldLayout> {
+    let members = line_pattern.strip_prefix(b"{")?;
     let members = members.strip_suffix(b"}\n").or(members.strip_suffix(b"}\r\n"))?;
     let (mut field_indexes, mut field_count) = ([u16::MAX; STANDARD_COLUMN_COUNT], 0);
     for member in members.split(|&byte| byte == b',') {

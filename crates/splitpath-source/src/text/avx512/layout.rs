@@ -1,10 +1,10 @@
 //! The bounds of a row's fields, and the interface of the formats that find them.
 
 use super::vector::{
-    MAX_ROW_BYTES, RowText, VECTOR_BYTES, Window, build_mask, build_vector, load_vector, match_byte, splat_byte,
+    MAX_ROW_BYTES, RowText, RowWindow, VECTOR_BYTES, build_mask, build_vector, load_vector, match_byte, splat_byte,
 };
 use crate::text::column::{Column, STANDARD_COLUMN_COUNT};
-use crate::text::field::Field;
+use crate::text::field::TextField;
 use std::arch::x86_64::*;
 
 pub(super) const MAX_GROUP_ROW_COUNT: usize = 128;
@@ -17,7 +17,7 @@ pub(in crate::text) trait GroupSplitter {
     unsafe fn split_rows(&mut self, input: &[u8], rows: &mut [RowBounds; MAX_GROUP_ROW_COUNT]) -> usize;
 
     /// Returns the text that the bounds of row `row_index` of the group refer to. `input` begins with that row.
-    fn get_window<'a>(&'a self, input: &'a [u8], row_index: usize) -> Option<&'a Window>;
+    fn get_window<'a>(&'a self, input: &'a [u8], row_index: usize) -> Option<&'a RowWindow>;
 }
 
 /// The offset and length of each [`Column`] in a row. An absent column is empty.
@@ -31,9 +31,9 @@ pub(in crate::text) struct RowBounds {
 
 impl RowBounds {
     #[inline(always)]
-    pub fn get_field<'a>(&self, window: &'a Window, column: Column) -> Field<'a> {
+    pub fn get_field<'a>(&self, window: &'a RowWindow, column: Column) -> TextField<'a> {
         let (start, length) = (usize::from(self.starts[column as usize]), self.lengths[column as usize].into());
-        Field { tail: &window[start..start + MAX_ROW_BYTES], length }
+        TextField { tail: &window[start..start + MAX_ROW_BYTES], length }
     }
 }
 

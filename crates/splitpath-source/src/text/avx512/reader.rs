@@ -4,13 +4,13 @@
 //! and no mispredicted branch waits for one.
 
 use super::address::parse_addresses;
-use super::attributes::{AttributesCache, Spelling};
+use super::attributes::{AttributesCache, RawAttributes};
 use super::integers::Integers;
 use super::layout::{GroupSplitter, MAX_GROUP_ROW_COUNT, RowBounds};
-use super::vector::{RowText, Window, build_mask, is_supported, load_vector, match_byte, match_range};
+use super::vector::{RowText, RowWindow, build_mask, is_supported, load_vector, match_byte, match_range};
 use crate::RecordSink;
 use crate::text::column::{Column, Fields};
-use crate::text::field::Field;
+use crate::text::field::TextField;
 use crate::text::record_parser::RecordParser;
 use splitpath_record::{Address, Attributes, AttributesKey, Record};
 use std::arch::x86_64::*;
@@ -22,10 +22,10 @@ const PORTABLE_ROW_COUNT: usize = 8;
 
 #[derive(Clone, Copy)]
 struct RowValues {
-    spelling: Spelling,
-    spelling_hash: u64,
+    raw_attributes: RawAttributes,
+    attributes_hash: u64,
     /// `spelling` is complete.
-    has_spelling: bool,
+    has_raw_attributes: bool,
     integers: Integers,
     addresses: [Address; 2],
     has_addresses: bool,
@@ -51,9 +51,9 @@ impl<S: GroupSplitter> VectorReader<S> {
                 splitter,
                 bounds: [RowBounds::default(); _],
                 values: [RowValues {
-                    spelling: Spelling::EMPTY,
-                    spelling_hash: 0,
-                    has_spelling: false,
+                    raw_attributes: RawAttributes::EMPTY,
+                    attributes_hash: 0,
+                    has_raw_attributes: false,
                     integers: Integers::default(),
                     addresses: <_>::default(),
                     has_addresses: false,
@@ -111,7 +111,10 @@ impl<S: GroupSplitter> VectorReader<S> {
         }
         let index = self.unread_rows.next()? % MAX_GROUP_ROW_COUNT;
         let (bounds, values) = (&self.bounds[index], &self.values[index]);
-        let entry = self.attributes.find_entry(&values.spelling, values.spelling_hash).filter(|_| values.has_spelling);
+        let entry = self
+            .attributes
+            .find_entry(&values.raw_attributes, values.attributes_hash)
+            .filter(|_| values.has_raw_attributes);
         let is_valid = match (self.splitter.get_window(input, index), entry) {
             (Some(window), Some(entry)) => {
                 let row = ParsedRow { window, bounds, values, attributes: Some(entry.get_attributes()) };
@@ -123,7 +126,7 @@ impl<S: GroupSplitter> VectorReader<S> {
                     )
                     .is_ok()
             }
-            (Some(window), None) => emit_new_spelling(
+            (Some(window), None) => emit_new_raw_attributes(
                 &ParsedRow { window, bounds, values, attributes: None },
                 &mut self.attributes,
                 parser,
@@ -179,7 +182,7 @@ impl<S: GroupSplitter> VectorReader<S> {
 }
 
 #[target_feature(enable = "avx512vbmi,avx512vbmi2,avx512vl,bmi1,bmi2,popcnt")]
-fn parse_rows(windows: &[&Window], bounds: &[RowBounds], values: &mut [RowValues]) {
+fn parse_rows(windows: &[&RowWindow], bounds: &[RowBounds], values: &mut [RowValues]) {
     for ((&window, bounds), values) in windows.iter().zip(bounds).zip(values) {
         let load_field = |column: Column| {
             let field = bounds.get_field(window, column);
@@ -189,8 +192,8 @@ fn parse_rows(windows: &[&Window], bounds: &[RowBounds], values: &mut [RowValues
             [bounds.starts, bounds.lengths].map(|bytes| _mm512_castsi128_si512(bytemuck::must_cast(bytes)));
         let text = RowText::load(window);
         values.integers = Integers::parse(&text, _mm512_add_epi8(starts, lengths), lengths);
-        (values.spelling, values.has_spelling) = Spelling::gather(&text, starts, lengths);
-        values.spelling_hash = values.spelling.compute_hash();
+        (values.raw_attributes, values.has_raw_attributes) = RawAttributes::gather(&text, starts, lengths);
+        values.attributes_hash = values.raw_attributes.compute_hash();
         let (name, length) = load_field(Column::ServerName);
         let changed_bytes = match_range(name, b'A', b'Z')
             | match_range(name, 0, b' ')
@@ -206,15 +209,15 @@ fn parse_rows(windows: &[&Window], bounds: &[RowBounds], values: &mut [RowValues
 /// Returns whether the row is valid.
 #[cold]
 #[inline(never)]
-fn emit_new_spelling(
+fn emit_new_raw_attributes(
     row: &ParsedRow,
     cache: &mut AttributesCache,
     parser: &mut RecordParser,
     emit_record: impl FnOnce(&Record, Option<AttributesKey>),
 ) -> bool {
     let result = parser.parse_standard_record(row, |record| {
-        if row.values.has_spelling {
-            cache.insert_entry(row.values.spelling, row.values.spelling_hash, record);
+        if row.values.has_raw_attributes {
+            cache.insert_entry(row.values.raw_attributes, row.values.attributes_hash, record);
         }
         emit_record(record, None);
     });
@@ -222,7 +225,7 @@ fn emit_new_spelling(
 }
 
 struct ParsedRow<'a> {
-    window: &'a Window,
+    window: &'a RowWindow,
     bounds: &'a RowBounds,
     values: &'a RowValues,
     attributes: Option<Attributes<'a>>,
@@ -230,7 +233,7 @@ struct ParsedRow<'a> {
 
 impl<'a> Fields<'a> for ParsedRow<'a> {
     #[inline(always)]
-    fn get_field(&self, column: Column) -> Field<'a> {
+    fn get_field(&self, column: Column) -> TextField<'a> {
         self.bounds.get_field(self.window, column)
     }
 

@@ -6,7 +6,7 @@ pub(super) const VECTOR_BYTES: usize = 64;
 pub(super) const MAX_ROW_BYTES: usize = 4 * VECTOR_BYTES;
 
 /// Begins with a row. It holds a field of any 8-bit offset and length, so that reading one needs no bounds check.
-pub(super) type Window = [u8; 2 * MAX_ROW_BYTES];
+pub(super) type RowWindow = [u8; 2 * MAX_ROW_BYTES];
 
 /// Builds a constant vector from an expression of each byte's index.
 macro_rules! build_vector {
@@ -71,7 +71,7 @@ pub(super) struct RowText(pub [__m512i; 4]);
 
 impl RowText {
     #[inline(always)]
-    pub fn load(window: &Window) -> Self {
+    pub fn load(window: &RowWindow) -> Self {
         Self(std::array::from_fn(|index| load_vector(&window.as_chunks().0[index])))
     }
 

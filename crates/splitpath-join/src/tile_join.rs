@@ -1,18 +1,18 @@
-//! Joins a *batch*: as many adjacent partitions of one slice as fit into the cache, and at least one.
+//! Joins a *tile*: as many adjacent partitions of one slice as fit into the cache, and at least one.
 //!
 //! The fingerprints alone tell which entries have a key that also occurs elsewhere: in the slice, in its lookahead or
 //! among the live flows. The other entries are joined in the order of their frames, and then the shared keys.
 
-use crate::entry::Entry;
+use crate::entry::FrameEntry;
 use crate::flow::Flow;
-use crate::frame::Frame;
-use crate::grouping::{Column, Grouper, Item};
+use crate::frame::IndexedFrame;
+use crate::grouping::{FingerprintColumn, Grouper, Item};
 use crate::head::select_pair_server_side;
 use crate::key::PARTITIONS_PER_GROUP;
 use crate::key_join::KeyJoin;
 use crate::live_flows::FlowRun;
 use crate::prefetch::{prefetch_element, prefetch_item};
-use crate::summary::{RecordDecoder, Summary};
+use crate::summary::{RecordDecoder, RecordSummary};
 use splitpath_record::TapId;
 use std::ops::Range;
 
@@ -29,7 +29,7 @@ struct ItemSource<'a> {
 }
 
 #[derive(Default)]
-pub(crate) struct BatchOutput {
+pub(crate) struct TileOutput {
     pub new_runs: Vec<FlowRun>,
     /// The run index and flow index of each live flow that the slice has continued or ended.
     pub removals: Vec<(u32, u32)>,
@@ -37,31 +37,31 @@ pub(crate) struct BatchOutput {
     pub split_flows: Vec<(TapId, TapId, i32)>,
 }
 
-/// One thread's memory for the batches of one slice.
+/// One thread's memory for the tiles of one slice.
 #[repr(align(128))]
-pub(crate) struct BatchJoin<'a> {
+pub(crate) struct TileJoin<'a> {
     key_join: KeyJoin<'a>,
     /// The slice, and then its lookahead.
-    frames: &'a [Frame],
+    frames: &'a [IndexedFrame],
     decoders: &'a [RecordDecoder<'a>],
     slice_frame_count: usize,
     max_split_flow_count: usize,
     sources: Vec<ItemSource<'a>>,
-    columns: Vec<Column<'a>>,
+    columns: Vec<FingerprintColumn<'a>>,
     grouper: Grouper,
-    records: Vec<Summary<'a>>,
-    output: BatchOutput,
+    records: Vec<RecordSummary<'a>>,
+    output: TileOutput,
 }
 
-impl<'a> BatchJoin<'a> {
+impl<'a> TileJoin<'a> {
     pub fn new(
         key_join: KeyJoin<'a>,
-        frames: &'a [Frame],
+        frames: &'a [IndexedFrame],
         decoders: &'a [RecordDecoder<'a>],
         max_split_flow_count: usize,
     ) -> Self {
         let slice_frame_count = frames.partition_point(|frame| frame.slice_start_ms < key_join.slice_ms.end);
-        let create_source = |frame: &'a Frame| ItemSource {
+        let create_source = |frame: &'a IndexedFrame| ItemSource {
             slice_start_ms: frame.slice_start_ms,
             offsets: &frame.entry_offsets,
             encoded: &frame.encoded,
@@ -84,10 +84,10 @@ impl<'a> BatchJoin<'a> {
     }
 
     /// Joins `partitions`, whose group has `runs`.
-    pub fn join_batch(&mut self, partitions: Range<u16>, runs: &'a [FlowRun]) -> BatchOutput {
+    pub fn join_tile(&mut self, partitions: Range<u16>, runs: &'a [FlowRun]) -> TileOutput {
         let mut grouper = std::mem::take(&mut self.grouper);
         self.list_columns(&partitions, runs);
-        let is_in_slice = |column: &Column| (column.source_index as usize) < self.slice_frame_count;
+        let is_in_slice = |column: &FingerprintColumn| (column.source_index as usize) < self.slice_frame_count;
         let (unshared, shared) = grouper.find_matches(&self.columns, self.columns.partition_point(is_in_slice));
         self.join_unshared_entries(unshared);
         self.join_shared_keys(shared);
@@ -103,12 +103,17 @@ impl<'a> BatchJoin<'a> {
         self.columns.clear();
         for (source_index, frame) in (0..).zip(self.frames) {
             let ranges = frame.find_entries(partitions.clone());
-            self.columns.extend(ranges.map(|entries| Column::new(source_index, &frame.fingerprints, entries)));
+            self.columns
+                .extend(ranges.map(|entries| FingerprintColumn::new(source_index, &frame.fingerprints, entries)));
         }
         self.sources.truncate(self.frames.len());
         for (run_index, run) in (0..).zip(runs) {
             if run.partitions.start < partitions.end && partitions.start < run.partitions.end {
-                self.columns.push(Column::new(self.sources.len() as u32, &run.fingerprints, 0..run.fingerprints.len()));
+                self.columns.push(FingerprintColumn::new(
+                    self.sources.len() as u32,
+                    &run.fingerprints,
+                    0..run.fingerprints.len(),
+                ));
                 let (offsets, encoded) = (&run.flows.offsets, &run.flows.encoded);
                 self.sources.push(ItemSource { slice_start_ms: run.slice_start_ms, offsets, encoded, run_index });
             }
@@ -122,8 +127,8 @@ impl<'a> BatchJoin<'a> {
     }
 
     #[inline(always)]
-    fn get_entry(&self, item: &Item) -> Entry<'a> {
-        Entry::from_prefix(self.get_bytes(item)).expect("the frame was validated")
+    fn get_entry(&self, item: &Item) -> FrameEntry<'a> {
+        FrameEntry::from_prefix(self.get_bytes(item)).expect("the frame was validated")
     }
 
     #[inline(always)]
@@ -143,7 +148,7 @@ impl<'a> BatchJoin<'a> {
         for (index, item) in items.iter().enumerate() {
             self.prefetch_ahead(&items[index..]);
             let decoder = &self.decoders[item.source_index as usize];
-            Entry::visit_prefix(
+            FrameEntry::visit_prefix(
                 self.get_bytes(item),
                 #[inline(always)]
                 |entry| {
@@ -231,7 +236,7 @@ impl<'a> BatchJoin<'a> {
 
 /// Returns a sample for the estimate of clock offsets, if `halves` are a split flow.
 #[inline(never)]
-fn measure_reply_delay(halves: [&Summary; 2]) -> Option<(TapId, TapId, i32)> {
+fn measure_reply_delay(halves: [&RecordSummary; 2]) -> Option<(TapId, TapId, i32)> {
     let server_side = select_pair_server_side(halves);
     let (server, client) = (halves[server_side], halves[1 - server_side]);
     (client.side() != server.side() && client.origin.tap != server.origin.tap)

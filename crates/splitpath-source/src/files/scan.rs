@@ -2,7 +2,7 @@
 
 use super::entry::{EntryKind, FileEntry};
 use super::reader::{FileReader, is_system_error};
-use crate::input::{Input, Prefix};
+use crate::input::{InputWindow, Prefix};
 use crate::sink::RecordSink;
 use crate::tally::{MAX_TIME_UNIT_MS, RecordTally};
 use anyhow::Result;
@@ -12,17 +12,17 @@ use std::path::Path;
 use std::sync::Arc;
 use xxhash_rust::xxh3::xxh3_64;
 
-const COMPARED_HEAD_BYTES: usize = 4096;
+const COMPARED_LEADING_BYTES: usize = 4096;
 
 /// The first decompressed bytes of a file.
-pub(super) struct FileHead(Vec<u8>);
+pub(super) struct LeadingBytes(Vec<u8>);
 
-impl FileHead {
+impl LeadingBytes {
     pub fn read_file(path: &Path) -> Result<Self> {
-        let mut input = Input::open(path, false)?;
+        let mut input = InputWindow::open(path, false)?;
         // A failure recurs, and is reported, when the records are read.
-        while input.window().len() < COMPARED_HEAD_BYTES && !input.is_at_end() && input.extend_window().is_ok() {}
-        Ok(Self(input.window().iter().take(COMPARED_HEAD_BYTES).copied().collect()))
+        while input.window().len() < COMPARED_LEADING_BYTES && !input.is_at_end() && input.extend_window().is_ok() {}
+        Ok(Self(input.window().iter().take(COMPARED_LEADING_BYTES).copied().collect()))
     }
 
     pub fn compute_prefix(&self, max_length: u64) -> Prefix {
@@ -69,7 +69,7 @@ pub(super) struct PrefixMatch {
     pub entry_index: usize,
 }
 
-pub(super) struct FileSurvey<'a> {
+pub(super) struct FileScan<'a> {
     pub entries: &'a [Arc<FileEntry>],
     reader: FileReader,
     pub tally: RecordTally,
@@ -93,7 +93,7 @@ pub(super) struct FileSurvey<'a> {
     pub is_invalid: bool,
 }
 
-impl<'a> FileSurvey<'a> {
+impl<'a> FileScan<'a> {
     pub fn new(reader: FileReader, entries: &'a [Arc<FileEntry>]) -> Self {
         let digest_count = entries.iter().map(|entry| entry.list_digests().count()).sum();
         let counts = entries.iter().map(|entry| entry.summary.record_count).zip(0..).filter(|(count, _)| *count > 0);
@@ -119,13 +119,14 @@ impl<'a> FileSurvey<'a> {
     }
 
     /// Finds the entries whose bytes begin the file at `path`, and reads its records that far. Must come first.
-    pub fn match_content(&mut self, path: &Path, head: &FileHead) -> Result<()> {
+    pub fn match_content(&mut self, path: &Path, leading_bytes: &LeadingBytes) -> Result<()> {
         let mut contents = Vec::from_iter(self.entries.iter().zip(0..).filter_map(|(entry, index)| {
-            let [entry_head, content] = entry.summary.content?;
-            (head.compute_prefix(entry_head.length) == entry_head).then_some((content, index))
+            let [entry_leading_bytes, content] = entry.summary.content?;
+            (leading_bytes.compute_prefix(entry_leading_bytes.length) == entry_leading_bytes)
+                .then_some((content, index))
         }));
         contents.sort_by_key(|(content, _)| content.length);
-        let mut input = Input::open(path, true)?;
+        let mut input = InputWindow::open(path, true)?;
         for (content, entry_index) in contents {
             if input.skip_to(content.length).is_err() || input.compute_prefix() != content {
                 continue;

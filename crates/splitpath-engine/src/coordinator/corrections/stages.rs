@@ -1,18 +1,18 @@
-//! Chooses a correction's next segment. No I/O and no clock.
+//! Chooses a correction's next stage. No I/O and no clock.
 
 use crate::EngineConfig;
 use crate::coordinator::inventories::Inventories;
 use splitpath_control::ClusterState;
-use splitpath_control::state::processing::{Correction, CorrectionPhase, SegmentPlan, Track};
+use splitpath_control::state::processing::{Correction, CorrectionPhase, StagePlan, Track};
 use splitpath_join::ENCODED_KEY_BYTES;
 use splitpath_record::time::{INTERVAL_MS, SLICE_MS};
 use splitpath_record::{NodeId, StreamId};
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-/// Later segments end only at checkpoints, which bounds the Raft state.
-const MAX_SHORTENED_SEGMENT_COUNT: usize = 64;
-/// The live track waits for a segment of all keys only if it has at most this many steps.
+/// Later stages end only at checkpoints, which bounds the Raft state.
+const MAX_SHORTENED_STAGE_COUNT: usize = 64;
+/// The live track waits for a stage of all keys only if it has at most this many steps.
 const MAX_FINAL_STEP_COUNT: usize = 2;
 
 /// Returns how many changed keys one node joins alone.
@@ -20,7 +20,7 @@ fn get_max_key_count(config: &EngineConfig) -> u64 {
     config.step_bytes / 4
 }
 
-/// Returns up to how many changed keys of a segment with `log_bytes` cost less on one node than all keys on all nodes.
+/// Returns up to how many changed keys of a stage with `log_bytes` cost less on one node than all keys on all nodes.
 fn get_max_filtered_key_count(config: &EngineConfig, log_bytes: u64, owner_count: usize) -> u64 {
     /// Above the stored size of a typical flow, since every holder must also load the keys.
     const LOG_BYTES_PER_KEY: u64 = 64;
@@ -37,22 +37,22 @@ pub(super) fn get_enclosing_bytes(live: &Track, time_ms: &Range<u64>) -> Range<u
         ..next.map_or(live.planned_bytes, |(_, checkpoint)| checkpoint.planned_bytes)
 }
 
-/// Returns the next segment without its holders, or `None` if the correction is complete.
+/// Returns the next stage without its holders, or `None` if the correction is complete.
 ///
 /// `record_counts` has the changed records by slice. Time without changes is skipped unless a flow differs in it.
-pub(super) fn plan_segment(
+pub(super) fn plan_stage(
     state: &ClusterState,
     correction: &Correction,
     record_counts: &BTreeMap<u64, u64>,
     config: &EngineConfig,
-) -> Option<SegmentPlan> {
+) -> Option<StagePlan> {
     let (live, settings, max_key_count) = (&state.processing.live, &state.settings.join, get_max_key_count(config));
     let (joined_until_ms, patch) = (correction.get_joined_until_ms(), correction.get_last_patch());
     let changes = list_changes(state, correction, record_counts);
     if correction.is_expired() {
         let time_ms = changes.first()?.0.start..changes.last()?.0.end + settings.get_lookahead_ms();
         let is_distributed = record_counts.values().sum::<u64>() > max_key_count;
-        return Some(SegmentPlan { changes_until_ms: time_ms.end, time_ms, is_distributed, ..SegmentPlan::default() });
+        return Some(StagePlan { changes_until_ms: time_ms.end, time_ms, is_distributed, ..StagePlan::default() });
     }
     let start_ms = if patch.is_some() { joined_until_ms } else { changes.first()?.0.start };
     let last_ms = if correction.get_dry_run_id().is_some() { correction.time_ms.end } else { live.planned_until_ms };
@@ -63,7 +63,7 @@ pub(super) fn plan_segment(
     }
     let log_bytes = get_enclosing_bytes(live, &(start_ms..end_ms));
     let may_shorten =
-        correction.results.len() < MAX_SHORTENED_SEGMENT_COUNT && log_bytes.end - log_bytes.start > config.step_bytes;
+        correction.results.len() < MAX_SHORTENED_STAGE_COUNT && log_bytes.end - log_bytes.start > config.step_bytes;
     // Most flows that a change affects have ended after this long.
     let expiry_ms = settings.idle_timeout_ms.next_multiple_of(SLICE_MS) + 2 * INTERVAL_MS;
     let key_bytes: u64 = patch.iter().flat_map(|patch| &patch.keys).map(|part| part.blob.length).sum();
@@ -89,10 +89,10 @@ pub(super) fn plan_segment(
     let is_final = matches!(correction.phase, CorrectionPhase::Planning { is_final: true })
         || (end_ms == live.planned_until_ms && !has_changes && is_short && correction.get_dry_run_id().is_none());
     let (time_ms, holders) = (start_ms..end_ms, BTreeMap::new());
-    Some(SegmentPlan { time_ms, changes_until_ms, is_filtered, is_distributed: !is_filtered, is_final, holders })
+    Some(StagePlan { time_ms, changes_until_ms, is_filtered, is_distributed: !is_filtered, is_final, holders })
 }
 
-/// Returns the times with changes that no segment has joined yet, each with its number of changed records.
+/// Returns the times with changes that no stage has joined yet, each with its number of changed records.
 fn list_changes(
     state: &ClusterState,
     correction: &Correction,
@@ -134,17 +134,17 @@ mod tests {
 
     const MINUTE_MS: u64 = 60_000;
 
-    /// Runs the only correction of `fixture`. Its segments leave the key lists of `key_bytes`, and then none.
-    fn list_segments(mut fixture: StateFixture, record_counts: &[(u64, u64)], key_bytes: &[u64]) -> Vec<SegmentPlan> {
+    /// Runs the only correction of `fixture`. Its stages leave the key lists of `key_bytes`, and then none.
+    fn list_stages(mut fixture: StateFixture, record_counts: &[(u64, u64)], key_bytes: &[u64]) -> Vec<StagePlan> {
         let (id, record_counts) = (fixture.state.processing.corrections[0].id, record_counts.iter().copied().collect());
         let mut plans = Vec::new();
         while let Some(plan) =
-            plan_segment(&fixture.state, fixture.get_correction(id), &record_counts, &EngineConfig::default())
+            plan_stage(&fixture.state, fixture.get_correction(id), &record_counts, &EngineConfig::default())
         {
-            fixture.join_segment(id, plan.time_ms.clone(), key_bytes.get(plans.len()).copied().unwrap_or(0));
+            fixture.join_stage(id, plan.time_ms.clone(), key_bytes.get(plans.len()).copied().unwrap_or(0));
             plans.push(plan);
         }
-        fixture.plan_segment(id, None).unwrap();
+        fixture.plan_stage(id, None).unwrap();
         plans
     }
 
@@ -157,7 +157,7 @@ mod tests {
 
     #[test]
     fn time_between_distant_late_records_is_skipped() {
-        let plans = list_segments(create_late_fixture(), &[(0, 1), (5 * MINUTE_MS, 1), (50 * MINUTE_MS, 1)], &[]);
+        let plans = list_stages(create_late_fixture(), &[(0, 1), (5 * MINUTE_MS, 1), (50 * MINUTE_MS, 1)], &[]);
         assert!(plans.iter().all(|plan| plan.is_filtered && !plan.is_final));
         assert!(
             plans
@@ -169,15 +169,15 @@ mod tests {
 
     #[test]
     fn differing_flow_is_followed_through_each_checkpoint_and_only_then_pauses_the_live_track() {
-        let plans = list_segments(create_late_fixture(), &[(50 * MINUTE_MS, 1)], &[7; 9]);
+        let plans = list_stages(create_late_fixture(), &[(50 * MINUTE_MS, 1)], &[7; 9]);
         let expected =
             [(1, false), (2, false), (3, true)].map(|(hour_index, is_final)| (get_close_ms(hour_index), is_final));
         assert!(plans.iter().map(|plan| (plan.time_ms.end, plan.is_final)).eq(expected));
     }
 
     #[test]
-    fn many_records_end_a_filtered_segment_or_need_all_owners() {
-        let plans = list_segments(create_late_fixture(), &[(0, 1), (10 * MINUTE_MS, 1 << 30)], &[]);
+    fn many_records_end_a_filtered_stage_or_need_all_owners() {
+        let plans = list_stages(create_late_fixture(), &[(0, 1), (10 * MINUTE_MS, 1 << 30)], &[]);
         assert!(
             plans.iter().map(|plan| (plan.time_ms.start, plan.is_distributed)).eq([(0, false), (10 * MINUTE_MS, true)])
         );
@@ -188,7 +188,7 @@ mod tests {
         let mut fixture = StateFixture::with_hours(9);
         fixture.reclassify_flows(HOUR_MS..2 * HOUR_MS);
         fixture.start_correction(CorrectionScope::Policies);
-        let plans = list_segments(fixture, &[], &[1 << 30, 7]);
+        let plans = list_stages(fixture, &[], &[1 << 30, 7]);
         let expected = [(get_close_ms(2), false), (get_close_ms(2) + 20 * MINUTE_MS, false), (get_close_ms(3), true)];
         assert!(plans.iter().map(|plan| (plan.time_ms.end, plan.is_filtered)).eq(expected));
     }

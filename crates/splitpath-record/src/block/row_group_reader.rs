@@ -1,11 +1,11 @@
-//! Rebuilds the entries of one segment from its columns.
+//! Rebuilds the entries of one row group from its columns.
 //!
 //! Two passes without unpredictable branches resolve all that depends on earlier entries. The entries can then be
 //! assembled in any order, and are grouped by shape, so that neither the reader nor its caller mispredicts the shape.
 
 use super::layout::{
     COMMON_PORTS, ColumnCounts, Columns, HIGH_PORT_SHIFT, IS_INSIDE_SECOND, IS_IPV6, IS_PAIR, IS_SENDER_SECOND,
-    PORT_CODE_SHIFT, SEGMENT_ENTRY_COUNT, SegmentHeader, decode_difference,
+    PORT_CODE_SHIFT, ROW_GROUP_ENTRY_COUNT, RowGroupHeader, decode_difference,
 };
 use super::mantissa::{MantissaReader, PADDING_BYTES};
 use super::{BlockEntry, BlockRecord};
@@ -35,26 +35,30 @@ struct ResolvedRecord {
     server_name_index: u32,
 }
 
-/// Holds one segment at a time.
-pub(super) struct SegmentReader {
+/// Holds one row group at a time.
+pub(super) struct RowGroupReader {
     columns: Box<Columns>,
-    entries_by_shape: Box<[[ResolvedEntry; SEGMENT_ENTRY_COUNT]; SHAPE_COUNT]>,
+    entries_by_shape: Box<[[ResolvedEntry; ROW_GROUP_ENTRY_COUNT]; SHAPE_COUNT]>,
     shape_counts: [usize; SHAPE_COUNT],
-    records: Box<[ResolvedRecord; 2 * SEGMENT_ENTRY_COUNT]>,
+    records: Box<[ResolvedRecord; 2 * ROW_GROUP_ENTRY_COUNT]>,
 }
 
-impl SegmentReader {
+impl RowGroupReader {
     pub fn new() -> Self {
         let (entries_by_shape, records) = (Box::new([[Default::default(); _]; _]), Box::new([Default::default(); _]));
         Self { columns: Columns::allocate(), entries_by_shape, shape_counts: [0; _], records }
     }
 
-    /// Consumes the segment at the front of `input`, and returns its entry count. Returns `None` if it is invalid.
+    /// Consumes the row group at the front of `input`, and returns its entry count. Returns `None` if it is invalid.
     ///
     /// `select_entries` can drop entries. If it returns `false`, it has dropped all, and the records are not decoded.
     #[inline(never)]
-    pub fn load_segment(&mut self, input: &mut &[u8], select_entries: impl FnOnce(&mut Self) -> bool) -> Option<usize> {
-        let header: SegmentHeader;
+    pub fn load_row_group(
+        &mut self,
+        input: &mut &[u8],
+        select_entries: impl FnOnce(&mut Self) -> bool,
+    ) -> Option<usize> {
+        let header: RowGroupHeader;
         (header, *input) = postcard::take_from_bytes(input).ok()?;
         if !header.counts.is_valid() {
             return None;
@@ -75,17 +79,17 @@ impl SegmentReader {
 
     /// Returns how many values the entries take from each column, apart from the server names.
     #[inline(never)]
-    fn resolve_entries(&mut self, header: &SegmentHeader) -> ColumnCounts {
+    fn resolve_entries(&mut self, header: &RowGroupHeader) -> ColumnCounts {
         let (columns, entries_by_shape) = (&*self.columns, &mut *self.entries_by_shape);
         let (mut counts, mut shape_counts) = (ColumnCounts::default(), [0; SHAPE_COUNT]);
         let (mut time_ms, duration_mask) = (header.base_time_ms, header.get_duration_mask());
-        for entry_index in 0..header.counts.entries.min(SEGMENT_ENTRY_COUNT) {
+        for entry_index in 0..header.counts.entries.min(ROW_GROUP_ENTRY_COUNT) {
             let prefix = columns.prefixes.get_value(entry_index);
             let common_port = COMMON_PORTS[(prefix >> PORT_CODE_SHIFT) as usize % COMMON_PORTS.len()];
             let explicit_port = columns.explicit_ports.get_value(counts.explicit_ports) as u16;
             time_ms = decode_difference(columns.time_differences.get_value(entry_index), time_ms);
             let shape = (prefix & SHAPE_MASK) as usize;
-            entries_by_shape[shape][shape_counts[shape] % SEGMENT_ENTRY_COUNT] = ResolvedEntry {
+            entries_by_shape[shape][shape_counts[shape] % ROW_GROUP_ENTRY_COUNT] = ResolvedEntry {
                 start_offset_ms: time_ms.wrapping_sub(columns.durations.get_value(entry_index) & duration_mask),
                 low_port: select_unpredictable(common_port == 0, explicit_port, common_port),
                 entry_index: entry_index as u16,

@@ -1,4 +1,4 @@
-//! A segment: scattered entries that share one pair of dictionaries, and the frames cut from it.
+//! A scatter buffer: scattered entries that share one pair of dictionaries, and the frames cut from it.
 
 use crate::dictionary::Interner;
 use crate::entry_sort::{EntrySorter, SortedEntries};
@@ -9,8 +9,8 @@ use bytes::Bytes;
 use splitpath_record::{Attributes, PartitionSet, TapId};
 use std::ops::Range;
 
-/// A segment takes no further block once its entries have this size.
-const MAX_ENTRY_BYTES_PER_SEGMENT: usize = 24 << 20;
+/// A scatter buffer takes no further block once its entries have this size.
+const MAX_ENTRY_BYTES_PER_SCATTER_BUFFER: usize = 24 << 20;
 const PREFETCH_DISTANCE: usize = 32;
 
 #[derive(Default)]
@@ -31,12 +31,12 @@ impl Dictionaries {
     }
 }
 
-pub(crate) struct OpenSegment {
+pub(crate) struct OpenScatterBuffer {
     pub dictionaries: Dictionaries,
     pub entries: EntrySorter,
 }
 
-impl OpenSegment {
+impl OpenScatterBuffer {
     pub fn new(hash_seed: u64) -> Self {
         let mut dictionaries = Dictionaries::default();
         dictionaries.server_names.intern_value(b"");
@@ -50,22 +50,22 @@ impl OpenSegment {
     pub fn has_capacity_for(&self, attributes_count: usize, server_name_count: usize) -> bool {
         self.dictionaries.attributes.has_capacity_for(attributes_count)
             && self.dictionaries.server_names.has_capacity_for(server_name_count)
-            && self.entries.entry_bytes() < MAX_ENTRY_BYTES_PER_SEGMENT
+            && self.entries.entry_bytes() < MAX_ENTRY_BYTES_PER_SCATTER_BUFFER
     }
 
-    pub fn sort_by_partition(self, hot_key_entry_count: usize) -> Segment {
+    pub fn sort_by_partition(self, hot_key_entry_count: usize) -> ScatterBuffer {
         let mut entries = self.entries.finish();
         combine_hot_keys(&mut entries, &self.dictionaries.server_names, hot_key_entry_count);
-        Segment { dictionaries: self.dictionaries, entries }
+        ScatterBuffer { dictionaries: self.dictionaries, entries }
     }
 }
 
-pub(crate) struct Segment {
+pub(crate) struct ScatterBuffer {
     dictionaries: Dictionaries,
     entries: SortedEntries,
 }
 
-impl Segment {
+impl ScatterBuffer {
     pub fn memory_bytes(&self) -> usize {
         self.entries.memory_bytes() + self.dictionaries.encoded_bytes()
     }

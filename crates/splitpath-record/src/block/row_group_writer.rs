@@ -1,12 +1,12 @@
-//! Transposes staged records into the columns of one segment, and packs them.
+//! Transposes staged records into the columns of one row group, and packs them.
 //!
 //! The first loop sorts the indexes of entries into lists without a branch. Each later loop takes one list, so that none
 //! depends on whether an entry is a pair or IPv6.
 
-use super::column::{COLUMN_CAPACITY, Column};
+use super::column::{COLUMN_CAPACITY, ColumnBuffer};
 use super::layout::{
     COMMON_PORTS, ColumnCounts, Columns, HIGH_PORT_SHIFT, IS_INSIDE_SECOND, IS_IPV6, IS_PAIR, IS_SENDER_SECOND,
-    PORT_CODE_SHIFT, SEGMENT_ENTRY_COUNT, SegmentHeader, encode_difference,
+    PORT_CODE_SHIFT, ROW_GROUP_ENTRY_COUNT, RowGroupHeader, encode_difference,
 };
 use super::mantissa::{MantissaWriter, PADDING_BYTES};
 use super::pairing::PairingTable;
@@ -20,32 +20,32 @@ const PREFETCH_DISTANCE: usize = 64;
 /// Indexes into the ring.
 struct IndexLists {
     /// The first record of each entry.
-    entries: Column,
+    entries: ColumnBuffer,
     /// Twice the index, plus 1 if the destination is the inside endpoint. For IPv4 entries, then for IPv6 entries.
-    addresses: [Column; 2],
-    pairs: Column,
-    records: Column,
+    addresses: [ColumnBuffer; 2],
+    pairs: ColumnBuffer,
+    records: ColumnBuffer,
 }
 
-/// The scratch space for packing segments.
-pub(super) struct SegmentWriter {
+/// The scratch space for packing row groups.
+pub(super) struct RowGroupWriter {
     lists: Box<IndexLists>,
     columns: Box<Columns>,
     mantissas: Box<[u8; COLUMN_CAPACITY * 2 * size_of::<u64>() + PADDING_BYTES]>,
 }
 
-impl Default for SegmentWriter {
+impl Default for RowGroupWriter {
     fn default() -> Self {
-        let zeros = Column::ZEROS;
+        let zeros = ColumnBuffer::ZEROS;
         let lists = Box::new(IndexLists { entries: zeros, addresses: [zeros; _], pairs: zeros, records: zeros });
         Self { lists, columns: Columns::allocate(), mantissas: Box::new([0; _]) }
     }
 }
 
-impl SegmentWriter {
-    /// Appends a segment with the first entries of `unpacked`, if it has any, and removes them from that range. Returns
+impl RowGroupWriter {
+    /// Appends a row group with the first entries of `unpacked`, if it has any, and removes them from that range. Returns
     /// their number.
-    pub fn write_segment(
+    pub fn write_row_group(
         &mut self,
         ring: &mut RecordRing,
         unpacked: &mut Range<usize>,
@@ -53,7 +53,7 @@ impl SegmentWriter {
         output: &mut Vec<u8>,
     ) -> usize {
         let ((records, references), mut entry_count) = (&ring.borrow_with_references(), 0);
-        while entry_count < SEGMENT_ENTRY_COUNT
+        while entry_count < ROW_GROUP_ENTRY_COUNT
             && let Some(index) = unpacked.next()
         {
             self.lists.entries.set_value(entry_count, index as u32);
@@ -62,7 +62,7 @@ impl SegmentWriter {
         if entry_count == 0 {
             return 0;
         }
-        let mut header = SegmentHeader::default();
+        let mut header = RowGroupHeader::default();
         header.counts.entries = entry_count;
         self.write_keys(records, references, &mut header.counts);
         self.write_times(records, &mut header);
@@ -128,7 +128,7 @@ impl SegmentWriter {
     }
 
     #[inline(never)]
-    fn write_times(&mut self, records: &RingView, header: &mut SegmentHeader) {
+    fn write_times(&mut self, records: &RingView, header: &mut RowGroupHeader) {
         let (indexes, columns) = (self.lists.entries.list_values(header.counts.entries), &mut *self.columns);
         header.is_ordered_by_end = is_ordered_by_end(records, indexes);
         let duration_mask = header.get_duration_mask();
@@ -189,7 +189,7 @@ impl SegmentWriter {
         &mut self,
         records: &RingView,
         references: &RingView<StagedReferences>,
-        header: &mut SegmentHeader,
+        header: &mut RowGroupHeader,
     ) {
         let (columns, mut mantissas) = (&mut *self.columns, MantissaWriter::new(&mut *self.mantissas));
         let mut name_count = 0;

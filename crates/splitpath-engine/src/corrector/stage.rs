@@ -1,6 +1,6 @@
-//! Joins one segment without and with a correction, and stores the difference.
+//! Joins one stage without and with a correction, and stores the difference.
 
-use super::log_reader::{CorrectionStep, LogReader, ReadScope, SegmentJob};
+use super::log_reader::{CorrectionStep, LogReader, ReadScope, StageJob};
 use crate::live_flows::{FlowLoader, KeyFilter};
 use crate::owner::{QuotaExceeded, encode_totals, measure_heads};
 use crate::services::spawn_task;
@@ -23,23 +23,23 @@ const MAX_SEARCHED_KEY_COUNT: usize = 200;
 /// The control state does not refer to the key lists of a filter, so repair would not notice their loss.
 const FILTER_REWRITE_INTERVAL: Duration = Duration::from_secs(30);
 
-pub(super) struct SegmentJoin {
-    job: Arc<SegmentJob>,
+pub(super) struct StageJoin {
+    job: Arc<StageJob>,
     /// Keeps the rules of the last step compiled.
     rules: [Option<Arc<RuleSet>>; 2],
     filter_writers: Vec<AbortOnDropHandle<()>>,
 }
 
-impl SegmentJoin {
-    pub fn new(job: Arc<SegmentJob>) -> Self {
+impl StageJoin {
+    pub fn new(job: Arc<StageJob>) -> Self {
         Self { job, rules: [None, None], filter_writers: Vec::new() }
     }
 
     /// Commits the job's result, and returns the flows that still differ. `previous` has those of an earlier job.
     pub async fn commit_difference(mut self, previous: Option<JoinDifference>) -> Result<JoinDifference> {
         let (job, started_at) = (self.job.clone(), Instant::now());
-        let (services, revision, end_ms) = (&*job.services, job.correction.revision, job.segment.plan.time_ms.end);
-        let mut difference = self.join_segment(previous).await?;
+        let (services, revision, end_ms) = (&*job.services, job.correction.revision, job.stage.plan.time_ms.end);
+        let mut difference = self.join_stage(previous).await?;
         // The flows of expired records never meet the retained log.
         let needs_patch = !job.correction.is_expired();
         let extract_result = move || {
@@ -55,17 +55,17 @@ impl SegmentJoin {
         }
         let totals = Vec::from_iter(totals.into_iter().map(|content| (job.partitions.clone(), content.into())));
         let totals = self.store_parts(totals.into_iter()).await?;
-        let commit = CorrectionChange::CommitSegment { end_ms, owner: services.control.node_id(), totals, patch };
-        let activity = format!("committing a segment of correction {revision}");
+        let commit = CorrectionChange::CommitStage { end_ms, owner: services.control.node_id(), totals, patch };
+        let activity = format!("committing a stage of correction {revision}");
         services.retry_until_success(activity, || services.change_correction(revision, commit.clone())).await?;
         let (until, differing_key_count) = (format_time(end_ms), keys.len());
-        tracing::debug!(revision, until, differing_key_count, elapsed = ?started_at.elapsed(), "joined a segment");
+        tracing::debug!(revision, until, differing_key_count, elapsed = ?started_at.elapsed(), "joined a stage");
         Ok(difference)
     }
 
-    async fn join_segment(&mut self, previous: Option<JoinDifference>) -> Result<JoinDifference> {
+    async fn join_stage(&mut self, previous: Option<JoinDifference>) -> Result<JoinDifference> {
         let job = self.job.clone();
-        let (services, revision, plan) = (&*job.services, job.correction.revision, &job.segment.plan);
+        let (services, revision, plan) = (&*job.services, job.correction.revision, &job.stage.plan);
         let patches = Vec::from_iter(job.correction.get_last_patch().cloned());
         let patched_keys = self.load_patched_keys(&patches).await?;
         let (mut keys, mut filter) = (patched_keys.clone(), None);
@@ -102,7 +102,7 @@ impl SegmentJoin {
             let JoinDifference { joiners: [old, new], changed_input } = difference;
             let joiners = [self.advance_joiner(old, &step, 0).await?, self.advance_joiner(new, &step, 1).await?];
             difference = JoinDifference { joiners, changed_input };
-            services.segment_progress.lock().insert(revision, (plan.time_ms.end, step.completed_fraction));
+            services.stage_progress.lock().insert(revision, (plan.time_ms.end, step.completed_fraction));
             if plan.is_filtered && step.time_ms.end >= plan.changes_until_ms {
                 let compare = move || (difference.list_differing_keys().is_empty(), difference);
                 let has_converged;
@@ -149,9 +149,9 @@ impl SegmentJoin {
         Ok(keys)
     }
 
-    /// Returns the state at the start of the segment without the correction. With `filter`, it has only its `keys`.
+    /// Returns the state at the start of the stage without the correction. With `filter`, it has only its `keys`.
     async fn load_counted_state(&mut self, keys: &[KeyHash], filter: Option<&KeyFilter>) -> Result<Joiner> {
-        let (job, start_ms) = (self.job.clone(), self.job.segment.plan.time_ms.start);
+        let (job, start_ms) = (self.job.clone(), self.job.stage.plan.time_ms.start);
         if job.correction.is_expired() {
             return Ok(self.create_joiner(start_ms));
         }
@@ -226,7 +226,7 @@ impl SegmentJoin {
         mut contents: impl Iterator<Item = (PartitionSet, Bytes)> + Send + 'static,
     ) -> Result<Vec<Part>> {
         let (services, revision, mut parts) = (&self.job.services, self.job.correction.revision, Vec::new());
-        let purpose = BlobPurpose { revision, time_ms: self.job.segment.plan.time_ms.end };
+        let purpose = BlobPurpose { revision, time_ms: self.job.stage.plan.time_ms.end };
         loop {
             let next;
             (next, contents) = services.run_computation(revision, move || (contents.next(), contents)).await;
