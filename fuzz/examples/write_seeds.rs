@@ -25,15 +25,25 @@ const VECTOR_OBJECT: &str = r#"{"start": 1799405700, "end":1799405700,"protocol"
 
 fn write_seed(target: &str, content: &[u8]) -> Result<()> {
     std::fs::create_dir_all(format!("corpus/{target}"))?;
-    Ok(std::fs::write(format!("corpus/{target}/seed-{:08x}", crc32fast::hash(content)), content)?)
+    Ok(std::fs::write(
+        format!("corpus/{target}/seed-{:08x}", crc32fast::hash(content)),
+        content,
+    )?)
 }
 
 /// Returns two-way and one-way flows of both address families.
 fn build_records(slice_start_ms: u64) -> Vec<Record<'static>> {
     let build_halves = |index: u8| {
         let [source, destination] = [(index, 40_000), (200, 440 + u16::from(index))].map(|(octet, port)| {
-            let address = if index < 3 { IpAddr::from([octet; 16]) } else { IpAddr::from([octet; 4]) };
-            Endpoint { address: address.into(), port }
+            let address = if index < 3 {
+                IpAddr::from([octet; 16])
+            } else {
+                IpAddr::from([octet; 4])
+            };
+            Endpoint {
+                address: address.into(),
+                port,
+            }
         });
         let request = Record {
             start_ms: slice_start_ms + u64::from(index) * 3000,
@@ -48,7 +58,15 @@ fn build_records(slice_start_ms: u64) -> Vec<Record<'static>> {
             server_name: b"video.example",
             ..Record::default()
         };
-        [request, Record { source: destination, destination: source, server_name: b"", ..request }]
+        [
+            request,
+            Record {
+                source: destination,
+                destination: source,
+                server_name: b"",
+                ..request
+            },
+        ]
     };
     (0..8).flat_map(build_halves).skip(1).collect()
 }
@@ -57,14 +75,18 @@ fn write_join_seeds() -> Result<()> {
     let mut joiner = create_joiner(SEED_TIME_MS - 4 * SLICE_MS);
     loop {
         let (mut builder, mut scatter) = (BatchBuilder::new(0), Scatter::new(HASH_SEED));
-        build_records(joiner.time_ms()).iter().for_each(|record| builder.push(record));
+        build_records(joiner.time_ms())
+            .iter()
+            .for_each(|record| builder.push(record));
         let block = builder.finish(&SourceProgress::default()).payload;
         scatter.add_block(0, &block)?;
         let input = scatter.finish().extract(&PartitionSet::all()).concat();
         if joiner.time_ms() == SEED_TIME_MS {
             write_seed("batches", &block)?;
             write_seed("join_frames", &input)?;
-            return joiner.start_checkpoint().try_for_each(|(_, part)| write_seed("checkpoints", &part));
+            return joiner
+                .start_checkpoint()
+                .try_for_each(|(_, part)| write_seed("checkpoints", &part));
         }
         joiner.process_slices([(joiner.time_ms(), vec![input.into()])].into(), &POLICY)?;
     }
@@ -85,17 +107,25 @@ fn main() -> Result<()> {
 
     for version in [9, 10] {
         let mut exporter = TestExporter::new(version, SEED_TIME_MS);
-        let messages = [exporter.encode_record_templates(), exporter.encode_records(&records[3..7])];
+        let messages = [
+            exporter.encode_record_templates(),
+            exporter.encode_records(&records[3..7]),
+        ];
         write_seed("records", &messages.concat())?;
         write_seed(
             "netflow",
-            &messages.map(|message| [&(message.len() as u16).to_be_bytes(), &*message].concat()).concat(),
+            &messages
+                .map(|message| [&(message.len() as u16).to_be_bytes(), &*message].concat())
+                .concat(),
         )?;
     }
 
     let mut builder = BatchBuilder::new(0);
     for index in 0..40 {
-        builder.push(&Record { server_name: format!("{index:060}.example").as_bytes(), ..records[0] });
+        builder.push(&Record {
+            server_name: format!("{index:060}.example").as_bytes(),
+            ..records[0]
+        });
     }
     write_seed("batches", &builder.finish(&SourceProgress::default()).payload)?;
     write_join_seeds()

@@ -14,6 +14,8 @@ libfuzzer_sys::fuzz_target!(|block: &[u8]| {
     let (mut scatter, mut joiner) = (Scatter::new(HASH_SEED), create_joiner(slice_start_ms));
     scatter.add_block(0, block).unwrap();
     let input = scatter.finish().extract(&PartitionSet::all()).concat();
-    joiner.process_slices([(slice_start_ms, vec![input.into()])].into(), &POLICY).unwrap();
+    joiner
+        .process_slices([(slice_start_ms, vec![input.into()])].into(), &POLICY)
+        .unwrap();
     drain_joiner(joiner);
 });

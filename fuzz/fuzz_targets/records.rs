@@ -12,7 +12,10 @@ const PART_BYTES: usize = 100;
 
 /// Returns the records of `input`, encoded.
 fn decode_in_parts(input: &[u8], part_length: usize, is_scan: bool) -> Vec<u8> {
-    let options = DecodeOptions { time_zone: Some(TimeZone::UTC), ..DecodeOptions::default() };
+    let options = DecodeOptions {
+        time_zone: Some(TimeZone::UTC),
+        ..DecodeOptions::default()
+    };
     let (mut decoder, mut offset, mut records) = (create_decoder(input, &options), 0, Vec::new());
     for end in (part_length..input.len()).step_by(part_length).chain([input.len()]) {
         while let Some(window) = input.get(offset..end) {

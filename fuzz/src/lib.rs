@@ -17,7 +17,10 @@ pub const SEED_TIME_MS: u64 = 1_799_402_520_000;
 
 pub static POLICY: LazyLock<SlicePolicy> = LazyLock::new(|| {
     let rules = "[[rule]]\nlabel = 'video'\nserver_name = ['example']\nmin_download_percent = 90";
-    SlicePolicy { rules: Arc::new(RuleSet::parse(rules).unwrap()), is_shed: false }
+    SlicePolicy {
+        rules: Arc::new(RuleSet::parse(rules).unwrap()),
+        is_shed: false,
+    }
 });
 
 pub fn create_joiner(time_ms: u64) -> Joiner {
@@ -41,7 +44,14 @@ pub fn assert_valid_record(record: &Record) {
 /// Scans a segment of one frame with `entry` under a valid checksum, followed by `entry` as arbitrary bytes.
 pub fn scan_log_segment(entry: &[u8]) {
     let (length, checksum) = (entry.len() as u32, crc32fast::hash(entry));
-    let segment = [&0u64.to_le_bytes()[..], &length.to_le_bytes(), &checksum.to_le_bytes(), entry, entry].concat();
+    let segment = [
+        &0u64.to_le_bytes()[..],
+        &length.to_le_bytes(),
+        &checksum.to_le_bytes(),
+        entry,
+        entry,
+    ]
+    .concat();
     log_frame::scan_frames(0, |content| log_frame::decode_checked(content), &segment)
         .for_each(|(_, bounds)| assert!(bounds.end <= segment.len() as u64));
 }

@@ -33,8 +33,11 @@ pub struct Archive {
 impl Archive {
     pub(crate) async fn open(environment: Environment, directory: PathBuf, control: Control) -> Result<Self> {
         let disk = environment.disk.clone();
-        let store =
-            Arc::new(environment.run_blocking(WorkClass::Io, || PublicationStore::open(disk, directory)).await?);
+        let store = Arc::new(
+            environment
+                .run_blocking(WorkClass::Io, || PublicationStore::open(disk, directory))
+                .await?,
+        );
         let query_permits = Arc::new(Semaphore::new(MAX_CONCURRENT_QUERY_COUNT));
         Ok(Self {
             environment,
@@ -76,7 +79,10 @@ impl Archive {
         let mut manifests = Vec::new();
         let mut next_id = latest_id;
         while let Some(id) = next_id.filter(|id| id.sequence >= known_count) {
-            let manifest = match self.access_store(move |store| Manifest::decode(id, &store.read_manifest(id)?)).await {
+            let manifest = match self
+                .access_store(move |store| Manifest::decode(id, &store.read_manifest(id)?))
+                .await
+            {
                 Ok(manifest) => manifest,
                 Err(_) => self.download_manifest(id).await?,
             };
@@ -111,7 +117,9 @@ impl Archive {
             };
             let failure;
             (state, failure) = self.environment.run_blocking(WorkClass::Io, visit_remaining).await;
-            let Some((index, error)) = failure else { return Ok(state) };
+            let Some((index, error)) = failure else {
+                return Ok(state);
+            };
             match versions[index].get_publication() {
                 Some(id) if retried_index != Some(index) => self.restore_if_damaged(id, WorkClass::Io).await?,
                 _ => return Err(error),

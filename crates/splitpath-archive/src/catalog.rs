@@ -53,7 +53,12 @@ impl SectionReader for ArchivedVersion {
 
     fn read_section(&self, section: &Section) -> Result<Vec<u8>> {
         match self {
-            Self::Stored { store, publication, body_offset, .. } => {
+            Self::Stored {
+                store,
+                publication,
+                body_offset,
+                ..
+            } => {
                 let content = store.read_range(*publication, body_offset + section.offset, section.length as usize)?;
                 verify_section(section, &content)?;
                 Ok(content)
@@ -85,13 +90,20 @@ impl VersionCatalog {
             if versions.is_empty() && header.version > 1 {
                 versions.push(ArchivedVersion::new_empty(header.hour_start_ms));
             }
-            versions.push(Arc::new(ArchivedVersion::Stored { store: store.clone(), publication, body_offset, header }));
+            versions.push(Arc::new(ArchivedVersion::Stored {
+                store: store.clone(),
+                publication,
+                body_offset,
+                header,
+            }));
         }
     }
 
     /// The versions, oldest first, of each hour that starts in `range_ms` and has a stored version.
     pub fn iter_hours(&self, range_ms: Range<u64>) -> impl Iterator<Item = &[Arc<ArchivedVersion>]> {
-        self.hours.range(range_ms.start..range_ms.end.max(range_ms.start)).map(|(_, versions)| versions.as_slice())
+        self.hours
+            .range(range_ms.start..range_ms.end.max(range_ms.start))
+            .map(|(_, versions)| versions.as_slice())
     }
 
     /// From the start of the first hour with a stored version to the end of the last one.

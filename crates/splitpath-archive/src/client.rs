@@ -41,7 +41,9 @@ pub async fn fetch_reports(client: &ControlClient, mut query: HourQuery) -> Resu
     loop {
         let page = fetch_result(client, query).await?;
         reports.extend(page.reports);
-        let Some(next_from_ms) = page.next_from_ms else { return Ok(reports) };
+        let Some(next_from_ms) = page.next_from_ms else {
+            return Ok(reports);
+        };
         query.from_ms = next_from_ms;
     }
 }

@@ -19,9 +19,15 @@ const CHECK_TIMEOUT: Duration = Duration::from_secs(30);
 impl Archive {
     pub(crate) async fn has_publications(&self, HasPublications(latest_id): HasPublications) -> Result<bool> {
         let Some(latest_id) = latest_id else { return Ok(true) };
-        let earlier = self.catalog.read().chain.get(..latest_id.sequence as usize).map(<[_]>::to_vec);
+        let earlier = self
+            .catalog
+            .read()
+            .chain
+            .get(..latest_id.sequence as usize)
+            .map(<[_]>::to_vec);
         let Some(earlier) = earlier else { return Ok(false) };
-        self.access_store(move |store| store.has_files(&[earlier, vec![latest_id]].concat())).await
+        self.access_store(move |store| store.has_files(&[earlier, vec![latest_id]].concat()))
+            .await
     }
 
     pub(crate) async fn check_copies(&self) -> Result<()> {
@@ -29,7 +35,12 @@ impl Archive {
         let chain = self.catalog.read().chain.clone();
         let damaged: Vec<_> = self
             .access_store(move |store| {
-                anyhow::Ok(chain.into_iter().filter(|&id| store.read_manifest(id).is_err()).collect())
+                anyhow::Ok(
+                    chain
+                        .into_iter()
+                        .filter(|&id| store.read_manifest(id).is_err())
+                        .collect(),
+                )
             })
             .await?;
         for id in damaged {
@@ -41,10 +52,21 @@ impl Archive {
 
 /// Whether three of the nodes that are up and not draining, or all of them if there are fewer, have all reports.
 pub async fn is_archive_replicated(client: &ControlClient, state: &ClusterState) -> bool {
-    let members: Vec<_> = state.membership.members.values().filter(|member| member.is_active()).collect();
+    let members: Vec<_> = state
+        .membership
+        .members
+        .values()
+        .filter(|member| member.is_active())
+        .collect();
     let mut missing_count = members.len().min(TARGET_COPY_COUNT);
     for member in members {
-        if missing_count > 0 && client.environment().call(&member.address, &CheckCopies, CHECK_TIMEOUT).await.is_ok() {
+        if missing_count > 0
+            && client
+                .environment()
+                .call(&member.address, &CheckCopies, CHECK_TIMEOUT)
+                .await
+                .is_ok()
+        {
             missing_count -= 1;
         }
     }
@@ -55,10 +77,18 @@ pub async fn is_archive_replicated(client: &ControlClient, state: &ClusterState)
 pub async fn is_archive_in_two_zones(client: &ControlClient, state: &ClusterState) -> bool {
     let (membership, request) = (&state.membership, &HasPublications(state.archive.latest_id));
     let check_node = move |node| async move {
-        (node, client.environment().call(&membership.members[&node].address, request, LISTING_TIMEOUT).await)
+        (
+            node,
+            client
+                .environment()
+                .call(&membership.members[&node].address, request, LISTING_TIMEOUT)
+                .await,
+        )
     };
     let nodes = Vec::from_iter(membership.select_nodes(Member::is_active));
-    let mut responses = stream::iter(nodes).map(check_node).buffer_unordered(CONCURRENT_LISTING_COUNT);
+    let mut responses = stream::iter(nodes)
+        .map(check_node)
+        .buffer_unordered(CONCURRENT_LISTING_COUNT);
     let mut holders = BTreeSet::new();
     while let Some((node, response)) = responses.next().await {
         if response == Ok(true) && holders.insert(node) && membership.spans_zones(holders.iter().copied()) {

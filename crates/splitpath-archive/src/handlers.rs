@@ -29,24 +29,49 @@ impl Archive {
 
 pub fn register_handlers(archive: &Archive, router: &Router) {
     let service = archive.clone();
-    router.register_body_handler(move |Request { header: ReadManifest(id), .. }| {
-        let manifest = service.access_store(move |store| store.read_manifest(id));
-        async { Ok(((), vec![Bytes::from(manifest.await?)])) }
-    });
+    router.register_body_handler(
+        move |Request {
+                  header: ReadManifest(id),
+                  ..
+              }| {
+            let manifest = service.access_store(move |store| store.read_manifest(id));
+            async { Ok(((), vec![Bytes::from(manifest.await?)])) }
+        },
+    );
     let service = archive.clone();
-    router.register_body_handler(move |Request { header: ReadRange { id, offset, length }, .. }| {
-        let content = service.access_store(move |store| {
-            ensure!(length <= MAX_RANGE_LENGTH, "length {length} exceeds the limit of {MAX_RANGE_LENGTH} bytes");
-            store.read_range(id, offset, length)
-        });
-        async { Ok(((), vec![Bytes::from(content.await?)])) }
+    router.register_body_handler(
+        move |Request {
+                  header: ReadRange { id, offset, length },
+                  ..
+              }| {
+            let content = service.access_store(move |store| {
+                ensure!(
+                    length <= MAX_RANGE_LENGTH,
+                    "length {length} exceeds the limit of {MAX_RANGE_LENGTH} bytes"
+                );
+                store.read_range(id, offset, length)
+            });
+            async { Ok(((), vec![Bytes::from(content.await?)])) }
+        },
+    );
+    register_method(archive, router, |archive, request| async move {
+        archive.accept_copy(request).await
     });
-    register_method(archive, router, |archive, request| async move { archive.accept_copy(request).await });
-    register_method(archive, router, |archive, CheckCopies| async move { archive.check_copies().await });
-    register_method(archive, router, |archive, request| async move { archive.has_publications(request).await });
-    register_method(archive, router, |archive, CatchUp| async move { archive.synchronize_catalog().await.map(drop) });
-    register_method(archive, router, |archive, VerifyArchive| async move { archive.verify_chain().await });
-    register_method(archive, router, |archive, GetRepairAlarm| async move { Ok(archive.repair_alarm.read().clone()) });
+    register_method(archive, router, |archive, CheckCopies| async move {
+        archive.check_copies().await
+    });
+    register_method(archive, router, |archive, request| async move {
+        archive.has_publications(request).await
+    });
+    register_method(archive, router, |archive, CatchUp| async move {
+        archive.synchronize_catalog().await.map(drop)
+    });
+    register_method(archive, router, |archive, VerifyArchive| async move {
+        archive.verify_chain().await
+    });
+    register_method(archive, router, |archive, GetRepairAlarm| async move {
+        Ok(archive.repair_alarm.read().clone())
+    });
     crate::plausibility::register_handler(archive, router);
     register_query::<HourQuery>(archive, router);
     register_query::<VersionListQuery>(archive, router);

@@ -57,15 +57,22 @@ impl Archive {
 
     pub(crate) async fn read_feed(&self, FeedQuery { since }: FeedQuery) -> Result<VersionFeed> {
         let newest = self.synchronize_catalog().await?.archive.count_publications();
-        ensure!(since <= newest, QueryError(format!("since is {since}, but the newest publication is {newest}")));
+        ensure!(
+            since <= newest,
+            QueryError(format!("since is {since}, but the newest publication is {newest}"))
+        );
         let catalog = self.catalog.read();
         let versions = catalog
             .iter_hours(0..u64::MAX)
             .flatten()
             .map(|version| (version.get_publication_number(), version.get_header()));
-        let mut versions: Vec<_> = versions.filter(|(number, _)| (since + 1..=newest).contains(number)).collect();
+        let mut versions: Vec<_> = versions
+            .filter(|(number, _)| (since + 1..=newest).contains(number))
+            .collect();
         versions.sort_by_key(|(number, _)| *number);
-        let next_since = versions.get(FEED_PAGE_VERSION_COUNT - 1).map_or(newest, |(number, _)| *number);
+        let next_since = versions
+            .get(FEED_PAGE_VERSION_COUNT - 1)
+            .map_or(newest, |(number, _)| *number);
         let page = versions.into_iter().take_while(|(number, _)| *number <= next_since);
         Ok(VersionFeed {
             versions: page.map(|(number, header)| VersionInfo::new(header, number)).collect(),
@@ -80,10 +87,16 @@ impl Archive {
         let new_version = query.new_version.unwrap_or(versions.len() as u32);
         let old_version = query.old_version.unwrap_or(new_version.saturating_sub(1).max(1));
         let find_version = |number| {
-            VersionSelection::Number(number).select_from(&versions).first().cloned().ok_or_else(|| {
-                let (hour, count) = (format_time(hour.from_ms), versions.len());
-                QueryError(format!("hour {hour} has no version {number}: its version count is {count}"))
-            })
+            VersionSelection::Number(number)
+                .select_from(&versions)
+                .first()
+                .cloned()
+                .ok_or_else(|| {
+                    let (hour, count) = (format_time(hour.from_ms), versions.len());
+                    QueryError(format!(
+                        "hour {hour} has no version {number}: its version count is {count}"
+                    ))
+                })
         };
         let pair = vec![find_version(old_version)?, find_version(new_version)?];
         let contents = self.read_contents(pair).await?;

@@ -65,13 +65,21 @@ impl Default for HourQuery {
 impl HourQuery {
     /// Selects `versions` of the hours between two optional bounds.
     pub fn for_range(from_ms: Option<u64>, to_ms: Option<u64>, versions: VersionSelection) -> Self {
-        Self { from_ms: from_ms.unwrap_or(0), to_ms: to_ms.unwrap_or(u64::MAX), versions }
+        Self {
+            from_ms: from_ms.unwrap_or(0),
+            to_ms: to_ms.unwrap_or(u64::MAX),
+            versions,
+        }
     }
 
     /// Selects `versions` of the hour that contains `time_ms`.
     pub fn for_hour(time_ms: u64, versions: VersionSelection) -> Self {
         let from_ms = align_down(time_ms.min(MAX_TIME_MS), HOUR_MS);
-        Self { from_ms, to_ms: from_ms + HOUR_MS, versions }
+        Self {
+            from_ms,
+            to_ms: from_ms + HOUR_MS,
+            versions,
+        }
     }
 }
 
@@ -91,18 +99,28 @@ impl Archive {
         let append_report =
             |reports: &mut Vec<_>, version: &ArchivedVersion| version.read_report().map(|report| reports.push(report));
         let reports = self.fold_versions(versions, Vec::new(), append_report).await?;
-        Ok(ReportPage { reports, next_from_ms: rest.first().map(|version| version.get_header().hour_start_ms) })
+        Ok(ReportPage {
+            reports,
+            next_from_ms: rest.first().map(|version| version.get_header().hour_start_ms),
+        })
     }
 
     /// Returns the starts of the hours in `hours_ms` that have a stored version.
     pub async fn list_stored_hours(&self, hours_ms: std::ops::Range<u64>) -> Result<Vec<u64>> {
         self.synchronize_catalog().await?;
-        Ok(self.catalog.read().iter_hours(hours_ms).map(|versions| versions[0].get_header().hour_start_ms).collect())
+        Ok(self
+            .catalog
+            .read()
+            .iter_hours(hours_ms)
+            .map(|versions| versions[0].get_header().hour_start_ms)
+            .collect())
     }
 
     /// Returns the content of the latest version of an hour, or `None` if the hour is not published.
     pub async fn read_latest_content(&self, hour_start_ms: u64) -> Result<Option<HourContent>> {
-        let versions = self.select_versions(HourQuery::for_hour(hour_start_ms, VersionSelection::Latest)).await?;
+        let versions = self
+            .select_versions(HourQuery::for_hour(hour_start_ms, VersionSelection::Latest))
+            .await?;
         Ok(self.read_contents(versions).await?.pop())
     }
 
@@ -115,7 +133,11 @@ impl Archive {
 
     /// Reads the cluster state linearizably, and extends the catalog to it.
     pub async fn synchronize_catalog(&self) -> Result<Arc<ClusterState>> {
-        let state = self.control.fetch_state().await.context("cannot confirm which versions are published")?;
+        let state = self
+            .control
+            .fetch_state()
+            .await
+            .context("cannot confirm which versions are published")?;
         self.extend_catalog(state.archive.latest_id).await?;
         Ok(state)
     }
@@ -133,10 +155,16 @@ impl Archive {
         let is_published_hour =
             query == HourQuery::for_hour(query.from_ms, query.versions) && query.from_ms < published_until_ms;
         if is_published_hour && catalog.get_latest_version(query.from_ms).is_none() {
-            return Ok(query.versions.select_from(&[ArchivedVersion::new_empty(query.from_ms)]).to_vec());
+            return Ok(query
+                .versions
+                .select_from(&[ArchivedVersion::new_empty(query.from_ms)])
+                .to_vec());
         }
         let hours = catalog.iter_hours(query.from_ms..query.to_ms);
-        Ok(hours.flat_map(|versions| query.versions.select_from(versions)).cloned().collect())
+        Ok(hours
+            .flat_map(|versions| query.versions.select_from(versions))
+            .cloned()
+            .collect())
     }
 }
 
@@ -147,7 +175,10 @@ fn count_page_versions(versions: &[Arc<ArchivedVersion>]) -> usize {
         if page_bytes >= PAGE_BYTES && header.hour_start_ms != previous_hour_ms {
             return index;
         }
-        page_bytes += HEADER_BYTES + header.find_section(SectionKind::Summary).map_or(0, |section| section.length);
+        page_bytes += HEADER_BYTES
+            + header
+                .find_section(SectionKind::Summary)
+                .map_or(0, |section| section.length);
         previous_hour_ms = header.hour_start_ms;
     }
     versions.len()

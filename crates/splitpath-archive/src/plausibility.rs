@@ -53,9 +53,16 @@ async fn list_findings(archive: Archive, cache: Arc<Mutex<CachedFindings>>) -> R
             latest.cloned().collect()
         };
         versions.drain(..versions.len().saturating_sub(MAX_HOUR_COUNT));
-        let check =
-            archive.fold_versions(versions, PlausibilityCheck::default(), PlausibilityCheck::add_version).await?;
-        *cache = (key, archive.environment.run_blocking(WorkClass::Io, move || check.finish(&links)).await);
+        let check = archive
+            .fold_versions(versions, PlausibilityCheck::default(), PlausibilityCheck::add_version)
+            .await?;
+        *cache = (
+            key,
+            archive
+                .environment
+                .run_blocking(WorkClass::Io, move || check.finish(&links))
+                .await,
+        );
     }
     Ok(cache.1.clone())
 }

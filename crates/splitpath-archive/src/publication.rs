@@ -38,7 +38,10 @@ impl StoredManifest {
             (&LEGACY_FORMAT_VERSION, body) => {
                 let ((previous, header_count), mut rest) = postcard::take_from_bytes::<(_, usize)>(body)?;
                 let headers = (0..header_count).map(|_| take_legacy_header(&mut rest).map(Bytes::from));
-                Ok(Self { previous, headers: headers.collect::<Result<_, _>>()? })
+                Ok(Self {
+                    previous,
+                    headers: headers.collect::<Result<_, _>>()?,
+                })
             }
             (version, _) => bail!("the publication has format version {version}, which this release does not know"),
         }
@@ -49,10 +52,21 @@ impl Manifest {
     /// Decodes the manifest of `id` after checking its digest.
     pub fn decode(id: PublicationId, encoded: &[u8]) -> Result<Self> {
         let digest = Digest::from_content(encoded);
-        ensure!(digest == id.digest, "the manifest has digest {digest}, expected {}", id.digest);
+        ensure!(
+            digest == id.digest,
+            "the manifest has digest {digest}, expected {}",
+            id.digest
+        );
         let StoredManifest { previous, headers } = StoredManifest::decode(encoded)?;
-        let headers = headers.iter().map(|header| VersionHeader::decode(header)).collect::<Result<_, _>>()?;
-        Ok(Self { previous, headers, body_offset: (PREFIX_LENGTH + encoded.len()) as u64 })
+        let headers = headers
+            .iter()
+            .map(|header| VersionHeader::decode(header))
+            .collect::<Result<_, _>>()?;
+        Ok(Self {
+            previous,
+            headers,
+            body_offset: (PREFIX_LENGTH + encoded.len()) as u64,
+        })
     }
 
     pub fn get_file_length(&self) -> u64 {
@@ -71,14 +85,22 @@ impl Manifest {
 
 /// Returns the identifier and file content of the publication of `versions` that follows `previous`.
 pub fn encode_publication(previous: Option<PublicationId>, versions: Vec<ReportVersion>) -> (PublicationId, Vec<u8>) {
-    let (headers, bodies): (_, Vec<_>) =
-        versions.into_iter().map(|version| (Bytes::from(encode_versioned(&version.header)), version.body)).unzip();
+    let (headers, bodies): (_, Vec<_>) = versions
+        .into_iter()
+        .map(|version| (Bytes::from(encode_versioned(&version.header)), version.body))
+        .unzip();
     let manifest =
         postcard::to_vec(&(FORMAT_VERSION, StoredManifest { previous, headers })).expect("a manifest is serializable");
     let sequence = previous.map_or(0, |previous| previous.sequence + 1);
     let mut content = [MAGIC, &(manifest.len() as u32).to_le_bytes(), &manifest[..]].concat();
     bodies.iter().for_each(|body| content.extend_from_slice(body));
-    (PublicationId { sequence, digest: Digest::from_content(&manifest) }, content)
+    (
+        PublicationId {
+            sequence,
+            digest: Digest::from_content(&manifest),
+        },
+        content,
+    )
 }
 
 /// Returns the manifest length that the start of a file states.
@@ -99,7 +121,10 @@ pub fn verify_publication(id: PublicationId, content: &[u8]) -> Result<()> {
     );
     for (body_offset, header) in manifest.into_located_headers() {
         for section in &header.sections {
-            verify_section(section, &content[(body_offset + section.offset) as usize..][..section.length as usize])?;
+            verify_section(
+                section,
+                &content[(body_offset + section.offset) as usize..][..section.length as usize],
+            )?;
         }
     }
     Ok(())
@@ -107,7 +132,12 @@ pub fn verify_publication(id: PublicationId, content: &[u8]) -> Result<()> {
 
 pub fn verify_section(section: &Section, content: &[u8]) -> Result<()> {
     let digest = Digest::from_content(content);
-    ensure!(digest == section.digest, "section {:?} has digest {digest}, expected {}", section.kind, section.digest);
+    ensure!(
+        digest == section.digest,
+        "section {:?} has digest {digest}, expected {}",
+        section.kind,
+        section.digest
+    );
     Ok(())
 }
 
@@ -120,7 +150,10 @@ mod tests {
         let (id, content) = encode_publication(None, [0, 3_600_000].map(ReportVersion::new_empty).into());
         verify_publication(id, &content).unwrap();
         for index in 0..content.len() {
-            assert!(verify_publication(id, &content[..index]).is_err(), "truncation at {index}");
+            assert!(
+                verify_publication(id, &content[..index]).is_err(),
+                "truncation at {index}"
+            );
             for bit in 0..8 {
                 let mut damaged = content.clone();
                 damaged[index] ^= 1 << bit;

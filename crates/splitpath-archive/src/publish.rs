@@ -62,7 +62,9 @@ impl PublicationDraft<'_> {
         let wall_time_ms = environment.host.get_wall_time_ms();
         self.versions.extend(
             environment
-                .run_blocking(WorkClass::Io, move || build_versions(hours, &reason, wall_time_ms, compares_notes))
+                .run_blocking(WorkClass::Io, move || {
+                    build_versions(hours, &reason, wall_time_ms, compares_notes)
+                })
                 .await?,
         );
         Ok(())
@@ -73,13 +75,24 @@ impl PublicationDraft<'_> {
     /// Nothing is published until the returned command is committed. It is rejected if another publication was
     /// committed in between.
     pub async fn finish(self) -> Result<ArchiveCommand> {
-        let Self { archive, expected, published_until_ms, versions, .. } = self;
-        let mut next = ArchiveState { published_until_ms, ..expected.clone() };
+        let Self {
+            archive,
+            expected,
+            published_until_ms,
+            versions,
+            ..
+        } = self;
+        let mut next = ArchiveState {
+            published_until_ms,
+            ..expected.clone()
+        };
         if !versions.is_empty() {
             let encode_file = move || encode_publication(expected.latest_id, versions);
             let (id, content) = archive.environment.run_blocking(WorkClass::Io, encode_file).await;
             let copy_timeout = BASE_COPY_TIMEOUT + Duration::from_millis(content.len() as u64 / MIN_COPY_BYTES_PER_MS);
-            archive.access_store(move |store| store.write_publication(id, &content)).await?;
+            archive
+                .access_store(move |store| store.write_publication(id, &content))
+                .await?;
             next.holders = archive.replicate_publication(id, copy_timeout).await?;
             next.latest_id = Some(id);
         }
@@ -112,7 +125,10 @@ impl Archive {
 
     /// Has peers copy the local file of `id`, and returns the nodes that have synced it.
     async fn replicate_publication(&self, id: PublicationId, copy_timeout: Duration) -> Result<Vec<NodeId>> {
-        let request = &CopyPublication { id, source: self.control.node_id() };
+        let request = &CopyPublication {
+            id,
+            source: self.control.node_id(),
+        };
         let request_copy =
             |address: String| async move { self.environment.call(&address, request, copy_timeout).await };
         let deadline = Instant::now() + REPLICATION_TIMEOUT;
@@ -121,8 +137,9 @@ impl Archive {
         let mut last_error = anyhow!("the cluster has no other member");
         let mut backoff = RetryPolicy::URGENT.create_backoff();
         while Instant::now() < deadline {
-            let mut copies =
-                stream::iter(self.list_peer_addresses()).map(request_copy).buffer_unordered(CONCURRENT_COPY_COUNT);
+            let mut copies = stream::iter(self.list_peer_addresses())
+                .map(request_copy)
+                .buffer_unordered(CONCURRENT_COPY_COUNT);
             loop {
                 let has_enough_copies = states.wait_for(|state| is_replicated(state, &holders));
                 tokio::select! {
@@ -142,8 +159,11 @@ impl Archive {
 }
 
 fn is_replicated(state: &ClusterState, holders: &BTreeSet<NodeId>) -> bool {
-    let required_count =
-        state.membership.select_nodes(Member::serves_data).count().clamp(MIN_COPY_COUNT, TARGET_COPY_COUNT);
+    let required_count = state
+        .membership
+        .select_nodes(Member::serves_data)
+        .count()
+        .clamp(MIN_COPY_COUNT, TARGET_COPY_COUNT);
     holders.len() >= required_count && state.membership.has_enough_zones(holders.iter().copied())
 }
 
@@ -155,7 +175,11 @@ fn check_hours(hours: &[HourContent], published_until_ms: u64, seen_hours: &mut 
             format_time(hour_start_ms),
             format_time(published_until_ms)
         );
-        ensure!(seen_hours.insert(hour_start_ms), "hour {} appears twice", format_time(hour_start_ms));
+        ensure!(
+            seen_hours.insert(hour_start_ms),
+            "hour {} appears twice",
+            format_time(hour_start_ms)
+        );
     }
     Ok(())
 }

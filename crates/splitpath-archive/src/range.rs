@@ -30,7 +30,10 @@ impl Archive {
             aggregator = join(reads, fold).await.1?;
             current_chunk = next_chunk;
         }
-        Ok(self.environment.run_blocking(WorkClass::Io, || aggregator.finish()).await?)
+        Ok(self
+            .environment
+            .run_blocking(WorkClass::Io, || aggregator.finish())
+            .await?)
     }
 
     /// Brings the sections that `aggregator` needs into the page cache. They are small and far apart, so reading them
@@ -43,17 +46,28 @@ impl Archive {
         let start_reader = |versions: &[Arc<ArchivedVersion>]| {
             let list_sections =
                 |version: &Arc<ArchivedVersion>| aggregator.list_sections(version.get_header().hour_start_ms);
-            let reads: Vec<_> = versions.iter().map(|version| (version.clone(), list_sections(version))).collect();
+            let reads: Vec<_> = versions
+                .iter()
+                .map(|version| (version.clone(), list_sections(version)))
+                .collect();
             self.environment.run_blocking(WorkClass::Io, move || {
                 for (version, kinds) in reads {
-                    for section in kinds.into_iter().filter_map(|kind| version.get_header().find_section(kind)) {
+                    for section in kinds
+                        .into_iter()
+                        .filter_map(|kind| version.get_header().find_section(kind))
+                    {
                         // The aggregation repeats a failed read, and restores the file.
                         let _ = version.read_section(section);
                     }
                 }
             })
         };
-        join_all(versions.chunks(READ_AHEAD_VERSION_COUNT / READER_COUNT).map(start_reader).collect::<Vec<_>>())
+        join_all(
+            versions
+                .chunks(READ_AHEAD_VERSION_COUNT / READER_COUNT)
+                .map(start_reader)
+                .collect::<Vec<_>>(),
+        )
     }
 
     /// Returns the context that a query of `parameters` would get. The catalog must have reached `state`.
@@ -74,7 +88,9 @@ impl Archive {
         let publication_count = state.archive.count_publications();
         let as_of = parameters.as_of.unwrap_or(publication_count);
         if as_of > publication_count {
-            return Err(QueryError(format!("as_of is {as_of}, but the newest publication is {publication_count}")));
+            return Err(QueryError(format!(
+                "as_of is {as_of}, but the newest publication is {publication_count}"
+            )));
         }
         let links_version = parameters.links_version.unwrap_or(state.links.get_current().version);
         let links = state.links.find_version(links_version);
@@ -82,12 +98,17 @@ impl Archive {
 
         let catalog = self.catalog.read();
         let current_hour_ms = align_down(self.environment.host.get_wall_time_ms(), HOUR_MS);
-        let stored_ms = catalog.get_stored_range().unwrap_or(current_hour_ms..current_hour_ms + HOUR_MS);
+        let stored_ms = catalog
+            .get_stored_range()
+            .unwrap_or(current_hour_ms..current_hour_ms + HOUR_MS);
         let range = parameters.resolve_range(stored_ms)?;
         let mut published_until_ms = state.archive.published_until_ms;
         let mut selected = Vec::new();
         for versions in catalog.iter_hours(range.get_hour_starts_ms()) {
-            match versions.iter().rfind(|version| version.get_publication_number() <= as_of) {
+            match versions
+                .iter()
+                .rfind(|version| version.get_publication_number() <= as_of)
+            {
                 Some(version) if version.get_publication().is_some() => selected.push(version.clone()),
                 Some(_without_records) => {}
                 None => {
@@ -96,11 +117,27 @@ impl Archive {
                 }
             }
         }
-        let as_of = selected.iter().map(|version| version.get_publication_number()).max().unwrap_or(0);
+        let as_of = selected
+            .iter()
+            .map(|version| version.get_publication_number())
+            .max()
+            .unwrap_or(0);
         let taps = state.streams.taps.iter().map(|(&id, tap)| {
-            let is_added = tap.changes.first().is_some_and(|change| change.kind == TapChangeKind::Added);
-            (id, RegisteredTap { name: tap.name.clone(), is_added })
+            let is_added = tap
+                .changes
+                .first()
+                .is_some_and(|change| change.kind == TapChangeKind::Added);
+            (
+                id,
+                RegisteredTap {
+                    name: tap.name.clone(),
+                    is_added,
+                },
+            )
         });
-        Ok((RangeContext::new(range, published_until_ms, as_of, links, taps.collect()), selected))
+        Ok((
+            RangeContext::new(range, published_until_ms, as_of, links, taps.collect()),
+            selected,
+        ))
     }
 }

@@ -68,7 +68,11 @@ impl Archive {
         let mut result = self.access_store(move |store| store.remove_superseded(&chain)).await;
         for id in pass.unverified.clone().into_iter().rev() {
             // Copying a new publication must not wait for idle CPU.
-            let class = if Some(id) == latest_id { WorkClass::Io } else { WorkClass::Background };
+            let class = if Some(id) == latest_id {
+                WorkClass::Io
+            } else {
+                WorkClass::Background
+            };
             match self.restore_if_damaged(id, class).await {
                 Ok(_) => drop(pass.unverified.remove(&id)),
                 Err(error) => result = Err(error),
@@ -83,11 +87,21 @@ impl Archive {
     /// Verifies the local file of `id`. Returns whether it was missing or corrupt, and has been downloaded.
     pub(crate) async fn restore_if_damaged(&self, id: PublicationId, class: WorkClass) -> Result<bool> {
         let store = self.store.clone();
-        let Err(error) = self.environment.run_blocking(class, move || store.verify_file(id)).await else {
+        let Err(error) = self
+            .environment
+            .run_blocking(class, move || store.verify_file(id))
+            .await
+        else {
             return Ok(false);
         };
-        if error.downcast_ref::<io::Error>().is_none_or(|error| error.kind() != io::ErrorKind::NotFound) {
-            tracing::warn!(sequence = id.sequence, "replacing a damaged publication file: {error:#}");
+        if error
+            .downcast_ref::<io::Error>()
+            .is_none_or(|error| error.kind() != io::ErrorKind::NotFound)
+        {
+            tracing::warn!(
+                sequence = id.sequence,
+                "replacing a damaged publication file: {error:#}"
+            );
         }
         self.download_publication(id).await?;
         Ok(true)

@@ -19,8 +19,13 @@ pub struct PublicationStore {
 
 impl PublicationStore {
     pub fn open(disk: Arc<dyn Disk>, directory: PathBuf) -> Result<Self> {
-        disk.create_directory(&directory).with_context(|| format!("cannot create {}", directory.display()))?;
-        Ok(Self { disk, directory, write_lock: Mutex::new(()) })
+        disk.create_directory(&directory)
+            .with_context(|| format!("cannot create {}", directory.display()))?;
+        Ok(Self {
+            disk,
+            directory,
+            write_lock: Mutex::new(()),
+        })
     }
 
     /// Verifies `content` and syncs it as the file of `id`.
@@ -28,7 +33,10 @@ impl PublicationStore {
         verify_publication(id, content)?;
         let _guard = self.write_lock.lock();
         let path = self.get_path(id);
-        let result = self.disk.create_directory(&self.directory).and_then(|()| self.disk.replace_file(&path, content));
+        let result = self
+            .disk
+            .create_directory(&self.directory)
+            .and_then(|()| self.disk.replace_file(&path, content));
         result.with_context(|| format!("cannot write {}", path.display()))
     }
 
@@ -38,7 +46,10 @@ impl PublicationStore {
         let read_file = || {
             let file = self.disk.open_file(&path, OpenMode::Existing)?;
             let file_length = file.get_length()?;
-            ensure!(offset.saturating_add(length as u64) <= file_length, "the file has only {file_length} bytes");
+            ensure!(
+                offset.saturating_add(length as u64) <= file_length,
+                "the file has only {file_length} bytes"
+            );
             Ok(file.read_at(offset, length)?)
         };
         read_file().with_context(|| format!("cannot read {length} bytes at offset {offset} of {}", path.display()))
@@ -58,13 +69,17 @@ impl PublicationStore {
     /// Whether each publication of `chain` has a file, which may be damaged.
     pub fn has_files(&self, chain: &[PublicationId]) -> Result<bool> {
         let names = self.disk.list_directory(&self.directory)?;
-        Ok(chain.iter().all(|&id| names.binary_search(&format_file_name(id)).is_ok()))
+        Ok(chain
+            .iter()
+            .all(|&id| names.binary_search(&format_file_name(id)).is_ok()))
     }
 
     /// Removes the files that were prepared for a sequence at which `chain` has a different publication.
     pub fn remove_superseded(&self, chain: &[PublicationId]) -> Result<()> {
         for name in self.disk.list_directory(&self.directory)? {
-            let sequence = name.split_once('-').and_then(|(sequence, _)| sequence.parse::<usize>().ok());
+            let sequence = name
+                .split_once('-')
+                .and_then(|(sequence, _)| sequence.parse::<usize>().ok());
             if sequence
                 .and_then(|sequence| chain.get(sequence))
                 .is_some_and(|id| !name.starts_with(&format_file_name(*id)))

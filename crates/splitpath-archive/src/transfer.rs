@@ -26,20 +26,27 @@ impl Archive {
 
     /// Downloads and syncs the file of `id` from the first peer that has an intact one.
     pub(crate) async fn download_publication(&self, id: PublicationId) -> Result<()> {
-        self.try_holders(id, |address, manifest| async move { self.download_file(&address, id, &manifest).await }).await
+        self.try_holders(id, |address, manifest| async move {
+            self.download_file(&address, id, &manifest).await
+        })
+        .await
     }
 
     /// Stores a prepared publication, and returns this node's identifier.
     pub(crate) async fn accept_copy(&self, CopyPublication { id, source }: CopyPublication) -> Result<NodeId> {
         let state = self.control.get_state();
-        let member = state.membership.members.get(&source).with_context(|| format!("node {source} is not a member"))?;
+        let member = state
+            .membership
+            .members
+            .get(&source)
+            .with_context(|| format!("node {source} is not a member"))?;
         let manifest = request_manifest(&self.environment, &member.address, id).await?;
         self.download_file(&member.address, id, &manifest).await?;
         Ok(self.control.node_id())
     }
 
-    /// The addresses of all other members that store data: those that are up first, and among them the holders of the newest
-    /// publication first. The order is otherwise random, which spreads the load.
+    /// The addresses of all other members that store data: those that are up first, and among them the holders of the
+    /// newest publication first. The order is otherwise random, which spreads the load.
     pub(crate) fn list_peer_addresses(&self) -> Vec<String> {
         let state = self.control.get_state();
         let mut peers: Vec<_> = state
@@ -49,7 +56,11 @@ impl Archive {
             .filter(|(id, member)| **id != self.control.node_id() && !member.profile.is_vote_only)
             .collect();
         peers.sort_by_cached_key(|(id, member)| {
-            (!member.is_up(), !state.archive.holders.contains(id), self.environment.host.generate_random())
+            (
+                !member.is_up(),
+                !state.archive.holders.contains(id),
+                self.environment.host.generate_random(),
+            )
         });
         peers.into_iter().map(|(_, member)| member.address.clone()).collect()
     }
@@ -71,7 +82,10 @@ impl Archive {
                 Err(error) => last_error = error,
             }
         }
-        Err(last_error.context(format!("no reachable node has an intact copy of publication {}", id.sequence)))
+        Err(last_error.context(format!(
+            "no reachable node has an intact copy of publication {}",
+            id.sequence
+        )))
     }
 
     fn request_manifests(&self, id: PublicationId) -> impl Stream<Item = Result<(String, Manifest)>> + Send {
@@ -79,17 +93,22 @@ impl Archive {
             let manifest = request_manifest(&self.environment, &address, id).await?;
             Ok((address, manifest))
         };
-        stream::iter(self.list_peer_addresses()).map(request_from).buffer_unordered(CONCURRENT_PEER_COUNT)
+        stream::iter(self.list_peer_addresses())
+            .map(request_from)
+            .buffer_unordered(CONCURRENT_PEER_COUNT)
     }
 
     async fn download_file(&self, address: &str, id: PublicationId, manifest: &Manifest) -> Result<()> {
         let content = request_file(&self.environment, address, id, manifest).await?;
-        self.access_store(move |store| store.write_publication(id, &content)).await
+        self.access_store(move |store| store.write_publication(id, &content))
+            .await
     }
 }
 
 async fn request_manifest(environment: &Environment, address: &str, id: PublicationId) -> Result<Manifest> {
-    let ((), encoded) = environment.call_with_body(address, &ReadManifest(id), Vec::new(), READ_TIMEOUT).await?;
+    let ((), encoded) = environment
+        .call_with_body(address, &ReadManifest(id), Vec::new(), READ_TIMEOUT)
+        .await?;
     Manifest::decode(id, &encoded)
 }
 
@@ -103,8 +122,14 @@ async fn request_file(
     let file_length = manifest.get_file_length() as usize;
     let mut content = Vec::with_capacity(file_length);
     for offset in (0..file_length).step_by(MAX_RANGE_LENGTH) {
-        let request = ReadRange { id, offset: offset as u64, length: MAX_RANGE_LENGTH.min(file_length - offset) };
-        let ((), range) = environment.call_with_body(address, &request, Vec::new(), READ_TIMEOUT).await?;
+        let request = ReadRange {
+            id,
+            offset: offset as u64,
+            length: MAX_RANGE_LENGTH.min(file_length - offset),
+        };
+        let ((), range) = environment
+            .call_with_body(address, &request, Vec::new(), READ_TIMEOUT)
+            .await?;
         content.extend_from_slice(&range);
     }
     Ok(content)
@@ -116,7 +141,11 @@ pub async fn copy_publications(
     mut write_file: impl FnMut(&str, &[u8]) -> Result<()>,
 ) -> Result<()> {
     let state = client.fetch_state().await?;
-    let mut addresses: Vec<_> = state.membership.list_up_members().map(|(_, member)| member.address.clone()).collect();
+    let mut addresses: Vec<_> = state
+        .membership
+        .list_up_members()
+        .map(|(_, member)| member.address.clone())
+        .collect();
     let (mut next_id, mut failure_count) = (state.archive.latest_id, 0);
     while let Some(id) = next_id {
         let download = async {
@@ -131,7 +160,11 @@ pub async fn copy_publications(
             }
             Err(error) => {
                 failure_count += 1;
-                ensure!(failure_count < addresses.len(), "no node serves publication {}: {error:#}", id.sequence);
+                ensure!(
+                    failure_count < addresses.len(),
+                    "no node serves publication {}: {error:#}",
+                    id.sequence
+                );
                 addresses.rotate_left(1);
             }
         }

@@ -7,8 +7,8 @@ use std::io::Write;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, TcpStream, UdpSocket};
 use std::time::{Duration, SystemTime};
 
-/// The highest rate, as a multiple of the mean. All open connections end with the trace, and that burst, or the one of a
-/// sender that fell behind, would overflow the receiver's socket.
+/// The highest rate, as a multiple of the mean. All open connections end with the trace, and that burst, or the one of
+/// a sender that fell behind, would overflow the receiver's socket.
 const MAX_RATE_FACTOR: f64 = 2.5;
 const TYPICAL_RECORDS_PER_MESSAGE: f64 = 18.0;
 
@@ -36,9 +36,14 @@ pub fn export_workload(
         Ipv4Addr::UNSPECIFIED.into()
     };
     let socket = UdpSocket::bind((local_address, 0))?;
-    let mut streams = tcp_destinations.iter().map(TcpStream::connect).collect::<Result<Vec<_>, _>>()?;
-    let (mut due_time, mut permitted_time) =
-        (SystemTime::UNIX_EPOCH + Duration::from_millis(start_ms), SystemTime::now());
+    let mut streams = tcp_destinations
+        .iter()
+        .map(TcpStream::connect)
+        .collect::<Result<Vec<_>, _>>()?;
+    let (mut due_time, mut permitted_time) = (
+        SystemTime::UNIX_EPOCH + Duration::from_millis(start_ms),
+        SystemTime::now(),
+    );
     while let Some(messages) = exporter.export_tick() {
         due_time += tick;
         let send_time = due_time.max(permitted_time);
@@ -46,10 +51,18 @@ pub fn export_workload(
         permitted_time = permitted_time.max(SystemTime::now() - tick);
         for message in &messages {
             permitted_time += message_interval;
-            std::thread::sleep(permitted_time.duration_since(SystemTime::now() + tick).unwrap_or_default());
-            udp_destinations.iter().try_for_each(|destination| socket.send_to(message, destination).map(drop))?;
+            std::thread::sleep(
+                permitted_time
+                    .duration_since(SystemTime::now() + tick)
+                    .unwrap_or_default(),
+            );
+            udp_destinations
+                .iter()
+                .try_for_each(|destination| socket.send_to(message, destination).map(drop))?;
         }
-        streams.iter_mut().try_for_each(|stream| stream.write_all(&messages.concat()))?;
+        streams
+            .iter_mut()
+            .try_for_each(|stream| stream.write_all(&messages.concat()))?;
     }
     Ok(exporter.get_truth_handle().compute_truth())
 }

@@ -48,8 +48,10 @@ pub async fn send_generated_records(
             saves.send_modify(|saves| saves.push(save));
         }
     });
-    let generated_count =
-        run_tap(environment, client.clone(), config, source, observer).await?.record_count * pass_count;
+    let generated_count = run_tap(environment, client.clone(), config, source, observer)
+        .await?
+        .record_count
+        * pass_count;
     Ok(SentLoad {
         usage: measure_usage()?,
         generator_cpu_seconds: measure_seconds_per_record(&trace, tap_index)? * generated_count as f64,

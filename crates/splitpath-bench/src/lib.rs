@@ -96,15 +96,22 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
             Ok(())
         }
         Some(BenchStep::Tap(arguments)) => load::send_load(arguments).await,
-        Some(BenchStep::Export { workload, name, destinations, real_time_from }) => {
+        Some(BenchStep::Export {
+            workload,
+            name,
+            destinations,
+            real_time_from,
+        }) => {
             let start_ms = real_time_from.unwrap_or(OsHost::default().get_wall_time_ms());
             let truth = export::export_workload(&read_config(&workload)?, &name, &destinations, start_ms)?;
             println!("{}", serde_json::to_string(&truth)?);
             Ok(())
         }
-        Some(BenchStep::Summarize { cluster, format, results }) => {
-            summary::print_summary(&cluster.connect()?, &results, format).await
-        }
+        Some(BenchStep::Summarize {
+            cluster,
+            format,
+            results,
+        }) => summary::print_summary(&cluster.connect()?, &results, format).await,
     }
 }
 
@@ -112,18 +119,34 @@ async fn run_local_benchmark(arguments: Arguments) -> Result<()> {
     let trace = Trace::new(arguments.workload.trace.clone())?;
     let is_real_time = arguments.real_time || arguments.workload.input != BenchInput::Generator;
     let (taps, rules_text) = (trace.tap_names().to_vec(), Some(trace.format_rules()));
-    let plan = ClusterPlan { node_count: arguments.nodes, taps, rules_text, ..ClusterPlan::default() };
+    let plan = ClusterPlan {
+        node_count: arguments.nodes,
+        taps,
+        rules_text,
+        ..ClusterPlan::default()
+    };
     run_with_cluster(arguments.data_dir.as_deref(), &plan, async |cluster| {
         let workload_path = cluster.layout.directory.join("workload.toml");
         write_config(&workload_path, &arguments.workload)?;
-        let results: Vec<_> = plan.taps.iter().map(|tap| workload_path.with_file_name(format!("{tap}.json"))).collect();
+        let results: Vec<_> = plan
+            .taps
+            .iter()
+            .map(|tap| workload_path.with_file_name(format!("{tap}.json")))
+            .collect();
         let start_ms = OsHost::default().get_wall_time_ms() + LOCAL_START_DELAY_MS;
         let taps = plan.taps.iter().zip(&results).map(|(tap, result)| {
-            let mut options = vec!["--workload".into(), (&workload_path).into(), "--result".into(), result.into()];
+            let mut options = vec![
+                "--workload".into(),
+                (&workload_path).into(),
+                "--result".into(),
+                result.into(),
+            ];
             options.extend(is_real_time.then(|| format!("--real-time-from={start_ms}").into()));
             (tap.clone(), options)
         });
-        cluster.run_tap_commands(&["bench", "tap"], &taps.collect::<Vec<_>>()).await?;
+        cluster
+            .run_tap_commands(&["bench", "tap"], &taps.collect::<Vec<_>>())
+            .await?;
         summary::print_summary(&cluster.client, &results, arguments.format).await
     })
     .await

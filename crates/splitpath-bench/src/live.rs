@@ -30,21 +30,39 @@ pub async fn send_through_live_tap(
     let (trace, _) = workload.find_tap(&sender.name)?;
     let spawn_tap = |options: &[String]| {
         let mut command = build_command(Lifetime::Attached)?;
-        command.args(["tap", "--report-saves", "--allow-future", "--log=splitpath=info"]).args(sender.list_options());
+        command
+            .args(["tap", "--report-saves", "--allow-future", "--log=splitpath=info"])
+            .args(sender.list_options());
         command.arg("--spool-dir").arg(spool_directory).args(options);
-        command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().context("cannot start a tap process")
+        command
+            .stdout(Stdio::piped())
+            .stderr(Stdio::piped())
+            .spawn()
+            .context("cannot start a tap process")
     };
     // The tap's watermark follows its clock, so this delay makes it follow the trace.
-    let trace_age_ms = start_ms.checked_sub(trace.settings().start_ms).context("--start must be in the past")?;
-    let protocol = if workload.input == BenchInput::IpfixTcp { "tcp" } else { "udp" };
+    let trace_age_ms = start_ms
+        .checked_sub(trace.settings().start_ms)
+        .context("--start must be in the past")?;
+    let protocol = if workload.input == BenchInput::IpfixTcp {
+        "tcp"
+    } else {
+        "udp"
+    };
     let mut options = vec![
         format!("--listen-{protocol}=127.0.0.1:0"),
-        format!("--max-delay={}ms", trace_age_ms + TraceExporter::get_max_delay_ms(&trace)),
+        format!(
+            "--max-delay={}ms",
+            trace_age_ms + TraceExporter::get_max_delay_ms(&trace)
+        ),
         format!("--field={INSPECTED_MAPPING}"),
     ];
     options.extend(CLIENT_PREFIXES.map(|prefix| format!("--subscriber-prefix={prefix}")));
     let mut tap = spawn_tap(&options)?;
-    let process_id = tap.id().and_then(|id| Pid::from_raw(id as i32)).context("the tap has ended")?;
+    let process_id = tap
+        .id()
+        .and_then(|id| Pid::from_raw(id as i32))
+        .context("the tap has ended")?;
     let (address_sender, mut addresses) = tokio::sync::mpsc::channel(1);
     let export = async {
         let address = addresses.recv().await.context("the tap opened no socket")?;
@@ -56,11 +74,25 @@ pub async fn send_through_live_tap(
         kill_process(process_id, Signal::TERM)?;
         anyhow::Ok((truth, peak_resident_bytes))
     };
-    let ((truth, peak_resident_bytes), ()) =
-        tokio::try_join!(export, follow_tap(&mut tap, &saves, |address| _ = address_sender.try_send(address)))?;
-    follow_tap(&mut spawn_tap(&[format!("--until={}", trace.get_final_watermark_ms())])?, &saves, drop).await?;
-    let usage = ResourceUsage { cpu_seconds: read_child_cpu_seconds()?, peak_resident_bytes };
-    Ok(SentLoad { usage, generator_cpu_seconds: 0.0, truth })
+    let ((truth, peak_resident_bytes), ()) = tokio::try_join!(
+        export,
+        follow_tap(&mut tap, &saves, |address| _ = address_sender.try_send(address))
+    )?;
+    follow_tap(
+        &mut spawn_tap(&[format!("--until={}", trace.get_final_watermark_ms())])?,
+        &saves,
+        drop,
+    )
+    .await?;
+    let usage = ResourceUsage {
+        cpu_seconds: read_child_cpu_seconds()?,
+        peak_resident_bytes,
+    };
+    Ok(SentLoad {
+        usage,
+        generator_cpu_seconds: 0.0,
+        truth,
+    })
 }
 
 /// Passes on the saves, the warnings and the listening address of `tap` until it ends.

@@ -48,7 +48,12 @@ pub struct TapResult {
 }
 
 pub async fn send_load(arguments: Arguments) -> Result<()> {
-    let Arguments { sender, workload, result: result_path, real_time_from } = arguments;
+    let Arguments {
+        sender,
+        workload,
+        result: result_path,
+        real_time_from,
+    } = arguments;
     let (workload, client): (BenchWorkload, _) = (read_config(&workload)?, sender.cluster.connect()?);
     let ((trace, _), host) = (workload.find_tap(&sender.name)?, &client.environment().host);
     let started_at_ms = real_time_from.unwrap_or(host.get_wall_time_ms());
@@ -58,20 +63,35 @@ pub async fn send_load(arguments: Arguments) -> Result<()> {
             return send_generated_records(&client, &workload, &sender, real_time_from, save_sender).await;
         }
         let start_ms = real_time_from.context("a live input needs --real-time-from")?;
-        send_through_live_tap(&workload, &sender, &result_path.with_extension("spool"), start_ms, save_sender).await
+        send_through_live_tap(
+            &workload,
+            &sender,
+            &result_path.with_extension("spool"),
+            start_ms,
+            save_sender,
+        )
+        .await
     };
     let poll_interval = POLL_INTERVAL_PER_TAP * trace.tap_names().len() as u32;
     let measure_report_delay = async {
         let hour_end_ms = align_down(trace.settings().start_ms, HOUR_MS) + HOUR_MS;
         let closes_hour =
             |save: &&SaveReport| save.watermark_ms >= hour_end_ms + JoinSettings::default().join_window_ms;
-        let closing_save = saves.wait_for(|saves| saves.last().filter(closes_hour).is_some()).await.ok();
+        let closing_save = saves
+            .wait_for(|saves| saves.last().filter(closes_hour).is_some())
+            .await
+            .ok();
         let closed_at_ms = closing_save.and_then(|saves| Some(saves.iter().find(closes_hour)?.saved_at_ms));
         wait_for_publication(&client, hour_end_ms, poll_interval).await;
         Ok(closed_at_ms.map_or(0, |time_ms| host.get_wall_time_ms().saturating_sub(time_ms)))
     };
     let (load, report_delay_ms) = tokio::try_join!(send, measure_report_delay)?;
-    wait_for_publication(&client, align_down(trace.get_final_watermark_ms(), HOUR_MS), poll_interval).await;
+    wait_for_publication(
+        &client,
+        align_down(trace.get_final_watermark_ms(), HOUR_MS),
+        poll_interval,
+    )
+    .await;
     let result = TapResult {
         started_at_ms,
         published_at_ms: host.get_wall_time_ms(),
@@ -84,7 +104,10 @@ pub async fn send_load(arguments: Arguments) -> Result<()> {
 }
 
 async fn wait_for_publication(client: &ControlClient, end_ms: u64, poll_interval: Duration) {
-    while !splitpath_engine::fetch_status(client).await.is_ok_and(|status| status.published_until_ms >= end_ms) {
+    while !splitpath_engine::fetch_status(client)
+        .await
+        .is_ok_and(|status| status.published_until_ms >= end_ms)
+    {
         sleep(poll_interval).await;
     }
 }

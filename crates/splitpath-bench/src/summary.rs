@@ -57,7 +57,11 @@ pub async fn print_summary(client: &ControlClient, result_paths: &[PathBuf], for
         SummaryFormat::Table => println!("{summary}"),
         SummaryFormat::Json => println!("{}", serde_json::to_string_pretty(&summary)?),
     }
-    ensure!(summary.differences.is_empty(), "the report is not exact: {}", summary.differences[0]);
+    ensure!(
+        summary.differences.is_empty(),
+        "the report is not exact: {}",
+        summary.differences[0]
+    );
     Ok(())
 }
 
@@ -71,15 +75,27 @@ async fn compute_summary(client: &ControlClient, taps: Vec<TapResult>) -> Result
     let nodes =
         try_join_all(addresses.map(|address| client.environment().call(address, &GetResourceUsage, USAGE_TIMEOUT)));
     let nodes = nodes.await?;
-    let reports =
-        fetch_reports(client, HourQuery { versions: (!has_late_records).then_some(1).into(), ..HourQuery::default() })
-            .await?;
+    let reports = fetch_reports(
+        client,
+        HourQuery {
+            versions: (!has_late_records).then_some(1).into(),
+            ..HourQuery::default()
+        },
+    )
+    .await?;
     let truth: GroundTruth = taps.iter().map(|tap| tap.load.truth.clone()).sum();
     let flows = truth.compute_total().flows;
 
-    let mut latencies_us: Vec<u64> = taps.iter().flat_map(|tap| &tap.saves).map(|save| save.latency_us).collect();
+    let mut latencies_us: Vec<u64> = taps
+        .iter()
+        .flat_map(|tap| &tap.saves)
+        .map(|save| save.latency_us)
+        .collect();
     latencies_us.sort_unstable();
-    ensure!(!latencies_us.is_empty(), "no batch was sent: the cluster had already saved this workload");
+    ensure!(
+        !latencies_us.is_empty(),
+        "no batch was sent: the cluster had already saved this workload"
+    );
     let get_latency_ms =
         |per_mille: usize| latencies_us[(latencies_us.len() * per_mille).div_ceil(1000) - 1] as f64 / 1e3;
     let find_minimum = |get_value: fn(&TapResult) -> u64| taps.iter().map(get_value).min().unwrap_or(0);
@@ -107,36 +123,87 @@ async fn compute_summary(client: &ControlClient, taps: Vec<TapResult>) -> Result
         // The tap that finished last waited least. Each difference uses one machine's clock.
         report_delay_ms: find_minimum(|tap| tap.report_delay_ms),
         max_version: reports.iter().map(|report| report.version).max().unwrap_or(0),
-        stored_bytes_per_flow: taps.iter().flat_map(|tap| &tap.saves).map(|save| save.stored_bytes).sum::<u64>() as f64
+        stored_bytes_per_flow: taps
+            .iter()
+            .flat_map(|tap| &tap.saves)
+            .map(|save| save.stored_bytes)
+            .sum::<u64>() as f64
             / flows as f64,
-        max_node_memory_mib: nodes.iter().map(|node| node.peak_resident_bytes >> 20).max().unwrap_or(0),
-        max_tap_memory_mib: taps.iter().map(|tap| tap.load.usage.peak_resident_bytes >> 20).max().unwrap_or(0),
+        max_node_memory_mib: nodes
+            .iter()
+            .map(|node| node.peak_resident_bytes >> 20)
+            .max()
+            .unwrap_or(0),
+        max_tap_memory_mib: taps
+            .iter()
+            .map(|tap| tap.load.usage.peak_resident_bytes >> 20)
+            .max()
+            .unwrap_or(0),
         differences: truth.find_differences(str::from_utf8(&render_report(&reports[..], output::Format::Json)?)?)?,
     })
 }
 
 impl fmt::Display for BenchSummary {
     fn fmt(&self, output: &mut fmt::Formatter) -> fmt::Result {
-        let Self { taps, nodes, wall_seconds, tap_cpu_seconds, generator_cpu_seconds, node_cpu_seconds, .. } = self;
+        let Self {
+            taps,
+            nodes,
+            wall_seconds,
+            tap_cpu_seconds,
+            generator_cpu_seconds,
+            node_cpu_seconds,
+            ..
+        } = self;
         let [flows, records] = [self.flows, self.records].map(|count| format_count(count.into()));
-        let [per_second, per_cpu_second, without_generator] =
-            [self.flows_per_second, self.flows_per_cpu_second, self.flows_per_cpu_second_without_generator]
-                .map(|rate| format_count(rate as i128));
-        let [p50, p99, p999, worst] =
-            [self.save_latency_p50_ms, self.save_latency_p99_ms, self.save_latency_p999_ms, self.save_latency_max_ms];
+        let [per_second, per_cpu_second, without_generator] = [
+            self.flows_per_second,
+            self.flows_per_cpu_second,
+            self.flows_per_cpu_second_without_generator,
+        ]
+        .map(|rate| format_count(rate as i128));
+        let [p50, p99, p999, worst] = [
+            self.save_latency_p50_ms,
+            self.save_latency_p99_ms,
+            self.save_latency_p999_ms,
+            self.save_latency_max_ms,
+        ];
         let (node_memory, tap_memory) = (self.max_node_memory_mib, self.max_tap_memory_mib);
-        writeln!(output, "Load          {flows} flows in {records} records, {taps} taps, {nodes} nodes")?;
+        writeln!(
+            output,
+            "Load          {flows} flows in {records} records, {taps} taps, {nodes} nodes"
+        )?;
         writeln!(output, "Throughput    {per_second} flows/s for {wall_seconds:.1} s")?;
         writeln!(
             output,
             "Efficiency    {per_cpu_second} flows per CPU-second, {without_generator} without the generator"
         )?;
-        write!(output, "CPU           nodes {node_cpu_seconds:.1} s, taps {tap_cpu_seconds:.1} s, ")?;
+        write!(
+            output,
+            "CPU           nodes {node_cpu_seconds:.1} s, taps {tap_cpu_seconds:.1} s, "
+        )?;
         writeln!(output, "of which the generator about {generator_cpu_seconds:.1} s")?;
-        writeln!(output, "Save latency  p50 {p50:.1} ms, p99 {p99:.1} ms, p99.9 {p999:.1} ms, worst {worst:.1} ms")?;
-        writeln!(output, "Report delay  {} ms after the last watermark", self.report_delay_ms)?;
-        writeln!(output, "Log           {:.1} bytes per flow and copy", self.stored_bytes_per_flow)?;
-        writeln!(output, "Peak memory   {node_memory} MiB in a node, {tap_memory} MiB in a tap")?;
-        write!(output, "Exactness     {} counters differ from the ground truth", self.differences.len())
+        writeln!(
+            output,
+            "Save latency  p50 {p50:.1} ms, p99 {p99:.1} ms, p99.9 {p999:.1} ms, worst {worst:.1} ms"
+        )?;
+        writeln!(
+            output,
+            "Report delay  {} ms after the last watermark",
+            self.report_delay_ms
+        )?;
+        writeln!(
+            output,
+            "Log           {:.1} bytes per flow and copy",
+            self.stored_bytes_per_flow
+        )?;
+        writeln!(
+            output,
+            "Peak memory   {node_memory} MiB in a node, {tap_memory} MiB in a tap"
+        )?;
+        write!(
+            output,
+            "Exactness     {} counters differ from the ground truth",
+            self.differences.len()
+        )
     }
 }

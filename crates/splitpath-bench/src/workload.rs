@@ -43,13 +43,19 @@ pub struct BenchWorkload {
 
 impl BenchWorkload {
     pub fn get_lateness(&self) -> Option<Lateness> {
-        self.late_one_in.map(|divisor| Lateness { divisor: divisor.get(), delay_ms: self.lateness_ms })
+        self.late_one_in.map(|divisor| Lateness {
+            divisor: divisor.get(),
+            delay_ms: self.lateness_ms,
+        })
     }
 
     /// Returns the trace, and the index of `tap_name` in it.
     pub fn find_tap(&self, tap_name: &str) -> Result<(Arc<Trace>, usize)> {
         let trace = Trace::new(self.trace.clone())?;
         let tap_index = trace.tap_names().iter().position(|name| name == tap_name);
-        Ok((Arc::new(trace), tap_index.with_context(|| format!("the workload has no tap {tap_name:?}"))?))
+        Ok((
+            Arc::new(trace),
+            tap_index.with_context(|| format!("the workload has no tap {tap_name:?}"))?,
+        ))
     }
 }

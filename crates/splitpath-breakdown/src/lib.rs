@@ -1,7 +1,7 @@
 //! The top server domains, prefixes and ports of a label, from a bounded sample of the retained log.
 //!
-//! A first scan chooses flow keys ([`KeySample`]), and a second one collects their records ([`RecordSample`]), which are
-//! then joined and ranked. Everything here is pure and synchronous.
+//! A first scan chooses flow keys ([`KeySample`]), and a second one collects their records ([`RecordSample`]), which
+//! are then joined and ranked. Everything here is pure and synchronous.
 
 mod key_sample;
 mod ranking;

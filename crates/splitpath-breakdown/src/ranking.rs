@@ -44,8 +44,11 @@ impl<Subject: Ord> SubjectTotals<Subject> {
 
     /// `describe_subject` returns an entry's name and the conditions of its rule.
     fn list_entries(self, describe_subject: impl Fn(Subject) -> (String, String)) -> Vec<BreakdownEntry> {
-        let mut subjects =
-            Vec::from_iter(self.0.into_iter().filter(|(_, (_, clients))| clients.len() >= MIN_CLIENT_COUNT));
+        let mut subjects = Vec::from_iter(
+            self.0
+                .into_iter()
+                .filter(|(_, (_, clients))| clients.len() >= MIN_CLIENT_COUNT),
+        );
         subjects.sort_by_key(|(_, (bytes, _))| Reverse(*bytes));
         let entries = subjects.into_iter().take(MAX_ENTRY_COUNT).map(|(subject, (bytes, _))| {
             let (name, conditions) = describe_subject(subject);
@@ -58,12 +61,21 @@ impl<Subject: Ord> SubjectTotals<Subject> {
 
 pub fn rank_servers(sample: &RecordSample, scope: &BreakdownScope) -> ServerRanking {
     let (key_sample, mut model) = (&sample.key_sample, FlowModel::new(&scope.settings, &scope.schedule));
-    let (mut domains, mut prefixes, mut ports) =
-        (SubjectTotals::default(), SubjectTotals::default(), SubjectTotals::default());
+    let (mut domains, mut prefixes, mut ports) = (
+        SubjectTotals::default(),
+        SubjectTotals::default(),
+        SubjectTotals::default(),
+    );
     let (mut examined_bytes, mut unexamined_bytes, mut subscriber_prefixes) = (0, 0, HashSet::new());
     for key in &key_sample.keys {
         let key_records = &sample.records[&key.hash];
-        let records = Vec::from_iter(key_records.decode_records().into_iter().flatten().map(|record| (0, record)));
+        let records = Vec::from_iter(
+            key_records
+                .decode_records()
+                .into_iter()
+                .flatten()
+                .map(|record| (0, record)),
+        );
         let mut remaining_bytes = key_records.range_bytes;
         for flow in model.list_flows(&records) {
             let subscribers: HashSet<_> = (flow.iter())
@@ -73,7 +85,11 @@ pub fn rank_servers(sample: &RecordSample, scope: &BreakdownScope) -> ServerRank
                     Direction::Unknown => None,
                 })
                 .collect();
-            subscriber_prefixes.extend(subscribers.iter().map(|&address| get_prefix(address, SERVER_PREFIX_LENGTHS)));
+            subscriber_prefixes.extend(
+                subscribers
+                    .iter()
+                    .map(|&address| get_prefix(address, SERVER_PREFIX_LENGTHS)),
+            );
             let (first, mut byte_count) = (flow[0].1, 0);
             if first.start_ms <= scope.uncertain_until_ms {
                 continue;
@@ -94,7 +110,11 @@ pub fn rank_servers(sample: &RecordSample, scope: &BreakdownScope) -> ServerRank
             }
             let ((server, server_name), byte_count) =
                 (model.identify_server(&flow), key_sample.scale_bytes(key, byte_count));
-            let client = if first.source == server { first.destination } else { first.source };
+            let client = if first.source == server {
+                first.destination
+            } else {
+                first.source
+            };
             let client = get_prefix(client.address, CLIENT_PREFIX_LENGTHS);
             examined_bytes += byte_count;
             ports.add_flow((first.protocol, server.port), client, byte_count);
@@ -128,15 +148,18 @@ fn describe_port((number, port): (u8, u16)) -> (String, String) {
         protocol::SCTP => "sctp",
         _ => return (format!("protocol {number}"), format!("protocol = [{number}]")),
     };
-    (format!("{name}/{port}"), format!("protocol = [\"{name}\"]\nserver_port = [{port}]"))
+    (
+        format!("{name}/{port}"),
+        format!("protocol = [\"{name}\"]\nserver_port = [{port}]"),
+    )
 }
 
 fn get_prefix(address: Address, lengths: [u8; 2]) -> IpNet {
     IpNet::new_assert(address.into(), lengths[usize::from(!address.is_ipv4())]).trunc()
 }
 
-/// Returns the ICANN suffix of `name` with one more label. A label under a private suffix, such as that of a dynamic DNS
-/// service, can name a subscriber. An address has no known suffix.
+/// Returns the ICANN suffix of `name` with one more label. A label under a private suffix, such as that of a dynamic
+/// DNS service, can name a subscriber. An address has no known suffix.
 fn find_registered_domain(name: &[u8]) -> Option<&str> {
     let mut suffix = psl::suffix(name)?;
     let mut suffix_length = suffix.as_bytes().len();
@@ -146,10 +169,15 @@ fn find_registered_domain(name: &[u8]) -> Option<&str> {
         suffix = psl::suffix(&name[name.len() - suffix_length..])?;
         suffix_length = suffix.as_bytes().len();
     }
-    let label = name[..name.len().checked_sub(suffix_length + 1)?].rsplit(|&byte| byte == b'.').next()?;
+    let label = name[..name.len().checked_sub(suffix_length + 1)?]
+        .rsplit(|&byte| byte == b'.')
+        .next()?;
     let is_valid = !label.is_empty() && label.iter().all(|&byte| byte.is_ascii_alphanumeric() || byte == b'-');
     let domain = str::from_utf8(&name[name.len() - suffix_length - 1 - label.len()..]).ok()?;
-    let number_count = label.split(|byte| !byte.is_ascii_digit()).filter(|digits| !digits.is_empty()).count();
+    let number_count = label
+        .split(|byte| !byte.is_ascii_digit())
+        .filter(|digits| !digits.is_empty())
+        .count();
     (is_valid && number_count < 4 && !domain.ends_with(".arpa")).then_some(domain)
 }
 
@@ -167,13 +195,34 @@ mod tests {
         direction: Direction,
         start_ms: u64,
     ) -> ServerRanking {
-        let parse_endpoint = |text: &str, port| Endpoint { address: text.parse::<IpAddr>().unwrap().into(), port };
+        let parse_endpoint = |text: &str, port| Endpoint {
+            address: text.parse::<IpAddr>().unwrap().into(),
+            port,
+        };
         let records = Vec::from_iter(clients.flat_map(|client| {
             let (client, server) = (parse_endpoint(&client, 50_000), parse_endpoint(server, 443));
-            let base = Record { start_ms, end_ms: start_ms, protocol: 6, byte_count: 100, ..Record::default() };
-            let request =
-                Record { source: client, destination: server, direction, server_name: b"a.example.com", ..base };
-            [request, Record { source: server, destination: client, ..base }]
+            let base = Record {
+                start_ms,
+                end_ms: start_ms,
+                protocol: 6,
+                byte_count: 100,
+                ..Record::default()
+            };
+            let request = Record {
+                source: client,
+                destination: server,
+                direction,
+                server_name: b"a.example.com",
+                ..base
+            };
+            [
+                request,
+                Record {
+                    source: server,
+                    destination: client,
+                    ..base
+                },
+            ]
         }));
         let mut keys = KeySample::default();
         records.iter().for_each(|record| keys.add_record(1, record));

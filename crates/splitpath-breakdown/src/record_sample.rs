@@ -33,17 +33,40 @@ impl KeyRecords {
 
     /// Returns `None` if the records were truncated.
     pub(crate) fn decode_records(&self) -> Option<Vec<Record<'_>>> {
-        let (mut input, mut records) = ((self.encoded.len() < MAX_KEY_BYTES).then_some(&self.encoded[..])?, Vec::new());
+        let (mut input, mut records) = (
+            (self.encoded.len() < MAX_KEY_BYTES).then_some(&self.encoded[..])?,
+            Vec::new(),
+        );
         while !input.is_empty() {
             let (encoded, rest) = postcard::take_from_bytes::<EncodedRecord>(input).ok()?;
             let ([start_ms, duration_ms, byte_count], endpoints, scalars, [app_protocol, server_name, content_type]) =
                 encoded;
-            let [source, destination] =
-                endpoints.map(|(address, port)| Endpoint { address: Address::from(address), port });
-            let Attributes { protocol, direction, tcp_flags, role, is_bypassed, .. } =
-                Attributes::from_packed(scalars, &[], &[]);
-            let attributes = Record { protocol, direction, tcp_flags, role, is_bypassed, ..Record::default() };
-            let evidence = Record { app_protocol, server_name, content_type, ..attributes };
+            let [source, destination] = endpoints.map(|(address, port)| Endpoint {
+                address: Address::from(address),
+                port,
+            });
+            let Attributes {
+                protocol,
+                direction,
+                tcp_flags,
+                role,
+                is_bypassed,
+                ..
+            } = Attributes::from_packed(scalars, &[], &[]);
+            let attributes = Record {
+                protocol,
+                direction,
+                tcp_flags,
+                role,
+                is_bypassed,
+                ..Record::default()
+            };
+            let evidence = Record {
+                app_protocol,
+                server_name,
+                content_type,
+                ..attributes
+            };
             records.push(Record {
                 start_ms,
                 end_ms: start_ms + duration_ms,
@@ -72,7 +95,13 @@ impl RecordSelector {
         // Nearly every probe misses, and in a sparse table the first group decides that.
         let mut hash_set = HashSet::with_capacity(2 * key_hashes.len());
         hash_set.extend(key_hashes);
-        Self { hash_seed, key_hashes: Arc::new(hash_set), range_ms, records: HashMap::new(), encoded_bytes: 0 }
+        Self {
+            hash_seed,
+            key_hashes: Arc::new(hash_set),
+            range_ms,
+            records: HashMap::new(),
+            encoded_bytes: 0,
+        }
     }
 
     pub fn add_block(&mut self, block: &[u8]) -> Result<(), BlockError> {
@@ -115,8 +144,16 @@ pub struct RecordSample {
 impl RecordSample {
     pub fn new(mut key_sample: KeySample) -> Self {
         key_sample.compact_keys();
-        let records = key_sample.keys.iter().map(|key| (key.hash, KeyRecords::default())).collect();
-        Self { key_sample, records, encoded_bytes: 0 }
+        let records = key_sample
+            .keys
+            .iter()
+            .map(|key| (key.hash, KeyRecords::default()))
+            .collect();
+        Self {
+            key_sample,
+            records,
+            encoded_bytes: 0,
+        }
     }
 
     pub fn list_key_hashes(&self) -> Vec<u64> {

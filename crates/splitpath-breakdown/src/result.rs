@@ -57,12 +57,25 @@ pub struct BreakdownEntry {
 
 impl Breakdown {
     fn build_server_sheet(&self, format_rule: fn(&str) -> String) -> Sheet {
-        let ServerRanking { domains, prefixes, ports, examined_bytes, .. } = &self.servers;
-        let rows =
-            [("domain", domains), ("prefix", prefixes), ("port", ports)].into_iter().flat_map(|(kind, entries)| {
+        let ServerRanking {
+            domains,
+            prefixes,
+            ports,
+            examined_bytes,
+            ..
+        } = &self.servers;
+        let rows = [("domain", domains), ("prefix", prefixes), ("port", ports)]
+            .into_iter()
+            .flat_map(|(kind, entries)| {
                 entries.iter().map(move |BreakdownEntry { name, bytes, rule }| {
                     let share = Value::Percent(compute_percent(*bytes, *examined_bytes));
-                    vec![kind.into(), name.into(), Value::Bytes(*bytes), share, format_rule(rule).into()]
+                    vec![
+                        kind.into(),
+                        name.into(),
+                        Value::Bytes(*bytes),
+                        share,
+                        format_rule(rule).into(),
+                    ]
                 })
             });
         Sheet::new("Servers", &["kind", "name", "bytes", "share_percent", "rule"], rows)
@@ -73,22 +86,33 @@ impl Report for Breakdown {
     fn to_sheets(&self) -> Vec<Sheet> {
         let properties = vec![
             ("label", Value::from(&self.label)),
-            ("application", self.application.as_ref().map_or(Value::Empty, Value::from)),
+            (
+                "application",
+                self.application.as_ref().map_or(Value::Empty, Value::from),
+            ),
             ("report_bytes", Value::Bytes(self.report_bytes)),
             ("examined_bytes", Value::Bytes(self.servers.examined_bytes)),
             ("unexamined_bytes", Value::Bytes(self.servers.unexamined_bytes)),
             ("is_sampled", self.servers.is_sampled.to_string().into()),
         ];
         let mut servers = self.build_server_sheet(str::to_owned);
-        servers.csv_constants.extend(properties.iter().cloned().map(|(name, value)| (name.to_owned(), value)));
-        std::iter::once(servers).chain(self.range.build_sheets(properties)).collect()
+        servers
+            .csv_constants
+            .extend(properties.iter().cloned().map(|(name, value)| (name.to_owned(), value)));
+        std::iter::once(servers)
+            .chain(self.range.build_sheets(properties))
+            .collect()
     }
 
     fn to_text(&self) -> String {
         let servers = &self.servers;
         let [reported, examined, unexamined] =
             [self.report_bytes, servers.examined_bytes, servers.unexamined_bytes].map(format_bytes);
-        let method = if servers.is_sampled { "Estimated from a sample of" } else { "Counted from all" };
+        let method = if servers.is_sampled {
+            "Estimated from a sample of"
+        } else {
+            "Counted from all"
+        };
         [
             format_line(&format!("Servers of {} from {}", self.application.as_ref().unwrap_or(&self.label), self.range.format_period())),
             self.build_server_sheet(|rule| Vec::from_iter(rule.lines().skip(3)).join(", ")).to_text(),
@@ -105,6 +129,10 @@ impl Report for Breakdown {
     }
 
     fn list_name_parts(&self) -> Vec<String> {
-        [self.label.clone()].into_iter().chain(self.application.clone()).chain(self.range.list_name_parts()).collect()
+        [self.label.clone()]
+            .into_iter()
+            .chain(self.application.clone())
+            .chain(self.range.list_name_parts())
+            .collect()
     }
 }

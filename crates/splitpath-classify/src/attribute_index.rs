@@ -55,12 +55,16 @@ impl TextAttribute {
         if value.is_empty() {
             return self.empty_value_row;
         }
-        let longest_match = self.lengths.iter().find_map(|&length| self.rows.get(value.get(..length)?));
+        let longest_match = self
+            .lengths
+            .iter()
+            .find_map(|&length| self.rows.get(value.get(..length)?));
         longest_match.copied().unwrap_or(self.unlisted_row)
     }
 }
 
-/// The row of each port, in pages of 256 ports. Equal adjacent pages are stored once, which keeps the table in the cache.
+/// The row of each port, in pages of 256 ports. Equal adjacent pages are stored once, which keeps the table in the
+/// cache.
 struct PortRows {
     page_indexes: [u8; 256],
     pages: Vec<[RowOffset; 256]>,
@@ -114,7 +118,10 @@ impl AttributeIndex {
             }) as u16
         };
         let column_by_rule = (0..rules.len() as RuleIndex).map(assign_column).collect();
-        let mut builder = MatrixBuilder { columns, words: Vec::new() };
+        let mut builder = MatrixBuilder {
+            columns,
+            words: Vec::new(),
+        };
         let index = Self {
             port_rows: PortRows::new(&builder.add_number_attribute(0, u16::MAX)?),
             protocol_rows: builder.add_number_attribute(1, u8::MAX.into())?,
@@ -134,9 +141,18 @@ impl AttributeIndex {
             self.server_protocol.find_exact_row(app_protocol),
             self.content_type.find_prefix_row(content_type),
         ];
-        let (client_word, server_word) =
-            (self.intersect_rows([client_protocol], 0), self.intersect_rows(server_rows, 0));
-        HalfMatch { protocol, client_protocol, server_protocol, content_type, client_word, server_word }
+        let (client_word, server_word) = (
+            self.intersect_rows([client_protocol], 0),
+            self.intersect_rows(server_rows, 0),
+        );
+        HalfMatch {
+            protocol,
+            client_protocol,
+            server_protocol,
+            content_type,
+            client_word,
+            server_word,
+        }
     }
 
     /// Returns a bit for each of the 64 columns from `word_index * 64` whose conditions all hold for a flow.
@@ -146,13 +162,20 @@ impl AttributeIndex {
         if word_index == 0 {
             return self.intersect_rows([port_row], 0) & client.client_word & server.server_word;
         }
-        let rows = [port_row, server.protocol, client.client_protocol, server.server_protocol, server.content_type];
+        let rows = [
+            port_row,
+            server.protocol,
+            client.client_protocol,
+            server.server_protocol,
+            server.content_type,
+        ];
         self.intersect_rows(rows, word_index)
     }
 
     #[inline(always)]
     fn intersect_rows<const N: usize>(&self, rows: [RowOffset; N], word_index: usize) -> u64 {
-        rows.iter().fold(u64::MAX, |word, &row| word & self.matrix[row as usize + word_index])
+        rows.iter()
+            .fold(u64::MAX, |word, &row| word & self.matrix[row as usize + word_index])
     }
 }
 
@@ -164,16 +187,26 @@ struct MatrixBuilder<'a> {
 impl MatrixBuilder<'_> {
     fn create_row(&self, is_set: impl Fn(&ColumnConditions) -> bool) -> Vec<u64> {
         let pack_word = |columns: &[ColumnConditions]| {
-            columns.iter().rfold(0, |word, column| word << 1 | u64::from(is_set(column)))
+            columns
+                .iter()
+                .rfold(0, |word, column| word << 1 | u64::from(is_set(column)))
         };
         // Every row has a first word, also if there are no rules.
-        self.columns.chunks(64).map(pack_word).chain(self.columns.is_empty().then_some(0)).collect()
+        self.columns
+            .chunks(64)
+            .map(pack_word)
+            .chain(self.columns.is_empty().then_some(0))
+            .collect()
     }
 
     /// Appends a copy of `base_row` in which `columns` are also set.
     fn append_row<'a>(&mut self, base_row: &[u64], columns: impl IntoIterator<Item = &'a u16>) -> Result<RowOffset> {
         let offset = self.words.len();
-        ensure!(offset < MAX_MATRIX_WORDS, "the port and protocol index needs over {} bytes", MAX_MATRIX_WORDS * 8);
+        ensure!(
+            offset < MAX_MATRIX_WORDS,
+            "the port and protocol index needs over {} bytes",
+            MAX_MATRIX_WORDS * 8
+        );
         self.words.extend(base_row);
         for &column in columns {
             self.words[offset + usize::from(column / 64)] |= 1 << (column % 64);
@@ -215,6 +248,11 @@ impl MatrixBuilder<'_> {
         let lengths: BTreeSet<usize> = columns_by_value.keys().map(|value| value.len()).collect();
         let unlisted_row = self.append_row(&base_row, [])?;
         let empty_value_row = rows.get(b"".as_slice()).copied().unwrap_or(unlisted_row);
-        Ok(TextAttribute { rows, lengths: lengths.into_iter().rev().collect(), unlisted_row, empty_value_row })
+        Ok(TextAttribute {
+            rows,
+            lengths: lengths.into_iter().rev().collect(),
+            unlisted_row,
+            empty_value_row,
+        })
     }
 }

@@ -58,7 +58,11 @@ pub struct Classifier {
 
 impl Classifier {
     pub fn new(rule_set: Arc<RuleSet>) -> Self {
-        Self { regex_caches: rule_set.patterns.create_caches(), rule_set, matched_rules: Vec::new() }
+        Self {
+            regex_caches: rule_set.patterns.create_caches(),
+            rule_set,
+            matched_rules: Vec::new(),
+        }
     }
 
     pub fn rule_set(&self) -> &Arc<RuleSet> {
@@ -68,29 +72,50 @@ impl Classifier {
     /// Returns the class of the first rule that matches `features`, or [`OTHER_CLASS`].
     pub fn classify(&mut self, features: &Features) -> ClassIndex {
         let server_name = self.match_name(features.server_name);
-        let Features { protocol, server, server_volume, total_volume, .. } = *features;
+        let Features {
+            protocol,
+            server,
+            server_volume,
+            total_volume,
+            ..
+        } = *features;
         let client_half = &self.match_half(protocol, features.client_protocol, b"");
         let server_half = &self.match_half(protocol, features.server_protocol, features.content_type);
         self.classify_matched(
-            &MatchedFeatures { server, server_name, client_half, server_half, server_volume, total_volume },
+            &MatchedFeatures {
+                server,
+                server_name,
+                client_half,
+                server_half,
+                server_volume,
+                total_volume,
+            },
             || features.server_name,
         )
     }
 
     #[inline]
     pub fn match_half(&self, protocol: u8, app_protocol: &[u8], content_type: &[u8]) -> HalfMatch {
-        self.rule_set.attributes.match_half(protocol, app_protocol, content_type)
+        self.rule_set
+            .attributes
+            .match_half(protocol, app_protocol, content_type)
     }
 
     #[inline]
     pub fn match_name(&mut self, name: &[u8]) -> NameMatch {
         self.find_name_rules(name);
-        NameMatch(std::array::from_fn(|index| self.matched_rules.get(index).copied().unwrap_or(NO_RULE)))
+        NameMatch(std::array::from_fn(|index| {
+            self.matched_rules.get(index).copied().unwrap_or(NO_RULE)
+        }))
     }
 
     /// Sets `matched_rules` to the rules whose name conditions hold for `name`, ascending.
     fn find_name_rules(&mut self, name: &[u8]) {
-        let Self { rule_set, regex_caches, matched_rules } = self;
+        let Self {
+            rule_set,
+            regex_caches,
+            matched_rules,
+        } = self;
         matched_rules.clear();
         if name.is_empty() {
             return;
@@ -159,11 +184,18 @@ struct CandidateFlow<'a> {
 impl<'a> CandidateFlow<'a> {
     #[inline(always)]
     fn new(rule_set: &'a RuleSet, features: &'a MatchedFeatures) -> Self {
-        let MatchedFeatures { server, client_half, server_half, .. } = *features;
+        let MatchedFeatures {
+            server,
+            client_half,
+            server_half,
+            ..
+        } = *features;
         Self {
             rule_set,
             features,
-            first_word: rule_set.attributes.match_columns(server.port, client_half, server_half, 0),
+            first_word: rule_set
+                .attributes
+                .match_columns(server.port, client_half, server_half, 0),
         }
     }
 
@@ -192,7 +224,10 @@ impl<'a> CandidateFlow<'a> {
                 |index| !self.get_rule(index).needs_prefix_check && self.is_eligible(index),
             );
         }
-        rule_set.rules.get(usize::from(best_rule)).map_or(OTHER_CLASS, |rule| rule.class)
+        rule_set
+            .rules
+            .get(usize::from(best_rule))
+            .map_or(OTHER_CLASS, |rule| rule.class)
     }
 
     #[inline(always)]
@@ -200,8 +235,15 @@ impl<'a> CandidateFlow<'a> {
         if word_index == 0 {
             self.first_word
         } else {
-            let MatchedFeatures { server, client_half, server_half, .. } = *self.features;
-            self.rule_set.attributes.match_columns(server.port, client_half, server_half, word_index)
+            let MatchedFeatures {
+                server,
+                client_half,
+                server_half,
+                ..
+            } = *self.features;
+            self.rule_set
+                .attributes
+                .match_columns(server.port, client_half, server_half, word_index)
         }
     }
 
@@ -234,7 +276,11 @@ impl<'a> CandidateFlow<'a> {
         self.get_word(column / 64) >> (column % 64) & 1 == 1
             && self.is_volume_match(index)
             && (!rule.needs_prefix_check
-                || rule_set.prefixes.find_rules(features.server.address).binary_search(&index).is_ok())
+                || rule_set
+                    .prefixes
+                    .find_rules(features.server.address)
+                    .binary_search(&index)
+                    .is_ok())
     }
 
     #[inline(always)]

@@ -39,15 +39,26 @@ mod tests {
         let mut applications = BTreeSet::new();
         let document: toml::Table = DEFAULT_RULES.parse().unwrap();
         for rule in document["rule"].as_array().unwrap() {
-            for name in rule.get("server_name").into_iter().flat_map(|names| names.as_array().unwrap()) {
+            for name in rule
+                .get("server_name")
+                .into_iter()
+                .flat_map(|names| names.as_array().unwrap())
+            {
                 let class_index = classifier.classify(&Features {
                     protocol: protocol::TCP,
-                    server: Endpoint { port: 443, ..Endpoint::default() },
+                    server: Endpoint {
+                        port: 443,
+                        ..Endpoint::default()
+                    },
                     server_name: name.as_str().unwrap().as_bytes(),
                     ..Features::default()
                 });
                 let application = rule["application"].as_str().unwrap();
-                assert_eq!(rule_set.classes()[usize::from(class_index)].application, application, "{name}");
+                assert_eq!(
+                    rule_set.classes()[usize::from(class_index)].application,
+                    application,
+                    "{name}"
+                );
                 applications.insert(application);
             }
         }

@@ -48,7 +48,11 @@ pub(crate) struct VolumeCondition {
 
 impl Default for VolumeCondition {
     fn default() -> Self {
-        Self { min_download_ppm: 0, max_download_ppm: PARTS_PER_MILLION, min_bytes: 0 }
+        Self {
+            min_download_ppm: 0,
+            max_download_ppm: PARTS_PER_MILLION,
+            min_bytes: 0,
+        }
     }
 }
 
@@ -70,9 +74,17 @@ struct RulesFile {
 }
 
 pub(crate) fn parse_rules(text: &str) -> Result<Vec<RuleDefinition>> {
-    ensure!(text.len() <= MAX_TEXT_BYTES, "the file has {} bytes; the limit is {MAX_TEXT_BYTES}", text.len());
+    ensure!(
+        text.len() <= MAX_TEXT_BYTES,
+        "the file has {} bytes; the limit is {MAX_TEXT_BYTES}",
+        text.len()
+    );
     let tables = toml::from_str::<RulesFile>(text)?.rule;
-    ensure!(tables.len() <= MAX_RULE_COUNT, "the file has {} rules; the limit is {MAX_RULE_COUNT}", tables.len());
+    ensure!(
+        tables.len() <= MAX_RULE_COUNT,
+        "the file has {} rules; the limit is {MAX_RULE_COUNT}",
+        tables.len()
+    );
     let newline_offsets: Vec<usize> = text.match_indices('\n').map(|(offset, _)| offset).collect();
     let parse_table = |(index, table): (usize, &Spanned<Table>)| {
         let line = newline_offsets.partition_point(|&offset| offset < table.span().start) + 1;
@@ -98,7 +110,8 @@ fn parse_rule(table: &Table) -> Result<RuleDefinition> {
         "label: the value is reserved for flows that were not classified"
     );
     ensure!(
-        rule.volume.is_none_or(|volume| volume.min_download_ppm <= volume.max_download_ppm),
+        rule.volume
+            .is_none_or(|volume| volume.min_download_ppm <= volume.max_download_ppm),
         "min_download_percent is greater than max_download_percent"
     );
     Ok(rule)
@@ -130,11 +143,18 @@ fn parse_field(rule: &mut RuleDefinition, key: &str, value: &Value) -> Result<()
 
 /// Parses a list, or a single value as a list of one entry.
 fn parse_list<T>(value: &Value, parse_entry: fn(&Value) -> Result<T>) -> Result<Vec<T>> {
-    value.as_array().map_or(std::slice::from_ref(value), Vec::as_slice).iter().map(parse_entry).collect()
+    value
+        .as_array()
+        .map_or(std::slice::from_ref(value), Vec::as_slice)
+        .iter()
+        .map(parse_entry)
+        .collect()
 }
 
 fn get_string(value: &Value) -> Result<&str> {
-    value.as_str().with_context(|| format!("expected a string, found {value}"))
+    value
+        .as_str()
+        .with_context(|| format!("expected a string, found {value}"))
 }
 
 /// Returns a string without quotes, or the TOML form of any other value.
@@ -161,7 +181,10 @@ fn parse_server_name(value: &Value) -> Result<Vec<u8>> {
         (1..=MAX_SERVER_NAME_BYTES).contains(&name.len()),
         "expected a name of 1 to {MAX_SERVER_NAME_BYTES} bytes, found {value}"
     );
-    ensure!(name[0] != b'.', "{value} starts with a dot; a name already matches its subdomains");
+    ensure!(
+        name[0] != b'.',
+        "{value} starts with a dot; a name already matches its subdomains"
+    );
     Ok(name)
 }
 
@@ -172,7 +195,9 @@ fn parse_pattern(value: &Value) -> Result<Hir> {
         "a pattern has {} bytes; the limit is {MAX_PATTERN_BYTES}",
         pattern.len()
     );
-    Ok(remove_upper_case(&regex_syntax::ParserBuilder::new().utf8(false).build().parse(pattern)?))
+    Ok(remove_upper_case(
+        &regex_syntax::ParserBuilder::new().utf8(false).build().parse(pattern)?,
+    ))
 }
 
 /// Removes groups, and the letters A to Z from classes. Names are in lower case, so the pattern matches the same
@@ -210,9 +235,11 @@ fn parse_port_range(value: &Value) -> Result<RangeInclusive<u16>> {
 
 fn parse_protocol(value: &Value) -> Result<RangeInclusive<u16>> {
     let text = format_scalar(value);
-    let number = protocol::parse_name(text.as_bytes()).or_else(|| text.parse().ok()).with_context(|| {
-        format!("expected a number from 0 to 255 or tcp, udp, icmp, icmpv6, gre, esp or sctp, found {value}")
-    })?;
+    let number = protocol::parse_name(text.as_bytes())
+        .or_else(|| text.parse().ok())
+        .with_context(|| {
+            format!("expected a number from 0 to 255 or tcp, udp, icmp, icmpv6, gre, esp or sctp, found {value}")
+        })?;
     Ok(number.into()..=number.into())
 }
 

@@ -35,8 +35,14 @@ pub(crate) fn split_subranges(ranges: &[(RangeInclusive<u128>, RuleIndex)], max_
         }
         open_range_counts.retain(|_, count| *count > 0);
         entry_count += open_range_counts.len();
-        ensure!(entry_count <= MAX_ENTRY_COUNT, "overlapping ranges need more than {MAX_ENTRY_COUNT} index entries");
-        subranges.push(Subrange { start, rules: open_range_counts.keys().copied().collect() });
+        ensure!(
+            entry_count <= MAX_ENTRY_COUNT,
+            "overlapping ranges need more than {MAX_ENTRY_COUNT} index entries"
+        );
+        subranges.push(Subrange {
+            start,
+            rules: open_range_counts.keys().copied().collect(),
+        });
     }
     Ok(subranges)
 }
@@ -68,7 +74,12 @@ impl PrefixIndex {
             .into_iter()
             .map(|subrange| (subrange.start, subrange.rules))
             .unzip();
-        Ok(Self { ipv4_starts, ipv4_rules, ipv6_starts, ipv6_rules })
+        Ok(Self {
+            ipv4_starts,
+            ipv4_rules,
+            ipv6_starts,
+            ipv6_rules,
+        })
     }
 
     /// Returns the rules with a prefix that contains `address`, ascending.

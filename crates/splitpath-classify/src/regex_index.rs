@@ -1,7 +1,8 @@
 //! The `server_name_regex` conditions.
 //!
 //! Each pattern is indexed by a literal that all of its matches contain. Where a name has that literal, only the parts
-//! of the pattern before and after it are run. Rules tend to share those parts, so their automata stay in the CPU cache.
+//! of the pattern before and after it are run. Rules tend to share those parts, so their automata stay in the CPU
+//! cache.
 
 use crate::RuleIndex;
 use crate::parser::RuleDefinition;
@@ -80,7 +81,9 @@ impl RegexIndex {
                     .or_default()
                     .push(compiler.intern_regex(pattern).with_context(describe_rule)?);
             } else if let Some(literals) = rarest_choice {
-                let remainder = compiler.compile_remainder(pattern, &literals).with_context(describe_rule)?;
+                let remainder = compiler
+                    .compile_remainder(pattern, &literals)
+                    .with_context(describe_rule)?;
                 literals
                     .iter()
                     .for_each(|literal| rules_by_literal.entry(literal).or_default().push((index, remainder)));
@@ -95,10 +98,17 @@ impl RegexIndex {
         Ok(Self {
             regexes: compiler.regexes,
             unindexed_patterns,
-            literal_automaton: AhoCorasick::builder().kind(kind).prefilter(false).build(rules_by_literal.keys())?,
+            literal_automaton: AhoCorasick::builder()
+                .kind(kind)
+                .prefilter(false)
+                .build(rules_by_literal.keys())?,
             rules_by_literal: rules_by_literal.into_values().collect(),
             unfiltered_regex: Regex::builder()
-                .configure(create_config().match_kind(MatchKind::All).nfa_size_limit(Some(MAX_COMPILED_BYTES)))
+                .configure(
+                    create_config()
+                        .match_kind(MatchKind::All)
+                        .nfa_size_limit(Some(MAX_COMPILED_BYTES)),
+                )
                 // Capture slots would take memory in proportion to states times patterns.
                 .configure(Config::new().which_captures(WhichCaptures::None))
                 .build_many_from_hir(&unfiltered_patterns)
@@ -126,27 +136,40 @@ impl RegexIndex {
                 Remainder::WholePattern(regex) => self.run_regex(regex, name, caches),
             };
             let candidates = self.rules_by_literal[literal.pattern().as_usize()].iter();
-            rules.extend(candidates.filter(|(_, remainder)| is_remainder_match(*remainder)).map(|(rule, _)| rule));
+            rules.extend(
+                candidates
+                    .filter(|(_, remainder)| is_remainder_match(*remainder))
+                    .map(|(rule, _)| rule),
+            );
         }
         if self.unfiltered_rules.is_empty() {
             return;
         }
-        let RegexCaches { unfiltered_cache: cache, unfiltered_matches: matches, .. } = caches;
+        let RegexCaches {
+            unfiltered_cache: cache,
+            unfiltered_matches: matches,
+            ..
+        } = caches;
         matches.clear();
-        self.unfiltered_regex.which_overlapping_matches_with(cache, &Input::new(name), matches);
+        self.unfiltered_regex
+            .which_overlapping_matches_with(cache, &Input::new(name), matches);
         rules.extend(matches.iter().map(|pattern| self.unfiltered_rules[pattern.as_usize()]));
     }
 
     /// Returns whether a pattern of `rule`, which has a `server_name` too, matches `name`.
     pub fn is_match(&self, rule: RuleIndex, name: &[u8], caches: &mut RegexCaches) -> bool {
-        self.unindexed_patterns[&rule].iter().any(|&regex| self.run_regex(regex, name, caches))
+        self.unindexed_patterns[&rule]
+            .iter()
+            .any(|&regex| self.run_regex(regex, name, caches))
     }
 
     #[inline]
     fn run_regex(&self, id: RegexId, text: &[u8], caches: &mut RegexCaches) -> bool {
         let regex = &self.regexes[id as usize];
         let cache = caches.cache_by_regex[id as usize].get_or_insert_with(|| Box::new(regex.create_cache()));
-        regex.search_half_with(cache, &Input::new(text).earliest(true)).is_some()
+        regex
+            .search_half_with(cache, &Input::new(text).earliest(true))
+            .is_some()
     }
 }
 
@@ -165,10 +188,15 @@ struct Compiler {
 impl Compiler {
     fn intern_regex(&mut self, pattern: &Hir) -> Result<RegexId> {
         let unused_id = self.regexes.len() as RegexId;
-        let id =
-            *self.id_by_digest.entry(Digest::from_content(format!("{pattern:?}").as_bytes()).0).or_insert(unused_id);
+        let id = *self
+            .id_by_digest
+            .entry(Digest::from_content(format!("{pattern:?}").as_bytes()).0)
+            .or_insert(unused_id);
         if id == unused_id {
-            let config = create_config().auto_prefilter(false).onepass(false).hybrid_cache_capacity(REGEX_CACHE_BYTES);
+            let config = create_config()
+                .auto_prefilter(false)
+                .onepass(false)
+                .hybrid_cache_capacity(REGEX_CACHE_BYTES);
             let regex = Regex::builder().configure(config).build_from_hir(pattern)?;
             self.compiled_bytes += regex.memory_usage();
             ensure!(
@@ -182,9 +210,10 @@ impl Compiler {
 
     fn compile_remainder(&mut self, pattern: &Hir, literals: &LiteralAlternatives) -> Result<Remainder> {
         Ok(match split_at_literal(pattern, literals) {
-            Some([before, after]) => {
-                Remainder::Context { before: self.intern_regex(&before)?, after: self.intern_regex(&after)? }
-            }
+            Some([before, after]) => Remainder::Context {
+                before: self.intern_regex(&before)?,
+                after: self.intern_regex(&after)?,
+            },
             None => Remainder::WholePattern(self.intern_regex(pattern)?),
         })
     }
@@ -192,12 +221,20 @@ impl Compiler {
 
 /// Returns patterns for the whole text before and after a top-level literal, unless an assertion looks across it.
 fn split_at_literal(pattern: &Hir, literals: &LiteralAlternatives) -> Option<[Hir; 2]> {
-    let (HirKind::Concat(parts), &[literal]) = (pattern.kind(), &literals[..]) else { return None };
-    let index = parts.iter().position(|part| matches!(part.kind(), HirKind::Literal(bytes) if *bytes.0 == *literal))?;
+    let (HirKind::Concat(parts), &[literal]) = (pattern.kind(), &literals[..]) else {
+        return None;
+    };
+    let index = parts
+        .iter()
+        .position(|part| matches!(part.kind(), HirKind::Literal(bytes) if *bytes.0 == *literal))?;
     let [before, after] = [&parts[..index], &parts[index + 1..]].map(|parts| Hir::concat(parts.to_vec()));
     let asserts_only = |part: &Hir, look: Look| part.properties().look_set().remove(look).is_empty();
-    (asserts_only(&before, Look::Start) && asserts_only(&after, Look::End))
-        .then(|| [Hir::concat(vec![before, Hir::look(Look::End)]), Hir::concat(vec![Hir::look(Look::Start), after])])
+    (asserts_only(&before, Look::Start) && asserts_only(&after, Look::End)).then(|| {
+        [
+            Hir::concat(vec![before, Hir::look(Look::End)]),
+            Hir::concat(vec![Hir::look(Look::Start), after]),
+        ]
+    })
 }
 
 fn get_min_length(literals: &LiteralAlternatives) -> Option<usize> {

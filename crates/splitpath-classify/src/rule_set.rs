@@ -45,7 +45,9 @@ pub struct RuleSet {
 impl RuleSet {
     /// Parses and compiles the text of a rules file. An empty text has no rules.
     pub fn parse(text: &str) -> Result<Self, RuleError> {
-        parse_rules(text).and_then(Self::compile_rules).map_err(|error| RuleError(format!("{error:#}")))
+        parse_rules(text)
+            .and_then(Self::compile_rules)
+            .map_err(|error| RuleError(format!("{error:#}")))
     }
 
     /// Returns the three fixed classes, then the distinct classes of the rules in order of first use.
@@ -63,14 +65,19 @@ impl RuleSet {
         let indexed_rules = || definitions.iter().zip(0..);
         let uses_name = |rule: &RuleDefinition| !rule.server_names.is_empty() || !rule.server_name_patterns.is_empty();
         let nameless_rules = || indexed_rules().filter(|(rule, _)| !uses_name(rule));
-        let attribute_rules: Vec<RuleIndex> =
-            nameless_rules().filter(|(rule, _)| rule.server_prefixes.is_empty()).map(|(_, index)| index).collect();
+        let attribute_rules: Vec<RuleIndex> = nameless_rules()
+            .filter(|(rule, _)| rule.server_prefixes.is_empty())
+            .map(|(_, index)| index)
+            .collect();
         let (attributes, attribute_columns) = AttributeIndex::build(&definitions, &attribute_rules)?;
 
         let mut classes = Vec::new();
         let mut class_indexes = BTreeMap::new();
         let mut intern_class = |label: &str, application: &str| {
-            let class = Class { label: label.to_owned(), application: application.to_owned() };
+            let class = Class {
+                label: label.to_owned(),
+                application: application.to_owned(),
+            };
             *class_indexes.entry(class).or_insert_with_key(|class| {
                 classes.push(class.clone());
                 (classes.len() - 1) as ClassIndex
@@ -96,7 +103,9 @@ impl RuleSet {
             rules,
             attribute_rules,
             attributes,
-            has_indexed_patterns: definitions.iter().any(|rule| uses_name(rule) && rule.server_names.is_empty()),
+            has_indexed_patterns: definitions
+                .iter()
+                .any(|rule| uses_name(rule) && rule.server_names.is_empty()),
             first_prefix_rule: nameless_rules()
                 .find(|(rule, _)| !rule.server_prefixes.is_empty())
                 .map_or(RuleIndex::MAX, |(_, index)| index),
@@ -109,6 +118,9 @@ impl RuleSet {
 
 impl fmt::Debug for RuleSet {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        formatter.debug_struct("RuleSet").field("rule_count", &self.rules.len()).finish_non_exhaustive()
+        formatter
+            .debug_struct("RuleSet")
+            .field("rule_count", &self.rules.len())
+            .finish_non_exhaustive()
     }
 }

@@ -31,7 +31,10 @@ impl SuffixIndex {
                 }
             }
         }
-        Self { domains, skipped_label_count }
+        Self {
+            domains,
+            skipped_label_count,
+        }
     }
 
     /// Calls `visit_rules` with the ascending rules of each listed domain that is `name` or a parent of it.

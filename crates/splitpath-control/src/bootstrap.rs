@@ -19,7 +19,9 @@ const IDENTIFY_TIMEOUT: Duration = Duration::from_secs(3);
 const WARNING_DELAY: Duration = Duration::from_secs(10);
 
 pub fn register_handlers(service: &Arc<ControlService>, router: &Router) {
-    service.register_handler(router, async |service, _: Request<Identify>| identify_node(&service).await);
+    service.register_handler(router, async |service, _: Request<Identify>| {
+        identify_node(&service).await
+    });
 }
 
 async fn identify_node(service: &ControlService) -> anyhow::Result<Identification> {
@@ -55,13 +57,17 @@ pub async fn create_raft_group(service: &ControlService) -> anyhow::Result<()> {
             // Duplicate names are reported now, while the operator can still correct them and start again.
             crate::MembershipState::from_nodes(seeds.iter().map(|seed| seed.node.clone()).collect())?;
             seeds.sort_by_key(|seed| seed.node.id != service.node.id);
-            let voters =
-                seeds.into_iter().take(MAX_VOTER_COUNT).map(|seed| (seed.node.id, BasicNode::new(seed.node.address)));
+            let voters = seeds
+                .into_iter()
+                .take(MAX_VOTER_COUNT)
+                .map(|seed| (seed.node.id, BasicNode::new(seed.node.address)));
             return Ok(service.raft.initialize(voters.collect::<BTreeMap<_, _>>()).await?);
         }
         if backoff.get_failure_duration() >= WARNING_DELAY {
-            let missing: Vec<_> =
-                addresses.iter().filter(|&address| seeds.iter().all(|seed| seed.node.address != *address)).collect();
+            let missing: Vec<_> = addresses
+                .iter()
+                .filter(|&address| seeds.iter().all(|seed| seed.node.address != *address))
+                .collect();
             tracing::warn!("cannot create the cluster yet: seeds {missing:?} are unreachable or list different seeds");
         }
         backoff.wait_after_failure().await;
@@ -70,8 +76,14 @@ pub async fn create_raft_group(service: &ControlService) -> anyhow::Result<()> {
 
 /// Commits the first command. The first leader calls this; it is normally the node that created the Raft group.
 pub async fn initialize_state(service: &ControlService) -> anyhow::Result<()> {
-    let config = service.config.bootstrap.clone().context("this node has no bootstrap settings")?;
-    let seeds = service.broadcast_request(&service.config.seeds, &Identify, IDENTIFY_TIMEOUT).await;
+    let config = service
+        .config
+        .bootstrap
+        .clone()
+        .context("this node has no bootstrap settings")?;
+    let seeds = service
+        .broadcast_request(&service.config.seeds, &Identify, IDENTIFY_TIMEOUT)
+        .await;
     // A voter that is left out would lose its vote at once, and the cluster its redundancy.
     ensure!(
         seeds.len() == service.config.seeds.len(),

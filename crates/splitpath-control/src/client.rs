@@ -25,7 +25,12 @@ pub struct ControlClient {
 impl ControlClient {
     pub fn new(environment: Environment, addresses: Vec<String>) -> Self {
         let locator = Arc::new(Locator::new(environment, addresses));
-        Self { locator, probe: Arc::default(), cached_state: Arc::default(), preferred_address: Arc::default() }
+        Self {
+            locator,
+            probe: Arc::default(),
+            cached_state: Arc::default(),
+            preferred_address: Arc::default(),
+        }
     }
 
     pub fn environment(&self) -> &Environment {
@@ -56,7 +61,9 @@ impl ControlClient {
     /// Like `fetch_state`, for the membership alone. It is transferred only if it differs from `known`.
     pub async fn fetch_membership(&self, known: &MembershipState) -> Result<MembershipState, ControlError> {
         let changed = self.call_leader(&ReadMembership::from_known(known)).await?;
-        Ok(changed.inspect(|membership| self.locator.update_addresses(membership)).unwrap_or_else(|| known.clone()))
+        Ok(changed
+            .inspect(|membership| self.locator.update_addresses(membership))
+            .unwrap_or_else(|| known.clone()))
     }
 
     pub async fn fetch_voters(&self) -> Result<VoterList, ControlError> {
@@ -108,7 +115,11 @@ impl ControlClient {
         addresses.sort_by_key(|address| *address != preferred_address);
         let mut failure = RpcError::Unreachable("no node address is configured".into());
         for address in addresses {
-            match self.environment().call_with_body(&address, request, body.clone(), timeout).await {
+            match self
+                .environment()
+                .call_with_body(&address, request, body.clone(), timeout)
+                .await
+            {
                 Ok(response) => {
                     *self.preferred_address.lock() = address;
                     return Ok(response);

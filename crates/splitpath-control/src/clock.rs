@@ -31,18 +31,26 @@ impl ControlClient {
         let state = self.fetch_state().await?;
         let mut responses = FuturesUnordered::new();
         for (_, member) in state.membership.list_up_members().take(MAX_SAMPLE_COUNT) {
-            responses.push(self.environment().call(&member.address, &ReadWallClock, REQUEST_TIMEOUT));
+            responses.push(
+                self.environment()
+                    .call(&member.address, &ReadWallClock, REQUEST_TIMEOUT),
+            );
         }
         let mut clocks = Vec::new();
         while let Some(response) = responses.next().await {
-            clocks.extend(response.map(|time_ms| ClusterClock { time_ms, read_at: Instant::now() }));
+            clocks.extend(response.map(|time_ms| ClusterClock {
+                time_ms,
+                read_at: Instant::now(),
+            }));
             if matches!(clocks[..], [first, second] if first.get_time_ms().abs_diff(second.get_time_ms()) <= AGREEMENT_MS)
             {
                 break;
             }
         }
         if clocks.len() < 2 {
-            return Err(ControlError::Unavailable("fewer than two nodes report their clock".into()));
+            return Err(ControlError::Unavailable(
+                "fewer than two nodes report their clock".into(),
+            ));
         }
         clocks.sort_by_cached_key(ClusterClock::get_time_ms);
         Ok(clocks[(clocks.len() - 1) / 2])

@@ -48,17 +48,28 @@ impl Control {
             identity.write_file(&environment, &config.directory).await?;
         }
 
-        let store =
-            RaftStore::open(environment.clone(), config.directory.join(identity.format_raft_file_name())).await?;
+        let store = RaftStore::open(
+            environment.clone(),
+            config.directory.join(identity.format_raft_file_name()),
+        )
+        .await?;
         let writer_task = tokio::spawn(store.clone().run_writer()).abort_handle();
         let state_machine = StateMachine::new(store.clone());
         let applied = state_machine.subscribe();
         let gate = Arc::new(RecoveryGate::new(stored_identity.is_none()));
-        let clients =
-            ClientFactory { environment: environment.clone(), gate: gate.clone(), own_address: node.address.clone() };
-        let raft_config = openraft::Config { enable_elect: !gate.is_recovering(), ..raft::create_config() };
+        let clients = ClientFactory {
+            environment: environment.clone(),
+            gate: gate.clone(),
+            own_address: node.address.clone(),
+        };
+        let raft_config = openraft::Config {
+            enable_elect: !gate.is_recovering(),
+            ..raft::create_config()
+        };
         let raft = Raft::new(node.id, Arc::new(raft_config), clients, store.clone(), state_machine);
-        let raft = SeededRuntime::scope(environment.host.generate_random(), raft).await.context("cannot start Raft")?;
+        let raft = SeededRuntime::scope(environment.host.generate_random(), raft)
+            .await
+            .context("cannot start Raft")?;
 
         let service = Arc::new(ControlService {
             locator: Locator::new(environment.clone(), config.seeds.clone()),
@@ -89,7 +100,10 @@ impl Control {
             service.environment.host.generate_random(),
             run_tasks(service.clone(), router.clone()),
         );
-        Ok(Self { service, tasks: [writer_task, tokio::spawn(tasks).abort_handle()].into() })
+        Ok(Self {
+            service,
+            tasks: [writer_task, tokio::spawn(tasks).abort_handle()].into(),
+        })
     }
 
     pub fn node_id(&self) -> NodeId {
@@ -139,13 +153,18 @@ impl Control {
 
     /// Returns the local state once it has every command committed before this call.
     pub async fn fetch_state(&self) -> Result<Arc<ClusterState>, ControlError> {
-        self.wait_for_version(self.service.locator.call_leader(&ReadVersion, REQUEST_TIMEOUT).await?).await?;
+        self.wait_for_version(self.service.locator.call_leader(&ReadVersion, REQUEST_TIMEOUT).await?)
+            .await?;
         Ok(self.get_state())
     }
 
     /// Commits `command`, retrying for 10 s. Returns, also on a rejection, once the local state reflects it.
     pub async fn propose(&self, command: Command) -> Result<(), ControlError> {
-        let outcome = self.service.locator.call_leader(&Propose(command), REQUEST_TIMEOUT).await?;
+        let outcome = self
+            .service
+            .locator
+            .call_leader(&Propose(command), REQUEST_TIMEOUT)
+            .await?;
         self.wait_for_version(outcome.version).await?;
         Ok(outcome.result?)
     }
@@ -161,7 +180,10 @@ impl Control {
         let raft = &self.service.raft;
         let voters = self.service.list_other_up_voters();
         if let Ok(successor) = leader::voters::transfer_leadership(&self.service, voters).await {
-            _ = raft.wait(Some(SHUTDOWN_TIMEOUT)).current_leader(successor, "leadership transfer").await;
+            _ = raft
+                .wait(Some(SHUTDOWN_TIMEOUT))
+                .current_leader(successor, "leadership transfer")
+                .await;
         }
         _ = timeout(SHUTDOWN_TIMEOUT, raft.shutdown()).await;
         self.tasks.iter().for_each(AbortHandle::abort);
@@ -169,10 +191,13 @@ impl Control {
     }
 
     async fn wait_for_version(&self, version: u64) -> Result<(), ControlError> {
-        timeout(REQUEST_TIMEOUT, self.subscribe().wait_for(|state| state.version >= version))
-            .await
-            .map(drop)
-            .map_err(|_| ControlError::Unavailable(format!("this node did not receive state version {version}")))
+        timeout(
+            REQUEST_TIMEOUT,
+            self.subscribe().wait_for(|state| state.version >= version),
+        )
+        .await
+        .map(drop)
+        .map_err(|_| ControlError::Unavailable(format!("this node did not receive state version {version}")))
     }
 }
 
@@ -184,7 +209,11 @@ fn check_config(config: &ControlConfig, node: &NodeDescriptor) -> anyhow::Result
     // This trial cluster has no other node that could own the partitions.
     let mut node = node.clone();
     node.profile.is_vote_only = false;
-    let initialization = Initialization { config, nodes: vec![node], ..Initialization::default() };
+    let initialization = Initialization {
+        config,
+        nodes: vec![node],
+        ..Initialization::default()
+    };
     Ok(ClusterState::default().apply_command(Command::Initialize(initialization))?)
 }
 
@@ -198,5 +227,7 @@ async fn run_tasks(service: Arc<ControlService>, router: Router) {
         upgrade::follow_cluster_version(&service, &router),
     );
     service.leader.send_replace(None);
-    service.failure.send_replace(result.err().map(|error| format!("{error:#}")));
+    service
+        .failure
+        .send_replace(result.err().map(|error| format!("{error:#}")));
 }

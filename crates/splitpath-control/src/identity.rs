@@ -20,13 +20,19 @@ pub struct Identity {
 impl Identity {
     /// Returns a new identity. Its node id is never 0.
     pub fn generate(environment: &Environment) -> Self {
-        Self { node_id: environment.host.generate_random().max(1), cluster_id: None }
+        Self {
+            node_id: environment.host.generate_random().max(1),
+            cluster_id: None,
+        }
     }
 
     /// Returns `None` if `directory` has no identity yet.
     pub async fn read_file(environment: &Environment, directory: &Path) -> Result<Option<Self>> {
         let (disk, path) = (environment.disk.clone(), directory.join(IDENTITY_FILE_NAME));
-        match environment.run_blocking(WorkClass::Io, move || disk.read_file(&path)).await {
+        match environment
+            .run_blocking(WorkClass::Io, move || disk.read_file(&path))
+            .await
+        {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
             Err(error) => Err(error.into()),
             Ok(file) => Self::decode_file(&file).map(Some),
@@ -38,7 +44,8 @@ impl Identity {
         let file = self.encode_file()?;
         let (disk, parent) = (environment.disk.clone(), directory.to_owned());
         let write = move || {
-            disk.create_directory(&parent).and_then(|()| disk.replace_file(&parent.join(IDENTITY_FILE_NAME), &file))
+            disk.create_directory(&parent)
+                .and_then(|()| disk.replace_file(&parent.join(IDENTITY_FILE_NAME), &file))
         };
         let result = environment.run_blocking(WorkClass::Io, write).await;
         result.with_context(|| format!("cannot write {}", directory.join(IDENTITY_FILE_NAME).display()))
@@ -55,8 +62,10 @@ impl Identity {
     }
 
     fn decode_file(file: &[u8]) -> Result<Self> {
-        let (checksum, content) =
-            file.strip_prefix(MAGIC).and_then(<[u8]>::split_first_chunk).context("unknown file format or version")?;
+        let (checksum, content) = file
+            .strip_prefix(MAGIC)
+            .and_then(<[u8]>::split_first_chunk)
+            .context("unknown file format or version")?;
         ensure!(
             crc32fast::hash(content) == u32::from_le_bytes(*checksum),
             "checksum mismatch; delete the file to rejoin the cluster with a new node id"

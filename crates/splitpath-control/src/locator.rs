@@ -48,8 +48,16 @@ pub struct Locator {
 
 impl Locator {
     pub fn new(environment: Environment, seeds: Vec<String>) -> Self {
-        let candidates = Mutex::new(Candidates { addresses: seeds.clone().into(), last_failure: None });
-        Self { environment, seeds, candidates, term: watch::Sender::default() }
+        let candidates = Mutex::new(Candidates {
+            addresses: seeds.clone().into(),
+            last_failure: None,
+        });
+        Self {
+            environment,
+            seeds,
+            candidates,
+            term: watch::Sender::default(),
+        }
     }
 
     pub fn list_addresses(&self) -> Vec<String> {
@@ -63,7 +71,10 @@ impl Locator {
         let mut candidates = self.candidates.lock();
         let first = candidates.addresses.pop_front();
         let mut seen = BTreeSet::new();
-        let addresses = first.iter().chain(members.iter().map(|member| &member.address)).chain(&self.seeds);
+        let addresses = first
+            .iter()
+            .chain(members.iter().map(|member| &member.address))
+            .chain(&self.seeds);
         candidates.addresses = addresses.filter(|address| seen.insert(*address)).cloned().collect();
     }
 
@@ -147,7 +158,9 @@ impl Locator {
             }
             Ok(Err(NotLeader { leader_address })) => {
                 candidates.skip_address(&address);
-                candidates.last_failure.take_if(|(_, time)| time.elapsed() > ATTEMPT_TIMEOUT);
+                candidates
+                    .last_failure
+                    .take_if(|(_, time)| time.elapsed() > ATTEMPT_TIMEOUT);
                 let failed_address = candidates.last_failure.as_ref().map(|(address, _)| address);
                 if let Some(leader_address) = leader_address.filter(|address| Some(address) != failed_address) {
                     candidates.move_to_front(leader_address);
@@ -160,6 +173,8 @@ impl Locator {
                 error.to_string()
             }
         };
-        Err(ControlError::Unavailable(format!("cannot reach the cluster's leader: {cause}")))
+        Err(ControlError::Unavailable(format!(
+            "cannot reach the cluster's leader: {cause}"
+        )))
     }
 }

@@ -102,7 +102,9 @@ pub struct ReadMembership {
 impl ReadMembership {
     pub fn from_known(membership: &MembershipState) -> Self {
         let encoded = postcard::to_vec(membership).expect("serialization to memory cannot fail");
-        Self { known_digest: Digest::from_content(&encoded) }
+        Self {
+            known_digest: Digest::from_content(&encoded),
+        }
     }
 }
 

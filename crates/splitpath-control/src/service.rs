@@ -50,7 +50,10 @@ impl ControlService {
 
     pub fn list_other_up_voters(&self) -> Vec<NodeId> {
         let state = self.get_applied_state();
-        self.raft.voter_ids().filter(|&node| node != self.node.id && state.membership.is_up(node)).collect()
+        self.raft
+            .voter_ids()
+            .filter(|&node| node != self.node.id && state.membership.is_up(node))
+            .collect()
     }
 
     pub fn register_handler<R: Rpc, F>(
@@ -63,7 +66,11 @@ impl ControlService {
         let (service, seed) = (self.clone(), self.environment.host.generate_random());
         router.register_handler(move |request| {
             let response = SeededRuntime::scope(seed, handler(service.clone(), request));
-            async { tokio::time::timeout(HANDLER_TIMEOUT, response).await.context("the control request timed out")? }
+            async {
+                tokio::time::timeout(HANDLER_TIMEOUT, response)
+                    .await
+                    .context("the control request timed out")?
+            }
         });
     }
 
@@ -74,12 +81,19 @@ impl ControlService {
         request: &R,
         timeout: Duration,
     ) -> Vec<R::Response> {
-        let calls = addresses.iter().map(|address| self.environment.call(address, request, timeout));
+        let calls = addresses
+            .iter()
+            .map(|address| self.environment.call(address, request, timeout));
         futures::future::join_all(calls).await.into_iter().flatten().collect()
     }
 }
 
 /// Commits `command` through the local Raft instance.
 pub async fn commit_command(service: &ControlService, command: Command) -> anyhow::Result<()> {
-    Ok(service.raft.client_write(EncodedCommand::from_command(&command)?).await?.data.result?)
+    Ok(service
+        .raft
+        .client_write(EncodedCommand::from_command(&command)?)
+        .await?
+        .data
+        .result?)
 }

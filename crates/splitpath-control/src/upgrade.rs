@@ -43,12 +43,20 @@ pub async fn finish_upgrade(client: &ControlClient) -> Result<ClusterVersion> {
     }
     let mut outdated = BTreeSet::new();
     for member in state.membership.members.values() {
-        let response = client.environment().call(&member.address, &ListPeerVersions, REQUEST_TIMEOUT).await;
+        let response = client
+            .environment()
+            .call(&member.address, &ListPeerVersions, REQUEST_TIMEOUT)
+            .await;
         let (version, mut peers) = response
             .with_context(|| format!("cannot check the release of node {:?}; start or remove it", member.name))?;
         // Every role counts, because a tap can run with an administrator's credential.
         peers.push((Peer::Node(member.name.clone()), version));
-        outdated.extend(peers.iter().filter(|(_, version)| *version < target).map(|(peer, _)| peer.to_string()));
+        outdated.extend(
+            peers
+                .iter()
+                .filter(|(_, version)| *version < target)
+                .map(|(peer, _)| peer.to_string()),
+        );
     }
     ensure!(
         outdated.is_empty(),

@@ -13,16 +13,27 @@ use std::sync::Arc;
 
 pub fn read_client_files(config_path: &Path) -> Result<(ClientFile, Credential)> {
     let config: ClientFile = read_config(config_path)?;
-    ensure!(!config.nodes.is_empty(), "`nodes` is empty in {}", config_path.display());
+    ensure!(
+        !config.nodes.is_empty(),
+        "`nodes` is empty in {}",
+        config_path.display()
+    );
     let credential = read_credential(&config_path.with_file_name(&config.credential))?;
     Ok((config, credential))
 }
 
 pub fn connect_client(config_path: &Path) -> Result<ControlClient> {
     let (config, credential) = read_client_files(config_path)?;
-    tokio::spawn(follow_credential_file(config_path.with_file_name(&config.credential), credential.clone()));
+    tokio::spawn(follow_credential_file(
+        config_path.with_file_name(&config.credential),
+        credential.clone(),
+    ));
     let mut environment = create_environment(Arc::new(TcpNetwork::new(credential.clone())));
-    let source = RevocationSource { environment: environment.clone(), addresses: config.nodes.clone(), credential };
+    let source = RevocationSource {
+        environment: environment.clone(),
+        addresses: config.nodes.clone(),
+        credential,
+    };
     environment.network = Arc::new(RevocationCheckingNetwork::new(source));
     Ok(ControlClient::new(environment, config.nodes))
 }

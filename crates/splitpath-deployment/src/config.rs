@@ -87,7 +87,11 @@ impl BootstrapSection {
     pub fn from_taps(taps: Vec<String>) -> Result<Self> {
         let mut registry = StreamsState::default();
         taps.iter().try_for_each(|tap| registry.register_tap(tap).map(drop))?;
-        Ok(Self { taps, rules_file: Some(RULES_FILE_NAME.into()), join: JoinSettings::default() })
+        Ok(Self {
+            taps,
+            rules_file: Some(RULES_FILE_NAME.into()),
+            join: JoinSettings::default(),
+        })
     }
 }
 
@@ -97,11 +101,15 @@ pub fn read_text(path: &Path) -> Result<String> {
 
 /// Atomically writes a file that only its owner can read.
 pub fn write_text(path: &Path, text: &str) -> Result<()> {
-    OsDisk.replace_file(path, text.as_bytes()).with_context(|| format!("cannot write {}", path.display()))
+    OsDisk
+        .replace_file(path, text.as_bytes())
+        .with_context(|| format!("cannot write {}", path.display()))
 }
 
 pub fn create_directory(path: &Path) -> Result<()> {
-    OsDisk.create_directory(path).with_context(|| format!("cannot create {}", path.display()))
+    OsDisk
+        .create_directory(path)
+        .with_context(|| format!("cannot create {}", path.display()))
 }
 
 pub fn read_config<T: DeserializeOwned>(path: &Path) -> Result<T> {
@@ -114,7 +122,9 @@ pub fn write_config(path: &Path, config: &impl Serialize) -> Result<()> {
 
 /// Returns the text of a rules file, after checking it. Without `path`, returns the built-in rules.
 pub fn read_rules(path: Option<&Path>) -> Result<String> {
-    let Some(path) = path else { return Ok(DEFAULT_RULES.to_owned()) };
+    let Some(path) = path else {
+        return Ok(DEFAULT_RULES.to_owned());
+    };
     let text = read_text(path)?;
     RuleSet::parse(&text).with_context(|| format!("invalid rules in {}", path.display()))?;
     Ok(text)
@@ -126,8 +136,15 @@ mod tests {
 
     #[test]
     fn node_file_holds_only_the_settings_that_differ_from_the_defaults() {
-        let engine = EngineConfig { retention_ms: 5, ..EngineConfig::default() };
-        let text = toml::to_string(&NodeFile { engine, ..NodeFile::default() }).unwrap();
+        let engine = EngineConfig {
+            retention_ms: 5,
+            ..EngineConfig::default()
+        };
+        let text = toml::to_string(&NodeFile {
+            engine,
+            ..NodeFile::default()
+        })
+        .unwrap();
         assert!(text.ends_with("[storage]\n\n[engine]\nretention_ms = 5\n"), "{text}");
     }
 }

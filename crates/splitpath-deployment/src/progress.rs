@@ -16,7 +16,10 @@ impl Progress {
         let style = ProgressStyle::with_template("{prefix} {bar:30} {percent}% ({elapsed}, {eta} left) {wide_msg}")
             .expect("the progress template is valid");
         let bar = ProgressBar::new(STEP_COUNT).with_style(style).with_prefix(activity);
-        Self { bar: bar.with_finish(ProgressFinish::AndClear), last_line_period: AtomicU64::new(0) }
+        Self {
+            bar: bar.with_finish(ProgressFinish::AndClear),
+            last_line_period: AtomicU64::new(0),
+        }
     }
 
     /// Shows `detail` after the percentage.

@@ -74,8 +74,17 @@ async fn fetch_traffic(
         QueryError("as_of is not supported, because a breakdown reads the current log".into())
     );
     if !range.has_calendar_period() && range.from.is_none() && range.to.is_none() {
-        let day = services.archive.run_query(TrafficQuery { range: range.clone(), ..TrafficQuery::default() }).await?;
-        ensure!(!day.range.versions.is_empty(), QueryError("no hour is published yet".into()));
+        let day = services
+            .archive
+            .run_query(TrafficQuery {
+                range: range.clone(),
+                ..TrafficQuery::default()
+            })
+            .await?;
+        ensure!(
+            !day.range.versions.is_empty(),
+            QueryError("no hour is published yet".into())
+        );
         let end_ms = parse_utc_time(&day.range.to)?;
         range = range.with_bounds(end_ms - HOUR_MS..end_ms);
     }
@@ -87,29 +96,62 @@ async fn compute_breakdown(
     BreakdownQuery { range, options }: BreakdownQuery,
 ) -> Result<Breakdown> {
     let (label, application) = (options.label.unwrap_or_else(|| "other".to_owned()), options.application);
-    let filters = TrafficOptions { label: Some(label.clone()), application: application.clone(), ..Default::default() };
-    let TrafficReport { total_bytes: report_bytes, range, .. } = fetch_traffic(services, range, filters).await?;
-    let (state, range_ms) = (services.control.get_state(), parse_utc_time(&range.from)?..parse_utc_time(&range.to)?);
-    let (settings, retained_from_ms) =
-        (state.settings.join, state.processing.live.get_floor().0.next_multiple_of(INTERVAL_MS));
+    let filters = TrafficOptions {
+        label: Some(label.clone()),
+        application: application.clone(),
+        ..Default::default()
+    };
+    let TrafficReport {
+        total_bytes: report_bytes,
+        range,
+        ..
+    } = fetch_traffic(services, range, filters).await?;
+    let (state, range_ms) = (
+        services.control.get_state(),
+        parse_utc_time(&range.from)?..parse_utc_time(&range.to)?,
+    );
+    let (settings, retained_from_ms) = (
+        state.settings.join,
+        state.processing.live.get_floor().0.next_multiple_of(INTERVAL_MS),
+    );
     let create_error = |cause: &str| QueryError(format!("the range from {} {cause}", range.format_period()));
-    ensure!(range_ms.end - range_ms.start <= HOUR_MS, create_error("exceeds a breakdown's limit of one hour"));
+    ensure!(
+        range_ms.end - range_ms.start <= HOUR_MS,
+        create_error("exceeds a breakdown's limit of one hour")
+    );
     ensure!(range.unpublished_hours.is_empty(), create_error("is not published yet"));
     ensure!(
         range_ms.start >= retained_from_ms,
-        create_error(&format!("starts before the retained log, which starts at {}", format_time(retained_from_ms)))
+        create_error(&format!(
+            "starts before the retained log, which starts at {}",
+            format_time(retained_from_ms)
+        ))
     );
 
-    let max_gap_ms = settings.idle_timeout_ms.max(settings.request_timeout_ms).max(settings.join_window_ms);
+    let max_gap_ms = settings
+        .idle_timeout_ms
+        .max(settings.request_timeout_ms)
+        .max(settings.join_window_ms);
     let scan_start_ms = align_down(range_ms.start - MAX_FLOW_AGE_MS - max_gap_ms, INTERVAL_MS).max(retained_from_ms);
-    let (scan_ms, rules) =
-        (scan_start_ms..range_ms.end + settings.get_lookahead_ms(), &state.processing.rules.schedule);
-    let (mut digests, mut schedule) = (BTreeMap::from([(0, get_rules_at(rules, scan_start_ms))]), BTreeMap::new());
+    let (scan_ms, rules) = (
+        scan_start_ms..range_ms.end + settings.get_lookahead_ms(),
+        &state.processing.rules.schedule,
+    );
+    let (mut digests, mut schedule) = (
+        BTreeMap::from([(0, get_rules_at(rules, scan_start_ms))]),
+        BTreeMap::new(),
+    );
     digests.extend(rules.range(scan_ms.clone()));
     for (from_ms, digest) in digests {
-        schedule.insert(from_ms, services.compile_rules(digest, state.processing.live.revision).await?);
+        schedule.insert(
+            from_ms,
+            services.compile_rules(digest, state.processing.live.revision).await?,
+        );
     }
-    let sample = collect_sample(services, &state, range_ms.clone(), scan_ms).await?.lock_owned().await;
+    let sample = collect_sample(services, &state, range_ms.clone(), scan_ms)
+        .await?
+        .lock_owned()
+        .await;
     let scope = BreakdownScope {
         label,
         application,
@@ -120,7 +162,13 @@ async fn compute_breakdown(
     };
     let rank = move || {
         let servers = rank_servers(&sample, &scope);
-        Breakdown { label: scope.label, application: scope.application, report_bytes, servers, range }
+        Breakdown {
+            label: scope.label,
+            application: scope.application,
+            report_bytes,
+            servers,
+            range,
+        }
     };
     Ok(services.environment.run_blocking(WorkClass::Background, rank).await)
 }
@@ -135,17 +183,29 @@ async fn collect_sample(
     let hash_seed = state.settings.hash_seed;
     let prepare_request = |keys: &KeySample| {
         let threshold = keys.threshold;
-        move |selection| SampleKeys { selection, hash_seed, threshold }
+        move |selection| SampleKeys {
+            selection,
+            hash_seed,
+            threshold,
+        }
     };
     let add_keys = |keys: &mut KeySample, page, _| {
         keys.merge(page);
         Ok(())
     };
-    let keys =
-        fold_pages(services, list_selections(state, range_ms.clone()), KeySample::default(), prepare_request, add_keys);
+    let keys = fold_pages(
+        services,
+        list_selections(state, range_ms.clone()),
+        KeySample::default(),
+        prepare_request,
+        add_keys,
+    );
     let mut keys = keys.await?.lock_owned().await;
     let create_sample = move || RecordSample::new(std::mem::take(&mut keys));
-    let sample = services.environment.run_blocking(WorkClass::Background, create_sample).await;
+    let sample = services
+        .environment
+        .run_blocking(WorkClass::Background, create_sample)
+        .await;
     let prepare_request = |sample: &RecordSample| {
         let (key_hashes, range_ms) = (sample.list_key_hashes(), range_ms.clone());
         move |selection| FetchSampledRecords {
@@ -157,7 +217,14 @@ async fn collect_sample(
     };
     let add_records =
         |sample: &mut RecordSample, (), body: Bytes| sample.add_page(&body).map_err(anyhow::Error::from_boxed);
-    fold_pages(services, list_selections(state, scan_ms), sample, prepare_request, add_records).await
+    fold_pages(
+        services,
+        list_selections(state, scan_ms),
+        sample,
+        prepare_request,
+        add_records,
+    )
+    .await
 }
 
 /// Adds every page of `selections` to `accumulator`. Each request depends on the pages that were added before it.
@@ -174,18 +241,31 @@ async fn fold_pages<
     add_page: fn(&mut A, T, Bytes) -> Result<()>,
 ) -> Result<Arc<Mutex<A>>> {
     let (accumulator, prepare_request) = (&Arc::new(Mutex::new(accumulator)), &prepare_request);
-    let read_selection = |BlockSelection { stream, mut sequences, time_ms }| async move {
+    let read_selection = |BlockSelection {
+                              stream,
+                              mut sequences,
+                              time_ms,
+                          }| async move {
         // Consecutive selections prefer different copies, which spreads the scan over the holders.
         let copy_index = (time_ms.start / SELECTION_MS) as usize % COPY_COUNT;
         let state = services.control.get_state();
-        let holder =
-            state.streams.streams.get(&stream).and_then(|stream| stream.eligible.iter().nth(copy_index).copied());
+        let holder = state
+            .streams
+            .streams
+            .get(&stream)
+            .and_then(|stream| stream.eligible.iter().nth(copy_index).copied());
         while !sequences.is_empty() {
             let create_request = prepare_request(&*accumulator.lock().await);
-            let select_batches =
-                |sequences, _| create_request(BlockSelection { stream, sequences, time_ms: time_ms.clone() });
-            let response =
-                services.fetch_page(stream, sequences.clone(), holder.unwrap_or_default(), select_batches).await;
+            let select_batches = |sequences, _| {
+                create_request(BlockSelection {
+                    stream,
+                    sequences,
+                    time_ms: time_ms.clone(),
+                })
+            };
+            let response = services
+                .fetch_page(stream, sequences.clone(), holder.unwrap_or_default(), select_batches)
+                .await;
             let Some((page, body)) = response else { break };
             sequences.take_before(page.end_sequence);
             let mut guard = accumulator.clone().lock_owned().await;
@@ -204,18 +284,30 @@ async fn fold_pages<
     Ok(accumulator.clone())
 }
 
-/// Returns the blocks of `time_ms` that the reports count. The order by time spreads concurrent requests over the holders.
+/// Returns the blocks of `time_ms` that the reports count. The order by time spreads concurrent requests over the
+/// holders.
 fn list_selections(state: &ClusterState, mut time_ms: Range<u64>) -> Vec<BlockSelection> {
     let (processing, mut selections) = (&state.processing, Vec::new());
     while !time_ms.is_empty() {
         let start_ms = time_ms.start;
-        time_ms.start = processing.get_status_end_ms(start_ms).min(start_ms + SELECTION_MS).min(time_ms.end);
+        time_ms.start = processing
+            .get_status_end_ms(start_ms)
+            .min(start_ms + SELECTION_MS)
+            .min(time_ms.end);
         for (&stream, &batch_count) in &processing.planned_batch_counts {
-            let needed =
-                processing.live.find_checkpoint(start_ms).1.get_needed_sequences(stream).take_before(batch_count);
+            let needed = processing
+                .live
+                .find_checkpoint(start_ms)
+                .1
+                .get_needed_sequences(stream)
+                .take_before(batch_count);
             let [sequences, _] = BlockStatuses::new(processing, None, stream, needed).select_joined(start_ms);
             if !sequences.is_empty() && state.streams.streams.contains_key(&stream) {
-                selections.push(BlockSelection { stream, sequences, time_ms: start_ms..time_ms.start });
+                selections.push(BlockSelection {
+                    stream,
+                    sequences,
+                    time_ms: start_ms..time_ms.start,
+                });
             }
         }
     }

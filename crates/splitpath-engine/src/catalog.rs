@@ -51,17 +51,22 @@ impl SliceCatalog {
         self.bucketed_from_ms
     }
 
-    /// If the first entry is a bucket that starts before `time_ms`, moves `bucketed_from_ms` past it and returns its blocks.
-    /// The caller must read their index and add them as remaining batches.
+    /// If the first entry is a bucket that starts before `time_ms`, moves `bucketed_from_ms` past it and returns its
+    /// blocks. The caller must read their index and add them as remaining batches.
     pub fn take_first_bucket(&mut self, time_ms: u64) -> Option<Vec<BlockSelection>> {
-        let start_ms =
-            self.find_first_slice().filter(|start_ms| (self.bucketed_from_ms..time_ms).contains(start_ms))?;
+        let start_ms = self
+            .find_first_slice()
+            .filter(|start_ms| (self.bucketed_from_ms..time_ms).contains(start_ms))?;
         self.bucketed_from_ms = start_ms + BUCKET_MS;
         let mut selections = Vec::new();
         while let Some(entry) = self.extents.first_entry().filter(|entry| entry.key().0 == start_ms) {
             let ((_, stream), extent) = entry.remove_entry();
             let sequences = self.position[&stream].remaining.intersection(&extent.sequences.into());
-            selections.push(BlockSelection { stream, sequences, time_ms: start_ms..self.bucketed_from_ms });
+            selections.push(BlockSelection {
+                stream,
+                sequences,
+                time_ms: start_ms..self.bucketed_from_ms,
+            });
         }
         Some(selections)
     }
@@ -96,14 +101,26 @@ impl SliceCatalog {
     }
 
     pub fn find_first_slice(&self) -> Option<u64> {
-        self.extents.first_key_value().map(|(&(slice_start_ms, _), _)| slice_start_ms)
+        self.extents
+            .first_key_value()
+            .map(|(&(slice_start_ms, _), _)| slice_start_ms)
     }
 
     /// Returns the start of the first slice and its input so far, unless it is in a bucket.
     pub fn get_first_slice_input(&self) -> Option<(u64, Vec<StreamInput>)> {
-        let slice_ms = self.find_first_slice().filter(|&slice_ms| slice_ms < self.bucketed_from_ms)?;
-        let extents = self.extents.iter().take_while(|((start_ms, _), _)| *start_ms == slice_ms);
-        Some((slice_ms, extents.map(|(&(_, stream), extent)| self.get_stream_input(stream, extent)).collect()))
+        let slice_ms = self
+            .find_first_slice()
+            .filter(|&slice_ms| slice_ms < self.bucketed_from_ms)?;
+        let extents = self
+            .extents
+            .iter()
+            .take_while(|((start_ms, _), _)| *start_ms == slice_ms);
+        Some((
+            slice_ms,
+            extents
+                .map(|(&(_, stream), extent)| self.get_stream_input(stream, extent))
+                .collect(),
+        ))
     }
 
     fn get_stream_input(&self, stream: StreamId, extent: &SliceExtent) -> StreamInput {
@@ -114,7 +131,8 @@ impl SliceCatalog {
     }
 
     pub fn has_input_before(&self, time_ms: u64) -> bool {
-        self.find_first_slice().is_some_and(|slice_start_ms| slice_start_ms < time_ms)
+        self.find_first_slice()
+            .is_some_and(|slice_start_ms| slice_start_ms < time_ms)
     }
 
     pub fn retain_streams(&mut self, is_retained: impl Fn(&StreamId) -> bool) {
@@ -123,7 +141,10 @@ impl SliceCatalog {
 
     /// Removes whole slices before `limit_ms`, until they have `target_bytes` or [`MAX_COUNTER_COUNT`] counters.
     pub fn take_step(&mut self, limit_ms: u64, target_bytes: u64) -> StepContent {
-        let mut step = StepContent { end_ms: limit_ms, ..StepContent::default() };
+        let mut step = StepContent {
+            end_ms: limit_ms,
+            ..StepContent::default()
+        };
         let mut streams = BTreeMap::<StreamId, SliceExtent>::new();
         let mut last_slice_ms = None;
         while let Some(entry) = self.extents.first_entry().filter(|entry| entry.key().0 < limit_ms) {
@@ -184,7 +205,11 @@ mod tests {
         let mut index = SliceIndex::new();
         for sequence in sequences.iter() {
             for slice_index in &batches[sequence as usize] {
-                let extent = SliceExtent { sequences: sequence..sequence + 1, size_bytes: 1, ..SliceExtent::default() };
+                let extent = SliceExtent {
+                    sequences: sequence..sequence + 1,
+                    size_bytes: 1,
+                    ..SliceExtent::default()
+                };
                 index.entry(slice_index * SLICE_MS).or_default().merge(extent);
             }
         }
@@ -227,7 +252,11 @@ mod tests {
     #[test]
     fn new_blocks_of_planned_slices_are_in_no_step() {
         let mut catalog = SliceCatalog::new(5 * SLICE_MS, LogPosition::new());
-        catalog.add_new_batches(STREAM, 1, read_slice_index(&[BTreeSet::from([2, 4, 5])], &(0..1).into()));
+        catalog.add_new_batches(
+            STREAM,
+            1,
+            read_slice_index(&[BTreeSet::from([2, 4, 5])], &(0..1).into()),
+        );
         assert_eq!(catalog.take_step(6 * SLICE_MS, 100).size_bytes, 1);
     }
 }

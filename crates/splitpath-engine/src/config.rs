@@ -11,7 +11,8 @@ const MIN_SPANS_PER_LAG: u32 = 8;
 /// Limits a span while owners have not measured their rate yet.
 const SPAN_BYTES_PER_LAG_MS: u64 = 512;
 
-/// Sizes are stored log bytes per owner, unless stated otherwise. The leader's values apply, except for chunks, the cache and memory.
+/// Sizes are stored log bytes per owner, unless stated otherwise. The leader's values apply, except for chunks, the
+/// cache and memory.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct EngineConfig {
@@ -31,7 +32,8 @@ pub struct EngineConfig {
     pub scatter_cache_bytes: u64,
     /// The memory of the whole node. The default is three quarters of what the machine or its control group allows.
     pub memory_budget_bytes: Option<u64>,
-    /// The shortest time between the starts of two corrections for late records. One starts after a pause of half of it.
+    /// The shortest time between the starts of two corrections for late records. One starts after a pause of half of
+    /// it.
     pub correction_interval_ms: u64,
     /// Classification is shed for slices that have waited longer than this for CPU.
     pub max_classification_lag_ms: u64,
@@ -60,13 +62,16 @@ impl Default for EngineConfig {
 impl EngineConfig {
     pub fn get_memory_budget(&self, host: &dyn Host) -> MemoryBudget {
         match self.memory_budget_bytes {
-            Some(total_bytes) => MemoryBudget { total_bytes: total_bytes as usize },
+            Some(total_bytes) => MemoryBudget {
+                total_bytes: total_bytes as usize,
+            },
             None => MemoryBudget::from_available_bytes(host.get_available_memory_bytes()),
         }
     }
 
     pub(crate) fn get_commit_bytes(&self) -> u64 {
-        self.commit_bytes.min(self.max_classification_lag_ms * SPAN_BYTES_PER_LAG_MS)
+        self.commit_bytes
+            .min(self.max_classification_lag_ms * SPAN_BYTES_PER_LAG_MS)
     }
 
     /// Returns the longest time that owners should need for one span.
@@ -89,12 +94,23 @@ impl EngineConfig {
             ("checkpoint_interval_ms", self.checkpoint_interval_ms, DAY_MS),
             ("chunk_bytes", self.chunk_bytes, 8 << 20),
             ("scatter_cache_bytes", self.scatter_cache_bytes, MAX_BYTES),
-            ("memory_budget_bytes", self.memory_budget_bytes.unwrap_or(MAX_BYTES), MAX_BYTES),
+            (
+                "memory_budget_bytes",
+                self.memory_budget_bytes.unwrap_or(MAX_BYTES),
+                MAX_BYTES,
+            ),
             ("correction_interval_ms", self.correction_interval_ms, DAY_MS),
-            ("max_classification_lag_ms", self.max_classification_lag_ms, 365 * DAY_MS),
+            (
+                "max_classification_lag_ms",
+                self.max_classification_lag_ms,
+                365 * DAY_MS,
+            ),
             ("retention_ms", self.retention_ms, 3650 * DAY_MS),
         ] {
-            ensure!((1..=maximum).contains(&value), "engine.{name} must be in 1..={maximum}, got {value}");
+            ensure!(
+                (1..=maximum).contains(&value),
+                "engine.{name} must be in 1..={maximum}, got {value}"
+            );
         }
         Ok(())
     }

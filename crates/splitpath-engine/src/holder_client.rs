@@ -29,7 +29,12 @@ const MAX_REPORTED_CAUSE_COUNT: usize = 3;
 
 /// Puts the holder in the zone of `owner` first. The owners in other zones are divided between both `holders`.
 pub(crate) fn sort_by_distance(membership: &MembershipState, owner: NodeId, mut holders: [NodeId; 2]) -> [NodeId; 2] {
-    holders.sort_by_key(|&holder| (membership.get_zone(holder) != membership.get_zone(owner), holder ^ owner));
+    holders.sort_by_key(|&holder| {
+        (
+            membership.get_zone(holder) != membership.get_zone(owner),
+            holder ^ owner,
+        )
+    });
     holders
 }
 
@@ -42,7 +47,13 @@ impl Services {
         timeout: Duration,
     ) -> Result<(R::Response, Bytes), RpcError> {
         let create_error = || RpcError::Unreachable(format!("node {node} is down"));
-        let address = self.control.get_state().membership.get_address(node).ok_or_else(create_error)?.to_owned();
+        let address = self
+            .control
+            .get_state()
+            .membership
+            .get_address(node)
+            .ok_or_else(create_error)?
+            .to_owned();
         let mut states = self.control.subscribe();
         tokio::select! {
             biased;
@@ -60,8 +71,11 @@ impl Services {
         create_request: impl Fn(SequenceSet) -> R,
     ) -> Vec<(T, Bytes)> {
         let mut pages = Vec::new();
-        while let Some((page, body)) =
-            self.fetch_page(stream, sequences.clone(), preferred_holder, |sequences, _| create_request(sequences)).await
+        while let Some((page, body)) = self
+            .fetch_page(stream, sequences.clone(), preferred_holder, |sequences, _| {
+                create_request(sequences)
+            })
+            .await
         {
             sequences = sequences.difference(&(0..page.end_sequence).into());
             pages.push((page.content, body));
@@ -69,16 +83,25 @@ impl Services {
         pages
     }
 
-    /// Returns what `selection` holds by slice, or from `bucketed_from_ms` on by bucket. An expired stream holds nothing.
+    /// Returns what `selection` holds by slice, or from `bucketed_from_ms` on by bucket. An expired stream holds
+    /// nothing.
     pub async fn fetch_slice_index(
         &self,
         selection: BlockSelection,
         holder: NodeId,
         bucketed_from_ms: u64,
     ) -> SliceIndex {
-        let BlockSelection { stream, sequences, time_ms } = selection;
+        let BlockSelection {
+            stream,
+            sequences,
+            time_ms,
+        } = selection;
         let pages = self.fetch_pages(stream, sequences, holder, |sequences| ReadSliceIndex {
-            selection: BlockSelection { stream, sequences, time_ms: time_ms.clone() },
+            selection: BlockSelection {
+                stream,
+                sequences,
+                time_ms: time_ms.clone(),
+            },
             bucketed_from_ms,
         });
         let (mut index, mut states) = (SliceIndex::new(), self.control.subscribe());
@@ -162,7 +185,9 @@ impl Services {
                     continue;
                 }
             };
-            let Some((node, started_at, result)) = finished_call else { break };
+            let Some((node, started_at, result)) = finished_call else {
+                break;
+            };
             unhedged_node.take_if(|unhedged| *unhedged == node);
             let mut history = self.holder_history.lock();
             let error = match result {
@@ -173,7 +198,9 @@ impl Services {
                 Err(error) => error,
             };
             if matches!(error, RpcError::Unreachable(_)) {
-                history.penalty_deadlines.insert(node, Instant::now() + started_at.elapsed() * PENALTY_FACTOR);
+                history
+                    .penalty_deadlines
+                    .insert(node, Instant::now() + started_at.elapsed() * PENALTY_FACTOR);
             }
             causes.push(error.to_string());
             permanent_errors.extend(Some(error).filter(RpcError::is_permanent));
@@ -183,22 +210,38 @@ impl Services {
         let state = self.control.get_state();
         let tap_name = &state.streams.taps[&stream.tap].name;
         if let Some(error) = permanent_errors.into_iter().nth(COPY_COUNT - 1) {
-            return Err(error).context(format!("no copy of batch {first_sequence} of tap {tap_name:?} can be served"));
+            return Err(error).context(format!(
+                "no copy of batch {first_sequence} of tap {tap_name:?} can be served"
+            ));
         }
-        bail!("no node that is up serves batch {first_sequence} of tap {tap_name:?} ({})", causes.join("; "))
+        bail!(
+            "no node that is up serves batch {first_sequence} of tap {tap_name:?} ({})",
+            causes.join("; ")
+        )
     }
 
     /// Returns the next node to ask. All owners use the same order, so a second holder also hashes only once.
     fn choose_candidate(&self, stream: StreamId, preferred: NodeId, tried_nodes: &BTreeSet<NodeId>) -> Option<NodeId> {
         let state = self.control.get_state();
         let mut history = self.holder_history.lock();
-        history.penalty_deadlines.retain(|_, deadline| *deadline > Instant::now());
-        let eligible = state.streams.streams.get(&stream).into_iter().flat_map(|stream| &stream.eligible);
+        history
+            .penalty_deadlines
+            .retain(|_, deadline| *deadline > Instant::now());
+        let eligible = state
+            .streams
+            .streams
+            .get(&stream)
+            .into_iter()
+            .flat_map(|stream| &stream.eligible);
         let mut candidates = std::iter::once(&preferred)
             .chain(history.last_holders.get(&stream.tap))
             .chain(eligible)
             .chain(state.membership.members.keys())
             .filter(|node| state.membership.is_up(**node) && !tried_nodes.contains(node));
-        candidates.clone().find(|node| !history.is_penalized(**node)).or(candidates.next()).copied()
+        candidates
+            .clone()
+            .find(|node| !history.is_penalized(**node))
+            .or(candidates.next())
+            .copied()
     }
 }

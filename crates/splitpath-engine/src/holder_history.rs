@@ -13,6 +13,8 @@ pub(crate) struct HolderHistory {
 
 impl HolderHistory {
     pub fn is_penalized(&self, node: NodeId) -> bool {
-        self.penalty_deadlines.get(&node).is_some_and(|deadline| *deadline > Instant::now())
+        self.penalty_deadlines
+            .get(&node)
+            .is_some_and(|deadline| *deadline > Instant::now())
     }
 }

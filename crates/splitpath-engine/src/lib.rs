@@ -82,6 +82,9 @@ impl Engine {
         tasks.spawn(coordinator::start_coordinator(services.clone(), router));
         tasks.spawn(corrector::run_corrector(services.clone()));
         tasks.spawn(owner::run_owner(services));
-        Ok(Self { memory_budget, _tasks: tasks })
+        Ok(Self {
+            memory_budget,
+            _tasks: tasks,
+        })
     }
 }

@@ -63,7 +63,10 @@ impl Services {
             return Ok(keys.clone());
         }
         let keys = self.load_keys(key_lists).await?;
-        let keys = self.environment.run_blocking(WorkClass::Io, move || Arc::new(KeySet::from_iter(keys))).await;
+        let keys = self
+            .environment
+            .run_blocking(WorkClass::Io, move || Arc::new(KeySet::from_iter(keys)))
+            .await;
         cache.push_front((key_lists.to_vec(), keys.clone()));
         cache.truncate(CACHED_KEY_SET_COUNT);
         Ok(keys)
@@ -71,10 +74,17 @@ impl Services {
 
     async fn filter_live_flows(&self, request: FilterLiveFlows) -> Result<Vec<Bytes>> {
         let keys = self.load_key_set(&request.key_lists).await?;
-        let (content, state) = (self.storage.get_blob(&request.part.blob).await?, self.control.get_state());
+        let (content, state) = (
+            self.storage.get_blob(&request.part.blob).await?,
+            self.control.get_state(),
+        );
         ensure!(state.is_initialized(), "the node does not know the hash seed yet");
-        let mut joiner =
-            Joiner::new(state.settings.join, state.settings.hash_seed, request.part.partitions, request.time_ms);
+        let mut joiner = Joiner::new(
+            state.settings.join,
+            state.settings.hash_seed,
+            request.part.partitions,
+            request.time_ms,
+        );
         let filter = move || {
             joiner.restore(&content)?;
             joiner.retain_keys(|key| keys.contains(key));
@@ -94,8 +104,10 @@ impl FlowLoader<'_> {
     /// Returns `parts` without the partitions that `joiner` does not need.
     fn select_parts(&self, joiner: &Joiner, parts: &[Part]) -> Vec<Part> {
         let needed = self.filter.map_or(joiner.partitions(), |filter| &filter.partitions);
-        let parts =
-            parts.iter().map(|part| Part { partitions: part.partitions.intersection(needed), blob: part.blob.clone() });
+        let parts = parts.iter().map(|part| Part {
+            partitions: part.partitions.intersection(needed),
+            blob: part.blob.clone(),
+        });
         parts.filter(|part| !part.partitions.is_empty()).collect()
     }
 
@@ -108,7 +120,12 @@ impl FlowLoader<'_> {
                 Some(filter) => self.filter_parts(parts, filter, time_ms).await?,
                 None => vec![self.services.storage.get_blob(&parts[0].blob).await?],
             };
-            let restore = move || contents.iter().try_for_each(|content| joiner.restore(content)).map(|()| joiner);
+            let restore = move || {
+                contents
+                    .iter()
+                    .try_for_each(|content| joiner.restore(content))
+                    .map(|()| joiner)
+            };
             joiner = self.services.run_computation(self.revision, restore).await?;
         }
         Ok(joiner)
@@ -134,14 +151,23 @@ impl FlowLoader<'_> {
     async fn filter_parts(&self, parts: &[Part], filter: &KeyFilter, time_ms: u64) -> Result<Vec<Bytes>> {
         let (control, mut permits) = (&self.services.control, BTreeMap::new());
         let requests = parts.iter().cloned().map(|part| {
-            let holder = part.blob.holders.iter().copied().find(|&node| control.get_state().membership.is_up(node));
+            let holder = part
+                .blob
+                .holders
+                .iter()
+                .copied()
+                .find(|&node| control.get_state().membership.is_up(node));
             let holder = holder.unwrap_or(control.node_id());
             let permits = permits
                 .entry(holder)
                 .or_insert_with(|| Arc::new(Semaphore::new(CONCURRENT_FILTERS_PER_HOLDER)))
                 .clone();
-            let request =
-                FilterLiveFlows { revision: self.revision, time_ms, part, key_lists: filter.key_lists.clone() };
+            let request = FilterLiveFlows {
+                revision: self.revision,
+                time_ms,
+                part,
+                key_lists: filter.key_lists.clone(),
+            };
             async move {
                 let _permit = permits.acquire().await?;
                 self.filter_part(holder, request).await

@@ -80,7 +80,11 @@ pub(crate) struct SliceExtent {
 
 impl SliceExtent {
     pub fn into_withdrawn(self) -> Self {
-        Self { sequences: self.sequences, withdrawn: Some(self.counters.into()), ..Self::default() }
+        Self {
+            sequences: self.sequences,
+            withdrawn: Some(self.counters.into()),
+            ..Self::default()
+        }
     }
 
     pub fn add_counters_to(&self, counters: &mut InputCounters, slice_start_ms: u64, tap: TapId) {
@@ -123,7 +127,8 @@ pub(crate) struct FetchRecords {
     pub revision: Revision,
     pub selection: BlockSelection,
     pub partitions: PartitionSet,
-    /// The owner is repeating past work or avoiding the step's holder, so the other owners will not ask for this selection.
+    /// The owner is repeating past work or avoiding the step's holder, so the other owners will not ask for this
+    /// selection.
     pub is_replay: bool,
     /// The planned holders in two zones, the owner's first. The owners that are nearer to the second ask that one.
     pub zone_holders: Option<[NodeId; 2]>,

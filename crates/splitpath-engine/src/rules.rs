@@ -31,7 +31,12 @@ impl Rpc for ChangeRules {
     type Response = Result<u64, String>;
 
     fn describe_action(&self) -> String {
-        let Self { text, mode, from_ms, until_ms } = self;
+        let Self {
+            text,
+            mode,
+            from_ms,
+            until_ms,
+        } = self;
         let digest = splitpath_record::Digest::from_content(text.as_bytes());
         format!("ChangeRules {{ rules: {digest}, mode: {mode:?}, from_ms: {from_ms:?}, until_ms: {until_ms:?} }}")
     }
@@ -74,7 +79,12 @@ async fn get_rules(services: Arc<Services>) -> Result<Arc<str>> {
 }
 
 async fn change_rules(services: Arc<Services>, request: ChangeRules) -> Result<Result<u64, String>> {
-    let ChangeRules { text, mode, from_ms, until_ms } = request;
+    let ChangeRules {
+        text,
+        mode,
+        from_ms,
+        until_ms,
+    } = request;
     let check_text = move || RuleSet::parse(&text).map(|_| text);
     let text = match services.environment.run_blocking(WorkClass::Io, check_text).await {
         Ok(text) => text,
@@ -85,8 +95,18 @@ async fn change_rules(services: Arc<Services>, request: ChangeRules) -> Result<R
         RuleChangeMode::Activate => state.processing.live.ready_until_ms.next_multiple_of(INTERVAL_MS),
         RuleChangeMode::Reclassify | RuleChangeMode::DryRun { .. } => get_reclassifiable_from_ms(&state),
     });
-    let change = RuleChange { change_index: state.processing.rules.change_count, mode, text, from_ms, until_ms };
-    match services.control.propose(Command::Processing(ProcessingCommand::ChangeRules(change))).await {
+    let change = RuleChange {
+        change_index: state.processing.rules.change_count,
+        mode,
+        text,
+        from_ms,
+        until_ms,
+    };
+    match services
+        .control
+        .propose(Command::Processing(ProcessingCommand::ChangeRules(change)))
+        .await
+    {
         Ok(()) => Ok(Ok(from_ms)),
         Err(ControlError::Rejected(rejection)) => Ok(Err(rejection.to_string())),
         Err(error) => Err(error.into()),

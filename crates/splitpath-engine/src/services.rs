@@ -50,7 +50,8 @@ pub(crate) struct Services {
 
 impl Services {
     pub async fn change_track(&self, revision: Revision, change: TrackChange) -> Result<Result<(), Conflict>> {
-        self.propose_command(ProcessingCommand::Track { revision, change }).await
+        self.propose_command(ProcessingCommand::Track { revision, change })
+            .await
     }
 
     pub async fn change_correction(
@@ -58,14 +59,21 @@ impl Services {
         revision: Revision,
         change: CorrectionChange,
     ) -> Result<Result<(), Conflict>> {
-        self.propose_command(ProcessingCommand::Correction { revision, change }).await
+        self.propose_command(ProcessingCommand::Correction { revision, change })
+            .await
     }
 
     /// Proposes `command`. After a success or a conflict, the local state reflects the outcome.
     pub async fn propose_command(&self, command: ProcessingCommand) -> Result<Result<(), Conflict>> {
         // These results outlive the batches that they count.
-        if let ProcessingCommand::Track { change: TrackChange::Sum { .. }, .. }
-        | ProcessingCommand::Correction { change: CorrectionChange::Publish(_), .. } = command
+        if let ProcessingCommand::Track {
+            change: TrackChange::Sum { .. },
+            ..
+        }
+        | ProcessingCommand::Correction {
+            change: CorrectionChange::Publish(_),
+            ..
+        } = command
         {
             self.storage.commit_saved_prefixes().await?;
         }
@@ -95,7 +103,9 @@ impl Services {
         revision: Revision,
         computation: impl FnOnce() -> T + Send + 'static,
     ) -> T {
-        self.environment.run_blocking(self.get_work_class(revision), computation).await
+        self.environment
+            .run_blocking(self.get_work_class(revision), computation)
+            .await
     }
 
     /// Whether an hour closes with the input of `time_ms`.
@@ -108,7 +118,8 @@ impl Services {
         self.report_version.send_modify(|version| *version += 1);
     }
 
-    /// Returns the scheduling class of `revision`. A correction yields to live work, unless that or a report waits for it.
+    /// Returns the scheduling class of `revision`. A correction yields to live work, unless that or a report waits for
+    /// it.
     pub fn get_work_class(&self, revision: Revision) -> WorkClass {
         let state = self.control.get_state();
         let closed_until_ms = get_closed_until_ms(state.processing.live.ready_until_ms, &state.settings.join);
@@ -118,10 +129,15 @@ impl Services {
             .map_or(state.processing.live.revision == revision, |correction| {
                 correction.pauses_live_track() || correction.delays_publication(closed_until_ms)
             });
-        if is_urgent { WorkClass::Compute } else { WorkClass::Background }
+        if is_urgent {
+            WorkClass::Compute
+        } else {
+            WorkClass::Background
+        }
     }
 
-    /// Returns the memory in which work of `work_class` must join `partitions`. One partition cannot be divided, so it has no limit.
+    /// Returns the memory in which work of `work_class` must join `partitions`. One partition cannot be divided, so it
+    /// has no limit.
     pub fn get_join_budget(&self, work_class: WorkClass, partitions: &PartitionSet) -> usize {
         match work_class {
             _ if partitions.len() <= 1 => usize::MAX,
@@ -141,7 +157,8 @@ impl Services {
         &self,
         create_task: impl Fn(Revision) -> F,
     ) {
-        self.run_for_each_key(|state| [state.processing.live.revision].into(), create_task).await;
+        self.run_for_each_key(|state| [state.processing.live.revision].into(), create_task)
+            .await;
     }
 
     /// Keeps one task from `create_task` running for each key that `list_keys` finds in the current state.
@@ -225,7 +242,11 @@ pub(crate) struct Retry<'a> {
 
 impl<'a> Retry<'a> {
     pub fn new(services: &'a Services, activity: String) -> Self {
-        Self { services, activity, backoff: RetryPolicy::NORMAL.create_backoff() }
+        Self {
+            services,
+            activity,
+            backoff: RetryPolicy::NORMAL.create_backoff(),
+        }
     }
 
     /// Returns the value of a success. After a failure, sleeps until the next attempt is due and returns `None`.
@@ -237,10 +258,21 @@ impl<'a> Retry<'a> {
             }
             Err(error) => (is_permanent(&error), format!("{error:#}")),
         };
-        self.backoff.policy = if is_permanent { RetryPolicy::PERMANENT } else { RetryPolicy::NORMAL };
+        self.backoff.policy = if is_permanent {
+            RetryPolicy::PERMANENT
+        } else {
+            RetryPolicy::NORMAL
+        };
         if !is_permanent && self.backoff.get_failure_duration() < ALARM_DELAY {
             tracing::debug!(error, "{} failed", self.activity);
-        } else if self.services.alarms.lock().insert(self.activity.clone(), error.clone()).as_ref() != Some(&error) {
+        } else if self
+            .services
+            .alarms
+            .lock()
+            .insert(self.activity.clone(), error.clone())
+            .as_ref()
+            != Some(&error)
+        {
             tracing::warn!(error, "{} keeps failing", self.activity);
         }
         self.backoff.wait_after_failure().await;

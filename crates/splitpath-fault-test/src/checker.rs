@@ -25,19 +25,31 @@ pub fn check_histories(workload: &FaultWorkload, paths: &[PathBuf]) -> Result<()
         report_json: truth.format_report(),
         allows_corrections: workload.causes_corrections(),
     };
-    println!("{}", summarize_phases(&lines, truth.hours.keys().copied(), expectation.join_window_ms).to_text());
+    println!(
+        "{}",
+        summarize_phases(&lines, truth.hours.keys().copied(), expectation.join_window_ms).to_text()
+    );
 
-    let has_log_expired = lines.iter().any(|line| matches!(line.entry, HistoryEntry::FloorAdvanced { .. }));
+    let has_log_expired = lines
+        .iter()
+        .any(|line| matches!(line.entry, HistoryEntry::FloorAdvanced { .. }));
     let convert_line = |Line { time_ms, entry }| match entry {
         HistoryEntry::Event(event) => Some(TimedEvent { time_ms, event }),
         _ => None,
     };
     let events: Vec<_> = lines.into_iter().filter_map(convert_line).collect();
     let mut violations = check_history(&events, &expectation);
-    let expired_hours = if has_log_expired { ExpiredHours::find_hours(&events, &truth) } else { Default::default() };
+    let expired_hours = if has_log_expired {
+        ExpiredHours::find_hours(&events, &truth)
+    } else {
+        Default::default()
+    };
     expired_hours.adjust_violations(&mut violations);
     print!("{expired_hours}");
-    violations.iter().take(MAX_PRINTED_VIOLATION_COUNT).for_each(|violation| println!("{violation}"));
+    violations
+        .iter()
+        .take(MAX_PRINTED_VIOLATION_COUNT)
+        .for_each(|violation| println!("{violation}"));
     ensure!(violations.is_empty(), "the history has {} violations", violations.len());
     println!(
         "No violation in {} events. The totals of {} hours with {} flows and the rows of {} hours equal the ground truth.",

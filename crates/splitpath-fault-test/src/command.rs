@@ -77,17 +77,37 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
             println!("{}", workload.create_trace()?.tap_names().join(","));
             Ok(())
         }
-        Action::Tap { recording: Recording { cluster, workload, history }, name, home_node } => {
+        Action::Tap {
+            recording:
+                Recording {
+                    cluster,
+                    workload,
+                    history,
+                },
+            name,
+            home_node,
+        } => {
             let home_node = home_node.or(cluster.read_home_node()?);
-            record_tap(cluster.connect()?, &FaultWorkload::read_file(&workload)?, name, home_node, &history).await
+            record_tap(
+                cluster.connect()?,
+                &FaultWorkload::read_file(&workload)?,
+                name,
+                home_node,
+                &history,
+            )
+            .await
         }
-        Action::Read(Recording { cluster, workload, history }) => {
-            record_reports(&cluster.connect()?, &FaultWorkload::read_file(&workload)?, &history).await
-        }
-        Action::Expected { workload } => {
-            Ok(io::stdout()
-                .write_all(FaultWorkload::read_file(&workload)?.compute_truth()?.format_report().as_bytes())?)
-        }
+        Action::Read(Recording {
+            cluster,
+            workload,
+            history,
+        }) => record_reports(&cluster.connect()?, &FaultWorkload::read_file(&workload)?, &history).await,
+        Action::Expected { workload } => Ok(io::stdout().write_all(
+            FaultWorkload::read_file(&workload)?
+                .compute_truth()?
+                .format_report()
+                .as_bytes(),
+        )?),
         Action::Check { workload, histories } => check_histories(&FaultWorkload::read_file(&workload)?, &histories),
     }
 }

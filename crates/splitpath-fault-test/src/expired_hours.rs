@@ -44,21 +44,38 @@ impl<'a> ExpiredHours<'a> {
 
     /// Removes the row differences of these hours from `violations`, and adds those that shedding does not explain.
     pub fn adjust_violations(&self, violations: &mut Vec<Violation>) {
-        for hour in self.unjoined_hours.iter().chain(self.shed_hours.iter().map(|(report, _)| &report.hour)) {
+        for hour in self
+            .unjoined_hours
+            .iter()
+            .chain(self.shed_hours.iter().map(|(report, _)| &report.hour))
+        {
             violations.retain(|violation| !(violation.is_row_difference() && violation.description.starts_with(hour)));
         }
-        let descriptions = self.shed_hours.iter().flat_map(|(report, truth)| compare_shed_rows(report, truth));
-        violations.extend(descriptions.map(|description| Violation { promise: Promise::Overload, description }));
+        let descriptions = self
+            .shed_hours
+            .iter()
+            .flat_map(|(report, truth)| compare_shed_rows(report, truth));
+        violations.extend(descriptions.map(|description| Violation {
+            promise: Promise::Overload,
+            description,
+        }));
     }
 }
 
 impl fmt::Display for ExpiredHours<'_> {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         for hour in &self.unjoined_hours {
-            writeln!(formatter, "{hour}: rows are not compared, since it or an adjacent hour has unjoined records.")?;
+            writeln!(
+                formatter,
+                "{hour}: rows are not compared, since it or an adjacent hour has unjoined records."
+            )?;
         }
         for (report, _) in &self.shed_hours {
-            writeln!(formatter, "{}: rows may differ by the shed bytes, since the log has expired.", report.hour)?;
+            writeln!(
+                formatter,
+                "{}: rows may differ by the shed bytes, since the log has expired.",
+                report.hour
+            )?;
         }
         Ok(())
     }
@@ -76,7 +93,10 @@ fn compare_shed_rows(report: &HourReport, truth: &HourTruth) -> Vec<String> {
         Some(label) => format!("row {label} of {name} exceeds the ground truth by {excess:?}"),
         None => format!("the sum of the rows of {name} exceeds the ground truth by {excess:?}"),
     };
-    find_row_excess(report, expected, |label| label).into_iter().map(describe_excess).collect()
+    find_row_excess(report, expected, |label| label)
+        .into_iter()
+        .map(describe_excess)
+        .collect()
 }
 
 #[cfg(test)]
@@ -95,17 +115,31 @@ mod tests {
     fn list_violated_promises(change_reports: impl FnOnce(&mut [HourReport])) -> Vec<Promise> {
         let (mut truth, mut reports) = (GroundTruth::default(), Vec::new());
         for start_ms in (0..HOUR_COUNT).map(|index| MIN_TIME_MS + index * HOUR_MS) {
-            let counters = TruthCounters { bytes: 1000, packets: 1, flows: 1 };
+            let counters = TruthCounters {
+                bytes: 1000,
+                packets: 1,
+                flows: 1,
+            };
             let [rows, taps] = ["video", "link0"].map(|name| [(name.to_owned(), counters)].into());
             truth.hours.insert(start_ms, HourTruth { rows, taps });
             let version = ReportVersion::new(&create_hour(start_ms, 1000), "hour closed", None).unwrap();
             reports.push(version.read_report().unwrap());
         }
         change_reports(&mut reports);
-        let events = [TimedEvent { time_ms: 0, event: Event::ReportsRead { requested_at_ms: 0, reports } }];
+        let events = [TimedEvent {
+            time_ms: 0,
+            event: Event::ReportsRead {
+                requested_at_ms: 0,
+                reports,
+            },
+        }];
         let report_json = truth.format_report();
-        let expectation =
-            Expectation { tap_names: Vec::new(), join_window_ms: 0, report_json, allows_corrections: true };
+        let expectation = Expectation {
+            tap_names: Vec::new(),
+            join_window_ms: 0,
+            report_json,
+            allows_corrections: true,
+        };
         let mut violations = check_history(&events, &expectation);
         ExpiredHours::find_hours(&events, &truth).adjust_violations(&mut violations);
         // The history has no batches, so it always violates `Promise::Counting`.
@@ -117,7 +151,12 @@ mod tests {
 
     fn shed_bytes(report: &mut HourReport) {
         report.rows[0].bytes -= 400;
-        report.rows.push(LabelRow { label: OVERLOAD_LABEL.into(), bytes: 400, packets: 0, flows: 0 });
+        report.rows.push(LabelRow {
+            label: OVERLOAD_LABEL.into(),
+            bytes: 400,
+            packets: 0,
+            flows: 0,
+        });
         report.taps[0].outcomes.shed_bytes = 400;
     }
 
@@ -132,7 +171,11 @@ mod tests {
                 mark_unjoined(&mut reports[2]);
                 reports[index].rows[0].label = "wrong".into();
             });
-            assert_eq!(promises, Vec::from_iter((!is_exempt).then_some(Promise::Joining)), "hour {index}");
+            assert_eq!(
+                promises,
+                Vec::from_iter((!is_exempt).then_some(Promise::Joining)),
+                "hour {index}"
+            );
         }
     }
 
@@ -165,8 +208,14 @@ mod tests {
             })
         };
         assert_eq!(check_shed_hour(|_| {}), []);
-        assert_eq!(check_shed_hour(|report| report.rows[0].label = "wrong".into()), [Promise::Overload]);
-        assert_eq!(check_shed_hour(|report| report.taps[0].outcomes.shed_bytes -= 1), [Promise::Overload]);
+        assert_eq!(
+            check_shed_hour(|report| report.rows[0].label = "wrong".into()),
+            [Promise::Overload]
+        );
+        assert_eq!(
+            check_shed_hour(|report| report.taps[0].outcomes.shed_bytes -= 1),
+            [Promise::Overload]
+        );
         assert_eq!(check_shed_hour(|report| report.rows[0].flows -= 1), [Promise::Overload]);
     }
 }

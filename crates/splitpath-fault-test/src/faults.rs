@@ -141,7 +141,11 @@ async fn wait_for_hour_close(processes: &mut Processes, workload: &FaultWorkload
 async fn restore_old_disk(processes: &mut Processes, node: u16, age: Duration) -> Result<()> {
     let [directory, copy] = ["", "copy"].map(|extension| processes.layout.get_node_path(node, extension));
     processes.stop_nodes(&[node], Signal::KILL).await?;
-    let status = tokio::process::Command::new("cp").arg("-a").args([&directory, &copy]).status().await?;
+    let status = tokio::process::Command::new("cp")
+        .arg("-a")
+        .args([&directory, &copy])
+        .status()
+        .await?;
     ensure!(status.success(), "cannot copy {}", directory.display());
     processes.start_missing_nodes().await?;
     processes.wait_until_healthy().await?;
@@ -159,10 +163,14 @@ async fn resize_cluster(processes: &mut Processes, duration: Duration) -> Result
 
     let added_nodes = processes.list_nodes().split_off(node_count.into());
     let names: Vec<_> = added_nodes.iter().copied().map(format_node_name).collect();
-    let arguments: Vec<_> =
-        ["nodes", "remove", "--timeout=5m"].into_iter().chain(names.iter().map(String::as_str)).collect();
+    let arguments: Vec<_> = ["nodes", "remove", "--timeout=5m"]
+        .into_iter()
+        .chain(names.iter().map(String::as_str))
+        .collect();
     run_operator_command(&processes.layout, &arguments).await?;
     processes.stop_nodes(&added_nodes, Signal::KILL).await?;
     processes.plan.node_count = node_count;
-    Ok(added_nodes.iter().try_for_each(|&node| fs::remove_dir_all(processes.layout.get_node_path(node, "")))?)
+    Ok(added_nodes
+        .iter()
+        .try_for_each(|&node| fs::remove_dir_all(processes.layout.get_node_path(node, "")))?)
 }

@@ -44,20 +44,33 @@ impl HistoryWriter {
     /// Appends to `path`, which several processes may share.
     pub fn open(path: &Path) -> Result<Self> {
         let file = File::options().create(true).append(true).open(path);
-        Ok(Self(Arc::new(file.with_context(|| format!("cannot open {}", path.display()))?)))
+        Ok(Self(Arc::new(
+            file.with_context(|| format!("cannot open {}", path.display()))?,
+        )))
     }
 
     /// Writes without a buffer, so that the entry precedes the action that it records even if the process is killed.
     pub fn write_entry(&self, entry: HistoryEntry) {
-        let line = serde_json::to_string(&Line { time_ms: get_time_ms(), entry }).expect("entries are serializable");
+        let line = serde_json::to_string(&Line {
+            time_ms: get_time_ms(),
+            entry,
+        })
+        .expect("entries are serializable");
         // The line break comes first, to end a line that a killed process left incomplete.
-        (&*self.0).write_all(format!("\n{line}").as_bytes()).expect("cannot write the history file");
+        (&*self.0)
+            .write_all(format!("\n{line}").as_bytes())
+            .expect("cannot write the history file");
     }
 }
 
 /// Returns the complete lines of a history file.
 pub fn read_lines(path: &Path) -> Result<Vec<Line>> {
     let text = config::read_text(path)?;
-    let lines = text.lines().map(serde_json::from_str).filter(|line| !line.as_ref().is_err_and(|error| error.is_eof()));
-    lines.collect::<Result<_, _>>().with_context(|| format!("invalid history in {}", path.display()))
+    let lines = text
+        .lines()
+        .map(serde_json::from_str)
+        .filter(|line| !line.as_ref().is_err_and(|error| error.is_eof()));
+    lines
+        .collect::<Result<_, _>>()
+        .with_context(|| format!("invalid history in {}", path.display()))
 }

@@ -38,8 +38,9 @@ struct PhaseMeasurements {
 pub fn summarize_phases(lines: &[Line], hours: impl Iterator<Item = u64>, join_window_ms: u64) -> Sheet {
     let mut lines: Vec<_> = lines.iter().collect();
     lines.sort_by_key(|line| line.time_ms);
-    let hours_by_closing_watermark: BTreeMap<_, _> =
-        hours.map(|hour| (hour + HOUR_MS + join_window_ms, format_time(hour))).collect();
+    let hours_by_closing_watermark: BTreeMap<_, _> = hours
+        .map(|hour| (hour + HOUR_MS + join_window_ms, format_time(hour)))
+        .collect();
 
     let mut phases: BTreeMap<&str, PhaseMeasurements> = BTreeMap::new();
     let (mut phase_name, mut moved_total, mut highest_floor_ms) = (DEFAULT_PHASE, 0, 0);
@@ -69,7 +70,10 @@ pub fn summarize_phases(lines: &[Line], hours: impl Iterator<Item = u64>, join_w
                 *watermark_ms = batch.end.watermark_ms;
             }
             HistoryEntry::Event(Event::ReportsRead { reports, .. }) => {
-                for report in reports.iter().filter(|report| seen_versions.insert((&report.hour, report.version))) {
+                for report in reports
+                    .iter()
+                    .filter(|report| seen_versions.insert((&report.hour, report.version)))
+                {
                     phase.version_count += 1;
                     phase.shed_version_count += u64::from(report.taps.iter().any(|tap| tap.outcomes.shed_bytes > 0));
                 }
@@ -87,8 +91,13 @@ pub fn summarize_phases(lines: &[Line], hours: impl Iterator<Item = u64>, join_w
 fn format_row((name, mut phase): (&str, PhaseMeasurements)) -> Vec<Value> {
     phase.save_latencies_us.sort_unstable();
     let batch_count = phase.save_latencies_us.len();
-    let get_latency_ms =
-        |rank| phase.save_latencies_us.iter().nth_back(rank).map_or(0, |latency| latency.div_ceil(1000));
+    let get_latency_ms = |rank| {
+        phase
+            .save_latencies_us
+            .iter()
+            .nth_back(rank)
+            .map_or(0, |latency| latency.div_ceil(1000))
+    };
     let counts = [
         phase.count.max(1),
         batch_count as u64,
@@ -100,5 +109,7 @@ fn format_row((name, mut phase): (&str, PhaseMeasurements)) -> Vec<Value> {
         phase.shed_version_count,
         phase.floor_advance_count,
     ];
-    std::iter::once(name.into()).chain(counts.map(|count| Value::Count(count.into()))).collect()
+    std::iter::once(name.into())
+        .chain(counts.map(|count| Value::Count(count.into())))
+        .collect()
 }

@@ -29,24 +29,38 @@ impl Processes {
     pub async fn start(layout: Layout, plan: ClusterPlan, workload_path: PathBuf) -> Result<Self> {
         let mut nodes = Vec::new();
         let client = start_nodes(&layout, &plan, Lifetime::Attached, &mut nodes).await?;
-        Ok(Self { layout, plan, client, workload_path, nodes, taps: Vec::new() })
+        Ok(Self {
+            layout,
+            plan,
+            client,
+            workload_path,
+            nodes,
+            taps: Vec::new(),
+        })
     }
 
     /// Starts the nodes of the plan that are not running, and waits until they are ready.
     pub async fn start_missing_nodes(&mut self) -> Result<()> {
-        start_nodes(&self.layout, &self.plan, Lifetime::Attached, &mut self.nodes).await.map(drop)
+        start_nodes(&self.layout, &self.plan, Lifetime::Attached, &mut self.nodes)
+            .await
+            .map(drop)
     }
 
     pub fn signal_node(&self, number: u16, signal: Signal) -> Result<()> {
         let child = self.nodes.iter().find(|(other, _)| *other == number);
         let process = child.and_then(|(_, child)| Pid::from_raw(child.id()? as i32));
-        Ok(kill_process(process.with_context(|| format!("node {number} is not running"))?, signal)?)
+        Ok(kill_process(
+            process.with_context(|| format!("node {number} is not running"))?,
+            signal,
+        )?)
     }
 
     /// Sends `signal` to all of `numbers`, then waits until they have exited.
     pub async fn stop_nodes(&mut self, numbers: &[u16], signal: Signal) -> Result<()> {
         check_children(&self.layout, &mut self.nodes)?;
-        numbers.iter().try_for_each(|&number| self.signal_node(number, signal))?;
+        numbers
+            .iter()
+            .try_for_each(|&number| self.signal_node(number, signal))?;
         for (_, mut child) in self.nodes.extract_if(.., |(number, _)| numbers.contains(number)) {
             child.wait().await?;
         }
@@ -76,22 +90,43 @@ impl Processes {
             "--home-node",
             &format_node_name(self.get_home_node(tap_index)),
         ]);
-        command.arg("--cluster").arg(self.layout.get_client_path()).arg("--workload").arg(&self.workload_path);
-        command.arg("--history").arg(self.get_history_path(name)).spawn().context("cannot start a tap process")
+        command
+            .arg("--cluster")
+            .arg(self.layout.get_client_path())
+            .arg("--workload")
+            .arg(&self.workload_path);
+        command
+            .arg("--history")
+            .arg(self.get_history_path(name))
+            .spawn()
+            .context("cannot start a tap process")
     }
 
     /// Fails if a process has ended with an error.
     pub fn is_any_tap_running(&mut self) -> Result<bool> {
         check_children(&self.layout, &mut self.nodes)?;
-        let statuses = self.taps.iter_mut().map(Child::try_wait).collect::<Result<Vec<_>, _>>()?;
-        ensure!(statuses.iter().flatten().all(|status| status.success()), "a tap has failed");
+        let statuses = self
+            .taps
+            .iter_mut()
+            .map(Child::try_wait)
+            .collect::<Result<Vec<_>, _>>()?;
+        ensure!(
+            statuses.iter().flatten().all(|status| status.success()),
+            "a tap has failed"
+        );
         Ok(statuses.contains(&None))
     }
 
     pub async fn find_leader(&self) -> Result<u16> {
-        let (leader, state) = (self.client.fetch_voters().await?.leader, self.client.fetch_state().await?);
+        let (leader, state) = (
+            self.client.fetch_voters().await?.leader,
+            self.client.fetch_state().await?,
+        );
         let is_leader = |number: &u16| state.membership.find_node(&format_node_name(*number)) == Some(leader);
-        self.list_nodes().into_iter().find(is_leader).context("the leader is not a member")
+        self.list_nodes()
+            .into_iter()
+            .find(is_leader)
+            .context("the leader is not a member")
     }
 
     /// Waits until the cluster can lose another disk: all nodes are up, and votes and copies are complete.
@@ -99,26 +134,47 @@ impl Processes {
         let deadline = Instant::now() + HEALTH_TIMEOUT;
         while let Err(error) = self.check_health().await {
             check_children(&self.layout, &mut self.nodes)?;
-            ensure!(Instant::now() < deadline, "the cluster has not recovered after {HEALTH_TIMEOUT:?}: {error:#}");
+            ensure!(
+                Instant::now() < deadline,
+                "the cluster has not recovered after {HEALTH_TIMEOUT:?}: {error:#}"
+            );
             sleep(HEALTH_POLL_INTERVAL).await;
         }
         Ok(())
     }
 
     async fn check_health(&self) -> Result<()> {
-        let (voters, state) = (self.client.fetch_voters().await?.voters, self.client.fetch_state().await?);
+        let (voters, state) = (
+            self.client.fetch_voters().await?.voters,
+            self.client.fetch_state().await?,
+        );
         let membership = &state.membership;
-        ensure!(membership.members.keys().chain(&voters).all(|&node| membership.is_up(node)), "a node is down");
+        ensure!(
+            membership
+                .members
+                .keys()
+                .chain(&voters)
+                .all(|&node| membership.is_up(node)),
+            "a node is down"
+        );
         let replication = splitpath_storage::fetch_replication_status(&self.client).await?;
         ensure!(replication.is_fully_replicated(), "copies are missing: {replication:?}");
-        ensure!(splitpath_archive::is_archive_replicated(&self.client, &state).await, "copies of reports are missing");
+        ensure!(
+            splitpath_archive::is_archive_replicated(&self.client, &state).await,
+            "copies of reports are missing"
+        );
         Ok(())
     }
 
     /// Kills and reaps all processes.
     pub async fn kill_all(&mut self) -> Result<()> {
-        let children = self.taps.iter_mut().chain(self.nodes.iter_mut().map(|(_, child)| child));
-        Ok(futures::future::try_join_all(children.map(Child::kill)).await.map(drop)?)
+        let children = self
+            .taps
+            .iter_mut()
+            .chain(self.nodes.iter_mut().map(|(_, child)| child));
+        Ok(futures::future::try_join_all(children.map(Child::kill))
+            .await
+            .map(drop)?)
     }
 }
 

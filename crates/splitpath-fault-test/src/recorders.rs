@@ -36,14 +36,28 @@ pub async fn record_tap(
     let tap_index = tap_index.with_context(|| format!("tap {name:?} is not one of {:?}", trace.tap_names()))?;
     let rate = trace.estimate_record_rate(tap_index) * workload.get_speed();
     let records_per_second = NonZeroU64::new(rate.ceil() as u64);
-    let config = TapConfig { home_node, records_per_second, startup_timeout: None, ..TapConfig::new(&name) };
+    let config = TapConfig {
+        home_node,
+        records_per_second,
+        startup_timeout: None,
+        ..TapConfig::new(&name)
+    };
     let observer = Arc::new(move |event: TapEvent| {
         history.write_entry(HistoryEntry::Event(Event::from_tap_event(&name, event)));
         if let TapEvent::BatchSaved { latency, .. } = event {
-            history.write_entry(HistoryEntry::SaveLatency { microseconds: latency.as_micros() as u64 });
+            history.write_entry(HistoryEntry::SaveLatency {
+                microseconds: latency.as_micros() as u64,
+            });
         }
     });
-    run_tap(client.environment().clone(), client, config, workload.create_source(&trace, tap_index), observer).await?;
+    run_tap(
+        client.environment().clone(),
+        client,
+        config,
+        workload.create_source(&trace, tap_index),
+        observer,
+    )
+    .await?;
     Ok(())
 }
 
@@ -51,7 +65,12 @@ pub async fn record_tap(
 pub async fn record_reports(client: &ControlClient, workload: &FaultWorkload, path: &Path) -> Result<()> {
     let final_watermark_ms = workload.create_trace()?.get_final_watermark_ms();
     let (state, longest_result) = Default::default();
-    let reader = ReportReader { client, history: HistoryWriter::open(path)?, state, longest_result };
+    let reader = ReportReader {
+        client,
+        history: HistoryWriter::open(path)?,
+        state,
+        longest_result,
+    };
     tokio::select! {
         () = reader.read_continuously() => {}
         () = reader.wait_for_completion(final_watermark_ms) => {}
@@ -86,13 +105,23 @@ impl ReportReader<'_> {
     /// Records the result unless it equals the longest one so far, which cannot contradict a promise a second time.
     async fn read_reports(&self, client: &ControlClient) -> Result<()> {
         let requested_at_ms = get_time_ms();
-        let reports = fetch_reports(client, HourQuery { versions: VersionSelection::All, ..<_>::default() }).await?;
+        let reports = fetch_reports(
+            client,
+            HourQuery {
+                versions: VersionSelection::All,
+                ..<_>::default()
+            },
+        )
+        .await?;
         let mut longest_result = self.longest_result.borrow_mut();
         if reports != *longest_result {
             if reports.len() > longest_result.len() {
                 longest_result.clone_from(&reports);
             }
-            self.history.write_entry(HistoryEntry::Event(Event::ReportsRead { requested_at_ms, reports }));
+            self.history.write_entry(HistoryEntry::Event(Event::ReportsRead {
+                requested_at_ms,
+                reports,
+            }));
         }
         Ok(())
     }

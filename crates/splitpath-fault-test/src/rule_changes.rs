@@ -34,10 +34,16 @@ pub async fn restore_rules(layout: &Layout, client: &ControlClient) -> Result<()
     let deadline = Instant::now() + RETRY_TIMEOUT;
     let has_wrong_label = async || {
         let reports = fetch_reports(client, HourQuery::default()).await.unwrap_or_default();
-        reports.iter().flat_map(|report| &report.rows).any(|row| row.label == "wrong")
+        reports
+            .iter()
+            .flat_map(|report| &report.rows)
+            .any(|row| row.label == "wrong")
     };
     while !has_wrong_label().await {
-        ensure!(Instant::now() < deadline, "no report shows the reclassification after {RETRY_TIMEOUT:?}");
+        ensure!(
+            Instant::now() < deadline,
+            "no report shows the reclassification after {RETRY_TIMEOUT:?}"
+        );
         sleep(RETRY_INTERVAL).await;
     }
     change_rules(layout, "reclassify", RULES_FILE_NAME).await

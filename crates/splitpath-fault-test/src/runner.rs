@@ -47,7 +47,11 @@ pub struct RunOptions {
 pub async fn run_local_test(options: RunOptions) -> Result<()> {
     let temporary_directory = tempfile::Builder::new().prefix("splitpath-").tempdir()?;
     let layout = Layout::new(options.data_dir.as_deref().unwrap_or(temporary_directory.path()))?;
-    ensure!(!layout.get_client_path().exists(), "{} already holds a cluster", layout.directory.display());
+    ensure!(
+        !layout.get_client_path().exists(),
+        "{} already holds a cluster",
+        layout.directory.display()
+    );
     let workload = &options.workload;
     let (trace, workload_path) = (workload.create_trace()?, workload.write_files(&layout.directory)?);
     let plan = ClusterPlan {
@@ -55,7 +59,12 @@ pub async fn run_local_test(options: RunOptions) -> Result<()> {
         taps: trace.tap_names().to_vec(),
         rules_text: Some(trace.format_rules()),
         base_port: Some(find_base_port(2 * options.node_count)?),
-        settings: options.node_settings.as_deref().map(read_config).transpose()?.unwrap_or_default(),
+        settings: options
+            .node_settings
+            .as_deref()
+            .map(read_config)
+            .transpose()?
+            .unwrap_or_default(),
         ..ClusterPlan::default()
     };
     let mut processes = Processes::start(layout, plan, workload_path).await?;
@@ -81,16 +90,26 @@ async fn run_workload(processes: &mut Processes, options: &RunOptions, reader_pa
     }
     match timeout(COMPLETION_TIMEOUT, read_reports()).await {
         Ok(result) => result,
-        Err(_) => bail!("the reports still wait for {}", splitpath_engine::fetch_status(&client).await?.waiting_for),
+        Err(_) => bail!(
+            "the reports still wait for {}",
+            splitpath_engine::fetch_status(&client).await?.waiting_for
+        ),
     }
 }
 
 /// Runs the taps to their end, under faults.
 async fn inject_faults(processes: &mut Processes, options: &RunOptions, history: &HistoryWriter) -> Result<()> {
     let mut random = fastrand::Rng::with_seed(options.workload.trace.seed);
-    let mut faults = if options.faults.is_empty() { Fault::value_variants() } else { &options.faults }.to_vec();
+    let mut faults = if options.faults.is_empty() {
+        Fault::value_variants()
+    } else {
+        &options.faults
+    }
+    .to_vec();
     history.write_entry(HistoryEntry::Phase("start".into()));
-    processes.taps = (0..processes.plan.taps.len()).map(|index| processes.spawn_tap(index)).collect::<Result<_>>()?;
+    processes.taps = (0..processes.plan.taps.len())
+        .map(|index| processes.spawn_tap(index))
+        .collect::<Result<_>>()?;
     sleep(FAULT_GAP).await;
     let mut fault_count = 0;
     while processes.is_any_tap_running()? || fault_count < faults.len() {
@@ -98,8 +117,9 @@ async fn inject_faults(processes: &mut Processes, options: &RunOptions, history:
             random.shuffle(&mut faults);
         }
         let fault = faults[fault_count % faults.len()];
-        history
-            .write_entry(HistoryEntry::Phase(fault.to_possible_value().expect("no fault is hidden").get_name().into()));
+        history.write_entry(HistoryEntry::Phase(
+            fault.to_possible_value().expect("no fault is hidden").get_name().into(),
+        ));
         inject_fault(processes, &options.workload, fault, &mut random).await?;
         processes.wait_until_healthy().await?;
         sleep(FAULT_GAP).await;

@@ -61,11 +61,19 @@ impl FaultWorkload {
     pub fn compute_truth(&self) -> Result<GroundTruth> {
         let (trace, thread_count) = (&self.create_trace()?, thread::available_parallelism()?.get());
         let compute_share = |first_index| -> GroundTruth {
-            (first_index..self.trace.tap_count).step_by(thread_count).map(|index| trace.compute_tap_truth(index)).sum()
+            (first_index..self.trace.tap_count)
+                .step_by(thread_count)
+                .map(|index| trace.compute_tap_truth(index))
+                .sum()
         };
         Ok(thread::scope(|scope| {
-            let threads: Vec<_> = (0..thread_count).map(|index| scope.spawn(move || compute_share(index))).collect();
-            threads.into_iter().map(|thread| thread.join().expect("the generator has panicked")).sum()
+            let threads: Vec<_> = (0..thread_count)
+                .map(|index| scope.spawn(move || compute_share(index)))
+                .collect();
+            threads
+                .into_iter()
+                .map(|thread| thread.join().expect("the generator has panicked"))
+                .sum()
         }))
     }
 
@@ -81,7 +89,10 @@ impl FaultWorkload {
     pub fn create_source(&self, trace: &Arc<Trace>, tap_index: usize) -> Box<dyn Source> {
         match self.late_divisor.filter(|_| tap_index == 0) {
             Some(divisor) => {
-                let lateness = Lateness { divisor: divisor.get(), delay_ms: self.late_delay_ms };
+                let lateness = Lateness {
+                    divisor: divisor.get(),
+                    delay_ms: self.late_delay_ms,
+                };
                 Box::new(LateSource::new(trace, tap_index, lateness))
             }
             None => Box::new(GeneratorSource::new(trace.clone(), tap_index)),

@@ -16,32 +16,62 @@ struct Arguments {
 }
 
 fn read_cpu_time() -> Duration {
-    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("a CPU time is not negative")
+    clock_gettime(ClockId::ThreadCPUTime)
+        .try_into()
+        .expect("a CPU time is not negative")
 }
 
 fn main() -> anyhow::Result<()> {
     let trace = Trace::new(Arguments::parse().settings)?;
-    let TraceSettings { start_ms, duration_ms, export_timeout_ms, .. } = *trace.settings();
+    let TraceSettings {
+        start_ms,
+        duration_ms,
+        export_timeout_ms,
+        ..
+    } = *trace.settings();
     // The generator ends all connections shortly before the trace ends.
     let sample_end_ms = duration_ms.saturating_sub(30_000).max(SAMPLE_MS);
     let sample_ms = start_ms + sample_end_ms - SAMPLE_MS..start_ms + sample_end_ms;
     for order in ["start", "export"] {
-        let get_time_ms = |record: &Record| if order == "start" { record.start_ms } else { record.end_ms };
-        let (mut records, first_ms) = (Vec::new(), sample_end_ms.saturating_sub(export_timeout_ms + 2 * SAMPLE_MS));
+        let get_time_ms = |record: &Record| {
+            if order == "start" {
+                record.start_ms
+            } else {
+                record.end_ms
+            }
+        };
+        let (mut records, first_ms) = (
+            Vec::new(),
+            sample_end_ms.saturating_sub(export_timeout_ms + 2 * SAMPLE_MS),
+        );
         let mut text = Vec::new();
         trace.generate_records(0, first_ms..sample_end_ms, |record| {
             if sample_ms.contains(&get_time_ms(record)) {
                 let evidence = [record.app_protocol, record.server_name, record.content_type].map(<[u8]>::to_vec);
-                records.push((Record { app_protocol: &[], server_name: &[], content_type: &[], ..*record }, evidence));
+                records.push((
+                    Record {
+                        app_protocol: &[],
+                        server_name: &[],
+                        content_type: &[],
+                        ..*record
+                    },
+                    evidence,
+                ));
             }
         });
         records.sort_by_key(|(record, _)| get_time_ms(record));
         records.iter().for_each(|(_, evidence)| text.extend(evidence.concat()));
         let mut unread_text = &text[..];
         let records = Vec::from_iter(records.iter().map(|(record, evidence)| {
-            let [app_protocol, server_name, content_type] =
-                evidence.each_ref().map(|value| unread_text.split_off(..value.len()).expect("it was appended"));
-            Record { app_protocol, server_name, content_type, ..*record }
+            let [app_protocol, server_name, content_type] = evidence
+                .each_ref()
+                .map(|value| unread_text.split_off(..value.len()).expect("it was appended"));
+            Record {
+                app_protocol,
+                server_name,
+                content_type,
+                ..*record
+            }
         }));
         let flow_count = trace.settings().flows_per_second * trace.get_link_share(0) * SAMPLE_MS as f64 / 1000.0;
         for interval_ms in [10, 50, 100, 250, 1000] {

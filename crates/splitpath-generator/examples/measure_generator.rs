@@ -21,7 +21,10 @@ fn main() -> anyhow::Result<()> {
     for read_size in [1024, 32_768] {
         let mut source = GeneratorSource::new(trace.clone(), 0);
         let start = Instant::now();
-        while !source.read_until(u64::MAX, read_size, |record| _ = black_box(record)).is_finished {}
+        while !source
+            .read_until(u64::MAX, read_size, |record| _ = black_box(record))
+            .is_finished
+        {}
         let flow_count = source.get_truth_handle().compute_truth().compute_total().flows;
         println!(
             "generate, {read_size} records per read: {} ns/flow",
@@ -48,7 +51,11 @@ fn measure_classifier(trace: &Trace) -> anyhow::Result<()> {
     });
     let start = Instant::now();
     let mut classifier = Classifier::new(Arc::new(RuleSet::parse(&trace.format_rules())?));
-    println!("compile {} rules: {:?}", classifier.rule_set().rule_count(), start.elapsed());
+    println!(
+        "compile {} rules: {:?}",
+        classifier.rule_set().rule_count(),
+        start.elapsed()
+    );
     let start = Instant::now();
     for &(protocol, server, ref server_name, ref app_protocol) in &flows {
         black_box(classifier.classify(&Features {
@@ -62,6 +69,9 @@ fn measure_classifier(trace: &Trace) -> anyhow::Result<()> {
             total_volume: 10_000,
         }));
     }
-    println!("classify: {} ns/named flow", start.elapsed().as_nanos() / flows.len() as u128);
+    println!(
+        "classify: {} ns/named flow",
+        start.elapsed().as_nanos() / flows.len() as u128
+    );
     Ok(())
 }

@@ -12,7 +12,16 @@ pub(crate) const OVERLOAD_LABEL: LabelIndex = 1;
 
 /// A service's servers fill one IPv4 /28.
 pub(crate) const SERVERS_PER_SERVICE: u32 = 16;
-const HOST_NAMES: [&str; 8] = ["www", "api", "cdn", "static", "edge-1.eu", "edge-2.us", "edge-3.asia", "telemetry"];
+const HOST_NAMES: [&str; 8] = [
+    "www",
+    "api",
+    "cdn",
+    "static",
+    "edge-1.eu",
+    "edge-2.us",
+    "edge-3.asia",
+    "telemetry",
+];
 /// The first half of 198.18.0.0/15 has this many networks, for prefix rules. Other services share the second half.
 const NETWORK_COUNT: u32 = 4096;
 
@@ -34,7 +43,12 @@ impl SyntheticService {
     }
 
     fn format_rule(&self) -> Option<String> {
-        let Self { profile, application, first_server, .. } = self;
+        let Self {
+            profile,
+            application,
+            first_server,
+            ..
+        } = self;
         let identity = match profile.identity {
             ServiceIdentity::Name if self.has_regex_rule => {
                 format!("server_name_regex = ['^([a-z0-9-]+\\.)+{application}\\.(example|test)$']\n")
@@ -106,18 +120,32 @@ impl ServiceCatalog {
         let mut prefix_count = 0;
         let mut random = Random::new(settings.seed, 1);
         for profile in &PROFILES {
-            let label = labels.iter().position(|&label| label == profile.label).unwrap_or_else(|| {
-                labels.push(profile.label);
-                labels.len() - 1
-            }) as LabelIndex;
-            let count = if has_many_services(profile) { settings.service_count.div_ceil(family_count) } else { 1 };
-            let range = ServiceRange { first_index: services.len() as u32, count };
+            let label = labels
+                .iter()
+                .position(|&label| label == profile.label)
+                .unwrap_or_else(|| {
+                    labels.push(profile.label);
+                    labels.len() - 1
+                }) as LabelIndex;
+            let count = if has_many_services(profile) {
+                settings.service_count.div_ceil(family_count)
+            } else {
+                1
+            };
+            let range = ServiceRange {
+                first_index: services.len() as u32,
+                count,
+            };
             for (ranges, weight) in weighted_profiles.iter_mut().zip(profile.weights) {
                 ranges.extend(std::iter::repeat_n(range, weight.into()));
             }
             for number in 1..=count {
                 let stem = profile.stem;
-                let application = if has_many_services(profile) { format!("{stem}{number}") } else { stem.to_owned() };
+                let application = if has_many_services(profile) {
+                    format!("{stem}{number}")
+                } else {
+                    stem.to_owned()
+                };
                 let network = if profile.identity == ServiceIdentity::Prefix {
                     prefix_count += 1;
                     prefix_count
@@ -130,10 +158,21 @@ impl ServiceCatalog {
                 });
                 let has_regex_rule = random.draw_bool(settings.regex_share);
                 let first_server = network * SERVERS_PER_SERVICE;
-                services.push(SyntheticService { profile, label, first_server, application, has_regex_rule, names });
+                services.push(SyntheticService {
+                    profile,
+                    label,
+                    first_server,
+                    application,
+                    has_regex_rule,
+                    names,
+                });
             }
         }
-        Self { labels, services, weighted_profiles }
+        Self {
+            labels,
+            services,
+            weighted_profiles,
+        }
     }
 
     #[inline]
@@ -144,6 +183,10 @@ impl ServiceCatalog {
     }
 
     pub fn format_rules(&self) -> String {
-        self.services.iter().filter_map(SyntheticService::format_rule).collect::<Vec<_>>().join("\n")
+        self.services
+            .iter()
+            .filter_map(SyntheticService::format_rule)
+            .collect::<Vec<_>>()
+            .join("\n")
     }
 }

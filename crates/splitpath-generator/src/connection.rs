@@ -88,7 +88,12 @@ impl<'a> SyntheticConnection<'a> {
         let data_bytes = (population.mean_bytes * weight) as i64 as u64;
         if population.mix == Mix::HotKey {
             let tunnel = Self::create_tunnel(trace, random.draw_zipf(settings.hot_key_count), duration_ms, data_bytes);
-            return Some(Self { start_ms: arrival.start_ms, links: arrival.links, is_new_flow: false, ..tunnel });
+            return Some(Self {
+                start_ms: arrival.start_ms,
+                links: arrival.links,
+                is_new_flow: false,
+                ..tunnel
+            });
         }
 
         let service = trace.catalog.draw_service(population.mix, &mut random);
@@ -98,8 +103,11 @@ impl<'a> SyntheticConnection<'a> {
             _ => service.first_server + random.draw_zipf(SERVERS_PER_SERVICE),
         };
         let is_ipv6 = arrival.key_random.draw_bool(settings.ipv6_share);
-        let server_address =
-            select_address(is_ipv6, catalog::get_server_ipv6(server).to_bits(), catalog::get_server_ipv4(server));
+        let server_address = select_address(
+            is_ipv6,
+            catalog::get_server_ipv6(server).to_bits(),
+            catalog::get_server_ipv4(server),
+        );
         let mut server_name = service.draw_name(&mut random);
         if random.draw_bool(settings.unique_name_share) && !server_name.is_empty() {
             server_name = prepend_unique_label(server_name, random.draw_bits(), name_buffer);
@@ -110,12 +118,19 @@ impl<'a> SyntheticConnection<'a> {
         let is_one_way = population.routing == Routing::OneWay;
         let has_half = [!is_one_way || is_upload, !is_one_way || !is_upload];
         let is_bypassed = draw_bypassed_halves(trace, &arrival, &mut random);
-        let label = match [has_half[CLIENT] & is_bypassed[CLIENT], has_half[SERVER] & is_bypassed[SERVER]] {
+        let label = match [
+            has_half[CLIENT] & is_bypassed[CLIENT],
+            has_half[SERVER] & is_bypassed[SERVER],
+        ] {
             [false, false] if is_one_way => ONE_SIDED_LABEL,
             [false, false] => service.label,
             _ => OVERLOAD_LABEL,
         };
-        let min_ratio = if is_unanswered || population.mix == Mix::Request { 1 } else { MIN_DATA_RATIO };
+        let min_ratio = if is_unanswered || population.mix == Mix::Request {
+            1
+        } else {
+            MIN_DATA_RATIO
+        };
         let (byte_counts, packet_counts) = compute_counters(data_bytes, duration_ms, min_ratio, is_upload);
         Some(Self {
             label,
@@ -128,7 +143,10 @@ impl<'a> SyntheticConnection<'a> {
             profile,
             endpoints: [
                 create_client(settings.seed, population, arrival.index, is_ipv6),
-                Endpoint { address: server_address, port: profile.wire.server_port },
+                Endpoint {
+                    address: server_address,
+                    port: profile.wire.server_port,
+                },
             ],
             server_name,
             byte_counts,
@@ -147,7 +165,10 @@ impl<'a> SyntheticConnection<'a> {
     #[inline(always)]
     pub fn create_tunnel(trace: &'a Trace, key_index: u32, duration_ms: u64, data_bytes: u64) -> Self {
         let service = trace.catalog.draw_service(Mix::HotKey, &mut Random::new(0, 0));
-        let addresses = [Ipv4Addr::new(192, 0, 2, key_index as u8 + 1), catalog::get_server_ipv4(service.first_server)];
+        let addresses = [
+            Ipv4Addr::new(192, 0, 2, key_index as u8 + 1),
+            catalog::get_server_ipv4(service.first_server),
+        ];
         let (byte_counts, packet_counts) = compute_counters(data_bytes, duration_ms, 1, false);
         Self {
             label: service.label,
@@ -158,7 +179,10 @@ impl<'a> SyntheticConnection<'a> {
             has_half: [true; 2],
             is_new_flow: true,
             profile: service.profile,
-            endpoints: addresses.map(|address| Endpoint { address: IpAddr::V4(address).into(), port: 0 }),
+            endpoints: addresses.map(|address| Endpoint {
+                address: IpAddr::V4(address).into(),
+                port: 0,
+            }),
             server_name: b"",
             byte_counts,
             packet_counts,
@@ -185,7 +209,11 @@ impl<'a> SyntheticConnection<'a> {
         let prorate = |total: u64| {
             let count_before =
                 |time_ms: u64| u128::from(total) * u128::from(time_ms) / u128::from(self.duration_ms + 1);
-            if is_first && is_last { total } else { (count_before(next_elapsed_ms) - count_before(elapsed_ms)) as u64 }
+            if is_first && is_last {
+                total
+            } else {
+                (count_before(next_elapsed_ms) - count_before(elapsed_ms)) as u64
+            }
         };
         let wire = &self.profile.wire;
         let is_tcp = wire.protocol == protocol::TCP;
@@ -220,11 +248,19 @@ fn compute_counters(data_bytes: u64, duration_ms: u64, min_ratio: u64, is_upload
     let acknowledgement_bytes = data_bytes / 32;
     let max_record_count = duration_ms / 1000 + 1;
     let data_bytes = data_bytes + (min_ratio - 1) * MIN_PACKET_BYTES * max_record_count;
-    let order_halves =
-        |data: u64, acknowledgements: u64| if is_upload { [data, acknowledgements] } else { [acknowledgements, data] };
+    let order_halves = |data: u64, acknowledgements: u64| {
+        if is_upload {
+            [data, acknowledgements]
+        } else {
+            [acknowledgements, data]
+        }
+    };
     (
         order_halves(data_bytes, acknowledgement_bytes),
-        order_halves(data_bytes / DATA_PACKET_BYTES, acknowledgement_bytes / ACKNOWLEDGEMENT_BYTES),
+        order_halves(
+            data_bytes / DATA_PACKET_BYTES,
+            acknowledgement_bytes / ACKNOWLEDGEMENT_BYTES,
+        ),
     )
 }
 
@@ -232,7 +268,10 @@ fn compute_counters(data_bytes: u64, duration_ms: u64, min_ratio: u64, is_upload
 fn draw_bypassed_halves(trace: &Trace, arrival: &Arrival, random: &mut Random) -> [bool; 2] {
     let settings = &trace.settings;
     let is_bypassed_at_site = random.draw_bool(settings.site_bypass_share)
-        && settings.site_bypass_period_ms.as_ref().is_none_or(|period_ms| period_ms.contains(&arrival.start_ms));
+        && settings
+            .site_bypass_period_ms
+            .as_ref()
+            .is_none_or(|period_ms| period_ms.contains(&arrival.start_ms));
     let mut draw_half = |link| {
         random.draw_bool(settings.bypass_share)
             || is_bypassed_at_site && trace.topology.find_tap(link, arrival.start_ms) < settings.site_tap_count
@@ -259,7 +298,10 @@ fn create_client(seed: u64, population: &Population, index: u64, is_ipv6: bool) 
     let ipv6_bits =
         u128::from(0x3fff << 48 | subscriber << 8) << 64 | u128::from(Random::new(0, subscriber).draw_bits());
     let ipv4 = Ipv4Addr::from_bits(Ipv4Addr::new(100, 64, 0, 0).to_bits() + subscriber as u32);
-    Endpoint { address: select_address(is_ipv6, ipv6_bits, ipv4), port: key as u16 | 1 << PORT_BITS }
+    Endpoint {
+        address: select_address(is_ipv6, ipv6_bits, ipv4),
+        port: key as u16 | 1 << PORT_BITS,
+    }
 }
 
 fn prepend_unique_label<'a>(name: &[u8], bits: u64, buffer: &'a mut NameBuffer) -> &'a [u8] {

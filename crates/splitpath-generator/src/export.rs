@@ -30,8 +30,14 @@ impl RecordQueue {
     fn push_record(&mut self, record: &Record) {
         let evidence = [record.app_protocol, record.server_name, record.content_type];
         evidence.iter().for_each(|value| self.text.extend_from_slice(value));
-        let without_evidence = Record { app_protocol: b"", server_name: b"", content_type: b"", ..*record };
-        self.records.push((without_evidence, evidence.map(|value| value.len() as u8)));
+        let without_evidence = Record {
+            app_protocol: b"",
+            server_name: b"",
+            content_type: b"",
+            ..*record
+        };
+        self.records
+            .push((without_evidence, evidence.map(|value| value.len() as u8)));
         self.encoded_bytes += compute_encoded_bytes(record);
     }
 
@@ -40,7 +46,12 @@ impl RecordQueue {
         Vec::from_iter(self.records.iter().map(|(record, lengths)| {
             let [app_protocol, server_name, content_type] =
                 lengths.map(|length| text.split_off(..usize::from(length)).expect("it was appended"));
-            Record { app_protocol, server_name, content_type, ..*record }
+            Record {
+                app_protocol,
+                server_name,
+                content_type,
+                ..*record
+            }
         }))
     }
 }
@@ -72,7 +83,10 @@ impl TraceExporter {
         Self {
             source: GeneratorSource::new(trace, tap_index),
             encoder: TestExporter::new(version, start_ms),
-            lateness: lateness.map(|lateness| Lateness { delay_ms: max_delay_ms + lateness.delay_ms, ..lateness }),
+            lateness: lateness.map(|lateness| Lateness {
+                delay_ms: max_delay_ms + lateness.delay_ms,
+                ..lateness
+            }),
             start_ms,
             elapsed_ms: 0,
             is_source_finished: false,
@@ -116,22 +130,27 @@ impl TraceExporter {
         }
         self.elapsed_ms += EXPORT_TICK_MS;
         if self.elapsed_ms.is_multiple_of(FLUSH_PERIOD_MS) {
-            self.open_messages.iter_mut().filter(|message| message.encoded_bytes > 0).for_each(finish_message);
+            self.open_messages
+                .iter_mut()
+                .filter(|message| message.encoded_bytes > 0)
+                .for_each(finish_message);
         }
         Some(messages)
     }
 
     fn schedule_records(&mut self) {
         let now_ms = self.start_ms + self.elapsed_ms;
-        let progress = self.source.read_until(now_ms + GENERATION_PERIOD_MS, usize::MAX, |record| {
-            let lateness = self.lateness.filter(|lateness| lateness.selects_record(record));
-            let due_ms = lateness.map_or(record.end_ms, |lateness| record.start_ms + lateness.delay_ms);
-            let tick_index = ((due_ms - now_ms) / EXPORT_TICK_MS) as usize;
-            if tick_index >= self.due_records.len() {
-                self.due_records.resize_with(tick_index + 1, RecordQueue::default);
-            }
-            self.due_records[tick_index].push_record(record);
-        });
+        let progress = self
+            .source
+            .read_until(now_ms + GENERATION_PERIOD_MS, usize::MAX, |record| {
+                let lateness = self.lateness.filter(|lateness| lateness.selects_record(record));
+                let due_ms = lateness.map_or(record.end_ms, |lateness| record.start_ms + lateness.delay_ms);
+                let tick_index = ((due_ms - now_ms) / EXPORT_TICK_MS) as usize;
+                if tick_index >= self.due_records.len() {
+                    self.due_records.resize_with(tick_index + 1, RecordQueue::default);
+                }
+                self.due_records[tick_index].push_record(record);
+            });
         self.is_source_finished = progress.is_finished;
     }
 }

@@ -29,7 +29,11 @@ pub struct LateSource {
 impl LateSource {
     pub fn new(trace: &Arc<Trace>, tap_index: usize, lateness: Lateness) -> Self {
         let [on_time, delayed] = [(); 2].map(|()| GeneratorSource::new(trace.clone(), tap_index));
-        Self { on_time, delayed, lateness }
+        Self {
+            on_time,
+            delayed,
+            lateness,
+        }
     }
 
     pub fn get_truth_handle(&self) -> TruthHandle {
@@ -51,9 +55,17 @@ impl Source for LateSource {
                 builder.push(record);
             }
         };
-        let on_time = self.on_time.read_until(u64::MAX, max_record_count, |record| push_record(record, false));
-        let limit_ms = if on_time.is_finished { u64::MAX } else { on_time.watermark_ms - delay_ms };
-        let delayed = self.delayed.read_until(limit_ms, max_record_count, |record| push_record(record, true));
+        let on_time = self
+            .on_time
+            .read_until(u64::MAX, max_record_count, |record| push_record(record, false));
+        let limit_ms = if on_time.is_finished {
+            u64::MAX
+        } else {
+            on_time.watermark_ms - delay_ms
+        };
+        let delayed = self
+            .delayed
+            .read_until(limit_ms, max_record_count, |record| push_record(record, true));
         Ok(SourceProgress {
             // Skipped records count too, so that the tap's rate also spreads the last late records over time.
             record_count: on_time.record_count.max(delayed.record_count),

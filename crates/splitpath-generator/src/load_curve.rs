@@ -5,8 +5,9 @@ use splitpath_record::time::{HOUR_MS, INTERVAL_MS};
 use std::ops::Range;
 
 /// The load at each full UTC hour, in percent of the peak. The mean is 58.
-const HOURLY_LOAD_PERCENT: [u8; 24] =
-    [55, 40, 29, 23, 20, 21, 27, 37, 46, 52, 56, 59, 62, 62, 63, 65, 69, 74, 80, 87, 95, 100, 93, 75];
+const HOURLY_LOAD_PERCENT: [u8; 24] = [
+    55, 40, 29, 23, 20, 21, 27, 37, 46, 52, 56, 59, 62, 62, 63, 65, 69, 74, 80, 87, 95, 100, 93, 75,
+];
 
 /// A span of constant load. Times count from the start of the trace.
 pub(crate) struct LoadStep {
@@ -43,20 +44,31 @@ impl LoadCurve {
         let mut total = 0.0;
         let create_step = |start_ms: u64| {
             let end_ms = span_ms.min(start_ms + INTERVAL_MS);
-            let load =
-                if settings.has_daily_curve { interpolate_daily_load(settings.start_ms + start_ms) } else { 1.0 };
+            let load = if settings.has_daily_curve {
+                interpolate_daily_load(settings.start_ms + start_ms)
+            } else {
+                1.0
+            };
             let previous_total = total;
             total += (end_ms - start_ms) as f64 * load;
-            LoadStep { period_ms: start_ms..end_ms, cumulative_load: previous_total..total, load }
+            LoadStep {
+                period_ms: start_ms..end_ms,
+                cumulative_load: previous_total..total,
+                load,
+            }
         };
-        Self { steps: (0..span_ms).step_by(INTERVAL_MS as usize).map(create_step).collect() }
+        Self {
+            steps: (0..span_ms).step_by(INTERVAL_MS as usize).map(create_step).collect(),
+        }
     }
 
     /// Returns the steps that overlap `period_ms`.
     #[inline]
     pub fn find_steps(&self, period_ms: &Range<u64>) -> &[LoadStep] {
         let end_index = self.steps.len().min(period_ms.end.div_ceil(INTERVAL_MS) as usize);
-        self.steps.get((period_ms.start / INTERVAL_MS) as usize..end_index).unwrap_or_default()
+        self.steps
+            .get((period_ms.start / INTERVAL_MS) as usize..end_index)
+            .unwrap_or_default()
     }
 }
 

@@ -28,7 +28,13 @@ const fn define_class(
     mean_bytes: f64,
     mix: Mix,
 ) -> DurationClass {
-    DurationClass { duration_ms, two_way_percent: percents[0], one_way_percent: percents[1], mean_bytes, mix }
+    DurationClass {
+        duration_ms,
+        two_way_percent: percents[0],
+        one_way_percent: percents[1],
+        mean_bytes,
+        mix,
+    }
 }
 
 /// Shaped after the AGH 2015 campus trace and scaled to a mean of about 267 kB per connection.
@@ -74,20 +80,41 @@ pub(crate) struct Population {
 impl Population {
     /// Returns the population's records per connection of the whole trace, in the steady state.
     pub fn estimate_record_share(&self, settings: &TraceSettings) -> f64 {
-        let mean_duration_ms = self.duration_ms.start().midpoint(*self.duration_ms.end()).min(settings.duration_ms / 2);
+        let mean_duration_ms = self
+            .duration_ms
+            .start()
+            .midpoint(*self.duration_ms.end())
+            .min(settings.duration_ms / 2);
         let half_count = if self.routing == Routing::OneWay { 1.0 } else { 2.0 };
         self.share * half_count * (mean_duration_ms / settings.export_timeout_ms + 1) as f64
     }
 }
 
 pub(crate) fn create_populations(settings: &TraceSettings) -> Vec<Population> {
-    let split_share = if settings.tap_count > 1 { settings.split_share } else { 0.0 };
+    let split_share = if settings.tap_count > 1 {
+        settings.split_share
+    } else {
+        0.0
+    };
     let two_way_routings = [(Routing::SameLink, 1.0 - split_share), (Routing::Split, split_share)];
-    let mut builder =
-        PopulationBuilder { settings, populations: Vec::new(), random: Random::new(settings.seed, 0), key_count: 0 };
+    let mut builder = PopulationBuilder {
+        settings,
+        populations: Vec::new(),
+        random: Random::new(settings.seed, 0),
+        key_count: 0,
+    };
     for class in &DURATION_CLASSES {
-        let mix = if class.mix == Mix::Long { Mix::Long } else { Mix::Unanswered };
-        builder.add_population(Routing::OneWay, class, mix, settings.one_way_share * class.one_way_percent / 100.0);
+        let mix = if class.mix == Mix::Long {
+            Mix::Long
+        } else {
+            Mix::Unanswered
+        };
+        builder.add_population(
+            Routing::OneWay,
+            class,
+            mix,
+            settings.one_way_share * class.one_way_percent / 100.0,
+        );
     }
     for (routing, routing_share) in two_way_routings {
         let share = (1.0 - settings.one_way_share) * routing_share;
@@ -95,10 +122,18 @@ pub(crate) fn create_populations(settings: &TraceSettings) -> Vec<Population> {
             let class_share = (1.0 - settings.port_reuse_share) * class.two_way_percent / 100.0;
             builder.add_population(routing, class, class.mix, share * class_share);
         }
-        builder.add_population(routing, SUBSECOND_CLASS, Mix::ReusedKey, share * settings.port_reuse_share);
+        builder.add_population(
+            routing,
+            SUBSECOND_CLASS,
+            Mix::ReusedKey,
+            share * settings.port_reuse_share,
+        );
     }
-    let record_share: f64 =
-        builder.populations.iter().map(|population| population.estimate_record_share(settings)).sum();
+    let record_share: f64 = builder
+        .populations
+        .iter()
+        .map(|population| population.estimate_record_share(settings))
+        .sum();
     let burst_share = record_share * settings.hot_key_share / (1.0 - settings.hot_key_share) / 2.0;
     for (routing, routing_share) in two_way_routings {
         builder.add_population(routing, SUBSECOND_CLASS, Mix::HotKey, burst_share * routing_share);
@@ -120,9 +155,17 @@ impl PopulationBuilder<'_> {
         }
         // At the highest rate, a key number recurs after 6,800 s: longer than a connection and the idle timeout.
         let first_key = self.key_count;
-        self.key_count += 1 + if mix == Mix::HotKey { 0 } else { (share * 0.99 * (1u64 << KEY_BITS) as f64) as u64 };
+        self.key_count += 1 + if mix == Mix::HotKey {
+            0
+        } else {
+            (share * 0.99 * (1u64 << KEY_BITS) as f64) as u64
+        };
         let key_seed = self.random.draw_bits();
-        let use_count = if mix == Mix::ReusedKey { CONNECTIONS_PER_REUSED_KEY } else { 1 };
+        let use_count = if mix == Mix::ReusedKey {
+            CONNECTIONS_PER_REUSED_KEY
+        } else {
+            1
+        };
         let reuse_period_ms = class.duration_ms.end() + MAX_REPLY_DELAY_MS + self.settings.clock_skew_ms + REUSE_GAP_MS;
         self.populations.extend((0..use_count).map(|use_index| Population {
             routing,

@@ -38,16 +38,27 @@ pub(crate) struct WireFormat {
 }
 
 const fn define_wire(protocol: u8, server_port: u16, app_protocol: &'static str) -> WireFormat {
-    WireFormat { protocol, server_port, app_protocols: [app_protocol; 2], content_type: "" }
+    WireFormat {
+        protocol,
+        server_port,
+        app_protocols: [app_protocol; 2],
+        content_type: "",
+    }
 }
 
 const fn define_http(content_type: &'static str) -> WireFormat {
-    WireFormat { content_type, ..define_wire(TCP, 80, "http") }
+    WireFormat {
+        content_type,
+        ..define_wire(TCP, 80, "http")
+    }
 }
 
 const TLS: WireFormat = define_wire(TCP, 443, "tls");
 const QUIC: WireFormat = define_wire(UDP, 443, "quic");
-const CALL: WireFormat = WireFormat { app_protocols: ["stun", "rtp"], ..define_wire(UDP, 3478, "") };
+const CALL: WireFormat = WireFormat {
+    app_protocols: ["stun", "rtp"],
+    ..define_wire(UDP, 3478, "")
+};
 
 #[derive(Clone, Copy)]
 pub(crate) struct Profile {
@@ -93,15 +104,25 @@ impl Profile {
     }
 
     const fn with_two_sided_conditions(self, conditions: &'static str) -> Self {
-        Self { conditions, needs_both_halves: true, ..self }
+        Self {
+            conditions,
+            needs_both_halves: true,
+            ..self
+        }
     }
 
     const fn with_upload(self) -> Self {
-        Self { is_upload: true, ..self }
+        Self {
+            is_upload: true,
+            ..self
+        }
     }
 
     const fn with_certificate_name(self) -> Self {
-        Self { has_certificate_name: true, ..self }
+        Self {
+            has_certificate_name: true,
+            ..self
+        }
     }
 }
 

@@ -112,14 +112,25 @@ impl TraceSettings {
         check_range("--hot-key-share", self.hot_key_share, 0.0..=0.9)?;
         check_range("--site-taps", self.site_tap_count, 1..=self.tap_count)?;
         check_range("--export-timeout (ms)", self.export_timeout_ms, 1000..=HOUR_MS)?;
-        check_range("--clock-skew (ms)", self.clock_skew_ms, 0..=MAX_CLOCK_SKEW_MS.min(self.export_timeout_ms - 1))?;
+        check_range(
+            "--clock-skew (ms)",
+            self.clock_skew_ms,
+            0..=MAX_CLOCK_SKEW_MS.min(self.export_timeout_ms - 1),
+        )?;
         check_range(
             "--duration (ms)",
             self.duration_ms,
             self.clock_skew_ms + MAX_REPLY_DELAY_MS + 1..=MAX_DURATION_MS,
         )?;
-        check_range("--start (Unix ms)", self.start_ms, MIN_TIME_MS..=MAX_TIME_MS - 2 * HOUR_MS - self.duration_ms)?;
-        ensure!(self.link_failure_period_ms.is_none() || self.tap_count > 1, "--link-failure needs --taps 2 or more");
+        check_range(
+            "--start (Unix ms)",
+            self.start_ms,
+            MIN_TIME_MS..=MAX_TIME_MS - 2 * HOUR_MS - self.duration_ms,
+        )?;
+        ensure!(
+            self.link_failure_period_ms.is_none() || self.tap_count > 1,
+            "--link-failure needs --taps 2 or more"
+        );
         [
             ("--split-share", self.split_share),
             ("--one-way-share", self.one_way_share),
@@ -142,12 +153,19 @@ impl TraceSettings {
 }
 
 fn check_range<T: PartialOrd + Debug>(option: &str, value: T, range: RangeInclusive<T>) -> Result<()> {
-    ensure!(range.contains(&value), "{option} must be from {:?} to {:?}, got {value:?}", range.start(), range.end());
+    ensure!(
+        range.contains(&value),
+        "{option} must be from {:?} to {:?}, got {value:?}",
+        range.start(),
+        range.end()
+    );
     Ok(())
 }
 
 fn parse_period_ms(text: &str) -> Result<std::ops::Range<u64>> {
-    let (start, end) = text.split_once("..").context("expected two durations, such as 5m..8m")?;
+    let (start, end) = text
+        .split_once("..")
+        .context("expected two durations, such as 5m..8m")?;
     let period_ms = parse_duration_ms(start)?..parse_duration_ms(end)?;
     ensure!(!period_ms.is_empty(), "the period must end after it starts");
     Ok(period_ms)

@@ -39,19 +39,27 @@ impl TruthHandle {
     pub fn compute_truth(&self) -> GroundTruth {
         let partial = &mut *self.partial_truth.lock();
         let counted_ms = std::mem::replace(&mut partial.counted_ms, self.trace.settings.duration_ms);
-        self.trace.complete_truth(self.tap_index, counted_ms, &mut partial.accumulator)
+        self.trace
+            .complete_truth(self.tap_index, counted_ms, &mut partial.accumulator)
     }
 }
 
 impl GeneratorSource {
     pub fn new(trace: Arc<Trace>, tap_index: usize) -> Self {
         let identity = format!("{POSITION_VERSION} {tap_index} {:?}", trace.settings);
-        let partial_truth = PartialTruth { accumulator: TruthAccumulator::new(&trace), counted_ms: 0 };
+        let partial_truth = PartialTruth {
+            accumulator: TruthAccumulator::new(&trace),
+            counted_ms: 0,
+        };
         Self {
             position_prefix: Digest::from_content(identity.as_bytes()).0[..8].to_vec(),
             peak_records_per_ms: trace.estimate_record_rate(tap_index) / 1000.0,
             elapsed_ms: 0,
-            truth: TruthHandle { trace, tap_index, partial_truth: Arc::new(Mutex::new(partial_truth)) },
+            truth: TruthHandle {
+                trace,
+                tap_index,
+                partial_truth: Arc::new(Mutex::new(partial_truth)),
+            },
         }
     }
 
@@ -67,17 +75,29 @@ impl GeneratorSource {
         max_record_count: usize,
         mut emit_record: impl FnMut(&Record),
     ) -> SourceProgress {
-        let TruthHandle { trace, tap_index, partial_truth } = &self.truth;
+        let TruthHandle {
+            trace,
+            tap_index,
+            partial_truth,
+        } = &self.truth;
         let (trace_start_ms, duration_ms) = (trace.settings.start_ms, trace.settings.duration_ms);
         let start_ms = self.elapsed_ms;
         let length_ms = ((max_record_count as f64 / self.peak_records_per_ms) as u64).clamp(1, duration_ms);
-        let limit_ms = watermark_limit_ms.saturating_sub(trace_start_ms).clamp(start_ms, duration_ms);
+        let limit_ms = watermark_limit_ms
+            .saturating_sub(trace_start_ms)
+            .clamp(start_ms, duration_ms);
         let end_ms = limit_ms.min(start_ms + length_ms);
 
         // After a resume, only the part that continues the counted period is counted.
-        let PartialTruth { accumulator, counted_ms } = &mut *partial_truth.lock();
-        let boundary_ms =
-            if (start_ms..end_ms).contains(counted_ms) { std::mem::replace(counted_ms, end_ms) } else { end_ms };
+        let PartialTruth {
+            accumulator,
+            counted_ms,
+        } = &mut *partial_truth.lock();
+        let boundary_ms = if (start_ms..end_ms).contains(counted_ms) {
+            std::mem::replace(counted_ms, end_ms)
+        } else {
+            end_ms
+        };
         let mut record_count = 0;
         for (period_ms, truth) in [(start_ms..boundary_ms, None), (boundary_ms..end_ms, Some(accumulator))] {
             trace.generate_and_count(*tap_index, period_ms, truth, |record| {
@@ -89,7 +109,11 @@ impl GeneratorSource {
         let is_finished = end_ms == duration_ms;
         SourceProgress {
             record_count,
-            watermark_ms: if is_finished { trace.get_final_watermark_ms() } else { trace_start_ms + end_ms },
+            watermark_ms: if is_finished {
+                trace.get_final_watermark_ms()
+            } else {
+                trace_start_ms + end_ms
+            },
             position: [&self.position_prefix[..], &end_ms.to_le_bytes()].concat().into(),
             completed_fraction: Some(end_ms as f64 / duration_ms as f64),
             is_finished,

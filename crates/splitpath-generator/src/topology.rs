@@ -33,7 +33,9 @@ impl Topology {
         }
         let get_clock_offset_ms = |tap: u64| settings.clock_skew_ms * tap / (tap_count as u64 - 1).max(1);
         Self {
-            tap_names: (1..=tap_count).map(|number| format!("link{number:0digit_count$}")).collect(),
+            tap_names: (1..=tap_count)
+                .map(|number| format!("link{number:0digit_count$}"))
+                .collect(),
             slots_by_link,
             link_by_slot,
             clock_offsets_ms: (0..tap_count as u64).map(get_clock_offset_ms).collect(),
@@ -60,12 +62,18 @@ impl Topology {
 
     #[inline]
     pub fn rotate_slot(&self, slot: u64, rotation: u64) -> u64 {
-        (slot + rotation).checked_sub(self.slot_count()).unwrap_or(slot + rotation)
+        (slot + rotation)
+            .checked_sub(self.slot_count())
+            .unwrap_or(slot + rotation)
     }
 
     /// Returns the tap that sees the traffic routed to `link` at `time_ms`.
     #[inline]
     pub fn find_tap(&self, link: usize, time_ms: u64) -> usize {
-        if self.failure_period_ms.contains(&time_ms) && link == self.failing_link() { 0 } else { link }
+        if self.failure_period_ms.contains(&time_ms) && link == self.failing_link() {
+            0
+        } else {
+            link
+        }
     }
 }

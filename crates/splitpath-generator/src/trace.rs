@@ -60,7 +60,10 @@ impl Trace {
 
     /// Returns a tap's expected records per second of event time, at the peak rate and with all links up.
     pub fn estimate_record_rate(&self, tap_index: usize) -> f64 {
-        let record_shares = self.populations.iter().map(|population| population.estimate_record_share(&self.settings));
+        let record_shares = self
+            .populations
+            .iter()
+            .map(|population| population.estimate_record_share(&self.settings));
         self.settings.flows_per_second * self.get_link_share(tap_index) * record_shares.sum::<f64>()
     }
 }

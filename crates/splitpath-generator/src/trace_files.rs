@@ -46,13 +46,20 @@ pub fn write_trace_files(
     let mut entries = fs::create_dir_all(directory)
         .and_then(|()| directory.read_dir())
         .with_context(|| describe_failure(directory))?;
-    ensure!(entries.next().is_none(), "the output directory {} is not empty", directory.display());
+    ensure!(
+        entries.next().is_none(),
+        "the output directory {} is not empty",
+        directory.display()
+    );
     let extension = match format {
         FileFormat::Csv => "csv",
         FileFormat::Trace => "trace",
     };
-    let tap_paths: Vec<PathBuf> =
-        trace.tap_names().iter().map(|name| directory.join(format!("{name}.{extension}"))).collect();
+    let tap_paths: Vec<PathBuf> = trace
+        .tap_names()
+        .iter()
+        .map(|name| directory.join(format!("{name}.{extension}")))
+        .collect();
     let completed_fraction = Mutex::new(0.0);
     let add_progress = |tap_fraction: f64| {
         let mut fraction = completed_fraction.lock();
@@ -63,16 +70,33 @@ pub fn write_trace_files(
         File::create(path)
             .map(|file| BufWriter::with_capacity(1 << 20, file))
             .and_then(|mut output| {
-                write_tap_records(GeneratorSource::new(trace.clone(), tap_index), format, &mut output, add_progress)
+                write_tap_records(
+                    GeneratorSource::new(trace.clone(), tap_index),
+                    format,
+                    &mut output,
+                    add_progress,
+                )
             })
             .with_context(|| describe_failure(path))
     };
-    let truth: GroundTruth = tap_paths.par_iter().enumerate().map(write_tap_file).sum::<Result<_>>()?;
+    let truth: GroundTruth = tap_paths
+        .par_iter()
+        .enumerate()
+        .map(write_tap_file)
+        .sum::<Result<_>>()?;
     let (rules_path, expected_report_path) = (directory.join("rules.toml"), directory.join("expected.json"));
-    for (path, text) in [(&rules_path, trace.format_rules()), (&expected_report_path, truth.format_report())] {
+    for (path, text) in [
+        (&rules_path, trace.format_rules()),
+        (&expected_report_path, truth.format_report()),
+    ] {
         fs::write(path, text).with_context(|| describe_failure(path))?;
     }
-    Ok(TraceFiles { tap_paths, rules_path, expected_report_path, truth })
+    Ok(TraceFiles {
+        tap_paths,
+        rules_path,
+        expected_report_path,
+        truth,
+    })
 }
 
 /// Writes a tap's records to `output` and returns its share of the ground truth. Calls `report_progress` with each
@@ -114,7 +138,8 @@ fn write_sorted_rows(
             rows.push((record.start_ms, offset, text.len()));
         });
         rows.sort_unstable();
-        rows.drain(..).try_for_each(|(start_ms, start, end)| write_row(start_ms, &text[start..end]))?;
+        rows.drain(..)
+            .try_for_each(|(start_ms, start, end)| write_row(start_ms, &text[start..end]))?;
         text.clear();
         let fraction = progress.completed_fraction.unwrap_or(1.0);
         report_progress(fraction - std::mem::replace(&mut reported_fraction, fraction));
@@ -132,13 +157,26 @@ fn append_row(text: &mut Vec<u8>, record: &Record) {
             text.push(b',');
         }
     };
-    let Record { source, destination, .. } = record;
+    let Record {
+        source, destination, ..
+    } = record;
     append_numbers(text, &[record.start_ms, record.end_ms, record.protocol.into()]);
-    write!(text, "{},{},", IpAddr::from(source.address), IpAddr::from(destination.address))
-        .expect("a Vec accepts all writes");
+    write!(
+        text,
+        "{},{},",
+        IpAddr::from(source.address),
+        IpAddr::from(destination.address)
+    )
+    .expect("a Vec accepts all writes");
     append_numbers(
         text,
-        &[source.port.into(), destination.port.into(), record.byte_count, record.packet_count, record.tcp_flags.into()],
+        &[
+            source.port.into(),
+            destination.port.into(),
+            record.byte_count,
+            record.packet_count,
+            record.tcp_flags.into(),
+        ],
     );
     text.extend_from_slice(match record.direction {
         Direction::Unknown => b",",

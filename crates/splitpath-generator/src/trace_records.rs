@@ -29,7 +29,9 @@ impl Trace {
 
     /// Returns the ground truth of all taps.
     pub fn compute_truth(&self) -> GroundTruth {
-        (0..self.settings.tap_count).map(|tap_index| self.compute_tap_truth(tap_index)).sum()
+        (0..self.settings.tap_count)
+            .map(|tap_index| self.compute_tap_truth(tap_index))
+            .sum()
     }
 
     /// Adds the period from `counted_ms` to the end of the trace to `truth`, and returns the result.
@@ -52,7 +54,13 @@ impl Trace {
     ) {
         let period_ms = intersect_periods(&period_ms, &(0..self.settings.get_active_span_ms()));
         let (failing_link, failure_ms) = (self.topology.failing_link(), &self.topology.failure_period_ms);
-        let mut exporter = RecordEmitter { trace: self, tap_index, truth, emit_record, arrivals: Vec::new() };
+        let mut exporter = RecordEmitter {
+            trace: self,
+            tap_index,
+            truth,
+            emit_record,
+            arrivals: Vec::new(),
+        };
         if tap_index == failing_link {
             exporter.export_link(tap_index, intersect_periods(&period_ms, &(0..failure_ms.start)));
             exporter.export_link(tap_index, intersect_periods(&period_ms, &(failure_ms.end..u64::MAX)));
@@ -133,24 +141,41 @@ impl<F: FnMut(&Record)> RecordEmitter<'_, F> {
         let first_round = ((step.get_cumulative_load(period_ms.start) - MARGIN_MS) / round_ms) as u64;
         let last_round = ((step.get_cumulative_load(period_ms.end) + MARGIN_MS) / round_ms) as u64;
         let is_split = population.routing == Routing::Split;
-        let visible_half_sets: &[[bool; 2]] = if is_split { &[[true, false], [false, true]] } else { &[[true; 2]] };
+        let visible_half_sets: &[[bool; 2]] = if is_split {
+            &[[true, false], [false, true]]
+        } else {
+            &[[true; 2]]
+        };
         let slots = &topology.slots_by_link[link];
         for &visible_halves in visible_half_sets {
             // An arrival time is a long chain of floating-point operations. In a loop of their own, the chains overlap.
             let mut arrivals = std::mem::take(&mut self.arrivals);
             for round in first_round..last_round + 1 {
-                let rotation =
-                    if is_split { topology.draw_rotation(Random::new(!population.key_seed, round)) } else { 0 };
+                let rotation = if is_split {
+                    topology.draw_rotation(Random::new(!population.key_seed, round))
+                } else {
+                    0
+                };
                 for slot in slots.clone() {
-                    let slot =
-                        if visible_halves[CLIENT] { slot } else { topology.rotate_slot(slot, slot_count - rotation) };
+                    let slot = if visible_halves[CLIENT] {
+                        slot
+                    } else {
+                        topology.rotate_slot(slot, slot_count - rotation)
+                    };
                     let index = round * slot_count + slot;
                     let mut key_random = Random::new(population.key_seed, index);
                     let arrival_ms = step.find_time_ms((round as f64 + key_random.draw_fraction()) * round_ms);
-                    let Some(arrival_ms) = arrival_ms.filter(|time_ms| period_ms.contains(time_ms)) else { continue };
+                    let Some(arrival_ms) = arrival_ms.filter(|time_ms| period_ms.contains(time_ms)) else {
+                        continue;
+                    };
                     let get_link = |slot: u64| topology.link_by_slot[slot as usize];
                     let links = [get_link(slot), get_link(topology.rotate_slot(slot, rotation))];
-                    arrivals.push(Arrival { index, start_ms: arrival_ms + population.delay_ms, links, key_random });
+                    arrivals.push(Arrival {
+                        index,
+                        start_ms: arrival_ms + population.delay_ms,
+                        links,
+                        key_random,
+                    });
                 }
                 if arrivals.len() >= ARRIVAL_GROUP_SIZE || round == last_round {
                     self.export_connections(population, arrivals.drain(..), visible_halves, elapsed_ms);

@@ -60,7 +60,9 @@ impl AddAssign for GroundTruth {
         for (hour_ms, added) in other.hours {
             let hour = self.hours.entry(hour_ms).or_default();
             for (totals, added) in [(&mut hour.rows, added.rows), (&mut hour.taps, added.taps)] {
-                added.into_iter().for_each(|(name, counters)| *totals.entry(name).or_default() += counters);
+                added
+                    .into_iter()
+                    .for_each(|(name, counters)| *totals.entry(name).or_default() += counters);
             }
         }
         self.record_count += other.record_count;
@@ -97,8 +99,12 @@ impl GroundTruth {
         let convert_hour = |(&hour_ms, hour): (&u64, &HourTruth)| {
             let total = sum_values(hour.rows.values().copied());
             let HourTruth { rows, taps } = hour.clone();
-            let convert_row =
-                |(label, TruthCounters { bytes, packets, flows })| ReportRow { label, bytes, packets, flows };
+            let convert_row = |(label, TruthCounters { bytes, packets, flows })| ReportRow {
+                label,
+                bytes,
+                packets,
+                flows,
+            };
             let convert_tap = |(tap, TruthCounters { bytes, packets, .. })| ReportTap { tap, bytes, packets };
             ReportHour {
                 hour: format_time(hour_ms),
@@ -159,17 +165,28 @@ pub fn compare_reports(expected_json: &str, actual_json: &str) -> Result<Vec<Str
 
 fn flatten_report(json: &str) -> Result<BTreeMap<String, u128>> {
     let hours: Vec<ReportHour> = serde_json::from_str(json)?;
-    ensure!(hours.is_sorted_by_key(|hour| &hour.hour), "the hours are not in ascending order");
+    ensure!(
+        hours.is_sorted_by_key(|hour| &hour.hour),
+        "the hours are not in ascending order"
+    );
     let mut counters = BTreeMap::new();
     for hour in &hours {
-        let rows =
-            hour.rows.iter().map(|row| (format!("row {}", row.label), [row.bytes, row.packets, row.flows.into()]));
-        let taps = hour.taps.iter().map(|tap| (format!("tap {}", tap.tap), [tap.bytes, tap.packets, 0]));
-        for (subject, values) in
-            rows.chain(taps).chain([("total".to_owned(), [hour.total_bytes, hour.total_packets, 0])])
+        let rows = hour
+            .rows
+            .iter()
+            .map(|row| (format!("row {}", row.label), [row.bytes, row.packets, row.flows.into()]));
+        let taps = hour
+            .taps
+            .iter()
+            .map(|tap| (format!("tap {}", tap.tap), [tap.bytes, tap.packets, 0]));
+        for (subject, values) in rows
+            .chain(taps)
+            .chain([("total".to_owned(), [hour.total_bytes, hour.total_packets, 0])])
         {
             for (field, value) in ["bytes", "packets", "flows"].into_iter().zip(values) {
-                let is_new = counters.insert(format!("{} {subject} {field}", hour.hour), value).is_none();
+                let is_new = counters
+                    .insert(format!("{} {subject} {field}", hour.hour), value)
+                    .is_none();
                 ensure!(is_new, "{} {subject} appears twice", hour.hour);
             }
         }
@@ -221,10 +238,17 @@ impl TruthAccumulator {
             let [earlier_ms, duration_ms] =
                 [boundary_ms, record.end_ms].map(|time_ms| u128::from(time_ms - record.start_ms));
             [bytes, packets] = totals.map(|total| total * earlier_ms / duration_ms);
-            *self.get_cell(label, hour + 1) +=
-                TruthCounters { bytes: totals[0] - bytes, packets: totals[1] - packets, flows: 0 };
+            *self.get_cell(label, hour + 1) += TruthCounters {
+                bytes: totals[0] - bytes,
+                packets: totals[1] - packets,
+                flows: 0,
+            };
         }
-        *self.get_cell(label, hour) += TruthCounters { bytes, packets, flows: 0 };
+        *self.get_cell(label, hour) += TruthCounters {
+            bytes,
+            packets,
+            flows: 0,
+        };
         self.totals.record_count += 1;
     }
 
@@ -237,7 +261,11 @@ impl TruthAccumulator {
     pub fn to_ground_truth(&self, labels: &[&str], tap_name: &str) -> GroundTruth {
         let mut truth = self.totals.clone();
         for (cells, hour) in self.cells.chunks(self.label_count).zip(self.first_hour..) {
-            for (&counters, &label) in cells.iter().zip(labels).filter(|(cell, _)| **cell != TruthCounters::default()) {
+            for (&counters, &label) in cells
+                .iter()
+                .zip(labels)
+                .filter(|(cell, _)| **cell != TruthCounters::default())
+            {
                 let hour = truth.hours.entry(hour * HOUR_MS).or_default();
                 hour.rows.insert(label.to_owned(), counters);
                 *hour.taps.entry(tap_name.to_owned()).or_default() += counters;

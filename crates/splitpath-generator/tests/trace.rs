@@ -28,12 +28,19 @@ fn create_trace(options: &str) -> Arc<Trace> {
 fn copy_record(record: &Record) -> Record<'static> {
     let [app_protocol, server_name, content_type] =
         [record.app_protocol, record.server_name, record.content_type].map(|value| &*value.to_vec().leak());
-    Record { app_protocol, server_name, content_type, ..*record }
+    Record {
+        app_protocol,
+        server_name,
+        content_type,
+        ..*record
+    }
 }
 
 fn collect_records(trace: &Trace, tap_index: usize) -> Vec<Record<'static>> {
     let mut records = Vec::new();
-    trace.generate_records(tap_index, 0..trace.settings().duration_ms, |record| records.push(copy_record(record)));
+    trace.generate_records(tap_index, 0..trace.settings().duration_ms, |record| {
+        records.push(copy_record(record))
+    });
     records.sort();
     records
 }
@@ -45,7 +52,10 @@ fn group_by_key(trace: &Trace) -> BTreeMap<[Endpoint; 2], Halves> {
     let mut keys = BTreeMap::<_, Halves>::new();
     for tap_index in 0..trace.tap_names().len() {
         for record in collect_records(trace, tap_index) {
-            let key = [record.source.min(record.destination), record.source.max(record.destination)];
+            let key = [
+                record.source.min(record.destination),
+                record.source.max(record.destination),
+            ];
             keys.entry(key).or_default()[usize::from(record.direction == Direction::In)].push((tap_index, record));
         }
     }
@@ -78,7 +88,10 @@ fn source_gives_equal_records_and_truth_for_any_read_size_and_resume() {
         assert_eq!(watermark_ms % HOUR_MS, 30_000);
         let truth = source.get_truth_handle().compute_truth();
         assert_eq!(truth, trace.compute_tap_truth(tap_index));
-        assert_eq!(truth.compute_total().bytes, records.iter().map(|record| u128::from(record.byte_count)).sum());
+        assert_eq!(
+            truth.compute_total().bytes,
+            records.iter().map(|record| u128::from(record.byte_count)).sum()
+        );
     }
 }
 
@@ -88,18 +101,30 @@ fn source_stops_at_the_watermark_limit_and_refuses_a_foreign_position() {
     let limit_ms = trace.settings().start_ms + 1234;
     let progress = GeneratorSource::new(trace.clone(), 0).read_until(limit_ms, usize::MAX, |_| {});
     assert_eq!(progress.watermark_ms, limit_ms);
-    assert!(GeneratorSource::new(trace, 1).resume_from(&progress.position, 0).is_err());
-    assert!(GeneratorSource::new(create_trace("--seed 2"), 0).resume_from(&progress.position, 0).is_err());
+    assert!(
+        GeneratorSource::new(trace, 1)
+            .resume_from(&progress.position, 0)
+            .is_err()
+    );
+    assert!(
+        GeneratorSource::new(create_trace("--seed 2"), 0)
+            .resume_from(&progress.position, 0)
+            .is_err()
+    );
 }
 
 #[test]
 fn shares_follow_the_settings() {
     for (tap_count, split_share) in [(2, 1.0), (3, 0.1), (24, 0.9)] {
-        let trace =
-            create_trace(&format!("--taps {tap_count} --rate 50 --port-reuse-share 0 --split-share {split_share}"));
+        let trace = create_trace(&format!(
+            "--taps {tap_count} --rate 50 --port-reuse-share 0 --split-share {split_share}"
+        ));
         let keys = group_by_key(&trace);
         assert_eq!(keys.len() as u64, trace.compute_truth().compute_total().flows);
-        let two_way: Vec<_> = keys.values().filter_map(|[client, server]| client.first().zip(server.first())).collect();
+        let two_way: Vec<_> = keys
+            .values()
+            .filter_map(|[client, server]| client.first().zip(server.first()))
+            .collect();
         let split_count = two_way.iter().filter(|(client, server)| client.0 != server.0).count();
         let ipv6_count = keys.keys().filter(|key| !key[0].address.is_ipv4()).count();
         for (count, total, expected_share) in [
@@ -120,7 +145,11 @@ fn shares_follow_the_settings() {
 fn failed_link_is_silent_and_its_bytes_are_kept() {
     let trace = create_trace("--rate 20 --clock-skew 0 --link-failure 2m..5m");
     let silent_period_ms = trace.settings().start_ms + 121_000..trace.settings().start_ms + 300_000;
-    assert!(collect_records(&trace, 3).iter().all(|record| !silent_period_ms.contains(&record.start_ms)));
+    assert!(
+        collect_records(&trace, 3)
+            .iter()
+            .all(|record| !silent_period_ms.contains(&record.start_ms))
+    );
     let healthy_truth = create_trace("--rate 20 --clock-skew 0").compute_truth();
     assert_eq!(trace.compute_truth().compute_total(), healthy_truth.compute_total());
 }
@@ -134,11 +163,19 @@ fn one_half_error_equals_what_the_classifier_does_with_single_halves() {
     let mut classifier = Classifier::new(rules.clone());
     let (mut mislabelled_bytes, mut bytes_by_label) = (0, BTreeMap::<String, u128>::new());
     for halves in group_by_key(&trace).values() {
-        let volumes =
-            halves.each_ref().map(|half| half.iter().map(|(_, record)| u128::from(record.byte_count)).sum::<u128>());
+        let volumes = halves.each_ref().map(|half| {
+            half.iter()
+                .map(|(_, record)| u128::from(record.byte_count))
+                .sum::<u128>()
+        });
         let mut find_label = |is_visible: [bool; 2]| {
-            let [client, server] =
-                [0, 1].map(|half| if is_visible[half] { halves[half][0].1 } else { Record::default() });
+            let [client, server] = [0, 1].map(|half| {
+                if is_visible[half] {
+                    halves[half][0].1
+                } else {
+                    Record::default()
+                }
+            });
             let [client_volume, server_volume] = if is_visible == [true; 2] { volumes } else { [0; 2] };
             let class = classifier.classify(&Features {
                 protocol: halves[0][0].1.protocol,
@@ -160,14 +197,27 @@ fn one_half_error_equals_what_the_classifier_does_with_single_halves() {
     let truth = trace.compute_truth();
     assert_eq!(mislabelled_bytes, truth.one_half_mislabelled_bytes);
     let rows = truth.hours.into_values().next().unwrap().rows;
-    assert_eq!(bytes_by_label, rows.into_iter().map(|(label, counters)| (label, counters.bytes)).collect());
+    assert_eq!(
+        bytes_by_label,
+        rows.into_iter()
+            .map(|(label, counters)| (label, counters.bytes))
+            .collect()
+    );
 }
 
 #[test]
 fn comparison_finds_one_byte_above_the_range_of_u64() {
     let mut truth = create_trace("--rate 1").compute_truth();
     let add_bytes = |truth: &mut GroundTruth, bytes: u128| {
-        truth.hours.values_mut().next().unwrap().taps.get_mut("link02").unwrap().bytes += bytes;
+        truth
+            .hours
+            .values_mut()
+            .next()
+            .unwrap()
+            .taps
+            .get_mut("link02")
+            .unwrap()
+            .bytes += bytes;
     };
     add_bytes(&mut truth, 1 << 70);
     let report = truth.format_report();
@@ -175,7 +225,10 @@ fn comparison_finds_one_byte_above_the_range_of_u64() {
     assert!(truth.find_differences(&report).unwrap().is_empty());
     add_bytes(&mut truth, 1);
     let differences = truth.find_differences(&report).unwrap();
-    assert!(matches!(&differences[..], [line] if line.contains("tap link02 bytes")), "{differences:?}");
+    assert!(
+        matches!(&differences[..], [line] if line.contains("tap link02 bytes")),
+        "{differences:?}"
+    );
     assert!(truth.find_differences("[]").unwrap().len() > 10);
 }
 
@@ -183,16 +236,24 @@ fn comparison_finds_one_byte_above_the_range_of_u64() {
 fn files_hold_every_record_and_are_never_overwritten() {
     let (trace, directory) = (create_trace(ALL_FEATURES), tempfile::tempdir().unwrap());
     let files = write_trace_files(&trace, directory.path(), FileFormat::Csv, |_| {}).unwrap();
-    let row_counts =
-        files.tap_paths.iter().map(|path| std::fs::read_to_string(path).unwrap().lines().count() as u64 - 1);
+    let row_counts = files
+        .tap_paths
+        .iter()
+        .map(|path| std::fs::read_to_string(path).unwrap().lines().count() as u64 - 1);
     assert_eq!(row_counts.sum::<u64>(), trace.compute_truth().record_count);
     assert!(write_trace_files(&trace, directory.path(), FileFormat::Csv, |_| {}).is_err());
 }
 
 #[test]
 fn invalid_settings_name_the_option() {
-    for options in ["--taps 0", "--rate NaN", "--split-share 1.5", "--clock-skew 21s", "--duration 0", "--site-taps 9"]
-    {
+    for options in [
+        "--taps 0",
+        "--rate NaN",
+        "--split-share 1.5",
+        "--clock-skew 21s",
+        "--duration 0",
+        "--site-taps 9",
+    ] {
         let error = Trace::new(parse_settings(options)).err().unwrap().to_string();
         assert!(error.contains(options.split(' ').next().unwrap()), "{error}");
     }

@@ -21,7 +21,10 @@ pub(crate) fn check_batches<'a>(events: &'a [TimedEvent], violations: &mut Viola
     let mut previous: Option<(StreamId, &StreamHistory)> = None;
     for (&stream_id, stream) in &streams {
         let Some((tap, resume_point)) = stream.opening else {
-            violations.add_violation(Promise::Saving, format!("stream {stream_id} is used, but was never opened"));
+            violations.add_violation(
+                Promise::Saving,
+                format!("stream {stream_id} is used, but was never opened"),
+            );
             continue;
         };
         let batches = saved_batches.entry(tap).or_default();
@@ -29,8 +32,9 @@ pub(crate) fn check_batches<'a>(events: &'a [TimedEvent], violations: &mut Viola
         if resume_point != saved_end {
             // A seal may include batches whose acknowledgements their writer never received.
             let previous = previous.filter(|(previous_id, _)| previous_id.tap == stream_id.tap);
-            let unconfirmed =
-                previous.and_then(|(_, stream)| stream.batches.get(stream.saved_count..)).unwrap_or_default();
+            let unconfirmed = previous
+                .and_then(|(_, stream)| stream.batches.get(stream.saved_count..))
+                .unwrap_or_default();
             match unconfirmed.iter().position(|(_, batch)| batch.end == resume_point) {
                 Some(index) => batches.extend(&unconfirmed[..=index]),
                 None => violations.add_violation(
@@ -52,27 +56,52 @@ fn collect_streams<'a>(events: &'a [TimedEvent], violations: &mut Violations) ->
     let mut add_violation = |description| violations.add_violation(Promise::Saving, description);
     for TimedEvent { time_ms, event } in events {
         match event {
-            Event::StreamOpened { tap, stream, resume_point } => {
-                let previous_opening = streams.entry(*stream).or_default().opening.replace((tap, *resume_point));
+            Event::StreamOpened {
+                tap,
+                stream,
+                resume_point,
+            } => {
+                let previous_opening = streams
+                    .entry(*stream)
+                    .or_default()
+                    .opening
+                    .replace((tap, *resume_point));
                 if previous_opening.is_some() {
                     add_violation(format!("stream {stream} has two writers"));
                 }
             }
-            Event::BatchSent { stream, sequence, batch } => {
+            Event::BatchSent {
+                stream,
+                sequence,
+                batch,
+            } => {
                 let batches = &mut streams.entry(*stream).or_default().batches;
                 if *sequence != batches.len() as u64 {
-                    add_violation(format!("stream {stream} sends batch {sequence} after {} batches", batches.len()));
+                    add_violation(format!(
+                        "stream {stream} sends batch {sequence} after {} batches",
+                        batches.len()
+                    ));
                 }
                 batches.push((*time_ms, batch));
             }
-            Event::Acknowledged { stream, node, synced_until } => {
-                streams.entry(*stream).or_default().synced_until.insert(*node, *synced_until);
+            Event::Acknowledged {
+                stream,
+                node,
+                synced_until,
+            } => {
+                streams
+                    .entry(*stream)
+                    .or_default()
+                    .synced_until
+                    .insert(*node, *synced_until);
             }
             Event::BatchSaved { stream, sequence } => {
                 let history = streams.entry(*stream).or_default();
                 let copy_count = history.synced_until.values().filter(|until| *until > sequence).count();
                 if copy_count < 2 {
-                    add_violation(format!("batch {sequence} of stream {stream} was dropped with {copy_count} copies"));
+                    add_violation(format!(
+                        "batch {sequence} of stream {stream} was dropped with {copy_count} copies"
+                    ));
                 }
                 history.saved_count = *sequence as usize + 1;
             }

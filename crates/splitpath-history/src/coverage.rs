@@ -21,8 +21,10 @@ pub(crate) fn check_named_batches<'a>(
     let contributions = collect_contributions(events);
     for report in reports {
         let is_named = |batch: &&Contribution| {
-            let mut ranges =
-                report.batches.iter().filter(|range| range.tap == batch.tap && range.stream == batch.epoch);
+            let mut ranges = report
+                .batches
+                .iter()
+                .filter(|range| range.tap == batch.tap && range.stream == batch.epoch);
             ranges.any(|range| (range.start_sequence..range.end_sequence).contains(&batch.sequence))
         };
         let named_batches = contributions.get(&report.hour).into_iter().flatten().filter(is_named);
@@ -31,7 +33,10 @@ pub(crate) fn check_named_batches<'a>(
             report.total_bytes + report.taps.iter().map(|tap| tap.withdrawn_bytes).sum::<i128>(),
         );
         if actual > expected || (actual < expected && !has_pending_records(report)) {
-            let description = format!("{} has {actual} bytes, but names batches with {expected}", name_version(report));
+            let description = format!(
+                "{} has {actual} bytes, but names batches with {expected}",
+                name_version(report)
+            );
             violations.add_violation(Promise::Counting, description);
         }
     }
@@ -43,7 +48,11 @@ fn collect_contributions(events: &[TimedEvent]) -> BTreeMap<String, Vec<Contribu
     for TimedEvent { event, .. } in events {
         match event {
             Event::StreamOpened { tap, stream, .. } => _ = tap_names.insert(stream.tap, tap.as_str()),
-            &Event::BatchSent { stream, sequence, ref batch } => {
+            &Event::BatchSent {
+                stream,
+                sequence,
+                ref batch,
+            } => {
                 let tap = tap_names.get(&stream.tap).copied().unwrap_or_default();
                 for (start_ms, counters) in &batch.counters {
                     let bytes = counters.total.bytes.cast_signed();
@@ -58,5 +67,8 @@ fn collect_contributions(events: &[TimedEvent]) -> BTreeMap<String, Vec<Contribu
             _ => {}
         }
     }
-    hours.into_iter().map(|(start_ms, contributions)| (format_time(start_ms), contributions)).collect()
+    hours
+        .into_iter()
+        .map(|(start_ms, contributions)| (format_time(start_ms), contributions))
+        .collect()
 }

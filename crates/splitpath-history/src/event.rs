@@ -57,7 +57,10 @@ pub struct ResumePoint {
 impl ResumePoint {
     pub fn new(watermark_ms: u64, source_position: &[u8]) -> Self {
         let digest = Digest::from_content(source_position);
-        Self { watermark_ms, position_hash: u64::from_le_bytes(std::array::from_fn(|index| digest.0[index])) }
+        Self {
+            watermark_ms,
+            position_hash: u64::from_le_bytes(std::array::from_fn(|index| digest.0[index])),
+        }
     }
 }
 
@@ -84,7 +87,10 @@ impl From<&BatchHeader> for SentBatch {
             hour.total += block.counters;
             hour.late_bytes += if block.is_late { block.counters.bytes } else { 0 };
         }
-        Self { end: ResumePoint::new(header.watermark_ms, &header.source_position), counters }
+        Self {
+            end: ResumePoint::new(header.watermark_ms, &header.source_position),
+            counters,
+        }
     }
 }
 
@@ -94,12 +100,30 @@ impl Event {
         match event {
             TapEvent::StreamOpened { stream, resume_point } => {
                 let resume_point = ResumePoint::new(resume_point.watermark_ms, &resume_point.source_position);
-                Self::StreamOpened { tap: tap_name.to_owned(), stream, resume_point }
+                Self::StreamOpened {
+                    tap: tap_name.to_owned(),
+                    stream,
+                    resume_point,
+                }
             }
-            TapEvent::BatchSent { stream, sequence, batch } => {
-                Self::BatchSent { stream, sequence, batch: (&batch.header).into() }
-            }
-            TapEvent::Acknowledged { stream, node, synced_until } => Self::Acknowledged { stream, node, synced_until },
+            TapEvent::BatchSent {
+                stream,
+                sequence,
+                batch,
+            } => Self::BatchSent {
+                stream,
+                sequence,
+                batch: (&batch.header).into(),
+            },
+            TapEvent::Acknowledged {
+                stream,
+                node,
+                synced_until,
+            } => Self::Acknowledged {
+                stream,
+                node,
+                synced_until,
+            },
             TapEvent::BatchSaved { stream, sequence, .. } => Self::BatchSaved { stream, sequence },
         }
     }

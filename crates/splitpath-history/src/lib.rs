@@ -45,7 +45,13 @@ impl Violation {
 
 impl fmt::Display for Violation {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        write!(formatter, "promise {} ({:?}): {}", self.promise as u8 + 1, self.promise, self.description)
+        write!(
+            formatter,
+            "promise {} ({:?}): {}",
+            self.promise as u8 + 1,
+            self.promise,
+            self.description
+        )
     }
 }
 

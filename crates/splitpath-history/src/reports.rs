@@ -37,8 +37,15 @@ pub(crate) fn check_reports(
     let mut retired_at_ms = BTreeMap::new();
     for TimedEvent { time_ms, event } in events {
         match event {
-            Event::ReportsRead { requested_at_ms, reports } => {
-                reads.push(Read { requested_at_ms: *requested_at_ms, completed_at_ms: *time_ms, reports });
+            Event::ReportsRead {
+                requested_at_ms,
+                reports,
+            } => {
+                reads.push(Read {
+                    requested_at_ms: *requested_at_ms,
+                    completed_at_ms: *time_ms,
+                    reports,
+                });
             }
             Event::RetirementRequested { tap } => _ = retired_at_ms.entry(tap).or_insert(*time_ms),
             _ => {}
@@ -47,12 +54,18 @@ pub(crate) fn check_reports(
     reads.sort_by_key(|read| read.completed_at_ms);
     let hours = collect_versions(&reads, violations);
     check_reads_are_current(&reads, &hours, violations);
-    check_named_batches(events, hours.values().flat_map(Versions::values).map(|(_, report)| *report), violations);
+    check_named_batches(
+        events,
+        hours.values().flat_map(Versions::values).map(|(_, report)| *report),
+        violations,
+    );
 
     let mut saved_hours = sum_by_hour(saved_batches);
     let mut latest_reports = Vec::new();
     for (hour, versions) in &hours {
-        let Some((_, &(_, latest))) = versions.last_key_value() else { continue };
+        let Some((_, &(_, latest))) = versions.last_key_value() else {
+            continue;
+        };
         latest_reports.push(latest);
         check_version_chain(versions, expectation, violations);
         let saved_hour = saved_hours.remove(*hour);
@@ -66,8 +79,14 @@ pub(crate) fn check_reports(
                 let closing_ms = saved_hour.start_ms + HOUR_MS + expectation.join_window_ms;
                 let batches = saved_batches.get(tap.as_str()).map_or(&[][..], Vec::as_slice);
                 // The watermarks are not sorted if the tap has resumed before lost batches.
-                let closing_index = batches.iter().take_while(|(_, batch)| batch.end.watermark_ms < closing_ms).count();
-                if batches.get(closing_index).is_none_or(|(sent_at_ms, _)| *sent_at_ms > read_at_ms) {
+                let closing_index = batches
+                    .iter()
+                    .take_while(|(_, batch)| batch.end.watermark_ms < closing_ms)
+                    .count();
+                if batches
+                    .get(closing_index)
+                    .is_none_or(|(sent_at_ms, _)| *sent_at_ms > read_at_ms)
+                {
                     let description = format!("{} precedes the watermark of tap {tap}", name_version(report));
                     violations.add_violation(Promise::Publication, description);
                 }
@@ -122,10 +141,16 @@ fn check_version_chain(versions: &Versions, expectation: &Expectation, violation
         }
         let previous = versions.get(&(report.version - 1));
         if previous.is_some_and(|(_, previous)| Some(&previous.digest) != report.previous_digest.as_ref()) {
-            violations.add_violation(Promise::Publication, format!("{name} does not name its predecessor's digest"));
+            violations.add_violation(
+                Promise::Publication,
+                format!("{name} does not name its predecessor's digest"),
+            );
         }
-        let earlier_taps =
-            versions.range(..report.version).next_back().into_iter().flat_map(|(_, (_, earlier))| &earlier.taps);
+        let earlier_taps = versions
+            .range(..report.version)
+            .next_back()
+            .into_iter()
+            .flat_map(|(_, (_, earlier))| &earlier.taps);
         for row in earlier_taps.filter(|row| row.bytes + row.withdrawn_bytes > get_saved_bytes(report, &row.tap)) {
             violations.add_violation(Promise::Counting, format!("{name} has lost bytes of tap {}", row.tap));
         }
@@ -139,12 +164,21 @@ fn sum_by_hour<'a>(saved_batches: &SavedBatches<'a>) -> BTreeMap<String, SavedHo
             *hours.entry(*start_ms).or_default().entry(tap).or_default() += counters.total;
         }
     }
-    hours.into_iter().map(|(start_ms, taps)| (format_time(start_ms), SavedHour { start_ms, taps })).collect()
+    hours
+        .into_iter()
+        .map(|(start_ms, taps)| (format_time(start_ms), SavedHour { start_ms, taps }))
+        .collect()
 }
 
 fn check_totals(report: &HourReport, violations: &mut Violations) {
-    let row_sums = report.rows.iter().fold((0, 0), |sum, row| (sum.0 + row.bytes, sum.1 + row.packets));
-    let tap_sums = report.taps.iter().fold((0, 0), |sum, tap| (sum.0 + tap.bytes, sum.1 + tap.packets));
+    let row_sums = report
+        .rows
+        .iter()
+        .fold((0, 0), |sum, row| (sum.0 + row.bytes, sum.1 + row.packets));
+    let tap_sums = report
+        .taps
+        .iter()
+        .fold((0, 0), |sum, tap| (sum.0 + tap.bytes, sum.1 + tap.packets));
     let totals = (report.total_bytes, report.total_packets);
     if row_sums != totals || tap_sums != totals {
         let name = name_version(report);
@@ -160,8 +194,10 @@ fn check_final_counters(report: &HourReport, saved_hour: Option<&SavedHour>, vio
     // A report does not state the withdrawn packets.
     let has_withdrawn = |tap: &str| report.taps.iter().any(|row| row.tap == tap && row.withdrawn_bytes > 0);
     let select_counters = |tap, bytes, packets| (tap, [bytes, if has_withdrawn(tap) { 0 } else { packets }]);
-    let expected: Vec<_> =
-        saved.map(|(tap, sum)| select_counters(*tap, sum.bytes, sum.packets)).filter(is_nonzero).collect();
+    let expected: Vec<_> = saved
+        .map(|(tap, sum)| select_counters(*tap, sum.bytes, sum.packets))
+        .filter(is_nonzero)
+        .collect();
     let reported = report.taps.iter().map(|row| {
         select_counters(
             row.tap.as_str(),
@@ -171,14 +207,20 @@ fn check_final_counters(report: &HourReport, saved_hour: Option<&SavedHour>, vio
     });
     let actual: Vec<_> = reported.filter(is_nonzero).collect();
     if actual != expected {
-        let description =
-            format!("{} has the counters {actual:?}, but the taps saved {expected:?}", name_version(report));
+        let description = format!(
+            "{} has the counters {actual:?}, but the taps saved {expected:?}",
+            name_version(report)
+        );
         violations.add_violation(Promise::Counting, description);
     }
 }
 
 fn get_saved_bytes(report: &HourReport, tap: &str) -> i128 {
-    report.taps.iter().find(|row| row.tap == tap).map_or(0, |row| row.bytes + row.withdrawn_bytes)
+    report
+        .taps
+        .iter()
+        .find(|row| row.tap == tap)
+        .map_or(0, |row| row.bytes + row.withdrawn_bytes)
 }
 
 /// Checks that a version lacks at most the late bytes of `later_batches`, which follow the tap's closing watermark.
@@ -190,11 +232,16 @@ fn check_required_bytes(
     violations: &mut Violations,
 ) {
     let saved_bytes = saved_hour.taps.get(tap).map_or(0, |counters| counters.bytes);
-    let later_counters = later_batches.iter().filter_map(|(_, batch)| batch.counters.get(&saved_hour.start_ms));
+    let later_counters = later_batches
+        .iter()
+        .filter_map(|(_, batch)| batch.counters.get(&saved_hour.start_ms));
     let expected = saved_bytes - later_counters.map(|counters| counters.late_bytes).sum::<u128>()..=saved_bytes;
     let actual = get_saved_bytes(report, tap).cast_unsigned();
     if !expected.contains(&actual) {
-        let description = format!("{} has {actual} bytes of tap {tap}, expected {expected:?}", name_version(report));
+        let description = format!(
+            "{} has {actual} bytes of tap {tap}, expected {expected:?}",
+            name_version(report)
+        );
         violations.add_violation(Promise::Counting, description);
     }
 }
@@ -205,18 +252,33 @@ fn check_shedding(report: &HourReport, latest: &HourReport, violations: &mut Vio
     let has_same_input = (latest.version, latest.reason.as_str()) == (report.version + 1, RESTORATION_REASON)
         && report.batches == latest.batches;
     let shed_bytes = sum_shed_bytes(report);
-    let get_bytes =
-        |report: &HourReport, label: &str| report.rows.iter().find(|row| row.label == label).map_or(0, |row| row.bytes);
+    let get_bytes = |report: &HourReport, label: &str| {
+        report
+            .rows
+            .iter()
+            .find(|row| row.label == label)
+            .map_or(0, |row| row.bytes)
+    };
     if shed_bytes > get_bytes(report, OVERLOAD_LABEL) {
-        let description = format!("{} has shed {shed_bytes} bytes, more than its overload row", name_version(report));
+        let description = format!(
+            "{} has shed {shed_bytes} bytes, more than its overload row",
+            name_version(report)
+        );
         violations.add_violation(Promise::Overload, description);
     }
     if shed_bytes == 0 || !has_same_input || sum_shed_bytes(latest) > 0 {
         return;
     }
-    for row in report.rows.iter().filter(|row| row.label != OVERLOAD_LABEL && row.bytes > get_bytes(latest, &row.label))
+    for row in report
+        .rows
+        .iter()
+        .filter(|row| row.label != OVERLOAD_LABEL && row.bytes > get_bytes(latest, &row.label))
     {
-        let description = format!("shedding has added bytes to row {} of {}", row.label, name_version(report));
+        let description = format!(
+            "shedding has added bytes to row {} of {}",
+            row.label,
+            name_version(report)
+        );
         violations.add_violation(Promise::Overload, description);
     }
 }

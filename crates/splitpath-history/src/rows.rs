@@ -5,7 +5,8 @@ use splitpath_classify::{ONE_SIDED_LABEL, OVERLOAD_LABEL};
 use splitpath_report::{Counters, HourReport};
 use std::collections::BTreeMap;
 
-/// Returns each row's excess over `expected`, unless it is a transfer of the shed bytes from the rules' labels to overload.
+/// Returns each row's excess over `expected`, unless it is a transfer of the shed bytes from the rules' labels to
+/// overload.
 ///
 /// Rows whose labels are equal after `normalize_label` count as one. The label `None` is the sum of all rows.
 pub fn find_row_excess<'a>(
@@ -15,8 +16,11 @@ pub fn find_row_excess<'a>(
 ) -> BTreeMap<Option<&'a str>, Counters> {
     let mut excess_by_label = BTreeMap::from([(Some(OVERLOAD_LABEL), Counters::default())]);
     for row in &report.rows {
-        *excess_by_label.entry(Some(normalize_label(&row.label))).or_default() +=
-            Counters { bytes: row.bytes, packets: row.packets, flows: row.flows };
+        *excess_by_label.entry(Some(normalize_label(&row.label))).or_default() += Counters {
+            bytes: row.bytes,
+            packets: row.packets,
+            flows: row.flows,
+        };
     }
     for (label, counters) in expected {
         let excess = excess_by_label.entry(Some(normalize_label(label))).or_default();

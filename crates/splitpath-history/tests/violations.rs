@@ -12,12 +12,21 @@ const BYTE_COUNT: u64 = 1500;
 
 fn create_report(byte_count: u64) -> HourReport {
     let mut content = create_hour(MIN_TIME_MS, byte_count);
-    content.batches = vec![BatchRange { stream: STREAM, sequences: 0..1 }];
-    ReportVersion::new(&content, "hour closed", None).unwrap().read_report().unwrap()
+    content.batches = vec![BatchRange {
+        stream: STREAM,
+        sequences: 0..1,
+    }];
+    ReportVersion::new(&content, "hour closed", None)
+        .unwrap()
+        .read_report()
+        .unwrap()
 }
 
 fn create_read(report: HourReport) -> Event {
-    Event::ReportsRead { requested_at_ms: 0, reports: vec![report] }
+    Event::ReportsRead {
+        requested_at_ms: 0,
+        reports: vec![report],
+    }
 }
 
 fn create_opening(epoch: u32) -> Event {
@@ -30,29 +39,56 @@ fn create_opening(epoch: u32) -> Event {
 
 /// Returns the promises that are violated after `change_events` has changed a history of one batch and one read.
 fn list_violated_promises(change_events: impl FnOnce(&mut Vec<Event>)) -> Vec<Promise> {
-    let counters = HourCounters { total: TapCounters { bytes: BYTE_COUNT.into(), packets: 1 }, late_bytes: 0 };
+    let counters = HourCounters {
+        total: TapCounters {
+            bytes: BYTE_COUNT.into(),
+            packets: 1,
+        },
+        late_bytes: 0,
+    };
     let end = ResumePoint::new(MIN_TIME_MS + HOUR_MS + JOIN_WINDOW_MS, b"end");
     let mut events = vec![
         create_opening(0),
         Event::BatchSent {
             stream: STREAM,
             sequence: 0,
-            batch: SentBatch { end, counters: [(MIN_TIME_MS, counters)].into() },
+            batch: SentBatch {
+                end,
+                counters: [(MIN_TIME_MS, counters)].into(),
+            },
         },
-        Event::Acknowledged { stream: STREAM, node: 1, synced_until: 1 },
-        Event::Acknowledged { stream: STREAM, node: 2, synced_until: 1 },
-        Event::BatchSaved { stream: STREAM, sequence: 0 },
+        Event::Acknowledged {
+            stream: STREAM,
+            node: 1,
+            synced_until: 1,
+        },
+        Event::Acknowledged {
+            stream: STREAM,
+            node: 2,
+            synced_until: 1,
+        },
+        Event::BatchSaved {
+            stream: STREAM,
+            sequence: 0,
+        },
         create_read(create_report(BYTE_COUNT)),
     ];
     change_events(&mut events);
-    let events: Vec<_> = events.into_iter().zip(0..).map(|(event, time_ms)| TimedEvent { time_ms, event }).collect();
+    let events: Vec<_> = events
+        .into_iter()
+        .zip(0..)
+        .map(|(event, time_ms)| TimedEvent { time_ms, event })
+        .collect();
     let expectation = Expectation {
         tap_names: vec!["link0".into()],
         join_window_ms: JOIN_WINDOW_MS,
         report_json: serde_json::to_string(&[create_report(BYTE_COUNT)]).unwrap(),
         allows_corrections: false,
     };
-    let mut promises: Vec<_> = check_history(&events, &expectation).iter().map(|violation| violation.promise).collect();
+    let mut promises: Vec<_> = check_history(&events, &expectation)
+        .iter()
+        .map(|violation| violation.promise)
+        .collect();
     promises.sort();
     promises.dedup();
     promises
@@ -71,18 +107,27 @@ fn correct_history_passes() {
 
 #[test]
 fn two_acknowledgements_from_one_node_do_not_save() {
-    assert_eq!(list_violated_promises(|events| events[3] = events[2].clone()), [Promise::Saving]);
+    assert_eq!(
+        list_violated_promises(|events| events[3] = events[2].clone()),
+        [Promise::Saving]
+    );
 }
 
 #[test]
 fn resuming_before_a_saved_batch_is_a_loss() {
-    assert_eq!(list_violated_promises(|events| events.push(create_opening(1))), [Promise::Saving]);
+    assert_eq!(
+        list_violated_promises(|events| events.push(create_opening(1))),
+        [Promise::Saving]
+    );
 }
 
 #[test]
 fn missing_bytes_are_found() {
     let expected = [Promise::Counting, Promise::Joining];
-    assert_eq!(check_changed_report(|report| *report = create_report(BYTE_COUNT - 1)), expected);
+    assert_eq!(
+        check_changed_report(|report| *report = create_report(BYTE_COUNT - 1)),
+        expected
+    );
     assert_eq!(check_changed_report(|report| report.rows[0].bytes -= 1), expected);
     assert_eq!(list_violated_promises(|events| events.truncate(5)), expected);
 }
@@ -90,23 +135,54 @@ fn missing_bytes_are_found() {
 /// Version 1 lacks one late byte, and version 2 has it.
 fn check_late_byte(is_before_watermark: bool) -> Vec<Promise> {
     list_violated_promises(|events| {
-        let Event::BatchSent { batch, .. } = events[1].clone() else { unreachable!() };
+        let Event::BatchSent { batch, .. } = events[1].clone() else {
+            unreachable!()
+        };
         let create_batch = |sequence: u64, bytes, late_bytes| {
-            let counters = HourCounters { total: TapCounters { bytes, packets: sequence.into() }, late_bytes };
-            let batch = SentBatch { counters: [(MIN_TIME_MS, counters)].into(), ..batch.clone() };
-            Event::BatchSent { stream: STREAM, sequence, batch }
+            let counters = HourCounters {
+                total: TapCounters {
+                    bytes,
+                    packets: sequence.into(),
+                },
+                late_bytes,
+            };
+            let batch = SentBatch {
+                counters: [(MIN_TIME_MS, counters)].into(),
+                ..batch.clone()
+            };
+            Event::BatchSent {
+                stream: STREAM,
+                sequence,
+                batch,
+            }
         };
         let late_bytes = u128::from(is_before_watermark);
         events[1] = create_batch(0, u128::from(BYTE_COUNT) - 1 + late_bytes, late_bytes);
         let notes = vec!["Late records await a correction.".into()];
-        let first = HourReport { notes, ..create_report(BYTE_COUNT - 1) };
-        let mut second =
-            HourReport { version: 2, previous_digest: Some(first.digest.clone()), ..create_report(BYTE_COUNT) };
+        let first = HourReport {
+            notes,
+            ..create_report(BYTE_COUNT - 1)
+        };
+        let mut second = HourReport {
+            version: 2,
+            previous_digest: Some(first.digest.clone()),
+            ..create_report(BYTE_COUNT)
+        };
         second.batches[0].end_sequence = 2;
         events[5] = create_read(first);
         events.push(create_batch(1, 1 - late_bytes, 1 - late_bytes));
-        events.extend([1, 2].map(|node| Event::Acknowledged { stream: STREAM, node, synced_until: 2 }));
-        events.extend([Event::BatchSaved { stream: STREAM, sequence: 1 }, create_read(second)]);
+        events.extend([1, 2].map(|node| Event::Acknowledged {
+            stream: STREAM,
+            node,
+            synced_until: 2,
+        }));
+        events.extend([
+            Event::BatchSaved {
+                stream: STREAM,
+                sequence: 1,
+            },
+            create_read(second),
+        ]);
     })
 }
 
@@ -119,27 +195,48 @@ fn version_1_may_lack_only_late_bytes_that_follow_the_closing_watermark() {
 
 #[test]
 fn bytes_of_unnamed_batches_are_found() {
-    assert_eq!(check_changed_report(|report| report.batches.clear()), [Promise::Counting]);
+    assert_eq!(
+        check_changed_report(|report| report.batches.clear()),
+        [Promise::Counting]
+    );
 }
 
 #[test]
 fn wrong_label_or_flow_count_is_found() {
-    assert_eq!(check_changed_report(|report| report.rows[0].label = "other".into()), [Promise::Joining]);
-    assert_eq!(check_changed_report(|report| report.rows[0].flows = 2), [Promise::Joining]);
+    assert_eq!(
+        check_changed_report(|report| report.rows[0].label = "other".into()),
+        [Promise::Joining]
+    );
+    assert_eq!(
+        check_changed_report(|report| report.rows[0].flows = 2),
+        [Promise::Joining]
+    );
 }
 
 #[test]
 fn early_changed_withdrawn_or_redundant_version_is_found() {
     let expected = [Promise::Publication];
     assert_eq!(list_violated_promises(|events| events.rotate_right(1)), expected);
-    let changed = HourReport { reason: "edited".into(), ..create_report(BYTE_COUNT) };
-    assert_eq!(list_violated_promises(|events| events.push(create_read(changed))), expected);
-    let empty_read = Event::ReportsRead { requested_at_ms: 6, reports: Vec::new() };
+    let changed = HourReport {
+        reason: "edited".into(),
+        ..create_report(BYTE_COUNT)
+    };
+    assert_eq!(
+        list_violated_promises(|events| events.push(create_read(changed))),
+        expected
+    );
+    let empty_read = Event::ReportsRead {
+        requested_at_ms: 6,
+        reports: Vec::new(),
+    };
     assert_eq!(list_violated_promises(|events| events.push(empty_read)), expected);
     assert_eq!(check_changed_report(|report| report.version = 2), expected);
 }
 
 #[test]
 fn shed_bytes_outside_the_overload_row_are_found() {
-    assert_eq!(check_changed_report(|report| report.taps[0].outcomes.shed_bytes = 1), [Promise::Overload]);
+    assert_eq!(
+        check_changed_report(|report| report.taps[0].outcomes.shed_bytes = 1),
+        [Promise::Overload]
+    );
 }

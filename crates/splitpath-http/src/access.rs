@@ -31,17 +31,29 @@ pub struct AccessPolicy {
 
 impl AccessPolicy {
     pub fn protect_routes(self, router: Router) -> Router {
-        router.layer(DefaultBodyLimit::max(MAX_BODY_BYTES)).layer(from_fn_with_state(self, check_request))
+        router
+            .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
+            .layer(from_fn_with_state(self, check_request))
     }
 
     /// A program sends its token as a bearer token, and a browser as the password, with any user name.
     fn authenticate_request(&self, headers: &HeaderMap) -> Option<Peer> {
-        let (bearer, basic) =
-            (headers.typed_get::<Authorization<Bearer>>(), headers.typed_get::<Authorization<Basic>>());
-        match bearer.as_ref().map(Authorization::token).or(basic.as_ref().map(Authorization::password)) {
-            Some(token) => {
-                self.control.get_state().credentials.tokens.get(&Digest::from_content(token.as_bytes())).cloned()
-            }
+        let (bearer, basic) = (
+            headers.typed_get::<Authorization<Bearer>>(),
+            headers.typed_get::<Authorization<Basic>>(),
+        );
+        match bearer
+            .as_ref()
+            .map(Authorization::token)
+            .or(basic.as_ref().map(Authorization::password))
+        {
+            Some(token) => self
+                .control
+                .get_state()
+                .credentials
+                .tokens
+                .get(&Digest::from_content(token.as_bytes()))
+                .cloned(),
             None => (self.allows_local_reads && has_loopback_host(headers)).then(|| Peer::Reader("local".to_owned())),
         }
     }
@@ -69,7 +81,13 @@ async fn check_request(State(policy): State<AccessPolicy>, request: Request, nex
             (policy.audit_sink)(&peer, &format!("{} {}", request.method(), request.uri().path()));
         }
     }
-    tokio::time::timeout(REQUEST_TIMEOUT, next.run(request)).await.unwrap_or_else(|_| {
-        ApiError::new(StatusCode::SERVICE_UNAVAILABLE, format!("no result within {REQUEST_TIMEOUT:?}")).into_response()
-    })
+    tokio::time::timeout(REQUEST_TIMEOUT, next.run(request))
+        .await
+        .unwrap_or_else(|_| {
+            ApiError::new(
+                StatusCode::SERVICE_UNAVAILABLE,
+                format!("no result within {REQUEST_TIMEOUT:?}"),
+            )
+            .into_response()
+        })
 }

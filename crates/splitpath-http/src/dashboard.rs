@@ -33,17 +33,39 @@ const FILES: &[(&str, &str, &str)] = embed_files! {
 
 pub fn build_routes() -> Router<HttpState> {
     let time_zones = get(([(CONTENT_TYPE, SCRIPT_TYPE)], format_time_zone_module()));
-    FILES.iter().fold(Router::new().route("/time-zones.js", time_zones), |router, &(path, content_type, content)| {
-        router.route(path.trim_end_matches("index.html"), get(([(CONTENT_TYPE, content_type)], content)))
-    })
+    FILES.iter().fold(
+        Router::new().route("/time-zones.js", time_zones),
+        |router, &(path, content_type, content)| {
+            router.route(
+                path.trim_end_matches("index.html"),
+                get(([(CONTENT_TYPE, content_type)], content)),
+            )
+        },
+    )
 }
 
 /// Returns a JavaScript module with UTC and the zones that are named after a region and a city.
 fn format_time_zone_module() -> String {
-    const REGIONS: [&str; 9] =
-        ["Africa", "America", "Antarctica", "Asia", "Atlantic", "Australia", "Europe", "Indian", "Pacific"];
-    let has_region = |name: &String| name.split_once('/').is_some_and(|(region, _)| REGIONS.contains(&region));
-    let mut names: Vec<_> = jiff::tz::db().available().map(|name| name.to_string()).filter(has_region).collect();
+    const REGIONS: [&str; 9] = [
+        "Africa",
+        "America",
+        "Antarctica",
+        "Asia",
+        "Atlantic",
+        "Australia",
+        "Europe",
+        "Indian",
+        "Pacific",
+    ];
+    let has_region = |name: &String| {
+        name.split_once('/')
+            .is_some_and(|(region, _)| REGIONS.contains(&region))
+    };
+    let mut names: Vec<_> = jiff::tz::db()
+        .available()
+        .map(|name| name.to_string())
+        .filter(has_region)
+        .collect();
     names.sort_unstable();
     format!("export const TIME_ZONES = [\"UTC\", ...{names:?}];")
 }
@@ -51,7 +73,11 @@ fn format_time_zone_module() -> String {
 /// Forbids inline scripts, requests to other origins, framing and content sniffing.
 pub async fn add_security_headers(mut response: Response) -> Response {
     let policy = "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
-    response.headers_mut().insert(CONTENT_SECURITY_POLICY, HeaderValue::from_static(policy));
-    response.headers_mut().insert(X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
+    response
+        .headers_mut()
+        .insert(CONTENT_SECURITY_POLICY, HeaderValue::from_static(policy));
+    response
+        .headers_mut()
+        .insert(X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
     response
 }

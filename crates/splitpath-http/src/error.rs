@@ -29,15 +29,26 @@ pub struct LeaderUnavailable;
 
 impl ApiError {
     pub fn new(status: StatusCode, cause: impl ToString) -> Self {
-        Self { status, is_leader_unavailable: false, error: cause.to_string() }
+        Self {
+            status,
+            is_leader_unavailable: false,
+            error: cause.to_string(),
+        }
     }
 }
 
 impl From<anyhow::Error> for ApiError {
     fn from(error: anyhow::Error) -> Self {
-        let status = if error.is::<QueryError>() { StatusCode::BAD_REQUEST } else { StatusCode::SERVICE_UNAVAILABLE };
+        let status = if error.is::<QueryError>() {
+            StatusCode::BAD_REQUEST
+        } else {
+            StatusCode::SERVICE_UNAVAILABLE
+        };
         let is_leader_unavailable = matches!(error.downcast_ref(), Some(ControlError::Unavailable(_)));
-        Self { is_leader_unavailable, ..Self::new(status, format!("{error:#}")) }
+        Self {
+            is_leader_unavailable,
+            ..Self::new(status, format!("{error:#}"))
+        }
     }
 }
 
@@ -74,11 +85,17 @@ impl IntoResponses for ApiError {
             let content = Content::new(Some(Ref::from_schema_name(Self::name())));
             (
                 status.to_owned(),
-                ResponseBuilder::new().description(description).content("application/json", content).into(),
+                ResponseBuilder::new()
+                    .description(description)
+                    .content("application/json", content)
+                    .into(),
             )
         };
         let responses = [
-            ("4XX", "The request is invalid, is not permitted, or names something that does not exist."),
+            (
+                "4XX",
+                "The request is invalid, is not permitted, or names something that does not exist.",
+            ),
             ("503", "The node cannot answer now. Retry, or ask another node."),
         ];
         responses.map(describe_response).into()
@@ -87,6 +104,11 @@ impl IntoResponses for ApiError {
 
 impl IntoResponse for ApiError {
     fn into_response(self) -> Response {
-        (self.status, self.is_leader_unavailable.then_some(Extension(LeaderUnavailable)), Json(self)).into_response()
+        (
+            self.status,
+            self.is_leader_unavailable.then_some(Extension(LeaderUnavailable)),
+            Json(self),
+        )
+            .into_response()
     }
 }

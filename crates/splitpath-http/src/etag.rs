@@ -11,7 +11,9 @@ use splitpath_record::Digest;
 use crate::error::ApiError;
 
 pub fn create_etag(body_digest: Digest) -> ETag {
-    format!("\"{body_digest:.32}\"").parse().expect("quoted hex is a valid ETag")
+    format!("\"{body_digest:.32}\"")
+        .parse()
+        .expect("quoted hex is a valid ETag")
 }
 
 /// Gives each successful response the digest of its body as ETag, and answers a matching `If-None-Match` with 304.
@@ -27,13 +29,17 @@ pub async fn apply_etag(request: Request, next: Next) -> Result<Response, ApiErr
     let (etag, body) = match parts.headers.typed_get() {
         Some(etag) => (etag, body),
         None => {
-            let content = axum::body::to_bytes(body, usize::MAX).await.context("cannot buffer the response")?;
+            let content = axum::body::to_bytes(body, usize::MAX)
+                .await
+                .context("cannot buffer the response")?;
             (create_etag(Digest::from_content(&content)), content.into())
         }
     };
     let is_unchanged = condition.is_some_and(|condition| !condition.precondition_passes(&etag));
     parts.headers.typed_insert(etag);
-    parts.headers.typed_insert(CacheControl::new().with_private().with_no_cache());
+    parts
+        .headers
+        .typed_insert(CacheControl::new().with_private().with_no_cache());
     Ok(if is_unchanged {
         (StatusCode::NOT_MODIFIED, parts.headers).into_response()
     } else {

@@ -29,7 +29,10 @@ pub struct HttpState {
 /// Returns all routes of a node. Requests with the methods GET and HEAD only read.
 pub fn build_router(state: HttpState) -> Router {
     api::build_routes(state.node.engine.memory_budget)
-        .layer(middleware::from_fn_with_state(state.clone(), quorum::explain_missing_leader))
+        .layer(middleware::from_fn_with_state(
+            state.clone(),
+            quorum::explain_missing_leader,
+        ))
         .merge(dashboard::build_routes())
         .layer(middleware::from_fn(etag::apply_etag))
         .merge(monitoring::build_routes())

@@ -39,7 +39,10 @@ async fn is_ready(node: &Node) -> bool {
 }
 
 async fn check_readiness(State(state): State<HttpState>) -> Result<&'static str, ApiError> {
-    Ok(is_ready(&state.node).await.then_some("ok\n").context("the node has not caught up, or has no leader")?)
+    Ok(is_ready(&state.node)
+        .await
+        .then_some("ok\n")
+        .context("the node has not caught up, or has no leader")?)
 }
 
 async fn serve_metrics(State(state): State<HttpState>) -> Result<impl IntoResponse, ApiError> {
@@ -54,11 +57,17 @@ async fn serve_metrics(State(state): State<HttpState>) -> Result<impl IntoRespon
             metrics.add_alarm_metrics(&state, &status).await?;
             metrics.add_report_metrics(&state.node).await
         };
-        if let Err(error) = timeout(CLUSTER_METRICS_TIMEOUT, add_remaining).await.map_err(Into::into).flatten() {
+        if let Err(error) = timeout(CLUSTER_METRICS_TIMEOUT, add_remaining)
+            .await
+            .map_err(Into::into)
+            .flatten()
+        {
             tracing::warn!("cannot collect the cluster's metrics: {error:#}");
         }
     }
-    let text = TextEncoder.encode_to_string(&metrics.0.gather()).context("cannot encode the metrics")?;
+    let text = TextEncoder
+        .encode_to_string(&metrics.0.gather())
+        .context("cannot encode the metrics")?;
     Ok(([(CONTENT_TYPE, TEXT_FORMAT)], text))
 }
 
@@ -89,7 +98,9 @@ impl Metrics {
     ) {
         let family =
             GaugeVec::new(Opts::new(format!("splitpath_{name}"), help), &label_names).expect("the names are valid");
-        samples.into_iter().for_each(|(label_values, value)| family.with_label_values(&label_values).set(value));
+        samples
+            .into_iter()
+            .for_each(|(label_values, value)| family.with_label_values(&label_values).set(value));
         self.register_metric(family);
     }
 
@@ -98,15 +109,32 @@ impl Metrics {
     }
 
     fn add_node_metrics(&mut self, node: &Node) {
-        let partition_count =
-            node.control.get_state().membership.assignment.get(&node.control.node_id()).map_or(0, PartitionSet::len);
-        self.add_gauge("leader", "Whether the node is the Raft leader", node.control.is_leader().into());
-        self.add_gauge("owned_partitions", "Partitions that the node owns", partition_count as f64);
+        let partition_count = node
+            .control
+            .get_state()
+            .membership
+            .assignment
+            .get(&node.control.node_id())
+            .map_or(0, PartitionSet::len);
+        self.add_gauge(
+            "leader",
+            "Whether the node is the Raft leader",
+            node.control.is_leader().into(),
+        );
+        self.add_gauge(
+            "owned_partitions",
+            "Partitions that the node owns",
+            partition_count as f64,
+        );
 
         let (usage, counters) = (node.storage.get_disk_usage(), node.storage.get_counters());
         let used_bytes = [(["log"], usage.log_bytes as f64), (["blobs"], usage.blob_bytes as f64)];
         self.add_family("disk_used_bytes", "Size of the stored data", ["kind"], used_bytes);
-        self.add_gauge("disk_capacity_bytes", "Space for the stored data", usage.capacity_bytes as f64);
+        self.add_gauge(
+            "disk_capacity_bytes",
+            "Space for the stored data",
+            usage.capacity_bytes as f64,
+        );
         self.add_counter(
             "append_seconds",
             "Time that appends waited for the disk",
@@ -115,17 +143,41 @@ impl Metrics {
         for (name, help, count) in [
             ("appends", "Appends of taps that the node synced", counters.append_count),
             ("appended_bytes", "Payload of those appends", counters.appended_bytes),
-            ("cross_zone_append_bytes", "Payload that taps of other zones sent", counters.cross_zone_append_bytes),
+            (
+                "cross_zone_append_bytes",
+                "Payload that taps of other zones sent",
+                counters.cross_zone_append_bytes,
+            ),
             (
                 "cross_zone_call_bytes",
                 "Requests to other zones and their responses",
                 node.zone_traffic.get_transferred_bytes(),
             ),
-            ("refused_writes", "Writes refused for lack of space", counters.refused_write_count),
-            ("disk_errors", "Failed disk operations and damaged files", counters.disk_error_count),
-            ("repaired_bytes", "Data that repair copied to the node", counters.repaired_bytes),
-            ("scrubbed_bytes", "Data that the scrub verified", counters.scrubbed_bytes),
-            ("scrub_passes", "Completed passes of the scrub", counters.scrub_pass_count),
+            (
+                "refused_writes",
+                "Writes refused for lack of space",
+                counters.refused_write_count,
+            ),
+            (
+                "disk_errors",
+                "Failed disk operations and damaged files",
+                counters.disk_error_count,
+            ),
+            (
+                "repaired_bytes",
+                "Data that repair copied to the node",
+                counters.repaired_bytes,
+            ),
+            (
+                "scrubbed_bytes",
+                "Data that the scrub verified",
+                counters.scrubbed_bytes,
+            ),
+            (
+                "scrub_passes",
+                "Completed passes of the scrub",
+                counters.scrub_pass_count,
+            ),
         ] {
             self.add_counter(name, help, count as f64);
         }
@@ -133,15 +185,45 @@ impl Metrics {
 
     fn add_replication_metrics(&mut self, node: &Node) {
         let membership = &node.control.get_state().membership;
-        let members = membership.members.values().map(|member| ([member.name.as_str()], member.is_up().into()));
-        self.add_family("member_up", "Whether the leader considers the member up", ["node"], members);
-        self.add_counter("moved_partitions", "Changes of a partition's owner", membership.moved_partition_count as f64);
-        let Some(status) = node.storage.get_replication_status() else { return };
+        let members = membership
+            .members
+            .values()
+            .map(|member| ([member.name.as_str()], member.is_up().into()));
+        self.add_family(
+            "member_up",
+            "Whether the leader considers the member up",
+            ["node"],
+            members,
+        );
+        self.add_counter(
+            "moved_partitions",
+            "Changes of a partition's owner",
+            membership.moved_partition_count as f64,
+        );
+        let Some(status) = node.storage.get_replication_status() else {
+            return;
+        };
         for (name, help, count) in [
-            ("under_replicated_batches", "Batches with fewer than two copies", status.under_replicated_batch_count),
-            ("under_replicated_blobs", "Blobs with fewer than two copies", status.under_replicated_blob_count),
-            ("unavailable_batches", "Batches that no reachable node has", status.unavailable_batch_count),
-            ("unavailable_blobs", "Blobs that no reachable node has", status.unavailable_blob_count),
+            (
+                "under_replicated_batches",
+                "Batches with fewer than two copies",
+                status.under_replicated_batch_count,
+            ),
+            (
+                "under_replicated_blobs",
+                "Blobs with fewer than two copies",
+                status.under_replicated_blob_count,
+            ),
+            (
+                "unavailable_batches",
+                "Batches that no reachable node has",
+                status.unavailable_batch_count,
+            ),
+            (
+                "unavailable_blobs",
+                "Blobs that no reachable node has",
+                status.unavailable_blob_count,
+            ),
         ] {
             self.add_gauge(name, help, count as f64);
         }
@@ -153,21 +235,41 @@ impl Metrics {
         engine: &EngineStatus,
     ) -> Result<()> {
         let (state, diagnostics) = (node.control.get_state(), client.fetch_diagnostics().await?);
-        let standbys =
-            engine.taps.iter().map(|tap| ([tap.name.as_str()], count_standbys(&diagnostics, &tap.name) as f64));
-        self.add_family("tap_standbys", "Running standby processes of the tap", ["tap"], standbys);
+        let standbys = engine
+            .taps
+            .iter()
+            .map(|tap| ([tap.name.as_str()], count_standbys(&diagnostics, &tap.name) as f64));
+        self.add_family(
+            "tap_standbys",
+            "Running standby processes of the tap",
+            ["tap"],
+            standbys,
+        );
         // The last repair round, so that a scrape does not wait for an unresponsive node.
-        let Some(replication) = node.storage.get_replication_status() else { return Ok(()) };
+        let Some(replication) = node.storage.get_replication_status() else {
+            return Ok(());
+        };
         let zones = fetch_zone_status(client, &state, &client.fetch_voters().await?.voters, &replication).await;
         if let Some(zones) = &zones {
             let help = "Whether the cluster survives the loss of any one zone";
             self.add_gauge("survives_zone_loss", help, zones.survives_zone_loss.into());
         }
         let certificates = fetch_certificate_expiries(client, &state).await;
-        let nodes = certificates.nodes.iter().map(|(name, &expiry_ms)| (["", name], convert_to_seconds(expiry_ms)));
-        let taps = certificates.taps.iter().map(|(name, &expiry_ms)| ([name, ""], convert_to_seconds(expiry_ms)));
+        let nodes = certificates
+            .nodes
+            .iter()
+            .map(|(name, &expiry_ms)| (["", name], convert_to_seconds(expiry_ms)));
+        let taps = certificates
+            .taps
+            .iter()
+            .map(|(name, &expiry_ms)| ([name, ""], convert_to_seconds(expiry_ms)));
         let help = "Expiry of the certificate that the node or connected tap uses";
-        self.add_family("certificate_expiry_timestamp_seconds", help, ["tap", "node"], nodes.chain(taps));
+        self.add_family(
+            "certificate_expiry_timestamp_seconds",
+            help,
+            ["tap", "node"],
+            nodes.chain(taps),
+        );
         let input = AlarmInput {
             certificates: &certificates,
             state: &state,
@@ -183,26 +285,65 @@ impl Metrics {
             ([&kinds[alarm.kind as usize], tap, node], 1.0)
         });
         let samples = kinds.iter().map(|kind| ([kind, "", ""], 0.0)).chain(active);
-        self.add_family("alarm", "Whether the status lists the condition", ["kind", "tap", "node"], samples);
+        self.add_family(
+            "alarm",
+            "Whether the status lists the condition",
+            ["kind", "tap", "node"],
+            samples,
+        );
         Ok(())
     }
 
     fn add_progress_metrics(&mut self, status: &EngineStatus) {
         for (name, help, time_ms) in [
-            ("ready_timestamp_seconds", "Event time that all watermarks have reached", status.ready_until_ms),
-            ("processed_timestamp_seconds", "Event time up to which totals are committed", status.processed_until_ms),
-            ("published_timestamp_seconds", "End of the last published hour", status.published_until_ms),
+            (
+                "ready_timestamp_seconds",
+                "Event time that all watermarks have reached",
+                status.ready_until_ms,
+            ),
+            (
+                "processed_timestamp_seconds",
+                "Event time up to which totals are committed",
+                status.processed_until_ms,
+            ),
+            (
+                "published_timestamp_seconds",
+                "End of the last published hour",
+                status.published_until_ms,
+            ),
         ] {
             self.add_gauge(name, help, convert_to_seconds(time_ms));
         }
-        self.add_gauge("pending_bytes", "Stored input that is planned and not committed", status.pending_bytes as f64);
-        self.add_gauge("correction_running", "Whether a correction is running", status.correction.is_some().into());
-        self.add_gauge("processing_alarms", "Processing alarms in the status", status.alarms.len() as f64);
+        self.add_gauge(
+            "pending_bytes",
+            "Stored input that is planned and not committed",
+            status.pending_bytes as f64,
+        );
+        self.add_gauge(
+            "correction_running",
+            "Whether a correction is running",
+            status.correction.is_some().into(),
+        );
+        self.add_gauge(
+            "processing_alarms",
+            "Processing alarms in the status",
+            status.alarms.len() as f64,
+        );
 
-        let taps =
-            || status.taps.iter().filter(|tap| tap.awaited_from_ms.is_some()).map(|tap| (tap.name.as_str(), tap));
+        let taps = || {
+            status
+                .taps
+                .iter()
+                .filter(|tap| tap.awaited_from_ms.is_some())
+                .map(|tap| (tap.name.as_str(), tap))
+        };
         let watermarks = taps().map(|(name, tap)| ([name], convert_to_seconds(tap.watermark_ms)));
-        self.add_family("tap_watermark_timestamp_seconds", "Saved watermark of the tap", ["tap"], watermarks);
+        self.add_family(
+            "tap_watermark_timestamp_seconds",
+            "Saved watermark of the tap",
+            ["tap"],
+            watermarks,
+        );
         let defects = taps().flat_map(|(name, tap)| {
             let counts = [
                 ("rejected_record", tap.source_quality.rejected_records),
@@ -216,19 +357,43 @@ impl Metrics {
             ];
             counts.map(|(kind, count)| ([name, kind], count as f64))
         });
-        self.add_family("tap_input_defects", "Defects in all input that the tap has saved", ["tap", "kind"], defects);
+        self.add_family(
+            "tap_input_defects",
+            "Defects in all input that the tap has saved",
+            ["tap", "kind"],
+            defects,
+        );
         let uncounted = taps().flat_map(|(name, tap)| {
             let quality = &tap.source_quality;
-            [("rejected", quality.rejected_bytes), ("lost", quality.lost_bytes), ("filtered", quality.filtered_bytes)]
-                .map(|(kind, byte_count)| ([name, kind], byte_count as f64))
+            [
+                ("rejected", quality.rejected_bytes),
+                ("lost", quality.lost_bytes),
+                ("filtered", quality.filtered_bytes),
+            ]
+            .map(|(kind, byte_count)| ([name, kind], byte_count as f64))
         });
-        self.add_family("tap_uncounted_bytes", "Known bytes that are in no report row", ["tap", "kind"], uncounted);
+        self.add_family(
+            "tap_uncounted_bytes",
+            "Known bytes that are in no report row",
+            ["tap", "kind"],
+            uncounted,
+        );
     }
 
     async fn add_report_metrics(&mut self, node: &Node) -> Result<()> {
-        let Some(time_ms) = node.control.get_state().archive.published_until_ms.checked_sub(1) else { return Ok(()) };
-        let page = node.archive.query_hours(HourQuery::for_hour(time_ms, VersionSelection::Latest)).await?;
-        let taps = || page.reports.iter().flat_map(|report| &report.taps).map(|row| (row.tap.as_str(), row));
+        let Some(time_ms) = node.control.get_state().archive.published_until_ms.checked_sub(1) else {
+            return Ok(());
+        };
+        let page = node
+            .archive
+            .query_hours(HourQuery::for_hour(time_ms, VersionSelection::Latest))
+            .await?;
+        let taps = || {
+            page.reports
+                .iter()
+                .flat_map(|report| &report.taps)
+                .map(|row| (row.tap.as_str(), row))
+        };
         let totals = taps().map(|(name, row)| ([name], row.bytes as f64));
         self.add_family("report_bytes", "Traffic of the last published hour", ["tap"], totals);
         let outcomes = taps().flat_map(|(name, row)| {
@@ -241,7 +406,12 @@ impl Metrics {
             ];
             byte_counts.map(|(outcome, byte_count)| ([name, outcome], byte_count as f64))
         });
-        self.add_family("report_outcome_bytes", "That traffic by join outcome", ["tap", "outcome"], outcomes);
+        self.add_family(
+            "report_outcome_bytes",
+            "That traffic by join outcome",
+            ["tap", "outcome"],
+            outcomes,
+        );
         Ok(())
     }
 }

@@ -26,12 +26,23 @@ pub async fn explain_missing_leader(State(state): State<HttpState>, request: Req
     };
     let cluster = state.node.control.get_state();
     let addresses = diagnosis.list_missing_addresses();
-    let members = cluster.membership.members.values().filter(|member| addresses.contains(&member.address));
+    let members = cluster
+        .membership
+        .members
+        .values()
+        .filter(|member| addresses.contains(&member.address));
     let mut names: Vec<_> = members.map(|member| member.name.as_str()).collect();
     names.sort_unstable();
-    let missing = if names.is_empty() { String::new() } else { format!(" (no answer from {})", names.join(", ")) };
-    ApiError::new(StatusCode::SERVICE_UNAVAILABLE, format!("no leader is reachable{missing}: {diagnosis}"))
-        .into_response()
+    let missing = if names.is_empty() {
+        String::new()
+    } else {
+        format!(" (no answer from {})", names.join(", "))
+    };
+    ApiError::new(
+        StatusCode::SERVICE_UNAVAILABLE,
+        format!("no leader is reachable{missing}: {diagnosis}"),
+    )
+    .into_response()
 }
 
 async fn wait_for_lost_majority(state: &HttpState) -> QuorumDiagnosis {

@@ -25,7 +25,10 @@ pub async fn serve_http(
     router: Router,
 ) -> Infallible {
     accept_connections(listener, MAX_CONNECTIONS, move |socket| {
-        let (acceptor, router) = (acceptor.as_ref().map(|acceptor| acceptor.borrow().clone()), router.clone());
+        let (acceptor, router) = (
+            acceptor.as_ref().map(|acceptor| acceptor.borrow().clone()),
+            router.clone(),
+        );
         async move {
             match acceptor {
                 Some(acceptor) => {
@@ -40,6 +43,11 @@ pub async fn serve_http(
 
 async fn serve_connection(stream: impl AsyncRead + AsyncWrite + Unpin, router: Router) -> Result<()> {
     let mut builder = http1::Builder::new();
-    builder.timer(TokioTimer::new()).header_read_timeout(HEADER_TIMEOUT).max_buf_size(MAX_HEADER_BYTES);
-    Ok(builder.serve_connection(TokioIo::new(stream), TowerToHyperService::new(router)).await?)
+    builder
+        .timer(TokioTimer::new())
+        .header_read_timeout(HEADER_TIMEOUT)
+        .max_buf_size(MAX_HEADER_BYTES);
+    Ok(builder
+        .serve_connection(TokioIo::new(stream), TowerToHyperService::new(router))
+        .await?)
 }

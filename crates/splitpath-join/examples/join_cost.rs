@@ -45,17 +45,31 @@ type Slices = BTreeMap<u64, Vec<(TapId, Bytes)>>;
 fn main() -> Result<()> {
     let arguments = &Arguments::parse();
     let trace = &Trace::new(arguments.trace.clone())?;
-    let rules = arguments.rules.as_ref().map_or_else(|| Ok(trace.format_rules()), std::fs::read_to_string)?;
-    let policy = SlicePolicy { rules: Arc::new(RuleSet::parse(&rules)?), is_shed: arguments.shed };
-    let tap_count = if arguments.files.is_empty() { arguments.trace.tap_count } else { arguments.files.len() };
+    let rules = arguments
+        .rules
+        .as_ref()
+        .map_or_else(|| Ok(trace.format_rules()), std::fs::read_to_string)?;
+    let policy = SlicePolicy {
+        rules: Arc::new(RuleSet::parse(&rules)?),
+        is_shed: arguments.shed,
+    };
+    let tap_count = if arguments.files.is_empty() {
+        arguments.trace.tap_count
+    } else {
+        arguments.files.len()
+    };
     let mut slices = Slices::new();
     std::thread::scope(|scope| {
-        let builders: Vec<_> =
-            (0..tap_count).map(|tap| scope.spawn(move || build_batches(arguments, trace, tap))).collect();
+        let builders: Vec<_> = (0..tap_count)
+            .map(|tap| scope.spawn(move || build_batches(arguments, trace, tap)))
+            .collect();
         for (tap, builder) in (0..).zip(builders) {
             for Batch { header, mut payload } in builder.join().expect("a builder thread panicked")? {
                 for info in header.blocks {
-                    slices.entry(info.slice_start_ms).or_default().push((tap, payload.split_to(info.length as usize)));
+                    slices
+                        .entry(info.slice_start_ms)
+                        .or_default()
+                        .push((tap, payload.split_to(info.length as usize)));
                 }
             }
         }
@@ -96,8 +110,9 @@ impl StageTimes {
     fn measure_stage<T>(&mut self, stage: &'static str, run_stage: impl FnOnce() -> T) -> T {
         let start = clock_gettime(ClockId::ThreadCPUTime);
         let result = run_stage();
-        *self.0.entry(stage).or_default() +=
-            (clock_gettime(ClockId::ThreadCPUTime) - start).try_into().unwrap_or_default();
+        *self.0.entry(stage).or_default() += (clock_gettime(ClockId::ThreadCPUTime) - start)
+            .try_into()
+            .unwrap_or_default();
         result
     }
 }
@@ -106,7 +121,14 @@ impl StageTimes {
 fn measure_run(slices: &Slices, node_count: usize, policy: &SlicePolicy) -> Result<()> {
     let get_bound = |node: usize| (node * usize::from(PARTITION_COUNT) / node_count) as u16;
     let mut owners: Vec<_> = (0..node_count)
-        .map(|node| Joiner::new(JoinSettings::default(), HASH_SEED, (get_bound(node)..get_bound(node + 1)).into(), 0))
+        .map(|node| {
+            Joiner::new(
+                JoinSettings::default(),
+                HASH_SEED,
+                (get_bound(node)..get_bound(node + 1)).into(),
+                0,
+            )
+        })
         .collect();
     let (mut times, mut totals) = (StageTimes::default(), Totals::default());
     let (mut frame_bytes, mut checkpoint_bytes, mut peak_state) = (0, 0, (0, 0));
@@ -115,7 +137,10 @@ fn measure_run(slices: &Slices, node_count: usize, policy: &SlicePolicy) -> Resu
         for tap_blocks in blocks.chunk_by(|left, right| left.0 == right.0) {
             let chunk = times.measure_stage("scatter", || {
                 let mut scatter = Scatter::new(HASH_SEED);
-                tap_blocks.iter().try_for_each(|(tap, block)| scatter.add_block(*tap, block)).map(|()| scatter.finish())
+                tap_blocks
+                    .iter()
+                    .try_for_each(|(tap, block)| scatter.add_block(*tap, block))
+                    .map(|()| scatter.finish())
             })?;
             times.measure_stage("extract", || {
                 inputs
@@ -127,7 +152,9 @@ fn measure_run(slices: &Slices, node_count: usize, policy: &SlicePolicy) -> Resu
         }
         for (owner, inputs) in owners.iter_mut().zip(inputs) {
             frame_bytes += inputs.iter().map(Bytes::len).sum::<usize>();
-            times.measure_stage("join", || owner.process_slices([(slice_start_ms, inputs)].into(), policy))?;
+            times.measure_stage("join", || {
+                owner.process_slices([(slice_start_ms, inputs)].into(), policy)
+            })?;
             peak_state = peak_state.max((owner.memory_bytes(), owner.live_flow_count()));
             if slice_start_ms.is_multiple_of(INTERVAL_MS) {
                 times.measure_stage("totals", || totals.merge(&owner.take_totals()));
@@ -137,10 +164,16 @@ fn measure_run(slices: &Slices, node_count: usize, policy: &SlicePolicy) -> Resu
             }
         }
     }
-    let flow_count = totals.iter_traffic().map(|(_, _, counters)| counters.flows).sum::<i128>() as f64;
+    let flow_count = totals
+        .iter_traffic()
+        .map(|(_, _, counters)| counters.flows)
+        .sum::<i128>() as f64;
     let get_ns_per_flow = |time: &Duration| time.as_nanos() as f64 / flow_count;
     print!("{:.1} ns/flow (", times.0.values().map(get_ns_per_flow).sum::<f64>());
-    times.0.iter().for_each(|(stage, time)| print!(" {stage} {:.1}", get_ns_per_flow(time)));
+    times
+        .0
+        .iter()
+        .for_each(|(stage, time)| print!(" {stage} {:.1}", get_ns_per_flow(time)));
     println!(
         " ), B/flow: frames {:.1}, checkpoints {:.1}; peak {} MiB, {} live of {flow_count} flows; totals {:?}",
         frame_bytes as f64 / flow_count,

@@ -44,7 +44,14 @@ pub(crate) struct CellMatrix {
 impl Default for CellMatrix {
     fn default() -> Self {
         let (cells, overflows, deltas) = Default::default();
-        Self { cells, additions: [Default::default(); _], addition_count: 0, applied_count: 0, overflows, deltas }
+        Self {
+            cells,
+            additions: [Default::default(); _],
+            addition_count: 0,
+            applied_count: 0,
+            overflows,
+            deltas,
+        }
     }
 }
 
@@ -52,7 +59,12 @@ impl CellMatrix {
     /// Counts a record of the current slice.
     #[inline(always)]
     pub fn add_record(&mut self, record: &RecordSummary, label: Label, is_first: bool) {
-        self.add_to_cell(record.origin.row_offset + label.0 as usize, record.byte_count, record.packet_count, is_first);
+        self.add_to_cell(
+            record.origin.row_offset + label.0 as usize,
+            record.byte_count,
+            record.packet_count,
+            is_first,
+        );
     }
 
     #[inline(always)]
@@ -61,8 +73,10 @@ impl CellMatrix {
             return self.add_overflow(cell_index, byte_count, packet_count, is_first);
         }
         prefetch_element(&self.cells, cell_index);
-        self.additions[self.addition_count % ADDITION_BURST_LENGTH] =
-            (cell_index, [byte_count, packet_count << FLOW_COUNT_BITS | u64::from(is_first)]);
+        self.additions[self.addition_count % ADDITION_BURST_LENGTH] = (
+            cell_index,
+            [byte_count, packet_count << FLOW_COUNT_BITS | u64::from(is_first)],
+        );
         self.addition_count += 1;
         if self.addition_count == ADDITION_BURST_LENGTH {
             self.apply_additions();
@@ -73,7 +87,11 @@ impl CellMatrix {
     fn add_overflow(&mut self, cell_index: usize, byte_count: u64, packet_count: u64, is_first: bool) {
         self.overflows.push((
             cell_index,
-            Counters { bytes: byte_count.into(), packets: packet_count.into(), flows: is_first.into() },
+            Counters {
+                bytes: byte_count.into(),
+                packets: packet_count.into(),
+                flows: is_first.into(),
+            },
         ));
     }
 
@@ -81,7 +99,8 @@ impl CellMatrix {
     fn apply_additions(&mut self) {
         if self.applied_count + self.addition_count > MAX_ADDITION_COUNT {
             let cells = self.cells.iter_mut().enumerate();
-            self.overflows.extend(cells.filter_map(|(cell_index, cell)| Some((cell_index, take_counters(cell)?))));
+            self.overflows
+                .extend(cells.filter_map(|(cell_index, cell)| Some((cell_index, take_counters(cell)?))));
             self.applied_count = 0;
         }
         self.applied_count += self.addition_count;
@@ -93,7 +112,12 @@ impl CellMatrix {
 
     /// Adds signed `counters` to the interval that contains `time_ms`.
     pub fn add_delta(&mut self, time_ms: u64, link: Link, label: Label, counters: Counters) {
-        self.deltas.push(Delta { time_ms, link, label, counters });
+        self.deltas.push(Delta {
+            time_ms,
+            link,
+            label,
+            counters,
+        });
     }
 }
 
@@ -101,8 +125,15 @@ impl CellMatrix {
 #[inline(always)]
 fn take_counters(cell: &mut NarrowSums) -> Option<Counters> {
     let [byte_count, packets_and_flows] = (*cell != NarrowSums::default()).then(|| std::mem::take(cell))?;
-    let (packet_count, flow_count) = (packets_and_flows >> FLOW_COUNT_BITS, packets_and_flows % (1 << FLOW_COUNT_BITS));
-    Some(Counters { bytes: byte_count.into(), packets: packet_count.into(), flows: flow_count.into() })
+    let (packet_count, flow_count) = (
+        packets_and_flows >> FLOW_COUNT_BITS,
+        packets_and_flows % (1 << FLOW_COUNT_BITS),
+    );
+    Some(Counters {
+        bytes: byte_count.into(),
+        packets: packet_count.into(),
+        flows: flow_count.into(),
+    })
 }
 
 /// The matrices of all threads, which have the same rows and columns.
@@ -130,12 +161,17 @@ impl Accumulator {
             self.row_offsets.clear();
             self.links.clear();
         }
-        add_deltas(&mut self.totals, classes, self.matrices.iter_mut().flat_map(|matrix| matrix.deltas.drain(..)));
+        add_deltas(
+            &mut self.totals,
+            classes,
+            self.matrices.iter_mut().flat_map(|matrix| matrix.deltas.drain(..)),
+        );
     }
 
     /// Returns the offset of the row of `link`, and adds the row if it is new.
     pub fn find_row(&mut self, link: Link) -> usize {
-        self.row_offsets.resize(self.row_offsets.len().max(usize::from(link.0) + 1), [None; 3]);
+        self.row_offsets
+            .resize(self.row_offsets.len().max(usize::from(link.0) + 1), [None; 3]);
         *self.row_offsets[usize::from(link.0)][link.1 as usize].get_or_insert_with(|| {
             self.links.push(link);
             (self.links.len() - 1) * self.label_count
@@ -150,8 +186,11 @@ impl Accumulator {
     pub fn get_matrices(&mut self, max_count: usize) -> &mut [CellMatrix] {
         let cell_count = self.links.len() * self.label_count;
         let count = max_count.min(1 + MAX_PARALLEL_BYTES / (cell_count * size_of::<NarrowSums>()).max(1));
-        self.matrices.resize_with(self.matrices.len().max(count), CellMatrix::default);
-        self.matrices[..count].iter_mut().for_each(|matrix| matrix.cells.resize(cell_count, NarrowSums::default()));
+        self.matrices
+            .resize_with(self.matrices.len().max(count), CellMatrix::default);
+        self.matrices[..count]
+            .iter_mut()
+            .for_each(|matrix| matrix.cells.resize(cell_count, NarrowSums::default()));
         &mut self.matrices[..count]
     }
 
@@ -166,13 +205,19 @@ impl Accumulator {
         let mut used_cells = Vec::new();
         for matrix in &mut self.matrices {
             matrix.apply_additions();
-            let deltas = matrix.overflows.drain(..).map(create_delta).chain(matrix.deltas.drain(..));
+            let deltas = matrix
+                .overflows
+                .drain(..)
+                .map(create_delta)
+                .chain(matrix.deltas.drain(..));
             add_deltas(&mut self.totals, classes, deltas);
             used_cells.extend((std::mem::take(&mut matrix.applied_count) > 0).then_some(&mut matrix.cells[..]));
         }
         let cell_count = used_cells.iter().map(|cells| cells.len()).max().unwrap_or_default();
         let sums = (0..cell_count).filter_map(|cell_index| {
-            let counters = used_cells.iter_mut().filter_map(|cells| take_counters(cells.get_mut(cell_index)?));
+            let counters = used_cells
+                .iter_mut()
+                .filter_map(|cells| take_counters(cells.get_mut(cell_index)?));
             Some((
                 cell_index,
                 counters.reduce(|mut sum, counters| {
@@ -188,15 +233,22 @@ impl Accumulator {
 
 fn add_deltas(totals: &mut Totals, classes: &ClassTable, deltas: impl Iterator<Item = Delta>) {
     let mut class_ids = Vec::new();
-    deltas.for_each(|Delta { time_ms, link: (tap, direction), label, counters }| {
-        class_ids.resize(classes.names().len(), None);
-        let (row, application) = &classes.names()[label.class_index()];
-        let class = *class_ids[label.class_index()].get_or_insert_with(|| totals.intern_class(row, application));
-        totals.add_traffic(time_ms, tap, direction, class, counters);
-        for &outcome in label.get_outcomes() {
-            totals.add_outcome(time_ms, tap, outcome, counters);
-        }
-    });
+    deltas.for_each(
+        |Delta {
+             time_ms,
+             link: (tap, direction),
+             label,
+             counters,
+         }| {
+            class_ids.resize(classes.names().len(), None);
+            let (row, application) = &classes.names()[label.class_index()];
+            let class = *class_ids[label.class_index()].get_or_insert_with(|| totals.intern_class(row, application));
+            totals.add_traffic(time_ms, tap, direction, class, counters);
+            for &outcome in label.get_outcomes() {
+                totals.add_outcome(time_ms, tap, outcome, counters);
+            }
+        },
+    );
 }
 
 #[cfg(test)]
@@ -213,7 +265,11 @@ mod tests {
         let largest = std::iter::repeat_n((MAX_ADDED_BYTES, MAX_ADDED_PACKETS), 2 * MAX_ADDITION_COUNT + 1);
         for (byte_count, packet_count) in largest.chain([(MAX_ADDED_BYTES + 1, 0), (0, u64::MAX)]) {
             accumulator.get_matrices(1)[0].add_to_cell(cell_index, byte_count, packet_count, true);
-            expected += Counters { bytes: byte_count.into(), packets: packet_count.into(), flows: 1 };
+            expected += Counters {
+                bytes: byte_count.into(),
+                packets: packet_count.into(),
+                flows: 1,
+            };
         }
         let cells = accumulator.flush_cells(&classes).iter_traffic();
         assert_eq!(cells.map(|(.., counters)| counters).collect::<Vec<_>>(), [expected]);

@@ -21,7 +21,11 @@ pub(crate) struct FlowBoundary {
 impl FlowBoundary {
     #[inline(always)]
     pub fn new(is_tcp: bool, start_ms: u64) -> Self {
-        Self { is_tcp, start_ms, ..Self::default() }
+        Self {
+            is_tcp,
+            start_ms,
+            ..Self::default()
+        }
     }
 
     /// Returns the boundary of a flow with exactly one record from each side.
@@ -32,8 +36,13 @@ impl FlowBoundary {
             start_ms: first.start_ms.min(second.start_ms),
             side_end_ms: [first.end_ms, second.end_ms],
             side_flags: [first.side_flags, second.side_flags],
-            name_digests: [first, second]
-                .map(|half| if half.side_flags & HAS_TCP_FLAGS != 0 { 0 } else { half.server_name().get_digest() }),
+            name_digests: [first, second].map(|half| {
+                if half.side_flags & HAS_TCP_FLAGS != 0 {
+                    0
+                } else {
+                    half.server_name().get_digest()
+                }
+            }),
         }
     }
 
@@ -61,8 +70,17 @@ impl FlowBoundary {
         let [first, second] = self.side_flags;
         let is_open = first & second & (IS_PRESENT | FIN) | (first | second) & RST == IS_PRESENT;
         let is_request = !self.is_tcp & (self.end_ms() < self.start_ms + MAX_REQUEST_DURATION_MS);
-        let open_timeout_ms = if is_request { settings.request_timeout_ms } else { settings.idle_timeout_ms };
-        self.end_ms() + if is_open { open_timeout_ms } else { settings.join_window_ms }
+        let open_timeout_ms = if is_request {
+            settings.request_timeout_ms
+        } else {
+            settings.idle_timeout_ms
+        };
+        self.end_ms()
+            + if is_open {
+                open_timeout_ms
+            } else {
+                settings.join_window_ms
+            }
     }
 
     /// Returns whether the `simultaneous` records, which have equal starts, begin a new flow.

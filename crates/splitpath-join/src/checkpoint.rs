@@ -90,18 +90,26 @@ impl Iterator for CheckpointParts {
 
     fn next(&mut self) -> Option<Self::Item> {
         let (mut sections, mut part_bytes) = (Vec::new(), 0);
-        while let Some((partitions, content)) =
-            self.sections.pop_front_if(|_| part_bytes < get_limits().target_page_bytes)
+        while let Some((partitions, content)) = self
+            .sections
+            .pop_front_if(|_| part_bytes < get_limits().target_page_bytes)
         {
             part_bytes += content.estimate_bytes(&partitions);
             sections.push((partitions, content));
         }
         let mut output = Vec::with_capacity(self.header.len() + part_bytes);
         output.extend_from_slice(&self.header);
-        sections.iter().for_each(|(partitions, content)| content.write_section(partitions, &mut output));
-        let mut listed =
-            if self.sections.is_empty() { self.unlisted_partitions.clone() } else { PartitionSet::default() };
-        sections.iter().for_each(|(partitions, _)| listed = listed.union(partitions));
+        sections
+            .iter()
+            .for_each(|(partitions, content)| content.write_section(partitions, &mut output));
+        let mut listed = if self.sections.is_empty() {
+            self.unlisted_partitions.clone()
+        } else {
+            PartitionSet::default()
+        };
+        sections
+            .iter()
+            .for_each(|(partitions, _)| listed = listed.union(partitions));
         self.unlisted_partitions = self.unlisted_partitions.difference(&listed);
         (!listed.is_empty()).then(|| (listed, output.into()))
     }
@@ -113,12 +121,20 @@ impl Joiner {
         let mut header = vec![FORMAT_VERSION];
         append_value(&mut header, &(self.time_ms, self.classes.names()));
         let runs = self.live_flows.values().flatten().map(|run| {
-            (self.partitions.intersection(&run.partitions.clone().into()), SectionContent::Run(run.clone()))
+            (
+                self.partitions.intersection(&run.partitions.clone().into()),
+                SectionContent::Run(run.clone()),
+            )
         });
-        let frames =
-            self.frames.iter().map(|frame| (frame.owned_partitions.clone(), SectionContent::Frame(frame.clone())));
+        let frames = self
+            .frames
+            .iter()
+            .map(|frame| (frame.owned_partitions.clone(), SectionContent::Frame(frame.clone())));
         let heads = self.measured_heads.0.iter().map(|(head, volumes)| {
-            (PartitionSet::from_iter([head.hash.partition]), SectionContent::MeasuredHead(head.clone(), *volumes))
+            (
+                PartitionSet::from_iter([head.hash.partition]),
+                SectionContent::MeasuredHead(head.clone(), *volumes),
+            )
         });
         CheckpointParts {
             header,
@@ -134,7 +150,11 @@ impl Joiner {
         let (actual_ms, class_names): (u64, Vec<ClassKey>) =
             take_value(&mut part).ok_or(JoinError::InvalidCheckpoint)?;
         if actual_ms != self.time_ms {
-            return Err(JoinError::TimeMismatch { subject: "checkpoint", actual_ms, expected_ms: self.time_ms });
+            return Err(JoinError::TimeMismatch {
+                subject: "checkpoint",
+                actual_ms,
+                expected_ms: self.time_ms,
+            });
         }
         let class_indexes = self.classes.import_names(&class_names);
         let joined_until_ms = self.get_joined_until_ms();
@@ -180,8 +200,11 @@ impl Joiner {
     ) -> Result<(), JoinError> {
         let lifetime_ms =
             take_value::<Range<u64>>(&mut content).filter(|time_ms| time_ms.start < self.get_joined_until_ms());
-        let lifetime_ms @ Range { start: slice_start_ms, .. } = lifetime_ms.ok_or(JoinError::InvalidCheckpoint)?;
+        let lifetime_ms @ Range {
+            start: slice_start_ms, ..
+        } = lifetime_ms.ok_or(JoinError::InvalidCheckpoint)?;
         let flows = std::iter::from_fn(|| (!content.is_empty()).then(|| Flow::take_from(&mut content, slice_start_ms)));
-        self.import_flows(lifetime_ms, flows, class_indexes, partitions).ok_or(JoinError::InvalidCheckpoint)
+        self.import_flows(lifetime_ms, flows, class_indexes, partitions)
+            .ok_or(JoinError::InvalidCheckpoint)
     }
 }

@@ -43,13 +43,20 @@ pub struct ClockSamples(Vec<[VecDeque<OffsetSample>; 2]>);
 impl ClockSamples {
     /// Adds a flow whose server half started `delay_ms` after its client half.
     pub(crate) fn add_flow(&mut self, client_tap: TapId, server_tap: TapId, delay_ms: i32) {
-        self.0.resize_with(self.0.len().max(usize::from(client_tap.max(server_tap)) + 1), Default::default);
-        for (role, tap, other_tap, difference_ms) in
-            [(0, client_tap, server_tap, -delay_ms), (1, server_tap, client_tap, delay_ms)]
-        {
+        self.0.resize_with(
+            self.0.len().max(usize::from(client_tap.max(server_tap)) + 1),
+            Default::default,
+        );
+        for (role, tap, other_tap, difference_ms) in [
+            (0, client_tap, server_tap, -delay_ms),
+            (1, server_tap, client_tap, delay_ms),
+        ] {
             let samples = &mut self.0[usize::from(tap)][role];
             samples.truncate(MAX_SAMPLE_COUNT - 1);
-            samples.push_front(OffsetSample { other_tap, difference_ms });
+            samples.push_front(OffsetSample {
+                other_tap,
+                difference_ms,
+            });
         }
     }
 
@@ -60,19 +67,29 @@ impl ClockSamples {
         let mut offsets_ms = vec![0; self.0.len()];
         // The most deviant tap is solved first, so that its partners do not absorb a part of its offset.
         taps.sort_by_cached_key(|&tap| {
-            -self.0[tap].iter().flatten().map(|sample| i64::from(sample.difference_ms)).sum::<i64>().abs()
+            -self.0[tap]
+                .iter()
+                .flatten()
+                .map(|sample| i64::from(sample.difference_ms))
+                .sum::<i64>()
+                .abs()
         });
         for &tap in std::iter::repeat_n(&taps, REFINEMENT_ROUND_COUNT).flatten() {
             let get_estimate =
                 |sample: &OffsetSample| i64::from(sample.difference_ms) + offsets_ms[usize::from(sample.other_tap)];
-            let medians: Vec<i64> =
-                self.0[tap].iter().filter_map(|samples| compute_median(samples.iter().map(get_estimate))).collect();
+            let medians: Vec<i64> = self.0[tap]
+                .iter()
+                .filter_map(|samples| compute_median(samples.iter().map(get_estimate)))
+                .collect();
             offsets_ms[tap] = medians.iter().sum::<i64>() / medians.len() as i64;
         }
         let reference_ms = compute_median(taps.iter().map(|&tap| offsets_ms[tap])).unwrap_or_default();
         taps.sort_unstable();
         taps.into_iter()
-            .map(|tap| ClockOffset { tap: tap as TapId, offset_ms: offsets_ms[tap] - reference_ms })
+            .map(|tap| ClockOffset {
+                tap: tap as TapId,
+                offset_ms: offsets_ms[tap] - reference_ms,
+            })
             .collect()
     }
 }

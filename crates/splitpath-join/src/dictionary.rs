@@ -59,7 +59,13 @@ pub(crate) struct Interner {
 impl Default for Interner {
     fn default() -> Self {
         let (hasher, slots, hashes, buffer) = Default::default();
-        Self { hasher, slots, hashes, bounds: ValueBounds(vec![0]), buffer }
+        Self {
+            hasher,
+            slots,
+            hashes,
+            bounds: ValueBounds(vec![0]),
+            buffer,
+        }
     }
 }
 
@@ -98,11 +104,21 @@ impl Interner {
                 *hash = self.hasher.hash_one(value) as u32;
                 prefetch_element(&self.slots, *hash as usize & mask);
             }
-            let likely_indexes = hashes.iter().map(|&hash| usize::from(self.slots[hash as usize & mask] as u16));
+            let likely_indexes = hashes
+                .iter()
+                .map(|&hash| usize::from(self.slots[hash as usize & mask] as u16));
             for index in likely_indexes {
-                prefetch_item(&self.buffer, self.bounds.0[index.min(self.bounds.value_count())] as usize);
+                prefetch_item(
+                    &self.buffer,
+                    self.bounds.0[index.min(self.bounds.value_count())] as usize,
+                );
             }
-            indexes.extend(values.iter().zip(hashes).map(|(value, hash)| self.intern_hashed(value, *hash)));
+            indexes.extend(
+                values
+                    .iter()
+                    .zip(hashes)
+                    .map(|(value, hash)| self.intern_hashed(value, *hash)),
+            );
         }
         indexes
     }
@@ -135,7 +151,9 @@ impl Interner {
 
     /// Keeps the table at most half full after `value_count` more values.
     fn reserve_slots(&mut self, value_count: usize) {
-        let slot_count = (2 * (self.hashes.len() + value_count)).next_power_of_two().max(MIN_SLOT_COUNT);
+        let slot_count = (2 * (self.hashes.len() + value_count))
+            .next_power_of_two()
+            .max(MIN_SLOT_COUNT);
         if slot_count > self.slots.len() {
             self.slots = vec![EMPTY_SLOT; slot_count];
             let added_count = slot_count / 2 - self.hashes.len();
@@ -169,7 +187,13 @@ impl<'a> DictionarySubset<'a> {
     pub fn new(bounds: &'a ValueBounds, buffer: &'a [u8]) -> Self {
         let value_count = bounds.value_count();
         let (subset_indexes, used_indexes) = (vec![UNUSED_INDEX; value_count].into(), vec![0; value_count + 1].into());
-        Self { bounds, buffer, subset_indexes, used_indexes, used_count: 0 }
+        Self {
+            bounds,
+            buffer,
+            subset_indexes,
+            used_indexes,
+            used_count: 0,
+        }
     }
 
     /// Returns the index in the subset of the dictionary's value at `index`, without a branch on whether it is new.

@@ -28,7 +28,10 @@ impl JoinDifference {
         old.take_totals();
         let mut new = Joiner::new(old.settings, old.hash_seed, old.partitions.clone(), old.time_ms);
         old.start_checkpoint().try_for_each(|(_, part)| new.restore(&part))?;
-        Ok(Self { joiners: [old, new], changed_input: Vec::new() })
+        Ok(Self {
+            joiners: [old, new],
+            changed_input: Vec::new(),
+        })
     }
 
     /// Notes that the state of `keys` was replaced in one joiner, perhaps with other unjoined records.
@@ -47,13 +50,23 @@ impl JoinDifference {
     /// Returns the sorted keys for which equal further input could still give different totals.
     pub fn list_differing_keys(&self) -> Vec<KeyHash> {
         let joined_until_ms = self.joiners[0].get_joined_until_ms();
-        let unjoined = self.changed_input.iter().filter(|&&(slice_ms, _)| slice_ms >= joined_until_ms);
+        let unjoined = self
+            .changed_input
+            .iter()
+            .filter(|&&(slice_ms, _)| slice_ms >= joined_until_ms);
         let mut keys: Vec<_> = unjoined.map(|&(_, key)| key).collect();
         for &group in BTreeSet::from_iter(self.joiners.iter().flat_map(|joiner| joiner.live_flows.keys())) {
             let mut digests = Vec::new();
-            self.joiners.iter().for_each(|joiner| joiner.append_flow_digests(group, &mut digests));
+            self.joiners
+                .iter()
+                .for_each(|joiner| joiner.append_flow_digests(group, &mut digests));
             digests.sort_unstable();
-            keys.extend(digests.chunk_by(PartialEq::eq).filter(|equal| equal.len() == 1).map(|unique| unique[0].0));
+            keys.extend(
+                digests
+                    .chunk_by(PartialEq::eq)
+                    .filter(|equal| equal.len() == 1)
+                    .map(|unique| unique[0].0),
+            );
         }
         keys.sort_unstable();
         keys.dedup();
@@ -61,7 +74,9 @@ impl JoinDifference {
     }
 
     pub fn retain_keys(&mut self, keys: &KeySet) {
-        self.joiners.iter_mut().for_each(|joiner| joiner.retain_keys(|key| keys.contains(key)));
+        self.joiners
+            .iter_mut()
+            .for_each(|joiner| joiner.retain_keys(|key| keys.contains(key)));
     }
 
     /// Returns the totals with the change minus those without it, since the last call.
@@ -79,8 +94,14 @@ impl Joiner {
         let (joined_until_ms, mut encoded) = (self.get_joined_until_ms(), Vec::new());
         for run in self.live_flows.get(&group).into_iter().flatten() {
             for (index, hash) in run.iter_hashes() {
-                let (key, Flow { boundary, label, pending_join }) =
-                    Flow::decode(run.flows.get_flow(index), run.slice_start_ms).expect("a joiner's flows are valid");
+                let (
+                    key,
+                    Flow {
+                        boundary,
+                        label,
+                        pending_join,
+                    },
+                ) = Flow::decode(run.flows.get_flow(index), run.slice_start_ms).expect("a joiner's flows are valid");
                 let expiry_ms = boundary.get_expiry_ms(&self.settings);
                 if expiry_ms < joined_until_ms {
                     continue;
@@ -91,7 +112,10 @@ impl Joiner {
                 let class = (&self.classes.names()[label.class_index()], label.get_outcomes());
                 let sides = (boundary.side_flags, boundary.name_digests);
                 encoded.clear();
-                append_value(&mut encoded, &(key.as_bytes(), expiry_ms, times_ms, sides, class, pending_join));
+                append_value(
+                    &mut encoded,
+                    &(key.as_bytes(), expiry_ms, times_ms, sides, class, pending_join),
+                );
                 digests.push((hash, xxh3_128_with_seed(&encoded, self.hash_seed)));
             }
         }
@@ -101,20 +125,28 @@ impl Joiner {
 impl JoinInput {
     /// Returns the start of the slice and the key of each entry.
     pub fn iter_keys(&self) -> impl Iterator<Item = (u64, KeyHash)> {
-        self.frames.iter().flat_map(|frame| frame.iter_hashes().map(|key| (frame.slice_start_ms, key)))
+        self.frames
+            .iter()
+            .flat_map(|frame| frame.iter_hashes().map(|key| (frame.slice_start_ms, key)))
     }
 }
 
 /// Returns a version byte, and then the partition and the fingerprint of each key.
 pub fn encode_keys(keys: &[KeyHash]) -> Vec<u8> {
-    let fields =
-        keys.iter().flat_map(|key| key.partition.to_le_bytes().into_iter().chain(key.fingerprint.to_le_bytes()));
+    let fields = keys.iter().flat_map(|key| {
+        key.partition
+            .to_le_bytes()
+            .into_iter()
+            .chain(key.fingerprint.to_le_bytes())
+    });
     std::iter::once(KEY_LIST_VERSION).chain(fields).collect()
 }
 
 pub fn decode_keys(mut encoded: &[u8]) -> Result<Vec<KeyHash>, JoinError> {
     check_version("key list", &mut encoded, KEY_LIST_VERSION)?;
-    let (keys, []) = encoded.as_chunks::<ENCODED_KEY_BYTES>() else { return Err(JoinError::InvalidCheckpoint) };
+    let (keys, []) = encoded.as_chunks::<ENCODED_KEY_BYTES>() else {
+        return Err(JoinError::InvalidCheckpoint);
+    };
     let decode_key = |&[low, high, fingerprint @ ..]: &[u8; ENCODED_KEY_BYTES]| KeyHash {
         partition: u16::from_le_bytes([low, high]),
         fingerprint: u32::from_le_bytes(fingerprint),

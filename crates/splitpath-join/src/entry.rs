@@ -57,7 +57,11 @@ impl Shape {
 
     #[inline(always)]
     fn get_record_offset(self, record_index: usize) -> usize {
-        let record_bytes = if self.has_wide_counters() { WIDE_RECORD_BYTES } else { NARROW_RECORD_BYTES };
+        let record_bytes = if self.has_wide_counters() {
+            WIDE_RECORD_BYTES
+        } else {
+            NARROW_RECORD_BYTES
+        };
         1 + FlowKey::get_length(self.is_ipv6()) + record_index * record_bytes
     }
 
@@ -94,7 +98,10 @@ impl<'a> FrameEntry<'a> {
             write_records(source, Shape(narrow_bits | HAS_WIDE_COUNTERS), buffer, get_indexes)
         };
         buffer[0] = shape.0 | (u8::from(source.protocol == protocol::TCP) * IS_TCP);
-        Self { shape, encoded: &buffer[..shape.entry_length()] }
+        Self {
+            shape,
+            encoded: &buffer[..shape.entry_length()],
+        }
     }
 
     /// Encodes an entry with one `record`, whose dictionary indexes are already translated, in `buffer`.
@@ -113,7 +120,10 @@ impl<'a> FrameEntry<'a> {
         buffer[1..][..key.as_bytes().len()].copy_from_slice(key.as_bytes());
         let indexes = [record.attributes_index as u16, record.server_name_index as u16];
         write_record(record, indexes, shape, &mut buffer[shape.get_record_offset(0)..]);
-        Self { shape, encoded: &buffer[..shape.entry_length()] }
+        Self {
+            shape,
+            encoded: &buffer[..shape.entry_length()],
+        }
     }
 
     /// Returns the entry at the front of `input`, or `None` if it is truncated.
@@ -202,7 +212,10 @@ impl<'a> FrameEntry<'a> {
         output.extend_from_slice(self.encoded);
         for record_index in 0..self.shape.record_count() {
             let offset = self.shape.get_record_offset(record_index);
-            write_indexes(&mut output[entry_offset + offset..], translate(read_indexes(&self.encoded[offset..])));
+            write_indexes(
+                &mut output[entry_offset + offset..],
+                translate(read_indexes(&self.encoded[offset..])),
+            );
         }
     }
 }
@@ -222,7 +235,15 @@ fn write_records(
         |record| {
             let record_index = usize::from(record.side) & (shape.record_count() - 1);
             let output = &mut buffer[shape.get_record_offset(record_index)..];
-            write_record(&BlockRecord { side: record.side & side_mask, ..*record }, get_indexes(record), shape, output);
+            write_record(
+                &BlockRecord {
+                    side: record.side & side_mask,
+                    ..*record
+                },
+                get_indexes(record),
+                shape,
+                output,
+            );
         },
     );
     shape
@@ -253,7 +274,10 @@ fn get_excess_bits(record: &BlockRecord) -> u64 {
 #[inline(always)]
 fn read_indexes(record: &[u8]) -> DictionaryIndexes {
     let record = &record[..4];
-    [u16::from_le_bytes([record[0], record[1]]), u16::from_le_bytes([record[2], record[3]])]
+    [
+        u16::from_le_bytes([record[0], record[1]]),
+        u16::from_le_bytes([record[2], record[3]]),
+    ]
 }
 
 #[inline(always)]

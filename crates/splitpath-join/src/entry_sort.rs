@@ -27,7 +27,11 @@ struct SortBucket {
 impl SortBucket {
     #[inline(always)]
     fn push_entry(&mut self, sort_key: u16, entry: FrameEntry) {
-        let Self { open_page, pages, descriptors } = self;
+        let Self {
+            open_page,
+            pages,
+            descriptors,
+        } = self;
         if open_page.len() + MAX_ENTRY_BYTES > PAGE_BYTES {
             pages.push(std::mem::replace(open_page, Vec::with_capacity(PAGE_BYTES)));
         }
@@ -52,7 +56,14 @@ pub(crate) struct EntrySorter {
 impl EntrySorter {
     pub fn new(hash_seed: u64) -> Self {
         let (undistributed_pages, buckets) = Default::default();
-        Self { hash_seed, staging: Box::new([0; _]), staged_bytes: 0, flushed_bytes: 0, undistributed_pages, buckets }
+        Self {
+            hash_seed,
+            staging: Box::new([0; _]),
+            staged_bytes: 0,
+            flushed_bytes: 0,
+            undistributed_pages,
+            buckets,
+        }
     }
 
     pub fn entry_bytes(&self) -> usize {
@@ -64,7 +75,9 @@ impl EntrySorter {
         if self.staged_bytes > PAGE_BYTES - MAX_ENTRY_BYTES {
             self.flush_staging();
         }
-        let buffer = self.staging[self.staged_bytes..].first_chunk_mut().expect("staging has space for an entry");
+        let buffer = self.staging[self.staged_bytes..]
+            .first_chunk_mut()
+            .expect("staging has space for an entry");
         self.staged_bytes += FrameEntry::encode(source, buffer, get_indexes).as_bytes().len();
     }
 
@@ -79,7 +92,11 @@ impl EntrySorter {
             return self.undistributed_pages.push(staged.to_vec());
         }
         self.buckets.resize_with(BUCKET_COUNT, SortBucket::default);
-        for page in std::mem::take(&mut self.undistributed_pages).iter().map(Vec::as_slice).chain([staged]) {
+        for page in std::mem::take(&mut self.undistributed_pages)
+            .iter()
+            .map(Vec::as_slice)
+            .chain([staged])
+        {
             for_each_sort_key(page, self.hash_seed, |sort_key, _, entry| {
                 self.buckets[usize::from(sort_key) / SORT_KEY_COUNT]
                     .push_entry(sort_key % SORT_KEY_COUNT as u16, entry);
@@ -98,10 +115,16 @@ impl EntrySorter {
             pages: self.undistributed_pages,
         };
         sorted.sort_pages(self.hash_seed);
-        for (bucket_index, bucket) in (0..).zip(self.buckets).filter(|(_, bucket)| !bucket.descriptors.is_empty()) {
+        for (bucket_index, bucket) in (0..)
+            .zip(self.buckets)
+            .filter(|(_, bucket)| !bucket.descriptors.is_empty())
+        {
             sorted.append_bucket(bucket_index * PARTITIONS_PER_BUCKET, bucket);
         }
-        SortedEntries { entry_count: sorted.locations.len(), ..sorted }
+        SortedEntries {
+            entry_count: sorted.locations.len(),
+            ..sorted
+        }
     }
 }
 
@@ -145,7 +168,10 @@ impl SortedEntries {
     /// Returns the page of the entry at `location`, and the entry's offset in it.
     #[inline(always)]
     pub fn locate_entry(&self, location: u32) -> (&[u8], usize) {
-        (&self.pages[location as usize / PAGE_BYTES], location as usize % PAGE_BYTES)
+        (
+            &self.pages[location as usize / PAGE_BYTES],
+            location as usize % PAGE_BYTES,
+        )
     }
 
     #[inline(always)]
@@ -168,7 +194,11 @@ impl SortedEntries {
         encoded: &[u8],
     ) {
         for entry in iter_entries(encoded) {
-            if self.pages.last().is_none_or(|page| page.len() + MAX_ENTRY_BYTES > PAGE_BYTES) {
+            if self
+                .pages
+                .last()
+                .is_none_or(|page| page.len() + MAX_ENTRY_BYTES > PAGE_BYTES)
+            {
                 self.pages.push(Vec::with_capacity(PAGE_BYTES));
             }
             let page_index = self.pages.len() - 1;
@@ -194,7 +224,10 @@ impl SortedEntries {
         self.partitions.reserve_exact(keys.len());
         self.locations.reserve_exact(keys.len());
         for keys in keys.chunk_by(|&left, &right| get_partition(left) == get_partition(right)) {
-            self.partitions.push((get_partition(keys[0]), self.locations.len()..self.locations.len() + keys.len()));
+            self.partitions.push((
+                get_partition(keys[0]),
+                self.locations.len()..self.locations.len() + keys.len(),
+            ));
             self.locations.extend(keys.iter().map(|&key| u32::from(key as u16)));
         }
     }
@@ -211,8 +244,11 @@ impl SortedEntries {
         while used_partitions != 0 {
             let (index, start) = (used_partitions.trailing_zeros() as usize, end);
             let cursors = &mut cursors[index << SORTED_SHAPE_BITS..][..1 << SORTED_SHAPE_BITS];
-            cursors.iter_mut().for_each(|cursor| end += std::mem::replace(cursor, end));
-            self.partitions.push((first_partition + index as u16, start as usize..end as usize));
+            cursors
+                .iter_mut()
+                .for_each(|cursor| end += std::mem::replace(cursor, end));
+            self.partitions
+                .push((first_partition + index as u16, start as usize..end as usize));
             used_partitions &= used_partitions - 1;
         }
         self.locations.resize(end as usize, 0);

@@ -50,7 +50,11 @@ impl<'a> PendingJoin<'a> {
     /// Notes the `counters` of a record that starts at `time_ms`.
     pub fn add_counters(&mut self, time_ms: u64, link: Link, counters: Counters) {
         let interval_start_ms = align_down(time_ms, INTERVAL_MS);
-        match self.counted.iter_mut().rfind(|cell| (cell.0, cell.1) == (interval_start_ms, link)) {
+        match self
+            .counted
+            .iter_mut()
+            .rfind(|cell| (cell.0, cell.1) == (interval_start_ms, link))
+        {
             Some((_, _, sum)) => *sum += counters,
             None => {
                 self.retain_hour(time_ms);
@@ -61,14 +65,20 @@ impl<'a> PendingJoin<'a> {
 
     /// Drops the counters of the hours before that of `time_ms`, and returns the rest.
     pub fn retain_hour(&mut self, time_ms: u64) -> &[(u64, Link, Counters)] {
-        self.counted.retain(|&(interval_start_ms, ..)| interval_start_ms >= align_down(time_ms, HOUR_MS));
+        self.counted
+            .retain(|&(interval_start_ms, ..)| interval_start_ms >= align_down(time_ms, HOUR_MS));
         &self.counted
     }
 
     fn is_valid(&self) -> bool {
-        self.counted.iter().all(|&(time_ms, _, Counters { bytes, packets, flows })| {
-            time_ms < MAX_TIME_MS && [bytes, packets, flows].iter().all(|sum| (0..MAX_STORED_COUNTER).contains(sum))
-        })
+        self.counted
+            .iter()
+            .all(|&(time_ms, _, Counters { bytes, packets, flows })| {
+                time_ms < MAX_TIME_MS
+                    && [bytes, packets, flows]
+                        .iter()
+                        .all(|sum| (0..MAX_STORED_COUNTER).contains(sum))
+            })
     }
 }
 
@@ -76,10 +86,18 @@ impl<'a> Flow<'a> {
     /// Appends the flow, whose last record starts at most an interval after `slice_start_ms`, to `output`.
     #[inline(always)]
     pub fn write_to(&self, key: FlowKey, slice_start_ms: u64, output: &mut Vec<u8>) {
-        let FlowBoundary { start_ms, side_end_ms, side_flags, name_digests, .. } = self.boundary;
+        let FlowBoundary {
+            start_ms,
+            side_end_ms,
+            side_flags,
+            name_digests,
+            ..
+        } = self.boundary;
         let base_ms = get_base_time_ms(slice_start_ms);
         let times = [start_ms, side_end_ms[0], side_end_ms[1]];
-        let offsets = times.iter().rfold(0, |word, time_ms| word << TIME_OFFSET_BITS | time_ms.saturating_sub(base_ms));
+        let offsets = times.iter().rfold(0, |word, time_ms| {
+            word << TIME_OFFSET_BITS | time_ms.saturating_sub(base_ms)
+        });
         let layout = u8::from(name_digests[0] != 0)
             | u8::from(name_digests[1] != 0) << 1
             | (u8::from(key.is_ipv6()) * IS_IPV6)
@@ -139,9 +157,25 @@ impl<'a> Flow<'a> {
             _ => Some(PendingJoin::take_from(input)?),
         };
         let tcp_flag_bits = if key.is_tcp() { !layout } else { 0 };
-        let side_flags = [flags & 15 | tcp_flag_bits & HAS_TCP_FLAGS, flags >> 4 | tcp_flag_bits >> 1 & HAS_TCP_FLAGS];
-        let boundary = FlowBoundary { is_tcp: key.is_tcp(), start_ms, side_end_ms, side_flags, name_digests };
-        Some((key, Self { boundary, label: Label(u32::from_le_bytes(label)), pending_join }))
+        let side_flags = [
+            flags & 15 | tcp_flag_bits & HAS_TCP_FLAGS,
+            flags >> 4 | tcp_flag_bits >> 1 & HAS_TCP_FLAGS,
+        ];
+        let boundary = FlowBoundary {
+            is_tcp: key.is_tcp(),
+            start_ms,
+            side_end_ms,
+            side_flags,
+            name_digests,
+        };
+        Some((
+            key,
+            Self {
+                boundary,
+                label: Label(u32::from_le_bytes(label)),
+                pending_join,
+            },
+        ))
     }
 }
 

@@ -41,7 +41,11 @@ impl<'a> FrameWriter<'a> {
         let mut output = vec![FORMAT_VERSION];
         append_value(&mut output, header);
         server_names.translate_index(0);
-        Self { output, attributes, server_names }
+        Self {
+            output,
+            attributes,
+            server_names,
+        }
     }
 
     #[inline(always)]
@@ -52,7 +56,11 @@ impl<'a> FrameWriter<'a> {
     /// Appends the valid entry at the front of `input`.
     #[inline(always)]
     pub fn push_entry(&mut self, input: &[u8]) {
-        let Self { output, attributes, server_names } = self;
+        let Self {
+            output,
+            attributes,
+            server_names,
+        } = self;
         prefetch_spare_capacity(output);
         FrameEntry::visit_prefix(
             input,
@@ -75,7 +83,11 @@ impl<'a> FrameWriter<'a> {
 
     #[inline(always)]
     pub fn finish(self) -> Bytes {
-        let Self { mut output, attributes, server_names } = self;
+        let Self {
+            mut output,
+            attributes,
+            server_names,
+        } = self;
         attributes.write_to(&mut output);
         server_names.write_to(&mut output);
         output.into()
@@ -84,7 +96,15 @@ impl<'a> FrameWriter<'a> {
 
 /// Replaces `output` with the dictionary value for records of `tap` with `attributes`.
 pub(crate) fn encode_attributes(tap: TapId, attributes: &Attributes, output: &mut Vec<u8>) {
-    let Attributes { protocol, direction, tcp_flags, role, is_bypassed, app_protocol, content_type } = *attributes;
+    let Attributes {
+        protocol,
+        direction,
+        tcp_flags,
+        role,
+        is_bypassed,
+        app_protocol,
+        content_type,
+    } = *attributes;
     output.clear();
     output.extend(tap.to_le_bytes());
     output.extend(Attributes::pack_scalars(&Record {
@@ -139,7 +159,10 @@ impl IndexedFrame {
 
     /// Parses the part of `buffer` after the version byte, which is at the front of `input`.
     fn parse_body<'a>(input: &mut &'a [u8], buffer: &'a [u8], hash_seed: u64) -> Option<Self> {
-        let FrameHeader { slice_start_ms, entry_counts } = take_value(input)?;
+        let FrameHeader {
+            slice_start_ms,
+            entry_counts,
+        } = take_value(input)?;
         let entry_count: usize = entry_counts.iter().map(|&(_, count)| count as usize).sum();
         let mut is_valid = slice_start_ms < MAX_TIME_MS
             && slice_start_ms.is_multiple_of(SLICE_MS)
@@ -152,7 +175,10 @@ impl IndexedFrame {
         let mut combined_keys = Vec::new();
         let mut offset = buffer.len() - input.len();
         for (partition, count) in entry_counts {
-            partitions.push((partition, fingerprints.len() as u32..count.checked_add(fingerprints.len() as u32)?));
+            partitions.push((
+                partition,
+                fingerprints.len() as u32..count.checked_add(fingerprints.len() as u32)?,
+            ));
             for _ in 0..count {
                 prefetch_element(buffer, offset + STREAM_PREFETCH_BYTES);
                 prefetch_spare_capacity(&entry_offsets);
@@ -204,7 +230,11 @@ impl IndexedFrame {
 
     /// Stops reading the partitions outside `partitions`. Returns whether any entries remain.
     pub fn retain_partitions(&mut self, partitions: &PartitionSet) -> bool {
-        self.is_subset |= self.partitions.extract_if(.., |(partition, _)| !partitions.contains(*partition)).count() > 0;
+        self.is_subset |= self
+            .partitions
+            .extract_if(.., |(partition, _)| !partitions.contains(*partition))
+            .count()
+            > 0;
         self.owned_partitions = self.owned_partitions.intersection(partitions);
         !self.partitions.is_empty()
     }
@@ -217,10 +247,17 @@ impl IndexedFrame {
     /// Like `select_keys`, for the entries of `partitions` whose key `is_selected`.
     pub fn select_entries(&self, partitions: &PartitionSet, is_selected: impl Fn(KeyHash) -> bool) -> Option<Self> {
         let (mut selected_partitions, mut fingerprints, mut entry_offsets) = (Vec::new(), Vec::new(), Vec::new());
-        for (partition, entries) in self.partitions.iter().filter(|(partition, _)| partitions.contains(*partition)) {
+        for (partition, entries) in self
+            .partitions
+            .iter()
+            .filter(|(partition, _)| partitions.contains(*partition))
+        {
             let first_index = fingerprints.len() as u32;
             for index in entries.start as usize..entries.end as usize {
-                if is_selected(KeyHash { partition: *partition, fingerprint: self.fingerprints[index] }) {
+                if is_selected(KeyHash {
+                    partition: *partition,
+                    fingerprint: self.fingerprints[index],
+                }) {
                     fingerprints.push(self.fingerprints[index]);
                     entry_offsets.push(self.entry_offsets[index]);
                 }
@@ -237,7 +274,12 @@ impl IndexedFrame {
             encoded: self.encoded.clone(),
             entry_offsets: entry_offsets.into(),
             resolved_names: self.resolved_names.clone(),
-            combined_keys: self.combined_keys.iter().copied().filter(|&hash| is_selected(hash)).collect(),
+            combined_keys: self
+                .combined_keys
+                .iter()
+                .copied()
+                .filter(|&hash| is_selected(hash))
+                .collect(),
             attributes: self.attributes.clone(),
             server_names: self.server_names.clone(),
         })
@@ -246,12 +288,17 @@ impl IndexedFrame {
     pub fn iter_hashes(&self) -> impl Iterator<Item = KeyHash> {
         self.partitions.iter().flat_map(|(partition, entries)| {
             let fingerprints = &self.fingerprints[entries.start as usize..entries.end as usize];
-            fingerprints.iter().map(|&fingerprint| KeyHash { partition: *partition, fingerprint })
+            fingerprints.iter().map(|&fingerprint| KeyHash {
+                partition: *partition,
+                fingerprint,
+            })
         })
     }
 
     pub fn iter_entries(&self) -> impl Iterator<Item = FrameEntry<'_>> {
-        let offsets = self.find_entries(0..u16::MAX).flat_map(|entries| &self.entry_offsets[entries]);
+        let offsets = self
+            .find_entries(0..u16::MAX)
+            .flat_map(|entries| &self.entry_offsets[entries]);
         offsets
             .map(|&offset| FrameEntry::from_prefix(&self.encoded[offset as usize..]).expect("the frame was validated"))
     }
@@ -265,12 +312,19 @@ impl IndexedFrame {
         if !self.is_subset {
             return self.encoded.clone();
         }
-        let entry_counts = self.partitions.iter().map(|(partition, entries)| (*partition, entries.len() as u32));
-        let header = FrameHeader { slice_start_ms: self.slice_start_ms, entry_counts: entry_counts.collect() };
+        let entry_counts = self
+            .partitions
+            .iter()
+            .map(|(partition, entries)| (*partition, entries.len() as u32));
+        let header = FrameHeader {
+            slice_start_ms: self.slice_start_ms,
+            entry_counts: entry_counts.collect(),
+        };
         let [attributes, server_names] =
             [&self.attributes, &self.server_names].map(|bounds| DictionarySubset::new(bounds, &self.encoded));
         let mut writer = FrameWriter::new(&header, attributes, server_names);
-        self.iter_entries().for_each(|entry| writer.push_entry(entry.as_bytes()));
+        self.iter_entries()
+            .for_each(|entry| writer.push_entry(entry.as_bytes()));
         writer.finish()
     }
 
@@ -280,13 +334,21 @@ impl IndexedFrame {
             return self;
         }
         let frame = Self::take_from(&mut self.encode_read_entries(), hash_seed).expect("the frame was validated");
-        Self { owned_partitions: self.owned_partitions, ..frame }
+        Self {
+            owned_partitions: self.owned_partitions,
+            ..frame
+        }
     }
 
     /// Returns the ranges of the entry indexes of the read partitions among `partitions`.
     pub fn find_entries(&self, partitions: Range<u16>) -> impl Iterator<Item = Range<usize>> {
-        let later = &self.partitions[self.partitions.partition_point(|(partition, _)| *partition < partitions.start)..];
-        let selected = &later[..later.iter().take_while(|(partition, _)| *partition < partitions.end).count()];
+        let later = &self.partitions[self
+            .partitions
+            .partition_point(|(partition, _)| *partition < partitions.start)..];
+        let selected = &later[..later
+            .iter()
+            .take_while(|(partition, _)| *partition < partitions.end)
+            .count()];
         let sequences = selected.chunk_by(|left, right| left.1.end == right.1.start);
         sequences.map(|adjacent| adjacent[0].1.start as usize..adjacent[adjacent.len() - 1].1.end as usize)
     }
@@ -297,7 +359,11 @@ impl IndexedFrame {
 
     /// Makes `resolved_names` valid for the rules of `labeller`.
     pub fn resolve_names(&mut self, hash_seed: u64, labeller: &mut Labeller) {
-        if !self.resolved_names.as_ref().is_some_and(|names| names.is_valid_for(labeller)) {
+        if !self
+            .resolved_names
+            .as_ref()
+            .is_some_and(|names| names.is_valid_for(labeller))
+        {
             self.resolved_names =
                 Some(ResolvedNames::new(&self.server_names, &self.encoded, hash_seed, labeller).into());
         }

@@ -25,7 +25,8 @@ impl GapSearch {
         }
     }
 
-    /// Returns the earliest start of a record that can keep a flow live until `slice_ms`. A record ends in its interval.
+    /// Returns the earliest start of a record that can keep a flow live until `slice_ms`. A record ends in its
+    /// interval.
     fn get_reach_ms(&self, slice_ms: u64) -> u64 {
         align_down(slice_ms.saturating_sub(self.max_timeout_ms + 1), INTERVAL_MS)
     }
@@ -33,7 +34,10 @@ impl GapSearch {
     /// Returns the next time range to read, and the keys that have no gap yet. `None` ends the search.
     pub fn start_next_scan(&mut self) -> Option<(Range<u64>, Vec<KeyHash>)> {
         let time_ms = self.get_reach_ms(self.get_start_ms()?)..self.scanned_from_ms;
-        let open = self.earliest_slices_ms.iter().filter(|(_, slice_ms)| self.get_reach_ms(**slice_ms) < time_ms.end);
+        let open = self
+            .earliest_slices_ms
+            .iter()
+            .filter(|(_, slice_ms)| self.get_reach_ms(**slice_ms) < time_ms.end);
         let keys: Vec<_> = open.map(|(&key, _)| key).collect();
         self.scanned_from_ms = time_ms.start;
         (!keys.is_empty()).then_some((time_ms, keys))
@@ -43,7 +47,10 @@ impl GapSearch {
     pub fn finish_scan(&mut self, mut records: Vec<(u64, KeyHash)>) {
         records.sort_unstable();
         for (slice_ms, key) in records.into_iter().rev() {
-            if self.earliest_slices_ms.get(&key).is_some_and(|&earliest_ms| slice_ms >= self.get_reach_ms(earliest_ms))
+            if self
+                .earliest_slices_ms
+                .get(&key)
+                .is_some_and(|&earliest_ms| slice_ms >= self.get_reach_ms(earliest_ms))
             {
                 self.earliest_slices_ms.insert(key, slice_ms);
             }

@@ -36,13 +36,21 @@ pub(crate) struct FingerprintColumn<'a> {
 impl<'a> FingerprintColumn<'a> {
     /// Returns the column of the `items` of a source that has `fingerprints`.
     pub fn new(source_index: u32, fingerprints: &'a [Fingerprint], items: Range<usize>) -> Self {
-        Self { source_index, first_item_index: items.start as u32, fingerprints: &fingerprints[items] }
+        Self {
+            source_index,
+            first_item_index: items.start as u32,
+            fingerprints: &fingerprints[items],
+        }
     }
 
     #[inline(always)]
     fn get_item(self, index: usize) -> Item {
         let item_index = self.first_item_index + index as u32;
-        Item { fingerprint: self.fingerprints[index], source_index: self.source_index, item_index }
+        Item {
+            fingerprint: self.fingerprints[index],
+            source_index: self.source_index,
+            item_index,
+        }
     }
 }
 
@@ -70,14 +78,15 @@ pub(crate) struct Grouper {
 }
 
 impl Grouper {
-    /// The first `slice_column_count` of `columns` are the entries of the slice. Returns those whose fingerprint
-    /// is unique, and every set of items with equal fingerprints that has such an entry, each in the order of `columns`.
+    /// The first `slice_column_count` of `columns` are the entries of the slice. Returns those whose fingerprint is
+    /// unique, and every set of items with equal fingerprints that has such an entry, each in the order of `columns`.
     #[inline(never)]
     pub fn find_matches(&mut self, columns: &[FingerprintColumn], slice_column_count: usize) -> (&[Item], &[Item]) {
         let (slice_columns, probed_columns) = columns.split_at(slice_column_count);
         let entry_count: usize = slice_columns.iter().map(|column| column.fingerprints.len()).sum();
-        let bit_count =
-            (entry_count * FILTER_BITS_PER_ENTRY).next_power_of_two().clamp(MIN_FILTER_BITS, MAX_FILTER_BITS);
+        let bit_count = (entry_count * FILTER_BITS_PER_ENTRY)
+            .next_power_of_two()
+            .clamp(MIN_FILTER_BITS, MAX_FILTER_BITS);
         self.filter.clear();
         self.filter.resize(bit_count / 64, FilterWord::default());
         let filter = &mut self.filter[..];
@@ -98,8 +107,9 @@ impl Grouper {
         for column in probed_columns {
             upcoming_columns.next();
             // Few probes hit, so each chunk's results are collected without a branch.
-            for (chunk_start, chunk) in
-                (0..).step_by(u64::BITS as usize).zip(column.fingerprints.chunks(u64::BITS as usize))
+            for (chunk_start, chunk) in (0..)
+                .step_by(u64::BITS as usize)
+                .zip(column.fingerprints.chunks(u64::BITS as usize))
             {
                 let mut hit_bits = chunk.iter().rfold(0u64, |hit_bits, &fingerprint| {
                     let (word, mask) = locate_bit(filter, fingerprint);
@@ -133,7 +143,11 @@ impl Grouper {
         self.matches.clear();
         for &first_index in &self.first_indexes {
             let get_next = |&index: &u32| Some(self.next_indexes[index as usize]).filter(|&next| next != 0);
-            let output = if get_next(&first_index).is_some() { &mut self.matches } else { &mut self.unshared_entries };
+            let output = if get_next(&first_index).is_some() {
+                &mut self.matches
+            } else {
+                &mut self.unshared_entries
+            };
             output.extend(
                 std::iter::successors(Some(first_index), get_next).map(|index| self.candidates[index as usize]),
             );
@@ -169,5 +183,8 @@ impl Grouper {
 /// The length of `filter` is a power of two.
 #[inline(always)]
 fn locate_bit(filter: &mut [FilterWord], fingerprint: Fingerprint) -> (&mut FilterWord, u64) {
-    (&mut filter[(fingerprint as usize / 64) & (filter.len() - 1)], 1 << (fingerprint % 64))
+    (
+        &mut filter[(fingerprint as usize / 64) & (filter.len() - 1)],
+        1 << (fingerprint % 64),
+    )
 }

@@ -102,7 +102,11 @@ impl<'a> Half<'a> {
             is_present: true,
             inspection: Inspection::from_record(record),
             app_protocol: record.origin.attributes.app_protocol,
-            server_name: if name.is_empty() { HalfName::default() } else { HalfName::InFrame(name) },
+            server_name: if name.is_empty() {
+                HalfName::default()
+            } else {
+                HalfName::InFrame(name)
+            },
             content_type: record.origin.attributes.content_type,
             half_match: Some(&record.origin.half_match),
             last_start_ms: record.start_ms,
@@ -203,7 +207,11 @@ impl<'a> FlowHead<'a> {
             Some(half_match) => *half_match,
             None => labeller.match_half(key.protocol(), half.app_protocol, half.content_type),
         };
-        let name = if client.server_name.is_empty() { server.server_name } else { client.server_name };
+        let name = if client.server_name.is_empty() {
+            server.server_name
+        } else {
+            client.server_name
+        };
         let features = MatchedFeatures {
             server: key.get_endpoint(server_side),
             client_half: &match_half(client),
@@ -259,7 +267,11 @@ fn classify_pair(
     head_end_ms: u64,
     labeller: &mut Labeller,
 ) -> Label {
-    let name = select_unpredictable(client.server_name().is_empty(), server.server_name(), client.server_name());
+    let name = select_unpredictable(
+        client.server_name().is_empty(),
+        server.server_name(),
+        client.server_name(),
+    );
     let server_volume = compute_volume(server, head_end_ms);
     let features = MatchedFeatures {
         server: server_endpoint,

@@ -36,15 +36,29 @@ impl MeasuredHeads {
     }
 
     pub fn append(&mut self, other: Self) {
-        other.0.into_iter().for_each(|(head, volumes)| self.add_volumes(head, volumes));
+        other
+            .0
+            .into_iter()
+            .for_each(|(head, volumes)| self.add_volumes(head, volumes));
     }
 
     /// Returns the measured parts of the head of `key` that ends at `head_end_ms`.
     pub fn find_ranges(&self, key: FlowKey, head_end_ms: u64) -> Vec<(&HeadRange, &HeadVolumes)> {
-        let hash = KeyHash { partition: 0, fingerprint: 0 };
-        let first = HeadRange { key: key.as_bytes().to_vec(), head_end_ms, from_ms: 0, until_ms: 0, hash };
+        let hash = KeyHash {
+            partition: 0,
+            fingerprint: 0,
+        };
+        let first = HeadRange {
+            key: key.as_bytes().to_vec(),
+            head_end_ms,
+            from_ms: 0,
+            until_ms: 0,
+            hash,
+        };
         let ranges = self.0.range(first..);
-        ranges.take_while(|(head, _)| head.key == key.as_bytes() && head.head_end_ms == head_end_ms).collect()
+        ranges
+            .take_while(|(head, _)| head.key == key.as_bytes() && head.head_end_ms == head_end_ms)
+            .collect()
     }
 }
 

@@ -54,7 +54,9 @@ pub(crate) fn combine_hot_keys(entries: &mut SortedEntries, server_names: &Inter
         }
         drop(indexes);
         let mut combined = Vec::new();
-        hot_keys.into_iter().for_each(|hot_key| hot_key.write_entries(server_names, &mut combined));
+        hot_keys
+            .into_iter()
+            .for_each(|hot_key| hot_key.write_entries(server_names, &mut combined));
         entries.replace_partition(partition_index, kept_locations, removed_bytes, &combined);
     }
 }
@@ -62,13 +64,20 @@ pub(crate) fn combine_hot_keys(entries: &mut SortedEntries, server_names: &Inter
 fn find_hot_keys<'a>(entries: &'a SortedEntries, locations: &[u32], min_entry_count: usize) -> Vec<HotKey<'a>> {
     let stride = min_entry_count.div_ceil(SAMPLES_PER_HOT_KEY);
     let mut sample_counts = HashMap::<FlowKey, usize>::new();
-    let sample = locations.iter().step_by(stride).map(|&location| entries.get_entry(location).key());
+    let sample = locations
+        .iter()
+        .step_by(stride)
+        .map(|&location| entries.get_entry(location).key());
     let keys = sample.filter(|&key| {
         let sample_count = sample_counts.entry(key).or_default();
         *sample_count += 1;
         *sample_count == min_entry_count / stride
     });
-    keys.map(|key| HotKey { key, records: Vec::new() }).collect()
+    keys.map(|key| HotKey {
+        key,
+        records: Vec::new(),
+    })
+    .collect()
 }
 
 impl HotKey<'_> {
@@ -85,7 +94,9 @@ impl HotKey<'_> {
         let get_name = |record: &BlockRecord| server_names.get_value(record.server_name_index as usize);
         let get_order = |record: &BlockRecord| (get_series(record), record.start_offset_ms);
         self.records.sort_unstable_by(|(left, _), (right, _)| {
-            get_order(left).cmp(&get_order(right)).then_with(|| get_name(left).cmp(get_name(right)))
+            get_order(left)
+                .cmp(&get_order(right))
+                .then_with(|| get_name(left).cmp(get_name(right)))
         });
         // A combined record keeps its first name, which is the evidence. Whether simultaneous records begin a flow
         // depends on whether any of their names differs from the flow's, and two distinct names decide that.
@@ -116,14 +127,24 @@ fn try_combine((sum, is_combined): &mut Combination, record: &BlockRecord, is_tc
     let [sum_end_ms, record_end_ms] = [&*sum, record].map(|record| record.start_offset_ms + record.duration_ms);
     let start_offset_ms = sum.start_offset_ms.min(record.start_offset_ms);
     let duration_ms = sum_end_ms.max(record_end_ms) - start_offset_ms;
-    let max_start_ms = if is_tcp { start_offset_ms } else { sum_end_ms.min(record_end_ms) };
+    let max_start_ms = if is_tcp {
+        start_offset_ms
+    } else {
+        sum_end_ms.min(record_end_ms)
+    };
     if get_series(sum) == get_series(record)
         && sum.start_offset_ms.max(record.start_offset_ms) <= max_start_ms
         && u64::from(duration_ms) <= INTERVAL_MS
         && let Some(byte_count) = sum.byte_count.checked_add(record.byte_count)
         && let Some(packet_count) = sum.packet_count.checked_add(record.packet_count)
     {
-        *sum = BlockRecord { start_offset_ms, duration_ms, byte_count, packet_count, ..*sum };
+        *sum = BlockRecord {
+            start_offset_ms,
+            duration_ms,
+            byte_count,
+            packet_count,
+            ..*sum
+        };
         *is_combined = true;
         return true;
     }

@@ -19,7 +19,11 @@ impl JoinInput {
             let frame = IndexedFrame::take_from(&mut encoded, hash_seed)?;
             let (actual_ms, expected_ms) = (frame.slice_start_ms, slice_start_ms);
             if actual_ms != expected_ms {
-                return Err(JoinError::TimeMismatch { subject: "summary frame", actual_ms, expected_ms });
+                return Err(JoinError::TimeMismatch {
+                    subject: "summary frame",
+                    actual_ms,
+                    expected_ms,
+                });
             }
             self.frames.push(frame);
         }
@@ -28,7 +32,10 @@ impl JoinInput {
 
     /// Adds the `volumes` that [`measure_heads`](crate::measure_heads) returned for `heads` and some of the blocks.
     pub fn add_volumes(&mut self, heads: &[HeadRange], volumes: &[HeadVolumes]) {
-        heads.iter().zip(volumes).for_each(|(head, volumes)| self.measured_heads.add_volumes(head.clone(), *volumes));
+        heads
+            .iter()
+            .zip(volumes)
+            .for_each(|(head, volumes)| self.measured_heads.add_volumes(head.clone(), *volumes));
     }
 
     pub fn append(&mut self, mut other: Self) {

@@ -95,7 +95,9 @@ impl Joiner {
         let (mut input, mut end_ms) = (JoinInput::default(), self.time_ms);
         for (slice_start_ms, encoded) in slices {
             end_ms = slice_start_ms + SLICE_MS;
-            encoded.into_iter().try_for_each(|frames| input.add_frames(self.hash_seed, slice_start_ms, frames))?;
+            encoded
+                .into_iter()
+                .try_for_each(|frames| input.add_frames(self.hash_seed, slice_start_ms, frames))?;
         }
         self.process_input(input, end_ms, policy)
     }
@@ -104,9 +106,14 @@ impl Joiner {
     /// changes nothing.
     pub fn process_input(&mut self, mut input: JoinInput, end_ms: u64, policy: &SlicePolicy) -> Result<(), JoinError> {
         if let Some(frame) = input.frames.iter().find(|frame| frame.slice_start_ms < self.time_ms) {
-            return Err(JoinError::SliceOutOfOrder { slice_start_ms: frame.slice_start_ms, time_ms: self.time_ms });
+            return Err(JoinError::SliceOutOfOrder {
+                slice_start_ms: frame.slice_start_ms,
+                time_ms: self.time_ms,
+            });
         }
-        input.frames.retain_mut(|frame| frame.retain_partitions(&self.partitions));
+        input
+            .frames
+            .retain_mut(|frame| frame.retain_partitions(&self.partitions));
         self.frames.append(&mut input.frames);
         self.measured_heads.append(input.measured_heads);
         self.advance_to(end_ms, policy);
@@ -136,16 +143,27 @@ impl Joiner {
     fn join_slice(&mut self, slice_ms: Range<u64>, policy: &SlicePolicy) {
         let (settings, hash_seed, slice_end_ms) = (self.settings, self.hash_seed, slice_ms.end);
         let lookahead_end_ms = slice_end_ms + settings.get_lookahead_ms();
-        let frame_count = self.frames.partition_point(|frame| frame.slice_start_ms < lookahead_end_ms);
+        let frame_count = self
+            .frames
+            .partition_point(|frame| frame.slice_start_ms < lookahead_end_ms);
         let frames = &mut self.frames[..frame_count];
         let slice_frames = frames.iter().filter(|frame| frame.slice_start_ms < slice_end_ms);
         let thread_count = choose_thread_count(slice_frames.map(IndexedFrame::entry_count).sum());
         let labellers = Labeller::get_or_create(&mut self.labellers, thread_count, policy, &mut self.classes);
-        map_in_parallel(labellers, frames.iter_mut(), |labeller, frame| frame.resolve_names(hash_seed, labeller));
+        map_in_parallel(labellers, frames.iter_mut(), |labeller, frame| {
+            frame.resolve_names(hash_seed, labeller)
+        });
         self.accumulator.start_slice(slice_ms.start, &self.classes);
         let (measured_heads, live_flows) = (&self.measured_heads, &self.live_flows);
-        let outputs = SliceJoin { settings, hash_seed, slice_ms, frames, measured_heads, live_flows }
-            .join_tiles(labellers, &mut self.accumulator);
+        let outputs = SliceJoin {
+            settings,
+            hash_seed,
+            slice_ms,
+            frames,
+            measured_heads,
+            live_flows,
+        }
+        .join_tiles(labellers, &mut self.accumulator);
         self.frames.retain(|frame| frame.slice_start_ms >= slice_end_ms);
         map_in_parallel(labellers, self.live_flows.iter_mut(), |_, (group, runs)| {
             let later_outputs = outputs[outputs.partition_point(|(other, _)| other < group)..].iter();
@@ -192,8 +210,13 @@ impl Joiner {
                 self.live_flows.entry(run.get_group()).or_default().push(run);
             } else {
                 let flows = run.decode_flows().map(Some);
-                self.import_flows(run.slice_start_ms..run.expiry_ms, flows, &class_indexes, &other.partitions)
-                    .expect("a joiner's flows are valid");
+                self.import_flows(
+                    run.slice_start_ms..run.expiry_ms,
+                    flows,
+                    &class_indexes,
+                    &other.partitions,
+                )
+                .expect("a joiner's flows are valid");
             }
         }
         Ok(())
@@ -216,7 +239,11 @@ impl Joiner {
                 continue;
             }
             // Every tile probes a whole run, so a large run that is sorted by partition is divided.
-            let width = if builder.flow_count() >= MAX_TILE_ENTRY_COUNT { 1 } else { PARTITIONS_PER_GROUP };
+            let width = if builder.flow_count() >= MAX_TILE_ENTRY_COUNT {
+                1
+            } else {
+                PARTITIONS_PER_GROUP
+            };
             if partition / width != previous_partition / width {
                 runs.extend(builder.take_run(previous_partition / PARTITIONS_PER_GROUP));
             }
@@ -225,7 +252,8 @@ impl Joiner {
             builder.push_flow(fingerprint, key, &flow, lifetime_ms.end);
         }
         runs.extend(builder.take_run(previous_partition / PARTITIONS_PER_GROUP));
-        runs.into_iter().for_each(|run| self.live_flows.entry(run.get_group()).or_default().push(run));
+        runs.into_iter()
+            .for_each(|run| self.live_flows.entry(run.get_group()).or_default().push(run));
         Some(())
     }
 
@@ -233,14 +261,24 @@ impl Joiner {
     pub fn retain(&mut self, partitions: &PartitionSet) {
         self.partitions = self.partitions.intersection(partitions);
         self.frames.retain_mut(|frame| frame.retain_partitions(partitions));
-        self.measured_heads.0.retain(|head, _| partitions.contains(head.hash.partition));
-        self.live_flows.values_mut().flatten().for_each(|run| run.retain_partitions(partitions));
+        self.measured_heads
+            .0
+            .retain(|head, _| partitions.contains(head.hash.partition));
+        self.live_flows
+            .values_mut()
+            .flatten()
+            .for_each(|run| run.retain_partitions(partitions));
         self.free_dead_flows(self.get_joined_until_ms());
     }
 
     /// Returns the key of each live flow and of each entry that is not yet joined.
     pub fn iter_keys(&self) -> impl Iterator<Item = KeyHash> {
-        let flows = self.live_flows.values().flatten().flat_map(FlowRun::iter_hashes).map(|(_, hash)| hash);
+        let flows = self
+            .live_flows
+            .values()
+            .flatten()
+            .flat_map(FlowRun::iter_hashes)
+            .map(|(_, hash)| hash);
         flows.chain(self.frames.iter().flat_map(IndexedFrame::iter_hashes))
     }
 
@@ -248,13 +286,17 @@ impl Joiner {
     pub fn retain_keys(&mut self, is_kept: impl Fn(KeyHash) -> bool) {
         for frame in std::mem::take(&mut self.frames) {
             let kept = frame.select_entries(&self.partitions, &is_kept);
-            self.frames.extend(kept.map(|kept| match kept.entry_count() < frame.entry_count() / 2 {
-                true => kept.compact_entries(self.hash_seed),
-                false => kept,
-            }));
+            self.frames
+                .extend(kept.map(|kept| match kept.entry_count() < frame.entry_count() / 2 {
+                    true => kept.compact_entries(self.hash_seed),
+                    false => kept,
+                }));
         }
         self.measured_heads.0.retain(|head, _| is_kept(head.hash));
-        self.live_flows.values_mut().flatten().for_each(|run| run.retain_flows(&is_kept));
+        self.live_flows
+            .values_mut()
+            .flatten()
+            .for_each(|run| run.retain_flows(&is_kept));
         self.free_dead_flows(self.get_joined_until_ms());
     }
 

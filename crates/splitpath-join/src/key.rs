@@ -69,7 +69,10 @@ impl<'a> FlowKey<'a> {
     /// A faster `==`, without a call of `memcmp`.
     #[inline(always)]
     pub fn is_equal_to(self, other: FlowKey) -> bool {
-        match (self.0.first_chunk::<IPV6_KEY_BYTES>(), other.0.first_chunk::<IPV6_KEY_BYTES>()) {
+        match (
+            self.0.first_chunk::<IPV6_KEY_BYTES>(),
+            other.0.first_chunk::<IPV6_KEY_BYTES>(),
+        ) {
             (None, None) => self.0.first_chunk::<IPV4_KEY_BYTES>() == other.0.first_chunk(),
             (left, right) => left == right,
         }
@@ -93,16 +96,26 @@ impl<'a> FlowKey<'a> {
     #[inline(always)]
     pub fn get_endpoint(self, side: usize) -> Endpoint {
         let mut address = [0; 16];
-        let prefix = if self.is_ipv6() { &self.0[IPV4_KEY_BYTES + 12 * side..][..12] } else { &IPV4_MAPPED_PREFIX };
+        let prefix = if self.is_ipv6() {
+            &self.0[IPV4_KEY_BYTES + 12 * side..][..12]
+        } else {
+            &IPV4_MAPPED_PREFIX
+        };
         address[..12].copy_from_slice(prefix);
         address[12..].copy_from_slice(&self.0[5 + 4 * side..][..4]);
-        Endpoint { address: Address(address), port: u16::from_le_bytes([self.0[1 + 2 * side], self.0[2 + 2 * side]]) }
+        Endpoint {
+            address: Address(address),
+            port: u16::from_le_bytes([self.0[1 + 2 * side], self.0[2 + 2 * side]]),
+        }
     }
 
     /// Returns the key's partition and fingerprint under the cluster's secret `hash_seed`.
     #[inline(always)]
     pub fn compute_hash(self, hash_seed: u64) -> KeyHash {
         let hash = xxh3_64_with_seed(self.0, hash_seed);
-        KeyHash { partition: (hash >> PARTITION_SHIFT) as u16 % PARTITION_COUNT, fingerprint: (hash as u32).max(1) }
+        KeyHash {
+            partition: (hash >> PARTITION_SHIFT) as u16 % PARTITION_COUNT,
+            fingerprint: (hash as u32).max(1),
+        }
     }
 }

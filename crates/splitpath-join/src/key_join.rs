@@ -39,12 +39,25 @@ impl KeyJoin<'_> {
             return self.join_records(key, fingerprint, None, &mut [*first, *second]);
         }
         let boundary = FlowBoundary::from_halves(key.is_tcp(), first, second);
-        let label =
-            decide_pair_label(key, [first, second], boundary.start_ms + self.settings.join_window_ms, self.labeller);
+        let label = decide_pair_label(
+            key,
+            [first, second],
+            boundary.start_ms + self.settings.join_window_ms,
+            self.labeller,
+        );
         let is_in_order = first.compare_order(second).is_le();
         self.cells.add_record(first, label, is_in_order);
         self.cells.add_record(second, label, !is_in_order);
-        self.store_flow(key, fingerprint, &Flow { boundary, label, pending_join: None }, None);
+        self.store_flow(
+            key,
+            fingerprint,
+            &Flow {
+                boundary,
+                label,
+                pending_join: None,
+            },
+            None,
+        );
     }
 
     /// A faster `join_records` for a key without live flow or lookahead that has one record.
@@ -53,7 +66,11 @@ impl KeyJoin<'_> {
         if record.end_ms + self.settings.join_window_ms >= self.lookahead_end_ms {
             return self.join_records(key, fingerprint, None, &mut [record]);
         }
-        let label = if record.origin.attributes.is_bypassed { Label::BYPASSED } else { Label::ONE_SIDED };
+        let label = if record.origin.attributes.is_bypassed {
+            Label::BYPASSED
+        } else {
+            Label::ONE_SIDED
+        };
         self.cells.add_record(&record, label, true);
     }
 
@@ -114,7 +131,8 @@ impl KeyJoin<'_> {
         }
     }
 
-    /// Keeps `flow` unless it expires before the key's next record, which starts at `next_start_ms` or after the lookahead.
+    /// Keeps `flow` unless it expires before the key's next record, which starts at `next_start_ms` or after the
+    /// lookahead.
     #[inline(always)]
     fn store_flow(&mut self, key: FlowKey, fingerprint: Fingerprint, flow: &Flow, next_start_ms: Option<u64>) {
         let expiry_ms = flow.boundary.get_expiry_ms(&self.settings);
@@ -131,12 +149,21 @@ impl KeyJoin<'_> {
     /// slice, and returns their number.
     #[inline(always)]
     fn start_flow<'a>(&mut self, key: FlowKey, records: &[RecordSummary<'a>], flow: &mut Option<Flow<'a>>) -> usize {
-        let (mut head, mut boundary) = (FlowHead::default(), FlowBoundary::new(key.is_tcp(), records[0].start_ms));
+        let (mut head, mut boundary) = (
+            FlowHead::default(),
+            FlowBoundary::new(key.is_tcp(), records[0].start_ms),
+        );
         let (volumes, record_count) = self.read_head(key, &mut head, &mut boundary, records);
         let label = head.decide_label(key, volumes, self.labeller);
-        let next_start_ms = records.get(record_count).map_or(self.lookahead_end_ms, |record| record.start_ms);
+        let next_start_ms = records
+            .get(record_count)
+            .map_or(self.lookahead_end_ms, |record| record.start_ms);
         let may_join_late = !head.is_two_sided() && boundary.get_expiry_ms(&self.settings) >= next_start_ms;
-        let flow = flow.insert(Flow { boundary, label, pending_join: may_join_late.then(Box::default) });
+        let flow = flow.insert(Flow {
+            boundary,
+            label,
+            pending_join: may_join_late.then(Box::default),
+        });
         self.count_records(flow, &records[..record_count], true);
         record_count
     }
@@ -144,7 +171,9 @@ impl KeyJoin<'_> {
     /// Relabels `flow`, whose second side appears at the start of `records`, and moves the counters of that hour.
     #[cold]
     fn join_late<'a>(&mut self, key: FlowKey, flow: &mut Flow<'a>, records: &[RecordSummary<'a>]) {
-        let Some(mut pending_join) = flow.pending_join.take() else { return };
+        let Some(mut pending_join) = flow.pending_join.take() else {
+            return;
+        };
         self.read_head(key, &mut pending_join.head, &mut { flow.boundary }, records);
         let label = pending_join.head.decide_label(key, [0; 2], self.labeller);
         for &(time_ms, link, counters) in pending_join.retain_hour(records[0].start_ms) {
@@ -197,7 +226,10 @@ impl KeyJoin<'_> {
         let ranges = self.measured_heads.find_ranges(key, head_end_ms);
         let mut volumes = [0, 1].map(|side| ranges.iter().map(|(_, measured)| measured[side]).sum());
         for record in records {
-            if !ranges.iter().any(|(range, _)| (range.from_ms..range.until_ms).contains(&record.start_ms)) {
+            if !ranges
+                .iter()
+                .any(|(range, _)| (range.from_ms..range.until_ms).contains(&record.start_ms))
+            {
                 volumes[record.side()] += compute_volume(record, head_end_ms);
             }
         }
@@ -210,9 +242,18 @@ impl KeyJoin<'_> {
             let is_first = starts_flow && index == 0;
             self.cells.add_record(record, flow.label, is_first);
             if let Some(pending_join) = &mut flow.pending_join {
-                let RecordSummary { start_ms, byte_count, packet_count, origin, .. } = *record;
-                let counters =
-                    Counters { bytes: byte_count.into(), packets: packet_count.into(), flows: is_first.into() };
+                let RecordSummary {
+                    start_ms,
+                    byte_count,
+                    packet_count,
+                    origin,
+                    ..
+                } = *record;
+                let counters = Counters {
+                    bytes: byte_count.into(),
+                    packets: packet_count.into(),
+                    flows: is_first.into(),
+                };
                 pending_join.add_counters(start_ms, origin.get_link(), counters);
                 pending_join.head.add_record(record);
             }

@@ -33,7 +33,11 @@ impl KeySet {
         let ports = u128::from(first.port) | u128::from(second.port) << 16;
         let addresses = u128::from_le_bytes(first.address.0) >> 96 | u128::from_le_bytes(second.address.0) >> 96 << 32;
         let bytes = (u128::from(protocol) | ports << 8 | addresses << 40).to_le_bytes();
-        self.contains(FlowKey::take_from(&mut &bytes[..], false).expect("a key has 13 bytes").compute_hash(hash_seed))
+        self.contains(
+            FlowKey::take_from(&mut &bytes[..], false)
+                .expect("a key has 13 bytes")
+                .compute_hash(hash_seed),
+        )
     }
 
     pub fn is_empty(&self) -> bool {
@@ -48,12 +52,19 @@ impl KeySet {
 
 impl FromIterator<KeyHash> for KeySet {
     fn from_iter<I: IntoIterator<Item = KeyHash>>(hashes: I) -> Self {
-        let hashes: HashSet<KeyHash> = hashes.into_iter().filter(|hash| hash.partition < PARTITION_COUNT).collect();
+        let hashes: HashSet<KeyHash> = hashes
+            .into_iter()
+            .filter(|hash| hash.partition < PARTITION_COUNT)
+            .collect();
         let word_count = (hashes.len() * FILTER_BITS_PER_KEY / 64).next_power_of_two().max(64);
         let mut filter = vec![0; word_count];
         for hash in &hashes {
             filter[hash.fingerprint as usize / 64 % word_count] |= 1 << (hash.fingerprint % 64);
         }
-        Self { filter, partitions: hashes.iter().map(|hash| hash.partition).collect(), hashes }
+        Self {
+            filter,
+            partitions: hashes.iter().map(|hash| hash.partition).collect(),
+            hashes,
+        }
     }
 }

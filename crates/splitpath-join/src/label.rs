@@ -35,7 +35,9 @@ impl Label {
 
     /// Returns this label in another table, given that table's index of each class of this label's table.
     pub fn translate_class(self, class_indexes: &[u32]) -> Option<Self> {
-        class_indexes.get(self.class_index()).map(|index| Self(2 * index + self.0 % 2))
+        class_indexes
+            .get(self.class_index())
+            .map(|index| Self(2 * index + self.0 % 2))
     }
 
     /// Returns the outcome counters to which a flow with this label adds.
@@ -61,7 +63,10 @@ pub(crate) struct ClassTable {
 impl Default for ClassTable {
     fn default() -> Self {
         let names: [_; FIXED_CLASS_COUNT] = [ONE_SIDED_LABEL, OVERLOAD_LABEL].map(|label| (label.into(), label.into()));
-        Self { names: names.into(), indexes: BTreeMap::new() }
+        Self {
+            names: names.into(),
+            indexes: BTreeMap::new(),
+        }
     }
 }
 
@@ -106,11 +111,22 @@ impl Labeller {
     ) -> &'a mut [Self] {
         cache.retain(|labeller| Arc::ptr_eq(labeller.classifier.rule_set(), &policy.rules));
         while cache.len() < count {
-            let class_indexes = cache.first().map(|first| first.class_indexes.clone()).unwrap_or_else(|| {
-                let names = policy.rules.classes().iter().map(|class| (class.label.clone(), class.application.clone()));
-                names.map(|name| classes.intern_name(&name)).collect()
+            let class_indexes = cache
+                .first()
+                .map(|first| first.class_indexes.clone())
+                .unwrap_or_else(|| {
+                    let names = policy
+                        .rules
+                        .classes()
+                        .iter()
+                        .map(|class| (class.label.clone(), class.application.clone()));
+                    names.map(|name| classes.intern_name(&name)).collect()
+                });
+            cache.push(Self {
+                classifier: Classifier::new(policy.rules.clone()),
+                class_indexes,
+                is_shed: false,
             });
-            cache.push(Self { classifier: Classifier::new(policy.rules.clone()), class_indexes, is_shed: false });
         }
         cache.iter_mut().for_each(|labeller| labeller.is_shed = policy.is_shed);
         &mut cache[..count]
@@ -134,7 +150,11 @@ impl Labeller {
     /// While classification is shed, no name is matched.
     #[inline]
     pub fn match_name(&mut self, name: &[u8]) -> NameMatch {
-        if self.is_shed { NameMatch::default() } else { self.classifier.match_name(name) }
+        if self.is_shed {
+            NameMatch::default()
+        } else {
+            self.classifier.match_name(name)
+        }
     }
 
     #[inline(always)]

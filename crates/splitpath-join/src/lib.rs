@@ -56,13 +56,21 @@ pub enum JoinError {
     #[error(transparent)]
     InvalidBlock(#[from] splitpath_record::BlockError),
     #[error("{format} format version is {actual}, expected 1 to {expected}")]
-    UnsupportedVersion { format: &'static str, actual: u8, expected: u8 },
+    UnsupportedVersion {
+        format: &'static str,
+        actual: u8,
+        expected: u8,
+    },
     #[error("summary frame is truncated or has a value out of range")]
     InvalidFrame,
     #[error("checkpoint part is truncated or has a value out of range")]
     InvalidCheckpoint,
     #[error("{subject} is for time {actual_ms} ms, expected {expected_ms} ms")]
-    TimeMismatch { subject: &'static str, actual_ms: u64, expected_ms: u64 },
+    TimeMismatch {
+        subject: &'static str,
+        actual_ms: u64,
+        expected_ms: u64,
+    },
     #[error("slice start {slice_start_ms} ms is before the joiner's time {time_ms} ms")]
     SliceOutOfOrder { slice_start_ms: u64, time_ms: u64 },
     #[error("cannot merge joiners whose partitions overlap")]
@@ -72,9 +80,11 @@ pub enum JoinError {
 /// Removes the version byte from the front of `input`, if there is one, and fails unless it is in `1..=expected`.
 fn check_version(format: &'static str, input: &mut &[u8], expected: u8) -> Result<(), JoinError> {
     match input.split_off_first() {
-        Some(&actual) if !(1..=expected).contains(&actual) => {
-            Err(JoinError::UnsupportedVersion { format, actual, expected })
-        }
+        Some(&actual) if !(1..=expected).contains(&actual) => Err(JoinError::UnsupportedVersion {
+            format,
+            actual,
+            expected,
+        }),
         _ => Ok(()),
     }
 }

@@ -31,7 +31,10 @@ impl EncodedFlows {
 
     #[inline(always)]
     fn get_flows(&self, flow_indexes: Range<usize>) -> &[u8] {
-        let end = self.offsets.get(flow_indexes.end).map_or(self.encoded.len(), |&end| end as usize);
+        let end = self
+            .offsets
+            .get(flow_indexes.end)
+            .map_or(self.encoded.len(), |&end| end as usize);
         &self.encoded[self.offsets[flow_indexes.start] as usize..end]
     }
 }
@@ -61,10 +64,20 @@ impl FlowRun {
     /// Returns the index and the key's hash of each flow that is not removed.
     pub fn iter_hashes(&self) -> impl Iterator<Item = (usize, KeyHash)> {
         let first_partition = self.get_group() * PARTITIONS_PER_GROUP;
-        let fingerprints =
-            self.fingerprints.iter().copied().enumerate().filter(|&(_, fingerprint)| fingerprint != REMOVED);
+        let fingerprints = self
+            .fingerprints
+            .iter()
+            .copied()
+            .enumerate()
+            .filter(|&(_, fingerprint)| fingerprint != REMOVED);
         fingerprints.map(move |(index, fingerprint)| {
-            (index, KeyHash { partition: first_partition + get_index_in_group(fingerprint) as u16, fingerprint })
+            (
+                index,
+                KeyHash {
+                    partition: first_partition + get_index_in_group(fingerprint) as u16,
+                    fingerprint,
+                },
+            )
         })
     }
 
@@ -87,14 +100,18 @@ impl FlowRun {
 
     /// Returns a copy of the flows of `keys`, unless there are none.
     pub fn select_keys(&self, keys: &KeySet) -> Option<Self> {
-        self.partitions.clone().find(|&partition| keys.partitions().contains(partition))?;
+        self.partitions
+            .clone()
+            .find(|&partition| keys.partitions().contains(partition))?;
         let selected = self.iter_hashes().filter(|&(_, hash)| keys.contains(hash));
         let spans: Vec<_> = selected.map(|(index, _)| index..index + 1).collect();
         (!spans.is_empty()).then(|| self.copy_flows(&spans))
     }
 
     pub fn decode_flows(&self) -> impl Iterator<Item = (FlowKey<'_>, Flow<'_>)> {
-        let flows = self.iter_hashes().map(|(index, _)| Flow::decode(self.flows.get_flow(index), self.slice_start_ms));
+        let flows = self
+            .iter_hashes()
+            .map(|(index, _)| Flow::decode(self.flows.get_flow(index), self.slice_start_ms));
         flows.map(|flow| flow.expect("a run holds valid flows"))
     }
 
@@ -123,10 +140,13 @@ impl FlowRun {
     /// Returns the indexes of each sequence of flows that are not removed.
     fn list_spans(&self) -> Vec<Range<usize>> {
         let mut start = 0;
-        let spans = self.fingerprints.split(|&fingerprint| fingerprint == REMOVED).map(|fingerprints| {
-            start += fingerprints.len() + 1;
-            start - 1 - fingerprints.len()..start - 1
-        });
+        let spans = self
+            .fingerprints
+            .split(|&fingerprint| fingerprint == REMOVED)
+            .map(|fingerprints| {
+                start += fingerprints.len() + 1;
+                start - 1 - fingerprints.len()..start - 1
+            });
         spans.filter(|span| !span.is_empty()).collect()
     }
 
@@ -141,12 +161,20 @@ impl FlowRun {
             encoded.extend_from_slice(self.flows.get_flows(span.clone()));
         }
         let flows = Arc::new(EncodedFlows { offsets, encoded });
-        Self { partitions: self.partitions.clone(), fingerprints, flows, removed_count: 0, ..*self }
+        Self {
+            partitions: self.partitions.clone(),
+            fingerprints,
+            flows,
+            removed_count: 0,
+            ..*self
+        }
     }
 
     /// Appends the encodings of the flows that are not removed to `output`.
     pub fn write_flows(&self, output: &mut Vec<u8>) {
-        self.list_spans().into_iter().for_each(|span| output.extend_from_slice(self.flows.get_flows(span)));
+        self.list_spans()
+            .into_iter()
+            .for_each(|span| output.extend_from_slice(self.flows.get_flows(span)));
     }
 }
 
@@ -161,7 +189,10 @@ pub(crate) struct RunBuilder {
 
 impl RunBuilder {
     pub fn new(slice_start_ms: u64) -> Self {
-        Self { slice_start_ms, ..Self::default() }
+        Self {
+            slice_start_ms,
+            ..Self::default()
+        }
     }
 
     pub fn flow_count(&self) -> usize {
@@ -179,8 +210,11 @@ impl RunBuilder {
     /// Returns the flows that were pushed since the last call, unless there are none. All belong to `group`.
     #[inline(never)]
     pub fn take_run(&mut self, group: u16) -> Option<FlowRun> {
-        let [first, last] = [self.fingerprints.iter().copied().min()?, self.fingerprints.iter().copied().max()?]
-            .map(|fingerprint| group * PARTITIONS_PER_GROUP + get_index_in_group(fingerprint) as u16);
+        let [first, last] = [
+            self.fingerprints.iter().copied().min()?,
+            self.fingerprints.iter().copied().max()?,
+        ]
+        .map(|fingerprint| group * PARTITIONS_PER_GROUP + get_index_in_group(fingerprint) as u16);
         let run = FlowRun {
             partitions: first..last + 1,
             slice_start_ms: self.slice_start_ms,

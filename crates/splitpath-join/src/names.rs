@@ -26,18 +26,30 @@ impl ResolvedNames {
         let resolve_name = |index| {
             let name = bounds.get_value(buffer, index);
             prefetch_element(name, STREAM_PREFETCH_BYTES);
-            ResolvedName { digest: compute_name_digest(name, hash_seed), name_match: labeller.match_name(name) }
+            ResolvedName {
+                digest: compute_name_digest(name, hash_seed),
+                name_match: labeller.match_name(name),
+            }
         };
-        Self { names: (0..bounds.value_count()).map(resolve_name).collect(), rules: labeller.get_rules().cloned() }
+        Self {
+            names: (0..bounds.value_count()).map(resolve_name).collect(),
+            rules: labeller.get_rules().cloned(),
+        }
     }
 
     pub fn is_valid_for(&self, labeller: &Labeller) -> bool {
-        labeller.get_rules().is_none_or(|rules| self.rules.as_ref().is_some_and(|own| Arc::ptr_eq(own, rules)))
+        labeller
+            .get_rules()
+            .is_none_or(|rules| self.rules.as_ref().is_some_and(|own| Arc::ptr_eq(own, rules)))
     }
 }
 
 /// Returns a keyed 64-bit hash of `name`, or 0 if it is empty. An idle flow keeps this, not the name.
 #[inline]
 pub(crate) fn compute_name_digest(name: &[u8], hash_seed: u64) -> u64 {
-    if name.is_empty() { 0 } else { xxh3_64_with_seed(name, hash_seed).max(1) }
+    if name.is_empty() {
+        0
+    } else {
+        xxh3_64_with_seed(name, hash_seed).max(1)
+    }
 }

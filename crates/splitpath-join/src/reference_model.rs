@@ -32,7 +32,9 @@ pub fn compute_scheduled_totals(
                 flows: (index == 0).into(),
             };
             totals.add_traffic(record.start_ms, tap, record.direction, class, counters);
-            outcomes.iter().for_each(|&outcome| totals.add_outcome(record.start_ms, tap, outcome, counters));
+            outcomes
+                .iter()
+                .for_each(|&outcome| totals.add_outcome(record.start_ms, tap, outcome, counters));
         }
     }
     totals
@@ -47,25 +49,41 @@ pub struct FlowModel<'a> {
 impl<'a> FlowModel<'a> {
     /// `schedule` has the rules from each time on, and from time 0.
     pub fn new(settings: &'a JoinSettings, schedule: &'a BTreeMap<u64, Arc<RuleSet>>) -> Self {
-        let periods = schedule.iter().map(|(time_ms, rules)| (*time_ms, (&**rules, Classifier::new(rules.clone()))));
-        Self { settings, periods: periods.collect() }
+        let periods = schedule
+            .iter()
+            .map(|(time_ms, rules)| (*time_ms, (&**rules, Classifier::new(rules.clone()))));
+        Self {
+            settings,
+            periods: periods.collect(),
+        }
     }
 
     /// Returns the records of each flow, cut at intervals and in order of start.
     pub fn list_flows<'b>(&self, records: &[TapRecord<'b>]) -> Vec<Vec<TapRecord<'b>>> {
         let mut records_by_key = BTreeMap::<_, Vec<TapRecord>>::new();
         for (tap, record) in records {
-            let key = (record.protocol, record.source.min(record.destination), record.source.max(record.destination));
+            let key = (
+                record.protocol,
+                record.source.min(record.destination),
+                record.source.max(record.destination),
+            );
             record.cut_at_intervals(|piece| records_by_key.entry(key).or_default().push((*tap, *piece)));
         }
-        records_by_key.into_values().flat_map(|records| assemble_flows(records, self.settings)).collect()
+        records_by_key
+            .into_values()
+            .flat_map(|records| assemble_flows(records, self.settings))
+            .collect()
     }
 
     /// Returns the class and the outcomes of each record of `flow`.
     pub fn label_records(&mut self, flow: &[TapRecord]) -> Vec<(&'a Class, &'static [FlowOutcome])> {
         let head_start_ms = self.find_head_start_ms(flow);
         let labels = [flow[0].1.start_ms, head_start_ms].map(|start_ms| {
-            let (_, (rules, classifier)) = self.periods.range_mut(..=start_ms).next_back().expect("time 0 has rules");
+            let (_, (rules, classifier)) = self
+                .periods
+                .range_mut(..=start_ms)
+                .next_back()
+                .expect("time 0 has rules");
             let (class, outcomes) = label_head(flow, start_ms, self.settings, classifier);
             (&rules.classes()[usize::from(class)], outcomes)
         });
@@ -77,8 +95,11 @@ impl<'a> FlowModel<'a> {
     /// Returns the server of `flow` and its name, as the rules get them.
     pub fn identify_server<'b>(&self, flow: &[TapRecord<'b>]) -> (Endpoint, &'b [u8]) {
         let head_end_ms = self.find_head_start_ms(flow) + self.settings.join_window_ms;
-        let head =
-            Vec::from_iter(flow.iter().map(|(_, record)| *record).filter(|record| record.start_ms <= head_end_ms));
+        let head = Vec::from_iter(
+            flow.iter()
+                .map(|(_, record)| *record)
+                .filter(|record| record.start_ms <= head_end_ms),
+        );
         let server = find_server(&head);
         let (server_half, client_half): (Vec<Record>, Vec<Record>) =
             head.iter().partition(|record| record.source == server);
@@ -88,8 +109,13 @@ impl<'a> FlowModel<'a> {
     /// Returns the time of the late join of `flow`, or else its start.
     fn find_head_start_ms(&self, flow: &[TapRecord]) -> u64 {
         let first = flow[0].1;
-        let join_ms = flow.iter().find(|(_, record)| record.source != first.source).map(|(_, record)| record.start_ms);
-        join_ms.filter(|&join_ms| join_ms > first.start_ms + self.settings.join_window_ms).unwrap_or(first.start_ms)
+        let join_ms = flow
+            .iter()
+            .find(|(_, record)| record.source != first.source)
+            .map(|(_, record)| record.start_ms);
+        join_ms
+            .filter(|&join_ms| join_ms > first.start_ms + self.settings.join_window_ms)
+            .unwrap_or(first.start_ms)
     }
 }
 
@@ -100,7 +126,9 @@ fn find_server(head: &[Record]) -> Endpoint {
         Role::Unknown => None,
     });
     // In a conflict both endpoints are declared.
-    declared_servers.min().unwrap_or(head[0].source.min(head[0].destination))
+    declared_servers
+        .min()
+        .unwrap_or(head[0].source.min(head[0].destination))
 }
 
 fn get_server_name<'a>(client_half: &[Record<'a>], server_half: &[Record<'a>]) -> &'a [u8] {
@@ -122,7 +150,9 @@ fn assemble_flows<'a>(mut records: Vec<TapRecord<'a>>, settings: &JoinSettings) 
     let mut sides = BTreeMap::<Endpoint, Side>::new();
     for simultaneous in records.chunk_by(|left, right| left.1.start_ms == right.1.start_ms) {
         let continued_flow = flows.last_mut().filter(|flow| {
-            !simultaneous.iter().any(|(_, record)| begins_new_flow(record, flow[0].1.start_ms, &sides, settings))
+            !simultaneous
+                .iter()
+                .any(|(_, record)| begins_new_flow(record, flow[0].1.start_ms, &sides, settings))
         });
         if let Some(flow) = continued_flow {
             flow.extend(simultaneous);
@@ -179,8 +209,11 @@ fn label_head(
     classifier: &mut Classifier,
 ) -> (ClassIndex, &'static [FlowOutcome]) {
     let head_end_ms = head_start_ms + settings.join_window_ms;
-    let (taps, head): (BTreeSet<TapId>, Vec<Record>) =
-        flow.iter().copied().filter(|(_, record)| record.start_ms <= head_end_ms).unzip();
+    let (taps, head): (BTreeSet<TapId>, Vec<Record>) = flow
+        .iter()
+        .copied()
+        .filter(|(_, record)| record.start_ms <= head_end_ms)
+        .unzip();
     let first = head[0];
     let server = find_server(&head);
     let (server_half, client_half): (Vec<Record>, Vec<Record>) =
@@ -206,7 +239,14 @@ fn label_head(
         server_volume: server_half.iter().map(get_volume).sum(),
         total_volume: head.iter().map(get_volume).sum(),
     });
-    (class, if taps.len() > 1 { &[FlowOutcome::Matched, FlowOutcome::Split] } else { &[FlowOutcome::Matched] })
+    (
+        class,
+        if taps.len() > 1 {
+            &[FlowOutcome::Matched, FlowOutcome::Split]
+        } else {
+            &[FlowOutcome::Matched]
+        },
+    )
 }
 
 fn is_past_handshake(record: &Record) -> bool {
@@ -215,15 +255,22 @@ fn is_past_handshake(record: &Record) -> bool {
 }
 
 fn is_bypassed(half: &[Record]) -> bool {
-    let inspected = half.iter().filter(|record| !record.is_bypassed && is_past_handshake(record));
+    let inspected = half
+        .iter()
+        .filter(|record| !record.is_bypassed && is_past_handshake(record));
     let first_inspected_ms = inspected.map(|record| record.start_ms).min().unwrap_or(u64::MAX);
-    half.iter().any(|record| record.is_bypassed && record.start_ms < first_inspected_ms)
+    half.iter()
+        .any(|record| record.is_bypassed && record.start_ms < first_inspected_ms)
 }
 
 /// Returns the earliest non-empty value of a field; the smallest, at equal starts.
 fn get_evidence<'a>(half: &[Record<'a>], get_field: fn(&Record<'a>) -> &'a [u8]) -> &'a [u8] {
     let values = half.iter().map(|record| (record.start_ms, get_field(record)));
-    values.filter(|(_, value)| !value.is_empty()).min().unwrap_or_default().1
+    values
+        .filter(|(_, value)| !value.is_empty())
+        .min()
+        .unwrap_or_default()
+        .1
 }
 
 fn get_first_non_empty<const N: usize>(values: [&[u8]; N]) -> &[u8] {

@@ -36,7 +36,10 @@ impl Scatter {
     /// Combines the records of each key with about `entry_count` entries or more. A joiner's input from this scatter
     /// then needs the volumes of [`Joiner::list_unmeasured_heads`](crate::Joiner::list_unmeasured_heads).
     pub fn combine_hot_keys(self, entry_count: usize) -> Self {
-        Self { hot_key_entry_count: entry_count, ..self }
+        Self {
+            hot_key_entry_count: entry_count,
+            ..self
+        }
     }
 
     /// Adds the records of `block`, which `tap` wrote. After an error, the scatter must be discarded.
@@ -45,7 +48,11 @@ impl Scatter {
         let actual_ms = block.slice_start_ms();
         let expected_ms = *self.slice_start_ms.get_or_insert(actual_ms);
         if actual_ms != expected_ms {
-            return Err(JoinError::TimeMismatch { subject: "block", actual_ms, expected_ms });
+            return Err(JoinError::TimeMismatch {
+                subject: "block",
+                actual_ms,
+                expected_ms,
+            });
         }
         if let Some(keys) = self.selected_keys.clone() {
             return self.add_selected_entries(tap, &block, &keys);
@@ -55,14 +62,20 @@ impl Scatter {
             return self.add_large_block(tap, &block, server_names);
         }
         let OpenScatterBuffer { dictionaries, entries } = &mut self.open_scatter_buffer;
-        let attributes: Vec<u16> =
-            block.attributes().iter().map(|value| dictionaries.intern_attributes(tap, value)).collect();
+        let attributes: Vec<u16> = block
+            .attributes()
+            .iter()
+            .map(|value| dictionaries.intern_attributes(tap, value))
+            .collect();
         let server_names = dictionaries.server_names.intern_values(server_names);
         Ok(block.for_each_entry(
             #[inline(always)]
             |entry| {
                 entries.push_entry(entry, |record| {
-                    [attributes[record.attributes_index as usize], server_names[record.server_name_index as usize]]
+                    [
+                        attributes[record.attributes_index as usize],
+                        server_names[record.server_name_index as usize],
+                    ]
                 });
             },
         )?)
@@ -79,7 +92,14 @@ impl Scatter {
         Ok(block.for_each_selected_entry(
             #[inline(always)]
             |protocol, endpoints| keys.contains_key(hash_seed, protocol, endpoints),
-            |entry| self.add_entry(tap, block, server_names.get_or_insert_with(|| block.list_server_names()), entry),
+            |entry| {
+                self.add_entry(
+                    tap,
+                    block,
+                    server_names.get_or_insert_with(|| block.list_server_names()),
+                    entry,
+                )
+            },
         )?)
     }
 
@@ -90,7 +110,9 @@ impl Scatter {
         entries.push_entry(entry, |record| {
             [
                 dictionaries.intern_attributes(tap, &block.attributes()[record.attributes_index as usize]),
-                dictionaries.server_names.intern_value(server_names[record.server_name_index as usize]),
+                dictionaries
+                    .server_names
+                    .intern_value(server_names[record.server_name_index as usize]),
             ]
         });
     }
@@ -103,7 +125,8 @@ impl Scatter {
         }
     }
 
-    /// Starts a new scatter buffer if the open one is full. Returns whether the dictionaries then have capacity for the counts.
+    /// Starts a new scatter buffer if the open one is full. Returns whether the dictionaries then have capacity for the
+    /// counts.
     fn reserve_values(&mut self, attributes_count: usize, server_name_count: usize) -> bool {
         let has_capacity =
             |scatter_buffer: &OpenScatterBuffer| scatter_buffer.has_capacity_for(attributes_count, server_name_count);
@@ -117,7 +140,8 @@ impl Scatter {
         if !self.open_scatter_buffer.is_empty() {
             let next_scatter_buffer = OpenScatterBuffer::new(self.hash_seed);
             let scatter_buffer = std::mem::replace(&mut self.open_scatter_buffer, next_scatter_buffer);
-            self.scatter_buffers.push(scatter_buffer.sort_by_partition(self.hot_key_entry_count));
+            self.scatter_buffers
+                .push(scatter_buffer.sort_by_partition(self.hot_key_entry_count));
         }
     }
 }

@@ -40,7 +40,10 @@ impl OpenScatterBuffer {
     pub fn new(hash_seed: u64) -> Self {
         let mut dictionaries = Dictionaries::default();
         dictionaries.server_names.intern_value(b"");
-        Self { dictionaries, entries: EntrySorter::new(hash_seed) }
+        Self {
+            dictionaries,
+            entries: EntrySorter::new(hash_seed),
+        }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -56,7 +59,10 @@ impl OpenScatterBuffer {
     pub fn sort_by_partition(self, hot_key_entry_count: usize) -> ScatterBuffer {
         let mut entries = self.entries.finish();
         combine_hot_keys(&mut entries, &self.dictionaries.server_names, hot_key_entry_count);
-        ScatterBuffer { dictionaries: self.dictionaries, entries }
+        ScatterBuffer {
+            dictionaries: self.dictionaries,
+            entries,
+        }
     }
 }
 
@@ -72,7 +78,11 @@ impl ScatterBuffer {
 
     /// Returns those of `partitions` that have entries, each with its range of locations.
     fn select_partitions(&self, partitions: &PartitionSet) -> impl Iterator<Item = &(u16, Range<usize>)> {
-        let find_index = |bound: u16| self.entries.partitions.partition_point(|(partition, _)| *partition < bound);
+        let find_index = |bound: u16| {
+            self.entries
+                .partitions
+                .partition_point(|(partition, _)| *partition < bound)
+        };
         partitions
             .ranges()
             .iter()
@@ -95,8 +105,15 @@ impl ScatterBuffer {
         if locations.is_empty() {
             return None;
         }
-        let Dictionaries { attributes, server_names, .. } = &self.dictionaries;
-        let header = FrameHeader { slice_start_ms, entry_counts };
+        let Dictionaries {
+            attributes,
+            server_names,
+            ..
+        } = &self.dictionaries;
+        let header = FrameHeader {
+            slice_start_ms,
+            entry_counts,
+        };
         let mut writer = FrameWriter::new(&header, attributes.create_subset(), server_names.create_subset());
         writer.reserve_bytes(self.estimate_frame_bytes(locations.len()));
         for (index, &location) in locations.iter().enumerate() {

@@ -55,22 +55,35 @@ impl SliceJoin<'_> {
         let mut states: Vec<_> = labellers.iter_mut().zip(matrices).map(create_thread_state).collect();
         map_in_parallel(&mut states, tiles.into_iter(), |state, partitions| {
             let group = partitions.start / PARTITIONS_PER_GROUP;
-            (group, state.join_tile(partitions, self.live_flows.get(&group).map_or(&[], Vec::as_slice)))
+            (
+                group,
+                state.join_tile(partitions, self.live_flows.get(&group).map_or(&[], Vec::as_slice)),
+            )
         })
     }
 
     /// Returns the partitions of each tile that has entries. All tiles have one width: a power of two, at most a group.
     fn list_tiles(&self) -> Vec<Range<u16>> {
-        let frames = || self.frames.iter().take_while(|frame| frame.slice_start_ms < self.slice_ms.end);
+        let frames = || {
+            self.frames
+                .iter()
+                .take_while(|frame| frame.slice_start_ms < self.slice_ms.end)
+        };
         let entry_count: usize = frames().map(IndexedFrame::entry_count).sum();
-        let partition_count = frames().map(|frame| frame.owned_partitions.len()).max().unwrap_or_default();
-        let width_log2 =
-            (MAX_TILE_ENTRY_COUNT * partition_count / entry_count).clamp(1, PARTITIONS_PER_GROUP.into()).ilog2();
+        let partition_count = frames()
+            .map(|frame| frame.owned_partitions.len())
+            .max()
+            .unwrap_or_default();
+        let width_log2 = (MAX_TILE_ENTRY_COUNT * partition_count / entry_count)
+            .clamp(1, PARTITIONS_PER_GROUP.into())
+            .ilog2();
         let mut has_entries = vec![false; usize::from(PARTITION_COUNT >> width_log2)];
         for (partition, _) in frames().flat_map(|frame| &frame.partitions) {
             has_entries[usize::from(partition >> width_log2)] = true;
         }
         let indexes = (0..PARTITION_COUNT >> width_log2).filter(|&index| has_entries[usize::from(index)]);
-        indexes.map(|index| index << width_log2..(index + 1) << width_log2).collect()
+        indexes
+            .map(|index| index << width_log2..(index + 1) << width_log2)
+            .collect()
     }
 }

@@ -73,13 +73,25 @@ impl<'a> OriginTable<'a> {
                 u8::from(attributes.role == Role::Server) << side
                     | u8::from(attributes.role == Role::Client) << (1 - side)
             });
-            origins.push(Origin { half_match, row_offset, tap, side_flags, declared_servers, attributes });
+            origins.push(Origin {
+                half_match,
+                row_offset,
+                tap,
+                side_flags,
+                declared_servers,
+                attributes,
+            });
             origins.len() - 1
         };
         let values = frames.iter().flat_map(IndexedFrame::iter_attributes);
-        let indexes =
-            values.map(|encoded| *known_indexes.entry(encoded).or_insert_with(|| add_origin(encoded))).collect();
-        Self { frames, origins, indexes }
+        let indexes = values
+            .map(|encoded| *known_indexes.entry(encoded).or_insert_with(|| add_origin(encoded)))
+            .collect();
+        Self {
+            frames,
+            origins,
+            indexes,
+        }
     }
 
     /// Returns a decoder for each frame.
@@ -87,7 +99,11 @@ impl<'a> OriginTable<'a> {
         let mut indexes = self.indexes.iter();
         let decoders = self.frames.iter().map(|frame| RecordDecoder {
             slice_start_ms: frame.slice_start_ms,
-            origins: indexes.by_ref().take(frame.iter_attributes().len()).map(|&index| &self.origins[index]).collect(),
+            origins: indexes
+                .by_ref()
+                .take(frame.iter_attributes().len())
+                .map(|&index| &self.origins[index])
+                .collect(),
             names: frame.resolved_names.as_ref().map_or(&[], |resolved| &resolved.names),
             frame,
             hash_seed,
@@ -159,7 +175,11 @@ impl<'a> FrameName<'a> {
 
     #[inline(always)]
     pub fn get_text(self) -> &'a [u8] {
-        if self.is_empty() { b"" } else { self.decoder.frame.get_server_name(self.index as usize) }
+        if self.is_empty() {
+            b""
+        } else {
+            self.decoder.frame.get_server_name(self.index as usize)
+        }
     }
 
     /// The frame's names must be resolved.
@@ -170,7 +190,10 @@ impl<'a> FrameName<'a> {
 
     #[inline(always)]
     pub fn get_digest(self) -> u64 {
-        self.decoder.names.get(self.index as usize).map_or_else(|| self.compute_digest(), |name| name.digest)
+        self.decoder
+            .names
+            .get(self.index as usize)
+            .map_or_else(|| self.compute_digest(), |name| name.digest)
     }
 
     #[cold]
@@ -202,7 +225,10 @@ impl<'a> RecordSummary<'a> {
 
     #[inline(always)]
     pub fn server_name(&self) -> FrameName<'a> {
-        FrameName { decoder: self.decoder, index: self.server_name_index }
+        FrameName {
+            decoder: self.decoder,
+            index: self.server_name_index,
+        }
     }
 
     /// Returns a bit for the side that the record's `role` points to as the server.
@@ -223,7 +249,8 @@ impl<'a> RecordSummary<'a> {
     }
 }
 
-/// Takes no `RecordSummary`, which the caller would have to keep in memory. Reads the names only if both records have one.
+/// Takes no `RecordSummary`, which the caller would have to keep in memory. Reads the names only if both records have
+/// one.
 #[inline(never)]
 fn compare_simultaneous(left: &Origin, left_name: FrameName, right: &Origin, right_name: FrameName) -> Ordering {
     let name_order = match [left_name, right_name].map(FrameName::is_empty) {

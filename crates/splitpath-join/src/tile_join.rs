@@ -115,7 +115,12 @@ impl<'a> TileJoin<'a> {
                     0..run.fingerprints.len(),
                 ));
                 let (offsets, encoded) = (&run.flows.offsets, &run.flows.encoded);
-                self.sources.push(ItemSource { slice_start_ms: run.slice_start_ms, offsets, encoded, run_index });
+                self.sources.push(ItemSource {
+                    slice_start_ms: run.slice_start_ms,
+                    offsets,
+                    encoded,
+                    run_index,
+                });
             }
         }
     }
@@ -133,9 +138,14 @@ impl<'a> TileJoin<'a> {
 
     #[inline(always)]
     fn prefetch_ahead(&self, items: &[Item]) {
-        let Some(items) = items.first_chunk::<{ 3 * PREFETCH_DISTANCE + 1 }>() else { return };
+        let Some(items) = items.first_chunk::<{ 3 * PREFETCH_DISTANCE + 1 }>() else {
+            return;
+        };
         let item = &items[3 * PREFETCH_DISTANCE];
-        prefetch_element(self.sources[item.source_index as usize].offsets, item.item_index as usize);
+        prefetch_element(
+            self.sources[item.source_index as usize].offsets,
+            item.item_index as usize,
+        );
         prefetch_item(self.get_bytes(&items[2 * PREFETCH_DISTANCE]), 0);
         let item = &items[PREFETCH_DISTANCE];
         if let Some(decoder) = self.decoders.get(item.source_index as usize) {
@@ -156,7 +166,8 @@ impl<'a> TileJoin<'a> {
                     if entry.shape().record_count() == 1 {
                         return self.key_join.join_single(entry.key(), item.fingerprint, first);
                     }
-                    self.key_join.join_pair(entry.key(), item.fingerprint, &first, &decoder.decode_record(entry, 1));
+                    self.key_join
+                        .join_pair(entry.key(), item.fingerprint, &first, &decoder.decode_record(entry, 1));
                 },
             )
             .expect("the frame was validated");
@@ -212,13 +223,21 @@ impl<'a> TileJoin<'a> {
             }
         }
         if let Some(item) = live_flow {
-            let ItemSource { slice_start_ms, run_index, .. } = self.sources[item.source_index as usize];
+            let ItemSource {
+                slice_start_ms,
+                run_index,
+                ..
+            } = self.sources[item.source_index as usize];
             let (_, mut flow) = Flow::decode(self.get_bytes(item), slice_start_ms).expect("a run holds valid flows");
             self.output.removals.push((run_index, item.item_index));
             let (records, lookahead) = self.records.split_at(slice_record_count);
             let next_start_ms = lookahead.iter().map(|record| record.start_ms).min();
-            if !self.key_join.try_continue(key, fingerprint, &mut flow, records, next_start_ms) {
-                self.key_join.join_records(key, fingerprint, Some(flow), &mut self.records);
+            if !self
+                .key_join
+                .try_continue(key, fingerprint, &mut flow, records, next_start_ms)
+            {
+                self.key_join
+                    .join_records(key, fingerprint, Some(flow), &mut self.records);
             }
         } else if let ([left, right], 2) = (&self.records[..], slice_record_count) {
             let halves @ [first, second] =
@@ -239,6 +258,11 @@ impl<'a> TileJoin<'a> {
 fn measure_reply_delay(halves: [&RecordSummary; 2]) -> Option<(TapId, TapId, i32)> {
     let server_side = select_pair_server_side(halves);
     let (server, client) = (halves[server_side], halves[1 - server_side]);
-    (client.side() != server.side() && client.origin.tap != server.origin.tap)
-        .then(|| (client.origin.tap, server.origin.tap, server.start_ms.wrapping_sub(client.start_ms) as i32))
+    (client.side() != server.side() && client.origin.tap != server.origin.tap).then(|| {
+        (
+            client.origin.tap,
+            server.origin.tap,
+            server.start_ms.wrapping_sub(client.start_ms) as i32,
+        )
+    })
 }

@@ -14,12 +14,20 @@ use std::ops::Range;
 impl Joiner {
     /// Returns the heads, sorted, whose volumes must be added to `input` before it is processed.
     pub fn list_unmeasured_heads(&self, input: &JoinInput) -> Vec<HeadRange> {
-        let keys: KeySet = input.frames.iter().flat_map(|frame| frame.combined_keys.iter().copied()).collect();
+        let keys: KeySet = input
+            .frames
+            .iter()
+            .flat_map(|frame| frame.combined_keys.iter().copied())
+            .collect();
         if keys.is_empty() {
             return Vec::new();
         }
-        let frames: Vec<IndexedFrame> =
-            self.frames.iter().chain(&input.frames).filter_map(|frame| frame.select_keys(&keys)).collect();
+        let frames: Vec<IndexedFrame> = self
+            .frames
+            .iter()
+            .chain(&input.frames)
+            .filter_map(|frame| frame.select_keys(&keys))
+            .collect();
         let origins = OriginTable::new(&frames, |_, _| Default::default());
         let decoders = origins.create_decoders(self.hash_seed);
         let mut records_by_key = BTreeMap::<FlowKey, Vec<RecordSummary>>::new();
@@ -28,9 +36,18 @@ impl Joiner {
                 .iter_entries()
                 .for_each(|entry| decoder.append_records(entry, records_by_key.entry(entry.key()).or_default()));
         }
-        let runs: Vec<_> = self.live_flows.values().flatten().filter_map(|run| run.select_keys(&keys)).collect();
+        let runs: Vec<_> = self
+            .live_flows
+            .values()
+            .flatten()
+            .filter_map(|run| run.select_keys(&keys))
+            .collect();
         let live_flows: BTreeMap<FlowKey, Flow> = runs.iter().flat_map(|run| run.decode_flows()).collect();
-        let input_end_ms = frames.iter().map(|frame| frame.slice_start_ms + SLICE_MS).max().unwrap_or_default();
+        let input_end_ms = frames
+            .iter()
+            .map(|frame| frame.slice_start_ms + SLICE_MS)
+            .max()
+            .unwrap_or_default();
         let mut heads = Vec::new();
         for (key, mut records) in records_by_key {
             records.sort_unstable_by(RecordSummary::compare_order);
@@ -66,9 +83,14 @@ impl Joiner {
             if let Some((head_ms, is_unmeasured)) = heads.last_mut()
                 && (self.time_ms..head_ms.end).contains(&start_ms)
             {
-                *is_unmeasured |= simultaneous.iter().any(|record| record.is_combined && record.end_ms >= head_ms.end);
+                *is_unmeasured |= simultaneous
+                    .iter()
+                    .any(|record| record.is_combined && record.end_ms >= head_ms.end);
             }
         }
-        heads.into_iter().filter_map(|(head_ms, is_unmeasured)| is_unmeasured.then_some(head_ms)).collect()
+        heads
+            .into_iter()
+            .filter_map(|(head_ms, is_unmeasured)| is_unmeasured.then_some(head_ms))
+            .collect()
     }
 }

@@ -55,7 +55,13 @@ impl BlobStore {
             let path = self.directory.join(&name);
             if let Ok(digest) = name.parse() {
                 let length = disk.open_file(&path, OpenMode::Existing)?.get_length()?;
-                self.files.lock().insert(digest, BlobFile { length, is_readable: true });
+                self.files.lock().insert(
+                    digest,
+                    BlobFile {
+                        length,
+                        is_readable: true,
+                    },
+                );
             } else if name.ends_with(TEMPORARY_SUFFIX) {
                 disk.remove_file(&path)?;
             }
@@ -72,7 +78,8 @@ impl BlobStore {
             let file = disk.open_file(&temporary_path, OpenMode::Create)?;
             let length = content.len() as u64;
             let result = if length >= store.min_direct_io_bytes {
-                file.write_direct_at(0, &[content]).and_then(|()| file.set_length(length))
+                file.write_direct_at(0, &[content])
+                    .and_then(|()| file.set_length(length))
             } else {
                 file.write_at(0, &content)
             };
@@ -84,29 +91,50 @@ impl BlobStore {
                 })
                 .inspect_err(|_| drop(disk.remove_file(&temporary_path)))?;
             disk.sync_directory(&store.directory)?;
-            store.files.lock().insert(digest, BlobFile { length, is_readable: true });
+            store.files.lock().insert(
+                digest,
+                BlobFile {
+                    length,
+                    is_readable: true,
+                },
+            );
             Ok(())
         });
-        result.await.with_context(|| format!("cannot write {}", self.get_path(digest).display()))
+        result
+            .await
+            .with_context(|| format!("cannot write {}", self.get_path(digest).display()))
     }
 
-    /// Returns the verified content. After a failure, the blob is not listed as readable until a read or write succeeds.
+    /// Returns the verified content. After a failure, the blob is not listed as readable until a read or write
+    /// succeeds.
     pub async fn read_blob(&self, digest: Digest) -> Result<Bytes> {
         anyhow::ensure!(self.files.lock().contains_key(&digest), "the node has no copy");
         let result = self.run_blocking(move |store| {
-            let file = store.environment.disk.open_file(&store.get_path(digest), OpenMode::Existing)?;
+            let file = store
+                .environment
+                .disk
+                .open_file(&store.get_path(digest), OpenMode::Existing)?;
             let content = read_extent(&*file, 0..file.get_length()?, store.min_direct_io_bytes)?;
             let is_intact = Digest::from_content(&content) == digest;
-            is_intact.then_some(content).ok_or_else(|| io::Error::other("the content does not match the digest"))
+            is_intact
+                .then_some(content)
+                .ok_or_else(|| io::Error::other("the content does not match the digest"))
         });
         let result = result.await;
-        self.files.lock().entry(digest).and_modify(|file| file.is_readable = result.is_ok());
+        self.files
+            .lock()
+            .entry(digest)
+            .and_modify(|file| file.is_readable = result.is_ok());
         result.with_context(|| format!("cannot read {}", self.get_path(digest).display()))
     }
 
     /// Returns each blob, and whether it is readable as far as is known.
     pub fn list_blobs(&self) -> Vec<(Digest, bool)> {
-        self.files.lock().iter().map(|(digest, file)| (*digest, file.is_readable)).collect()
+        self.files
+            .lock()
+            .iter()
+            .map(|(digest, file)| (*digest, file.is_readable))
+            .collect()
     }
 
     pub fn get_disk_bytes(&self) -> u64 {
@@ -129,7 +157,9 @@ impl BlobStore {
             }
             store.environment.disk.sync_directory(&store.directory)
         });
-        result.await.with_context(|| format!("cannot remove blobs from {}", self.directory.display()))
+        result
+            .await
+            .with_context(|| format!("cannot remove blobs from {}", self.directory.display()))
     }
 
     fn get_path(&self, digest: Digest) -> PathBuf {

@@ -38,31 +38,43 @@ impl Segment {
 
     /// Returns the size of the segment's files.
     pub fn get_disk_bytes(&self) -> u64 {
-        self.get_length() + if let Self::IndexOnDisk { index_bytes, .. } = self { *index_bytes } else { 0 }
+        self.get_length()
+            + if let Self::IndexOnDisk { index_bytes, .. } = self {
+                *index_bytes
+            } else {
+                0
+            }
     }
 
     pub fn list_held(&self) -> Vec<(StreamId, SequenceSet)> {
         let streams = self.list_streams().filter(|(_, summary)| !summary.held.is_empty());
-        streams.map(|(stream, summary)| (*stream, summary.held.clone())).collect()
+        streams
+            .map(|(stream, summary)| (*stream, summary.held.clone()))
+            .collect()
     }
 
     /// Removes the batches in `removed`, and returns whether the segment had any.
     fn remove_batches(&mut self, removed: &BTreeMap<StreamId, SequenceSet>) -> bool {
         let mut is_changed = false;
         let mut shrink_summary = |stream: &StreamId, summary: &mut StreamSummary| {
-            if let Some(sequences) = removed.get(stream).filter(|sequences| !summary.held.is_disjoint(sequences)) {
+            if let Some(sequences) = removed
+                .get(stream)
+                .filter(|sequences| !summary.held.is_disjoint(sequences))
+            {
                 summary.held = summary.held.difference(sequences);
                 summary.late = summary.late.difference(sequences);
                 is_changed = true;
             }
         };
         match self {
-            Self::IndexInMemory(index) => {
-                index.summary.streams.iter_mut().for_each(|entry| shrink_summary(entry.0, entry.1))
-            }
-            Self::IndexOnDisk { streams, .. } => {
-                streams.iter_mut().for_each(|(stream, summary)| shrink_summary(stream, summary))
-            }
+            Self::IndexInMemory(index) => index
+                .summary
+                .streams
+                .iter_mut()
+                .for_each(|entry| shrink_summary(entry.0, entry.1)),
+            Self::IndexOnDisk { streams, .. } => streams
+                .iter_mut()
+                .for_each(|(stream, summary)| shrink_summary(stream, summary)),
         }
         is_changed
     }
@@ -72,7 +84,10 @@ impl Segment {
             Self::IndexInMemory(index) => (Some(&index.summary.streams), &[][..]),
             Self::IndexOnDisk { streams, .. } => (None, &streams[..]),
         };
-        in_memory.into_iter().flatten().chain(on_disk.iter().map(|(stream, summary)| (stream, summary)))
+        in_memory
+            .into_iter()
+            .flatten()
+            .chain(on_disk.iter().map(|(stream, summary)| (stream, summary)))
     }
 }
 
@@ -111,12 +126,19 @@ impl SegmentCatalog {
             saved_totals: state.saved_prefix.totals.clone(),
             saved_quality: state.saved_prefix.cumulative_quality,
         };
-        self.streams.iter().map(|(stream, state)| (*stream, describe_stream(state))).collect()
+        self.streams
+            .iter()
+            .map(|(stream, state)| (*stream, describe_stream(state)))
+            .collect()
     }
 
     /// See [`Log::limit_block_count`](crate::Log::limit_block_count).
     pub fn limit_block_count(&self, stream: StreamId, sequences: &SequenceSet, max_block_count: u64) -> SequenceSet {
-        let summaries = self.segments.values().flat_map(Segment::list_streams).filter(|(other, _)| **other == stream);
+        let summaries = self
+            .segments
+            .values()
+            .flat_map(Segment::list_streams)
+            .filter(|(other, _)| **other == stream);
         let mut block_counts = BTreeMap::<u64, u64>::new();
         for (_, summary) in summaries {
             if let Some(first_sequence) = summary.held.intersection(sequences).iter().next() {
@@ -132,7 +154,9 @@ impl SegmentCatalog {
     }
 
     pub fn is_held(&self, stream: StreamId, sequence: u64) -> bool {
-        self.streams.get(&stream).is_some_and(|state| state.held.contains(sequence))
+        self.streams
+            .get(&stream)
+            .is_some_and(|state| state.held.contains(sequence))
     }
 
     /// Adopts `prefix` if it is longer than the known saved prefix of `stream`.
@@ -162,7 +186,8 @@ impl SegmentCatalog {
         self.shrunk_segments
             .extend(segments.filter_map(|(id, segment)| segment.remove_batches(removed).then_some(*id)));
         self.recompute_streams();
-        self.streams.retain(|stream, _| removed.get(stream).is_none_or(|sequences| sequences.len() < u64::MAX));
+        self.streams
+            .retain(|stream, _| removed.get(stream).is_none_or(|sequences| sequences.len() < u64::MAX));
     }
 
     /// Removes a segment whose batches are all expired or moved.
@@ -175,12 +200,21 @@ impl SegmentCatalog {
 
     /// Indexes a synced frame of the active segment.
     pub fn add_frame(&mut self, id: SegmentId, entry: &LogEntry, bounds: FrameBounds) {
-        let segment = self.segments.entry(id).or_insert_with(|| Segment::IndexInMemory(Box::default()));
-        let Segment::IndexInMemory(index) = segment else { unreachable!("a sealed segment is never appended to") };
+        let segment = self
+            .segments
+            .entry(id)
+            .or_insert_with(|| Segment::IndexInMemory(Box::default()));
+        let Segment::IndexInMemory(index) = segment else {
+            unreachable!("a sealed segment is never appended to")
+        };
         index.add_frame(entry, bounds);
         match entry {
             LogEntry::SavedPrefix { stream, prefix } => self.add_stored_prefix(id, *stream, prefix),
-            &LogEntry::Batch { stream, sequence, ref header } => {
+            &LogEntry::Batch {
+                stream,
+                sequence,
+                ref header,
+            } => {
                 let state = self.streams.entry(stream).or_default();
                 if sequence != state.held.get_bounds().end || sequence < state.saved_prefix.batch_count {
                     self.changes.send_replace(());
@@ -200,15 +234,29 @@ impl SegmentCatalog {
             previously_held.insert(*stream, std::mem::take(&mut state.held));
             state.late = SequenceSet::default();
         }
-        for (stream, summary) in
-            self.segments.values().flat_map(Segment::list_streams).filter(|entry| !entry.1.held.is_empty())
+        for (stream, summary) in self
+            .segments
+            .values()
+            .flat_map(Segment::list_streams)
+            .filter(|entry| !entry.1.held.is_empty())
         {
             let state = self.streams.entry(*stream).or_default();
-            summary.held.ranges().iter().for_each(|range| state.held.insert_range(range.clone()));
-            summary.late.ranges().iter().for_each(|range| state.late.insert_range(range.clone()));
+            summary
+                .held
+                .ranges()
+                .iter()
+                .for_each(|range| state.held.insert_range(range.clone()));
+            summary
+                .late
+                .ranges()
+                .iter()
+                .for_each(|range| state.late.insert_range(range.clone()));
         }
         for (stream, state) in &mut self.streams {
-            let lost = previously_held.get(stream).map(|held| held.difference(&state.held)).unwrap_or_default();
+            let lost = previously_held
+                .get(stream)
+                .map(|held| held.difference(&state.held))
+                .unwrap_or_default();
             state.lost_until = state.lost_until.max(lost.get_bounds().end);
         }
         self.changes.send_replace(());

@@ -27,11 +27,16 @@ impl Shared {
                 let is_permanent = catalog.rescan_counts.get(id) >= Some(&MIN_RESCAN_COUNT);
                 !catalog.unreadable_segments.contains(id) || (is_permanent && catalog.shrunk_segments.contains(id))
             };
-            let segments = catalog.segments.iter().filter(|(_, segment)| segment.list_held().is_empty());
+            let segments = catalog
+                .segments
+                .iter()
+                .filter(|(_, segment)| segment.list_held().is_empty());
             segments.map(|(id, _)| *id).filter(is_known).collect()
         };
         // Empty segments go first, because moving batches needs free space.
-        empty_segments.into_iter().try_for_each(|id| self.compact_segment(id, &expiry.unsealed_streams))?;
+        empty_segments
+            .into_iter()
+            .try_for_each(|id| self.compact_segment(id, &expiry.unsealed_streams))?;
         let shrunk_segments: BTreeSet<_> = {
             let catalog = catalog.read();
             &catalog.shrunk_segments - &catalog.unreadable_segments
@@ -83,5 +88,11 @@ impl Shared {
 }
 
 pub(crate) fn remove_file_if_present(disk: &dyn Disk, path: &Path) -> io::Result<()> {
-    disk.remove_file(path).or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
+    disk.remove_file(path).or_else(|error| {
+        if error.kind() == io::ErrorKind::NotFound {
+            Ok(())
+        } else {
+            Err(error)
+        }
+    })
 }

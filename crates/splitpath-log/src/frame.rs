@@ -11,8 +11,15 @@ pub(crate) const MARKER_BYTES: usize = 8;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum LogEntry {
-    Batch { stream: StreamId, sequence: u64, header: BatchHeader },
-    SavedPrefix { stream: StreamId, prefix: SavedPrefix },
+    Batch {
+        stream: StreamId,
+        sequence: u64,
+        header: BatchHeader,
+    },
+    SavedPrefix {
+        stream: StreamId,
+        prefix: SavedPrefix,
+    },
 }
 
 /// Like [`decode_checked`], for the entries of one format version.
@@ -31,7 +38,11 @@ pub fn validate_batch(batch: &Batch) -> Result<()> {
     let (length, max_length) = (batch.payload.len(), get_limits().max_batch_bytes);
     if length > max_length {
         let cause = format!("a batch of {length} bytes exceeds the limit of {max_length}");
-        return Err(PermanentError { cause, hint: "run the same release on the tap and the nodes" }.into());
+        return Err(PermanentError {
+            cause,
+            hint: "run the same release on the tap and the nodes",
+        }
+        .into());
     }
     ensure!(
         verify_blocks(&batch.header, &batch.payload) == Some(length),
@@ -85,7 +96,14 @@ pub(crate) fn decode_frame(
         LogEntry::Batch { header, .. } => payload_start + verify_blocks(header, &content[payload_start..])?,
         LogEntry::SavedPrefix { .. } => payload_start,
     };
-    Some((entry, FrameBounds { start: start as u64, payload_start: payload_start as u64, end: end as u64 }))
+    Some((
+        entry,
+        FrameBounds {
+            start: start as u64,
+            payload_start: payload_start as u64,
+            end: end as u64,
+        },
+    ))
 }
 
 /// Returns the intact frames of a segment. Damage loses only the frames that it touches.

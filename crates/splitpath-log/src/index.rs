@@ -94,7 +94,11 @@ impl SegmentIndex {
     pub fn add_frame(&mut self, entry: &LogEntry, bounds: FrameBounds) {
         self.summary.length = bounds.end;
         match entry {
-            LogEntry::Batch { stream, sequence, header } => self.add_batch(*stream, *sequence, header, bounds),
+            LogEntry::Batch {
+                stream,
+                sequence,
+                header,
+            } => self.add_batch(*stream, *sequence, header, bounds),
             LogEntry::SavedPrefix { stream, prefix } => {
                 let longest = self.summary.saved_prefixes.entry(*stream).or_default();
                 if prefix.batch_count >= longest.batch_count {
@@ -122,13 +126,21 @@ impl SegmentIndex {
         }
         indexed.insert_range(sequence..sequence + 1);
         summary.block_count += header.blocks.len() as u64;
-        self.add_row::<FrameRow>((stream, IndexSection::Frames), sequence, (bounds.start, bounds.end - bounds.start));
+        self.add_row::<FrameRow>(
+            (stream, IndexSection::Frames),
+            sequence,
+            (bounds.start, bounds.end - bounds.start),
+        );
         for dated in &header.quality {
             self.add_row::<&QualityRow>((stream, IndexSection::Quality), sequence, dated);
         }
         let mut offset = bounds.payload_start;
         for info in &header.blocks {
-            self.add_row::<BlockRow>((stream, IndexSection::Slice(info.slice_start_ms)), sequence, (offset, *info));
+            self.add_row::<BlockRow>(
+                (stream, IndexSection::Slice(info.slice_start_ms)),
+                sequence,
+                (offset, *info),
+            );
             offset += u64::from(info.length);
         }
     }
@@ -147,7 +159,11 @@ impl SegmentIndex {
 
     /// Returns the concatenated rows of the sections in `keys`.
     pub fn copy_sections(&self, keys: RangeInclusive<SectionKey>) -> Vec<u8> {
-        self.sections.range(keys).map(|(_, rows)| rows.as_slice()).collect::<Vec<_>>().concat()
+        self.sections
+            .range(keys)
+            .map(|(_, rows)| rows.as_slice())
+            .collect::<Vec<_>>()
+            .concat()
     }
 
     /// Writes the summary and the section table under one checksum, then the sections. Returns the file's length.
@@ -158,7 +174,13 @@ impl SegmentIndex {
             checksum: crc32fast::hash(rows),
         };
         let mut content = Vec::new();
-        encode_checked(&(&self.summary, Vec::from_iter(self.sections.iter().map(describe_section))), &mut content);
+        encode_checked(
+            &(
+                &self.summary,
+                Vec::from_iter(self.sections.iter().map(describe_section)),
+            ),
+            &mut content,
+        );
         content.reserve(self.row_bytes);
         self.sections.values().for_each(|rows| content.extend_from_slice(rows));
         let length = content.len() as u64;
@@ -182,25 +204,44 @@ impl IndexFile {
     pub fn open(disk: &dyn Disk, path: &Path) -> Result<Self> {
         let file = disk.open_file(path, OpenMode::Existing)?;
         let length = file.get_length()?;
-        let header_length =
-            framing::get_frame_length(&file.read_at(0, framing::PREFIX_BYTES)?).unwrap_or(0).min(length as usize);
+        let header_length = framing::get_frame_length(&file.read_at(0, framing::PREFIX_BYTES)?)
+            .unwrap_or(0)
+            .min(length as usize);
         let ((summary, table), _): ((_, Vec<SectionInfo>), _) =
             decode_checked(&file.read_at(0, header_length)?).context("the index header fails its checksum")?;
         let expected_length = (header_length + sum_lengths(&table)) as u64;
-        ensure!(length == expected_length, "the index has {length} bytes, expected {expected_length}");
-        Ok(Self { summary, length, file, table, header_length })
+        ensure!(
+            length == expected_length,
+            "the index has {length} bytes, expected {expected_length}"
+        );
+        Ok(Self {
+            summary,
+            length,
+            file,
+            table,
+            header_length,
+        })
     }
 
     /// Returns the concatenated rows of the sections in `keys`.
     pub fn read_sections(&self, keys: RangeInclusive<SectionKey>) -> Result<Vec<u8>> {
-        let (skipped, rest) = self.table.split_at(self.table.partition_point(|info| info.key < *keys.start()));
+        let (skipped, rest) = self
+            .table
+            .split_at(self.table.partition_point(|info| info.key < *keys.start()));
         let selected = &rest[..rest.partition_point(|info| info.key <= *keys.end())];
-        let content = self.file.read_at((self.header_length + sum_lengths(skipped)) as u64, sum_lengths(selected))?;
+        let content = self.file.read_at(
+            (self.header_length + sum_lengths(skipped)) as u64,
+            sum_lengths(selected),
+        )?;
         let mut unverified = content.as_slice();
         for info in selected {
             let rows;
             (rows, unverified) = unverified.split_at(info.length as usize);
-            ensure!(crc32fast::hash(rows) == info.checksum, "index section {:?} fails its checksum", info.key);
+            ensure!(
+                crc32fast::hash(rows) == info.checksum,
+                "index section {:?} fails its checksum",
+                info.key
+            );
         }
         Ok(content)
     }
@@ -213,7 +254,9 @@ fn sum_lengths(sections: &[SectionInfo]) -> usize {
 /// Calls `visit_row` with the sequence number and the value of each row in `rows`.
 pub(crate) fn decode_rows<T: DeserializeOwned>(mut rows: &[u8], mut visit_row: impl FnMut(u64, T)) -> Result<()> {
     while !rows.is_empty() {
-        let ((sequence, value), rest) = postcard::take_from_bytes(rows).ok().context("an index row is malformed")?;
+        let ((sequence, value), rest) = postcard::take_from_bytes(rows)
+            .ok()
+            .context("an index row is malformed")?;
         visit_row(sequence, value);
         rows = rest;
     }

@@ -1,6 +1,7 @@
 //! Frozen: version 1 of segments and indexes (commit a523f5e).
 //!
-//! Such a segment is read in place until it expires, because a rewrite would take hours. Its index is converted at start.
+//! Such a segment is read in place until it expires, because a rewrite would take hours. Its index is converted at
+//! start.
 
 use crate::frame::{EntryDecoder, FrameBounds, LogEntry, decode_checked};
 use crate::index::{SegmentIndex, decode_rows};
@@ -12,8 +13,15 @@ use std::collections::BTreeMap;
 
 #[derive(Deserialize)]
 pub(crate) enum EntryV1 {
-    Batch { stream: StreamId, sequence: u64, header: BatchHeaderV1 },
-    SavedPrefix { stream: StreamId, prefix: SavedPrefixV1 },
+    Batch {
+        stream: StreamId,
+        sequence: u64,
+        header: BatchHeaderV1,
+    },
+    SavedPrefix {
+        stream: StreamId,
+        prefix: SavedPrefixV1,
+    },
 }
 
 #[derive(Deserialize)]
@@ -48,8 +56,19 @@ struct IndexedBatch {
 impl From<EntryV1> for LogEntry {
     fn from(old: EntryV1) -> Self {
         match old {
-            EntryV1::Batch { stream, sequence, header } => Self::Batch { stream, sequence, header: header.into() },
-            EntryV1::SavedPrefix { stream, prefix } => Self::SavedPrefix { stream, prefix: prefix.into() },
+            EntryV1::Batch {
+                stream,
+                sequence,
+                header,
+            } => Self::Batch {
+                stream,
+                sequence,
+                header: header.into(),
+            },
+            EntryV1::SavedPrefix { stream, prefix } => Self::SavedPrefix {
+                stream,
+                prefix: prefix.into(),
+            },
         }
     }
 }
@@ -63,11 +82,19 @@ pub(crate) fn get_entry_decoder(segment: SegmentId) -> EntryDecoder {
 
 /// Returns the converted index of `segment`, if it has an intact one of version 1.
 pub(crate) fn convert_index(directory: &SegmentDirectory, segment: SegmentId) -> Option<SegmentIndex> {
-    let content = directory.disk.read_file(&directory.get_versioned_index_path(segment, LEGACY_FORMAT_VERSION)).ok()?;
+    let content = directory
+        .disk
+        .read_file(&directory.get_versioned_index_path(segment, LEGACY_FORMAT_VERSION))
+        .ok()?;
     let (header, header_length) = decode_checked::<IndexHeadV1>(&content)?;
-    let (mut unread, mut batches) = (&content[header_length..], BTreeMap::<_, BTreeMap<_, IndexedBatch>>::new());
+    let (mut unread, mut batches) = (
+        &content[header_length..],
+        BTreeMap::<_, BTreeMap<_, IndexedBatch>>::new(),
+    );
     for (stream, section, length, checksum) in header.sections {
-        let rows = unread.split_off(..length as usize).filter(|rows| crc32fast::hash(rows) == checksum)?;
+        let rows = unread
+            .split_off(..length as usize)
+            .filter(|rows| crc32fast::hash(rows) == checksum)?;
         let batches = batches.entry(stream).or_default();
         match section {
             SectionV1::Frames => decode_rows(rows, |sequence, row| batches.entry(sequence).or_default().frame = row),
@@ -80,15 +107,45 @@ pub(crate) fn convert_index(directory: &SegmentDirectory, segment: SegmentId) ->
     }
     let mut index = SegmentIndex::default();
     for (stream, batches) in batches {
-        for (sequence, IndexedBatch { frame: (start, length), quality: (watermark_ms, quality), blocks }) in batches {
+        for (
+            sequence,
+            IndexedBatch {
+                frame: (start, length),
+                quality: (watermark_ms, quality),
+                blocks,
+            },
+        ) in batches
+        {
             let end = start + length;
-            let bounds = FrameBounds { start, payload_start: blocks.keys().next().copied().unwrap_or(end), end };
+            let bounds = FrameBounds {
+                start,
+                payload_start: blocks.keys().next().copied().unwrap_or(end),
+                end,
+            };
             let blocks = blocks.into_values().collect();
-            let header = BatchHeaderV1 { watermark_ms, quality, blocks, ..BatchHeaderV1::default() };
-            index.add_frame(&EntryV1::Batch { stream, sequence, header }.into(), bounds);
+            let header = BatchHeaderV1 {
+                watermark_ms,
+                quality,
+                blocks,
+                ..BatchHeaderV1::default()
+            };
+            index.add_frame(
+                &EntryV1::Batch {
+                    stream,
+                    sequence,
+                    header,
+                }
+                .into(),
+                bounds,
+            );
         }
     }
     index.summary.length = header.length;
-    index.summary.saved_prefixes.extend(header.saved_prefixes.into_iter().map(|(stream, old)| (stream, old.into())));
+    index.summary.saved_prefixes.extend(
+        header
+            .saved_prefixes
+            .into_iter()
+            .map(|(stream, old)| (stream, old.into())),
+    );
     Some(index)
 }

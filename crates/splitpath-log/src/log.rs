@@ -53,7 +53,11 @@ pub struct Log {
 impl Log {
     /// Opens or creates the log in `path`.
     pub async fn open(environment: Environment, path: PathBuf, options: LogOptions) -> Result<Self> {
-        let directory = Arc::new(SegmentDirectory { disk: environment.disk.clone(), path, options });
+        let directory = Arc::new(SegmentDirectory {
+            disk: environment.disk.clone(),
+            path,
+            options,
+        });
         let catalog = environment.run_blocking(WorkClass::Io, {
             let directory = directory.clone();
             move || {
@@ -61,12 +65,20 @@ impl Log {
                 load_catalog(&directory)
             }
         });
-        let catalog = catalog.await.with_context(|| format!("cannot open the log in {}", directory.path.display()))?;
+        let catalog = catalog
+            .await
+            .with_context(|| format!("cannot open the log in {}", directory.path.display()))?;
         let catalog = Arc::new(RwLock::new(catalog));
         let writer = Writer::new(directory.clone(), catalog.clone(), environment.host.clone()).into();
         let reader = BatchReader { directory, catalog };
         Ok(Self {
-            shared: Arc::new(Shared { environment, reader, writer, queue: Mutex::default(), damage_count: 0.into() }),
+            shared: Arc::new(Shared {
+                environment,
+                reader,
+                writer,
+                queue: Mutex::default(),
+                damage_count: 0.into(),
+            }),
         })
     }
 
@@ -80,8 +92,11 @@ impl Log {
                 "the disk is too slow: {} bytes wait to be written",
                 queue.size_bytes
             );
-            queue.size_bytes +=
-                append.batches.iter().map(|(_, batch)| BATCH_OVERHEAD_BYTES + batch.payload.len()).sum::<usize>();
+            queue.size_bytes += append
+                .batches
+                .iter()
+                .map(|(_, batch)| BATCH_OVERHEAD_BYTES + batch.payload.len())
+                .sum::<usize>();
             queue.appends.push(append);
             queue.waiters.push(sender);
             std::mem::replace(&mut queue.has_committer, true)
@@ -89,7 +104,10 @@ impl Log {
         if !had_committer {
             tokio::spawn(self.clone().commit_queued_groups());
         }
-        receiver.await.context("the log is closed")?.map_err(|message| anyhow!(message))
+        receiver
+            .await
+            .context("the log is closed")?
+            .map_err(|message| anyhow!(message))
     }
 
     /// Commits everything that is queued as one group, until the queue is empty.
@@ -98,14 +116,25 @@ impl Log {
             let group = {
                 let mut queue = self.shared.queue.lock();
                 let has_committer = !queue.appends.is_empty();
-                std::mem::replace(&mut *queue, Queue { has_committer, ..Queue::default() })
+                std::mem::replace(
+                    &mut *queue,
+                    Queue {
+                        has_committer,
+                        ..Queue::default()
+                    },
+                )
             };
             if group.appends.is_empty() {
                 return;
             }
-            let result = self.run_blocking(move |shared| shared.writer.lock().commit_group(group.appends)).await;
+            let result = self
+                .run_blocking(move |shared| shared.writer.lock().commit_group(group.appends))
+                .await;
             let result = result.map_err(|error| format!("{error:#}"));
-            group.waiters.into_iter().for_each(|waiter| drop(waiter.send(result.clone())));
+            group
+                .waiters
+                .into_iter()
+                .for_each(|waiter| drop(waiter.send(result.clone())));
         }
     }
 
@@ -128,12 +157,20 @@ impl Log {
     /// Returns the held batches of `stream` among `sequences`.
     pub fn find_held(&self, stream: StreamId, sequences: &SequenceSet) -> SequenceSet {
         let catalog = self.shared.reader.catalog.read();
-        catalog.streams.get(&stream).map(|state| sequences.intersection(&state.held)).unwrap_or_default()
+        catalog
+            .streams
+            .get(&stream)
+            .map(|state| sequences.intersection(&state.held))
+            .unwrap_or_default()
     }
 
     /// Returns the first of the held `sequences`: those in one segment, or in several with `max_block_count` blocks.
     pub fn limit_block_count(&self, stream: StreamId, sequences: &SequenceSet, max_block_count: u64) -> SequenceSet {
-        self.shared.reader.catalog.read().limit_block_count(stream, sequences, max_block_count)
+        self.shared
+            .reader
+            .catalog
+            .read()
+            .limit_block_count(stream, sequences, max_block_count)
     }
 
     /// Returns whether a batch beyond the saved prefix of `stream` has been lost since the log was opened.
@@ -158,7 +195,14 @@ impl Log {
 
     /// Returns the total size of the segments and their indexes.
     pub fn get_disk_bytes(&self) -> u64 {
-        self.shared.reader.catalog.read().segments.values().map(Segment::get_disk_bytes).sum()
+        self.shared
+            .reader
+            .catalog
+            .read()
+            .segments
+            .values()
+            .map(Segment::get_disk_bytes)
+            .sum()
     }
 
     /// Removes the batches of `expiry`, and frees each segment that is at least half expired. Calls must not overlap.
@@ -176,7 +220,8 @@ impl Log {
         if !has_work {
             return Ok(());
         }
-        self.run_blocking(move |shared| shared.retry_after_rebuilds(|| shared.expire_batches(&expiry))).await
+        self.run_blocking(move |shared| shared.retry_after_rebuilds(|| shared.expire_batches(&expiry)))
+            .await
     }
 
     /// Scans the segments that had read errors again. Returns whether there were any.
@@ -216,14 +261,16 @@ impl Log {
         time_ms: Range<u64>,
     ) -> Result<Vec<StoredBlock>> {
         let sequences = sequences.clone();
-        self.run_query(move |reader| reader.list_blocks(stream, &sequences, &time_ms)).await
+        self.run_query(move |reader| reader.list_blocks(stream, &sequences, &time_ms))
+            .await
     }
 
     /// Returns the defects that the batches of `sequences` report, each with its sequence number.
     /// Reads only the index. Fails unless all of `sequences` are held.
     pub async fn list_quality(&self, stream: StreamId, sequences: &SequenceSet) -> Result<Vec<(u64, DatedQuality)>> {
         let sequences = sequences.clone();
-        self.run_query(move |reader| reader.list_quality(stream, &sequences)).await
+        self.run_query(move |reader| reader.list_quality(stream, &sequences))
+            .await
     }
 
     /// Returns the verified content of each of `blocks`. A batch that fails its checksum is no longer held afterwards.
@@ -239,19 +286,24 @@ impl Log {
         sequences: SequenceSet,
         max_bytes: u64,
     ) -> Result<Vec<(u64, Batch)>> {
-        self.run_query(move |reader| reader.read_batches(stream, &sequences, max_bytes)).await
+        self.run_query(move |reader| reader.read_batches(stream, &sequences, max_bytes))
+            .await
     }
 
     async fn run_query<T: Send + 'static>(
         &self,
         query: impl Fn(&BatchReader) -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        self.run_blocking(move |shared| shared.retry_after_rebuilds(|| query(&shared.reader))).await
+        self.run_blocking(move |shared| shared.retry_after_rebuilds(|| query(&shared.reader)))
+            .await
     }
 
     async fn run_blocking<T: Send + 'static>(&self, work: impl FnOnce(&Shared) -> T + Send + 'static) -> T {
         let shared = self.shared.clone();
-        self.shared.environment.run_blocking(WorkClass::Io, move || work(&shared)).await
+        self.shared
+            .environment
+            .run_blocking(WorkClass::Io, move || work(&shared))
+            .await
     }
 }
 
@@ -279,8 +331,13 @@ impl Shared {
     fn rebuild_index(&self, id: SegmentId) -> Result<()> {
         let BatchReader { directory, catalog } = &self.reader;
         self.writer.lock().close_segment(id);
-        let Some(length) = catalog.read().segments.get(&id).map(Segment::get_length) else { return Ok(()) };
-        let scan = match directory.disk.open_file(&directory.get_segment_path(id), OpenMode::Existing) {
+        let Some(length) = catalog.read().segments.get(&id).map(Segment::get_length) else {
+            return Ok(());
+        };
+        let scan = match directory
+            .disk
+            .open_file(&directory.get_segment_path(id), OpenMode::Existing)
+        {
             Ok(file) => Some(scan_segment(id, &*file, length.min(file.get_length()?))),
             Err(error) if error.kind() == io::ErrorKind::NotFound => None,
             Err(error) => return Err(error).with_context(|| format!("cannot open segment {id}")),
@@ -288,7 +345,9 @@ impl Shared {
         let _writer = self.writer.lock();
         if catalog.read().segments.contains_key(&id) {
             let has_read_errors = scan.as_ref().is_some_and(|scan| scan.has_read_errors);
-            let segment = scan.map_or(Segment::IndexInMemory(Box::default()), |scan| scan.store_index(directory, id));
+            let segment = scan.map_or(Segment::IndexInMemory(Box::default()), |scan| {
+                scan.store_index(directory, id)
+            });
             let mut catalog = catalog.write();
             catalog.segments.insert(id, segment);
             catalog.unreadable_segments.remove(&id);

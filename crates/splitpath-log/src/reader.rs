@@ -63,13 +63,19 @@ impl BatchReader {
         }
         let sections = IndexSection::Slice(time_ms.start)..=IndexSection::Slice(time_ms.end - 1);
         let rows = self.list_rows::<BlockRow>(stream, sequences, sections)?.into_iter();
-        let blocks = rows.map(|IndexRow { segment, sequence, value: (offset, info) }| StoredBlock {
-            stream,
-            sequence,
-            info,
-            segment,
-            offset,
-        });
+        let blocks = rows.map(
+            |IndexRow {
+                 segment,
+                 sequence,
+                 value: (offset, info),
+             }| StoredBlock {
+                stream,
+                sequence,
+                info,
+                segment,
+                offset,
+            },
+        );
         Ok(blocks.collect())
     }
 
@@ -93,7 +99,9 @@ impl BatchReader {
             if unassigned.is_empty() {
                 break;
             }
-            let Some((_, summary)) = segment.list_streams().find(|(other, _)| **other == stream) else { continue };
+            let Some((_, summary)) = segment.list_streams().find(|(other, _)| **other == stream) else {
+                continue;
+            };
             let assigned = summary.held.intersection(&unassigned);
             if assigned.is_empty() {
                 continue;
@@ -105,7 +113,11 @@ impl BatchReader {
                 Segment::IndexOnDisk { .. } => sources.push((*id, assigned, None)),
             }
         }
-        ensure!(unassigned.is_empty(), "this node lacks batches {:?} of stream {stream}", unassigned.ranges()[0]);
+        ensure!(
+            unassigned.is_empty(),
+            "this node lacks batches {:?} of stream {stream}",
+            unassigned.ranges()[0]
+        );
 
         let mut rows = Vec::new();
         for (segment, assigned, copied_rows) in sources.into_iter().rev() {
@@ -113,9 +125,15 @@ impl BatchReader {
                 IndexFile::open(&*self.directory.disk, &self.directory.get_index_path(segment))?
                     .read_sections(keys.clone())
             };
-            let encoded_rows = copied_rows.map_or_else(read_sections, Ok).context(UnreadableSegment(segment))?;
+            let encoded_rows = copied_rows
+                .map_or_else(read_sections, Ok)
+                .context(UnreadableSegment(segment))?;
             decode_rows(&encoded_rows, |sequence, value| {
-                rows.extend(assigned.contains(sequence).then_some(IndexRow { segment, sequence, value }));
+                rows.extend(assigned.contains(sequence).then_some(IndexRow {
+                    segment,
+                    sequence,
+                    value,
+                }));
             })?;
         }
         rows.sort_by_key(|row| row.sequence);
@@ -123,8 +141,9 @@ impl BatchReader {
     }
 
     pub fn read_blocks(&self, blocks: &[StoredBlock]) -> Result<Vec<Bytes>> {
-        let extents =
-            blocks.iter().map(|block| (block.segment, block.offset..block.offset + u64::from(block.info.length)));
+        let extents = blocks
+            .iter()
+            .map(|block| (block.segment, block.offset..block.offset + u64::from(block.info.length)));
         let contents = self.read_extents(extents)?;
         for (block, content) in blocks.iter().zip(&contents) {
             if crc32fast::hash(content) != block.info.checksum {
@@ -146,19 +165,33 @@ impl BatchReader {
             size_bytes += length;
             size_bytes - length < max_bytes
         });
-        let extents =
-            rows.iter().map(|&IndexRow { segment, value: (offset, length), .. }| (segment, offset..offset + length));
+        let extents = rows.iter().map(
+            |&IndexRow {
+                 segment,
+                 value: (offset, length),
+                 ..
+             }| (segment, offset..offset + length),
+        );
         let decode_batch = |(row, frame): (&IndexRow<_>, Bytes)| match decode_frame(
             row.segment.marker,
             get_entry_decoder(row.segment),
             &frame,
             0,
         ) {
-            Some((LogEntry::Batch { stream: found_stream, sequence, header }, bounds))
-                if (found_stream, sequence) == (stream, row.sequence) =>
-            {
-                Ok((sequence, Batch { header, payload: frame.slice(bounds.payload_start as usize..) }))
-            }
+            Some((
+                LogEntry::Batch {
+                    stream: found_stream,
+                    sequence,
+                    header,
+                },
+                bounds,
+            )) if (found_stream, sequence) == (stream, row.sequence) => Ok((
+                sequence,
+                Batch {
+                    header,
+                    payload: frame.slice(bounds.payload_start as usize..),
+                },
+            )),
             _ => Err(create_checksum_error(row.segment, stream, row.sequence)),
         };
         rows.iter().zip(self.read_extents(extents)?).map(decode_batch).collect()
@@ -166,20 +199,28 @@ impl BatchReader {
 
     /// Returns the content of each extent, in the given order. Reads them in disk order.
     fn read_extents(&self, extents: impl Iterator<Item = (SegmentId, Range<u64>)>) -> Result<Vec<Bytes>> {
-        let mut extents: Vec<_> =
-            extents.enumerate().map(|(index, (segment, range))| (segment, range, index)).collect();
+        let mut extents: Vec<_> = extents
+            .enumerate()
+            .map(|(index, (segment, range))| (segment, range, index))
+            .collect();
         extents.sort_by_key(|(segment, range, _)| (*segment, range.start));
         let mut contents = vec![Bytes::new(); extents.len()];
         for segment_extents in extents.chunk_by(|left, right| left.0 == right.0) {
             let segment = segment_extents[0].0;
-            let file = self.directory.open_segment(segment, OpenMode::Existing).context(UnreadableSegment(segment))?;
+            let file = self
+                .directory
+                .open_segment(segment, OpenMode::Existing)
+                .context(UnreadableSegment(segment))?;
             for run in segment_extents.chunk_by(|(_, left, _), (_, right, _)| {
                 right.start <= left.end + MAX_READ_GAP_BYTES
                     && left.start / MAX_SHARED_READ_BYTES == right.start / MAX_SHARED_READ_BYTES
             }) {
                 let start = run[0].1.start;
-                let content =
-                    read_extent(&*file, start..run[run.len() - 1].1.end, self.directory.options.min_direct_io_bytes);
+                let content = read_extent(
+                    &*file,
+                    start..run[run.len() - 1].1.end,
+                    self.directory.options.min_direct_io_bytes,
+                );
                 let content = content.context(UnreadableSegment(segment))?;
                 for (_, range, index) in run {
                     contents[*index] = content.slice((range.start - start) as usize..(range.end - start) as usize);

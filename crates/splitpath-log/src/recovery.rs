@@ -25,14 +25,22 @@ pub(crate) fn load_catalog(directory: &SegmentDirectory) -> Result<SegmentCatalo
                 // After a process crash, the page cache can hold frames that never reached the disk.
                 file.sync_data().with_context(|| format!("cannot sync segment {id}"))?;
                 let scan = match convert_index(directory, id) {
-                    Some(index) if index.summary.length <= file_length => Scan { index, has_read_errors: false },
+                    Some(index) if index.summary.length <= file_length => Scan {
+                        index,
+                        has_read_errors: false,
+                    },
                     _ => scan_segment(id, &*file, file_length),
                 };
                 catalog.unreadable_segments.extend(scan.has_read_errors.then_some(id));
-                (scan.index.summary.saved_prefixes.clone(), scan.store_index(directory, id))
+                (
+                    scan.index.summary.saved_prefixes.clone(),
+                    scan.store_index(directory, id),
+                )
             }
         };
-        saved_prefixes.iter().for_each(|(stream, prefix)| catalog.add_stored_prefix(id, *stream, prefix));
+        saved_prefixes
+            .iter()
+            .for_each(|(stream, prefix)| catalog.add_stored_prefix(id, *stream, prefix));
         catalog.segments.insert(id, segment);
     }
     directory.remove_unused_indexes()?;
@@ -49,7 +57,10 @@ pub(crate) struct Scan {
 /// Indexes the intact frames in the first `length` bytes of `file`. It reads the medium, because the page cache can
 /// hold frames that a failed sync has dropped.
 pub(crate) fn scan_segment(id: SegmentId, file: &dyn File, length: u64) -> Scan {
-    let mut scan = Scan { index: SegmentIndex::default(), has_read_errors: false };
+    let mut scan = Scan {
+        index: SegmentIndex::default(),
+        has_read_errors: false,
+    };
     let mut content = Vec::with_capacity(length as usize);
     for offset in (0..length).step_by(SCAN_READ_BYTES as usize) {
         let read_length = SCAN_READ_BYTES.min(length - offset) as usize;
@@ -76,7 +87,11 @@ pub(crate) fn scan_segment(id: SegmentId, file: &dyn File, length: u64) -> Scan 
 impl Scan {
     /// Writes the index file, unless a read failed: that can be transient, so the segment is scanned again later.
     pub fn store_index(self, directory: &SegmentDirectory, id: SegmentId) -> Segment {
-        let stored = if self.has_read_errors { None } else { write_index(directory, id, &self.index) };
+        let stored = if self.has_read_errors {
+            None
+        } else {
+            write_index(directory, id, &self.index)
+        };
         stored.unwrap_or_else(|| Segment::IndexInMemory(Box::new(self.index)))
     }
 }

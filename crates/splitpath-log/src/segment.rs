@@ -28,15 +28,25 @@ impl SegmentId {
     fn parse_stem(stem: &str) -> Option<Self> {
         let (number, rest) = stem.split_once('-')?;
         let (marker, version) = rest.split_once(".v")?;
-        let format_version =
-            version.parse().ok().filter(|version| (LEGACY_FORMAT_VERSION..=FORMAT_VERSION).contains(version))?;
-        Some(Self { number: number.parse().ok()?, marker: u64::from_str_radix(marker, 16).ok()?, format_version })
+        let format_version = version
+            .parse()
+            .ok()
+            .filter(|version| (LEGACY_FORMAT_VERSION..=FORMAT_VERSION).contains(version))?;
+        Some(Self {
+            number: number.parse().ok()?,
+            marker: u64::from_str_radix(marker, 16).ok()?,
+            format_version,
+        })
     }
 }
 
 impl fmt::Display for SegmentId {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        write!(formatter, "{:010}-{:016x}.v{}", self.number, self.marker, self.format_version)
+        write!(
+            formatter,
+            "{:010}-{:016x}.v{}",
+            self.number, self.marker, self.format_version
+        )
     }
 }
 
@@ -57,16 +67,26 @@ impl SegmentDirectory {
     }
 
     pub fn get_versioned_index_path(&self, segment: SegmentId, format_version: u8) -> PathBuf {
-        self.path.join(format!("{}.{INDEX_EXTENSION}", SegmentId { format_version, ..segment }))
+        self.path.join(format!(
+            "{}.{INDEX_EXTENSION}",
+            SegmentId {
+                format_version,
+                ..segment
+            }
+        ))
     }
 
     pub fn open_segment(&self, segment: SegmentId, mode: OpenMode) -> Result<Arc<dyn File>> {
         let path = self.get_segment_path(segment);
-        self.disk.open_file(&path, mode).with_context(|| format!("cannot open {}", path.display()))
+        self.disk
+            .open_file(&path, mode)
+            .with_context(|| format!("cannot open {}", path.display()))
     }
 
     pub fn sync_entries(&self) -> Result<()> {
-        self.disk.sync_directory(&self.path).with_context(|| format!("cannot sync {}", self.path.display()))
+        self.disk
+            .sync_directory(&self.path)
+            .with_context(|| format!("cannot sync {}", self.path.display()))
     }
 
     /// Removes the index files of older formats, and those that an interrupted deletion left without their segment.

@@ -30,7 +30,13 @@ pub(crate) struct Writer {
 impl Writer {
     pub fn new(directory: Arc<SegmentDirectory>, catalog: Arc<RwLock<SegmentCatalog>>, host: Arc<dyn Host>) -> Self {
         let next_number = catalog.read().segments.keys().next_back().map_or(0, |id| id.number + 1);
-        Self { directory, catalog, host, next_number, active: None }
+        Self {
+            directory,
+            catalog,
+            host,
+            next_number,
+            active: None,
+        }
     }
 
     /// Writes and syncs the batches of `appends` that are not held yet. Only then do they enter the catalog.
@@ -38,11 +44,23 @@ impl Writer {
         let mut entries = Vec::new();
         let mut added_names = BTreeSet::new();
         let catalog = self.catalog.read();
-        for Append { stream, saved_prefix, batches } in appends {
+        for Append {
+            stream,
+            saved_prefix,
+            batches,
+        } in appends
+        {
             entries.extend(saved_prefix.map(|prefix| (LogEntry::SavedPrefix { stream, prefix }, Bytes::new())));
             for (sequence, batch) in batches {
                 if !catalog.is_held(stream, sequence) && added_names.insert((stream, sequence)) {
-                    entries.push((LogEntry::Batch { stream, sequence, header: batch.header }, batch.payload));
+                    entries.push((
+                        LogEntry::Batch {
+                            stream,
+                            sequence,
+                            header: batch.header,
+                        },
+                        batch.payload,
+                    ));
                 }
             }
         }
@@ -52,8 +70,16 @@ impl Writer {
 
     /// Writes and syncs another copy of held batches.
     pub fn rewrite_batches(&mut self, stream: StreamId, batches: Vec<(u64, Batch)>) -> Result<()> {
-        let create_entry =
-            |(sequence, Batch { header, payload })| (LogEntry::Batch { stream, sequence, header }, payload);
+        let create_entry = |(sequence, Batch { header, payload })| {
+            (
+                LogEntry::Batch {
+                    stream,
+                    sequence,
+                    header,
+                },
+                payload,
+            )
+        };
         self.write_entries(&Vec::from_iter(batches.into_iter().map(create_entry)))
     }
 
@@ -62,8 +88,15 @@ impl Writer {
         let create_entry = |&stream| {
             let catalog = self.catalog.read();
             let state = catalog.streams.get(&stream)?;
-            (state.stored_prefix?.1 == id)
-                .then(|| (LogEntry::SavedPrefix { stream, prefix: state.saved_prefix.clone() }, Bytes::new()))
+            (state.stored_prefix?.1 == id).then(|| {
+                (
+                    LogEntry::SavedPrefix {
+                        stream,
+                        prefix: state.saved_prefix.clone(),
+                    },
+                    Bytes::new(),
+                )
+            })
         };
         let entries: Vec<_> = streams.iter().filter_map(create_entry).collect();
         self.write_entries(&entries)
@@ -78,13 +111,19 @@ impl Writer {
         let mut frame_bounds = Vec::with_capacity(entries.len());
         let payload_bytes: u64 = entries.iter().map(|(_, payload)| payload.len() as u64).sum();
         let is_direct = payload_bytes >= self.directory.options.min_direct_io_bytes;
-        let offset = active.synced_length.next_multiple_of(if is_direct { DIRECT_IO_ALIGNMENT } else { 1 });
+        let offset = active
+            .synced_length
+            .next_multiple_of(if is_direct { DIRECT_IO_ALIGNMENT } else { 1 });
         let mut end = offset;
         for (entry, payload) in entries {
             let header = encode_frame_header(active.id.marker, entry);
             let (start, payload_start) = (end, end + header.len() as u64);
             end = payload_start + payload.len() as u64;
-            frame_bounds.push(FrameBounds { start, payload_start, end });
+            frame_bounds.push(FrameBounds {
+                start,
+                payload_start,
+                end,
+            });
             parts.extend([Bytes::from(header), payload.clone()]);
         }
         if let Err(error) = self.write_durably(&active, offset, &parts, is_direct) {
@@ -94,7 +133,10 @@ impl Writer {
         active.synced_length = end;
 
         let mut catalog = self.catalog.write();
-        entries.iter().zip(frame_bounds).for_each(|((entry, _), bounds)| catalog.add_frame(active.id, entry, bounds));
+        entries
+            .iter()
+            .zip(frame_bounds)
+            .for_each(|((entry, _), bounds)| catalog.add_frame(active.id, entry, bounds));
         let is_index_full = matches!(
             &catalog.segments[&active.id], Segment::IndexInMemory(index) if index.is_full()
         );
@@ -108,10 +150,17 @@ impl Writer {
     }
 
     fn create_segment(&mut self) -> Result<ActiveSegment> {
-        let id =
-            SegmentId { number: self.next_number, marker: self.host.generate_random(), format_version: FORMAT_VERSION };
+        let id = SegmentId {
+            number: self.next_number,
+            marker: self.host.generate_random(),
+            format_version: FORMAT_VERSION,
+        };
         self.next_number += 1;
-        Ok(ActiveSegment { id, file: self.directory.open_segment(id, OpenMode::Create)?, synced_length: 0 })
+        Ok(ActiveSegment {
+            id,
+            file: self.directory.open_segment(id, OpenMode::Create)?,
+            synced_length: 0,
+        })
     }
 
     fn write_durably(&self, active: &ActiveSegment, offset: u64, parts: &[Bytes], is_direct: bool) -> Result<()> {
@@ -123,16 +172,22 @@ impl Writer {
         } else {
             active.file.write_at(offset, &parts.concat())
         };
-        result
-            .and_then(|()| active.file.sync_data())
-            .with_context(|| format!("cannot append to {}", self.directory.get_segment_path(active.id).display()))
+        result.and_then(|()| active.file.sync_data()).with_context(|| {
+            format!(
+                "cannot append to {}",
+                self.directory.get_segment_path(active.id).display()
+            )
+        })
     }
 
     /// Ends a segment after a failed write or sync. The sync is never retried: the kernel has marked the failed pages
     /// clean, so a retry would succeed without writing them. The truncation hides those pages from a later scan.
     fn abandon_segment(&self, active: &ActiveSegment) {
         let result = match active.synced_length {
-            0 => self.directory.disk.remove_file(&self.directory.get_segment_path(active.id)),
+            0 => self
+                .directory
+                .disk
+                .remove_file(&self.directory.get_segment_path(active.id)),
             length => active.file.set_length(length),
         };
         if let Err(error) = result {

@@ -39,7 +39,11 @@ impl RecordOutput for BuilderOutput {
     fn emit_records(&mut self, records: &[Record], observations: &[Observation]) {
         self.selector.count_activity(&self.link, records, observations);
         self.record_count += records.len();
-        assert_eq!(self.builder.push_records(records), records.len(), "--batch-records is too large");
+        assert_eq!(
+            self.builder.push_records(records),
+            records.len(),
+            "--batch-records is too large"
+        );
     }
 }
 
@@ -50,7 +54,9 @@ impl Output for BuilderOutput {
 }
 
 fn get_cpu_time() -> Duration {
-    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("CPU time is not negative")
+    clock_gettime(ClockId::ThreadCPUTime)
+        .try_into()
+        .expect("CPU time is not negative")
 }
 
 /// Returns the number of entries in `batch`, and the sum of its records' hashes.
@@ -69,16 +75,27 @@ fn digest_batch(mut batch: Batch) -> Result<(usize, u64)> {
 }
 
 fn main() -> Result<()> {
-    let Arguments { file, batch_records, verify, options } = Arguments::parse();
-    let mut collector = Collector::new(CollectorSettings { options, ..CollectorSettings::default() });
+    let Arguments {
+        file,
+        batch_records,
+        verify,
+        options,
+    } = Arguments::parse();
+    let mut collector = Collector::new(CollectorSettings {
+        options,
+        ..CollectorSettings::default()
+    });
     let mut output = BuilderOutput {
         builder: BatchBuilder::new(0),
         selector: LinkSelector::default(),
         link: LinkOptions::default(),
         record_count: 0,
     };
-    let (mut file, mut buffer, exporter) =
-        (std::fs::File::open(file)?, Vec::new(), Exporter::Udp(([192, 0, 2, 1], 4739).into()));
+    let (mut file, mut buffer, exporter) = (
+        std::fs::File::open(file)?,
+        Vec::new(),
+        Exporter::Udp(([192, 0, 2, 1], 4739).into()),
+    );
     let (mut cpu_time, mut stored_bytes, mut entry_count, mut digest) = (Duration::ZERO, 0, 0, 0u64);
     loop {
         let is_last = file.by_ref().take(READ_BYTES).read_to_end(&mut buffer)? == 0;
@@ -111,7 +128,10 @@ fn main() -> Result<()> {
         get_cpu_time() - started_at
     );
     if verify {
-        println!("{:.3} keys per record, digest {digest:016x}", entry_count as f64 / record_count);
+        println!(
+            "{:.3} keys per record, digest {digest:016x}",
+            entry_count as f64 / record_count
+        );
     }
     Ok(())
 }

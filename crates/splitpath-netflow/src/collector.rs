@@ -40,7 +40,10 @@ pub struct Collector {
 
 impl Collector {
     pub fn new(settings: CollectorSettings) -> Self {
-        Self { settings, ..Self::default() }
+        Self {
+            settings,
+            ..Self::default()
+        }
     }
 
     /// Returns the replacement of a lost collector, which may have counted flows that began by `time_ms`.
@@ -89,10 +92,17 @@ impl Collector {
                 collector.interim_table.insert_entries(entries)?;
                 Ok(collector)
             }
-            Some(content) => bail!("expected exporter state version {STATE_VERSION}, got {:?}", content.first()),
+            Some(content) => bail!(
+                "expected exporter state version {STATE_VERSION}, got {:?}",
+                content.first()
+            ),
             None => {
                 let (settings, sessions, interim_table) = legacy::decode_state(encoded)?;
-                Ok(Self { sessions, interim_table, ..Self::new(settings) })
+                Ok(Self {
+                    sessions,
+                    interim_table,
+                    ..Self::new(settings)
+                })
             }
         }
     }
@@ -126,7 +136,12 @@ impl Collector {
 
     /// Emits the records of `row`, or returns why it is invalid.
     pub fn decode_row(&mut self, row: &mut CollectedRow, output: &mut dyn Output) -> Result<()> {
-        let key = SessionKey { address: row.exporter.map(Into::into), version: 0, domain: 0, process_id: 0 };
+        let key = SessionKey {
+            address: row.exporter.map(Into::into),
+            version: 0,
+            domain: 0,
+            process_id: 0,
+        };
         if !self.sessions.entries.contains_key(&key) {
             self.limit_session_count(output);
             self.open_session(key, output).0.profile.complete_since_ms = row.end_ms;
@@ -148,7 +163,9 @@ impl Collector {
 
     fn expire_waits(&mut self, now_ms: u64, min_later_count: u64, output: &mut dyn Output) -> u64 {
         let timeout_ms = self.settings.template_timeout_ms;
-        let keys = self.sessions.list_keys(|entry| entry.session.get_oldest_pending_ms().is_some());
+        let keys = self
+            .sessions
+            .list_keys(|entry| entry.session.get_oldest_pending_ms().is_some());
         keys.into_iter().fold(now_ms, |decoded_until_ms, key| {
             let (session, mut context) = self.open_session(key, output);
             session.expire_sets(now_ms, timeout_ms, &mut context);
@@ -169,7 +186,10 @@ impl Collector {
     /// Data whose template has just arrived is decoded first.
     pub fn report_open_gaps(&mut self, output: &mut dyn Output) {
         self.expire_pending_sets(0, output);
-        for key in self.sessions.list_keys(|entry| entry.session.sequence.get_oldest_gap_ms().is_some()) {
+        for key in self
+            .sessions
+            .list_keys(|entry| entry.session.sequence.get_oldest_gap_ms().is_some())
+        {
             let (session, mut context) = self.open_session(key, output);
             session.report_gaps(u64::MAX, 0, &mut context.destination);
         }
@@ -181,29 +201,49 @@ impl Collector {
         let mut exporters = BTreeSet::new();
         for entry in self.sessions.entries.values() {
             if let Some(exporter @ (Exporter::Local | Exporter::Tcp(_))) = entry.transport {
-                entry.session.report_interruption(&format!("the tap stopped while {exporter} was open"), output);
+                entry
+                    .session
+                    .report_interruption(&format!("the tap stopped while {exporter} was open"), output);
                 exporters.insert(exporter);
             }
         }
-        exporters.into_iter().for_each(|exporter| self.close_exporter(exporter, output));
+        exporters
+            .into_iter()
+            .for_each(|exporter| self.close_exporter(exporter, output));
     }
 
     /// Declares that another collector may have counted messages before `time_ms` that this one has not seen. Running
     /// totals of the flows that began by then are marked as estimates, and waiting data is discarded.
     pub fn mark_history_incomplete(&mut self, time_ms: u64, output: &mut dyn Output) {
         self.interim_table.mark_incomplete(time_ms);
-        self.sessions.entries.values_mut().for_each(|entry| entry.session.discard_pending_sets(output));
+        self.sessions
+            .entries
+            .values_mut()
+            .for_each(|entry| entry.session.discard_pending_sets(output));
     }
 
     /// Returns the conditions that the last hour of input has shown, each with its cause and remedy.
     pub fn list_alarms(&self) -> Vec<(AlarmKind, String)> {
-        let profiles = self.sessions.entries.iter().map(|(key, entry)| (key.address, &entry.session.profile));
-        let now_ms = profiles.clone().map(|(_, profile)| profile.last_received_ms).max().unwrap_or(0);
-        let warnings = profiles
-            .flat_map(|(address, profile)| profile.iter_active_warnings(now_ms).map(move |warning| (address, warning)));
+        let profiles = self
+            .sessions
+            .entries
+            .iter()
+            .map(|(key, entry)| (key.address, &entry.session.profile));
+        let now_ms = profiles
+            .clone()
+            .map(|(_, profile)| profile.last_received_ms)
+            .max()
+            .unwrap_or(0);
+        let warnings = profiles.flat_map(|(address, profile)| {
+            profile
+                .iter_active_warnings(now_ms)
+                .map(move |warning| (address, warning))
+        });
         (BTreeSet::from_iter(warnings).into_iter())
             .map(|(address, warning)| {
-                let subject = address.map(|address| format!("exporter {address}: ")).unwrap_or_default();
+                let subject = address
+                    .map(|address| format!("exporter {address}: "))
+                    .unwrap_or_default();
                 (warning.get_alarm_kind(), subject + warning.get_description())
             })
             .collect()
@@ -224,7 +264,9 @@ impl Collector {
         entry.transport = Some(exporter);
         match entry.session.sequence.find_discontinuity(message, TEMPLATE_LIFETIME_MS) {
             Some(Discontinuity::Restart) => {
-                entry.session.report_interruption(&format!("domain {} has restarted", key.domain), output);
+                entry
+                    .session
+                    .report_interruption(&format!("domain {} has restarted", key.domain), output);
                 self.end_waits(key, output);
                 return self.sessions.begin_session(exporter, message, Some(key));
             }
@@ -246,7 +288,11 @@ impl Collector {
     fn limit_session_count(&mut self, output: &mut dyn Output) {
         if self.sessions.entries.len() >= MAX_SESSION_COUNT
             && let Some((&key, _)) = self.sessions.entries.iter().min_by_key(|(_, entry)| {
-                (!entry.session.templates.is_empty(), entry.transport.is_some(), entry.session.profile.last_received_ms)
+                (
+                    !entry.session.templates.is_empty(),
+                    entry.transport.is_some(),
+                    entry.session.profile.last_received_ms,
+                )
             })
         {
             self.end_waits(key, output);
@@ -255,8 +301,18 @@ impl Collector {
     }
 
     fn limit_pending_bytes(&mut self, output: &mut dyn Output) {
-        while self.sessions.entries.values().map(|entry| entry.session.pending_bytes).sum::<usize>() > MAX_PENDING_BYTES
-            && let Some((&key, _)) = self.sessions.entries.iter().max_by_key(|(_, entry)| entry.session.pending_bytes)
+        while self
+            .sessions
+            .entries
+            .values()
+            .map(|entry| entry.session.pending_bytes)
+            .sum::<usize>()
+            > MAX_PENDING_BYTES
+            && let Some((&key, _)) = self
+                .sessions
+                .entries
+                .iter()
+                .max_by_key(|(_, entry)| entry.session.pending_bytes)
         {
             let (session, mut context) = self.open_session(key, output);
             session.expire_oldest_set(&mut context);
@@ -276,6 +332,9 @@ impl Collector {
             output,
         };
         let process = self.sessions.processes.entry(key.process_id).or_default();
-        (&mut self.sessions.entries.entry(key).or_default().session, SessionContext { process, destination })
+        (
+            &mut self.sessions.entries.entry(key).or_default().session,
+            SessionContext { process, destination },
+        )
     }
 }

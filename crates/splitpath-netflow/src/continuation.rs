@@ -72,12 +72,18 @@ impl InterimRules<'_> {
     #[inline(always)]
     pub fn compute_keys(&self, lookup: &mut HalfLookup, values: Values, directed_key @ &[.., protocol]: &DirectedKey) {
         // A router meters a flow once for each interface that it enters.
-        let seed = self.exporter_hash.wrapping_add(values.get_or_zero(Target::IngressInterface));
+        let seed = self
+            .exporter_hash
+            .wrapping_add(values.get_or_zero(Target::IngressInterface));
         let half_hash = hash_half(directed_key, seed);
         // With the start in the key, overlapping or reordered flows on one key keep their own totals.
-        let start = lookup.stated_start.filter(|_| lookup.counter_kind != CounterKind::Delta && !self.has_jitter);
-        (lookup.key, lookup.converted_key) =
-            (extend_key(half_hash, values, protocol, start.unwrap_or(0)), half_hash[0]);
+        let start = lookup
+            .stated_start
+            .filter(|_| lookup.counter_kind != CounterKind::Delta && !self.has_jitter);
+        (lookup.key, lookup.converted_key) = (
+            extend_key(half_hash, values, protocol, start.unwrap_or(0)),
+            half_hash[0],
+        );
     }
 
     #[inline(always)]
@@ -97,13 +103,20 @@ impl InterimRules<'_> {
     #[inline(always)]
     fn continue_delta(
         &self,
-        &HalfLookup { key, stated_start, end_reason, .. }: &HalfLookup,
+        &HalfLookup {
+            key,
+            stated_start,
+            end_reason,
+            ..
+        }: &HalfLookup,
         record: &mut Record,
         table: &mut InterimTable,
         profile: &mut ExporterProfile,
     ) {
-        let (is_cut, is_long) =
-            (end_reason == ACTIVE_TIMEOUT_REASON, record.end_ms - record.start_ms >= MIN_ACTIVE_TIMEOUT_MS);
+        let (is_cut, is_long) = (
+            end_reason == ACTIVE_TIMEOUT_REASON,
+            record.end_ms - record.start_ms >= MIN_ACTIVE_TIMEOUT_MS,
+        );
         let may_continue = is_cut | (end_reason == 0) & is_long & (record.tcp_flags & (FIN | RST) == 0);
         let mut end_ms = record.end_ms;
         match table.deltas.remove_half(key, stated_start, end_ms) {
@@ -138,29 +151,51 @@ impl InterimRules<'_> {
             limit_unknown_duration(record, profile);
         }
         if may_continue {
-            table.deltas.insert_half(key, OpenHalf { stated_start, end_ms, state: DeltaState { is_cut } });
+            table.deltas.insert_half(
+                key,
+                OpenHalf {
+                    stated_start,
+                    end_ms,
+                    state: DeltaState { is_cut },
+                },
+            );
         }
     }
 
     #[inline(never)]
     fn subtract_counted(
         &self,
-        &HalfLookup { key, converted_key, stated_start, end_reason, counter_kind }: &HalfLookup,
+        &HalfLookup {
+            key,
+            converted_key,
+            stated_start,
+            end_reason,
+            counter_kind,
+        }: &HalfLookup,
         record: &mut Record,
         table: &mut InterimTable,
         profile: &mut ExporterProfile,
     ) {
         let half_hash = [converted_key, key[1]];
         let stated = [record.byte_count, record.packet_count];
-        let previous = (table.totals.remove_half(key).or_else(|| table.converted_totals.remove_half(half_hash)))
-            .filter(|previous| self.repeats_start(previous, stated_start))
-            // Without a start, only smaller totals show that a new flow has begun.
-            .filter(|previous| {
-                stated_start.is_some() || counter_kind != CounterKind::Total || previous.state.counted[0] <= stated[0]
-            });
-        let new_state =
-            TotalState { lacks_history: record.start_ms <= table.evicted_until_ms, ..TotalState::default() };
-        let TotalState { counted, is_final, lacks_history } = previous.map_or(new_state, |previous| previous.state);
+        let previous = (table
+            .totals
+            .remove_half(key)
+            .or_else(|| table.converted_totals.remove_half(half_hash)))
+        .filter(|previous| self.repeats_start(previous, stated_start))
+        // Without a start, only smaller totals show that a new flow has begun.
+        .filter(|previous| {
+            stated_start.is_some() || counter_kind != CounterKind::Total || previous.state.counted[0] <= stated[0]
+        });
+        let new_state = TotalState {
+            lacks_history: record.start_ms <= table.evicted_until_ms,
+            ..TotalState::default()
+        };
+        let TotalState {
+            counted,
+            is_final,
+            lacks_history,
+        } = previous.map_or(new_state, |previous| previous.state);
         profile.has_updates |= counter_kind == CounterKind::Update;
         let deltas = [0, 1].map(|index| match counter_kind {
             _ if is_final => 0,
@@ -190,7 +225,14 @@ impl InterimRules<'_> {
                 true => (&mut table.converted_totals, half_hash),
                 false => (&mut table.totals, key),
             };
-            totals.insert_half(key, OpenHalf { stated_start, end_ms, state });
+            totals.insert_half(
+                key,
+                OpenHalf {
+                    stated_start,
+                    end_ms,
+                    state,
+                },
+            );
         }
         match previous {
             Some(previous) => {
@@ -218,7 +260,9 @@ impl InterimRules<'_> {
 
     /// A delta covers one active timeout at most. Returns false if that is unknown.
     fn limit_to_active_timeout(&self, record: &mut Record) -> bool {
-        let Some(timeout_ms) = self.active_timeout_ms else { return false };
+        let Some(timeout_ms) = self.active_timeout_ms else {
+            return false;
+        };
         // Exporters scan their caches periodically, so they overrun the timeout a little.
         if record.end_ms - record.start_ms > timeout_ms * 3 / 2 + 10_000 {
             record.start_ms = record.end_ms - timeout_ms;
@@ -243,20 +287,29 @@ impl InterimRules<'_> {
 fn extend_key(key: HalfKey, values: Values, protocol: u8, start: u64) -> HalfKey {
     let direction = values.get_or_zero(Target::MeteringPoint) | values.get_or_zero(Target::Direction);
     // On ingress, the egress interface is no key: it changes with the route.
-    let egress_interface = if direction == 1 { values.get_or_zero(Target::EgressInterface) } else { 0 };
+    let egress_interface = if direction == 1 {
+        values.get_or_zero(Target::EgressInterface)
+    } else {
+        0
+    };
     // Exporters put the ICMP type or the IPsec SPI in the ports.
     let pseudo_ports = match protocol::has_ports(protocol) {
         true => 0,
         false => values.get_or_zero(Target::SourcePort) << 16 | values.get_or_zero(Target::DestinationPort),
     };
-    let words =
-        [start, egress_interface << 32 | pseudo_ports, values.get_or_zero(Target::IngressVlan) << 8 | direction];
+    let words = [
+        start,
+        egress_interface << 32 | pseudo_ports,
+        values.get_or_zero(Target::IngressVlan) << 8 | direction,
+    ];
     let mut hash = key[0];
     if words[0] | words[1] | words[2] != 0 {
         hash = xxh3_64_with_seed(words.map(u64::to_le_bytes).as_flattened(), hash);
     }
     if values.has_target(Target::OtherKey) {
-        hash = values.iter_fields(Target::OtherKey).fold(hash, |hash, field| xxh3_64_with_seed(field, hash));
+        hash = values
+            .iter_fields(Target::OtherKey)
+            .fold(hash, |hash, field| xxh3_64_with_seed(field, hash));
     }
     [hash, key[1]]
 }

@@ -68,7 +68,10 @@ impl CounterLayout {
             ],
         };
         Some(Self {
-            forward: [bytes, packets.unwrap_or(if bytes == TotalBytes { TotalPackets } else { Packets })],
+            forward: [
+                bytes,
+                packets.unwrap_or(if bytes == TotalBytes { TotalPackets } else { Packets }),
+            ],
             reverse: reverse_bytes.map(|reverse_bytes| [reverse_bytes, reverse_packets.unwrap_or(ResponderPackets)]),
             has_totals: has_running_totals || bytes == TotalBytes,
             has_post_counters: bytes == Bytes && reverse_bytes.is_none() && targets.contains(PostBytes),
@@ -95,7 +98,10 @@ impl CounterLayout {
                 matches!(self.reverse, Some([Target::ResponderBytes, _])),
             ],
             is_two_way: is_collected || self.reverse.is_some(),
-            kind: match is_firewall_total.then(|| values.get_integer(Target::FirewallEvent)).flatten() {
+            kind: match is_firewall_total
+                .then(|| values.get_integer(Target::FirewallEvent))
+                .flatten()
+            {
                 Some(DELETED_EVENT) => CounterKind::Teardown,
                 Some(UPDATED_EVENT) => CounterKind::Update,
                 _ if self.has_totals => CounterKind::Total,
@@ -111,14 +117,20 @@ impl CounterLayout {
 
 #[inline(always)]
 fn read_pair(values: Values, [bytes, packets]: [Target; 2]) -> [u64; 2] {
-    [values.get_integer(bytes).unwrap_or(0), values.get_integer(packets).unwrap_or(0)]
+    [
+        values.get_integer(bytes).unwrap_or(0),
+        values.get_integer(packets).unwrap_or(0),
+    ]
 }
 
 pub(crate) fn is_from_fortigate(values: Values) -> bool {
-    values.get_bytes(Target::ApplicationId).starts_with(FORTINET_APPLICATION_PREFIX)
+    values
+        .get_bytes(Target::ApplicationId)
+        .starts_with(FORTINET_APPLICATION_PREFIX)
 }
 
-/// The standard defines elements 23/24 as the same packets after the exporter's processing. nProbe puts the reply there.
+/// The standard defines elements 23/24 as the same packets after the exporter's processing. nProbe puts the reply
+/// there.
 fn interpret_post_counters(
     counters: &mut FlowCounters,
     values: Values,

@@ -50,7 +50,9 @@ pub(crate) fn trim_text(field: &[u8]) -> &[u8] {
 #[inline(never)]
 fn normalize_text<'a>(field: &[u8], free_text: &mut &'a mut [u8]) -> &'a [u8] {
     let text = trim_text(field);
-    let copy = free_text.split_off_mut(..text.len()).expect("free_text has space for every field of every half");
+    let copy = free_text
+        .split_off_mut(..text.len())
+        .expect("free_text has space for every field of every half");
     copy.copy_from_slice(text);
     copy.make_ascii_lowercase();
     copy
@@ -86,7 +88,11 @@ pub(crate) fn read_evidence<'a>(
     set.read_column(Target::ServerName, origins, records, |field, record| {
         record.server_name = limit_server_name(read_text::<MARGIN_BYTES>(field, free_text));
     });
-    let tagged_origins = if set.template.has_target(Target::TaggedServerName) { origins } else { &[] };
+    let tagged_origins = if set.template.has_target(Target::TaggedServerName) {
+        origins
+    } else {
+        &[]
+    };
     for (origin, record) in tagged_origins.iter().zip(&mut *records) {
         let values = set.get_values(origin.first_span_index as usize);
         let tagged_name = (values.iter_fields(Target::TaggedServerName))
@@ -119,7 +125,11 @@ pub(crate) fn read_evidence<'a>(
 
 #[inline(always)]
 fn limit_server_name(name: &[u8]) -> &[u8] {
-    if name.len() <= MAX_SERVER_NAME_BYTES { trim_server_name(name) } else { b"" }
+    if name.len() <= MAX_SERVER_NAME_BYTES {
+        trim_server_name(name)
+    } else {
+        b""
+    }
 }
 
 #[inline(always)]
@@ -129,7 +139,10 @@ fn replace_synonym(name: &[u8]) -> &[u8] {
         return name;
     }
     std::hint::cold_path();
-    PROTOCOL_SYNONYMS.iter().find(|synonym| synonym.0 == name).map_or(name, |synonym| synonym.1)
+    PROTOCOL_SYNONYMS
+        .iter()
+        .find(|synonym| synonym.0 == name)
+        .map_or(name, |synonym| synonym.1)
 }
 
 fn get_protocol_of_port(port: u64) -> &'static [u8] {

@@ -90,7 +90,15 @@ impl<'a, 'b> FlowConverter<'a, 'b> {
             has_jitter: context.is_collected || set.template.has_target(Target::StartDelta),
             active_timeout_ms: context.active_timeout_ms,
         };
-        Self { destination, profile, context, rules, set, free_text, run: RecordRun::new() }
+        Self {
+            destination,
+            profile,
+            context,
+            rules,
+            set,
+            free_text,
+            run: RecordRun::new(),
+        }
     }
 
     #[inline(always)]
@@ -103,16 +111,33 @@ impl<'a, 'b> FlowConverter<'a, 'b> {
     pub fn convert_record(&mut self, values: Values, layout: Option<CounterLayout>, scale: Scale) -> Result<()> {
         let Some(layout) = &layout else {
             // The creation or denial of a connection or translation carries no traffic.
-            let is_event = [Target::FirewallEvent, Target::NatEvent].iter().any(|&event| values.has_target(event));
-            ensure!(is_event, "the template has no byte counter; name one with --field bytes=ID");
+            let is_event = [Target::FirewallEvent, Target::NatEvent]
+                .iter()
+                .any(|&event| values.has_target(event));
+            ensure!(
+                is_event,
+                "the template has no byte counter; name one with --field bytes=ID"
+            );
             return Ok(());
         };
-        let SetContext { time, boot_ms, is_collected, .. } = self.context;
+        let SetContext {
+            time,
+            boot_ms,
+            is_collected,
+            ..
+        } = self.context;
         let counters = layout.read_counters(values, is_collected, self.profile);
-        let max_count =
-            scale.sampling.scale_count(counters.halves.as_flattened().iter().fold(0, |max, &count| count.max(max)));
+        let max_count = scale.sampling.scale_count(
+            counters
+                .halves
+                .as_flattened()
+                .iter()
+                .fold(0, |max, &count| count.max(max)),
+        );
         // The messages take copies, so that the values need no address on the path without an error.
-        ensure!(i64::try_from(max_count).is_ok(), "a counter of {} exceeds 2^63 - 1", { max_count });
+        ensure!(i64::try_from(max_count).is_ok(), "a counter of {} exceeds 2^63 - 1", {
+            max_count
+        });
         let times = read_flow_times(values, time, boot_ms);
         let (start_ms, end_ms) = (times.start_ms, times.end_ms);
         ensure!(
@@ -121,7 +146,9 @@ impl<'a, 'b> FlowConverter<'a, 'b> {
             { start_ms },
             { end_ms }
         );
-        let protocol = values.get_integer(Target::Protocol).context("the template has no protocol")?;
+        let protocol = values
+            .get_integer(Target::Protocol)
+            .context("the template has no protocol")?;
         let protocol = u8::try_from(protocol).context("the protocol exceeds 255")?;
         let destination_target = select_destination_target(values, &counters);
         let endpoints = [
@@ -135,7 +162,10 @@ impl<'a, 'b> FlowConverter<'a, 'b> {
         };
         let (tcp_flags, roles) = read_flags_and_roles(values, protocol, layout, &counters, is_collected);
         let is_bypassed = values.get_integer(Target::Inspected).unwrap_or(1) != 1;
-        let create_endpoint = |(bits, port): (u128, u16)| Endpoint { address: Address(bits.to_le_bytes()), port };
+        let create_endpoint = |(bits, port): (u128, u16)| Endpoint {
+            address: Address(bits.to_le_bytes()),
+            port,
+        };
         let create_half = |half: usize| Record {
             start_ms,
             end_ms,
@@ -152,10 +182,24 @@ impl<'a, 'b> FlowConverter<'a, 'b> {
             ..Record::default()
         };
         if !counters.is_two_way || counters.halves[0] != [0; 2] {
-            self.push_half(values, create_half(0), false, times.stated_start, counters.kind, scale.sampling);
+            self.push_half(
+                values,
+                create_half(0),
+                false,
+                times.stated_start,
+                counters.kind,
+                scale.sampling,
+            );
         }
         if counters.is_two_way && counters.halves[1] != [0; 2] {
-            self.push_half(values, create_half(1), true, times.stated_start, counters.kind, scale.sampling);
+            self.push_half(
+                values,
+                create_half(1),
+                true,
+                times.stated_start,
+                counters.kind,
+                scale.sampling,
+            );
         }
         if self.run.is_full() {
             self.emit_run();
@@ -185,11 +229,15 @@ impl<'a, 'b> FlowConverter<'a, 'b> {
     #[cold]
     pub fn reject_record(&mut self, values: Values, scale: Scale, error: &anyhow::Error) {
         let byte_count = self.find_counter_layout(values.targets).map(|layout| {
-            let halves = layout.read_counters(values, self.context.is_collected, self.profile).halves;
+            let halves = layout
+                .read_counters(values, self.context.is_collected, self.profile)
+                .halves;
             halves.iter().map(|half| scale.sampling.scale_count(half[0])).sum()
         });
-        let (times, export_ms) =
-            (read_flow_times(values, self.context.time, self.context.boot_ms), self.context.time.unix_ms);
+        let (times, export_ms) = (
+            read_flow_times(values, self.context.time, self.context.boot_ms),
+            self.context.time.unix_ms,
+        );
         self.destination.output.report_defect(&Defect {
             kind: DefectKind::RejectedRecord { byte_count },
             cause: &error.to_string(),
@@ -200,7 +248,15 @@ impl<'a, 'b> FlowConverter<'a, 'b> {
     }
 
     fn emit_run(&mut self) {
-        let Self { destination, profile, context, rules, set, free_text, run } = self;
+        let Self {
+            destination,
+            profile,
+            context,
+            rules,
+            set,
+            free_text,
+            run,
+        } = self;
         // The other fields are read while the prefetches are under way.
         run.prefetch_buckets(rules, set, destination.interim_table);
         let (origins, records, observations) = run.split_columns();
@@ -219,8 +275,12 @@ impl<'a, 'b> FlowConverter<'a, 'b> {
         self.emit_run();
         self.run.recycle_buffers();
         for warning in self.profile.new_warnings.drain(..) {
-            let defect =
-                Defect { kind: DefectKind::Warning, cause: warning.get_description(), content: &[], time_ms: None };
+            let defect = Defect {
+                kind: DefectKind::Warning,
+                cause: warning.get_description(),
+                content: &[],
+                time_ms: None,
+            };
             self.destination.output.report_defect(&defect);
         }
     }
@@ -234,13 +294,17 @@ fn read_observations(
     stated_exporter: Option<IpAddr>,
     observations: &mut Vec<Observation>,
 ) {
-    let common =
-        Observation { exporter: exporter.or(stated_exporter.map(Address::from)), domain, ..Observation::default() };
+    let common = Observation {
+        exporter: exporter.or(stated_exporter.map(Address::from)),
+        domain,
+        ..Observation::default()
+    };
     observations.resize(origins.len(), common);
     if exporter.is_none() && set.template.has_target(Target::ExporterAddress) {
         for (origin, observation) in origins.iter().zip(&mut *observations) {
-            observation.exporter =
-                set.get_values(origin.first_span_index as usize).get_address(Target::ExporterAddress);
+            observation.exporter = set
+                .get_values(origin.first_span_index as usize)
+                .get_address(Target::ExporterAddress);
         }
     }
     set.read_column(Target::IngressInterface, origins, observations, |field, observation| {
@@ -259,7 +323,11 @@ fn read_observations(
         let points = &[Some(MeteringPoint::Ingress), Some(MeteringPoint::Egress), None];
         observation.metering_point = points[field.to_integer().min(2) as usize];
     });
-    for (observation, _) in observations.iter_mut().zip(origins).filter(|(_, origin)| origin.is_reverse) {
+    for (observation, _) in observations
+        .iter_mut()
+        .zip(origins)
+        .filter(|(_, origin)| origin.is_reverse)
+    {
         *observation = observation.to_reverse();
     }
 }
@@ -275,17 +343,25 @@ fn select_destination_target(values: Values, counters: &FlowCounters) -> Target 
         && !is_padding(values.get_bytes(Target::TranslatedDestinationAddress))
         && !is_padding(values.get_bytes(Target::TranslatedSourceAddress))
         && !is_from_fortigate(values);
-    if is_translated { Target::TranslatedDestinationAddress } else { Target::DestinationAddress }
+    if is_translated {
+        Target::TranslatedDestinationAddress
+    } else {
+        Target::DestinationAddress
+    }
 }
 
 /// Returns the address and the port as integers, because an `Endpoint` in a `Result` is copied in unaligned pieces.
 #[inline(always)]
 fn read_endpoint(values: Values, address_target: Target, port_target: Target, protocol: u8) -> Result<(u128, u16)> {
-    let address =
-        values.get_address_bits(address_target).context("the template lacks a source or destination address")?;
+    let address = values
+        .get_address_bits(address_target)
+        .context("the template lacks a source or destination address")?;
     let mut port = values.get_integer(port_target);
     if address_target == Target::TranslatedDestinationAddress {
-        port = values.get_integer(Target::TranslatedDestinationPort).filter(|&port| port > 0).or(port);
+        port = values
+            .get_integer(Target::TranslatedDestinationPort)
+            .filter(|&port| port > 0)
+            .or(port);
     }
     let port = port.unwrap_or(0) & i64::from(PROTOCOL_MASKS[usize::from(protocol)].0) as u64;
     Ok((address, port.try_into().context("a port exceeds 65535")?))
@@ -311,8 +387,12 @@ fn read_flags_and_roles(
     // Only a client's first packet has SYN without ACK.
     let is_opening = |flags: u8| flags & (SYN | ACK) == SYN;
     // Indexed by element 239 (biflowDirection).
-    const ROLES: &[[Role; 2]; 4] =
-        &[[Role::Unknown; 2], [Role::Client, Role::Server], [Role::Server, Role::Client], [Role::Unknown; 2]];
+    const ROLES: &[[Role; 2]; 4] = &[
+        [Role::Unknown; 2],
+        [Role::Client, Role::Server],
+        [Role::Server, Role::Client],
+        [Role::Unknown; 2],
+    ];
     let is_forward_client = layout.is_forward_initiator() | is_opening(initial_flags) | is_opening(forward_flags);
     let inferred = select_unpredictable(is_forward_client, 1, 2 * u64::from(is_opening(reverse_flags)));
     let stated = values.get_or_zero(Target::BiflowDirection);

@@ -37,8 +37,8 @@ pub(crate) struct FlowSet<'a> {
 }
 
 impl FlowSet<'_> {
-    /// Converts the records of `reader`, and adds their number to `record_count`. If it stops after reading a record that
-    /// has to wait, returns that record's offset.
+    /// Converts the records of `reader`, and adds their number to `record_count`. If it stops after reading a record
+    /// that has to wait, returns that record's offset.
     pub fn convert_records(
         &self,
         reader: &mut SetReader,
@@ -46,8 +46,19 @@ impl FlowSet<'_> {
         profile: &mut ExporterProfile,
         record_count: &mut u32,
     ) -> Option<usize> {
-        let Self { time, metadata, process, is_unconfirmed, may_wait, .. } = *self;
-        let (template, domain, boot_ms) = (reader.layout.template, destination.domain, metadata.get_boot_ms(process));
+        let Self {
+            time,
+            metadata,
+            process,
+            is_unconfirmed,
+            may_wait,
+            ..
+        } = *self;
+        let (template, domain, boot_ms) = (
+            reader.layout.template,
+            destination.domain,
+            metadata.get_boot_ms(process),
+        );
         let lacks_boot_time = metadata.is_boot_time_announced
             && boot_ms.is_none()
             && time.uptime_ms.is_none()
@@ -71,8 +82,15 @@ impl FlowSet<'_> {
         let free_text = std::mem::take(&mut reader.free_text);
         let mut converter = FlowConverter::new(destination, profile, context, reader.layout, free_text);
         let is_usual = template.targets == template.targets.restrict_to(BASIC_TARGETS, USUAL_TARGETS)
-            && template.repeated_locations.iter().all(|&(target, _)| USUAL_REPEATED_TARGETS.contains(target));
-        let convert_all = if is_usual { Self::convert_all::<true> } else { Self::convert_all::<false> };
+            && template
+                .repeated_locations
+                .iter()
+                .all(|&(target, _)| USUAL_REPEATED_TARGETS.contains(target));
+        let convert_all = if is_usual {
+            Self::convert_all::<true>
+        } else {
+            Self::convert_all::<false>
+        };
         let waiting_offset = convert_all(self, reader, &mut converter, domain, stated_sampling, record_count);
         converter.finish();
         waiting_offset
@@ -89,7 +107,10 @@ impl FlowSet<'_> {
     ) -> Option<usize> {
         let template = reader.layout.template;
         let (targets, repeatable_targets) = match IS_USUAL {
-            true => (template.targets.restrict_to(BASIC_TARGETS, USUAL_TARGETS), USUAL_REPEATED_TARGETS),
+            true => (
+                template.targets.restrict_to(BASIC_TARGETS, USUAL_TARGETS),
+                USUAL_REPEATED_TARGETS,
+            ),
             false => (template.targets, template.targets),
         };
         let counter_layout = converter.find_counter_layout(targets);
@@ -98,24 +119,49 @@ impl FlowSet<'_> {
         // Consecutive records mostly have the same query.
         let mut cached_lookup = None;
         loop {
-            let values = Values { targets, repeatable_targets, ..reader.read_record()? };
-            let (interface, is_egress) =
-                if has_interface_rates { read_metering_interface(values) } else { (None, false) };
+            let values = Values {
+                targets,
+                repeatable_targets,
+                ..reader.read_record()?
+            };
+            let (interface, is_egress) = if has_interface_rates {
+                read_metering_interface(values)
+            } else {
+                (None, false)
+            };
             let sampler = values.get_integer(Target::SamplerId);
             let scale = match cached_lookup {
                 Some((key, scale)) if key == (sampler, interface, is_egress) && !has_own_sampling => scale,
                 _ => {
                     std::hint::cold_path();
-                    let query = SamplingQuery { domain, template_id: self.template_id, sampler, interface, is_egress };
-                    let own_sampling = if has_own_sampling { Sampling::from_values(values) } else { None };
-                    let sampling = (stated_sampling.or(own_sampling))
-                        .or_else(|| self.metadata.find_sampling(query, template, self.time.unix_ms, self.process));
+                    let query = SamplingQuery {
+                        domain,
+                        template_id: self.template_id,
+                        sampler,
+                        interface,
+                        is_egress,
+                    };
+                    let own_sampling = if has_own_sampling {
+                        Sampling::from_values(values)
+                    } else {
+                        None
+                    };
+                    let sampling = (stated_sampling.or(own_sampling)).or_else(|| {
+                        self.metadata
+                            .find_sampling(query, template, self.time.unix_ms, self.process)
+                    });
                     let scale = match sampling {
-                        Some(sampling) => Scale { sampling, is_estimate: self.is_unconfirmed },
+                        Some(sampling) => Scale {
+                            sampling,
+                            is_estimate: self.is_unconfirmed,
+                        },
                         None if self.may_wait => return Some(values.get_offset()),
                         None => {
                             converter.profile.raise_warning(Warning::UnknownSampling);
-                            Scale { sampling: self.metadata.estimate_sampling(query), is_estimate: true }
+                            Scale {
+                                sampling: self.metadata.estimate_sampling(query),
+                                is_estimate: true,
+                            }
                         }
                     };
                     cached_lookup.insert(((sampler, interface, is_egress), scale)).1

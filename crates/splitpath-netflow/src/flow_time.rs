@@ -5,9 +5,18 @@ use crate::message::ExportTime;
 use crate::values::Values;
 use splitpath_record::time::{MAX_TIME_MS, MIN_TIME_MS};
 
-const START_TARGETS: [Target; 4] =
-    [Target::StartMilliseconds, Target::StartNtp, Target::StartSeconds, Target::StartDelta];
-const END_TARGETS: [Target; 4] = [Target::EndMilliseconds, Target::EndNtp, Target::EndSeconds, Target::EndDelta];
+const START_TARGETS: [Target; 4] = [
+    Target::StartMilliseconds,
+    Target::StartNtp,
+    Target::StartSeconds,
+    Target::StartDelta,
+];
+const END_TARGETS: [Target; 4] = [
+    Target::EndMilliseconds,
+    Target::EndNtp,
+    Target::EndSeconds,
+    Target::EndDelta,
+];
 /// From 1900 to 1970.
 const NTP_EPOCH_OFFSET_SECONDS: u32 = 2_208_988_800;
 
@@ -32,21 +41,37 @@ impl FlowTimes {
 /// `boot_ms` is the boot time from the exporter's options.
 #[inline(always)]
 pub(crate) fn read_flow_times(values: Values, export: ExportTime, boot_ms: Option<u64>) -> FlowTimes {
-    let (start_uptime, end_uptime) = (values.get_integer(Target::StartUptime), values.get_integer(Target::EndUptime));
-    let boot_ms = values.get_integer(Target::BootTime).filter(|&boot_ms| boot_ms > 0).or(boot_ms);
+    let (start_uptime, end_uptime) = (
+        values.get_integer(Target::StartUptime),
+        values.get_integer(Target::EndUptime),
+    );
+    let boot_ms = values
+        .get_integer(Target::BootTime)
+        .filter(|&boot_ms| boot_ms > 0)
+        .or(boot_ms);
     let convert_uptime = move |uptime: u64| {
-        let export_uptime = export.uptime_ms.or(boot_ms.map(|boot_ms| export.unix_ms.wrapping_sub(boot_ms) as u32));
+        let export_uptime = export
+            .uptime_ms
+            .or(boot_ms.map(|boot_ms| export.unix_ms.wrapping_sub(boot_ms) as u32));
         // With no other anchor, the flow is taken to end at the export time.
         let export_uptime = export_uptime.or(end_uptime.map(|end| end as u32))?;
         // The signed difference is right across the wrap after 49.7 days.
-        Some(export.unix_ms.saturating_add_signed((uptime as u32).wrapping_sub(export_uptime).cast_signed().into()))
+        Some(
+            export
+                .unix_ms
+                .saturating_add_signed((uptime as u32).wrapping_sub(export_uptime).cast_signed().into()),
+        )
     };
     let end_ms = read_absolute_time(values, END_TARGETS, export).or_else(|| convert_uptime(end_uptime?));
     let start_ms = read_absolute_time(values, START_TARGETS, export).or_else(|| match end_uptime.zip(end_ms) {
         // The age is unsigned, because a flow can be older than half of the uptime's range.
         Some((end_uptime, end_ms)) => {
             let shifted_age_ms = end_uptime.wrapping_sub(start_uptime?).wrapping_add(MAX_INVERSION_MS) as u32;
-            Some(end_ms.saturating_add(MAX_INVERSION_MS).saturating_sub(shifted_age_ms.into()))
+            Some(
+                end_ms
+                    .saturating_add(MAX_INVERSION_MS)
+                    .saturating_sub(shifted_age_ms.into()),
+            )
         }
         None => convert_uptime(start_uptime?),
     });

@@ -42,7 +42,8 @@ pub(crate) fn get_fingerprint(key: HalfKey) -> u64 {
     key[0].max(FLAG_MASK + 1) & !FLAG_MASK
 }
 
-/// An entry begins with its key's fingerprint and its flags. One of over two words continues with the key's second word.
+/// An entry begins with its key's fingerprint and its flags. One of over two words continues with the key's second
+/// word.
 ///
 /// A key is in its home bucket, or after it with only full buckets in between.
 #[derive(Clone)]
@@ -55,7 +56,11 @@ pub(crate) struct HalfMap<const WORD_COUNT: usize> {
 
 impl<const WORD_COUNT: usize> Default for HalfMap<WORD_COUNT> {
     fn default() -> Self {
-        Self { hasher: DefaultHashBuilder::default(), buckets: vec![HashBucket::EMPTY], entry_count: 0 }
+        Self {
+            hasher: DefaultHashBuilder::default(),
+            buckets: vec![HashBucket::EMPTY],
+            entry_count: 0,
+        }
     }
 }
 
@@ -83,8 +88,12 @@ impl<const WORD_COUNT: usize> HalfMap<WORD_COUNT> {
 
     #[inline(always)]
     pub fn prefetch_bucket(&self, key: HalfKey) {
-        let words = self.buckets[self.find_home_index(get_fingerprint(key))].0.as_flattened();
-        (0..words.len()).step_by(CACHE_LINE_WORD_COUNT).for_each(|index| prefetch_element(words, index));
+        let words = self.buckets[self.find_home_index(get_fingerprint(key))]
+            .0
+            .as_flattened();
+        (0..words.len())
+            .step_by(CACHE_LINE_WORD_COUNT)
+            .for_each(|index| prefetch_element(words, index));
     }
 
     #[inline(always)]
@@ -95,7 +104,10 @@ impl<const WORD_COUNT: usize> HalfMap<WORD_COUNT> {
         let mut index = self.find_home_index(fingerprint);
         loop {
             let bucket = &mut self.buckets[index];
-            let slot_bits = bucket.0.iter().rfold(0u32, |bits, entry| bits << 1 | u32::from(is_match(entry)));
+            let slot_bits = bucket
+                .0
+                .iter()
+                .rfold(0u32, |bits, entry| bits << 1 | u32::from(is_match(entry)));
             if slot_bits != 0 {
                 let (slot, last_slot) = (slot_bits.trailing_zeros() as usize, bucket.count_entries() - 1);
                 let entry = bucket.0[slot];
@@ -149,13 +161,17 @@ impl<const WORD_COUNT: usize> HalfMap<WORD_COUNT> {
 
     #[inline(always)]
     fn store_entries(&mut self, bucket: &HashBucket<WORD_COUNT>) {
-        bucket.0[..bucket.count_entries()].iter().for_each(|&entry| self.store_entry(entry));
+        bucket.0[..bucket.count_entries()]
+            .iter()
+            .for_each(|&entry| self.store_entry(entry));
     }
 
     #[cold]
     fn double_capacity(&mut self) {
         let buckets = vec![HashBucket::EMPTY; 2 * self.buckets.len()];
-        std::mem::replace(&mut self.buckets, buckets).iter().for_each(|bucket| self.store_entries(bucket));
+        std::mem::replace(&mut self.buckets, buckets)
+            .iter()
+            .for_each(|bucket| self.store_entries(bucket));
     }
 
     pub fn retain(&mut self, mut is_kept: impl FnMut(&mut [u64; WORD_COUNT]) -> bool) {
@@ -165,7 +181,11 @@ impl<const WORD_COUNT: usize> HalfMap<WORD_COUNT> {
             index = self.get_next_index(index);
             let bucket = std::mem::replace(&mut self.buckets[index], HashBucket::EMPTY);
             for mut entry in bucket.0.into_iter().take(bucket.count_entries()) {
-                if is_kept(&mut entry) { self.store_entry(entry) } else { self.entry_count -= 1 }
+                if is_kept(&mut entry) {
+                    self.store_entry(entry)
+                } else {
+                    self.entry_count -= 1
+                }
             }
         }
     }
@@ -198,7 +218,9 @@ mod tests {
                 }
             }
             assert_eq!(map.len(), expected.len());
-            let entries = map.iter_buckets().flat_map(|(slots, entry_count)| &slots[..entry_count]);
+            let entries = map
+                .iter_buckets()
+                .flat_map(|(slots, entry_count)| &slots[..entry_count]);
             assert_eq!(BTreeMap::from_iter(entries.map(|&entry| (entry[1], entry))), expected);
         }
     }

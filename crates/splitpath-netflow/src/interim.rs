@@ -23,7 +23,10 @@ pub(crate) type DirectedKey = [u8; 37];
 
 #[inline(always)]
 pub(crate) fn encode_directed_key(record: &Record, key: &mut DirectedKey) {
-    for (endpoint, bytes) in [&record.source, &record.destination].into_iter().zip(key.chunks_exact_mut(18)) {
+    for (endpoint, bytes) in [&record.source, &record.destination]
+        .into_iter()
+        .zip(key.chunks_exact_mut(18))
+    {
         bytes[..16].copy_from_slice(&endpoint.address.0);
         bytes[16..].copy_from_slice(&endpoint.port.to_be_bytes());
     }
@@ -103,7 +106,9 @@ impl Generations<2> {
         Some(OpenHalf {
             stated_start: (flags & HAS_START != 0).then(|| extend_time(times, stated_start.unwrap_or(0))),
             end_ms: extend_time(times >> 32, end_ms),
-            state: DeltaState { is_cut: flags & IS_CUT != 0 },
+            state: DeltaState {
+                is_cut: flags & IS_CUT != 0,
+            },
         })
     }
 
@@ -111,7 +116,10 @@ impl Generations<2> {
     #[inline(always)]
     pub fn insert_half(&mut self, key: HalfKey, half: OpenHalf<DeltaState>) {
         let times = half.end_ms << 32 | u64::from(half.stated_start.unwrap_or(0) as u32);
-        self.halves.insert_unique([half.pack_first_word(key) | (u64::from(half.state.is_cut) * IS_CUT), times]);
+        self.halves.insert_unique([
+            half.pack_first_word(key) | (u64::from(half.state.is_cut) * IS_CUT),
+            times,
+        ]);
     }
 }
 
@@ -119,13 +127,25 @@ impl Generations<2> {
 impl Generations<6> {
     pub fn remove_half(&mut self, key: HalfKey) -> Option<OpenHalf<TotalState>> {
         let [flags, _, start, end, counted @ ..] = self.remove_entry(key)?;
-        let state = TotalState { counted, is_final: end & 1 != 0, lacks_history: end & 2 != 0 };
-        Some(OpenHalf { stated_start: (flags & HAS_START != 0).then_some(start), end_ms: end >> END_SHIFT, state })
+        let state = TotalState {
+            counted,
+            is_final: end & 1 != 0,
+            lacks_history: end & 2 != 0,
+        };
+        Some(OpenHalf {
+            stated_start: (flags & HAS_START != 0).then_some(start),
+            end_ms: end >> END_SHIFT,
+            state,
+        })
     }
 
     /// `key` must not be in the map.
     pub fn insert_half(&mut self, key: HalfKey, half: OpenHalf<TotalState>) {
-        let TotalState { counted: [byte_count, packet_count], is_final, lacks_history } = half.state;
+        let TotalState {
+            counted: [byte_count, packet_count],
+            is_final,
+            lacks_history,
+        } = half.state;
         let end = half.end_ms << END_SHIFT | u64::from(lacks_history) << 1 | u64::from(is_final);
         self.halves.insert_unique([
             half.pack_first_word(key),
@@ -175,7 +195,12 @@ impl<const WORD_COUNT: usize> Generations<WORD_COUNT> {
         // Copying every slot avoids a branch on their number.
         for (slots, entry_count) in self.halves.iter_buckets() {
             let length = output.len() + size_of_val(&slots[..entry_count]);
-            output.extend_from_slice(slots.map(|entry| entry.map(u64::to_le_bytes)).as_flattened().as_flattened());
+            output.extend_from_slice(
+                slots
+                    .map(|entry| entry.map(u64::to_le_bytes))
+                    .as_flattened()
+                    .as_flattened(),
+            );
             output.truncate(length);
         }
     }
@@ -184,7 +209,9 @@ impl<const WORD_COUNT: usize> Generations<WORD_COUNT> {
     fn insert_entries(&mut self, input: &mut &[u8]) -> Result<()> {
         for _ in 0..input.try_get_u32_le()? {
             let mut entry = [0; WORD_COUNT];
-            entry.iter_mut().try_for_each(|word| input.try_get_u64_le().map(|value| *word = value))?;
+            entry
+                .iter_mut()
+                .try_for_each(|word| input.try_get_u64_le().map(|value| *word = value))?;
             ensure!(entry[0] > FLAG_MASK, "an entry of the interim table has no key");
             self.halves.insert_unique(entry);
             self.old_count += (entry[0] & IS_OLD) as usize;
@@ -193,8 +220,13 @@ impl<const WORD_COUNT: usize> Generations<WORD_COUNT> {
     }
 
     fn digest_entries(&self) -> u64 {
-        let entries = self.halves.iter_buckets().flat_map(|(slots, entry_count)| &slots[..entry_count]);
-        entries.map(|entry| xxh3_64(entry.map(u64::to_le_bytes).as_flattened())).fold(0, u64::wrapping_add)
+        let entries = self
+            .halves
+            .iter_buckets()
+            .flat_map(|(slots, entry_count)| &slots[..entry_count]);
+        entries
+            .map(|entry| xxh3_64(entry.map(u64::to_le_bytes).as_flattened()))
+            .fold(0, u64::wrapping_add)
     }
 
     fn count_entry_bytes(&self) -> usize {
@@ -234,7 +266,11 @@ impl InterimTable {
 
     /// Returns a digest that does not depend on the order of the entries.
     pub fn digest_entries(&self) -> [u64; 3] {
-        [self.deltas.digest_entries(), self.totals.digest_entries(), self.converted_totals.digest_entries()]
+        [
+            self.deltas.digest_entries(),
+            self.totals.digest_entries(),
+            self.converted_totals.digest_entries(),
+        ]
     }
 
     #[inline]
@@ -253,6 +289,9 @@ impl InterimTable {
 
     /// Declares that earlier totals of flows that began before `time_ms` may have been counted but are not known.
     pub fn mark_incomplete(&mut self, time_ms: u64) {
-        *self = Self { evicted_until_ms: self.evicted_until_ms.max(time_ms), ..Self::default() };
+        *self = Self {
+            evicted_until_ms: self.evicted_until_ms.max(time_ms),
+            ..Self::default()
+        };
     }
 }

@@ -27,9 +27,21 @@ pub struct CollectorSettingsV1 {
 
 impl From<CollectorSettingsV1> for CollectorSettings {
     fn from(stored: CollectorSettingsV1) -> Self {
-        let CollectorSettingsV1 { field_mappings, sampling_interval, has_running_totals, template_timeout_ms } = stored;
-        let options = ExporterOptions { field_mappings, sampling_interval, has_running_totals };
-        Self { options, template_timeout_ms }
+        let CollectorSettingsV1 {
+            field_mappings,
+            sampling_interval,
+            has_running_totals,
+            template_timeout_ms,
+        } = stored;
+        let options = ExporterOptions {
+            field_mappings,
+            sampling_interval,
+            has_running_totals,
+        };
+        Self {
+            options,
+            template_timeout_ms,
+        }
     }
 }
 
@@ -78,16 +90,44 @@ pub(crate) fn decode_state(encoded: &[u8]) -> anyhow::Result<(CollectorSettings,
     for ((exporter, version, domain), session) in stored.sessions {
         insert_session(&mut sessions, exporter, version, domain, session);
     }
-    let mut table = InterimTable { evicted_until_ms: stored.evicted_until_ms, ..InterimTable::default() };
+    let mut table = InterimTable {
+        evicted_until_ms: stored.evicted_until_ms,
+        ..InterimTable::default()
+    };
     for generation in stored.generations.into_iter().rev() {
         table.deltas.rotate_generations(stored.rotated_at_ms, |_| {});
         table.converted_totals.rotate_generations(stored.rotated_at_ms, |_| {});
-        for (key, OpenHalf { stated_start, end_ms, state: totals }) in generation {
+        for (
+            key,
+            OpenHalf {
+                stated_start,
+                end_ms,
+                state: totals,
+            },
+        ) in generation
+        {
             if let Some(counted) = totals {
-                let state = TotalState { counted, ..TotalState::default() };
-                table.converted_totals.insert_half(key, OpenHalf { stated_start, end_ms, state });
+                let state = TotalState {
+                    counted,
+                    ..TotalState::default()
+                };
+                table.converted_totals.insert_half(
+                    key,
+                    OpenHalf {
+                        stated_start,
+                        end_ms,
+                        state,
+                    },
+                );
             } else {
-                table.deltas.insert_half(key, OpenHalf { stated_start, end_ms, state: DeltaState::default() });
+                table.deltas.insert_half(
+                    key,
+                    OpenHalf {
+                        stated_start,
+                        end_ms,
+                        state: DeltaState::default(),
+                    },
+                );
             }
         }
     }
@@ -97,18 +137,34 @@ pub(crate) fn decode_state(encoded: &[u8]) -> anyhow::Result<(CollectorSettings,
 fn insert_session(table: &mut SessionTable, exporter: Exporter, version: u16, domain: u32, stored: SessionV1) {
     let (key, session) = table.insert_session(exporter, version, domain, 0);
     if let Some((sequence, counts)) = stored.previous_message {
-        let time = ExportTime { unix_ms: stored.last_received_ms, uptime_ms: None };
-        session.sequence.insert_message(MessageSummary { sequence, counts, time }, stored.last_received_ms);
+        let time = ExportTime {
+            unix_ms: stored.last_received_ms,
+            uptime_ms: None,
+        };
+        session
+            .sequence
+            .insert_message(MessageSummary { sequence, counts, time }, stored.last_received_ms);
     }
     session.recent_hashes = stored.recent_hashes.into();
     session.profile.last_received_ms = stored.last_received_ms;
     for (id, TemplateV1 { fields, is_options, .. }) in stored.templates {
-        session.templates.insert(id, TemplateDefinition { fields, is_options, is_converted: true }.into());
+        session.templates.insert(
+            id,
+            TemplateDefinition {
+                fields,
+                is_options,
+                is_converted: true,
+            }
+            .into(),
+        );
     }
     stored.pending_sets.into_iter().for_each(|set| session.queue_set(set));
     session.has_wait_timed_out = stored.has_sampling_timed_out;
     (session.metadata.boot_ms, session.metadata.is_sampling_announced) = (stored.boot_ms, stored.is_sampling_announced);
-    let samplers = stored.sampling_by_sampler.iter().map(|(&id, &sampling)| (SamplingScope::Sampler(id), sampling));
+    let samplers = stored
+        .sampling_by_sampler
+        .iter()
+        .map(|(&id, &sampling)| (SamplingScope::Sampler(id), sampling));
     let interfaces = (stored.sampling_by_interface.iter().filter(|(index, _)| **index > 0))
         .map(|(&index, &sampling)| (SamplingScope::Interface(index), sampling));
     let rates = &mut session.metadata.sampling.0;
@@ -119,7 +175,10 @@ fn insert_session(table: &mut SessionTable, exporter: Exporter, version: u16, do
     }
     let process = table.processes.entry(key.process_id).or_default();
     process.sampling.0.extend(samplers);
-    process
-        .application_names
-        .extend(stored.application_names.iter().map(|(&id, name)| (id, name.to_ascii_lowercase())));
+    process.application_names.extend(
+        stored
+            .application_names
+            .iter()
+            .map(|(&id, name)| (id, name.to_ascii_lowercase())),
+    );
 }

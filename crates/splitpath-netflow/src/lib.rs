@@ -1,7 +1,7 @@
 //! Decodes IPFIX, NetFlow v9 and NetFlow v5 messages into records.
 //!
-//! A [`Collector`] has no socket or clock, and its whole state is serializable. Its output is a function of the messages
-//! and times that it is given, so a tap can decode its spool again after a crash and get the same records.
+//! A [`Collector`] has no socket or clock, and its whole state is serializable. Its output is a function of the
+//! messages and times that it is given, so a tap can decode its spool again after a crash and get the same records.
 
 mod collector;
 mod continuation;

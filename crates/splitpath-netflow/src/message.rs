@@ -47,23 +47,48 @@ impl<'a> ExportMessage<'a> {
         let uptime_ms = match version {
             5 | 9 => Some(body.try_get_u32()?),
             IPFIX_VERSION if length_or_count == message.len() => None,
-            IPFIX_VERSION => bail!("the header states {length_or_count} bytes, and the message has {}", message.len()),
+            IPFIX_VERSION => bail!(
+                "the header states {length_or_count} bytes, and the message has {}",
+                message.len()
+            ),
             _ => bail!("expected version 5, 9 or 10, got {version}"),
         };
-        let mut time = ExportTime { unix_ms: u64::from(body.try_get_u32()?) * 1000, uptime_ms };
+        let mut time = ExportTime {
+            unix_ms: u64::from(body.try_get_u32()?) * 1000,
+            uptime_ms,
+        };
         if version != 5 {
             let (sequence, domain) = (body.try_get_u32()?, body.try_get_u32()?);
-            return Ok(Self { version, time, sequence, domain, sampling_interval: 0, body });
+            return Ok(Self {
+                version,
+                time,
+                sequence,
+                domain,
+                sampling_interval: 0,
+                body,
+            });
         }
         time.unix_ms += u64::from(body.try_get_u32()? / 1_000_000);
         let (sequence, domain) = (body.try_get_u32()?, body.try_get_u16()?.into());
         // The two high bits are the sampling mode, which some exporters leave at 0.
         let sampling_interval = body.try_get_u16()? & 0x3fff;
-        let body = (body.get(..length_or_count * V5_RECORD_BYTES).filter(|body| body.len() <= MAX_SET_BYTES))
-            .with_context(|| {
-                format!("the header states {length_or_count} records, and the message has {} bytes", message.len())
-            })?;
-        Ok(Self { version, time, sequence, domain, sampling_interval, body })
+        let body = (body
+            .get(..length_or_count * V5_RECORD_BYTES)
+            .filter(|body| body.len() <= MAX_SET_BYTES))
+        .with_context(|| {
+            format!(
+                "the header states {length_or_count} records, and the message has {} bytes",
+                message.len()
+            )
+        })?;
+        Ok(Self {
+            version,
+            time,
+            sequence,
+            domain,
+            sampling_interval,
+            body,
+        })
     }
 
     /// Returns whether the first set defines templates, as the first message of a new exporting process does.
@@ -101,13 +126,19 @@ pub struct IpfixFrame<'a> {
     pub export_ms: u64,
 }
 
-/// Returns the message at the front of `stream`, or `None` if it is incomplete. A stream cannot continue after an error.
+/// Returns the message at the front of `stream`, or `None` if it is incomplete. A stream cannot continue after an
+/// error.
 pub fn read_ipfix_frame(stream: &[u8]) -> Result<Option<IpfixFrame<'_>>> {
-    let Some(mut header) = stream.get(..IPFIX_HEADER_BYTES) else { return Ok(None) };
+    let Some(mut header) = stream.get(..IPFIX_HEADER_BYTES) else {
+        return Ok(None);
+    };
     let (version, length, export_seconds) = (header.get_u16(), usize::from(header.get_u16()), header.get_u32());
     ensure!(
         version == IPFIX_VERSION && length >= IPFIX_HEADER_BYTES,
         "expected an IPFIX header with version 10 and a length of at least 16, got version {version} and length {length}"
     );
-    Ok(stream.get(..length).map(|message| IpfixFrame { message, export_ms: u64::from(export_seconds) * 1000 }))
+    Ok(stream.get(..length).map(|message| IpfixFrame {
+        message,
+        export_ms: u64::from(export_seconds) * 1000,
+    }))
 }

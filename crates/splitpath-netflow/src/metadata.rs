@@ -73,8 +73,16 @@ impl Metadata {
         }
         let is_sampled = table.0.values().any(|sampling| !sampling.is_exact());
         Self {
-            loss_totals: if template_digests.is_empty() { BTreeMap::new() } else { self.loss_totals.clone() },
-            previous_sampling: is_sampled.then_some(PreviousSampling { table, template_digests, expiry_ms }),
+            loss_totals: if template_digests.is_empty() {
+                BTreeMap::new()
+            } else {
+                self.loss_totals.clone()
+            },
+            previous_sampling: is_sampled.then_some(PreviousSampling {
+                table,
+                template_digests,
+                expiry_ms,
+            }),
             ..Self::default()
         }
     }
@@ -109,15 +117,22 @@ impl Metadata {
 
         if Sampling::TARGETS.iter().any(|&target| values.has_target(target)) {
             let sampling = Sampling::from_values(values).unwrap_or(Sampling::NONE);
-            let create_template_scope =
-                |id| SamplingScope::Template { domain: scope_domain.unwrap_or(domain), template_id: id as u16 };
+            let create_template_scope = |id| SamplingScope::Template {
+                domain: scope_domain.unwrap_or(domain),
+                template_id: id as u16,
+            };
             let (interface, is_egress) = read_metering_interface(values);
-            let create_interface_scope =
-                if is_egress { SamplingScope::EgressInterface } else { SamplingScope::Interface };
+            let create_interface_scope = if is_egress {
+                SamplingScope::EgressInterface
+            } else {
+                SamplingScope::Interface
+            };
             let narrow_scope = (values.get_integer(Target::SamplerId).map(SamplingScope::Sampler))
                 .or(get_positive(Target::TemplateScope).map(create_template_scope))
                 .or(interface.filter(|&index| index > 0).map(create_interface_scope));
-            let scope = narrow_scope.or(scope_domain.map(SamplingScope::Domain)).unwrap_or(SamplingScope::All);
+            let scope = narrow_scope
+                .or(scope_domain.map(SamplingScope::Domain))
+                .unwrap_or(SamplingScope::All);
             self.sampling.insert_rate(scope, sampling);
             if is_process_wide || narrow_scope.is_some() && !is_confined || scope_domain.is_some_and(|id| id != domain)
             {
@@ -125,7 +140,10 @@ impl Metadata {
             }
         }
 
-        let (name, names) = (trim_text(values.get_bytes(Target::AppProtocol)), &mut process.application_names);
+        let (name, names) = (
+            trim_text(values.get_bytes(Target::AppProtocol)),
+            &mut process.application_names,
+        );
         let id = hash_application_id(values.get_bytes(Target::ApplicationId));
         if values.has_target(Target::ApplicationId)
             && (1..=MAX_APPLICATION_NAME_BYTES).contains(&name.len())
@@ -145,21 +163,40 @@ impl Metadata {
     ) -> Option<(SourceQuality, u64)> {
         let get_value = |target| values.get_integer(target).unwrap_or(0);
         let meter = xxhash_rust::xxh3::xxh3_64(values.get_bytes(Target::MeterScope));
-        let key = [template_id.into(), meter, get_value(Target::DomainScope), get_value(Target::IngressInterface)];
+        let key = [
+            template_id.into(),
+            meter,
+            get_value(Target::DomainScope),
+            get_value(Target::IngressInterface),
+        ];
         let previous = self.loss_totals.get(&key).copied();
-        let is_storable =
-            previous.map_or(self.loss_totals.len() < MAX_LOSS_SCOPE_COUNT, |previous| previous.export_ms <= export_ms);
+        let is_storable = previous.map_or(self.loss_totals.len() < MAX_LOSS_SCOPE_COUNT, |previous| {
+            previous.export_ms <= export_ms
+        });
         if !is_storable || !LOSS_TARGETS.iter().any(|&target| values.has_target(target)) {
             return None;
         }
         let totals = LOSS_TARGETS.map(get_value);
         self.loss_totals.insert(key, LossTotals { export_ms, totals });
-        let previous = previous.or(self.first_export_ms.map(|export_ms| LossTotals { export_ms, totals: [0; _] }))?;
+        let previous = previous.or(self.first_export_ms.map(|export_ms| LossTotals {
+            export_ms,
+            totals: [0; _],
+        }))?;
         // A smaller total has restarted from 0.
-        let [dropped_packets, ignored_packets, unsent_packets, ignored_bytes, unsent_bytes, unsent_records] =
-            std::array::from_fn(|index| {
-                u128::from(totals[index].checked_sub(previous.totals[index]).unwrap_or(totals[index]))
-            });
+        let [
+            dropped_packets,
+            ignored_packets,
+            unsent_packets,
+            ignored_bytes,
+            unsent_bytes,
+            unsent_records,
+        ] = std::array::from_fn(|index| {
+            u128::from(
+                totals[index]
+                    .checked_sub(previous.totals[index])
+                    .unwrap_or(totals[index]),
+            )
+        });
         let quality = SourceQuality {
             lost_packets: dropped_packets + ignored_packets + unsent_packets,
             lost_bytes: ignored_bytes + unsent_bytes,
@@ -170,7 +207,8 @@ impl Metadata {
     }
 
     pub fn get_boot_ms(&self, process: &ProcessMetadata) -> Option<u64> {
-        self.boot_ms.or(process.boot_ms.filter(|_| !self.is_boot_time_announced))
+        self.boot_ms
+            .or(process.boot_ms.filter(|_| !self.is_boot_time_announced))
     }
 
     pub fn get_active_timeout_ms(&self, process: &ProcessMetadata) -> Option<u64> {
@@ -185,7 +223,10 @@ impl Metadata {
     /// Returns whether the sampling of a record can depend on its interface.
     pub fn has_interface_rates(&self, process: &ProcessMetadata) -> bool {
         let previous_table = self.previous_sampling.as_ref().map(|previous| &previous.table);
-        [&self.sampling, &process.sampling].into_iter().chain(previous_table).any(SamplingTable::has_interface_rates)
+        [&self.sampling, &process.sampling]
+            .into_iter()
+            .chain(previous_table)
+            .any(SamplingTable::has_interface_rates)
     }
 
     /// Returns `None` if the flow record may be sampled at a rate that has not come.
@@ -213,8 +254,11 @@ impl Metadata {
 
     /// Returns the most probable rate of a record for which `find_sampling` has none.
     pub fn estimate_sampling(&self, query: SamplingQuery) -> Sampling {
-        (self.previous_sampling.as_ref().and_then(|previous| previous.table.infer_rate(query)))
-            .or_else(|| self.sampling.find_rate(SamplingQuery { sampler: None, ..query }))
-            .unwrap_or(Sampling::NONE)
+        (self
+            .previous_sampling
+            .as_ref()
+            .and_then(|previous| previous.table.infer_rate(query)))
+        .or_else(|| self.sampling.find_rate(SamplingQuery { sampler: None, ..query }))
+        .unwrap_or(Sampling::NONE)
     }
 }

@@ -25,8 +25,13 @@ impl ExporterOptions {
     /// Returns the command-line arguments that give these options.
     pub fn to_arguments(&self) -> Vec<String> {
         let fields = self.field_mappings.iter().map(|mapping| format!("--field={mapping}"));
-        let sampling = self.sampling_interval.map(|interval| format!("--sampling-interval={interval}"));
-        fields.chain(sampling).chain(self.has_running_totals.then(|| "--running-totals".to_owned())).collect()
+        let sampling = self
+            .sampling_interval
+            .map(|interval| format!("--sampling-interval={interval}"));
+        fields
+            .chain(sampling)
+            .chain(self.has_running_totals.then(|| "--running-totals".to_owned()))
+            .collect()
     }
 
     /// Returns a mapping that cannot take effect on input that has only the standard elements `ids`.
@@ -36,7 +41,10 @@ impl ExporterOptions {
     }
 
     pub(crate) fn find_mapped_target(&self, element: Element) -> Option<Target> {
-        self.field_mappings.iter().rfind(|mapping| mapping.element == element).map(|mapping| mapping.target)
+        self.field_mappings
+            .iter()
+            .rfind(|mapping| mapping.element == element)
+            .map(|mapping| mapping.target)
     }
 
     pub(crate) fn get_sampling_interval(&self) -> Option<u32> {
@@ -53,7 +61,10 @@ pub struct CollectorSettings {
 
 impl Default for CollectorSettings {
     fn default() -> Self {
-        Self { options: ExporterOptions::default(), template_timeout_ms: 30 * 60_000 }
+        Self {
+            options: ExporterOptions::default(),
+            template_timeout_ms: 30 * 60_000,
+        }
     }
 }
 
@@ -78,21 +89,34 @@ impl FromStr for FieldMapping {
     type Err = anyhow::Error;
 
     fn from_str(text: &str) -> Result<Self> {
-        let (column, element) = text.split_once('=').context("expected COLUMN=ID or COLUMN=ENTERPRISE.ID")?;
+        let (column, element) = text
+            .split_once('=')
+            .context("expected COLUMN=ID or COLUMN=ENTERPRISE.ID")?;
         let target = Target::from_str(column, true).map_err(|_| {
             let names: Vec<_> = Target::value_variants().iter().filter_map(get_column_name).collect();
             anyhow!("unknown column {column:?}; expected one of {}", names.join(", "))
         })?;
         let (enterprise, id) = element.split_once('.').unwrap_or(("0", element));
-        let enterprise = enterprise.parse().with_context(|| format!("invalid enterprise number {enterprise:?}"))?;
-        let id = id.parse().with_context(|| format!("expected an element id from 0 to 65535, got {id:?}"))?;
-        Ok(Self { target, element: Element { enterprise, id } })
+        let enterprise = enterprise
+            .parse()
+            .with_context(|| format!("invalid enterprise number {enterprise:?}"))?;
+        let id = id
+            .parse()
+            .with_context(|| format!("expected an element id from 0 to 65535, got {id:?}"))?;
+        Ok(Self {
+            target,
+            element: Element { enterprise, id },
+        })
     }
 }
 
 impl fmt::Display for FieldMapping {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         let Element { enterprise, id } = self.element;
-        write!(formatter, "{}={enterprise}.{id}", get_column_name(&self.target).unwrap_or_default())
+        write!(
+            formatter,
+            "{}={enterprise}.{id}",
+            get_column_name(&self.target).unwrap_or_default()
+        )
     }
 }

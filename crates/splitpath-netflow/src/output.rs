@@ -90,16 +90,26 @@ pub struct Defect<'a> {
 
 impl<'a> Defect<'a> {
     pub fn from_undecodable(cause: &'a str, content: &'a [u8]) -> Self {
-        Self { kind: DefectKind::UndecodableSet, cause, content, time_ms: None }
+        Self {
+            kind: DefectKind::UndecodableSet,
+            cause,
+            content,
+            time_ms: None,
+        }
     }
 
     pub fn to_quality(&self) -> SourceQuality {
         let none = SourceQuality::default();
         match self.kind {
-            DefectKind::RejectedRecord { byte_count } => {
-                SourceQuality { rejected_records: 1, rejected_bytes: byte_count.unwrap_or(0), ..none }
-            }
-            DefectKind::UndecodableSet => SourceQuality { undecodable_sets: 1, ..none },
+            DefectKind::RejectedRecord { byte_count } => SourceQuality {
+                rejected_records: 1,
+                rejected_bytes: byte_count.unwrap_or(0),
+                ..none
+            },
+            DefectKind::UndecodableSet => SourceQuality {
+                undecodable_sets: 1,
+                ..none
+            },
             DefectKind::Loss(quality) => *quality,
             DefectKind::Warning => none,
         }

@@ -126,10 +126,16 @@ impl ExporterProfile {
 
     /// Returns the event times that records exported within `export_ms` can have, or `None` if that is no valid time.
     pub fn estimate_event_times(&self, export_ms: Range<u64>) -> Option<Range<u64>> {
-        let [min_age_ms, max_age_ms] =
-            self.periods[0].merge_with(self.periods[1]).age_bounds_ms.unwrap_or([0, DEFAULT_AGE_MS]);
+        let [min_age_ms, max_age_ms] = self.periods[0]
+            .merge_with(self.periods[1])
+            .age_bounds_ms
+            .unwrap_or([0, DEFAULT_AGE_MS]);
         // A record can end at its export, unless the exporter replays old records or its header's clock differs.
-        let min_age_ms = if (0..INTERVAL_MS as i64).contains(&min_age_ms) { 0 } else { min_age_ms };
+        let min_age_ms = if (0..INTERVAL_MS as i64).contains(&min_age_ms) {
+            0
+        } else {
+            min_age_ms
+        };
         let start_ms = export_ms.start.min(export_ms.end).saturating_sub_signed(max_age_ms);
         let end_ms = export_ms.start.max(export_ms.end).saturating_sub_signed(min_age_ms);
         (MIN_TIME_MS <= start_ms && end_ms < MAX_TIME_MS).then_some(start_ms..end_ms + 1)
@@ -143,7 +149,10 @@ impl ExporterProfile {
     }
 
     pub fn iter_active_warnings(&self, now_ms: u64) -> impl Iterator<Item = Warning> {
-        let recent = self.warning_times_ms.iter().filter(move |(_, time_ms)| time_ms.abs_diff(now_ms) < PERIOD_MS);
+        let recent = self
+            .warning_times_ms
+            .iter()
+            .filter(move |(_, time_ms)| time_ms.abs_diff(now_ms) < PERIOD_MS);
         recent.map(|(warning, _)| *warning)
     }
 }

@@ -44,8 +44,15 @@ impl<'a> SetLayout<'a> {
         }
         for (origin, output) in origins.iter().zip(outputs) {
             let values = self.get_values(origin.first_span_index as usize);
-            let selected = if location.is_repeated { values.select_location(target) } else { None };
-            read_field(selected.map_or(values.get_field(&location), |selected| values.get_field(selected)), output);
+            let selected = if location.is_repeated {
+                values.select_location(target)
+            } else {
+                None
+            };
+            read_field(
+                selected.map_or(values.get_field(&location), |selected| values.get_field(selected)),
+                output,
+            );
         }
     }
 }
@@ -83,10 +90,23 @@ impl<'a> RecordRun<'a> {
     pub fn new() -> Self {
         EMPTY_RUN.take().unwrap_or_else(|| {
             let (sampling, lookup) = (Sampling::NONE, HalfLookup::default());
-            let origin =
-                RecordOrigin { first_span_index: 0, is_reverse: false, sampling, lookup, directed_key: [0; _] };
-            let table = Box::new(RecordOriginTable { origins: [origin; _], lookup_indexes: [0; _], lookup_count: 0 });
-            RecordRun { records: Vec::new(), observations: Vec::new(), table }
+            let origin = RecordOrigin {
+                first_span_index: 0,
+                is_reverse: false,
+                sampling,
+                lookup,
+                directed_key: [0; _],
+            };
+            let table = Box::new(RecordOriginTable {
+                origins: [origin; _],
+                lookup_indexes: [0; _],
+                lookup_count: 0,
+            });
+            RecordRun {
+                records: Vec::new(),
+                observations: Vec::new(),
+                table,
+            }
         })
     }
 
@@ -95,7 +115,11 @@ impl<'a> RecordRun<'a> {
     pub fn recycle_buffers(self) {
         // Collecting in place changes the lifetime.
         let records = self.records.into_iter().map(|_| Record::default()).collect();
-        EMPTY_RUN.set(Some(RecordRun { records, observations: self.observations, table: self.table }));
+        EMPTY_RUN.set(Some(RecordRun {
+            records,
+            observations: self.observations,
+            table: self.table,
+        }));
     }
 
     #[inline]
@@ -133,13 +157,18 @@ impl<'a> RecordRun<'a> {
 
     #[inline(always)]
     pub fn split_columns(&mut self) -> (&[RecordOrigin], &mut [Record<'a>], &mut Vec<Observation>) {
-        (&self.table.origins[..self.records.len()], &mut self.records, &mut self.observations)
+        (
+            &self.table.origins[..self.records.len()],
+            &mut self.records,
+            &mut self.observations,
+        )
     }
 
     #[inline(never)]
     pub fn prefetch_buckets(&mut self, rules: &InterimRules, set: &SetLayout, table: &InterimTable) {
         let records = &self.records[..];
-        self.table.for_each_lookup(|index, origin| encode_directed_key(&records[index], &mut origin.directed_key));
+        self.table
+            .for_each_lookup(|index, origin| encode_directed_key(&records[index], &mut origin.directed_key));
         self.table.for_each_lookup(|_, origin| {
             rules.compute_keys(
                 &mut origin.lookup,
@@ -147,26 +176,28 @@ impl<'a> RecordRun<'a> {
                 &origin.directed_key,
             );
         });
-        self.table.for_each_lookup(|_, origin| origin.lookup.prefetch_bucket(table));
+        self.table
+            .for_each_lookup(|_, origin| origin.lookup.prefetch_bucket(table));
     }
 
     #[inline(never)]
     pub fn apply_lookups(&mut self, rules: &InterimRules, table: &mut InterimTable, profile: &mut ExporterProfile) {
         let mut removed_count = 0;
-        self.table.for_each_lookup(|index, RecordOrigin { lookup, sampling, .. }| {
-            let record = &mut self.records[index - removed_count];
-            rules.convert_to_delta(lookup, record, table, profile);
-            if lookup.counter_kind == CounterKind::Delta {
-                return;
-            }
-            scale_counters(record, *sampling);
-            // A teardown can follow the last packet by an hour, and would then count as another flow.
-            if lookup.counter_kind == CounterKind::Teardown && record.byte_count | record.packet_count == 0 {
-                self.records.remove(index - removed_count);
-                self.observations.remove(index - removed_count);
-                removed_count += 1;
-            }
-        });
+        self.table
+            .for_each_lookup(|index, RecordOrigin { lookup, sampling, .. }| {
+                let record = &mut self.records[index - removed_count];
+                rules.convert_to_delta(lookup, record, table, profile);
+                if lookup.counter_kind == CounterKind::Delta {
+                    return;
+                }
+                scale_counters(record, *sampling);
+                // A teardown can follow the last packet by an hour, and would then count as another flow.
+                if lookup.counter_kind == CounterKind::Teardown && record.byte_count | record.packet_count == 0 {
+                    self.records.remove(index - removed_count);
+                    self.observations.remove(index - removed_count);
+                    removed_count += 1;
+                }
+            });
     }
 }
 

@@ -51,12 +51,15 @@ impl CollectedRow {
 
     /// Returns the index in `templates` of the row's layout.
     fn compile_template(&mut self, options: &ExporterOptions) -> usize {
-        self.templates.iter().position(|(elements, _)| *elements == self.elements).unwrap_or_else(|| {
-            self.templates.truncate(MAX_CACHED_TEMPLATE_COUNT - 1);
-            let definition = TemplateDefinition::from_elements(&self.elements, None, options);
-            self.templates.insert(0, (self.elements.clone(), definition.into()));
-            0
-        })
+        self.templates
+            .iter()
+            .position(|(elements, _)| *elements == self.elements)
+            .unwrap_or_else(|| {
+                self.templates.truncate(MAX_CACHED_TEMPLATE_COUNT - 1);
+                let definition = TemplateDefinition::from_elements(&self.elements, None, options);
+                self.templates.insert(0, (self.elements.clone(), definition.into()));
+                0
+            })
     }
 
     pub(crate) fn emit_records(
@@ -72,16 +75,25 @@ impl CollectedRow {
         let index = self.compile_template(destination.options);
         let template = &self.templates[index].1;
         let context = SetContext {
-            time: ExportTime { unix_ms: self.end_ms, uptime_ms: None },
+            time: ExportTime {
+                unix_ms: self.end_ms,
+                uptime_ms: None,
+            },
             stated_exporter: None,
             boot_ms: None,
             active_timeout_ms: None,
             application_names: &ApplicationNames::new(),
             is_collected: true,
         };
-        let scale = Scale { sampling: stated_sampling.unwrap_or(Sampling::NONE), is_estimate: self.is_scaled };
+        let scale = Scale {
+            sampling: stated_sampling.unwrap_or(Sampling::NONE),
+            is_estimate: self.is_scaled,
+        };
         read_set(template, &self.content, |mut reader| {
-            let values = reader.read_record().filter(|_| !self.content.is_empty()).context("the row has no fields")?;
+            let values = reader
+                .read_record()
+                .filter(|_| !self.content.is_empty())
+                .context("the row has no fields")?;
             let mut converter = FlowConverter::new(destination, profile, context, reader.layout, reader.free_text);
             converter.convert_record(values, converter.find_counter_layout(values.targets), scale)?;
             converter.finish();

@@ -22,7 +22,10 @@ pub(crate) struct Sampling {
 }
 
 impl Sampling {
-    pub const NONE: Self = Self { sampled: 1, population: 1 };
+    pub const NONE: Self = Self {
+        sampled: 1,
+        population: 1,
+    };
     /// A template with one of these can state a sampling rate.
     pub const TARGETS: [Target; 5] = [
         Target::SamplingInterval,
@@ -37,12 +40,19 @@ impl Sampling {
     }
 
     fn from_ratio(sampled: u32, population: u32) -> Self {
-        Self { sampled, population: population.max(sampled) }
+        Self {
+            sampled,
+            population: population.max(sampled),
+        }
     }
 
     /// Returns `None` if `values` has no sampling fields, or only zeros in them.
     pub fn from_values(values: Values) -> Option<Self> {
-        let get_count = |target| values.get_integer(target).map(|count| u32::try_from(count).unwrap_or(u32::MAX));
+        let get_count = |target| {
+            values
+                .get_integer(target)
+                .map(|count| u32::try_from(count).unwrap_or(u32::MAX))
+        };
         let get_positive = |target| get_count(target).filter(|&count| count > 0);
         let read_cycle = |sampled_target, skipped_target| {
             let (sampled, skipped): (u32, u32) = (get_count(sampled_target)?, get_count(skipped_target)?);
@@ -52,21 +62,32 @@ impl Sampling {
         let by_time = read_cycle(Target::SampledTime, Target::SkippedTime);
         let by_probability = Self::from_probability(values.get_bytes(Target::SamplingProbability));
         let size = get_positive(Target::SamplingSize).or(get_positive(Target::SampledPackets));
-        let by_population =
-            size.zip(get_positive(Target::SamplingPopulation)).map(|(size, total)| Self::from_ratio(size, total));
+        let by_population = size
+            .zip(get_positive(Target::SamplingPopulation))
+            .map(|(size, total)| Self::from_ratio(size, total));
         // Each algorithm is defined by its own parameters alone (RFC 5476 section 6.5.2).
-        let by_algorithm = values.get_integer(Target::SamplingAlgorithm).and_then(|algorithm| match algorithm {
-            SYSTEMATIC_COUNT => by_count,
-            SYSTEMATIC_TIME => by_time,
-            UNIFORM_PROBABILITY => by_probability,
-            _ => by_population,
-        });
+        let by_algorithm = values
+            .get_integer(Target::SamplingAlgorithm)
+            .and_then(|algorithm| match algorithm {
+                SYSTEMATIC_COUNT => by_count,
+                SYSTEMATIC_TIME => by_time,
+                UNIFORM_PROBABILITY => by_probability,
+                _ => by_population,
+            });
         let by_interval = get_positive(Target::SamplingInterval).map(Self::from_interval);
         // Alone, element 305 or 309 is used like element 34.
-        [by_algorithm, by_interval, by_population, by_count, by_time, by_probability, size.map(Self::from_interval)]
-            .into_iter()
-            .flatten()
-            .next()
+        [
+            by_algorithm,
+            by_interval,
+            by_population,
+            by_count,
+            by_time,
+            by_probability,
+            size.map(Self::from_interval),
+        ]
+        .into_iter()
+        .flatten()
+        .next()
     }
 
     fn from_probability(field: &[u8]) -> Option<Self> {
@@ -90,7 +111,11 @@ impl Sampling {
     #[inline]
     pub fn scale_count(self, count: u64) -> u128 {
         let product = u128::from(count) * u128::from(self.population);
-        if self.sampled <= 1 { product } else { product / u128::from(self.sampled) }
+        if self.sampled <= 1 {
+            product
+        } else {
+            product / u128::from(self.sampled)
+        }
     }
 }
 
@@ -131,12 +156,21 @@ impl SamplingTable {
     }
 
     pub fn has_interface_rates(&self) -> bool {
-        self.0.range(SamplingScope::Interface(0)..=SamplingScope::EgressInterface(u64::MAX)).next().is_some()
+        self.0
+            .range(SamplingScope::Interface(0)..=SamplingScope::EgressInterface(u64::MAX))
+            .next()
+            .is_some()
     }
 
     /// Returns the rate with the narrowest scope that covers `query`.
     pub fn find_rate(&self, query: SamplingQuery) -> Option<Sampling> {
-        let SamplingQuery { domain, template_id, sampler, interface, is_egress } = query;
+        let SamplingQuery {
+            domain,
+            template_id,
+            sampler,
+            interface,
+            is_egress,
+        } = query;
         let get_rate = |scope| self.0.get(&scope).copied();
         let has_samplers = matches!(self.0.keys().next(), Some(SamplingScope::Sampler(_)));
         match sampler {
@@ -160,7 +194,10 @@ impl SamplingTable {
             }
             _ => false,
         };
-        self.0.iter().filter(move |(scope, _)| is_possible(scope)).map(|(_, sampling)| *sampling)
+        self.0
+            .iter()
+            .filter(move |(scope, _)| is_possible(scope))
+            .map(|(_, sampling)| *sampling)
     }
 
     /// Like `find_rate`, but also accepts a rate on which all the possible ones agree.
@@ -175,7 +212,10 @@ impl SamplingTable {
 /// Returns the interface at which `values` says that packets are metered, and whether they are metered on egress.
 #[inline(always)]
 pub(crate) fn read_metering_interface(values: Values) -> (Option<u64>, bool) {
-    let (ingress, egress) = (values.get_integer(Target::IngressInterface), values.get_integer(Target::EgressInterface));
+    let (ingress, egress) = (
+        values.get_integer(Target::IngressInterface),
+        values.get_integer(Target::EgressInterface),
+    );
     // An interface scope has the ingress interface's element in both directions.
     let is_egress = values.get_integer(Target::MeteringPoint) == Some(1) || ingress.is_none();
     (if is_egress { egress.or(ingress) } else { ingress }, is_egress)

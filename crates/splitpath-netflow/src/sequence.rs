@@ -85,7 +85,10 @@ pub(crate) struct SequenceTracker {
 
 impl SequenceTracker {
     pub fn new(version: u16) -> Self {
-        Self { version, ..Self::default() }
+        Self {
+            version,
+            ..Self::default()
+        }
     }
 
     /// Returns the last message before which no gap is open.
@@ -102,7 +105,10 @@ impl SequenceTracker {
             compare_with(last) < i32::from(has_own_number)
         };
         self.settled.is_some_and(is_up_to)
-            || self.spans.iter().any(|span| compare_with(span.first) >= 0 && is_up_to(span.last))
+            || self
+                .spans
+                .iter()
+                .any(|span| compare_with(span.first) >= 0 && is_up_to(span.last))
     }
 
     pub fn get_newest(&self) -> Option<MessageSummary> {
@@ -111,7 +117,9 @@ impl SequenceTracker {
 
     /// Returns how many numbers are missing before `message`, or `None` if it cannot be a later one of this sequence.
     pub fn measure_distance(&self, message: &ExportMessage) -> Option<u32> {
-        let newest = self.get_newest().filter(|newest| newest.time.may_share_boot(message.time))?;
+        let newest = self
+            .get_newest()
+            .filter(|newest| newest.time.may_share_boot(message.time))?;
         let step = message.sequence.wrapping_sub(newest.sequence);
         let distance = match self.version {
             9 => step.checked_sub(1)?,
@@ -123,7 +131,8 @@ impl SequenceTracker {
 
     /// Returns whether `sequence` is after all earlier numbers, so that its message cannot be a duplicate.
     pub fn is_ahead(&self, sequence: u32) -> bool {
-        self.get_newest().is_some_and(|newest| sequence.wrapping_sub(newest.sequence).cast_signed() > 0)
+        self.get_newest()
+            .is_some_and(|newest| sequence.wrapping_sub(newest.sequence).cast_signed() > 0)
     }
 
     pub fn find_discontinuity(&self, message: &ExportMessage, max_silence_ms: u64) -> Option<Discontinuity> {
@@ -178,23 +187,35 @@ impl SequenceTracker {
             self.settled = Some(message);
             return;
         };
-        let get_order =
-            |message: MessageSummary| (message.sequence.wrapping_sub(settled.sequence), message.counts.flow_count > 0);
+        let get_order = |message: MessageSummary| {
+            (
+                message.sequence.wrapping_sub(settled.sequence),
+                message.counts.flow_count > 0,
+            )
+        };
         if get_order(message).0 >= MAX_GAP_LENGTH || get_order(message) < get_order(settled) {
-            self.out_of_sequence_count =
-                self.out_of_sequence_count.saturating_add(u8::from(message.sequence != settled.sequence));
+            self.out_of_sequence_count = self
+                .out_of_sequence_count
+                .saturating_add(u8::from(message.sequence != settled.sequence));
             if self.out_of_sequence_count > MAX_OUT_OF_SEQUENCE_COUNT && self.spans.is_empty() {
                 (self.settled, self.out_of_sequence_count) = (Some(message), 0);
             }
             return;
         }
         self.out_of_sequence_count = 0;
-        let index = self.spans.partition_point(|span| get_order(span.first) <= get_order(message));
+        let index = self
+            .spans
+            .partition_point(|span| get_order(span.first) <= get_order(message));
         let previous = index.checked_sub(1).map_or(settled, |index| self.spans[index].last);
         if get_order(message) < get_order(previous) {
             return;
         }
-        let mut span = MessageSpan { first: message, last: message, received_ms, message_count: 1 };
+        let mut span = MessageSpan {
+            first: message,
+            last: message,
+            received_ms,
+            message_count: 1,
+        };
         if let Some(&next) = self.spans.get(index) {
             span.received_ms = next.received_ms;
             if self.is_consecutive(message, next.first) {
@@ -228,7 +249,10 @@ impl SequenceTracker {
         let MessageSpan { first: next, last, .. } = self.spans.remove(0);
         let previous = self.settled.replace(last)?;
         let step = u64::from(next.sequence.wrapping_sub(previous.sequence));
-        let mut quality = SourceQuality { sequence_gaps: 1, ..SourceQuality::default() };
+        let mut quality = SourceQuality {
+            sequence_gaps: 1,
+            ..SourceQuality::default()
+        };
         match (self.version, previous.counts) {
             (9, _) => quality.lost_messages = step.saturating_sub(1),
             _ if self.standard_score < 0 => quality.lost_records = step.saturating_sub(next.counts.flow_count.into()),
@@ -237,6 +261,10 @@ impl SequenceTracker {
             }
         }
         let cause = format!("sequence number {} follows {}", next.sequence, previous.sequence);
-        Some(SequenceGap { quality, cause, export_ms: previous.time.unix_ms..next.time.unix_ms })
+        Some(SequenceGap {
+            quality,
+            cause,
+            export_ms: previous.time.unix_ms..next.time.unix_ms,
+        })
     }
 }

@@ -87,10 +87,17 @@ impl Session {
             let definition = TemplateDefinition::create_v5(context.destination.options);
             self.define_template(FIRST_DATA_SET_ID, definition);
             self.metadata.is_sampling_announced = true;
-            self.metadata
-                .sampling
-                .insert_rate(SamplingScope::All, Sampling::from_interval(message.sampling_interval.into()));
-            self.decode_data_set(FIRST_DATA_SET_ID, std::mem::take(&mut message.body), time, context, &mut counts);
+            self.metadata.sampling.insert_rate(
+                SamplingScope::All,
+                Sampling::from_interval(message.sampling_interval.into()),
+            );
+            self.decode_data_set(
+                FIRST_DATA_SET_ID,
+                std::mem::take(&mut message.body),
+                time,
+                context,
+                &mut counts,
+            );
         }
         loop {
             let (result, content) = match message.take_set() {
@@ -103,7 +110,11 @@ impl Session {
                 self.report_undecodable(&format!("{error:#}"), content, time, context.destination.output);
             }
         }
-        let summary = MessageSummary { sequence: message.sequence, counts, time };
+        let summary = MessageSummary {
+            sequence: message.sequence,
+            counts,
+            time,
+        };
         self.sequence.insert_message(summary, self.profile.last_received_ms);
         // Bounds the number of open gaps.
         self.report_gaps(0, 0, &mut context.destination);
@@ -126,7 +137,12 @@ impl Session {
                 let rest = self.decode_data_set(id, content, message.time, context, counts);
                 if !rest.is_empty() {
                     let (content, received_ms) = (Bytes::copy_from_slice(rest), self.profile.last_received_ms);
-                    self.queue_set(PendingSet { template_id: id, content, time: message.time, received_ms });
+                    self.queue_set(PendingSet {
+                        template_id: id,
+                        content,
+                        time: message.time,
+                        received_ms,
+                    });
                 }
                 Ok(())
             }
@@ -161,7 +177,10 @@ impl Session {
 
     fn define_template(&mut self, id: u16, definition: TemplateDefinition) {
         if self.unconfirmed_ids.remove(&id)
-            || self.templates.get(&id).is_none_or(|known| known.definition != definition)
+            || self
+                .templates
+                .get(&id)
+                .is_none_or(|known| known.definition != definition)
         {
             self.templates.insert(id, definition.into());
             self.retried_option_count = None;
@@ -192,11 +211,22 @@ impl Session {
                     if let Some((quality, since_ms)) =
                         self.metadata.update_loss_totals(values, template_id, time.unix_ms)
                     {
-                        let SourceQuality { lost_records, lost_packets, lost_bytes, .. } = quality;
+                        let SourceQuality {
+                            lost_records,
+                            lost_packets,
+                            lost_bytes,
+                            ..
+                        } = quality;
                         let cause = format!(
                             "the exporter reports {lost_records} records, {lost_packets} packets and {lost_bytes} bytes as lost"
                         );
-                        report_loss(&self.profile, quality, &cause, since_ms..time.unix_ms, destination.output);
+                        report_loss(
+                            &self.profile,
+                            quality,
+                            &cause,
+                            since_ms..time.unix_ms,
+                            destination.output,
+                        );
                     }
                 }
             } else {
@@ -218,7 +248,12 @@ impl Session {
         });
         if waiting_offset.is_none() && remaining_length >= template.min_record_length {
             let cause = format!("a record of template {template_id} is longer than its set");
-            self.report_undecodable(&cause, &content[content.len() - remaining_length..], time, destination.output);
+            self.report_undecodable(
+                &cause,
+                &content[content.len() - remaining_length..],
+                time,
+                destination.output,
+            );
             counts.is_incomplete = true;
         }
         &content[waiting_offset.unwrap_or(content.len())..]
@@ -226,13 +261,19 @@ impl Session {
 
     fn report_undecodable(&self, cause: &str, content: &[u8], time: ExportTime, output: &mut dyn Output) {
         let time_ms = self.profile.estimate_event_times(time.unix_ms..time.unix_ms);
-        output.report_defect(&Defect { time_ms, ..Defect::from_undecodable(cause, content) });
+        output.report_defect(&Defect {
+            time_ms,
+            ..Defect::from_undecodable(cause, content)
+        });
     }
 
     /// Reports that an unknown number of records after the newest message will never arrive.
     pub fn report_interruption(&self, cause: &str, output: &mut dyn Output) {
         if let Some(MessageSummary { time, .. }) = self.sequence.get_newest() {
-            let quality = SourceQuality { sequence_gaps: 1, ..SourceQuality::default() };
+            let quality = SourceQuality {
+                sequence_gaps: 1,
+                ..SourceQuality::default()
+            };
             report_loss(&self.profile, quality, cause, time.unix_ms..time.unix_ms, output);
         }
     }
@@ -255,8 +296,17 @@ impl Session {
 
     /// Returns what remains of `set`.
     fn retry_set(&mut self, set: PendingSet, context: &mut SessionContext) -> PendingSet {
-        let rest = self.decode_data_set(set.template_id, &set.content, set.time, context, &mut RecordCounts::default());
-        PendingSet { content: set.content.slice_ref(rest), ..set }
+        let rest = self.decode_data_set(
+            set.template_id,
+            &set.content,
+            set.time,
+            context,
+            &mut RecordCounts::default(),
+        );
+        PendingSet {
+            content: set.content.slice_ref(rest),
+            ..set
+        }
     }
 
     /// Retries the options sets first, because the flow sets may depend on them.
@@ -267,7 +317,11 @@ impl Session {
         for is_options in [true, false] {
             self.pending_bytes = 0;
             for mut set in std::mem::take(&mut self.pending_sets) {
-                if self.templates.get(&set.template_id).is_some_and(|template| template.is_options() == is_options) {
+                if self
+                    .templates
+                    .get(&set.template_id)
+                    .is_some_and(|template| template.is_options() == is_options)
+                {
                     set = self.retry_set(set, context);
                 }
                 self.queue_set(set);
@@ -285,13 +339,20 @@ impl Session {
 
     /// Returns the arrival time of the oldest data that waits or gap that is open.
     pub fn get_oldest_pending_ms(&self) -> Option<u64> {
-        self.pending_sets.front().map(|set| set.received_ms).into_iter().chain(self.sequence.get_oldest_gap_ms()).min()
+        self.pending_sets
+            .front()
+            .map(|set| set.received_ms)
+            .into_iter()
+            .chain(self.sequence.get_oldest_gap_ms())
+            .min()
     }
 
     /// Returns the event times that the records of the waiting sets can have.
     pub fn estimate_pending_times(&self) -> Option<Range<u64>> {
         let (oldest, newest) = (self.pending_sets.front()?, self.pending_sets.back()?);
-        let time_ms = self.profile.estimate_event_times(oldest.time.unix_ms..newest.time.unix_ms);
+        let time_ms = self
+            .profile
+            .estimate_event_times(oldest.time.unix_ms..newest.time.unix_ms);
         Some(time_ms.unwrap_or(oldest.received_ms..newest.received_ms + 1))
     }
 
@@ -307,14 +368,19 @@ impl Session {
     pub fn expire_sets(&mut self, now_ms: u64, template_timeout_ms: u64, context: &mut SessionContext) {
         self.retry_pending_sets(context);
         while let Some(set) = self.pending_sets.front()
-            && set.received_ms.saturating_add(self.get_timeout_ms(set, template_timeout_ms)) <= now_ms
+            && set
+                .received_ms
+                .saturating_add(self.get_timeout_ms(set, template_timeout_ms))
+                <= now_ms
         {
             self.expire_oldest_set(context);
         }
     }
 
     pub fn expire_oldest_set(&mut self, context: &mut SessionContext) {
-        let Some(set) = self.pending_sets.pop_front() else { return };
+        let Some(set) = self.pending_sets.pop_front() else {
+            return;
+        };
         self.pending_bytes -= set.get_memory_bytes();
         if self.templates.contains_key(&set.template_id) {
             if !std::mem::replace(&mut self.has_wait_timed_out, true) {
@@ -337,5 +403,10 @@ fn report_loss(
     output: &mut dyn Output,
 ) {
     let time_ms = profile.estimate_event_times(export_ms);
-    output.report_defect(&Defect { kind: DefectKind::Loss(&quality), cause, content: &[], time_ms });
+    output.report_defect(&Defect {
+        kind: DefectKind::Loss(&quality),
+        cause,
+        content: &[],
+        time_ms,
+    });
 }

@@ -57,13 +57,19 @@ impl SessionTable {
             domain: message.domain,
             process_id: 0,
         };
-        self.entries.range(first..=SessionKey { process_id: u64::MAX, ..first })
+        self.entries.range(
+            first..=SessionKey {
+                process_id: u64::MAX,
+                ..first
+            },
+        )
     }
 
     /// Returns the session of `exporter`, or else the one whose sequence `message` continues.
     pub fn find_session(&self, exporter: Exporter, message: &ExportMessage) -> Option<SessionKey> {
-        if let Some((key, _)) =
-            self.iter_candidates(exporter, message).find(|(_, entry)| entry.transport == Some(exporter))
+        if let Some((key, _)) = self
+            .iter_candidates(exporter, message)
+            .find(|(_, entry)| entry.transport == Some(exporter))
         {
             return Some(*key);
         }
@@ -82,7 +88,10 @@ impl SessionTable {
             };
             is_continued.then_some((distance, *key))
         };
-        self.iter_candidates(exporter, message).filter_map(measure_distance).min().map(|(_, key)| key)
+        self.iter_candidates(exporter, message)
+            .filter_map(measure_distance)
+            .min()
+            .map(|(_, key)| key)
     }
 
     /// Adds an empty session. It joins the newest process of `exporter`, unless that is `ended_process_id` or older.
@@ -93,8 +102,16 @@ impl SessionTable {
         domain: u32,
         ended_process_id: u64,
     ) -> (SessionKey, &mut Session) {
-        let create_key = |process_id| SessionKey { address: exporter.get_address(), version, domain, process_id };
-        let siblings = self.entries.iter().filter(|(_, entry)| entry.transport == Some(exporter));
+        let create_key = |process_id| SessionKey {
+            address: exporter.get_address(),
+            version,
+            domain,
+            process_id,
+        };
+        let siblings = self
+            .entries
+            .iter()
+            .filter(|(_, entry)| entry.transport == Some(exporter));
         let key = (siblings.map(|(key, _)| create_key(key.process_id)).max())
             .filter(|key| key.process_id > ended_process_id && !self.entries.contains_key(key))
             .unwrap_or_else(|| {
@@ -115,22 +132,33 @@ impl SessionTable {
         message: &ExportMessage,
         restarted_key: Option<SessionKey>,
     ) -> SessionKey {
-        let latest =
-            self.iter_candidates(exporter, message).max_by_key(|(_, entry)| entry.session.profile.last_received_ms);
+        let latest = self
+            .iter_candidates(exporter, message)
+            .max_by_key(|(_, entry)| entry.session.profile.last_received_ms);
         let previous_key = restarted_key.or(latest.map(|(key, _)| *key));
         let ended_process_id = restarted_key.map_or(0, |key| key.process_id);
         let (key, session) = self.insert_session(exporter, message.version, message.domain, ended_process_id);
         let mut session = std::mem::take(session);
         if let Some(previous_key) = previous_key {
-            let SessionEntry { transport, session: previous } = &self.entries[&previous_key];
+            let SessionEntry {
+                transport,
+                session: previous,
+            } = &self.entries[&previous_key];
             let previous_process = &self.processes[&previous_key.process_id];
             // Otherwise the previous session may belong to another process that is still running.
             let has_ended = restarted_key.is_some() || transport.is_none();
-            let digests = previous.templates.values().filter(|_| has_ended).map(|template| template.digest).collect();
+            let digests = previous
+                .templates
+                .values()
+                .filter(|_| has_ended)
+                .map(|template| template.digest)
+                .collect();
             let expiry_ms = message.time.unix_ms + PREVIOUS_SAMPLING_LIFETIME_MS;
             session.metadata = previous.metadata.create_successor(previous_process, digests, expiry_ms);
-            let is_same_boot =
-                previous.sequence.get_newest().is_some_and(|newest| newest.time.may_share_boot(message.time));
+            let is_same_boot = previous
+                .sequence
+                .get_newest()
+                .is_some_and(|newest| newest.time.may_share_boot(message.time));
             if has_ended && is_same_boot {
                 session.templates = previous.templates.clone();
                 if exporter != Exporter::Local {
@@ -145,10 +173,18 @@ impl SessionTable {
         session.profile.complete_since_ms = message.time.unix_ms;
         session.metadata.first_export_ms = (message.sequence == 0).then_some(message.time.unix_ms);
         self.entries.entry(key).or_default().session = session;
-        let ended = self.iter_candidates(exporter, message).filter(|(_, entry)| entry.transport.is_none());
-        let mut ended: Vec<_> = ended.map(|(key, entry)| (entry.session.profile.last_received_ms, *key)).collect();
+        let ended = self
+            .iter_candidates(exporter, message)
+            .filter(|(_, entry)| entry.transport.is_none());
+        let mut ended: Vec<_> = ended
+            .map(|(key, entry)| (entry.session.profile.last_received_ms, *key))
+            .collect();
         ended.sort_unstable();
-        let old_keys = ended.into_iter().rev().skip(MAX_ENDED_SESSION_COUNT).map(|(_, key)| key);
+        let old_keys = ended
+            .into_iter()
+            .rev()
+            .skip(MAX_ENDED_SESSION_COUNT)
+            .map(|(_, key)| key);
         old_keys.chain(restarted_key).for_each(|key| self.remove_session(key));
         key
     }
@@ -161,6 +197,10 @@ impl SessionTable {
     }
 
     pub fn list_keys(&self, is_selected: impl Fn(&SessionEntry) -> bool) -> Vec<SessionKey> {
-        self.entries.iter().filter(|(_, entry)| is_selected(entry)).map(|(key, _)| *key).collect()
+        self.entries
+            .iter()
+            .filter(|(_, entry)| is_selected(entry))
+            .map(|(key, _)| *key)
+            .collect()
     }
 }

@@ -32,7 +32,9 @@ impl TemplateDefinition {
     /// `elements` has the length of each field. The first `scope_count` are the scope of an options template.
     pub fn from_elements(elements: &[(Element, u16)], scope_count: Option<usize>, options: &ExporterOptions) -> Self {
         let create_field = |(index, &(element, length)): (usize, &(Element, u16))| {
-            let target = options.find_mapped_target(element).unwrap_or_else(|| element.find_target(elements));
+            let target = options
+                .find_mapped_target(element)
+                .unwrap_or_else(|| element.find_target(elements));
             let is_in_scope = index < scope_count.unwrap_or(0);
             let target = match target {
                 Target::ExporterAddress if is_in_scope => Target::ProcessScope,
@@ -56,7 +58,11 @@ impl TemplateDefinition {
             (8, 4), (12, 4), (15, 4), (10, 2), (14, 2), (2, 4), (1, 4), (22, 4), (21, 4), (7, 2), (11, 2), (210, 1),
             (6, 1), (4, 1), (5, 1), (210, 8),
         ];
-        Self::from_elements(&layout.map(|(id, length)| (Element::from_standard_id(id), length)), None, options)
+        Self::from_elements(
+            &layout.map(|(id, length)| (Element::from_standard_id(id), length)),
+            None,
+            options,
+        )
     }
 
     /// Removes the part of a template record after its id from `set`. Returns `None` for a withdrawal.
@@ -73,19 +79,32 @@ impl TemplateDefinition {
         if field_count == 0 {
             return Ok(None);
         }
-        ensure!(field_count <= MAX_FIELD_COUNT, "it has {field_count} fields; the limit is {MAX_FIELD_COUNT}");
+        ensure!(
+            field_count <= MAX_FIELD_COUNT,
+            "it has {field_count} fields; the limit is {MAX_FIELD_COUNT}"
+        );
         let mut elements = Vec::new();
         for index in 0..field_count {
             let (id, length) = (set.try_get_u16()?, set.try_get_u16()?);
             let element = match id {
-                ENTERPRISE_BIT.. if is_ipfix => Element { enterprise: set.try_get_u32()?, id: id - ENTERPRISE_BIT },
+                ENTERPRISE_BIT.. if is_ipfix => Element {
+                    enterprise: set.try_get_u32()?,
+                    id: id - ENTERPRISE_BIT,
+                },
                 _ if is_ipfix || index >= scope_count => Element::from_standard_id(id),
                 _ => Element::from_standard_id(V9_SCOPE_ELEMENTS.get(usize::from(id)).copied().unwrap_or(0)),
             };
             elements.push((element, length));
         }
-        ensure!(elements.iter().any(|&(_, length)| length > 0), "all of its fields have length 0");
-        Ok(Some(Self::from_elements(&elements, is_options.then_some(scope_count.into()), options)))
+        ensure!(
+            elements.iter().any(|&(_, length)| length > 0),
+            "all of its fields have length 0"
+        );
+        Ok(Some(Self::from_elements(
+            &elements,
+            is_options.then_some(scope_count.into()),
+            options,
+        )))
     }
 }
 
@@ -149,7 +168,12 @@ impl From<TemplateDefinition> for Template {
         let encode_field = |field: &TemplateField| [field.target as u8, (field.length >> 8) as u8, field.length as u8];
         let digest = xxh3_64(&Vec::from_iter(definition.fields.iter().flat_map(encode_field)));
         let min_record_length = fixed_lengths.iter().map(|length| length + 1).sum::<usize>() + tail_length;
-        let targets = definition.fields.iter().filter(|field| field.length > 0).map(|field| field.target).collect();
+        let targets = definition
+            .fields
+            .iter()
+            .filter(|field| field.length > 0)
+            .map(|field| field.target)
+            .collect();
         Self {
             definition,
             digest,

@@ -28,7 +28,13 @@ pub struct TestExporter {
 
 impl TestExporter {
     pub fn new(version: u16, export_ms: u64) -> Self {
-        Self { version, export_seconds: (export_ms / 1000) as u32, uptime_ms: 0, sequence: 0, domain: 0 }
+        Self {
+            version,
+            export_seconds: (export_ms / 1000) as u32,
+            uptime_ms: 0,
+            sequence: 0,
+            domain: 0,
+        }
     }
 
     /// Returns a message whose `body` has `record_count` data records.
@@ -40,9 +46,14 @@ impl TestExporter {
             _ => (record_count, vec![self.uptime_ms, self.export_seconds, 0]),
         };
         message.put_u16(length_or_count as u16);
-        times.into_iter().chain([self.sequence, self.domain]).for_each(|word| message.put_u32(word));
+        times
+            .into_iter()
+            .chain([self.sequence, self.domain])
+            .for_each(|word| message.put_u32(word));
         message.extend(body);
-        self.sequence = self.sequence.wrapping_add(if self.version == 9 { 1 } else { record_count as u32 });
+        self.sequence = self
+            .sequence
+            .wrapping_add(if self.version == 9 { 1 } else { record_count as u32 });
         message
     }
 
@@ -77,7 +88,12 @@ impl TestExporter {
             self.encode_template(
                 id,
                 0,
-                &[&addresses[..], &integers, &[(0, 96, VARIABLE_LENGTH), name, content_type]].concat(),
+                &[
+                    &addresses[..],
+                    &integers,
+                    &[(0, 96, VARIABLE_LENGTH), name, content_type],
+                ]
+                .concat(),
             )
         };
         let sets = [
@@ -96,7 +112,10 @@ impl TestExporter {
             } else {
                 let mut content = Vec::new();
                 run.iter().for_each(|record| append_record(&mut content, record));
-                body.extend(encode_set(FIRST_DATA_SET_ID + u16::from(!run[0].source.address.is_ipv4()), &content));
+                body.extend(encode_set(
+                    FIRST_DATA_SET_ID + u16::from(!run[0].source.address.is_ipv4()),
+                    &content,
+                ));
             }
         }
         self.encode_message(&body, records.len())
@@ -117,36 +136,59 @@ impl TestExporter {
     }
 
     fn append_v5_record(&self, body: &mut Vec<u8>, record: &Record) {
-        let Record { source, destination, .. } = record;
+        let Record {
+            source, destination, ..
+        } = record;
         let boot_ms = u64::from(self.export_seconds) * 1000 - u64::from(self.uptime_ms);
         let [start, end] = [record.start_ms, record.end_ms].map(|time_ms| time_ms.wrapping_sub(boot_ms));
         body.extend(source.address.0[12..].iter().chain(&destination.address.0[12..]));
         [0, 0, record.packet_count, record.byte_count, start, end]
             .into_iter()
             .for_each(|word| body.put_u32(word as u32));
-        [source.port, destination.port, record.tcp_flags.into()].into_iter().for_each(|word| body.put_u16(word));
+        [source.port, destination.port, record.tcp_flags.into()]
+            .into_iter()
+            .for_each(|word| body.put_u16(word));
         body.put_u8(record.protocol);
         body.put_bytes(0, 9);
     }
 }
 
 const INTERFACE_TEMPLATE_ID: u16 = FIRST_DATA_SET_ID + 2;
-const INTEGER_FIELDS: [(u16, u16); 10] =
-    [(152, 8), (153, 8), (1, 8), (2, 8), (7, 2), (11, 2), (4, 1), (6, 1), (239, 1), (30000, 1)];
+const INTEGER_FIELDS: [(u16, u16); 10] = [
+    (152, 8),
+    (153, 8),
+    (1, 8),
+    (2, 8),
+    (7, 2),
+    (11, 2),
+    (4, 1),
+    (6, 1),
+    (239, 1),
+    (30000, 1),
+];
 
 fn append_fixed_fields(content: &mut Vec<u8>, record: &Record) {
-    let Record { source, destination, .. } = record;
+    let Record {
+        source, destination, ..
+    } = record;
     content.extend(source.address.as_octets().iter().chain(destination.address.as_octets()));
     [record.start_ms, record.end_ms, record.byte_count, record.packet_count]
         .into_iter()
         .for_each(|word| content.put_u64(word));
-    [source.port, destination.port].into_iter().for_each(|port| content.put_u16(port));
+    [source.port, destination.port]
+        .into_iter()
+        .for_each(|port| content.put_u16(port));
     let biflow_direction = match record.role {
         Role::Unknown => 0,
         Role::Client => 1,
         Role::Server => 2,
     };
-    content.extend([record.protocol, record.tcp_flags, biflow_direction, u8::from(!record.is_bypassed)]);
+    content.extend([
+        record.protocol,
+        record.tcp_flags,
+        biflow_direction,
+        u8::from(!record.is_bypassed),
+    ]);
 }
 
 fn append_record(content: &mut Vec<u8>, record: &Record) {

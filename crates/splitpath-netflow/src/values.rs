@@ -63,8 +63,14 @@ impl<'a> SetLayout<'a> {
     /// Returns the record with the given `Values::first_span_index`.
     #[inline(always)]
     pub fn get_values(self, first_span_index: usize) -> Values<'a> {
-        let Self { template, content, spans } = self;
-        let spans = spans[first_span_index..].first_chunk().expect("a window follows every record's first span");
+        let Self {
+            template,
+            content,
+            spans,
+        } = self;
+        let spans = spans[first_span_index..]
+            .first_chunk()
+            .expect("a window follows every record's first span");
         Values {
             template,
             targets: template.targets,
@@ -134,13 +140,17 @@ impl<'a> FieldValue<'a> {
     /// Returns the bytes that begin with the field.
     #[inline(always)]
     pub fn get_window(self) -> &'a [u8; MARGIN_BYTES] {
-        self.content[MARGIN_BYTES + self.start..].first_chunk().expect("the margin follows the set")
+        self.content[MARGIN_BYTES + self.start..]
+            .first_chunk()
+            .expect("the margin follows the set")
     }
 
     /// Returns the `WIDTH` bytes that end with the field.
     #[inline(always)]
     fn load_suffix<const WIDTH: usize>(self) -> [u8; WIDTH] {
-        *self.content[..MARGIN_BYTES + self.end].last_chunk().expect("the margin is wider")
+        *self.content[..MARGIN_BYTES + self.end]
+            .last_chunk()
+            .expect("the margin is wider")
     }
 
     /// `accepts_length` limits an integer to 8 bytes.
@@ -192,27 +202,45 @@ impl<'a> Values<'a> {
     pub fn get_field(self, location: &FieldLocation) -> FieldValue<'a> {
         let [span_start, span_end] = self.spans[usize::from(location.span_index) % SPAN_WINDOW_LENGTH].get();
         let end = span_end.wrapping_add(location.end_offset);
-        let start = if location.length == VARIABLE_LENGTH { span_start } else { end.wrapping_sub(location.length) };
-        FieldValue { content: self.content, start: start.into(), end: end.into(), integer_mask: location.integer_mask }
+        let start = if location.length == VARIABLE_LENGTH {
+            span_start
+        } else {
+            end.wrapping_sub(location.length)
+        };
+        FieldValue {
+            content: self.content,
+            start: start.into(),
+            end: end.into(),
+            integer_mask: location.integer_mask,
+        }
     }
 
     #[inline(always)]
     fn iter_locations(self, target: Target) -> impl Iterator<Item = &'a FieldLocation> {
-        let first = self.has_target(target).then_some(&self.template.locations[target as usize]);
-        let others = self.template.repeated_locations.iter().filter(move |entry| entry.0 == target);
+        let first = self
+            .has_target(target)
+            .then_some(&self.template.locations[target as usize]);
+        let others = self
+            .template
+            .repeated_locations
+            .iter()
+            .filter(move |entry| entry.0 == target);
         first.into_iter().chain(others.map(|entry| &entry.1))
     }
 
     /// Returns every field of `target`.
     #[inline(always)]
     pub fn iter_fields(self, target: Target) -> impl Iterator<Item = &'a [u8]> {
-        self.iter_locations(target).map(move |location| self.get_field(location).as_bytes())
+        self.iter_locations(target)
+            .map(move |location| self.get_field(location).as_bytes())
     }
 
     /// Of several fields with one target, the first that is not zero applies.
     #[inline(always)]
     pub fn select_location(self, target: Target) -> Option<&'a FieldLocation> {
-        let first = self.has_target(target).then_some(&self.template.locations[target as usize])?;
+        let first = self
+            .has_target(target)
+            .then_some(&self.template.locations[target as usize])?;
         if self.is_repeated(target) {
             return find_nonzero_field(self.template, self.content, self.spans, target).or(Some(first));
         }
@@ -234,7 +262,9 @@ impl<'a> Values<'a> {
     #[inline(always)]
     pub fn get_flags(self, target: Target) -> u8 {
         match self.is_repeated(target) {
-            true => self.iter_fields(target).fold(0, |flags, mut field| flags | field.get_uint(field.len()) as u8),
+            true => self
+                .iter_fields(target)
+                .fold(0, |flags, mut field| flags | field.get_uint(field.len()) as u8),
             false => self.get_or_zero(target) as u8,
         }
     }
@@ -242,7 +272,8 @@ impl<'a> Values<'a> {
     /// Returns an empty slice if the template has no such field.
     #[inline(always)]
     pub fn get_bytes(self, target: Target) -> &'a [u8] {
-        self.select_location(target).map_or(&[], |location| self.get_field(location).as_bytes())
+        self.select_location(target)
+            .map_or(&[], |location| self.get_field(location).as_bytes())
     }
 
     #[inline(always)]
@@ -270,6 +301,13 @@ fn find_nonzero_field<'a>(
     spans: &'a SpanWindow,
     target: Target,
 ) -> Option<&'a FieldLocation> {
-    let values = SetLayout { template, content, spans }.get_values(0);
-    values.iter_locations(target).find(|location| !is_padding(values.get_field(location).as_bytes()))
+    let values = SetLayout {
+        template,
+        content,
+        spans,
+    }
+    .get_values(0);
+    values
+        .iter_locations(target)
+        .find(|location| !is_padding(values.get_field(location).as_bytes()))
 }

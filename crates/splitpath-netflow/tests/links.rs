@@ -7,14 +7,31 @@ use std::net::IpAddr;
 const START_MS: u64 = 1_700_000_100_000;
 
 fn parse_options(mappings: &str) -> anyhow::Result<LinkOptions> {
-    LinkOptions::new("a", &mappings.split(' ').map(str::parse).collect::<Result<Vec<InterfaceMapping>, _>>()?)
+    LinkOptions::new(
+        "a",
+        &mappings
+            .split(' ')
+            .map(str::parse)
+            .collect::<Result<Vec<InterfaceMapping>, _>>()?,
+    )
 }
 
 fn create_input(byte_count: u64, second: u64, [ingress, egress]: [u32; 2]) -> (Record<'static>, Observation) {
     let start_ms = START_MS + second * 1000;
-    let observation =
-        Observation { ingress_interface: Some(ingress), egress_interface: Some(egress), ..<_>::default() };
-    (Record { start_ms, end_ms: start_ms, byte_count, ..Record::default() }, observation)
+    let observation = Observation {
+        ingress_interface: Some(ingress),
+        egress_interface: Some(egress),
+        ..<_>::default()
+    };
+    (
+        Record {
+            start_ms,
+            end_ms: start_ms,
+            byte_count,
+            ..Record::default()
+        },
+        observation,
+    )
 }
 
 /// Returns the inbound and outbound bytes of each link, and the sum of the links' quality counters.
@@ -27,7 +44,12 @@ fn sum_link_bytes(mappings: &str, inputs: &[(Record, Observation)]) -> (Vec<[u64
         LinkSelector::default().select_records(&options, &records, &observations, &mut findings, add_record);
         sums
     };
-    let sums = parse_options(mappings).unwrap().split_by_link().into_iter().map(sum_bytes).collect();
+    let sums = parse_options(mappings)
+        .unwrap()
+        .split_by_link()
+        .into_iter()
+        .map(sum_bytes)
+        .collect();
     (sums, findings.take_qualities().map(|dated| dated.quality).sum())
 }
 
@@ -44,14 +66,27 @@ fn invalid_mappings_are_refused_with_their_cause() {
         let message = parse_options(mappings).unwrap_err().to_string();
         assert!(message.contains(expected), "{mappings}: {message}");
     }
-    assert_eq!(parse_options("[2001:db8::1]/1.7=a 2001:db8::1/1.7").unwrap().mappings().len(), 1);
+    assert_eq!(
+        parse_options("[2001:db8::1]/1.7=a 2001:db8::1/1.7")
+            .unwrap()
+            .mappings()
+            .len(),
+        1
+    );
 }
 
 #[test]
 fn most_specific_mapping_applies() {
     let create_tagged_input = |byte_count, host, ingress_vlan, interfaces| {
         let (record, observation) = create_input(byte_count, 0, interfaces);
-        (record, Observation { exporter: Some(IpAddr::from([10, 0, 0, host]).into()), ingress_vlan, ..observation })
+        (
+            record,
+            Observation {
+                exporter: Some(IpAddr::from([10, 0, 0, host]).into()),
+                ingress_vlan,
+                ..observation
+            },
+        )
     };
     let inputs = [
         create_tagged_input(1, 1, Some(5), [1, 9]),
@@ -62,9 +97,16 @@ fn most_specific_mapping_applies() {
         create_input(600_000, 0, [1, 9]),
     ];
     // A record that cannot be mapped may belong to any of the three links.
-    let quality =
-        SourceQuality { filtered_bytes: 4000, rejected_records: 3 * 2, rejected_bytes: 3 * 650_000, ..<_>::default() };
-    assert_eq!(sum_link_bytes("1 1.7=b 10.0.0.2/1=c", &inputs), (vec![[1, 0], [0, 20], [300, 300]], quality));
+    let quality = SourceQuality {
+        filtered_bytes: 4000,
+        rejected_records: 3 * 2,
+        rejected_bytes: 3 * 650_000,
+        ..<_>::default()
+    };
+    assert_eq!(
+        sum_link_bytes("1 1.7=b 10.0.0.2/1=c", &inputs),
+        (vec![[1, 0], [0, 20], [300, 300]], quality)
+    );
 }
 
 #[test]
@@ -79,12 +121,22 @@ fn packets_count_once_whichever_interfaces_have_meters() {
             let points = [MeteringPoint::Ingress, MeteringPoint::Egress].into_iter().enumerate();
             let points = Vec::from_iter(points.filter(|&(side, _)| has_meter[interfaces[side] as usize][side]));
             originals.extend(points.first().map(|_| (record, observation)));
-            copies.extend(
-                points.iter().map(|&(_, point)| (record, Observation { metering_point: Some(point), ..observation })),
-            );
+            copies.extend(points.iter().map(|&(_, point)| {
+                (
+                    record,
+                    Observation {
+                        metering_point: Some(point),
+                        ..observation
+                    },
+                )
+            }));
         }
         copies.chunks_mut(25).for_each(|chunk| random.shuffle(chunk));
-        assert_eq!(sum_link_bytes("0 1=b", &copies), sum_link_bytes("0 1=b", &originals), "seed {seed}");
+        assert_eq!(
+            sum_link_bytes("0 1=b", &copies),
+            sum_link_bytes("0 1=b", &originals),
+            "seed {seed}"
+        );
     }
 }
 
@@ -92,8 +144,18 @@ fn packets_count_once_whichever_interfaces_have_meters() {
 fn removed_meter_is_replaced_by_the_other_and_the_dropped_bytes_are_reported() {
     let create_metered_input = |second| {
         let (record, observation) = create_input(1, second, [0, 1]);
-        let point = if second < 100 { MeteringPoint::Ingress } else { MeteringPoint::Egress };
-        (record, Observation { metering_point: Some(point), ..observation })
+        let point = if second < 100 {
+            MeteringPoint::Ingress
+        } else {
+            MeteringPoint::Egress
+        };
+        (
+            record,
+            Observation {
+                metering_point: Some(point),
+                ..observation
+            },
+        )
     };
     let (sums, quality) = sum_link_bytes("0", &Vec::from_iter((0..3000).map(create_metered_input)));
     assert_eq!((sums[0], quality.rejected_bytes), ([2397, 0], 601));

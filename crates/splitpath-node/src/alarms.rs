@@ -29,11 +29,20 @@ pub struct Alarm {
 
 impl Alarm {
     fn new(kind: AlarmKind, message: String) -> Self {
-        Self { kind, severity: kind.get_severity(), tap: None, node: None, message }
+        Self {
+            kind,
+            severity: kind.get_severity(),
+            tap: None,
+            node: None,
+            message,
+        }
     }
 
     fn for_tap(kind: AlarmKind, tap: &str, cause: &str) -> Self {
-        Self { tap: Some(tap.to_owned()), ..Self::new(kind, format!("tap {tap:?}: {cause}")) }
+        Self {
+            tap: Some(tap.to_owned()),
+            ..Self::new(kind, format!("tap {tap:?}: {cause}"))
+        }
     }
 }
 
@@ -53,21 +62,29 @@ impl AlarmInput<'_> {
         let (clock, repair_alarm, findings) =
             tokio::join!(biased; client.fetch_clock(), fetch_repair_alarm(client), fetch_implausible_traffic(client));
         // A lone node, as after a restore, has no cluster clock.
-        let now_ms = clock.map_or_else(|_| client.environment().host.get_wall_time_ms(), |clock| clock.get_time_ms());
+        let now_ms = clock.map_or_else(
+            |_| client.environment().host.get_wall_time_ms(),
+            |clock| clock.get_time_ms(),
+        );
         let storage_messages = self.replication.alarms.iter().cloned().chain(repair_alarm?);
         // An unreadable archive raises the repair alarm, and must not hide the other conditions.
         let implausible = findings.into_iter().flatten();
         let mut alarms: Vec<_> = (self.iter_replication_alarms())
             .chain(storage_messages.map(|message| Alarm::new(AlarmKind::Storage, message)))
-            .chain(self.engine.alarms.iter().map(|message| Alarm::new(AlarmKind::Processing, message.clone())))
+            .chain(
+                self.engine
+                    .alarms
+                    .iter()
+                    .map(|message| Alarm::new(AlarmKind::Processing, message.clone())),
+            )
             .chain(self.iter_stalled_taps())
             .chain(self.iter_expiring_certificates(now_ms))
             .chain(self.iter_fencing_taps(now_ms))
             .chain(self.diagnostics.iter().flat_map(iter_input_alarms))
-            .chain(
-                implausible
-                    .map(|traffic| Alarm { tap: Some(traffic.link), ..Alarm::new(traffic.kind, traffic.message) }),
-            )
+            .chain(implausible.map(|traffic| Alarm {
+                tap: Some(traffic.link),
+                ..Alarm::new(traffic.kind, traffic.message)
+            }))
             .collect();
         alarms.sort_by_key(|alarm| alarm.severity);
         Ok(alarms)
@@ -83,7 +100,10 @@ impl AlarmInput<'_> {
                     "node {:?} at {} is down; restart it, or remove it with `splitpath nodes remove`",
                     member.name, member.address
                 );
-                Alarm { node: Some(member.name.clone()), ..Alarm::new(AlarmKind::NodeDown, message) }
+                Alarm {
+                    node: Some(member.name.clone()),
+                    ..Alarm::new(AlarmKind::NodeDown, message)
+                }
             });
         let missing_copies = (!replication.is_fully_replicated()).then(|| {
             let message =
@@ -113,7 +133,11 @@ impl AlarmInput<'_> {
                 let duration_ms = tap
                     .unchanged_for_ms
                     .filter(|&duration_ms| duration_ms >= STALL_TIMEOUT_MS && awaited_from_ms <= newest_watermark_ms)?;
-                format!("its watermark has been at {} for {} min", format_time(tap.watermark_ms), duration_ms / 60_000)
+                format!(
+                    "its watermark has been at {} for {} min",
+                    format_time(tap.watermark_ms),
+                    duration_ms / 60_000
+                )
             };
             let cause = format!("{cause}, and reports wait for it; start it, or use `splitpath taps retire`");
             Some(Alarm::for_tap(AlarmKind::StalledTap, &tap.name, &cause))
@@ -141,7 +165,12 @@ impl AlarmInput<'_> {
 
     fn iter_fencing_taps(&self, now_ms: u64) -> impl Iterator<Item = Alarm> {
         let cause = "several processes keep replacing each other, and can lose input; stop all but one, or start them with --standby";
-        let taps = self.state.streams.taps.values().filter(move |tap| tap.count_recent_fences(now_ms) >= 2);
+        let taps = self
+            .state
+            .streams
+            .taps
+            .values()
+            .filter(move |tap| tap.count_recent_fences(now_ms) >= 2);
         taps.map(|tap| Alarm::for_tap(AlarmKind::FencingTaps, &tap.name, cause))
     }
 }
@@ -149,7 +178,10 @@ impl AlarmInput<'_> {
 fn iter_input_alarms(report: &DiagnosticsReport) -> impl Iterator<Item = Alarm> {
     let is_active = report.is_running && matches!(report.role, ProcessRole::Writer(_));
     let quiet_exporters = report.diagnostics.exporters.iter().filter_map(|exporter| {
-        let minutes = exporter.quiet_seconds.filter(|&seconds| seconds >= QUIET_TIMEOUT_SECONDS)? / 60;
+        let minutes = exporter
+            .quiet_seconds
+            .filter(|&seconds| seconds >= QUIET_TIMEOUT_SECONDS)?
+            / 60;
         let cause = format!(
             "exporter {:?} has sent nothing for {minutes} min; check it and the network path",
             exporter.exporter
@@ -174,16 +206,27 @@ mod tests {
             quiet_seconds: Some(seconds),
             ..Default::default()
         };
-        let diagnostics = TapDiagnostics { exporters: [299, 300].map(create_exporter).into(), ..Default::default() };
+        let diagnostics = TapDiagnostics {
+            exporters: [299, 300].map(create_exporter).into(),
+            ..Default::default()
+        };
         let report = DiagnosticsReport {
             tap: "east".into(),
             role: ProcessRole::Writer(StreamKind::Live),
             is_running: true,
             diagnostics,
         };
-        let alarms: Vec<_> =
-            iter_input_alarms(&report).map(|alarm| (alarm.kind, alarm.message.contains("quiet-300"))).collect();
+        let alarms: Vec<_> = iter_input_alarms(&report)
+            .map(|alarm| (alarm.kind, alarm.message.contains("quiet-300")))
+            .collect();
         assert_eq!(alarms, [(AlarmKind::QuietExporter, true)]);
-        assert_eq!(iter_input_alarms(&DiagnosticsReport { is_running: false, ..report }).count(), 0);
+        assert_eq!(
+            iter_input_alarms(&DiagnosticsReport {
+                is_running: false,
+                ..report
+            })
+            .count(),
+            0
+        );
     }
 }

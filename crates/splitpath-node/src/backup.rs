@@ -19,11 +19,17 @@ pub async fn copy_backup_files(
 ) -> Result<()> {
     // The ledgers change while the control state is copied, so it refers to those before or after that.
     let (mut copied_blobs, storage_path) = (BTreeSet::new(), Path::new(STORAGE_DIRECTORY));
-    copy_ledger_blobs(client, &mut copied_blobs, |path, content| write_file(&storage_path.join(path), content)).await?;
+    copy_ledger_blobs(client, &mut copied_blobs, |path, content| {
+        write_file(&storage_path.join(path), content)
+    })
+    .await?;
     for (name, content) in client.fetch_control_files().await? {
         write_file(&Path::new(CONTROL_DIRECTORY).join(name), &content)?;
     }
-    copy_ledger_blobs(client, &mut copied_blobs, |path, content| write_file(&storage_path.join(path), content)).await?;
+    copy_ledger_blobs(client, &mut copied_blobs, |path, content| {
+        write_file(&storage_path.join(path), content)
+    })
+    .await?;
     // The chain only grows, so it includes every publication that the control files name.
     splitpath_archive::copy_publications(client, |name, content| {
         write_file(&Path::new(REPORTS_DIRECTORY).join(name), content)
@@ -39,17 +45,24 @@ pub fn write_backup_files(
 ) -> Result<()> {
     let identity_path = Path::new(CONTROL_DIRECTORY).join(IDENTITY_FILE_NAME);
     ensure!(
-        disk.read_file(&directory.join(&identity_path)).is_err_and(|error| error.kind() == ErrorKind::NotFound),
+        disk.read_file(&directory.join(&identity_path))
+            .is_err_and(|error| error.kind() == ErrorKind::NotFound),
         "{} already holds the data of a node; move it away first",
         directory.display()
     );
     let mut identity = None;
     for file in files {
         let (path, content) = file?;
-        let path: PathBuf = path.components().filter(|component| *component != Component::CurDir).collect();
+        let path: PathBuf = path
+            .components()
+            .filter(|component| *component != Component::CurDir)
+            .collect();
         ensure!(
-            path.components().all(|component| matches!(component, Component::Normal(_)))
-                && [CONTROL_DIRECTORY, REPORTS_DIRECTORY, STORAGE_DIRECTORY].iter().any(|name| path.starts_with(name)),
+            path.components()
+                .all(|component| matches!(component, Component::Normal(_)))
+                && [CONTROL_DIRECTORY, REPORTS_DIRECTORY, STORAGE_DIRECTORY]
+                    .iter()
+                    .any(|name| path.starts_with(name)),
             "{} does not belong in a backup",
             path.display()
         );

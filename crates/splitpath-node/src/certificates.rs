@@ -29,7 +29,11 @@ pub async fn fetch_certificate_expiries(client: &ControlClient, state: &ClusterS
     let members = Vec::from_iter(state.membership.members.values().filter(|member| member.is_up()));
     let mut calls = Vec::new();
     for member in &members {
-        calls.push(client.environment().call(&member.address, &ListCertificateExpiries, REQUEST_TIMEOUT));
+        calls.push(
+            client
+                .environment()
+                .call(&member.address, &ListCertificateExpiries, REQUEST_TIMEOUT),
+        );
     }
     let (responses, mut expiries) = (join_all(calls).await, CertificateExpiries::default());
     for (member, response) in members.iter().zip(responses) {

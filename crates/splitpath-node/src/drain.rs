@@ -14,7 +14,11 @@ pub async fn find_drain_blocker(client: &ControlClient, nodes: &BTreeSet<NodeId>
     }
     // Copies are counted only after the last tap has stopped writing to the nodes.
     for (&tap_id, tap) in &state.streams.taps {
-        if state.streams.list_unsealed_streams(tap_id).any(|(_, stream)| !stream.eligible.is_disjoint(nodes)) {
+        if state
+            .streams
+            .list_unsealed_streams(tap_id)
+            .any(|(_, stream)| !stream.eligible.is_disjoint(nodes))
+        {
             return Ok(Some(format!(
                 "tap {:?} still writes to a draining node; restart it if it has crashed",
                 tap.name

@@ -55,7 +55,16 @@ pub struct Node {
 impl Node {
     /// Opens the data directory and registers all handlers on `router`. Does not wait for other nodes.
     pub async fn start(mut environment: Environment, config: NodeConfig, router: &Router) -> Result<Self> {
-        let NodeConfig { name, address, directory, seeds, bootstrap, profile, storage, engine } = config;
+        let NodeConfig {
+            name,
+            address,
+            directory,
+            seeds,
+            bootstrap,
+            profile,
+            storage,
+            engine,
+        } = config;
         let zone_traffic = Arc::new(ZoneTrafficMeter::new(environment.network));
         environment.network = zone_traffic.clone();
         let (disk, data_directory) = (environment.disk.clone(), directory.clone());
@@ -63,22 +72,53 @@ impl Node {
             .run_blocking(WorkClass::Io, move || detect_unpacked_backup(&*disk, &data_directory))
             .await
             .with_context(|| format!("cannot open {}", directory.display()))?;
-        let control_config =
-            ControlConfig { name, address, directory: directory.join(CONTROL_DIRECTORY), seeds, bootstrap, profile };
+        let control_config = ControlConfig {
+            name,
+            address,
+            directory: directory.join(CONTROL_DIRECTORY),
+            seeds,
+            bootstrap,
+            profile,
+        };
         let control = Control::start(environment.clone(), control_config, router).await?;
-        let storage =
-            Storage::start(environment.clone(), directory.join(STORAGE_DIRECTORY), storage, control.clone(), router)
-                .await?;
-        let archive =
-            Archive::start(environment.clone(), directory.join(REPORTS_DIRECTORY), control.clone(), router).await?;
+        let storage = Storage::start(
+            environment.clone(),
+            directory.join(STORAGE_DIRECTORY),
+            storage,
+            control.clone(),
+            router,
+        )
+        .await?;
+        let archive = Archive::start(
+            environment.clone(),
+            directory.join(REPORTS_DIRECTORY),
+            control.clone(),
+            router,
+        )
+        .await?;
         splitpath_planning::register_handlers(&archive, router);
-        let engine = Engine::start(environment, engine, control.clone(), storage.clone(), archive.clone(), router)?;
+        let engine = Engine::start(
+            environment,
+            engine,
+            control.clone(),
+            storage.clone(),
+            archive.clone(),
+            router,
+        )?;
         tokio::spawn(zone_traffic.clone().follow_membership(control.clone()));
-        let node = Self { control: control.clone(), storage, archive, engine, zone_traffic };
+        let node = Self {
+            control: control.clone(),
+            storage,
+            archive,
+            engine,
+            zone_traffic,
+        };
         router.register_handler(move |_: Request<WaitUntilReady>| {
             let control = control.clone();
             async move {
-                tokio::time::timeout(READY_TIMEOUT, control.wait_until_ready()).await.context("the node has no quorum")
+                tokio::time::timeout(READY_TIMEOUT, control.wait_until_ready())
+                    .await
+                    .context("the node has no quorum")
             }
         });
         Ok(node)

@@ -80,14 +80,18 @@ pub struct TapStatus {
 }
 
 pub fn count_standbys(diagnostics: &[DiagnosticsReport], tap: &str) -> usize {
-    diagnostics.iter().filter(|report| report.tap == tap && matches!(report.role, ProcessRole::Standby { .. })).count()
+    diagnostics
+        .iter()
+        .filter(|report| report.tap == tap && matches!(report.role, ProcessRole::Standby { .. }))
+        .count()
 }
 
 pub async fn fetch_cluster_status(client: &ControlClient) -> Result<ClusterStatus> {
     let (state, voters) = match tokio::try_join!(biased; client.fetch_state(), client.fetch_voters()) {
-        Err(ControlError::Unavailable(cause)) => {
-            Err(ControlError::Unavailable(format!("{cause}; {}", QuorumDiagnosis::fetch(client).await)))?
-        }
+        Err(ControlError::Unavailable(cause)) => Err(ControlError::Unavailable(format!(
+            "{cause}; {}",
+            QuorumDiagnosis::fetch(client).await
+        )))?,
         result => result?,
     };
     let replication = fetch_replication_status(client).await?;
@@ -147,7 +151,10 @@ pub async fn fetch_cluster_status(client: &ControlClient) -> Result<ClusterStatu
         rules: engine
             .rules
             .iter()
-            .map(|&(from_ms, digest)| RulePeriod { from: format_known_time(from_ms), digest: digest.to_string() })
+            .map(|&(from_ms, digest)| RulePeriod {
+                from: format_known_time(from_ms),
+                digest: digest.to_string(),
+            })
             .collect(),
         publication: state.archive.count_publications(),
         cluster_version: state.cluster_version,

@@ -46,12 +46,32 @@ pub async fn withdraw_records(
     let state = client.fetch_state().await?;
     let (tap, (floor_ms, _)) = (state.streams.require_tap(&tap_name)?, state.processing.live.get_floor());
     let retained_from = (time_ms.start < floor_ms).then(|| format_time(floor_ms));
-    let request = WithdrawalRequest { id: client.environment().host.generate_random(), tap, time_ms, reason };
+    let request = WithdrawalRequest {
+        id: client.environment().host.generate_random(),
+        tap,
+        time_ms,
+        reason,
+    };
     request.check_fields()?;
-    let ledger_version = if is_confirmed { Some(splitpath_tap::wait_for_ledger(client, tap).await?) } else { None };
-    let hours = client.call_any(&PreviewWithdrawal(request.clone()), PREVIEW_TIMEOUT).await??;
+    let ledger_version = if is_confirmed {
+        Some(splitpath_tap::wait_for_ledger(client, tap).await?)
+    } else {
+        None
+    };
+    let hours = client
+        .call_any(&PreviewWithdrawal(request.clone()), PREVIEW_TIMEOUT)
+        .await??;
     if let Some(ledger_version) = ledger_version {
-        client.call_any(&WithdrawRecords { request, tap_name, ledger_version }, COMMIT_TIMEOUT).await??;
+        client
+            .call_any(
+                &WithdrawRecords {
+                    request,
+                    tap_name,
+                    ledger_version,
+                },
+                COMMIT_TIMEOUT,
+            )
+            .await??;
     }
     let hours = hours.into_iter().map(|(start_ms, counters)| WithdrawnHour {
         hour: format_time(start_ms),
@@ -61,5 +81,10 @@ pub async fn withdraw_records(
     });
     let hours: Vec<_> = hours.collect();
     let total_bytes = hours.iter().map(|hour| hour.bytes).sum();
-    Ok(WithdrawalSummary { is_withdrawn: is_confirmed, total_bytes, hours, retained_from })
+    Ok(WithdrawalSummary {
+        is_withdrawn: is_confirmed,
+        total_bytes,
+        hours,
+        retained_from,
+    })
 }

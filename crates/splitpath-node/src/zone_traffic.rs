@@ -20,7 +20,11 @@ pub struct ZoneTrafficMeter {
 
 impl ZoneTrafficMeter {
     pub(crate) fn new(network: Arc<dyn Network>) -> Self {
-        Self { network, remote_addresses: RwLock::default(), transferred_bytes: AtomicU64::default() }
+        Self {
+            network,
+            remote_addresses: RwLock::default(),
+            transferred_bytes: AtomicU64::default(),
+        }
     }
 
     /// Returns the size of all requests to other zones and of their responses, without framing and encryption.
@@ -40,7 +44,10 @@ impl ZoneTrafficMeter {
     }
 
     fn count_message(&self, message: &Message) {
-        self.transferred_bytes.fetch_add((message.header.len() + message.get_body_length()) as u64, Ordering::Relaxed);
+        self.transferred_bytes.fetch_add(
+            (message.header.len() + message.get_body_length()) as u64,
+            Ordering::Relaxed,
+        );
     }
 }
 
@@ -57,6 +64,8 @@ impl Network for ZoneTrafficMeter {
         }
         self.count_message(&request);
         let response = self.network.send_request(address, lane, method, request);
-        response.map(|result| result.inspect(|response| self.count_message(response))).boxed()
+        response
+            .map(|result| result.inspect(|response| self.count_message(response)))
+            .boxed()
     }
 }

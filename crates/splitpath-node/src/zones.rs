@@ -21,7 +21,11 @@ impl fmt::Display for ZoneStatus {
         if self.survives_zone_loss {
             write!(formatter, "the cluster survives the loss of any one zone")
         } else {
-            write!(formatter, "the cluster does not survive the loss of every zone: {}", self.causes.join("; "))
+            write!(
+                formatter,
+                "the cluster does not survive the loss of every zone: {}",
+                self.causes.join("; ")
+            )
         }
     }
 }
@@ -33,17 +37,28 @@ pub async fn fetch_zone_status(
     voters: &BTreeSet<NodeId>,
     replication: &ReplicationStatus,
 ) -> Option<ZoneStatus> {
-    let zones: BTreeSet<_> = state.membership.members.values().map(|member| member.profile.zone.as_str()).collect();
+    let zones: BTreeSet<_> = state
+        .membership
+        .members
+        .values()
+        .map(|member| member.profile.zone.as_str())
+        .collect();
     if zones.len() < 2 {
         return None;
     }
-    let mut causes: Vec<_> = zones.into_iter().filter_map(|zone| describe_dependence(state, voters, zone)).collect();
+    let mut causes: Vec<_> = zones
+        .into_iter()
+        .filter_map(|zone| describe_dependence(state, voters, zone))
+        .collect();
     if state.membership.has_two_zones() {
         let mut streams = state.streams.streams.iter();
         if let Some((stream, _)) =
             streams.find(|(_, stream)| stream.status != StreamStatus::Sealed && stream.zones.is_empty())
         {
-            causes.push(format!("tap {:?} saves both copies in one zone", state.streams.taps[&stream.tap].name));
+            causes.push(format!(
+                "tap {:?} saves both copies in one zone",
+                state.streams.taps[&stream.tap].name
+            ));
         }
         if !replication.is_fully_replicated() {
             causes.push("some batches or blobs are not in two zones yet".into());
@@ -52,20 +67,31 @@ pub async fn fetch_zone_status(
             causes.push("the reports are not in two zones yet".into());
         }
     }
-    Some(ZoneStatus { survives_zone_loss: causes.is_empty(), causes })
+    Some(ZoneStatus {
+        survives_zone_loss: causes.is_empty(),
+        causes,
+    })
 }
 
 /// Describes why the cluster could not work without `zone`.
 fn describe_dependence(state: &ClusterState, voters: &BTreeSet<NodeId>, zone: &str) -> Option<String> {
     let list_others = |predicate: fn(&Member) -> bool| {
-        state.membership.select_nodes(move |member| predicate(member) && member.profile.zone != zone)
+        state
+            .membership
+            .select_nodes(move |member| predicate(member) && member.profile.zone != zone)
     };
     let node_count = list_others(Member::serves_data).count();
     let voter_count = list_others(Member::is_up).filter(|node| voters.contains(node)).count();
     if node_count < COPY_COUNT {
-        Some(format!("saving needs {COPY_COUNT} nodes, and outside zone {zone:?} there are {node_count}"))
+        Some(format!(
+            "saving needs {COPY_COUNT} nodes, and outside zone {zone:?} there are {node_count}"
+        ))
     } else {
-        (2 * voter_count <= voters.len())
-            .then(|| format!("only {voter_count} of {} voters are up outside zone {zone:?}", voters.len()))
+        (2 * voter_count <= voters.len()).then(|| {
+            format!(
+                "only {voter_count} of {} voters are up outside zone {zone:?}",
+                voters.len()
+            )
+        })
     }
 }

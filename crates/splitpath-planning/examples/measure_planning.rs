@@ -39,7 +39,10 @@ async fn start_node(
         address: address.clone(),
         directory: directory.join("control"),
         seeds: seeds.to_vec(),
-        bootstrap: Some(BootstrapConfig { taps: list_tap_names().collect(), ..Default::default() }),
+        bootstrap: Some(BootstrapConfig {
+            taps: list_tap_names().collect(),
+            ..Default::default()
+        }),
         profile: Default::default(),
     };
     let control = Control::start(environment.clone(), config, router).await?;
@@ -53,15 +56,23 @@ async fn start_node(
 async fn main() -> Result<()> {
     let (endpoints, directory) = ([start_endpoint().await, start_endpoint().await], tempfile::tempdir()?);
     let seeds = endpoints.each_ref().map(|(.., address)| address.clone());
-    let archives =
-        futures::future::try_join_all(endpoints.iter().map(|endpoint| start_node(endpoint, &seeds, directory.path())))
-            .await?;
+    let archives = futures::future::try_join_all(
+        endpoints
+            .iter()
+            .map(|endpoint| start_node(endpoint, &seeds, directory.path())),
+    )
+    .await?;
     let (archive, control) = (&archives[0], archives[0].get_control());
     for day in 0..365 {
         let (start_ms, application_count) = (START_MS + day * DAY_MS, if day < FIRST_DENSE_DAY { 2 } else { 400 });
-        let mut draft = archive.begin_publication(&*control.fetch_state().await?, "closed", start_ms + DAY_MS).await?;
-        let create_hours =
-            move || (0..24).map(|hour| create_dense_hour(start_ms + hour * HOUR_MS, 24, application_count)).collect();
+        let mut draft = archive
+            .begin_publication(&*control.fetch_state().await?, "closed", start_ms + DAY_MS)
+            .await?;
+        let create_hours = move || {
+            (0..24)
+                .map(|hour| create_dense_hour(start_ms + hour * HOUR_MS, 24, application_count))
+                .collect()
+        };
         draft.add_hours(archive.run_blocking(create_hours).await).await?;
         control.propose(Command::Archive(draft.finish().await?)).await?;
     }
@@ -75,8 +86,11 @@ async fn measure_queries(client: &ControlClient) -> Result<()> {
         .propose(Command::SetLinks(LinkSettings::from_undated(
             1,
             capacities,
-            [(link.clone(), list_tap_names().collect()), ("half".to_owned(), list_tap_names().take(12).collect())]
-                .into(),
+            [
+                (link.clone(), list_tap_names().collect()),
+                ("half".to_owned(), list_tap_names().take(12).collect()),
+            ]
+            .into(),
         )))
         .await?;
     let change = ContractChange {
@@ -85,22 +99,52 @@ async fn measure_queries(client: &ControlClient) -> Result<()> {
         framing_bytes: Some(18),
         ..Default::default()
     };
-    BillingAction::SetContract { link: link.clone(), dates: Default::default(), change: change.into() }
-        .send_to(client)
-        .await?;
+    BillingAction::SetContract {
+        link: link.clone(),
+        dates: Default::default(),
+        change: change.into(),
+    }
+    .send_to(client)
+    .await?;
 
-    let options = BillOptions { samples: true, adjustment: None };
-    let bill =
-        measure_query(client, "bill, month", BillQuery { link: link.clone(), month: month.clone(), options }).await?;
+    let options = BillOptions {
+        samples: true,
+        adjustment: None,
+    };
+    let bill = measure_query(
+        client,
+        "bill, month",
+        BillQuery {
+            link: link.clone(),
+            month: month.clone(),
+            options,
+        },
+    )
+    .await?;
     let rows = bill
         .samples
         .iter()
         .flatten()
         .map(|sample| format!("{},{},{}\n", sample.time, sample.in_bytes, sample.out_bytes));
     let content = format!("time,in_bytes,out_bytes\n{}", String::from_iter(rows)).into();
-    let options = DisputeOptions { link: link.clone(), ..Default::default() };
-    measure_query(client, "dispute, month", DisputeQuery { options, content, ..Default::default() }).await?;
-    let range = RangeParameters { month: Some(month), ..Default::default() };
+    let options = DisputeOptions {
+        link: link.clone(),
+        ..Default::default()
+    };
+    measure_query(
+        client,
+        "dispute, month",
+        DisputeQuery {
+            options,
+            content,
+            ..Default::default()
+        },
+    )
+    .await?;
+    let range = RangeParameters {
+        month: Some(month),
+        ..Default::default()
+    };
     for (name, link) in [
         ("comparison, months", None),
         ("comparison of 12 links", Some("half".to_owned())),
@@ -109,13 +153,33 @@ async fn measure_queries(client: &ControlClient) -> Result<()> {
         measure_query(
             client,
             name,
-            ComparisonQuery { range: range.clone(), options: ComparisonOptions { link, baseline: None } },
+            ComparisonQuery {
+                range: range.clone(),
+                options: ComparisonOptions { link, baseline: None },
+            },
         )
         .await?;
     }
     measure_query(client, "capacity, year", CapacityQuery::default()).await?;
-    measure_query(client, "statement, month", StatementQuery { range: range.clone(), ..Default::default() }).await?;
-    measure_query(client, "traffic by label, month", TrafficQuery { range, ..Default::default() }).await.map(drop)
+    measure_query(
+        client,
+        "statement, month",
+        StatementQuery {
+            range: range.clone(),
+            ..Default::default()
+        },
+    )
+    .await?;
+    measure_query(
+        client,
+        "traffic by label, month",
+        TrafficQuery {
+            range,
+            ..Default::default()
+        },
+    )
+    .await
+    .map(drop)
 }
 
 /// Prints the seconds of five runs, and returns the last result.

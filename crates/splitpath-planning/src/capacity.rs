@@ -134,11 +134,25 @@ async fn compute_plan(archive: &Archive, CapacityQuery { mut range, options }: C
         let stored_ms = archive.resolve_context(&state, &range)?.range.time_ms;
         range = range.with_bounds(stored_ms.start.max(stored_ms.end - YEAR_MS)..stored_ms.end);
     }
-    let samples =
-        archive.aggregate_range(SampleQuery { range, link: options.link.clone(), has_packets: false }).await?;
+    let samples = archive
+        .aggregate_range(SampleQuery {
+            range,
+            link: options.link.clone(),
+            has_packets: false,
+        })
+        .await?;
     let build_plan = move || {
-        let outlooks = CapacityPlanner { samples: &samples, threshold_percent }.list_outlooks(options.link.as_deref());
-        CapacityPlan { link: options.link, threshold_percent, outlooks, range: samples.coverage }
+        let outlooks = CapacityPlanner {
+            samples: &samples,
+            threshold_percent,
+        }
+        .list_outlooks(options.link.as_deref());
+        CapacityPlan {
+            link: options.link,
+            threshold_percent,
+            outlooks,
+            range: samples.coverage,
+        }
     };
     Ok(archive.run_blocking(build_plan).await)
 }
@@ -166,15 +180,30 @@ impl CapacityPlanner<'_> {
     }
 
     fn compute_outlook(&self, kind: UsageKind, name: &str, members: &GroupMembers) -> LinkOutlook {
-        let (context, series, present_ms) =
-            (&self.samples.context, self.samples.sum_links(members), self.get_present_ms());
+        let (context, series, present_ms) = (
+            &self.samples.context,
+            self.samples.sum_links(members),
+            self.get_present_ms(),
+        );
         let (weeks, points) = self.list_weeks(&series);
         let is_active = |link: &&String| {
-            context.links.inactive_periods.get(*link).is_none_or(|periods| periods.get_value(present_ms).is_none())
+            context
+                .links
+                .inactive_periods
+                .get(*link)
+                .is_none_or(|periods| periods.get_value(present_ms).is_none())
         };
-        let links: Vec<_> = members.get_value(present_ms).into_iter().flatten().filter(is_active).collect();
+        let links: Vec<_> = members
+            .get_value(present_ms)
+            .into_iter()
+            .flatten()
+            .filter(is_active)
+            .collect();
         let (fit, capacity) = (GrowthFit::new(&points), self.sum_capacities(&links, present_ms));
-        let latest_week = weeks.iter().filter(|week| week.sample_count > 0).max_by_key(|week| week.is_complete);
+        let latest_week = weeks
+            .iter()
+            .filter(|week| week.sample_count > 0)
+            .max_by_key(|week| week.is_complete);
         let rate = latest_week.and_then(|week| week.p95_bits_per_second);
         let compute_utilisation = |capacity: Option<u64>| Some(compute_percent(rate?, capacity?.into()));
         let failures = links.iter().filter(|_| kind == UsageKind::Group).map(|&failed_link| {
@@ -195,8 +224,12 @@ impl CapacityPlanner<'_> {
             capacity.is_none().then(|| {
                 "no upgrade date without an active link with a capacity: see `splitpath links set-capacity`".to_owned()
             }),
-            (fit.is_some() && capacity.is_some() && upgrade.expected.is_none())
-                .then(|| format!("the trend stays below {}% for {MAX_FORECAST_YEARS} years", self.threshold_percent)),
+            (fit.is_some() && capacity.is_some() && upgrade.expected.is_none()).then(|| {
+                format!(
+                    "the trend stays below {}% for {MAX_FORECAST_YEARS} years",
+                    self.threshold_percent
+                )
+            }),
             (members.iter_periods(context.published_ms.clone()).count() > 1)
                 .then(|| "the group's members changed during the history, which the trend takes for growth".to_owned()),
             series.describe_missing_directions(DirectionRule::Max).map(|_| {
@@ -231,11 +264,14 @@ impl CapacityPlanner<'_> {
             let select_bytes = |direction: usize| {
                 Percentile::P95.select_sample(samples.clone().map(|bytes| bytes[0] + bytes[direction]))
             };
-            let rate = select_bytes(1).max(select_bytes(2)).map(|bytes| compute_rate(bytes, INTERVAL_MS));
+            let rate = select_bytes(1)
+                .max(select_bytes(2))
+                .map(|bytes| compute_rate(bytes, INTERVAL_MS));
             let sample_count = samples.count() as u64;
             let is_complete = sample_count >= MIN_WEEK_SAMPLE_COUNT;
             points.extend(
-                rate.filter(|_| is_complete).map(|rate| (convert_to_days(start_ms.midpoint(end_ms)), rate as f64)),
+                rate.filter(|_| is_complete)
+                    .map(|rate| (convert_to_days(start_ms.midpoint(end_ms)), rate as f64)),
             );
             weeks.push(WeeklyRate {
                 start: context.range.format_local_time(start_ms),
@@ -248,24 +284,41 @@ impl CapacityPlanner<'_> {
     }
 
     fn sum_capacities(&self, links: &[&String], time_ms: u64) -> Option<u64> {
-        let capacities = links.iter().map(|&link| self.samples.context.links.capacities.get(link)?.get_value(time_ms));
+        let capacities = links
+            .iter()
+            .map(|&link| self.samples.context.links.capacities.get(link)?.get_value(time_ms));
         capacities.sum::<Option<u64>>().filter(|&capacity| capacity > 0)
     }
 
     /// Uses the capacities of each future day, so that an upgrade which is already entered counts.
     fn find_crossing_dates(&self, fit: Option<&GrowthFit>, links: &[&String], percent: u8) -> CrossingDates {
-        let Some(fit) = fit else { return CrossingDates::default() };
+        let Some(fit) = fit else {
+            return CrossingDates::default();
+        };
         let (present_ms, mut dates) = (self.get_present_ms(), [const { None }; 3]);
         for time_ms in (present_ms..present_ms + MAX_FORECAST_YEARS * YEAR_MS).step_by(DAY_MS as usize) {
-            let Some(capacity) = self.sum_capacities(links, time_ms) else { continue };
+            let Some(capacity) = self.sum_capacities(links, time_ms) else {
+                continue;
+            };
             for (date, rate) in dates.iter_mut().zip(fit.predict_rates(convert_to_days(time_ms))) {
                 if date.is_none() && rate * 100.0 >= capacity as f64 * f64::from(percent) {
-                    *date = self.samples.context.range.format_local_time(time_ms).split('T').next().map(str::to_owned);
+                    *date = self
+                        .samples
+                        .context
+                        .range
+                        .format_local_time(time_ms)
+                        .split('T')
+                        .next()
+                        .map(str::to_owned);
                 }
             }
         }
         let [latest, expected, earliest] = dates;
-        CrossingDates { earliest, expected, latest }
+        CrossingDates {
+            earliest,
+            expected,
+            latest,
+        }
     }
 
     fn describe_trend(&self, fit: &GrowthFit) -> Trend {
@@ -274,8 +327,9 @@ impl CapacityPlanner<'_> {
             [present_ms, present_ms + YEAR_MS].map(|time_ms| fit.predict_rates(convert_to_days(time_ms))[1]);
         let forecast = (0..FORECAST_WEEK_COUNT).map(|week| {
             let start_ms = context.published_ms.end + week * WEEK_MS;
-            let [low_bits_per_second, bits_per_second, high_bits_per_second] =
-                fit.predict_rates(convert_to_days(start_ms + WEEK_MS / 2)).map(|rate| rate.round() as u64);
+            let [low_bits_per_second, bits_per_second, high_bits_per_second] = fit
+                .predict_rates(convert_to_days(start_ms + WEEK_MS / 2))
+                .map(|rate| rate.round() as u64);
             ForecastRate {
                 start: context.range.format_local_time(start_ms),
                 low_bits_per_second,

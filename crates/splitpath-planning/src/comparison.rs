@@ -71,9 +71,18 @@ async fn compare_periods(archive: &Archive, ComparisonQuery { range, options }: 
     let read_period = async |range: RangeParameters| {
         let interval_count = archive.resolve_context(&state, &range)?.count_intervals() as u64;
         // Both periods and their interval counts must come from the same publications.
-        let range = RangeParameters { as_of: range.as_of.or(Some(state.archive.count_publications())), ..range };
-        let options = StatementOptions { link: options.link.clone(), ..StatementOptions::default() };
-        anyhow::Ok(PeriodRates::new(archive.aggregate_range(StatementQuery { range, options }).await?, interval_count)?)
+        let range = RangeParameters {
+            as_of: range.as_of.or(Some(state.archive.count_publications())),
+            ..range
+        };
+        let options = StatementOptions {
+            link: options.link.clone(),
+            ..StatementOptions::default()
+        };
+        anyhow::Ok(PeriodRates::new(
+            archive.aggregate_range(StatementQuery { range, options }).await?,
+            interval_count,
+        )?)
     };
     let (baseline, current) = futures::future::try_join(read_period(baseline_range), read_period(range)).await?;
     let [total, applications, labels, links] =
@@ -81,7 +90,15 @@ async fn compare_periods(archive: &Archive, ComparisonQuery { range, options }: 
     let total = total.into_iter().next().unwrap_or_default();
     let as_of = baseline.coverage.as_of.max(current.coverage.as_of);
     let [baseline, range] = [baseline.coverage, current.coverage].map(|coverage| Coverage { as_of, ..coverage });
-    Ok(Comparison { link: options.link, total, applications, labels, links, baseline, range })
+    Ok(Comparison {
+        link: options.link,
+        total,
+        applications,
+        labels,
+        links,
+        baseline,
+        range,
+    })
 }
 
 /// Bytes and mean rate, by name and label.
@@ -119,7 +136,10 @@ impl PeriodRates {
             add_traffic(&mut applications, application, Some(label), row.bytes, rate);
             add_traffic(&mut labels, label, None, row.bytes, rate);
         }
-        Ok(Self { tables: [total, applications, labels, links], coverage })
+        Ok(Self {
+            tables: [total, applications, labels, links],
+            coverage,
+        })
     }
 }
 
@@ -129,7 +149,9 @@ fn add_traffic(table: &mut RateTable, name: &str, label: Option<&str>, bytes: i1
 }
 
 fn rank_changes(baseline: &RateTable, current: &RateTable) -> Vec<RateChange> {
-    let keys = baseline.keys().chain(current.keys().filter(|key| !baseline.contains_key(*key)));
+    let keys = baseline
+        .keys()
+        .chain(current.keys().filter(|key| !baseline.contains_key(*key)));
     let changes = keys.map(|key| {
         let [(baseline_bytes, baseline_rate), (bytes, rate)] =
             [baseline, current].map(|table| table.get(key).copied().unwrap_or_default());

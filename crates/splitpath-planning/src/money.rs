@@ -17,7 +17,9 @@ impl<'de> Deserialize<'de> for Amount {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         match deserializer.is_human_readable() {
             true => Deserialize::deserialize(deserializer).map(Self),
-            false => String::deserialize(deserializer)?.parse().map_err(serde::de::Error::custom),
+            false => String::deserialize(deserializer)?
+                .parse()
+                .map_err(serde::de::Error::custom),
         }
     }
 }

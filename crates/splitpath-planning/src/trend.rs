@@ -25,7 +25,11 @@ impl GrowthModel {
     }
 
     fn to_rate(self, value: f64) -> f64 {
-        if self == Self::Exponential { value.exp() } else { value.max(0.0) }
+        if self == Self::Exponential {
+            value.exp()
+        } else {
+            value.max(0.0)
+        }
     }
 }
 
@@ -46,22 +50,45 @@ impl Regression {
         let (days, values): (Vec<_>, Vec<_>) = points.iter().map(|&(day, rate)| (day, model.to_linear(rate))).unzip();
         let count = points.len() as f64;
         let [mean_day, mean_value] = [&days, &values].map(|numbers| numbers.iter().sum::<f64>() / count);
-        let deviations = || days.iter().zip(&values).map(|(day, value)| (day - mean_day, value - mean_value));
+        let deviations = || {
+            days.iter()
+                .zip(&values)
+                .map(|(day, value)| (day - mean_day, value - mean_value))
+        };
         let day_squares: f64 = deviations().map(|(day, _)| day * day).sum();
         let slope = deviations().map(|(day, value)| day * value).sum::<f64>() / day_squares;
         let residuals: Vec<_> = deviations().map(|(day, value)| value - slope * day).collect();
-        let squares = residuals.iter().map(|residual| residual * residual).sum::<f64>().max(f64::MIN_POSITIVE);
+        let squares = residuals
+            .iter()
+            .map(|residual| residual * residual)
+            .sum::<f64>()
+            .max(f64::MIN_POSITIVE);
         // Seasons make consecutive weeks deviate together, so they hold less evidence than their number suggests.
-        let autocorrelation = residuals.array_windows().map(|[first, second]| first * second).sum::<f64>() / squares;
+        let autocorrelation = residuals
+            .array_windows()
+            .map(|[first, second]| first * second)
+            .sum::<f64>()
+            / squares;
         let autocorrelation = autocorrelation.clamp(0.0, MAX_AUTOCORRELATION);
-        let (variance, inflation) = (squares / (count - 2.0), (1.0 + autocorrelation) / (1.0 - autocorrelation));
-        let log_jacobian = if model == GrowthModel::Exponential { mean_value } else { 0.0 };
+        let (variance, inflation) = (
+            squares / (count - 2.0),
+            (1.0 + autocorrelation) / (1.0 - autocorrelation),
+        );
+        let log_jacobian = if model == GrowthModel::Exponential {
+            mean_value
+        } else {
+            0.0
+        };
         mean_value.is_finite().then(|| Self {
             model,
             mean_day,
             mean_value,
             slope,
-            variances: [variance, variance * inflation / count, variance * inflation / day_squares],
+            variances: [
+                variance,
+                variance * inflation / count,
+                variance * inflation / day_squares,
+            ],
             t_quantile: compute_t_quantile(count - 2.0),
             log_likelihood: -count * (squares.ln() / 2.0 + log_jacobian),
         })
@@ -77,7 +104,9 @@ impl Regression {
 
 /// The 97.5% quantile of Student's t by its Cornish-Fisher expansion, within 0.1% from 6 degrees of freedom on.
 fn compute_t_quantile(degrees_of_freedom: f64) -> f64 {
-    [2.5558, 2.8225, 2.3723, 1.95996].into_iter().fold(0.0, |sum, coefficient| sum / degrees_of_freedom + coefficient)
+    [2.5558, 2.8225, 2.3723, 1.95996]
+        .into_iter()
+        .fold(0.0, |sum, coefficient| sum / degrees_of_freedom + coefficient)
 }
 
 /// The plausible growth models of some weeks. If both are, the exponential one is first and gives the trend: a short
@@ -87,10 +116,14 @@ pub(crate) struct GrowthFit(Vec<Regression>);
 impl GrowthFit {
     /// `points` has each week's middle, in days, and its rate. Returns `None` for too few weeks.
     pub fn new(points: &[(f64, f64)]) -> Option<Self> {
-        let models =
-            [GrowthModel::Exponential, GrowthModel::Linear].into_iter().filter(|_| points.len() >= MIN_WEEK_COUNT);
+        let models = [GrowthModel::Exponential, GrowthModel::Linear]
+            .into_iter()
+            .filter(|_| points.len() >= MIN_WEEK_COUNT);
         let mut regressions: Vec<_> = models.filter_map(|model| Regression::new(model, points)).collect();
-        let min_log_likelihood = regressions.iter().map(|regression| regression.log_likelihood).reduce(f64::max)?
+        let min_log_likelihood = regressions
+            .iter()
+            .map(|regression| regression.log_likelihood)
+            .reduce(f64::max)?
             - MAX_LOG_LIKELIHOOD_DEFICIT;
         regressions.retain(|regression| regression.log_likelihood >= min_log_likelihood);
         Some(Self(regressions))
@@ -126,11 +159,16 @@ mod tests {
         let growths: [fn(f64) -> f64; 2] = [|day| 100.0 + 0.1 * day, |day| 100.0 * (day / 1000.0).exp()];
         for get_rate in growths {
             let mut sample_week = |week: u32| {
-                (f64::from(week) * 7.0, get_rate(f64::from(week) * 7.0) * (0.95 + 0.05 * (random.f64() + random.f64())))
+                (
+                    f64::from(week) * 7.0,
+                    get_rate(f64::from(week) * 7.0) * (0.95 + 0.05 * (random.f64() + random.f64())),
+                )
             };
             let mut is_contained = || {
-                let (fit, (day, rate)) =
-                    (GrowthFit::new(&Vec::from_iter((0..26).map(&mut sample_week))).unwrap(), sample_week(52));
+                let (fit, (day, rate)) = (
+                    GrowthFit::new(&Vec::from_iter((0..26).map(&mut sample_week))).unwrap(),
+                    sample_week(52),
+                );
                 let [low, _, high] = fit.predict_rates(day);
                 (low..high).contains(&rate)
             };

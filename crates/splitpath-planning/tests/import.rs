@@ -12,12 +12,19 @@ const CLEAN_FILE: &str = "time,in_mbps,out_mbps\n2027-01-14T10:00:00+01:00,1200,
 
 /// Imports `content` with local times in Berlin.
 fn import_file(content: impl AsRef<[u8]>, options: &ImportOptions) -> Result<PeerSamples, String> {
-    import_samples(content.as_ref(), options, &find_time_zone(Some("Europe/Berlin")).unwrap()).map_err(|error| error.0)
+    import_samples(
+        content.as_ref(),
+        options,
+        &find_time_zone(Some("Europe/Berlin")).unwrap(),
+    )
+    .map_err(|error| error.0)
 }
 
 fn build_samples(start: &str, megabit_rates: &[[i128; 2]]) -> Result<PeerSamples, String> {
     let starts_ms = (parse_utc_time(start).unwrap()..).step_by(INTERVAL_MS as usize);
-    Ok(starts_ms.zip(megabit_rates.iter().map(|rates| rates.map(|rate| rate * MEGABIT_BYTES))).collect())
+    Ok(starts_ms
+        .zip(megabit_rates.iter().map(|rates| rates.map(|rate| rate * MEGABIT_BYTES)))
+        .collect())
 }
 
 #[test]
@@ -37,21 +44,45 @@ fn every_spelling_gives_the_same_samples() {
     ] {
         assert_eq!(import_file(content, &ImportOptions::default()), expected, "{content}");
     }
-    let utf16: Vec<_> = format!("\u{feff}{CLEAN_FILE}").encode_utf16().flat_map(u16::to_le_bytes).collect();
+    let utf16: Vec<_> = format!("\u{feff}{CLEAN_FILE}")
+        .encode_utf16()
+        .flat_map(u16::to_le_bytes)
+        .collect();
     assert_eq!(import_file(utf16, &ImportOptions::default()), expected);
     let [time_column, in_column, out_column] = ["zeit", "ein", "aus"].map(|name| Some(name.to_owned()));
-    let options = ImportOptions { unit: Some(SampleUnit::Mbps), time_column, in_column, out_column };
-    assert_eq!(import_file(CLEAN_FILE.replace("time,in_mbps,out_mbps", "Zeit,Ein,Aus"), &options), expected);
+    let options = ImportOptions {
+        unit: Some(SampleUnit::Mbps),
+        time_column,
+        in_column,
+        out_column,
+    };
+    assert_eq!(
+        import_file(CLEAN_FILE.replace("time,in_mbps,out_mbps", "Zeit,Ein,Aus"), &options),
+        expected
+    );
 
     let mut workbook = Workbook::new();
-    workbook.add_worksheet().write(0, 0, "Invoice").unwrap().write(1_000_000, 16_000, "a distant cell").unwrap();
-    let sheet = workbook.add_worksheet().write_row(2, 1, ["Time", "In Mbps", "Out Mbps"]).unwrap();
+    workbook
+        .add_worksheet()
+        .write(0, 0, "Invoice")
+        .unwrap()
+        .write(1_000_000, 16_000, "a distant cell")
+        .unwrap();
+    let sheet = workbook
+        .add_worksheet()
+        .write_row(2, 1, ["Time", "In Mbps", "Out Mbps"])
+        .unwrap();
     for (row, time, rates) in [(3, "10:00", [1200, 2]), (5, "10:05", [3, 4])] {
         let time = ExcelDateTime::parse_from_str(&format!("2027-01-14 {time}")).unwrap();
-        sheet.write_with_format(row, 1, &time, &Format::new().set_num_format("dd/mm/yy hh:mm")).unwrap();
+        sheet
+            .write_with_format(row, 1, &time, &Format::new().set_num_format("dd/mm/yy hh:mm"))
+            .unwrap();
         sheet.write_row(row, 2, rates).unwrap();
     }
-    assert_eq!(import_file(workbook.save_to_buffer().unwrap(), &ImportOptions::default()), expected);
+    assert_eq!(
+        import_file(workbook.save_to_buffer().unwrap(), &ImportOptions::default()),
+        expected
+    );
 }
 
 #[test]
@@ -64,16 +95,34 @@ fn ambiguous_or_invalid_file_names_the_cause() {
             "time,in_bps,out_bps\n01/02/2027 10:00,1,2\n",
             "row 2: \"01/02/2027 10:00\" can have the day or the month first",
         ),
-        ("time;in_bps;out_bps\n2027-01-14 10:00;1.234;2\n", "row 2: \"1.234\" can have a decimal separator"),
-        ("time,east in bps,west in bps,out bps\n2027-01-14 10:00,1,2,3\n", "--in-column"),
-        ("time,in_bps,out_bps\n2027-01-14 10:00,1,2\n2027-01-14 10:00,5,2\n", "rows 2 and 3 have different values"),
-        ("time,in_bps,out_bps\n2027-01-14 10:00,1,2\n2027-01-14 11:00,1,2\n", "3600 s apart"),
-        ("time,in_bps,out_bps\n2027-01-14 10:00,-1,2\n", "row 2: \"-1\" is not a number"),
+        (
+            "time;in_bps;out_bps\n2027-01-14 10:00;1.234;2\n",
+            "row 2: \"1.234\" can have a decimal separator",
+        ),
+        (
+            "time,east in bps,west in bps,out bps\n2027-01-14 10:00,1,2,3\n",
+            "--in-column",
+        ),
+        (
+            "time,in_bps,out_bps\n2027-01-14 10:00,1,2\n2027-01-14 10:00,5,2\n",
+            "rows 2 and 3 have different values",
+        ),
+        (
+            "time,in_bps,out_bps\n2027-01-14 10:00,1,2\n2027-01-14 11:00,1,2\n",
+            "3600 s apart",
+        ),
+        (
+            "time,in_bps,out_bps\n2027-01-14 10:00,-1,2\n",
+            "row 2: \"-1\" is not a number",
+        ),
         (
             "time,in_bps,out_bps\n2027-01-14 10:00,1,2\n2027-01-14 25:05,1,2\n",
             "row 3: \"2027-01-14 25:05\" is not a time",
         ),
-        ("time,in_bytes,out_bytes\n1799917200,1,1\n1799917500,2,2\n1799917800,3,3\n", "--unit counter"),
+        (
+            "time,in_bytes,out_bytes\n1799917200,1,1\n1799917500,2,2\n1799917800,3,3\n",
+            "--unit counter",
+        ),
         ("PK\u{3}\u{4}", "xlsx"),
     ] {
         let error = import_file(content, &ImportOptions::default()).unwrap_err();
@@ -92,11 +141,16 @@ fn consecutive_days_settle_the_order_of_day_and_month() {
 
 #[test]
 fn repeated_local_hour_gives_24_intervals_in_either_order() {
-    let mut rows: Vec<_> = (0..24).map(|index| format!("2027-10-31 02:{:02},{index},1\n", index % 12 * 5)).collect();
+    let mut rows: Vec<_> = (0..24)
+        .map(|index| format!("2027-10-31 02:{:02},{index},1\n", index % 12 * 5))
+        .collect();
     let expected = build_samples("2027-10-31T00:00", &Vec::from_iter((0..24).map(|index| [index, 1])));
     for _ in 0..2 {
         assert_eq!(
-            import_file(format!("time,in_mbps,out_mbps\n{}", rows.concat()), &ImportOptions::default()),
+            import_file(
+                format!("time,in_mbps,out_mbps\n{}", rows.concat()),
+                &ImportOptions::default()
+            ),
             expected
         );
         rows.reverse();
@@ -107,9 +161,15 @@ fn repeated_local_hour_gives_24_intervals_in_either_order() {
 fn counter_reset_and_missed_poll_give_no_samples() {
     let polls = [(0, 9000), (1, 9001), (2, 5), (3, 7), (5, 20), (6, 23)];
     let rows = polls.map(|(index, count)| format!("{},{1},{1}\n", 1_799_917_200 + index * 300, count * MEGABIT_BYTES));
-    let samples =
-        import_file(format!("time,ifHCInOctets,ifHCOutOctets\n{}", rows.concat()), &ImportOptions::default()).unwrap();
-    assert_eq!(Vec::from_iter(samples.values().map(|bytes| bytes[0] / MEGABIT_BYTES)), [1, 2, 3]);
+    let samples = import_file(
+        format!("time,ifHCInOctets,ifHCOutOctets\n{}", rows.concat()),
+        &ImportOptions::default(),
+    )
+    .unwrap();
+    assert_eq!(
+        Vec::from_iter(samples.values().map(|bytes| bytes[0] / MEGABIT_BYTES)),
+        [1, 2, 3]
+    );
 }
 
 proptest! {

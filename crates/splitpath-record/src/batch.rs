@@ -45,7 +45,11 @@ pub struct StreamTotals {
 
 impl StreamTotals {
     pub(crate) fn add_block(&mut self, block: &BlockInfo) {
-        let start_ms = if self.time_ms.is_empty() { block.slice_start_ms } else { self.time_ms.start };
+        let start_ms = if self.time_ms.is_empty() {
+            block.slice_start_ms
+        } else {
+            self.time_ms.start
+        };
         self.time_ms = start_ms.min(block.slice_start_ms)..self.time_ms.end.max(block.slice_start_ms + SLICE_MS);
         self.byte_count += block.counters.bytes;
         if block.is_late {

@@ -37,7 +37,9 @@ impl std::ops::AddAssign for TapCounters {
 /// Saturates, so that an error shows as a mismatch with the rows and blocks the publication.
 impl std::ops::SubAssign for TapCounters {
     fn sub_assign(&mut self, other: Self) {
-        *self =
-            Self { bytes: self.bytes.saturating_sub(other.bytes), packets: self.packets.saturating_sub(other.packets) };
+        *self = Self {
+            bytes: self.bytes.saturating_sub(other.bytes),
+            packets: self.packets.saturating_sub(other.packets),
+        };
     }
 }

@@ -85,8 +85,8 @@ impl BatchBuilder {
             || variable_bytes + record_count * MAX_FIXED_RECORD_BYTES >= self.limits.target_batch_bytes
     }
 
-    /// Returns whether records with these times and evidence lengths certainly fit in the batch. If they may not, a batch
-    /// that has records becomes full.
+    /// Returns whether records with these times and evidence lengths certainly fit in the batch. If they may not, a
+    /// batch that has records becomes full.
     pub fn reserve_space(&mut self, records: impl Iterator<Item = (Range<u64>, usize)>) -> bool {
         let (mut piece_count, mut variable_bytes) = (self.record_count, self.variable_bytes);
         for (time_ms, text_bytes) in records {
@@ -101,8 +101,8 @@ impl BatchBuilder {
         has_space
     }
 
-    /// Reports input that was lost, rejected or filtered, and whose bytes can belong to `time_ms`. An empty range stands
-    /// for its start. A loss marks every interval of the range as partial.
+    /// Reports input that was lost, rejected or filtered, and whose bytes can belong to `time_ms`. An empty range
+    /// stands for its start. A loss marks every interval of the range as partial.
     pub fn add_quality(&mut self, time_ms: Range<u64>, quality: SourceQuality) {
         self.quality.add_dated(time_ms, quality);
     }
@@ -125,7 +125,9 @@ impl BatchBuilder {
     }
 
     fn sample_records(&mut self, records: &[Record]) {
-        let Some((last, others)) = records.split_last() else { return };
+        let Some((last, others)) = records.split_last() else {
+            return;
+        };
         let free_count = SAMPLE_STRIDE.saturating_sub(self.sampled_records.len());
         if free_count == 0 && self.record_count < self.next_sample_count {
             self.sampled_records.pop();
@@ -133,8 +135,24 @@ impl BatchBuilder {
             self.next_sample_count = self.record_count + SAMPLE_STRIDE;
         }
         for record in others.iter().take(free_count).chain([last]) {
-            let Record { start_ms, end_ms, protocol, source, destination, byte_count, .. } = *record;
-            let sampled = Record { start_ms, end_ms, protocol, source, destination, byte_count, ..Record::default() };
+            let Record {
+                start_ms,
+                end_ms,
+                protocol,
+                source,
+                destination,
+                byte_count,
+                ..
+            } = *record;
+            let sampled = Record {
+                start_ms,
+                end_ms,
+                protocol,
+                source,
+                destination,
+                byte_count,
+                ..Record::default()
+            };
             self.sampled_records.push(sampled);
         }
     }
@@ -151,7 +169,11 @@ impl BatchBuilder {
         if record.byte_count >= MIN_IMPOSSIBLE_BYTES {
             self.quality.check_record(*record);
         }
-        if record.is_in_one_interval() { self.push_piece(record, key) } else { self.push_pieces(*record) }
+        if record.is_in_one_interval() {
+            self.push_piece(record, key)
+        } else {
+            self.push_pieces(*record)
+        }
     }
 
     /// Takes a copy, so that the record of `push` can stay in registers.
@@ -165,7 +187,11 @@ impl BatchBuilder {
     fn push_piece(&mut self, piece: &Record, attributes_key: Option<AttributesKey>) {
         let key = piece.start_ms / SLICE_MS * 2 + u64::from(piece.start_ms < self.watermark_ms);
         let (recent_key, recent_index) = self.recent_blocks[key as usize % RECENT_BLOCK_COUNT];
-        let writer_index = if recent_key == key { recent_index } else { self.find_writer(key) };
+        let writer_index = if recent_key == key {
+            recent_index
+        } else {
+            self.find_writer(key)
+        };
         self.writers.push_record(writer_index, piece, attributes_key);
         self.record_count += 1;
         self.variable_bytes += piece.app_protocol.len() + piece.server_name.len() + piece.content_type.len();
@@ -185,8 +211,10 @@ impl BatchBuilder {
 
     /// Returns the current batch, with its blocks in slice order, and begins the next. The watermark never decreases.
     pub fn finish(&mut self, progress: &SourceProgress) -> Batch {
-        let (blocks, payload) =
-            self.writers.write_blocks(self.record_count, std::mem::take(&mut self.writer_indexes).into_values());
+        let (blocks, payload) = self.writers.write_blocks(
+            self.record_count,
+            std::mem::take(&mut self.writer_indexes).into_values(),
+        );
         self.recent_blocks.fill(NO_BLOCK);
         self.sampled_records.clear();
         (self.record_count, self.variable_bytes) = (0, 0);
@@ -209,6 +237,9 @@ impl BatchBuilder {
             totals: self.totals.clone(),
             blocks,
         };
-        Batch { header, payload: payload.into() }
+        Batch {
+            header,
+            payload: payload.into(),
+        }
     }
 }

@@ -42,12 +42,18 @@ mod tests {
         let mut frame = Vec::new();
         append_frame(&mut frame, 0, |output| output.extend(b"123456789"));
         assert_eq!(frame, b"\x09\0\0\0\x26\x39\xf4\xcb123456789");
-        assert_eq!(split_frame(&[&frame[..], b"next"].concat(), 0), Some((&b"123456789"[..], &b"next"[..])));
+        assert_eq!(
+            split_frame(&[&frame[..], b"next"].concat(), 0),
+            Some((&b"123456789"[..], &b"next"[..]))
+        );
         assert_eq!(split_frame(&frame, 1), None);
         for index in 0..frame.len() {
             let mut damaged = frame.clone();
             damaged[index] ^= 1;
-            assert_eq!((split_frame(&frame[..index], 0), split_frame(&damaged, 0)), (None, None));
+            assert_eq!(
+                (split_frame(&frame[..index], 0), split_frame(&damaged, 0)),
+                (None, None)
+            );
         }
     }
 }

@@ -30,17 +30,28 @@ pub struct LedgerContent {
 
 impl Default for LedgerContent {
     fn default() -> Self {
-        Self { pages: Vec::new(), exporter_state: Some(Vec::new()) }
+        Self {
+            pages: Vec::new(),
+            exporter_state: Some(Vec::new()),
+        }
     }
 }
 
 impl LedgerContent {
     pub fn list_blobs(&self) -> impl Iterator<Item = &BlobRef> {
-        self.pages.iter().map(|page| &page.entries).chain([&self.exporter_state]).flatten().flatten()
+        self.pages
+            .iter()
+            .map(|page| &page.entries)
+            .chain([&self.exporter_state])
+            .flatten()
+            .flatten()
     }
 
     pub fn list_values_mut(&mut self) -> impl Iterator<Item = &mut LedgerValue> {
-        self.pages.iter_mut().map(|page| &mut page.entries).chain([&mut self.exporter_state])
+        self.pages
+            .iter_mut()
+            .map(|page| &mut page.entries)
+            .chain([&mut self.exporter_state])
     }
 }
 

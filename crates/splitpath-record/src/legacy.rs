@@ -62,8 +62,19 @@ impl std::ops::AddAssign for SourceQualityV1 {
 impl SourceQualityV1 {
     /// Returns those counters of `quality` that version 1 has too.
     pub fn from_shared_counters(quality: SourceQuality) -> Self {
-        let SourceQuality { rejected_records, rejected_bytes, sequence_gaps, undecodable_sets, .. } = quality;
-        let SourceQuality { socket_drops, clock_steps, estimated_bytes, .. } = quality;
+        let SourceQuality {
+            rejected_records,
+            rejected_bytes,
+            sequence_gaps,
+            undecodable_sets,
+            ..
+        } = quality;
+        let SourceQuality {
+            socket_drops,
+            clock_steps,
+            estimated_bytes,
+            ..
+        } = quality;
         Self {
             rejected_records,
             rejected_bytes,
@@ -97,7 +108,10 @@ impl From<BatchHeaderV1> for BatchHeader {
         let last_slice_ms = old.blocks.iter().map(|block| block.slice_start_ms).max();
         let watermark_slice_ms = (old.watermark_ms > 0).then(|| align_down(old.watermark_ms, SLICE_MS));
         let slice_ms = last_slice_ms.into_iter().chain(watermark_slice_ms).min().unwrap_or(0);
-        let dated = DatedQuality { time_ms: slice_ms..slice_ms + SLICE_MS, quality: old.quality.into() };
+        let dated = DatedQuality {
+            time_ms: slice_ms..slice_ms + SLICE_MS,
+            quality: old.quality.into(),
+        };
         Self {
             watermark_ms: old.watermark_ms,
             source_position: old.source_position,
@@ -111,15 +125,36 @@ impl From<BatchHeaderV1> for BatchHeader {
 
 impl From<BlockInfoV1> for BlockInfo {
     fn from(old: BlockInfoV1) -> Self {
-        let BlockInfoV1 { slice_start_ms, is_late, length, checksum, record_count, counters, estimated_bytes } = old;
-        Self { slice_start_ms, is_late, length, checksum, record_count, counters, estimated_bytes }
+        let BlockInfoV1 {
+            slice_start_ms,
+            is_late,
+            length,
+            checksum,
+            record_count,
+            counters,
+            estimated_bytes,
+        } = old;
+        Self {
+            slice_start_ms,
+            is_late,
+            length,
+            checksum,
+            record_count,
+            counters,
+            estimated_bytes,
+        }
     }
 }
 
 impl From<StreamTotalsV1> for StreamTotals {
     fn from(StreamTotalsV1 { byte_count, time_ms }: StreamTotalsV1) -> Self {
         // Lateness was not recorded, so every batch with bytes may have had a late block of any earlier time.
-        Self { late_block_count: byte_count as u64, max_lateness_ms: time_ms.end - time_ms.start, byte_count, time_ms }
+        Self {
+            late_block_count: byte_count as u64,
+            max_lateness_ms: time_ms.end - time_ms.start,
+            byte_count,
+            time_ms,
+        }
     }
 }
 

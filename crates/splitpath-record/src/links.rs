@@ -83,11 +83,23 @@ impl EffectiveDates {
                 format_time(time_ms)
             );
         }
-        let default_ms = if timelines.contains_key(name) { align_down(self.now_ms, INTERVAL_MS) } else { 0 };
+        let default_ms = if timelines.contains_key(name) {
+            align_down(self.now_ms, INTERVAL_MS)
+        } else {
+            0
+        };
         let from_ms = self.from_ms.unwrap_or(default_ms);
         let time_ms = if from_ms <= MIN_TIME_MS { 0 } else { from_ms }..self.to_ms.unwrap_or(u64::MAX);
-        ensure!(!time_ms.is_empty(), "from ({}) is not before to ({})", format_time(from_ms), format_time(time_ms.end));
-        timelines.entry(name.to_owned()).or_default().set_value(time_ms.clone(), value);
+        ensure!(
+            !time_ms.is_empty(),
+            "from ({}) is not before to ({})",
+            format_time(from_ms),
+            format_time(time_ms.end)
+        );
+        timelines
+            .entry(name.to_owned())
+            .or_default()
+            .set_value(time_ms.clone(), value);
         timelines.retain(|_, timeline| !timeline.is_empty());
         Ok(time_ms)
     }
@@ -102,8 +114,14 @@ impl LinkSettings {
     ) -> Self {
         Self {
             version,
-            capacities: capacities.into_iter().map(|(link, rate)| (link, Timeline::new_constant(rate))).collect(),
-            groups: groups.into_iter().map(|(name, links)| (name, Timeline::new_constant(links))).collect(),
+            capacities: capacities
+                .into_iter()
+                .map(|(link, rate)| (link, Timeline::new_constant(rate)))
+                .collect(),
+            groups: groups
+                .into_iter()
+                .map(|(name, links)| (name, Timeline::new_constant(links)))
+                .collect(),
             ..Self::default()
         }
     }
@@ -116,7 +134,10 @@ impl LinkSettings {
             LinkChange::SetGroup { name, .. } | LinkChange::RemoveGroup { name } => &BTreeSet::from([name.clone()]),
             LinkChange::SetCapacity { links, .. } => links,
             LinkChange::DeclareOutage { links } | LinkChange::CancelOutage { links } => {
-                ensure!(dates.from_ms.is_some() && dates.to_ms.is_some(), "an outage needs both from and to");
+                ensure!(
+                    dates.from_ms.is_some() && dates.to_ms.is_some(),
+                    "an outage needs both from and to"
+                );
                 links
             }
         };
@@ -132,12 +153,18 @@ impl LinkSettings {
                 dates.set_value(&mut self.outages, name, false)
             }
         };
-        names.iter().map(|name| Ok((name.clone(), change_timeline(name)?))).collect()
+        names
+            .iter()
+            .map(|name| Ok((name.clone(), change_timeline(name)?)))
+            .collect()
     }
 
     /// Checks the size limits, and that `is_tap` holds for every link name and for no group name.
     pub fn check_names(&self, is_tap: impl Fn(&str) -> bool) -> Result<()> {
-        let member_sets = self.groups.values().flat_map(|members| members.iter_periods(ALL_TIME_MS));
+        let member_sets = self
+            .groups
+            .values()
+            .flat_map(|members| members.iter_periods(ALL_TIME_MS));
         let members: Vec<_> = member_sets.flat_map(|(_, links)| links).collect();
         ensure!(
             self.groups.len() <= MAX_GROUP_COUNT && members.len() <= MAX_MEMBER_COUNT,
@@ -148,7 +175,11 @@ impl LinkSettings {
         for link in self.capacities.keys().chain(self.outages.keys()).chain(members) {
             ensure!(is_tap(link), "link {link:?} is not a registered tap");
         }
-        let mut period_count = self.outages.values().flat_map(|outages| outages.iter_periods(ALL_TIME_MS)).count();
+        let mut period_count = self
+            .outages
+            .values()
+            .flat_map(|outages| outages.iter_periods(ALL_TIME_MS))
+            .count();
         for (link, capacities) in &self.capacities {
             for (_, &capacity) in capacities.iter_periods(ALL_TIME_MS) {
                 period_count += 1;

@@ -38,7 +38,9 @@ impl PartitionSet {
     }
 
     pub fn contains(&self, partition: u16) -> bool {
-        self.0.get(self.0.partition_point(|range| range.end <= partition)).is_some_and(|range| range.start <= partition)
+        self.0
+            .get(self.0.partition_point(|range| range.end <= partition))
+            .is_some_and(|range| range.start <= partition)
     }
 
     pub fn union(&self, other: &Self) -> Self {
@@ -62,10 +64,18 @@ impl PartitionSet {
     }
 
     fn combine_with(&self, other: &Self, is_member: impl Fn(bool, bool) -> bool) -> Self {
-        let mut bounds: Vec<u16> = self.0.iter().chain(&other.0).flat_map(|range| [range.start, range.end]).collect();
+        let mut bounds: Vec<u16> = self
+            .0
+            .iter()
+            .chain(&other.0)
+            .flat_map(|range| [range.start, range.end])
+            .collect();
         bounds.sort_unstable();
         let mut result = Self::default();
-        for pair in bounds.windows(2).filter(|pair| is_member(self.contains(pair[0]), other.contains(pair[0]))) {
+        for pair in bounds
+            .windows(2)
+            .filter(|pair| is_member(self.contains(pair[0]), other.contains(pair[0])))
+        {
             result.append_range(pair[0]..pair[1]);
         }
         result
@@ -73,7 +83,10 @@ impl PartitionSet {
 
     /// Adds `range`, which must not start before the last range does.
     fn append_range(&mut self, range: Range<u16>) {
-        assert!(range.end <= PARTITION_COUNT, "partition range {range:?} exceeds {PARTITION_COUNT}");
+        assert!(
+            range.end <= PARTITION_COUNT,
+            "partition range {range:?} exceeds {PARTITION_COUNT}"
+        );
         match self.0.last_mut() {
             _ if range.is_empty() => {}
             Some(last) if range.start <= last.end => last.end = last.end.max(range.end),
@@ -95,7 +108,9 @@ impl FromIterator<u16> for PartitionSet {
         let mut partitions: Vec<u16> = partitions.into_iter().collect();
         partitions.sort_unstable();
         let mut result = Self::default();
-        partitions.into_iter().for_each(|partition| result.append_range(partition..partition + 1));
+        partitions
+            .into_iter()
+            .for_each(|partition| result.append_range(partition..partition + 1));
         result
     }
 }
@@ -104,7 +119,10 @@ impl TryFrom<Vec<Range<u16>>> for PartitionSet {
     type Error = &'static str;
 
     fn try_from(ranges: Vec<Range<u16>>) -> Result<Self, Self::Error> {
-        let bounds = ranges.iter().flat_map(|range| [range.start, range.end]).chain([PARTITION_COUNT + 1]);
+        let bounds = ranges
+            .iter()
+            .flat_map(|range| [range.start, range.end])
+            .chain([PARTITION_COUNT + 1]);
         if bounds.is_sorted_by(|left, right| left < right) {
             Ok(Self(ranges))
         } else {

@@ -128,7 +128,10 @@ impl DatedQuality {
         let (start_ms, end_ms) = (align_down(self.time_ms.start, INTERVAL_MS), self.time_ms.end);
         let prefix_end_ms = end_ms.min(start_ms + MAX_MARKED_DISTANCE_MS);
         let suffix_start_ms = align_down(end_ms.saturating_sub(MAX_MARKED_DISTANCE_MS), INTERVAL_MS).max(prefix_end_ms);
-        let mark = SourceQuality { loss_marks: 1, ..SourceQuality::default() };
+        let mark = SourceQuality {
+            loss_marks: 1,
+            ..SourceQuality::default()
+        };
         [start_ms..prefix_end_ms, suffix_start_ms..end_ms]
             .into_iter()
             .filter(|_| self.quality.has_loss())
@@ -153,7 +156,10 @@ pub(crate) struct BatchQuality {
 
 impl BatchQuality {
     pub fn new(cumulative: SourceQuality) -> Self {
-        Self { cumulative, ..Self::default() }
+        Self {
+            cumulative,
+            ..Self::default()
+        }
     }
 
     pub fn add_undated(&mut self, quality: SourceQuality) {
@@ -171,7 +177,10 @@ impl BatchQuality {
             return;
         }
         let start_ms = align_down(time_ms.start.clamp(MIN_TIME_MS, MAX_TIME_MS - 1), SLICE_MS);
-        let mut key = (start_ms, time_ms.end.clamp(start_ms + 1, MAX_TIME_MS).next_multiple_of(SLICE_MS));
+        let mut key = (
+            start_ms,
+            time_ms.end.clamp(start_ms + 1, MAX_TIME_MS).next_multiple_of(SLICE_MS),
+        );
         if self.dated.len() >= MAX_BATCH_RANGE_COUNT
             && !self.dated.contains_key(&key)
             && let Some((last_key, last_quality)) = self.dated.pop_last()
@@ -219,7 +228,10 @@ impl BatchQuality {
             let quality = std::mem::take(&mut self.undated);
             self.insert_range(time_ms, quality);
         }
-        let create_entry = |((start_ms, end_ms), quality)| DatedQuality { time_ms: start_ms..end_ms, quality };
+        let create_entry = |((start_ms, end_ms), quality)| DatedQuality {
+            time_ms: start_ms..end_ms,
+            quality,
+        };
         std::mem::take(&mut self.dated).into_iter().map(create_entry).collect()
     }
 }

@@ -16,12 +16,22 @@ pub mod protocol {
     pub const TCP: u8 = 6;
     pub const UDP: u8 = 17;
     pub const SCTP: u8 = 132;
-    const NAMES: [(&str, u8); 7] =
-        [("tcp", TCP), ("udp", UDP), ("icmp", ICMP), ("icmpv6", 58), ("gre", 47), ("esp", 50), ("sctp", SCTP)];
+    const NAMES: [(&str, u8); 7] = [
+        ("tcp", TCP),
+        ("udp", UDP),
+        ("icmp", ICMP),
+        ("icmpv6", 58),
+        ("gre", 47),
+        ("esp", 50),
+        ("sctp", SCTP),
+    ];
 
     /// Returns the number of the protocol called `name`, in any letter case.
     pub fn parse_name(name: &[u8]) -> Option<u8> {
-        NAMES.iter().find(|(known, _)| name.eq_ignore_ascii_case(known.as_bytes())).map(|&(_, number)| number)
+        NAMES
+            .iter()
+            .find(|(known, _)| name.eq_ignore_ascii_case(known.as_bytes()))
+            .map(|&(_, number)| number)
     }
 
     /// Returns whether records of `protocol` keep their ports. All other protocols have port 0.
@@ -89,7 +99,9 @@ pub struct Endpoint {
 impl Ord for Endpoint {
     #[inline]
     fn cmp(&self, other: &Self) -> Ordering {
-        self.port.cmp(&other.port).then_with(|| self.address.as_octets().cmp(other.address.as_octets()))
+        self.port
+            .cmp(&other.port)
+            .then_with(|| self.address.as_octets().cmp(other.address.as_octets()))
     }
 }
 

@@ -27,7 +27,10 @@ impl SequenceSet {
 
     /// Returns the smallest range that contains every member, or `0..0` for the empty set.
     pub fn get_bounds(&self) -> Range<u64> {
-        self.0.first().zip(self.0.last()).map_or(0..0, |(first, last)| first.start..last.end)
+        self.0
+            .first()
+            .zip(self.0.last())
+            .map_or(0..0, |(first, last)| first.start..last.end)
     }
 
     pub fn contains(&self, sequence: u64) -> bool {
@@ -37,7 +40,9 @@ impl SequenceSet {
     /// Returns the smallest non-member that is at least `sequence`.
     pub fn find_first_missing(&self, sequence: u64) -> u64 {
         let candidate = self.0.get(self.0.partition_point(|range| range.end <= sequence));
-        candidate.filter(|range| range.start <= sequence).map_or(sequence, |range| range.end)
+        candidate
+            .filter(|range| range.start <= sequence)
+            .map_or(sequence, |range| range.end)
     }
 
     pub fn insert_range(&mut self, mut added: Range<u64>) {
@@ -85,7 +90,9 @@ impl SequenceSet {
     }
 
     pub fn is_subset(&self, other: &Self) -> bool {
-        self.0.iter().all(|range| other.find_first_missing(range.start) >= range.end)
+        self.0
+            .iter()
+            .all(|range| other.find_first_missing(range.start) >= range.end)
     }
 
     /// Returns the members inside `bounds`, which must not be empty.
@@ -126,7 +133,10 @@ mod tests {
     use std::collections::BTreeSet;
 
     fn generate_ranges() -> impl Strategy<Value = Vec<Range<u64>>> {
-        vec((0..30u64, 0..6u64).prop_map(|(start, length)| start..start + length), 0..8)
+        vec(
+            (0..30u64, 0..6u64).prop_map(|(start, length)| start..start + length),
+            0..8,
+        )
     }
 
     fn collect_members<'a>(members: impl Iterator<Item = &'a u64>) -> SequenceSet {

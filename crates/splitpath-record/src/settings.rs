@@ -18,7 +18,11 @@ pub struct JoinSettings {
 
 impl Default for JoinSettings {
     fn default() -> Self {
-        Self { join_window_ms: 30_000, request_timeout_ms: 60_000, idle_timeout_ms: 600_000 }
+        Self {
+            join_window_ms: 30_000,
+            request_timeout_ms: 60_000,
+            idle_timeout_ms: 600_000,
+        }
     }
 }
 
@@ -31,7 +35,11 @@ impl JoinSettings {
     pub fn check_limits(&self) -> Result<()> {
         for (name, value, range) in [
             ("join_window_ms", self.join_window_ms, 1_000..=INTERVAL_MS),
-            ("request_timeout_ms", self.request_timeout_ms, self.join_window_ms..=HOUR_MS),
+            (
+                "request_timeout_ms",
+                self.request_timeout_ms,
+                self.join_window_ms..=HOUR_MS,
+            ),
             ("idle_timeout_ms", self.idle_timeout_ms, self.join_window_ms..=HOUR_MS),
         ] {
             ensure!(range.contains(&value), "{name} must be in {range:?}, got {value}");

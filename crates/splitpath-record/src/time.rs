@@ -23,7 +23,11 @@ pub const fn align_down(time_ms: u64, unit_ms: u64) -> u64 {
 
 /// Parses a duration such as `250ms`, `1h30m` or `30d`. A number without a unit is in seconds.
 pub fn parse_duration_ms(text: &str) -> Result<u64> {
-    let span: Span = if text.parse::<f64>().is_ok() { format!("{text}s").parse()? } else { text.parse()? };
+    let span: Span = if text.parse::<f64>().is_ok() {
+        format!("{text}s").parse()?
+    } else {
+        text.parse()?
+    };
     let duration_ms = span.to_duration(SpanRelativeTo::days_are_24_hours())?.as_millis();
     u64::try_from(duration_ms).ok().context("a duration cannot be negative")
 }

@@ -23,7 +23,11 @@ impl<T: Clone + Default + PartialEq> Timeline<T> {
 
     /// Returns the value at `time_ms`, if one is set.
     pub fn get_value(&self, time_ms: u64) -> Option<&T> {
-        self.changes.range(..=time_ms).next_back().map(|(_, value)| value).filter(|value| **value != T::default())
+        self.changes
+            .range(..=time_ms)
+            .next_back()
+            .map(|(_, value)| value)
+            .filter(|value| **value != T::default())
     }
 
     /// Replaces the values in `time_ms`, and keeps the others.
@@ -32,12 +36,14 @@ impl<T: Clone + Default + PartialEq> Timeline<T> {
             return;
         }
         if time_ms.end < u64::MAX {
-            self.changes.insert(time_ms.end, self.get_value(time_ms.end).cloned().unwrap_or_default());
+            self.changes
+                .insert(time_ms.end, self.get_value(time_ms.end).cloned().unwrap_or_default());
         }
         self.changes.retain(|start_ms, _| !time_ms.contains(start_ms));
         self.changes.insert(time_ms.start, value);
         let mut previous = T::default();
-        self.changes.retain(|_, value| std::mem::replace(&mut previous, value.clone()) != *value);
+        self.changes
+            .retain(|_, value| std::mem::replace(&mut previous, value.clone()) != *value);
     }
 
     /// Returns the parts of `time_ms` in which a value is set, oldest first.

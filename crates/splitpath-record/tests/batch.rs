@@ -11,9 +11,14 @@ use splitpath_record::{
 use std::net::IpAddr;
 
 fn generate_endpoint() -> impl Strategy<Value = Endpoint> {
-    let address = prop_oneof![any::<[u8; 4]>().prop_map(IpAddr::from), any::<[u8; 16]>().prop_map(IpAddr::from)];
-    (address, prop_oneof![select(&[0, 53, 80, 443][..]), any::<u16>()])
-        .prop_map(|(address, port)| Endpoint { address: address.into(), port })
+    let address = prop_oneof![
+        any::<[u8; 4]>().prop_map(IpAddr::from),
+        any::<[u8; 16]>().prop_map(IpAddr::from)
+    ];
+    (address, prop_oneof![select(&[0, 53, 80, 443][..]), any::<u16>()]).prop_map(|(address, port)| Endpoint {
+        address: address.into(),
+        port,
+    })
 }
 
 prop_compose! {
@@ -44,7 +49,10 @@ fn generate_records() -> impl Strategy<Value = Vec<Record<'static>>> {
 
 fn build_batch(builder: &mut BatchBuilder, records: &[Record], watermark_ms: u64) -> Batch {
     records.iter().for_each(|record| builder.push(record));
-    builder.finish(&SourceProgress { watermark_ms, ..SourceProgress::default() })
+    builder.finish(&SourceProgress {
+        watermark_ms,
+        ..SourceProgress::default()
+    })
 }
 
 /// Returns the debug text of the records of `batch`, and checks each `BlockInfo` against the records of its block.
@@ -53,16 +61,25 @@ fn decode_batch(batch: &Batch, previous_watermark_ms: u64) -> Vec<String> {
     for info in &batch.header.blocks {
         let block = payload.split_off(..info.length as usize).unwrap();
         assert_eq!(crc32fast::hash(block), info.checksum);
-        BlockReader::parse(block).unwrap().for_each_entry(|entry| assert!(entry.endpoints.is_sorted())).unwrap();
+        BlockReader::parse(block)
+            .unwrap()
+            .for_each_entry(|entry| assert!(entry.endpoints.is_sorted()))
+            .unwrap();
         let (mut counters, first_index) = (TapCounters::default(), records.len());
         decode_block(block, |record| {
             records.push(format!("{record:?}"));
             assert_eq!(align_down(record.start_ms, SLICE_MS), info.slice_start_ms);
             assert_eq!(record.start_ms < previous_watermark_ms, info.is_late);
-            counters += TapCounters { bytes: record.byte_count.into(), packets: record.packet_count.into() };
+            counters += TapCounters {
+                bytes: record.byte_count.into(),
+                packets: record.packet_count.into(),
+            };
         })
         .unwrap();
-        assert_eq!((counters, records.len() - first_index), (info.counters, info.record_count as usize));
+        assert_eq!(
+            (counters, records.len() - first_index),
+            (info.counters, info.record_count as usize)
+        );
     }
     assert!(payload.is_empty());
     records
@@ -102,10 +119,24 @@ proptest! {
 
 #[test]
 fn opposite_halves_share_one_entry() {
-    let client = Endpoint { address: Address([1; 16]), port: 40_000 };
-    let server = Endpoint { address: Address([2; 16]), port: 443 };
-    let request = Record { source: client, destination: server, ..Record::default() };
-    let response = Record { source: server, destination: client, ..request };
+    let client = Endpoint {
+        address: Address([1; 16]),
+        port: 40_000,
+    };
+    let server = Endpoint {
+        address: Address([2; 16]),
+        port: 443,
+    };
+    let request = Record {
+        source: client,
+        destination: server,
+        ..Record::default()
+    };
+    let response = Record {
+        source: server,
+        destination: client,
+        ..request
+    };
     let batch = build_batch(&mut BatchBuilder::new(0), &[request, response], 0);
     let block = BlockReader::parse(&batch.payload).unwrap();
     assert_eq!((block.entry_count(), block.record_count()), (1, 2));
@@ -113,7 +144,10 @@ fn opposite_halves_share_one_entry() {
 
 #[test]
 fn an_unknown_format_version_is_refused() {
-    assert_eq!(decode_block(&[200, 0, 0], |_| ()), Err(BlockError::UnsupportedVersion(200)));
+    assert_eq!(
+        decode_block(&[200, 0, 0], |_| ()),
+        Err(BlockError::UnsupportedVersion(200))
+    );
 }
 
 #[test]
@@ -121,7 +155,10 @@ fn halves_are_paired_across_row_groups_and_kept_when_they_leave_the_window() {
     let build_request = |index: u64| Record {
         start_ms: index * 7919 % 20_000,
         end_ms: 20_000 + index,
-        source: Endpoint { address: IpAddr::from((index as u32).to_be_bytes()).into(), port: 40_000 },
+        source: Endpoint {
+            address: IpAddr::from((index as u32).to_be_bytes()).into(),
+            port: 40_000,
+        },
         byte_count: index * index,
         ..Record::default()
     };
@@ -139,7 +176,10 @@ fn halves_are_paired_across_row_groups_and_kept_when_they_leave_the_window() {
         }
         let batch = build_batch(&mut builder, &records, 0);
         let entry_count = BlockReader::parse(&batch.payload).unwrap().entry_count();
-        assert!(expected_entry_counts.contains(&entry_count), "{entry_count} entries at distance {distance}");
+        assert!(
+            expected_entry_counts.contains(&entry_count),
+            "{entry_count} entries at distance {distance}"
+        );
         let mut decoded = decode_batch(&batch, 0);
         decoded.sort();
         let mut expected: Vec<_> = records.iter().map(|record| format!("{record:?}")).collect();
@@ -153,10 +193,19 @@ fn the_pairing_window_follows_the_distance_between_halves() {
     const FLOW_COUNT: u64 = 70_000;
     let names = Vec::from_iter((0..97).map(|index| format!("host{index}.service.example")));
     let build_half = |id: u64| {
-        let client = Endpoint { address: IpAddr::from((id as u32 / 2 * 7919).to_be_bytes()).into(), port: 40_000 };
+        let client = Endpoint {
+            address: IpAddr::from((id as u32 / 2 * 7919).to_be_bytes()).into(),
+            port: 40_000,
+        };
         let [source, destination] = [[client, Endpoint::default()], [Endpoint::default(), client]][id as usize % 2];
         let server_name = names[id as usize % names.len()].as_bytes();
-        Record { source, destination, server_name, byte_count: id, ..Record::default() }
+        Record {
+            source,
+            destination,
+            server_name,
+            byte_count: id,
+            ..Record::default()
+        }
     };
     let mut builder = BatchBuilder::new(0);
     for max_distance in [20_000, 100] {
@@ -173,20 +222,28 @@ fn the_pairing_window_follows_the_distance_between_halves() {
             assert!(decoded.iter().all(|&count| count == 1));
             entry_count = BlockReader::parse(&batch.payload).unwrap().entry_count() as u64;
         }
-        assert!(entry_count < FLOW_COUNT * 6 / 5, "{entry_count} entries at distances up to {max_distance}");
+        assert!(
+            entry_count < FLOW_COUNT * 6 / 5,
+            "{entry_count} entries at distances up to {max_distance}"
+        );
     }
 }
 
 #[test]
 fn names_of_every_length_that_differ_in_one_byte_stay_distinct() {
     let build_name = |length: usize, index: usize| (0..length).map(|offset| b'a' + u8::from(offset == index)).collect();
-    let names: Vec<Vec<u8>> =
-        (1..=255).flat_map(|length| (0..=length).map(move |index| build_name(length, index))).collect();
+    let names: Vec<Vec<u8>> = (1..=255)
+        .flat_map(|length| (0..=length).map(move |index| build_name(length, index)))
+        .collect();
     let records: Vec<_> = names
         .iter()
         .chain(names.iter().rev())
         .zip(0..)
-        .map(|(server_name, byte_count)| Record { server_name, byte_count, ..Record::default() })
+        .map(|(server_name, byte_count)| Record {
+            server_name,
+            byte_count,
+            ..Record::default()
+        })
         .collect();
     let batch = build_batch(&mut BatchBuilder::new(0), &records, 0);
     assert!(BlockReader::parse(&batch.payload).unwrap().list_server_names().len() < names.len() * 3 / 2);
@@ -201,12 +258,23 @@ fn names_of_every_length_that_differ_in_one_byte_stay_distinct() {
 
 #[test]
 fn the_names_of_a_block_above_the_storage_target_are_compressed() {
-    let names: Vec<_> = (0..1000).map(|index| format!("host{index}.content-delivery.service.example")).collect();
-    let records: Vec<_> =
-        names.iter().map(|name| Record { server_name: name.as_bytes(), ..Record::default() }).collect();
+    let names: Vec<_> = (0..1000)
+        .map(|index| format!("host{index}.content-delivery.service.example"))
+        .collect();
+    let records: Vec<_> = names
+        .iter()
+        .map(|name| Record {
+            server_name: name.as_bytes(),
+            ..Record::default()
+        })
+        .collect();
     let batch = build_batch(&mut BatchBuilder::new(0), &records, 0);
     assert!(batch.payload.len() < names.concat().len() / 2);
-    assert!(decode_batch(&batch, 0).into_iter().eq(records.iter().map(|record| format!("{record:?}"))));
+    assert!(
+        decode_batch(&batch, 0)
+            .into_iter()
+            .eq(records.iter().map(|record| format!("{record:?}")))
+    );
 }
 
 #[test]
@@ -216,18 +284,30 @@ fn a_batch_of_long_evidence_is_full_before_it_exceeds_16_mib() {
         let mut evidence = [[0; 255]; 3];
         random_bytes.fill(evidence.as_flattened_mut());
         let [app_protocol, server_name, content_type] = &evidence;
-        builder.push(&Record { app_protocol, server_name, content_type, ..Record::default() });
+        builder.push(&Record {
+            app_protocol,
+            server_name,
+            content_type,
+            ..Record::default()
+        });
     }
     assert!(builder.finish(&SourceProgress::default()).payload.len() < 16 << 20);
 }
 
 #[test]
 fn defects_wait_for_a_batch_that_has_a_time() {
-    let quality = splitpath_record::SourceQuality { sequence_gaps: 1, ..Default::default() };
+    let quality = splitpath_record::SourceQuality {
+        sequence_gaps: 1,
+        ..Default::default()
+    };
     let mut builder = BatchBuilder::new(0);
     let gap_counts = [0, 0, 1000, 2000].map(|watermark_ms| {
         builder
-            .finish(&SourceProgress { watermark_ms, quality, ..Default::default() })
+            .finish(&SourceProgress {
+                watermark_ms,
+                quality,
+                ..Default::default()
+            })
             .header
             .quality
             .iter()
@@ -239,10 +319,17 @@ fn defects_wait_for_a_batch_that_has_a_time() {
 
 #[test]
 fn defects_without_a_time_count_at_once_and_only_once() {
-    let quality = splitpath_record::SourceQuality { rejected_records: 1, ..Default::default() };
+    let quality = splitpath_record::SourceQuality {
+        rejected_records: 1,
+        ..Default::default()
+    };
     let mut builder = BatchBuilder::new(0);
     let rejected_counts = [0, 0, MIN_TIME_MS].map(|watermark_ms| {
-        let batch = builder.finish(&SourceProgress { watermark_ms, quality, ..Default::default() });
+        let batch = builder.finish(&SourceProgress {
+            watermark_ms,
+            quality,
+            ..Default::default()
+        });
         batch.header.cumulative_quality.rejected_records
     });
     assert_eq!(rejected_counts, [1, 2, 3]);
@@ -250,11 +337,24 @@ fn defects_without_a_time_count_at_once_and_only_once() {
 
 #[test]
 fn defect_at_the_end_of_a_run_precedes_the_final_watermark() {
-    let quality = splitpath_record::SourceQuality { rejected_records: 1, ..Default::default() };
+    let quality = splitpath_record::SourceQuality {
+        rejected_records: 1,
+        ..Default::default()
+    };
     let final_ms = MIN_TIME_MS + 1000 * INTERVAL_MS;
-    let progress = SourceProgress { watermark_ms: final_ms, quality, is_finished: true, ..Default::default() };
+    let progress = SourceProgress {
+        watermark_ms: final_ms,
+        quality,
+        is_finished: true,
+        ..Default::default()
+    };
     for (previous_ms, expected_ms) in [(MIN_TIME_MS, MIN_TIME_MS), (0, final_ms - INTERVAL_MS)] {
-        assert_eq!(BatchBuilder::new(previous_ms).finish(&progress).header.quality[0].time_ms.start, expected_ms);
+        assert_eq!(
+            BatchBuilder::new(previous_ms).finish(&progress).header.quality[0]
+                .time_ms
+                .start,
+            expected_ms
+        );
     }
 }
 
@@ -264,13 +364,25 @@ fn loss_marks_every_interval_of_its_range_and_counts_once() {
     use splitpath_record::time::{INTERVAL_MS, MIN_TIME_MS};
     let list_marks = |time_ms| -> Vec<_> {
         let mut builder = BatchBuilder::new(0);
-        builder.add_quality(time_ms, SourceQuality { lost_records: 7, ..Default::default() });
-        builder.finish(&SourceProgress::default()).header.quality[0].iter_slices().collect()
+        builder.add_quality(
+            time_ms,
+            SourceQuality {
+                lost_records: 7,
+                ..Default::default()
+            },
+        );
+        builder.finish(&SourceProgress::default()).header.quality[0]
+            .iter_slices()
+            .collect()
     };
     let marks = list_marks(MIN_TIME_MS + INTERVAL_MS - 1..MIN_TIME_MS + 3 * INTERVAL_MS);
-    let marks = marks
-        .iter()
-        .map(|(slice_ms, quality)| [(slice_ms - MIN_TIME_MS) / INTERVAL_MS, quality.loss_marks, quality.lost_records]);
+    let marks = marks.iter().map(|(slice_ms, quality)| {
+        [
+            (slice_ms - MIN_TIME_MS) / INTERVAL_MS,
+            quality.loss_marks,
+            quality.lost_records,
+        ]
+    });
     assert_eq!(Vec::from_iter(marks), [[0, 1, 0], [1, 1, 0], [2, 1, 0], [2, 0, 7]]);
     assert_eq!(list_marks(0..u64::MAX).len(), 2 * 31 * 288 + 1);
 }

@@ -21,7 +21,9 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let encoded = measure_step("encode", || content.totals.encode());
     let mut decoded = measure_step("decode", || Totals::decode(&encoded))?;
     measure_step("merge", || decoded.merge(&content.totals));
-    let version = measure_step("check and build the version", || ReportVersion::new(&content, "closed", None))?;
+    let version = measure_step("check and build the version", || {
+        ReportVersion::new(&content, "closed", None)
+    })?;
     for section in &version.header.sections {
         println!("{:>9} bytes: {:?}", section.length, section.kind);
     }
@@ -29,10 +31,24 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let create_version =
         |index| ReportVersion::new(&create_dense_hour(START_MS + index * HOUR_MS, 24, 400), "closed", None);
     let mut day = (0..24).map(create_version).collect::<Result<Vec<_>, _>>()?;
-    let links = LinkSettings::from_undated(1, [].into(), [("peer".into(), list_tap_names().take(4).collect())].into());
+    let links = LinkSettings::from_undated(
+        1,
+        [].into(),
+        [("peer".into(), list_tap_names().take(4).collect())].into(),
+    );
     let run_statement = |day: &[ReportVersion], link: Option<&str>| {
-        let options = StatementOptions { link: link.map(String::from), ..Default::default() };
-        run_query(StatementQuery { options, ..Default::default() }, day, links.clone())
+        let options = StatementOptions {
+            link: link.map(String::from),
+            ..Default::default()
+        };
+        run_query(
+            StatementQuery {
+                options,
+                ..Default::default()
+            },
+            day,
+            links.clone(),
+        )
     };
     for _ in 0..3 {
         measure_step("a day's statement", || run_statement(&day, None))?;

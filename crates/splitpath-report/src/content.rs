@@ -45,9 +45,18 @@ pub enum CheckError {
         "tap {tap:?} counted {} bytes and {} packets in the interval at {}, but the rows hold {} bytes and {} packets",
         .counted.bytes, .counted.packets, format_time(.interval.start_ms()), .rows.bytes, .rows.packets
     )]
-    Mismatch { tap: String, interval: Interval, counted: TapCounters, rows: Counters },
+    Mismatch {
+        tap: String,
+        interval: Interval,
+        counted: TapCounters,
+        rows: Counters,
+    },
     #[error("label {label:?} has a negative counter in the interval at {}: {counters:?}", format_time(.interval.start_ms()))]
-    NegativeCell { label: String, interval: Interval, counters: Counters },
+    NegativeCell {
+        label: String,
+        interval: Interval,
+        counters: Counters,
+    },
     #[error("the interval at {} is outside the hour {}", format_time(.interval.start_ms()), format_time(*.hour_start_ms))]
     IntervalOutsideHour { interval: Interval, hour_start_ms: u64 },
     #[error("tap_names has no entry for tap {0}")]
@@ -57,12 +66,18 @@ pub enum CheckError {
 impl HourContent {
     /// An hour without records.
     pub fn new(hour_start_ms: u64) -> Self {
-        Self { hour_start_ms, ..Self::default() }
+        Self {
+            hour_start_ms,
+            ..Self::default()
+        }
     }
 
     /// Adds `counters` to what `tap` counted in the interval that contains `time_ms`.
     pub fn add_tap_counters(&mut self, time_ms: u64, tap: TapId, counters: TapCounters) {
-        *self.tap_counters.entry((Interval::from_time_ms(time_ms), tap)).or_default() += counters;
+        *self
+            .tap_counters
+            .entry((Interval::from_time_ms(time_ms), tap))
+            .or_default() += counters;
     }
 
     /// Removes the cells and defects of `tap` in the intervals that start in `time_ms`, and moves its counters there to
@@ -78,23 +93,43 @@ impl HourContent {
 
     /// Checks that, for each tap and interval, the rows are non-negative and sum to the tap's own counters.
     pub fn check_tap_counters(&self) -> Result<(), CheckError> {
-        if let Some(tap) = self.list_referenced_taps().into_iter().find(|tap| !self.tap_names.contains_key(tap)) {
+        if let Some(tap) = self
+            .list_referenced_taps()
+            .into_iter()
+            .find(|tap| !self.tap_names.contains_key(tap))
+        {
             return Err(CheckError::UnnamedTap(tap));
         }
-        let mut row_sums: FxHashMap<_, _> = self.tap_counters.keys().map(|key| (*key, Counters::default())).collect();
+        let mut row_sums: FxHashMap<_, _> = self
+            .tap_counters
+            .keys()
+            .map(|key| (*key, Counters::default()))
+            .collect();
         for (key, class, counters) in self.totals.iter_traffic() {
             if counters.is_negative() {
-                return Err(CheckError::NegativeCell { label: class.label.clone(), interval: key.interval, counters });
+                return Err(CheckError::NegativeCell {
+                    label: class.label.clone(),
+                    interval: key.interval,
+                    counters,
+                });
             }
             *row_sums.entry((key.interval, key.tap)).or_default() += counters;
         }
         for ((interval, tap), rows) in row_sums {
             if interval.hour_start_ms() != self.hour_start_ms {
-                return Err(CheckError::IntervalOutsideHour { interval, hour_start_ms: self.hour_start_ms });
+                return Err(CheckError::IntervalOutsideHour {
+                    interval,
+                    hour_start_ms: self.hour_start_ms,
+                });
             }
             let counted = self.tap_counters.get(&(interval, tap)).copied().unwrap_or_default();
             if (rows.bytes.unsigned_abs(), rows.packets.unsigned_abs()) != (counted.bytes, counted.packets) {
-                return Err(CheckError::Mismatch { tap: self.tap_names[&tap].clone(), interval, counted, rows });
+                return Err(CheckError::Mismatch {
+                    tap: self.tap_names[&tap].clone(),
+                    interval,
+                    counted,
+                    rows,
+                });
             }
         }
         Ok(())
@@ -103,16 +138,26 @@ impl HourContent {
     /// Adds to `label` what the rows lack of the tap counters, in the intervals that overlap `time_ms`.
     pub fn add_unlabelled_traffic(&mut self, time_ms: &Range<u64>, label: &str) {
         let intervals = Interval::from_time_ms(time_ms.start)..=Interval::from_time_ms(time_ms.end.saturating_sub(1));
-        for (&(interval, tap), counted) in
-            self.tap_counters.iter().filter(|((interval, _), _)| intervals.contains(interval))
+        for (&(interval, tap), counted) in self
+            .tap_counters
+            .iter()
+            .filter(|((interval, _), _)| intervals.contains(interval))
         {
-            let cells = self.totals.iter_traffic().filter(|(key, ..)| (key.interval, key.tap) == (interval, tap));
+            let cells = self
+                .totals
+                .iter_traffic()
+                .filter(|(key, ..)| (key.interval, key.tap) == (interval, tap));
             let rows: Counters = cells.map(|(.., counters)| counters).sum();
-            let missing =
-                Counters { bytes: counted.bytes.cast_signed(), packets: counted.packets.cast_signed(), ..rows } - rows;
+            let missing = Counters {
+                bytes: counted.bytes.cast_signed(),
+                packets: counted.packets.cast_signed(),
+                ..rows
+            } - rows;
             let class = self.totals.intern_class(label, label);
-            self.totals.add_traffic(interval.start_ms(), tap, Direction::Unknown, class, missing);
-            self.totals.add_outcome(interval.start_ms(), tap, FlowOutcome::OneSided, missing);
+            self.totals
+                .add_traffic(interval.start_ms(), tap, Direction::Unknown, class, missing);
+            self.totals
+                .add_outcome(interval.start_ms(), tap, FlowOutcome::OneSided, missing);
         }
     }
 
@@ -135,5 +180,8 @@ impl HourContent {
 
 /// Copies the entries of `map` whose value is not the default.
 pub(crate) fn drop_defaults<K: Copy + Ord, V: Copy + Default + PartialEq>(map: &BTreeMap<K, V>) -> BTreeMap<K, V> {
-    map.iter().filter(|(_, value)| **value != V::default()).map(|(key, value)| (*key, *value)).collect()
+    map.iter()
+        .filter(|(_, value)| **value != V::default())
+        .map(|(key, value)| (*key, *value))
+        .collect()
 }

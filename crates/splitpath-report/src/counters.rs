@@ -38,7 +38,11 @@ impl Neg for Counters {
     type Output = Self;
 
     fn neg(self) -> Self {
-        Self { bytes: -self.bytes, packets: -self.packets, flows: -self.flows }
+        Self {
+            bytes: -self.bytes,
+            packets: -self.packets,
+            flows: -self.flows,
+        }
     }
 }
 
@@ -46,7 +50,11 @@ impl Sub for Counters {
     type Output = Self;
 
     fn sub(self, other: Self) -> Self {
-        Self { bytes: self.bytes - other.bytes, packets: self.packets - other.packets, flows: self.flows - other.flows }
+        Self {
+            bytes: self.bytes - other.bytes,
+            packets: self.packets - other.packets,
+            flows: self.flows - other.flows,
+        }
     }
 }
 

@@ -30,7 +30,12 @@ impl Section {
     pub(crate) fn append_to(body: &mut Vec<u8>, kind: SectionKind, encoded: &[u8]) -> Self {
         let offset = body.len() as u64;
         body.extend_from_slice(encoded);
-        Self { kind, offset, length: encoded.len() as u64, digest: Digest::from_content(encoded) }
+        Self {
+            kind,
+            offset,
+            length: encoded.len() as u64,
+            digest: Digest::from_content(encoded),
+        }
     }
 }
 
@@ -56,12 +61,16 @@ pub struct VersionHeader {
 
 impl VersionHeader {
     pub fn decode(stored: &[u8]) -> Result<Self, DecodeError> {
-        Ok(Self { stored_digest: Some(Digest::from_content(stored)), ..decode_versioned(stored)? })
+        Ok(Self {
+            stored_digest: Some(Digest::from_content(stored)),
+            ..decode_versioned(stored)?
+        })
     }
 
     /// Returns the digest of the stored bytes or, before the header is stored, of those that will be.
     pub fn compute_digest(&self) -> Digest {
-        self.stored_digest.unwrap_or_else(|| Digest::from_content(&encode_versioned(self)))
+        self.stored_digest
+            .unwrap_or_else(|| Digest::from_content(&encode_versioned(self)))
     }
 
     /// Whether some bytes were scaled up from a sampled source.
@@ -86,6 +95,9 @@ impl VersionHeader {
             (SectionKind::Cells(stored), SectionKind::Cells(required)) => stored.covers(required),
             (stored, required) => stored == required,
         };
-        self.sections.iter().filter(is_sufficient).min_by_key(|section| section.length)
+        self.sections
+            .iter()
+            .filter(is_sufficient)
+            .min_by_key(|section| section.length)
     }
 }

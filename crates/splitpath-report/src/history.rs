@@ -77,7 +77,12 @@ pub struct Change {
 
 impl Change {
     fn new(name: &str, [old, new]: [Counters; 2]) -> Self {
-        Self { name: name.to_owned(), old, new, change: new - old }
+        Self {
+            name: name.to_owned(),
+            old,
+            new,
+            change: new - old,
+        }
     }
 }
 
@@ -90,7 +95,9 @@ impl HourDiff {
             for (key, class, counters) in content.totals.iter_traffic() {
                 total[side] += counters;
                 let names = [&class.label, &class.application, &content.tap_names[&key.tap]];
-                sums.iter_mut().zip(names).for_each(|(sums, name)| sums.entry(name).or_default()[side] += counters);
+                sums.iter_mut()
+                    .zip(names)
+                    .for_each(|(sums, name)| sums.entry(name).or_default()[side] += counters);
             }
         }
         let [labels, applications, links] = sums.map(|sums| {
@@ -100,6 +107,14 @@ impl HourDiff {
             changes
         });
         let (hour, total) = (format_time(new.hour_start_ms), Change::new("all traffic", total));
-        Self { hour, old_version, new_version, total, labels, applications, links }
+        Self {
+            hour,
+            old_version,
+            new_version,
+            total,
+            labels,
+            applications,
+            links,
+        }
     }
 }

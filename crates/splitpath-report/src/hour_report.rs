@@ -144,33 +144,59 @@ impl HourSummary {
             taps.entry(*tap).or_default().source_quality += *quality;
         }
         for (key, counters) in content.totals.iter_outcomes() {
-            taps.entry(key.tap).or_default().outcomes.add_bytes(key.outcome, counters.bytes);
+            taps.entry(key.tap)
+                .or_default()
+                .outcomes
+                .add_bytes(key.outcome, counters.bytes);
         }
         let mut rows: BTreeMap<String, Counters> = BTreeMap::new();
         for (class, counters) in table.classes.iter().zip(class_sums) {
             *rows.entry(class.label.clone()).or_default() += counters;
         }
-        let complete_row =
-            |(tap, name): (_, &String)| TapRow { tap: name.clone(), ..taps.remove(tap).unwrap_or_default() };
+        let complete_row = |(tap, name): (_, &String)| TapRow {
+            tap: name.clone(),
+            ..taps.remove(tap).unwrap_or_default()
+        };
         let mut taps: Vec<_> = active_taps.iter().map(complete_row).collect();
         taps.sort_by(|left, right| left.tap.cmp(&right.tap));
-        let batches = content.batches.iter().map(|range| (content.tap_names[&range.stream.tap].clone(), range.clone()));
-        Self { rows, taps, batches: batches.collect() }
+        let batches = content
+            .batches
+            .iter()
+            .map(|range| (content.tap_names[&range.stream.tap].clone(), range.clone()));
+        Self {
+            rows,
+            taps,
+            batches: batches.collect(),
+        }
     }
 }
 
 impl HourReport {
     pub(crate) fn new(header: &VersionHeader, summary: HourSummary) -> Self {
         let total: Counters = summary.rows.values().copied().sum();
-        let create_row = |(label, Counters { bytes, packets, flows })| LabelRow { label, bytes, packets, flows };
+        let create_row = |(label, Counters { bytes, packets, flows })| LabelRow {
+            label,
+            bytes,
+            packets,
+            flows,
+        };
         let describe_batches = |(tap, range): (String, BatchRange)| CoveredBatches {
             tap,
             stream: range.stream.epoch,
             start_sequence: range.sequences.start,
             end_sequence: range.sequences.end,
         };
-        let VersionInfo { hour, version, reason, published_at, digest, previous_digest, rules_digests, notes, .. } =
-            VersionInfo::new(header, 0);
+        let VersionInfo {
+            hour,
+            version,
+            reason,
+            published_at,
+            digest,
+            previous_digest,
+            rules_digests,
+            notes,
+            ..
+        } = VersionInfo::new(header, 0);
         Self {
             hour,
             version,

@@ -89,22 +89,51 @@ impl From<VersionHeaderV2> for VersionHeader {
 
 impl From<HourSummaryV2> for HourSummary {
     fn from(HourSummaryV2 { rows, taps, batches }: HourSummaryV2) -> Self {
-        let convert_row = |TapRowV2 { tap, bytes, packets, row_bytes, row_packets, outcomes, source_quality }| {
+        let convert_row = |TapRowV2 {
+                               tap,
+                               bytes,
+                               packets,
+                               row_bytes,
+                               row_packets,
+                               outcomes,
+                               source_quality,
+                           }| {
             let source_quality = source_quality.into();
-            TapRow { tap, bytes, packets, row_bytes, row_packets, outcomes, source_quality, ..TapRow::default() }
+            TapRow {
+                tap,
+                bytes,
+                packets,
+                row_bytes,
+                row_packets,
+                outcomes,
+                source_quality,
+                ..TapRow::default()
+            }
         };
-        Self { rows, taps: taps.into_iter().map(convert_row).collect(), batches }
+        Self {
+            rows,
+            taps: taps.into_iter().map(convert_row).collect(),
+            batches,
+        }
     }
 }
 
 impl TapCounterSectionV2 {
     /// Version 2 dates defects only by their hour. They go to its first interval, and a loss marks all its intervals.
     pub fn into_content(self, hour_start_ms: u64) -> HourContent {
-        let mut content = HourContent { tap_counters: self.tap_counters, ..HourContent::new(hour_start_ms) };
+        let mut content = HourContent {
+            tap_counters: self.tap_counters,
+            ..HourContent::new(hour_start_ms)
+        };
         for (tap, quality) in self.source_quality {
             let quality = SourceQuality::from(quality);
-            content.source_quality.insert((Interval::from_time_ms(hour_start_ms), tap), quality);
-            for offset_ms in (0..HOUR_MS).step_by(INTERVAL_MS as usize).filter(|_| quality.has_loss()) {
+            content
+                .source_quality
+                .insert((Interval::from_time_ms(hour_start_ms), tap), quality);
+            for offset_ms in (0..HOUR_MS)
+                .step_by(INTERVAL_MS as usize)
+                .filter(|_| quality.has_loss())
+            {
                 let interval = Interval::from_time_ms(hour_start_ms + offset_ms);
                 content.source_quality.entry((interval, tap)).or_default().loss_marks = 1;
             }
@@ -115,11 +144,28 @@ impl TapCounterSectionV2 {
 
 impl From<HourSumsV2> for BTreeMap<u64, HourContent> {
     fn from(HourSumsV2(hours): HourSumsV2) -> Self {
-        let convert_hour =
-            |HourContentV2 { hour_start_ms, totals, tap_names, counters, rules_digests, batches, notes }| {
-                let content = counters.into_content(hour_start_ms);
-                (hour_start_ms, HourContent { totals, tap_names, rules_digests, batches, notes, ..content })
-            };
+        let convert_hour = |HourContentV2 {
+                                hour_start_ms,
+                                totals,
+                                tap_names,
+                                counters,
+                                rules_digests,
+                                batches,
+                                notes,
+                            }| {
+            let content = counters.into_content(hour_start_ms);
+            (
+                hour_start_ms,
+                HourContent {
+                    totals,
+                    tap_names,
+                    rules_digests,
+                    batches,
+                    notes,
+                    ..content
+                },
+            )
+        };
         hours.into_values().map(convert_hour).collect()
     }
 }
@@ -138,14 +184,27 @@ pub(crate) fn compute_legacy_counter_digest(content: &HourContent) -> Option<Dig
     let mut source_quality = BTreeMap::<_, SourceQualityV1>::new();
     for (&(_, tap), &quality) in &content.source_quality {
         let shared = SourceQualityV1::from_shared_counters(quality);
-        if SourceQuality::from(shared) != (SourceQuality { loss_marks: 0, ..quality }) {
+        if SourceQuality::from(shared)
+            != (SourceQuality {
+                loss_marks: 0,
+                ..quality
+            })
+        {
             return None;
         }
         *source_quality.entry(tap).or_default() += shared;
     }
     let (tap_counters, source_quality) = (drop_defaults(&content.tap_counters), drop_defaults(&source_quality));
-    let encoded = encode_with_version(LEGACY_FORMAT_VERSION, &TapCounterSectionV2 { tap_counters, source_quality });
-    drop_defaults(&content.withdrawn).is_empty().then(|| Digest::from_content(&encoded))
+    let encoded = encode_with_version(
+        LEGACY_FORMAT_VERSION,
+        &TapCounterSectionV2 {
+            tap_counters,
+            source_quality,
+        },
+    );
+    drop_defaults(&content.withdrawn)
+        .is_empty()
+        .then(|| Digest::from_content(&encoded))
 }
 
 /// Returns the header and body of version 1 of an hour without records. That version is never stored, but later
@@ -165,7 +224,13 @@ pub(crate) fn encode_empty_version(hour_start_ms: u64) -> (Vec<u8>, Vec<u8>) {
         ));
     }
     let reason = "closed without records".to_owned();
-    let header = VersionHeaderV2 { hour_start_ms, version: 1, reason, sections, ..VersionHeaderV2::default() };
+    let header = VersionHeaderV2 {
+        hour_start_ms,
+        version: 1,
+        reason,
+        sections,
+        ..VersionHeaderV2::default()
+    };
     (encode_with_version(LEGACY_FORMAT_VERSION, &header), body)
 }
 
@@ -176,16 +241,35 @@ mod tests {
 
     #[test]
     fn old_loss_marks_its_whole_hour_and_recomputing_that_hour_makes_no_new_version() {
-        let gap = SourceQualityV1 { sequence_gaps: 1, ..SourceQualityV1::default() };
-        let counters = TapCounterSectionV2 { tap_counters: BTreeMap::new(), source_quality: [(0, gap)].into() };
-        let (mut old, encoded) =
-            (ReportVersion::new_empty(HOUR_MS), encode_with_version(LEGACY_FORMAT_VERSION, &counters));
+        let gap = SourceQualityV1 {
+            sequence_gaps: 1,
+            ..SourceQualityV1::default()
+        };
+        let counters = TapCounterSectionV2 {
+            tap_counters: BTreeMap::new(),
+            source_quality: [(0, gap)].into(),
+        };
+        let (mut old, encoded) = (
+            ReportVersion::new_empty(HOUR_MS),
+            encode_with_version(LEGACY_FORMAT_VERSION, &counters),
+        );
         old.header.sections[1] = Section::append_to(&mut old.body, SectionKind::TapCounters, &encoded);
         let total: SourceQuality = old.read_content().unwrap().source_quality.into_values().sum();
-        assert_eq!(total, SourceQuality { loss_marks: 12, ..gap.into() });
+        assert_eq!(
+            total,
+            SourceQuality {
+                loss_marks: 12,
+                ..gap.into()
+            }
+        );
 
         for (sequence_gaps, filtered_bytes, is_same) in [(1, 0, true), (2, 0, false), (1, 5, false)] {
-            let quality = SourceQuality { sequence_gaps, filtered_bytes, loss_marks: 1, ..SourceQuality::default() };
+            let quality = SourceQuality {
+                sequence_gaps,
+                filtered_bytes,
+                loss_marks: 1,
+                ..SourceQuality::default()
+            };
             let content = HourContent {
                 tap_names: [(0, "link01".to_owned())].into(),
                 source_quality: [((Interval::from_time_ms(HOUR_MS + INTERVAL_MS), 0), quality)].into(),

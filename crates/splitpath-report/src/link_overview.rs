@@ -31,7 +31,11 @@ impl DateParameters {
     pub fn resolve_dates(&self, now_ms: u64) -> Result<EffectiveDates, QueryError> {
         let zone = find_time_zone(self.time_zone.as_deref())?;
         let parse_bound = |text: &Option<String>| text.as_ref().map(|text| parse_time(text, &zone)).transpose();
-        Ok(EffectiveDates { from_ms: parse_bound(&self.from)?, to_ms: parse_bound(&self.to)?, now_ms })
+        Ok(EffectiveDates {
+            from_ms: parse_bound(&self.from)?,
+            to_ms: parse_bound(&self.to)?,
+            now_ms,
+        })
     }
 }
 
@@ -46,7 +50,10 @@ pub struct EffectivePeriod {
 
 impl From<Range<u64>> for EffectivePeriod {
     fn from(Range { start, end }: Range<u64>) -> Self {
-        Self { from: (start > 0).then(|| format_time(start)), to: (end < u64::MAX).then(|| format_time(end)) }
+        Self {
+            from: (start > 0).then(|| format_time(start)),
+            to: (end < u64::MAX).then(|| format_time(end)),
+        }
     }
 }
 
@@ -98,10 +105,16 @@ pub struct LinkOverview {
 
 impl LinkOverview {
     pub fn new(settings: &LinkSettings, now_ms: u64) -> Self {
-        let capacities = iter_settings(LinkSettingKind::Capacity, &settings.capacities)
-            .map(|(setting, &capacity)| DatedLinkSetting { capacity_bits_per_second: Some(capacity), ..setting });
-        let groups = iter_settings(LinkSettingKind::Group, &settings.groups)
-            .map(|(setting, links)| DatedLinkSetting { links: links.clone(), ..setting });
+        let capacities = iter_settings(LinkSettingKind::Capacity, &settings.capacities).map(|(setting, &capacity)| {
+            DatedLinkSetting {
+                capacity_bits_per_second: Some(capacity),
+                ..setting
+            }
+        });
+        let groups = iter_settings(LinkSettingKind::Group, &settings.groups).map(|(setting, links)| DatedLinkSetting {
+            links: links.clone(),
+            ..setting
+        });
         let outages = iter_settings(LinkSettingKind::Outage, &settings.outages).map(|(setting, _)| setting);
         Self {
             version: settings.version,
@@ -113,9 +126,11 @@ impl LinkOverview {
 
     /// Returns the changes that turn the capacities and groups of `self` into those of `target`.
     pub fn list_changes_to(&self, target: &Self) -> Vec<LinkChange> {
-        let capacities = iter_differences(&self.capacities, &target.capacities).map(|(link, capacity)| {
-            LinkChange::SetCapacity { links: [link].into(), bits_per_second: capacity.unwrap_or(0) }
-        });
+        let capacities =
+            iter_differences(&self.capacities, &target.capacities).map(|(link, capacity)| LinkChange::SetCapacity {
+                links: [link].into(),
+                bits_per_second: capacity.unwrap_or(0),
+            });
         let groups = iter_differences(&self.groups, &target.groups).map(|(name, links)| match links {
             Some(links) => LinkChange::SetGroup { name, links },
             None => LinkChange::RemoveGroup { name },
@@ -133,7 +148,16 @@ fn iter_settings<T: Clone + Default + PartialEq>(
         .flat_map(|(name, timeline)| timeline.iter_periods(ALL_TIME_MS).map(move |period| (name, period)));
     periods.map(move |(name, (time_ms, value))| {
         let (kind, name, period) = (kind.clone(), name.clone(), time_ms.into());
-        (DatedLinkSetting { kind, name, period, capacity_bits_per_second: None, links: BTreeSet::new() }, value)
+        (
+            DatedLinkSetting {
+                kind,
+                name,
+                period,
+                capacity_bits_per_second: None,
+                links: BTreeSet::new(),
+            },
+            value,
+        )
     })
 }
 
@@ -141,7 +165,10 @@ fn collect_values<T: Clone + Default + PartialEq>(
     timelines: &BTreeMap<String, Timeline<T>>,
     time_ms: u64,
 ) -> BTreeMap<String, T> {
-    timelines.iter().filter_map(|(name, timeline)| Some((name.clone(), timeline.get_value(time_ms)?.clone()))).collect()
+    timelines
+        .iter()
+        .filter_map(|(name, timeline)| Some((name.clone(), timeline.get_value(time_ms)?.clone())))
+        .collect()
 }
 
 /// Returns each name whose values differ, with its value in `new`.
@@ -150,5 +177,8 @@ fn iter_differences<T: Clone + PartialEq>(
     new: &BTreeMap<String, T>,
 ) -> impl Iterator<Item = (String, Option<T>)> {
     let names: BTreeSet<_> = old.keys().chain(new.keys()).cloned().collect();
-    names.into_iter().filter(|name| old.get(name) != new.get(name)).map(|name| (name.clone(), new.get(&name).cloned()))
+    names
+        .into_iter()
+        .filter(|name| old.get(name) != new.get(name))
+        .map(|name| (name.clone(), new.get(&name).cloned()))
 }

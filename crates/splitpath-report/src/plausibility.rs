@@ -32,7 +32,12 @@ impl ImplausibleTraffic {
     pub(crate) fn find_impossible_records(link: &str, intervals: impl Iterator<Item = (u64, u128)>) -> Option<Self> {
         let (starts_ms, byte_counts): (Vec<_>, Vec<_>) = intervals.unzip();
         let bytes = format_bytes(byte_counts.iter().sum::<u128>().cast_signed());
-        Self::new(AlarmKind::ImpossibleRecord, link, &starts_ms, &format!("records that cannot be real ({bytes})"))
+        Self::new(
+            AlarmKind::ImpossibleRecord,
+            link,
+            &starts_ms,
+            &format!("records that cannot be real ({bytes})"),
+        )
     }
 
     /// `intervals` yields the start of each interval, in ascending order, and its bytes.
@@ -67,7 +72,11 @@ impl ImplausibleTraffic {
             format_quantity(starts_ms.len() as u64, "interval"),
             quote_argument(link),
         );
-        Some(Self { kind, link: link.to_owned(), message })
+        Some(Self {
+            kind,
+            link: link.to_owned(),
+            message,
+        })
     }
 
     pub(crate) fn to_note(&self) -> String {
@@ -88,7 +97,11 @@ impl PlausibilityCheck {
     pub fn add_version<R: SectionReader>(&mut self, version: &R) -> Result<(), R::Error> {
         let (tap_names, table): CellSection = decode_section(version, SERIES_SECTION)?;
         let (cells, (_, source_quality, _)) = (table.unpack_runs(|_| true)?.cells, read_tap_counters(version)?);
-        let hour = HourContent { tap_names, source_quality, ..HourContent::default() };
+        let hour = HourContent {
+            tap_names,
+            source_quality,
+            ..HourContent::default()
+        };
         self.add_hour(&hour, cells.into_iter().map(|(key, counters)| (key, counters.bytes)));
         Ok(())
     }
@@ -96,13 +109,21 @@ impl PlausibilityCheck {
     fn add_hour(&mut self, hour: &HourContent, cells: impl Iterator<Item = (CellKey, i128)>) {
         self.tap_names.extend(hour.tap_names.clone());
         for (key, bytes) in cells {
-            self.bytes.entry(key.tap).or_default().entry(key.interval.start_ms()).or_default()
-                [key.direction as usize] += bytes;
+            self.bytes
+                .entry(key.tap)
+                .or_default()
+                .entry(key.interval.start_ms())
+                .or_default()[key.direction as usize] += bytes;
         }
-        for ((interval, tap), quality) in
-            hour.source_quality.iter().filter(|(_, quality)| quality.impossible_records > 0)
+        for ((interval, tap), quality) in hour
+            .source_quality
+            .iter()
+            .filter(|(_, quality)| quality.impossible_records > 0)
         {
-            self.impossible_bytes.entry(*tap).or_default().insert(interval.start_ms(), quality.impossible_bytes);
+            self.impossible_bytes
+                .entry(*tap)
+                .or_default()
+                .insert(interval.start_ms(), quality.impossible_bytes);
         }
     }
 
@@ -110,9 +131,16 @@ impl PlausibilityCheck {
         let mut findings = Vec::new();
         for (tap, link) in &self.tap_names {
             let impossible_bytes = self.impossible_bytes.remove(tap).unwrap_or_default();
-            findings.extend(ImplausibleTraffic::find_impossible_records(link, impossible_bytes.into_iter()));
+            findings.extend(ImplausibleTraffic::find_impossible_records(
+                link,
+                impossible_bytes.into_iter(),
+            ));
             if let (Some(capacities), Some(bytes)) = (links.capacities.get(link), self.bytes.remove(tap)) {
-                findings.extend(ImplausibleTraffic::find_capacity_excess(link, capacities, bytes.into_iter()));
+                findings.extend(ImplausibleTraffic::find_capacity_excess(
+                    link,
+                    capacities,
+                    bytes.into_iter(),
+                ));
             }
         }
         findings
@@ -126,6 +154,7 @@ impl HourContent {
         let cells = self.totals.iter_traffic().take_while(|_| !links.capacities.is_empty());
         check.add_hour(self, cells.map(|(key, _, counters)| (key, counters.bytes)));
         self.notes.retain(|note| !note.starts_with(NOTE_PREFIX));
-        self.notes.extend(check.finish(links).iter().map(ImplausibleTraffic::to_note));
+        self.notes
+            .extend(check.finish(links).iter().map(ImplausibleTraffic::to_note));
     }
 }

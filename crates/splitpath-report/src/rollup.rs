@@ -41,7 +41,11 @@ impl Dimensions {
     ];
 
     pub const fn new(has_interval: bool, has_link: bool, class: ClassDetail) -> Self {
-        Self { has_interval, has_link, class }
+        Self {
+            has_interval,
+            has_link,
+            class,
+        }
     }
 
     /// Whether a table with these dimensions can answer a query that needs `required`.
@@ -59,13 +63,21 @@ pub(crate) struct Rollup {
 
 /// Returns the full `table` followed by each rollup that has at most half the cells of its smallest source.
 pub(crate) fn build_rollups((table, cell_count): (PackedTable, usize)) -> Vec<Rollup> {
-    let mut rollups = vec![Rollup { dimensions: Dimensions::ALL, table, cell_count }];
+    let mut rollups = vec![Rollup {
+        dimensions: Dimensions::ALL,
+        table,
+        cell_count,
+    }];
     for dimensions in Dimensions::ROLLUPS {
         let source = find_smallest_rollup(&rollups, dimensions);
         if source.cell_count > MIN_ROLLUP_SOURCE_CELLS {
             let (table, cell_count) = project_table(&source.table, dimensions);
             if cell_count * 2 <= source.cell_count {
-                rollups.push(Rollup { dimensions, table, cell_count });
+                rollups.push(Rollup {
+                    dimensions,
+                    table,
+                    cell_count,
+                });
             }
         }
     }
@@ -74,7 +86,9 @@ pub(crate) fn build_rollups((table, cell_count): (PackedTable, usize)) -> Vec<Ro
 
 pub(crate) fn find_smallest_rollup(rollups: &[Rollup], required: Dimensions) -> &Rollup {
     let sources = rollups.iter().filter(|rollup| rollup.dimensions.covers(required));
-    sources.min_by_key(|rollup| rollup.cell_count).expect("the full table covers all")
+    sources
+        .min_by_key(|rollup| rollup.cell_count)
+        .expect("the full table covers all")
 }
 
 /// Sums `source` over the dimensions that `dimensions` lacks, whose key fields take a fixed value.
@@ -85,10 +99,20 @@ fn project_table(source: &PackedTable, dimensions: Dimensions) -> (PackedTable, 
         ClassDetail::Application => (&*name.label, &*name.application),
     });
     let project_key = |(interval, tap, direction): RunKey| {
-        let interval =
-            if dimensions.has_interval { interval } else { Interval::from_time_ms(interval.hour_start_ms()) };
-        if dimensions.has_link { (interval, tap, direction) } else { (interval, 0, Direction::Unknown) }
+        let interval = if dimensions.has_interval {
+            interval
+        } else {
+            Interval::from_time_ms(interval.hour_start_ms())
+        };
+        if dimensions.has_link {
+            (interval, tap, direction)
+        } else {
+            (interval, 0, Direction::Unknown)
+        }
     };
     let runs = source.list_runs().expect("the table was just built").into_iter();
-    PackedTable::from_addends(&Vec::from_iter(names), runs.map(|(key, cells)| (project_key(key), cells)).collect())
+    PackedTable::from_addends(
+        &Vec::from_iter(names),
+        runs.map(|(key, cells)| (project_key(key), cells)).collect(),
+    )
 }

@@ -28,7 +28,10 @@ impl CellRun {
             let (class, counters) = take_cell(&mut remaining).filter(|(class, _)| class.index() < class_count)?;
             is_summed &= previous_class.replace(class) < Some(class) && !counters.is_zero();
         }
-        Some(Self { encoded: encoded.to_vec(), summed_length: if is_summed { encoded.len() } else { 0 } })
+        Some(Self {
+            encoded: encoded.to_vec(),
+            summed_length: if is_summed { encoded.len() } else { 0 },
+        })
     }
 
     pub fn as_addends(&self) -> &[u8] {
@@ -66,7 +69,10 @@ impl CellRun {
 
     pub fn to_summed(&self, adder: &mut RunAdder) -> Self {
         let encoded = self.sum_cells(adder).into_owned();
-        Self { summed_length: encoded.len(), encoded }
+        Self {
+            summed_length: encoded.len(),
+            encoded,
+        }
     }
 
     fn is_summed(&self) -> bool {
@@ -151,7 +157,14 @@ pub(crate) fn take_cell(input: &mut &[u8]) -> Option<(ClassId, Counters)> {
     let to_signed = |value: u128| (value >> 1).cast_signed() ^ -(value & 1).cast_signed();
     let class = ClassId::from_index(u32::try_from(take_varint(input)?).ok()? as usize);
     let (bytes, packets, flows) = (take_varint(input)?, take_varint(input)?, take_varint(input)?);
-    Some((class, Counters { bytes: to_signed(bytes), packets: to_signed(packets), flows: to_signed(flows) }))
+    Some((
+        class,
+        Counters {
+            bytes: to_signed(bytes),
+            packets: to_signed(packets),
+            flows: to_signed(flows),
+        },
+    ))
 }
 
 /// The lengths of counters are unpredictable, so a varint of up to 8 bytes takes no branch per byte.
@@ -194,9 +207,18 @@ mod tests {
     #[test]
     fn cells_have_the_postcard_encoding_at_every_length() {
         let magnitudes = (0..127).flat_map(|shift| [(1i128 << shift) - 1, 1 << shift, (i128::MAX / 7) >> shift]);
-        let values = magnitudes.flat_map(|value| [value, -value]).chain([i128::MIN, i128::MAX]);
+        let values = magnitudes
+            .flat_map(|value| [value, -value])
+            .chain([i128::MIN, i128::MAX]);
         let create_cell = |(index, bytes): (usize, i128)| {
-            (ClassId::from_index(index.pow(3)), Counters { bytes, packets: bytes / 1000, flows: !bytes })
+            (
+                ClassId::from_index(index.pow(3)),
+                Counters {
+                    bytes,
+                    packets: bytes / 1000,
+                    flows: !bytes,
+                },
+            )
         };
         let cells: Vec<_> = values.enumerate().map(create_cell).collect();
         let (mut encoded, mut expected) = (Vec::new(), Vec::new());
@@ -214,9 +236,25 @@ mod tests {
     #[test]
     fn repeated_additions_take_bounded_memory() {
         let (mut run, class) = (CellRun::default(), ClassId::from_index(70));
-        (0..100_000).for_each(|_| run.add_cell(class, Counters { bytes: 3, packets: -2, flows: 1 }));
+        (0..100_000).for_each(|_| {
+            run.add_cell(
+                class,
+                Counters {
+                    bytes: 3,
+                    packets: -2,
+                    flows: 1,
+                },
+            )
+        });
         assert!(run.as_addends().len() < 2 * MIN_UNSUMMED_BYTES);
-        let expected = Counters { bytes: 300_000, packets: -200_000, flows: 100_000 };
-        assert_eq!(Vec::from_iter(iter_cells(run.sum_cells(&mut RunAdder::default()))), [(class, expected)]);
+        let expected = Counters {
+            bytes: 300_000,
+            packets: -200_000,
+            flows: 100_000,
+        };
+        assert_eq!(
+            Vec::from_iter(iter_cells(run.sum_cells(&mut RunAdder::default()))),
+            [(class, expected)]
+        );
     }
 }

@@ -33,7 +33,9 @@ impl PackedTable {
         name_indexes.sort_by_key(|&index| names[index]);
         let (mut sorted_names, mut ranks) = (Vec::new(), vec![ClassId::from_index(0); names.len()]);
         for equal_indexes in name_indexes.chunk_by(|&left, &right| names[left] == names[right]) {
-            equal_indexes.iter().for_each(|&index| ranks[index] = ClassId::from_index(sorted_names.len()));
+            equal_indexes
+                .iter()
+                .for_each(|&index| ranks[index] = ClassId::from_index(sorted_names.len()));
             sorted_names.push(names[equal_indexes[0]]);
         }
 
@@ -53,12 +55,29 @@ impl PackedTable {
             runs.extend((cells.len() > offset).then_some((run_addends[0].0, cells.len() - offset)));
         }
 
-        let (mut table, mut class_ids) = (Self { classes: Vec::new(), runs, cells: cells.into() }, Vec::new());
+        let (mut table, mut class_ids) = (
+            Self {
+                classes: Vec::new(),
+                runs,
+                cells: cells.into(),
+            },
+            Vec::new(),
+        );
         for ((label, application), is_used) in sorted_names.into_iter().zip(is_used) {
             class_ids.push(ClassId::from_index(table.classes.len()));
-            table.classes.extend(is_used.then(|| ClassName { label: label.into(), application: application.into() }));
+            table.classes.extend(is_used.then(|| ClassName {
+                label: label.into(),
+                application: application.into(),
+            }));
         }
-        (if table.classes.len() < class_ids.len() { table.renumber_classes(&class_ids) } else { table }, cell_count)
+        (
+            if table.classes.len() < class_ids.len() {
+                table.renumber_classes(&class_ids)
+            } else {
+                table
+            },
+            cell_count,
+        )
     }
 
     fn renumber_classes(self, class_ids: &[ClassId]) -> Self {
@@ -68,7 +87,11 @@ impl PackedTable {
             renumber_cells(encoded, class_ids, &mut cells);
             runs.push((key, cells.len() - offset));
         }
-        Self { runs, cells: cells.into(), ..self }
+        Self {
+            runs,
+            cells: cells.into(),
+            ..self
+        }
     }
 
     pub fn classes(&self) -> &[ClassName] {
@@ -78,8 +101,11 @@ impl PackedTable {
     /// Returns each run's key and encoded cells.
     pub fn list_runs(&self) -> Result<Vec<(RunKey, &[u8])>, DecodeError> {
         let mut remaining = &self.cells[..];
-        let runs: Option<_> =
-            self.runs.iter().map(|&(key, length)| Some((key, remaining.split_off(..length)?))).collect();
+        let runs: Option<_> = self
+            .runs
+            .iter()
+            .map(|&(key, length)| Some((key, remaining.split_off(..length)?)))
+            .collect();
         runs.ok_or_else(|| DecodeError::Malformed("a run exceeds the cell data".to_owned()))
     }
 
@@ -90,7 +116,15 @@ impl PackedTable {
             let is_selected = is_selected(key);
             while is_selected && !encoded.is_empty() {
                 let (class, counters) = take_cell(&mut encoded).filter(|(class, _)| class.index() < class_count)?;
-                cells.push((CellKey { interval, tap, direction, class }, counters));
+                cells.push((
+                    CellKey {
+                        interval,
+                        tap,
+                        direction,
+                        class,
+                    },
+                    counters,
+                ));
             }
             Some(())
         })?;
@@ -111,9 +145,14 @@ impl PackedTable {
         if !self.classes.is_sorted_by(|left, right| left < right)
             || !self.runs.is_sorted_by(|left, right| left.0 < right.0)
         {
-            return Err(DecodeError::Malformed("class names or runs are not strictly ascending".to_owned()));
+            return Err(DecodeError::Malformed(
+                "class names or runs are not strictly ascending".to_owned(),
+            ));
         }
-        let result = self.list_runs()?.into_iter().try_for_each(|(key, encoded)| decode_run(key, encoded));
+        let result = self
+            .list_runs()?
+            .into_iter()
+            .try_for_each(|(key, encoded)| decode_run(key, encoded));
         result.ok_or_else(|| DecodeError::Malformed("a cell is truncated or has an unknown class".to_owned()))?;
         Ok(self.classes)
     }

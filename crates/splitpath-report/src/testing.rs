@@ -19,8 +19,25 @@ pub fn add_flow(
 ) {
     let time_ms = content.hour_start_ms + offset_ms;
     let class = content.totals.intern_class(label, application);
-    content.totals.add_traffic(time_ms, tap, direction, class, Counters { bytes: bytes.into(), packets: 1, flows: 1 });
-    content.add_tap_counters(time_ms, tap, TapCounters { bytes: bytes.into(), packets: 1 });
+    content.totals.add_traffic(
+        time_ms,
+        tap,
+        direction,
+        class,
+        Counters {
+            bytes: bytes.into(),
+            packets: 1,
+            flows: 1,
+        },
+    );
+    content.add_tap_counters(
+        time_ms,
+        tap,
+        TapCounters {
+            bytes: bytes.into(),
+            packets: 1,
+        },
+    );
     content.tap_names.entry(tap).or_insert_with(|| format!("link{tap}"));
 }
 
@@ -37,12 +54,20 @@ pub fn create_dense_hour(hour_start_ms: u64, tap_count: TapId, application_count
     let mut content = HourContent::new(hour_start_ms);
     let mut random_state = hour_start_ms;
     for application_index in 0..application_count {
-        let (label, application) =
-            (format!("label{}", application_index % 15), format!("application{application_index}"));
+        let (label, application) = (
+            format!("label{}", application_index % 15),
+            format!("application{application_index}"),
+        );
         for offset_ms in (0..HOUR_MS).step_by(INTERVAL_MS as usize) {
             for link in (0..tap_count).flat_map(|tap| [(tap, Direction::In), (tap, Direction::Out)]) {
                 random_state = random_state.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
-                add_flow(&mut content, offset_ms, link, (&label, &application), random_state >> 31);
+                add_flow(
+                    &mut content,
+                    offset_ms,
+                    link,
+                    (&label, &application),
+                    random_state >> 31,
+                );
             }
         }
     }
@@ -58,11 +83,15 @@ pub fn run_query<Q: RangeQuery>(
     let stored_ms = versions[0].header.hour_start_ms..versions[versions.len() - 1].header.hour_start_ms + HOUR_MS;
     let range = query.get_range().resolve_range(stored_ms.clone())?;
     let hours_ms = range.get_hour_starts_ms();
-    let mut selected = versions.iter().filter(|version| hours_ms.contains(&version.header.hour_start_ms));
+    let mut selected = versions
+        .iter()
+        .filter(|version| hours_ms.contains(&version.header.hour_start_ms));
     let taps = list_tap_names().map(|name| RegisteredTap { name, is_added: true });
     let context = RangeContext::new(range, stored_ms.end, 1, links.into(), (0..).zip(taps).collect());
     let mut aggregator = query.create_aggregator(context)?;
-    selected.try_for_each(|version| aggregator.add_version(version)).expect("a version in memory is readable");
+    selected
+        .try_for_each(|version| aggregator.add_version(version))
+        .expect("a version in memory is readable");
     aggregator.finish()
 }
 

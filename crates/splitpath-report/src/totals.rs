@@ -28,31 +28,49 @@ pub struct Totals {
 impl Totals {
     /// Returns the identifier of (`label`, `application`) within these totals.
     pub fn intern_class(&mut self, label: &str, application: &str) -> ClassId {
-        let name = ClassName { label: label.to_owned(), application: application.to_owned() };
+        let name = ClassName {
+            label: label.to_owned(),
+            application: application.to_owned(),
+        };
         ClassId::from_index(self.classes.insert_full(name).0)
     }
 
     /// Adds `delta` to the traffic cell of the interval that contains `time_ms`.
     pub fn add_traffic(&mut self, time_ms: u64, tap: TapId, direction: Direction, class: ClassId, delta: Counters) {
-        self.runs.entry((Interval::from_time_ms(time_ms), tap, direction)).or_default().add_cell(class, delta);
+        self.runs
+            .entry((Interval::from_time_ms(time_ms), tap, direction))
+            .or_default()
+            .add_cell(class, delta);
     }
 
     /// Adds `delta` to the outcome cell of the interval that contains `time_ms`.
     pub fn add_outcome(&mut self, time_ms: u64, tap: TapId, outcome: FlowOutcome, delta: Counters) {
-        let key = OutcomeKey { interval: Interval::from_time_ms(time_ms), tap, outcome };
+        let key = OutcomeKey {
+            interval: Interval::from_time_ms(time_ms),
+            tap,
+            outcome,
+        };
         *self.outcomes.entry(key).or_default() += delta;
     }
 
     /// Adds every cell of `other`.
     pub fn merge(&mut self, other: &Totals) {
         let intern_name = |name| {
-            self.classes.get_index_of(name).unwrap_or_else(|| self.classes.insert_full(ClassName::clone(name)).0)
+            self.classes
+                .get_index_of(name)
+                .unwrap_or_else(|| self.classes.insert_full(ClassName::clone(name)).0)
         };
         let class_ids: Vec<_> = other.classes.iter().map(intern_name).map(ClassId::from_index).collect();
-        let is_renumbered = class_ids.iter().enumerate().any(|(index, class)| class.index() != index);
+        let is_renumbered = class_ids
+            .iter()
+            .enumerate()
+            .any(|(index, class)| class.index() != index);
         let mut adder = RunAdder::default();
         for (&key, run) in &other.runs {
-            self.runs.entry(key).or_default().add_run(run, is_renumbered.then_some(&class_ids), &mut adder);
+            self.runs
+                .entry(key)
+                .or_default()
+                .add_run(run, is_renumbered.then_some(&class_ids), &mut adder);
         }
         for (key, delta) in &other.outcomes {
             *self.outcomes.entry(*key).or_default() += *delta;
@@ -75,15 +93,25 @@ impl Totals {
 
     /// Removes and returns the traffic cells of the intervals before `end`, if they take at least `min_bytes`.
     pub fn take_traffic_before(&mut self, end: Interval, min_bytes: usize) -> Option<Totals> {
-        let lengths = self.runs.iter().filter(|(key, _)| key.0 < end).map(|(_, run)| run.as_addends().len());
+        let lengths = self
+            .runs
+            .iter()
+            .filter(|(key, _)| key.0 < end)
+            .map(|(_, run)| run.as_addends().len());
         (lengths.sum::<usize>() >= min_bytes).then(|| {
             let runs = self.runs.extract_if(|key, _| key.0 < end).collect();
-            Self { runs, ..self.copy_classes() }
+            Self {
+                runs,
+                ..self.copy_classes()
+            }
         })
     }
 
     fn copy_classes(&self) -> Self {
-        Self { classes: self.classes.clone(), ..Self::default() }
+        Self {
+            classes: self.classes.clone(),
+            ..Self::default()
+        }
     }
 
     /// The taps that have a non-zero traffic cell.
@@ -102,14 +130,26 @@ impl Totals {
         let mut adder = RunAdder::default();
         self.runs.iter().flat_map(move |(&(interval, tap, direction), run)| {
             iter_cells(run.sum_cells(&mut adder)).map(move |(class, counters)| {
-                (CellKey { interval, tap, direction, class }, &self.classes[class.index()], counters)
+                (
+                    CellKey {
+                        interval,
+                        tap,
+                        direction,
+                        class,
+                    },
+                    &self.classes[class.index()],
+                    counters,
+                )
             })
         })
     }
 
     /// The non-zero outcome cells, in unspecified order.
     pub fn iter_outcomes(&self) -> impl Iterator<Item = (OutcomeKey, Counters)> {
-        self.outcomes.iter().filter(|(_, counters)| !counters.is_zero()).map(|(key, counters)| (*key, *counters))
+        self.outcomes
+            .iter()
+            .filter(|(_, counters)| !counters.is_zero())
+            .map(|(key, counters)| (*key, *counters))
     }
 
     /// Partitions the runs that have non-zero cells by the start of their hour, in milliseconds.
@@ -119,11 +159,19 @@ impl Totals {
         for (&key, run) in &self.runs {
             let run = run.to_summed(&mut adder);
             if !run.as_addends().is_empty() {
-                hours.entry(key.0.hour_start_ms()).or_insert_with(create_hour).runs.insert(key, run);
+                hours
+                    .entry(key.0.hour_start_ms())
+                    .or_insert_with(create_hour)
+                    .runs
+                    .insert(key, run);
             }
         }
         for (key, counters) in self.iter_outcomes() {
-            hours.entry(key.interval.hour_start_ms()).or_insert_with(create_hour).outcomes.insert(key, counters);
+            hours
+                .entry(key.interval.hour_start_ms())
+                .or_insert_with(create_hour)
+                .outcomes
+                .insert(key, counters);
         }
         hours
     }
@@ -144,11 +192,17 @@ impl Totals {
     pub fn encode_parts(&self, max_cell_count: usize) -> Vec<Vec<u8>> {
         let (table, cell_count) = self.to_packed_table(|_| true);
         if cell_count <= max_cell_count {
-            return vec![encode_with_version(Self::FORMAT_VERSION, &(table, self.to_outcome_table()))];
+            return vec![encode_with_version(
+                Self::FORMAT_VERSION,
+                &(table, self.to_outcome_table()),
+            )];
         }
         let (mut cells, mut outcomes) = (self.iter_traffic(), self.outcomes.clone());
         let encode_part = |_| {
-            let mut part = Self { outcomes: std::mem::take(&mut outcomes), ..self.copy_classes() };
+            let mut part = Self {
+                outcomes: std::mem::take(&mut outcomes),
+                ..self.copy_classes()
+            };
             for (key, _, counters) in cells.by_ref().take(max_cell_count) {
                 part.add_traffic(key.interval.start_ms(), key.tap, key.direction, key.class, counters);
             }
@@ -178,7 +232,11 @@ impl Totals {
     pub(crate) fn from_tables(table: PackedTable, outcomes: Vec<(OutcomeKey, Counters)>) -> Result<Self, DecodeError> {
         let mut runs = Runs::default();
         let classes = table.into_runs(|key, run| drop(runs.insert(key, run)))?;
-        Ok(Self { classes: classes.into_iter().collect(), runs, outcomes: outcomes.into_iter().collect() })
+        Ok(Self {
+            classes: classes.into_iter().collect(),
+            runs,
+            outcomes: outcomes.into_iter().collect(),
+        })
     }
 }
 

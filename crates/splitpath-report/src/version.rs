@@ -20,8 +20,11 @@ pub(crate) type CellSection = (TapNames, PackedTable);
 pub(crate) type OutcomeSection = (TapNames, Vec<(OutcomeKey, Counters)>);
 type ByTapInterval<T> = BTreeMap<(Interval, TapId), T>;
 /// `tap_counters`, `source_quality` and `withdrawn` of an [`HourContent`].
-pub(crate) type TapCounterSection =
-    (ByTapInterval<TapCounters>, ByTapInterval<SourceQuality>, ByTapInterval<TapCounters>);
+pub(crate) type TapCounterSection = (
+    ByTapInterval<TapCounters>,
+    ByTapInterval<SourceQuality>,
+    ByTapInterval<TapCounters>,
+);
 
 /// A version whose sections can be read one at a time.
 pub trait SectionReader {
@@ -34,7 +37,10 @@ pub trait SectionReader {
 
     /// Reads the hourly report.
     fn read_report(&self) -> Result<HourReport, Self::Error> {
-        Ok(HourReport::new(self.get_header(), decode_section(self, SectionKind::Summary)?))
+        Ok(HourReport::new(
+            self.get_header(),
+            decode_section(self, SectionKind::Summary)?,
+        ))
     }
 
     /// Reads everything that the version was made from.
@@ -43,7 +49,12 @@ pub trait SectionReader {
         let (tap_counters, source_quality, withdrawn) = read_tap_counters(self)?;
         let (_, outcomes): OutcomeSection = decode_section(self, SectionKind::Outcomes)?;
         let (mut tap_names, table): CellSection = decode_section(self, SectionKind::Cells(Dimensions::ALL))?;
-        tap_names.extend(summary.batches.iter().map(|(name, range)| (range.stream.tap, name.clone())));
+        tap_names.extend(
+            summary
+                .batches
+                .iter()
+                .map(|(name, range)| (range.stream.tap, name.clone())),
+        );
         let header = self.get_header();
         Ok(HourContent {
             hour_start_ms: header.hour_start_ms,
@@ -74,7 +85,9 @@ pub(crate) fn decode_section<T: Versioned, R: SectionReader + ?Sized>(
 
 pub(crate) fn read_tap_counters<R: SectionReader + ?Sized>(reader: &R) -> Result<TapCounterSection, R::Error> {
     let encoded = read_smallest_section(reader, SectionKind::TapCounters)?;
-    let [LEGACY_FORMAT_VERSION, body @ ..] = &encoded[..] else { return Ok(decode_versioned(&encoded)?) };
+    let [LEGACY_FORMAT_VERSION, body @ ..] = &encoded[..] else {
+        return Ok(decode_versioned(&encoded)?);
+    };
     let content = decode_body::<TapCounterSectionV2>(body)?.into_content(reader.get_header().hour_start_ms);
     Ok((content.tap_counters, content.source_quality, content.withdrawn))
 }
@@ -103,17 +116,35 @@ impl ReportVersion {
             sections: Vec::new(),
             stored_digest: None,
         };
-        let mut version = Self { header, body: Vec::new() };
-        let tap_names: TapNames =
-            content.list_active_taps().into_iter().map(|tap| (tap, content.tap_names[&tap].clone())).collect();
+        let mut version = Self {
+            header,
+            body: Vec::new(),
+        };
+        let tap_names: TapNames = content
+            .list_active_taps()
+            .into_iter()
+            .map(|tap| (tap, content.tap_names[&tap].clone()))
+            .collect();
         let rollups = build_rollups(content.totals.to_packed_table(|_| true));
         let label_table = &find_smallest_rollup(&rollups, Dimensions::new(false, true, ClassDetail::Label)).table;
-        let label_table = label_table.clone().unpack_runs(|_| true).expect("the table was just built");
-        version.append_section(SectionKind::Summary, &HourSummary::new(content, &tap_names, &label_table));
-        let tap_counters: TapCounterSection =
-            (content.tap_counters.clone(), drop_defaults(&content.source_quality), drop_defaults(&content.withdrawn));
+        let label_table = label_table
+            .clone()
+            .unpack_runs(|_| true)
+            .expect("the table was just built");
+        version.append_section(
+            SectionKind::Summary,
+            &HourSummary::new(content, &tap_names, &label_table),
+        );
+        let tap_counters: TapCounterSection = (
+            content.tap_counters.clone(),
+            drop_defaults(&content.source_quality),
+            drop_defaults(&content.withdrawn),
+        );
         version.append_section(SectionKind::TapCounters, &tap_counters);
-        version.append_section(SectionKind::Outcomes, &(tap_names.clone(), content.totals.to_outcome_table()));
+        version.append_section(
+            SectionKind::Outcomes,
+            &(tap_names.clone(), content.totals.to_outcome_table()),
+        );
         for Rollup { dimensions, table, .. } in rollups.into_iter().rev() {
             version.append_section(SectionKind::Cells(dimensions), &(tap_names.clone(), table));
         }
@@ -123,7 +154,10 @@ impl ReportVersion {
     /// Version 1 of an hour that closed without records. It depends only on the hour, so it is never stored.
     pub fn new_empty(hour_start_ms: u64) -> Self {
         let (header, body) = encode_empty_version(hour_start_ms);
-        Self { header: VersionHeader::decode(&header).expect("the header was just encoded"), body }
+        Self {
+            header: VersionHeader::decode(&header).expect("the header was just encoded"),
+            body,
+        }
     }
 
     /// Whether this version, which was made from `content`, has the cells, outcomes and tap counters of `other`.
@@ -137,7 +171,9 @@ impl ReportVersion {
     }
 
     fn append_section(&mut self, kind: SectionKind, value: &impl Versioned) {
-        self.header.sections.push(Section::append_to(&mut self.body, kind, &encode_versioned(value)));
+        self.header
+            .sections
+            .push(Section::append_to(&mut self.body, kind, &encode_versioned(value)));
     }
 }
 

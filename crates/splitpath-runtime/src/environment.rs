@@ -53,7 +53,8 @@ impl Environment {
         work: W,
     ) -> impl Future<Output = T> + use<T, W> {
         let (sender, receiver) = oneshot::channel();
-        self.host.spawn_blocking(class, Box::new(move || drop(sender.send(work()))));
+        self.host
+            .spawn_blocking(class, Box::new(move || drop(sender.send(work()))));
         async move { receiver.await.expect("blocking work panicked") }
     }
 
@@ -70,7 +71,9 @@ impl Environment {
         body: Vec<Bytes>,
         timeout: Duration,
     ) -> Result<(R::Response, Bytes), RpcError> {
-        let response = self.network.send_request(address, R::LANE, R::METHOD, Message::encode_value(request, body)?);
+        let response = self
+            .network
+            .send_request(address, R::LANE, R::METHOD, Message::encode_value(request, body)?);
         tokio::time::timeout(timeout, response)
             .await
             .map_err(|_| RpcError::Unreachable(format!("{address} did not respond within {timeout:?}")))??

@@ -40,14 +40,18 @@ impl Inode {
     fn write_back(&mut self, mut is_written: impl FnMut() -> bool) {
         let length = self.content.len();
         self.durable_content.resize(length, 0);
-        for sector in std::mem::take(&mut self.dirty_sectors).into_iter().filter(|_| is_written()) {
+        for sector in std::mem::take(&mut self.dirty_sectors)
+            .into_iter()
+            .filter(|_| is_written())
+        {
             let range = length.min(sector * SECTOR_BYTES)..length.min((sector + 1) * SECTOR_BYTES);
             self.durable_content[range.clone()].copy_from_slice(&self.content[range]);
         }
     }
 
     fn mark_dirty(&mut self, start: usize, end: usize) {
-        self.dirty_sectors.extend(start / SECTOR_BYTES..end.div_ceil(SECTOR_BYTES));
+        self.dirty_sectors
+            .extend(start / SECTOR_BYTES..end.div_ceil(SECTOR_BYTES));
     }
 }
 
@@ -65,12 +69,19 @@ struct State {
 impl State {
     fn inject_error(&mut self, probability: f64) -> io::Result<()> {
         let is_failing = probability > 0.0 && self.random.f64() < probability;
-        if is_failing { Err(io::Error::other("injected I/O error")) } else { Ok(()) }
+        if is_failing {
+            Err(io::Error::other("injected I/O error"))
+        } else {
+            Ok(())
+        }
     }
 
     fn get_available_bytes(&self) -> u64 {
         let used_bytes: usize = self.names.values().map(|inode| self.inodes[inode].content.len()).sum();
-        self.faults.capacity_bytes.unwrap_or(1 << 40).saturating_sub(used_bytes as u64)
+        self.faults
+            .capacity_bytes
+            .unwrap_or(1 << 40)
+            .saturating_sub(used_bytes as u64)
     }
 
     fn get_inode(&mut self, inode: u64) -> &mut Inode {
@@ -107,7 +118,9 @@ impl MemoryDisk {
             inodes: BTreeMap::new(),
             next_inode: 0,
         };
-        Self { state: Arc::new(state.into()) }
+        Self {
+            state: Arc::new(state.into()),
+        }
     }
 
     pub fn set_faults(&self, faults: DiskFaults) {
@@ -122,20 +135,38 @@ impl MemoryDisk {
     /// Returns an independent copy without faults, unsynced writes included: what a restarted process finds.
     pub fn take_snapshot(&self) -> Self {
         let mut state = self.state.lock();
-        let copy = State { random: state.random.fork(), faults: DiskFaults::default(), ..state.clone() };
-        Self { state: Arc::new(copy.into()) }
+        let copy = State {
+            random: state.random.fork(),
+            faults: DiskFaults::default(),
+            ..state.clone()
+        };
+        Self {
+            state: Arc::new(copy.into()),
+        }
     }
 
     /// Returns a snapshot in which each unsynced sector, file length and directory change is kept or lost at random.
     pub fn take_power_loss_snapshot(&self) -> Self {
         let snapshot = self.take_snapshot();
         let mut state = snapshot.state.lock();
-        let State { random, names, durable_names, inodes, .. } = &mut *state;
+        let State {
+            random,
+            names,
+            durable_names,
+            inodes,
+            ..
+        } = &mut *state;
         let keep_probability = [0.0, 0.5, 0.9][random.usize(..3)];
         let mut is_kept = || random.f64() < keep_probability;
         for inode in inodes.values_mut() {
-            let length = if is_kept() { inode.content.len() } else { inode.durable_content.len() };
-            inode.content.extend(inode.durable_content.get(inode.content.len()..).unwrap_or_default());
+            let length = if is_kept() {
+                inode.content.len()
+            } else {
+                inode.durable_content.len()
+            };
+            inode
+                .content
+                .extend(inode.durable_content.get(inode.content.len()..).unwrap_or_default());
             inode.content.truncate(length);
             inode.write_back(&mut is_kept);
             inode.content.clone_from(&inode.durable_content);
@@ -143,7 +174,11 @@ impl MemoryDisk {
         // Deciding per inode keeps a rename atomic. A replaced file stays unless its replacement is kept.
         let updated_inodes: BTreeSet<u64> = inodes.keys().copied().filter(|_| is_kept()).collect();
         durable_names.retain(|path, inode| names.contains_key(path) || !updated_inodes.contains(inode));
-        durable_names.extend(std::mem::take(names).into_iter().filter(|(_, inode)| updated_inodes.contains(inode)));
+        durable_names.extend(
+            std::mem::take(names)
+                .into_iter()
+                .filter(|(_, inode)| updated_inodes.contains(inode)),
+        );
         names.clone_from(durable_names);
         drop(state);
         snapshot
@@ -152,14 +187,22 @@ impl MemoryDisk {
     /// Returns the path and length of each file.
     pub fn list_files(&self) -> Vec<(PathBuf, u64)> {
         let state = self.state.lock();
-        state.names.iter().map(|(path, inode)| (path.clone(), state.inodes[inode].content.len() as u64)).collect()
+        state
+            .names
+            .iter()
+            .map(|(path, inode)| (path.clone(), state.inodes[inode].content.len() as u64))
+            .collect()
     }
 
     /// Inverts the byte at `offset` of the existing file `path`, in the page cache and on the medium.
     pub fn corrupt_byte(&self, path: &Path, offset: u64) {
         let mut state = self.state.lock();
         let inode = state.names[path];
-        let Inode { content, durable_content, .. } = state.get_inode(inode);
+        let Inode {
+            content,
+            durable_content,
+            ..
+        } = state.get_inode(inode);
         [content, durable_content]
             .into_iter()
             .filter_map(|bytes| bytes.get_mut(offset as usize))
@@ -169,7 +212,9 @@ impl MemoryDisk {
     fn start_operation(&self) -> io::Result<MutexGuard<'_, State>> {
         let mut state = self.state.lock();
         if let Some(count) = &mut state.faults.remaining_operation_count {
-            *count = count.checked_sub(1).ok_or_else(|| io::Error::other("the disk has stopped"))?;
+            *count = count
+                .checked_sub(1)
+                .ok_or_else(|| io::Error::other("the disk has stopped"))?;
         }
         Ok(state)
     }
@@ -193,27 +238,43 @@ impl Disk for MemoryDisk {
         let handles = &mut state.inodes.entry(inode).or_default().handles;
         let handle = handles.upgrade().unwrap_or_default();
         *handles = Arc::downgrade(&handle);
-        Ok(Arc::new(MemoryFile { disk: self.clone(), inode, _handle: handle }))
+        Ok(Arc::new(MemoryFile {
+            disk: self.clone(),
+            inode,
+            _handle: handle,
+        }))
     }
 
     fn create_directory(&self, path: &Path) -> io::Result<()> {
-        self.start_operation()?.directories.extend(path.ancestors().map(Path::to_owned));
+        self.start_operation()?
+            .directories
+            .extend(path.ancestors().map(Path::to_owned));
         Ok(())
     }
 
     fn list_directory(&self, path: &Path) -> io::Result<Vec<String>> {
         let state = self.start_operation()?;
         state.directories.get(path).ok_or(ErrorKind::NotFound)?;
-        let entries = state.names.keys().chain(&state.directories).filter(|entry| entry.parent() == Some(path));
-        let names: BTreeSet<_> =
-            entries.filter_map(|entry| Some(entry.file_name()?.to_string_lossy().into())).collect();
+        let entries = state
+            .names
+            .keys()
+            .chain(&state.directories)
+            .filter(|entry| entry.parent() == Some(path));
+        let names: BTreeSet<_> = entries
+            .filter_map(|entry| Some(entry.file_name()?.to_string_lossy().into()))
+            .collect();
         Ok(names.into_iter().collect())
     }
 
     fn sync_directory(&self, path: &Path) -> io::Result<()> {
         let state = &mut *self.start_operation()?;
         state.inject_error(state.faults.sync_error_probability)?;
-        let State { names, durable_names, inodes, .. } = state;
+        let State {
+            names,
+            durable_names,
+            inodes,
+            ..
+        } = state;
         durable_names.retain(|name, _| name.parent() != Some(path));
         let entries = names.iter().filter(|(name, _)| name.parent() == Some(path));
         durable_names.extend(entries.map(|(name, inode)| (name.clone(), *inode)));
@@ -249,7 +310,10 @@ impl File for MemoryFile {
     fn read_at(&self, offset: u64, length: usize) -> io::Result<Vec<u8>> {
         let state = &mut *self.disk.start_operation()?;
         state.inject_error(state.faults.read_error_probability)?;
-        let content = state.get_inode(self.inode).content.get(offset as usize..offset as usize + length);
+        let content = state
+            .get_inode(self.inode)
+            .content
+            .get(offset as usize..offset as usize + length);
         Ok(content.ok_or(ErrorKind::UnexpectedEof)?.to_vec())
     }
 
@@ -257,7 +321,10 @@ impl File for MemoryFile {
         let mut content = self.read_at(offset, length)?;
         let mut state = self.disk.state.lock();
         let inode = state.get_inode(self.inode);
-        let (start, end) = (offset as usize, inode.durable_content.len().min(offset as usize + length));
+        let (start, end) = (
+            offset as usize,
+            inode.durable_content.len().min(offset as usize + length),
+        );
         for sector in start / SECTOR_BYTES..end.div_ceil(SECTOR_BYTES) {
             let range = start.max(sector * SECTOR_BYTES)..end.min((sector + 1) * SECTOR_BYTES);
             if !range.is_empty() && !inode.dirty_sectors.contains(&sector) {
@@ -270,7 +337,11 @@ impl File for MemoryFile {
     fn write_at(&self, offset: u64, content: &[u8]) -> io::Result<()> {
         let state = &mut *self.disk.start_operation()?;
         let result = state.inject_error(state.faults.write_error_probability);
-        let content = if result.is_ok() { content } else { &content[..state.random.usize(..=content.len())] };
+        let content = if result.is_ok() {
+            content
+        } else {
+            &content[..state.random.usize(..=content.len())]
+        };
         let (start, end) = (offset as usize, offset as usize + content.len());
         if end > state.get_inode(self.inode).content.len() {
             state.resize_file(self.inode, end)?;
@@ -285,7 +356,9 @@ impl File for MemoryFile {
         let state = &mut *self.disk.start_operation()?;
         let result = state.inject_error(state.faults.sync_error_probability);
         let mut random = state.random.fork();
-        state.get_inode(self.inode).write_back(|| result.is_ok() || random.bool());
+        state
+            .get_inode(self.inode)
+            .write_back(|| result.is_ok() || random.bool());
         result
     }
 

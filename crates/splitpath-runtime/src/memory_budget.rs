@@ -11,7 +11,9 @@ pub struct MemoryBudget {
 impl MemoryBudget {
     /// Returns the budget of a process that may use `available_bytes`. It leaves a quarter to a tap and the system.
     pub fn from_available_bytes(available_bytes: usize) -> Self {
-        Self { total_bytes: available_bytes / 4 * 3 }
+        Self {
+            total_bytes: available_bytes / 4 * 3,
+        }
     }
 
     /// The live flows and fetched records of live work.
@@ -21,7 +23,9 @@ impl MemoryBudget {
 
     /// The same for a correction, while live work uses `live_bytes`.
     pub fn get_correction_bytes(self, live_bytes: usize) -> usize {
-        self.get_join_bytes().saturating_sub(live_bytes).max(self.total_bytes / 16)
+        self.get_join_bytes()
+            .saturating_sub(live_bytes)
+            .max(self.total_bytes / 16)
     }
 
     /// The hashed records of one revision that a holder keeps for owners.

@@ -42,7 +42,10 @@ impl RetryPolicy {
     pub const PERMANENT: Self = Self::from_millis(2000, 10_000);
 
     const fn from_millis(min_delay_ms: u64, max_delay_ms: u64) -> Self {
-        Self { min_delay: Duration::from_millis(min_delay_ms), max_delay: Duration::from_millis(max_delay_ms) }
+        Self {
+            min_delay: Duration::from_millis(min_delay_ms),
+            max_delay: Duration::from_millis(max_delay_ms),
+        }
     }
 
     /// Returns the delay before the next attempt of an activity that has failed for `failure_duration`.
@@ -51,7 +54,10 @@ impl RetryPolicy {
     }
 
     pub fn create_backoff(self) -> Backoff {
-        Backoff { policy: self, first_failure_at: None }
+        Backoff {
+            policy: self,
+            first_failure_at: None,
+        }
     }
 }
 
@@ -70,7 +76,11 @@ impl Backoff {
 
     /// Records a failure, and sleeps until the next attempt is due.
     pub async fn wait_after_failure(&mut self) {
-        sleep(self.policy.get_delay(self.first_failure_at.get_or_insert_with(Instant::now).elapsed())).await;
+        sleep(
+            self.policy
+                .get_delay(self.first_failure_at.get_or_insert_with(Instant::now).elapsed()),
+        )
+        .await;
     }
 
     /// Returns whether the activity had failed.
@@ -117,13 +127,26 @@ mod tests {
         let router = Router::default();
         router.register_handler(async |request: Request<FailingRequest>| {
             anyhow::ensure!(request.header.is_permanent, "the disk is busy");
-            Err(PermanentError { cause: "the block is invalid".into(), hint: "release it" }).context("cannot read")
+            Err(PermanentError {
+                cause: "the block is invalid".into(),
+                hint: "release it",
+            })
+            .context("cannot read")
         });
         for expected in [false, true] {
             let request = Message::encode_value(&FailingRequest { is_permanent: expected }, Vec::new()).unwrap();
-            let error = router.dispatch_request(Peer::Node("a".into()), 0, request).await.unwrap_err();
-            assert_eq!(error.to_string().ends_with("the block is invalid; release it"), expected);
-            assert_eq!(is_permanent(&anyhow::Error::from(error).context("cannot fetch")), expected);
+            let error = router
+                .dispatch_request(Peer::Node("a".into()), 0, request)
+                .await
+                .unwrap_err();
+            assert_eq!(
+                error.to_string().ends_with("the block is invalid; release it"),
+                expected
+            );
+            assert_eq!(
+                is_permanent(&anyhow::Error::from(error).context("cannot fetch")),
+                expected
+            );
         }
     }
 }

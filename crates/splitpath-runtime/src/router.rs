@@ -34,7 +34,10 @@ pub struct Router {
 impl Router {
     /// Returns a router that passes every request with [`Access::Admin`] to `audit_sink` before it runs.
     pub fn with_audit_sink(audit_sink: AuditSink) -> Self {
-        Self { audit_sink: Some(audit_sink), ..Self::default() }
+        Self {
+            audit_sink: Some(audit_sink),
+            ..Self::default()
+        }
     }
 
     /// For a handler that serves administrators among other peers.
@@ -76,7 +79,11 @@ impl Router {
             });
             Ok(response.boxed())
         });
-        assert!(self.handlers.write().insert(R::METHOD, handler).is_none(), "method {} has two handlers", R::METHOD);
+        assert!(
+            self.handlers.write().insert(R::METHOD, handler).is_none(),
+            "method {} has two handlers",
+            R::METHOD
+        );
     }
 
     pub fn dispatch_request(&self, peer: Peer, method: u16, request: Message) -> ResponseFuture {

@@ -17,7 +17,11 @@ pub trait Rpc: Serialize + DeserializeOwned + Send + Sync + 'static {
 
     /// The audit log's entry for a request with [`Access::Admin`].
     fn describe_action(&self) -> String {
-        std::any::type_name::<Self>().rsplit("::").next().unwrap_or_default().to_owned()
+        std::any::type_name::<Self>()
+            .rsplit("::")
+            .next()
+            .unwrap_or_default()
+            .to_owned()
     }
 }
 
@@ -100,7 +104,9 @@ impl Peer {
         match (self, access) {
             (Self::Node(_), _) | (_, Access::Read) => Ok(()),
             (Self::Admin(_), Access::Admin | Access::Tap) | (Self::Tap(_) | Self::Taps(_), Access::Tap) => Ok(()),
-            _ => Err(RpcError::Denied(format!("the credential of {self} does not grant {access:?} access"))),
+            _ => Err(RpcError::Denied(format!(
+                "the credential of {self} does not grant {access:?} access"
+            ))),
         }
     }
 
@@ -133,14 +139,24 @@ pub struct Message {
 impl Message {
     pub fn encode_value(value: &impl Serialize, body: Vec<Bytes>) -> Result<Self, RpcError> {
         let header = postcard::to_vec(value).map_err(|error| RpcError::Malformed(error.to_string()))?;
-        let message = Self { header: header.into(), body };
+        let message = Self {
+            header: header.into(),
+            body,
+        };
         Self::check_lengths(message.header.len(), message.get_body_length())?;
         Ok(message)
     }
 
     pub fn decode_value<T: DeserializeOwned>(mut self) -> Result<(T, Bytes), RpcError> {
         let value = postcard::from_bytes(&self.header).map_err(|error| RpcError::Malformed(error.to_string()))?;
-        Ok((value, if self.body.len() == 1 { self.body.remove(0) } else { self.body.concat().into() }))
+        Ok((
+            value,
+            if self.body.len() == 1 {
+                self.body.remove(0)
+            } else {
+                self.body.concat().into()
+            },
+        ))
     }
 
     pub fn get_body_length(&self) -> usize {
@@ -148,7 +164,11 @@ impl Message {
     }
 
     pub fn check_lengths(header_length: usize, body_length: usize) -> Result<(), RpcError> {
-        let Limits { max_header_bytes, max_body_bytes, .. } = get_limits();
+        let Limits {
+            max_header_bytes,
+            max_body_bytes,
+            ..
+        } = get_limits();
         if header_length > max_header_bytes || body_length > max_body_bytes {
             return Err(RpcError::Permanent(format!(
                 "header of {header_length} bytes or body of {body_length} bytes exceeds its limit \

@@ -48,12 +48,20 @@ impl VersionGate {
     }
 
     pub fn list_peers(&self) -> Vec<PeerVersion> {
-        self.connections.lock().iter().filter_map(Weak::upgrade).map(Arc::unwrap_or_clone).collect()
+        self.connections
+            .lock()
+            .iter()
+            .filter_map(Weak::upgrade)
+            .map(Arc::unwrap_or_clone)
+            .collect()
     }
 
     /// The error counts as transient, so that a refused live tap keeps spooling until it is upgraded.
     pub fn check_peer_version(&self, version: ClusterVersion) -> Result<(), RpcError> {
-        let required = self.cluster_version.load(Ordering::Relaxed).max(*SUPPORTED_CLUSTER_VERSIONS.start());
+        let required = self
+            .cluster_version
+            .load(Ordering::Relaxed)
+            .max(*SUPPORTED_CLUSTER_VERSIONS.start());
         if version < required {
             return Err(RpcError::Failed(format!(
                 "the cluster needs cluster version {required}, but this program supports at most {version}; \

@@ -19,16 +19,26 @@ pub(crate) fn find_unfinished_work(cluster: &SimulatedCluster, finished_at_ms: &
         return Some(format!("tap {tap} has not finished"));
     }
     if !cluster.operations.is_empty() {
-        return Some(format!("one of the operations {:?} has not finished", cluster.scenario.operations));
+        return Some(format!(
+            "one of the operations {:?} has not finished",
+            cluster.scenario.operations
+        ));
     }
     let states = cluster.list_running_nodes().map(|(_, node)| node.control.get_state());
     let state = states.max_by_key(|state| state.version).unwrap_or_default();
     let mut world = cluster.world.lock();
-    if cluster.scenario.features.disaster.is_some_and(|kind| !world.statistics.contains_key(&format!("{kind:?}"))) {
+    if cluster
+        .scenario
+        .features
+        .disaster
+        .is_some_and(|kind| !world.statistics.contains_key(&format!("{kind:?}")))
+    {
         return Some("the cluster has not become ready for the disaster".into());
     }
-    let member_count =
-        cluster.list_running_nodes().filter(|(_, node)| state.membership.is_up(node.control.node_id())).count();
+    let member_count = cluster
+        .list_running_nodes()
+        .filter(|(_, node)| state.membership.is_up(node.control.node_id()))
+        .count();
     if member_count + world.destroyed_nodes.len() < cluster.nodes.len() {
         return Some("a node has not rejoined the cluster".into());
     }
@@ -43,10 +53,15 @@ pub(crate) fn find_unfinished_work(cluster: &SimulatedCluster, finished_at_ms: &
 /// Returns all versions, as the latest read has returned them.
 fn get_last_reports(history: &[TimedEvent]) -> &[HourReport] {
     let reads = history.iter().filter_map(|entry| match &entry.event {
-        Event::ReportsRead { requested_at_ms, reports } => Some((*requested_at_ms, &reports[..])),
+        Event::ReportsRead {
+            requested_at_ms,
+            reports,
+        } => Some((*requested_at_ms, &reports[..])),
         _ => None,
     });
-    reads.max_by_key(|(requested_at_ms, _)| *requested_at_ms).map_or(&[], |(_, reports)| reports)
+    reads
+        .max_by_key(|(requested_at_ms, _)| *requested_at_ms)
+        .map_or(&[], |(_, reports)| reports)
 }
 
 /// The last versions must equal the ground truth, unless they have other rules or the log expired before a correction.
@@ -87,7 +102,8 @@ pub(crate) fn list_violations(world: &World, scenario: &Scenario) -> Vec<String>
     descriptions
 }
 
-/// Returns the violations of the history, except for versions that only add a loss mark, which `compare_with_input` checks.
+/// Returns the violations of the history, except for versions that only add a loss mark, which `compare_with_input`
+/// checks.
 fn check_promises(world: &World, scenario: &Scenario) -> Vec<Violation> {
     let mut violations = check_history(&world.history, &scenario.expectation);
     let count_marks = |report: &HourReport| report.taps.iter().map(|row| row.source_quality.loss_marks).sum::<u64>();
@@ -125,22 +141,40 @@ fn list_missing_label_notes(world: &World, scenario: &Scenario) -> impl Iterator
     let reports = get_last_reports(&world.history);
     BTreeSet::from_iter(scenario.input_bytes.iter().flat_map(BTreeMap::keys).copied())
         .into_iter()
-        .filter(|&start_ms| !world.processing.unreclassified_ms.is_disjoint(&(start_ms..start_ms + HOUR_MS).into()))
+        .filter(|&start_ms| {
+            !world
+                .processing
+                .unreclassified_ms
+                .is_disjoint(&(start_ms..start_ms + HOUR_MS).into())
+        })
         .map(format_time)
         .filter_map(|hour| reports.iter().rfind(|report| report.hour == hour))
-        .filter(|report| !report.notes.iter().any(|note| note.contains("could not be reclassified")))
+        .filter(|report| {
+            !report
+                .notes
+                .iter()
+                .any(|note| note.contains("could not be reclassified"))
+        })
         .map(|report| format!("{} has old labels without a note", name_version(report)))
 }
 
 /// Whether a tap had to mark a loss in `report` because it could not prove that nothing is lost.
 fn is_proof_missing(world: &World, tap: &TapConfig, report: &HourReport) -> bool {
     let rows = get_last_reports(&world.history).iter().flat_map(|report| &report.taps);
-    let has_only_listening_gaps = rows
-        .filter(|row| row.tap == tap.name)
-        .all(|row| !SourceQuality { listening_gaps: 0, loss_marks: 0, ..row.source_quality }.has_loss());
+    let has_only_listening_gaps = rows.filter(|row| row.tap == tap.name).all(|row| {
+        !SourceQuality {
+            listening_gaps: 0,
+            loss_marks: 0,
+            ..row.source_quality
+        }
+        .has_loss()
+    });
     // Two former disks of one machine can have been both holders of a batch.
     let has_lost_holders = world.statistics.get("EmptyDisk") >= Some(&2)
-        && report.notes.iter().any(|note| note.contains(&format!("the last batches that tap {:?}", tap.name)));
+        && report
+            .notes
+            .iter()
+            .any(|note| note.contains(&format!("the last batches that tap {:?}", tap.name)));
     // A full spool delays the datagram whose sequence number would disprove a listening gap.
     has_only_listening_gaps && (has_lost_holders || world.full_spool_taps.contains(&tap.name))
 }
@@ -150,7 +184,10 @@ fn is_proof_missing(world: &World, tap: &TapConfig, report: &HourReport) -> bool
 fn compare_with_input(world: &World, scenario: &Scenario, is_loss_expected: bool) -> Vec<String> {
     let (reports, mut differences) = (get_last_reports(&world.history), Vec::new());
     for (config @ TapConfig { name: tap, .. }, input_bytes) in scenario.taps.iter().zip(&scenario.input_bytes) {
-        for (hour, &expected) in input_bytes.iter().map(|(&start_ms, byte_count)| (format_time(start_ms), byte_count)) {
+        for (hour, &expected) in input_bytes
+            .iter()
+            .map(|(&start_ms, byte_count)| (format_time(start_ms), byte_count))
+        {
             let report = reports.iter().rfind(|report| report.hour == hour);
             let row = report.and_then(|report| report.taps.iter().find(|row| row.tap == *tap));
             let actual = row.map_or(0, |row| row.bytes + row.withdrawn_bytes);
@@ -158,7 +195,9 @@ fn compare_with_input(world: &World, scenario: &Scenario, is_loss_expected: bool
             let may_mark_loss =
                 is_loss_expected || report.is_some_and(|report| is_proof_missing(world, config, report));
             if actual > expected || (actual < expected && loss.is_none()) {
-                differences.push(format!("{hour} has {actual} bytes of tap {tap}, but its input has {expected}"));
+                differences.push(format!(
+                    "{hour} has {actual} bytes of tap {tap}, but its input has {expected}"
+                ));
             } else if let Some(loss) = loss.filter(|_| !may_mark_loss) {
                 differences.push(format!("{hour} marks a loss of tap {tap}: {loss:?}"));
             }
@@ -179,7 +218,9 @@ fn find_missed_deadline(history: &[TimedEvent]) -> Option<String> {
                 last_save_ms = *time_ms;
                 let latency_ms = time_ms - sent_at_ms[&(stream, sequence)];
                 if latency_ms > MAX_SAVE_LATENCY_MS {
-                    return Some(format!("saving batch {sequence} of stream {stream} took {latency_ms} ms"));
+                    return Some(format!(
+                        "saving batch {sequence} of stream {stream} took {latency_ms} ms"
+                    ));
                 }
             }
             _ => {}
@@ -194,7 +235,10 @@ fn find_missed_deadline(history: &[TimedEvent]) -> Option<String> {
 /// Counts the versions that show which features have taken effect.
 pub(crate) fn count_versions(history: &[TimedEvent]) -> [(&'static str, u64); 3] {
     let count_reports = |predicate: fn(&HourReport) -> bool| {
-        get_last_reports(history).iter().filter(|report| predicate(report)).count() as u64
+        get_last_reports(history)
+            .iter()
+            .filter(|report| predicate(report))
+            .count() as u64
     };
     [
         ("corrected versions", count_reports(|report| report.version > 1)),

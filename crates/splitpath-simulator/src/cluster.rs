@@ -96,7 +96,11 @@ impl TapSlot {
 impl Outage {
     /// Must be called before the process is dropped, because its destructors could still write.
     fn copy_surviving_data(self, disk: &MemoryDisk) -> MemoryDisk {
-        if self.is_power_loss { disk.take_power_loss_snapshot() } else { disk.take_snapshot() }
+        if self.is_power_loss {
+            disk.take_power_loss_snapshot()
+        } else {
+            disk.take_snapshot()
+        }
     }
 }
 
@@ -118,7 +122,13 @@ impl SimulatedCluster {
             backup: None,
             is_disk_corrupt: false,
             may_fail: false,
-            start_at_ms: random.u64(..if machine < scenario.founder_count { 200 } else { scenario.fault_duration_ms }),
+            start_at_ms: random.u64(
+                ..if machine < scenario.founder_count {
+                    200
+                } else {
+                    scenario.fault_duration_ms
+                },
+            ),
             running: None,
         };
         let nodes: Vec<_> = (0..scenario.node_count).map(create_node).collect();
@@ -128,12 +138,21 @@ impl SimulatedCluster {
             taps.extend(machines.map(|machine| TapSlot::new(tap_index, machine, random.u64(..))));
         }
         let world = Arc::new(World::new(random, nodes.len() + 1, scenario.trace.get_final_watermark_ms()).into());
-        let mut cluster = Self { world, scenario, nodes, taps, clients: Vec::new(), operations: Vec::new() };
+        let mut cluster = Self {
+            world,
+            scenario,
+            nodes,
+            taps,
+            clients: Vec::new(),
+            operations: Vec::new(),
+        };
         let environment =
             cluster.create_environment(cluster.nodes.len(), Peer::Reader("reader".into()), MemoryDisk::new(0));
         let reader = run_reader_process(cluster.world.clone(), environment, cluster.list_addresses());
         cluster.clients.push(cluster.start_process("reader", reader));
-        cluster.clients.push(cluster.start_process("monitor", cluster.create_operator().monitor_cluster()));
+        cluster
+            .clients
+            .push(cluster.start_process("monitor", cluster.create_operator().monitor_cluster()));
         for (start_ms, operation) in cluster.scenario.operations.clone() {
             let main = cluster.create_operator().run_operation(start_ms, operation);
             cluster.operations.push(cluster.start_process("operator", main));
@@ -144,7 +163,11 @@ impl SimulatedCluster {
     fn create_operator(&self) -> Operator {
         let environment = self.create_environment(self.nodes.len(), Peer::Admin("operator".into()), MemoryDisk::new(0));
         let client = ControlClient::new(environment, self.list_addresses());
-        Operator { world: self.world.clone(), scenario: self.scenario.clone(), client }
+        Operator {
+            world: self.world.clone(),
+            scenario: self.scenario.clone(),
+            client,
+        }
     }
 
     pub fn now_ms(&self) -> u64 {
@@ -153,12 +176,17 @@ impl SimulatedCluster {
 
     pub fn list_unfinished_taps(&self) -> Vec<&str> {
         let slots = self.taps.iter().filter(|slot| !slot.is_finished);
-        slots.map(|slot| self.scenario.taps[slot.tap_index].name.as_str()).collect()
+        slots
+            .map(|slot| self.scenario.taps[slot.tap_index].name.as_str())
+            .collect()
     }
 
     /// Returns the nodes that have started their services.
     pub fn list_running_nodes(&self) -> impl Iterator<Item = (MachineIndex, &Node)> {
-        self.nodes.iter().enumerate().filter_map(|(machine, slot)| Some((machine, slot.running.as_ref()?.node.get()?)))
+        self.nodes
+            .iter()
+            .enumerate()
+            .filter_map(|(machine, slot)| Some((machine, slot.running.as_ref()?.node.get()?)))
     }
 
     /// Delivers the packets that are due, and runs every process for one tick.
@@ -167,7 +195,11 @@ impl SimulatedCluster {
         while let Some((number, packet)) = { self.world.lock().receive_packet() } {
             let listener = self.nodes.get(packet.destination).and_then(|slot| {
                 let running = slot.running.as_ref()?;
-                Some(Listener { runtime: &running.process.runtime, router: &running.router, disk: &slot.disk })
+                Some(Listener {
+                    runtime: &running.process.runtime,
+                    router: &running.router,
+                    disk: &slot.disk,
+                })
             });
             deliver_packet(&self.world, number, packet, listener);
         }
@@ -182,7 +214,10 @@ impl SimulatedCluster {
         let run_client = |process: &mut SimulatedProcess| {
             let result = process.run_tick(now_ms, now_ms + TICK_MS);
             if let Some(Err(error)) = &result {
-                self.world.lock().failures.push(format!("{} failed: {error:#}", process.name));
+                self.world
+                    .lock()
+                    .failures
+                    .push(format!("{} failed: {error:#}", process.name));
             }
             result.is_none()
         };
@@ -201,7 +236,10 @@ impl SimulatedCluster {
             self.nodes[machine].running = Some(self.start_node(machine));
         }
         let slot = &mut self.nodes[machine];
-        let result = slot.running.as_mut().and_then(|running| running.process.run_tick(now_ms, now_ms + TICK_MS));
+        let result = slot
+            .running
+            .as_mut()
+            .and_then(|running| running.process.run_tick(now_ms, now_ms + TICK_MS));
         if slot.disk.has_stopped() {
             let outage = slot.pending_outage;
             self.stop_machine(machine, outage);
@@ -210,9 +248,18 @@ impl SimulatedCluster {
             if slot.is_disk_corrupt && !slot.may_fail {
                 self.erase_disk(machine);
             } else if !slot.may_fail {
-                self.world.lock().failures.push(format!("node {machine} exited on a healthy disk: {error:#}"));
+                self.world
+                    .lock()
+                    .failures
+                    .push(format!("node {machine} exited on a healthy disk: {error:#}"));
             }
-            self.stop_machine(machine, Outage { is_power_loss: false, duration_ms: RESTART_DELAY_MS });
+            self.stop_machine(
+                machine,
+                Outage {
+                    is_power_loss: false,
+                    duration_ms: RESTART_DELAY_MS,
+                },
+            );
         }
     }
 
@@ -232,9 +279,14 @@ impl SimulatedCluster {
             Some(Err(error)) => {
                 tracing::info!("exited: {error:#}");
                 let mut world = self.world.lock();
-                let may_be_fenced = ["DuplicateTap", "Restore"].iter().any(|name| world.statistics.contains_key(*name));
+                let may_be_fenced = ["DuplicateTap", "Restore"]
+                    .iter()
+                    .any(|name| world.statistics.contains_key(*name));
                 if !self.scenario.features.has_retirement && !may_be_fenced {
-                    world.failures.push(format!("{} failed without a competing process: {error:#}", process.name));
+                    world.failures.push(format!(
+                        "{} failed without a competing process: {error:#}",
+                        process.name
+                    ));
                 }
                 drop(world);
                 (slot.process, slot.start_at_ms) = (None, now_ms + RESTART_DELAY_MS);
@@ -284,13 +336,17 @@ impl SimulatedCluster {
 
     /// Destroys the taps and spools on `machines`. A tap without a standby starts again on another machine.
     pub fn destroy_tap_hosts(&mut self, machines: &BTreeSet<MachineIndex>) {
-        let replacement =
-            (0..self.nodes.len()).rfind(|machine| !machines.contains(machine)).expect("a machine remains");
+        let replacement = (0..self.nodes.len())
+            .rfind(|machine| !machines.contains(machine))
+            .expect("a machine remains");
         let start_at_ms = self.now_ms() + RESTART_DELAY_MS;
         for &machine in machines {
             let mut world = self.world.lock();
             let value = world.destroyed_nodes.contains(&machine);
-            world.machines[machine].is_powered_off = Temporary { value, until_ms: u64::MAX };
+            world.machines[machine].is_powered_off = Temporary {
+                value,
+                until_ms: u64::MAX,
+            };
         }
         for slot in self.taps.iter_mut().filter(|slot| machines.contains(&slot.machine)) {
             let has_standby = self.scenario.features.has_standbys && self.scenario.taps[slot.tap_index].is_live;
@@ -311,7 +367,9 @@ impl SimulatedCluster {
     }
 
     pub fn has_live_tap(&self, machine: MachineIndex) -> bool {
-        self.taps.iter().any(|slot| slot.machine == machine && self.scenario.taps[slot.tap_index].is_live)
+        self.taps
+            .iter()
+            .any(|slot| slot.machine == machine && self.scenario.taps[slot.tap_index].is_live)
     }
 
     pub fn start_shutdown(&mut self, machine: MachineIndex) {
@@ -332,12 +390,18 @@ impl SimulatedCluster {
 
     pub fn pause_taps(&mut self, machine: MachineIndex, until_ms: u64) {
         let slots = self.taps.iter_mut().filter(|slot| slot.machine == machine);
-        slots.filter_map(|slot| slot.process.as_mut()).for_each(|process| process.paused_until_ms = until_ms);
+        slots
+            .filter_map(|slot| slot.process.as_mut())
+            .for_each(|process| process.paused_until_ms = until_ms);
     }
 
     pub fn add_duplicate_tap(&mut self, tap_index: usize, machine: MachineIndex) {
         let start_at_ms = self.world.lock().machines[machine].is_powered_off.until_ms;
-        self.taps.push(TapSlot { start_at_ms, is_duplicate: true, ..TapSlot::new(tap_index, machine, 0) });
+        self.taps.push(TapSlot {
+            start_at_ms,
+            is_duplicate: true,
+            ..TapSlot::new(tap_index, machine, 0)
+        });
     }
 
     fn list_addresses(&self) -> Vec<String> {
@@ -347,8 +411,16 @@ impl SimulatedCluster {
     fn create_environment(&self, machine: MachineIndex, peer: Peer, disk: MemoryDisk) -> Environment {
         Environment {
             disk: Arc::new(disk.clone()),
-            network: Arc::new(SimulatedNetwork { world: self.world.clone(), machine, peer, disk }),
-            host: Arc::new(SimulatedHost { world: self.world.clone(), machine }),
+            network: Arc::new(SimulatedNetwork {
+                world: self.world.clone(),
+                machine,
+                peer,
+                disk,
+            }),
+            host: Arc::new(SimulatedHost {
+                world: self.world.clone(),
+                machine,
+            }),
         }
     }
 
@@ -358,7 +430,13 @@ impl SimulatedCluster {
     }
 
     fn start_node(&self, machine: MachineIndex) -> RunningNode {
-        let Scenario { trace, storage, engine, founder_count, .. } = &*self.scenario;
+        let Scenario {
+            trace,
+            storage,
+            engine,
+            founder_count,
+            ..
+        } = &*self.scenario;
         let name = format_node_name(machine);
         let bootstrap = BootstrapConfig {
             taps: trace.tap_names().to_vec(),
@@ -378,7 +456,11 @@ impl SimulatedCluster {
         let environment = self.create_environment(machine, Peer::Node(name.clone()), self.nodes[machine].disk.clone());
         let (router, node) = (Router::default(), Arc::new(OnceLock::new()));
         let main = run_node_process(self.world.clone(), environment, config, router.clone(), node.clone());
-        RunningNode { process: self.start_process(&name, main), router, node }
+        RunningNode {
+            process: self.start_process(&name, main),
+            router,
+            node,
+        }
     }
 
     fn start_tap(&self, slot: &TapSlot) -> SimulatedProcess {
@@ -386,11 +468,17 @@ impl SimulatedCluster {
         let name = &scenario.taps[tap_index].name;
         let environment = self.create_environment(slot.machine, Peer::Tap(name.clone()), slot.disk.clone());
         let client = ControlClient::new(environment, self.list_addresses());
-        let create_live_tap =
-            |input| LiveTap { world: world.clone(), input, received_count: slot.received_count.clone() };
+        let create_live_tap = |input| LiveTap {
+            world: world.clone(),
+            input,
+            received_count: slot.received_count.clone(),
+        };
         let live_tap = scenario.live_inputs[tap_index].clone().map(create_live_tap);
         let observer = create_tap_observer(world.clone(), name.clone(), slot.machine);
-        self.start_process(name, run_tap_process(client, scenario.clone(), tap_index, live_tap, observer))
+        self.start_process(
+            name,
+            run_tap_process(client, scenario.clone(), tap_index, live_tap, observer),
+        )
     }
 }
 

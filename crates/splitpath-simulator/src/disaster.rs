@@ -22,7 +22,11 @@ pub(crate) struct Disaster {
 
 impl Disaster {
     pub fn new(kind: DisasterKind, due_ms: u64) -> Self {
-        Self { kind, due_ms, isolated_machines: BTreeSet::new() }
+        Self {
+            kind,
+            due_ms,
+            isolated_machines: BTreeSet::new(),
+        }
     }
 
     /// Returns whether the disaster has happened.
@@ -66,26 +70,39 @@ impl Disaster {
 fn choose_tap_site(random: &mut Rng, cluster: &SimulatedCluster) -> BTreeSet<MachineIndex> {
     let (world, includes_eligible) = (cluster.world.lock(), random.bool());
     let streams = &world.processing.state.streams;
-    let tap = streams.find_tap(&cluster.scenario.taps[0].name).expect("the cluster was created with its taps");
+    let tap = streams
+        .find_tap(&cluster.scenario.taps[0].name)
+        .expect("the cluster was created with its taps");
     let holders = world.history.iter().rev().filter_map(|entry| match entry.event {
         Event::Acknowledged { stream, node, .. } if stream.tap == tap => Some(node),
         _ => None,
     });
-    let eligible = streams.list_streams(tap).flat_map(|(_, stream)| &stream.eligible).filter(|_| includes_eligible);
+    let eligible = streams
+        .list_streams(tap)
+        .flat_map(|(_, stream)| &stream.eligible)
+        .filter(|_| includes_eligible);
     let mut nodes = BTreeSet::new();
     for node in holders.chain(eligible.copied()) {
         if nodes.insert(node) && 2 * nodes.intersection(&world.voters).count() >= world.voters.len() {
             nodes.remove(&node);
         }
     }
-    let running_nodes = cluster.list_running_nodes().filter(|(_, node)| nodes.contains(&node.control.node_id()));
+    let running_nodes = cluster
+        .list_running_nodes()
+        .filter(|(_, node)| nodes.contains(&node.control.node_id()));
     running_nodes.map(|(machine, _)| machine).collect()
 }
 
 fn restore_cluster(random: &mut Rng, cluster: &mut SimulatedCluster) {
     let is_power_loss = random.bool();
     for machine in 0..cluster.nodes.len() {
-        cluster.stop_machine(machine, Outage { is_power_loss, duration_ms: random.u64(100..3000) });
+        cluster.stop_machine(
+            machine,
+            Outage {
+                is_power_loss,
+                duration_ms: random.u64(100..3000),
+            },
+        );
         cluster.erase_disk(machine);
     }
     cluster.rerun_taps();
@@ -95,7 +112,9 @@ fn restore_cluster(random: &mut Rng, cluster: &mut SimulatedCluster) {
     let disk = &cluster.nodes[random.usize(..MIN_NODE_COUNT)].disk;
     write_backup_files(disk, Path::new(DATA_DIRECTORY), files.into_iter().map(Ok)).expect("the disk is empty");
     // Only the versions that were published before the backup must remain.
-    world.history.retain(|entry| entry.time_ms < started_at_ms || !matches!(entry.event, Event::ReportsRead { .. }));
+    world
+        .history
+        .retain(|entry| entry.time_ms < started_at_ms || !matches!(entry.event, Event::ReportsRead { .. }));
     world.packets.clear();
     world.responses.clear();
     world.state_hashes.clear();

@@ -34,25 +34,49 @@ pub(crate) fn encode_bursts(random: &mut Rng, groups: &[RecordGroup], duration_m
     routers.truncate(random.usize(1..=3));
     let chunks = groups.chunks(choose_value(random, &[1, 1, 3]));
     let (last_index, mut watermark_ms, mut bursts) = (chunks.len() as u64, 0, Vec::new());
-    let mut export_ms =
-        groups.iter().flat_map(|group| &group.records).next().map_or(0, |first| first.as_record().end_ms);
-    for (groups, index) in [&[][..]].into_iter().chain(chunks).chain([&[][..]; IDLE_BURST_COUNT]).zip(0u64..) {
-        let end_times_ms = groups.iter().flat_map(|group| &group.records).map(|record| record.as_record().end_ms);
-        export_ms = end_times_ms.fold(export_ms + if groups.is_empty() { IDLE_INTERVAL_MS } else { 0 }, u64::max);
+    let mut export_ms = groups
+        .iter()
+        .flat_map(|group| &group.records)
+        .next()
+        .map_or(0, |first| first.as_record().end_ms);
+    for (groups, index) in [&[][..]]
+        .into_iter()
+        .chain(chunks)
+        .chain([&[][..]; IDLE_BURST_COUNT])
+        .zip(0u64..)
+    {
+        let end_times_ms = groups
+            .iter()
+            .flat_map(|group| &group.records)
+            .map(|record| record.as_record().end_ms);
+        export_ms = end_times_ms.fold(
+            export_ms + if groups.is_empty() { IDLE_INTERVAL_MS } else { 0 },
+            u64::max,
+        );
         let mut datagrams = Vec::new();
         for (exporter, encoder) in &mut routers {
             encoder.export_seconds = export_ms.div_ceil(1000) as u32;
-            datagrams.push(Datagram { exporter: *exporter, content: encoder.encode_record_templates() });
+            datagrams.push(Datagram {
+                exporter: *exporter,
+                content: encoder.encode_record_templates(),
+            });
         }
         for group in groups {
             let (exporter, encoder) = random.choice(&mut routers).expect("there is at least one router");
             let records: Vec<_> = group.records.iter().map(OwnedRecord::as_record).collect();
-            datagrams.push(Datagram { exporter: *exporter, content: encoder.encode_records(&records) });
+            datagrams.push(Datagram {
+                exporter: *exporter,
+                content: encoder.encode_records(&records),
+            });
             watermark_ms = group.watermark_ms;
         }
         let sent_at_ms =
             duration_ms * last_index.min(index) / last_index + index.saturating_sub(last_index) * IDLE_INTERVAL_MS;
-        bursts.push(Burst { sent_at_ms, datagrams, watermark_ms });
+        bursts.push(Burst {
+            sent_at_ms,
+            datagrams,
+            watermark_ms,
+        });
     }
     bursts
 }

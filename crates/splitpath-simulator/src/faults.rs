@@ -90,8 +90,17 @@ const INITIAL_KINDS: [FaultKind; 25] = [
 ];
 
 /// The faults after a disaster. No node restarts: with lost voters, that can need the operator.
-const TRANSIENT_KINDS: [FaultKind; 9] =
-    [PauseNode, KillTap, PauseTap, Isolation, Partition, SlowNetwork, PacketLoss, SlowDisk, SlowProcessor];
+const TRANSIENT_KINDS: [FaultKind; 9] = [
+    PauseNode,
+    KillTap,
+    PauseTap,
+    Isolation,
+    Partition,
+    SlowNetwork,
+    PacketLoss,
+    SlowDisk,
+    SlowProcessor,
+];
 
 #[derive(Clone, Copy, Debug)]
 struct SimulatedFault {
@@ -139,9 +148,17 @@ impl FaultInjector {
             pending_disaster: scenario.features.disaster.map(create_disaster),
             enabled_kinds,
             max_gap_ms: choose_value(&mut random, &[1500, 4000, 8000]),
-            next_fault_ms: if is_single_failure { u64::MAX } else { random.u64(..4000) },
+            next_fault_ms: if is_single_failure {
+                u64::MAX
+            } else {
+                random.u64(..4000)
+            },
             unreliable_machine: random.usize(..scenario.founder_count),
-            scheduled_steps: if is_single_failure { draw_single_failure(&mut random, scenario) } else { Vec::new() },
+            scheduled_steps: if is_single_failure {
+                draw_single_failure(&mut random, scenario)
+            } else {
+                Vec::new()
+            },
             random,
         }
     }
@@ -152,7 +169,8 @@ impl FaultInjector {
 
     /// Applies the faults that are due.
     pub fn inject_faults(&mut self, cluster: &mut SimulatedCluster) {
-        self.pending_disaster.take_if(|disaster| disaster.apply_if_due(&mut self.random, cluster));
+        self.pending_disaster
+            .take_if(|disaster| disaster.apply_if_due(&mut self.random, cluster));
         let now_ms = cluster.now_ms();
         if self.pending_disaster.is_none()
             && now_ms >= self.next_fault_ms
@@ -186,7 +204,11 @@ impl FaultInjector {
             machine = self.unreliable_machine;
         }
         let max_duration_ms = choose_value(&mut self.random, &[300, 3000, 10_000]);
-        SimulatedFault { kind, machine, duration_ms: self.random.u64(10..max_duration_ms) }
+        SimulatedFault {
+            kind,
+            machine,
+            duration_ms: self.random.u64(10..max_duration_ms),
+        }
     }
 
     /// Returns whether the last loss of data is repaired. A corrupt disk never is, as damage can remain undetected.
@@ -198,27 +220,56 @@ impl FaultInjector {
     }
 
     fn apply_fault(&mut self, cluster: &mut SimulatedCluster, fault: SimulatedFault) {
-        let SimulatedFault { kind, machine, duration_ms } = fault;
+        let SimulatedFault {
+            kind,
+            machine,
+            duration_ms,
+        } = fault;
         let (now_ms, node_count, world) = (cluster.now_ms(), cluster.nodes.len(), cluster.world.clone());
         let until_ms = now_ms + duration_ms;
         let random = &mut self.random;
-        let delay = Temporary { value: choose_value(random, &[30, 300, 2000]), until_ms };
-        let outage = Outage { is_power_loss: random.bool(), duration_ms };
+        let delay = Temporary {
+            value: choose_value(random, &[30, 300, 2000]),
+            until_ms,
+        };
+        let outage = Outage {
+            is_power_loss: random.bool(),
+            duration_ms,
+        };
         match kind {
-            KillNode | PowerLoss => {
-                cluster.stop_machine(machine, Outage { is_power_loss: kind == PowerLoss, duration_ms })
-            }
+            KillNode | PowerLoss => cluster.stop_machine(
+                machine,
+                Outage {
+                    is_power_loss: kind == PowerLoss,
+                    duration_ms,
+                },
+            ),
             StopNode => {
                 cluster.start_shutdown(machine);
-                self.scheduled_steps.push((now_ms + random.u64(..300), SimulatedFault { kind: KillNode, ..fault }));
+                self.scheduled_steps.push((
+                    now_ms + random.u64(..300),
+                    SimulatedFault {
+                        kind: KillNode,
+                        ..fault
+                    },
+                ));
             }
             CrashDuringWrite => {
                 let remaining_operation_count = Some(random.u64(1..12));
                 cluster.nodes[machine].pending_outage = outage;
-                cluster.nodes[machine].disk.set_faults(DiskFaults { remaining_operation_count, ..<_>::default() });
+                cluster.nodes[machine].disk.set_faults(DiskFaults {
+                    remaining_operation_count,
+                    ..<_>::default()
+                });
             }
             ClusterPowerLoss => (0..node_count).for_each(|machine| {
-                cluster.stop_machine(machine, Outage { is_power_loss: true, duration_ms: random.u64(..=duration_ms) });
+                cluster.stop_machine(
+                    machine,
+                    Outage {
+                        is_power_loss: true,
+                        duration_ms: random.u64(..=duration_ms),
+                    },
+                );
             }),
             PauseNode => cluster.pause_node(machine, until_ms),
             KillTap => cluster.kill_taps(machine % cluster.scenario.taps.len(), outage),
@@ -236,32 +287,44 @@ impl FaultInjector {
                 match random.u8(..3) {
                     0 => cluster.kill_taps(machine, Outage { duration_ms, ..outage }),
                     1 => cluster.pause_taps(machine, now_ms + duration_ms),
-                    _ => self.scheduled_steps.push((now_ms, SimulatedFault { kind: Isolation, machine, duration_ms })),
+                    _ => self.scheduled_steps.push((
+                        now_ms,
+                        SimulatedFault {
+                            kind: Isolation,
+                            machine,
+                            duration_ms,
+                        },
+                    )),
                 }
             }
             ZoneOutage => {
                 let zone = cluster.scenario.list_zone_machines(machine);
                 if outage.is_power_loss {
-                    zone.into_iter().for_each(|machine| cluster.stop_machine(machine, outage));
+                    zone.into_iter()
+                        .for_each(|machine| cluster.stop_machine(machine, outage));
                 } else {
                     block_links(cluster, until_ms, |source, destination| {
                         zone.contains(&source) != zone.contains(&destination)
                     });
                 }
             }
-            Isolation => {
-                block_links(cluster, until_ms, |source, destination| source == machine || destination == machine)
-            }
+            Isolation => block_links(cluster, until_ms, |source, destination| {
+                source == machine || destination == machine
+            }),
             Partition | OneWayPartition => {
-                let sides: Vec<bool> = (0..=node_count).map(|index| index == machine || random.bool()).collect();
+                let sides: Vec<bool> = (0..=node_count)
+                    .map(|index| index == machine || random.bool())
+                    .collect();
                 block_links(cluster, until_ms, |source, destination| {
                     sides[source] != sides[destination] && (kind == Partition || sides[source])
                 });
             }
             SlowNetwork => world.lock().machines[machine].max_network_delay_ms = delay,
             PacketLoss => {
-                world.lock().machines[machine].packet_fault_probability =
-                    Temporary { value: random.f64() * 0.3, until_ms };
+                world.lock().machines[machine].packet_fault_probability = Temporary {
+                    value: random.f64() * 0.3,
+                    until_ms,
+                };
             }
             SlowDisk => world.lock().machines[machine].max_disk_delay_ms = delay,
             SlowProcessor => world.lock().machines[machine].max_compute_delay_ms = delay,
@@ -276,7 +339,13 @@ impl FaultInjector {
                 let used_bytes: u64 = slot.disk.list_files().iter().map(|(_, length)| length).sum();
                 slot.disk.set_faults(draw_disk_faults(random, kind, used_bytes));
                 slot.may_fail = true;
-                self.scheduled_steps.push((until_ms, SimulatedFault { kind: RepairDisk, ..fault }));
+                self.scheduled_steps.push((
+                    until_ms,
+                    SimulatedFault {
+                        kind: RepairDisk,
+                        ..fault
+                    },
+                ));
             }
             RepairDisk => cluster.nodes[machine].disk.set_faults(DiskFaults::default()),
             Corruption => {
@@ -304,8 +373,10 @@ impl FaultInjector {
             }
             LogLoss => {
                 let payloads = random.choose_multiple(list_announced_payloads(&world.lock()), 3);
-                for (slot, payload) in
-                    cluster.nodes.iter().flat_map(|slot| payloads.iter().map(move |payload| (slot, payload)))
+                for (slot, payload) in cluster
+                    .nodes
+                    .iter()
+                    .flat_map(|slot| payloads.iter().map(move |payload| (slot, payload)))
                 {
                     corrupt_content(&slot.disk, payload);
                 }
@@ -325,8 +396,14 @@ impl FaultInjector {
             OldDisk => {
                 let slot = &mut cluster.nodes[machine];
                 slot.backup = (!slot.is_disk_corrupt).then(|| slot.disk.take_power_loss_snapshot());
-                self.scheduled_steps
-                    .push((until_ms, SimulatedFault { kind: RestoreOldDisk, machine, duration_ms: 100 }));
+                self.scheduled_steps.push((
+                    until_ms,
+                    SimulatedFault {
+                        kind: RestoreOldDisk,
+                        machine,
+                        duration_ms: 100,
+                    },
+                ));
             }
             RestoreOldDisk => {
                 cluster.record_data_loss();
@@ -336,12 +413,29 @@ impl FaultInjector {
             }
             OldDiskInMinority => {
                 const STEP_MS: u64 = 5000;
-                self.scheduled_steps.push((now_ms, SimulatedFault { kind: OldDisk, machine, duration_ms: STEP_MS }));
+                self.scheduled_steps.push((
+                    now_ms,
+                    SimulatedFault {
+                        kind: OldDisk,
+                        machine,
+                        duration_ms: STEP_MS,
+                    },
+                ));
                 for offset in 1..node_count {
-                    let start_ms = if offset <= (node_count - 1) / 2 { now_ms } else { now_ms + STEP_MS };
+                    let start_ms = if offset <= (node_count - 1) / 2 {
+                        now_ms
+                    } else {
+                        now_ms + STEP_MS
+                    };
                     let machine = (machine + offset) % node_count;
-                    self.scheduled_steps
-                        .push((start_ms, SimulatedFault { kind: Isolation, machine, duration_ms: STEP_MS }));
+                    self.scheduled_steps.push((
+                        start_ms,
+                        SimulatedFault {
+                            kind: Isolation,
+                            machine,
+                            duration_ms: STEP_MS,
+                        },
+                    ));
                 }
             }
         }
@@ -366,7 +460,9 @@ fn list_announced_payloads(world: &World) -> Vec<Bytes> {
 fn corrupt_content(disk: &MemoryDisk, content: &[u8]) {
     let snapshot = disk.take_snapshot();
     for (path, length) in disk.list_files() {
-        let file = snapshot.open_file(&path, OpenMode::Existing).and_then(|file| file.read_at(0, length as usize));
+        let file = snapshot
+            .open_file(&path, OpenMode::Existing)
+            .and_then(|file| file.read_at(0, length as usize));
         if let Some(offset) = memchr::memmem::find(&file.expect("a snapshot has no faults"), content) {
             disk.corrupt_byte(&path, offset as u64);
         }
@@ -385,15 +481,33 @@ fn count_fault(cluster: &SimulatedCluster, kind: FaultKind) {
 fn draw_single_failure(random: &mut Rng, scenario: &Scenario) -> Vec<(u64, SimulatedFault)> {
     let machine = random.usize(..scenario.founder_count);
     let has_tap = machine < scenario.taps.len();
-    let kind = choose_value(random, if has_tap { &[KillNode, PauseNode] } else { &[PowerLoss, Isolation] });
+    let kind = choose_value(
+        random,
+        if has_tap {
+            &[KillNode, PauseNode]
+        } else {
+            &[PowerLoss, Isolation]
+        },
+    );
     let last_send_ms = scenario.fault_duration_ms * MAX_SEND_PERCENT / 100;
     let earliest_ms = choose_value(random, &[2000, last_send_ms]);
     let start_ms = random.u64(earliest_ms..last_send_ms + 1000);
-    let mut steps = vec![(start_ms, SimulatedFault { kind, machine, duration_ms: 30_000 })];
+    let mut steps = vec![(
+        start_ms,
+        SimulatedFault {
+            kind,
+            machine,
+            duration_ms: 30_000,
+        },
+    )];
     if scenario.founder_count >= 4 {
         steps.push((
             start_ms,
-            SimulatedFault { kind: PauseNode, machine: random.usize(..scenario.founder_count), duration_ms: 900 },
+            SimulatedFault {
+                kind: PauseNode,
+                machine: random.usize(..scenario.founder_count),
+                duration_ms: 900,
+            },
         ));
     }
     steps

@@ -37,7 +37,11 @@ impl Host for SimulatedHost {
     fn spawn_blocking(&self, class: WorkClass, work: Box<dyn FnOnce() + Send>) {
         let mut world = self.world.lock();
         let conditions = &world.machines[self.machine];
-        let fault = if class == WorkClass::Io { conditions.max_disk_delay_ms } else { conditions.max_compute_delay_ms };
+        let fault = if class == WorkClass::Io {
+            conditions.max_disk_delay_ms
+        } else {
+            conditions.max_compute_delay_ms
+        };
         let max_delay_ms = fault.get_value(world.now_ms) + 3;
         let delay = Duration::from_millis(world.random.u64(..=max_delay_ms));
         drop(world);

@@ -41,7 +41,10 @@ impl LiveTap {
     pub async fn run_process(self, client: ControlClient, config: TapConfig, observer: TapObserver) -> Result<()> {
         let (environment, is_standby) = (client.environment().clone(), self.input.standby_machine.is_some());
         let mut decode = DecodeOptions::default();
-        decode.exporter.field_mappings.push(INSPECTED_MAPPING.parse().expect("the mapping is valid"));
+        decode
+            .exporter
+            .field_mappings
+            .push(INSPECTED_MAPPING.parse().expect("the mapping is valid"));
         let options = LiveOptions {
             tap_name: config.name.clone(),
             spool_directory: "/spool".into(),
@@ -55,8 +58,12 @@ impl LiveTap {
         let (spool, writer) =
             SpoolSource::open_unthreaded(options, environment.disk.clone(), environment.host.clone())?;
         let (spool, tap) = (parking_lot::Mutex::new(spool), self.clone());
-        let create_source =
-            || Box::new(EventTimeSource { spool: spool.lock().clone(), tap: tap.clone() }) as Box<dyn Source>;
+        let create_source = || {
+            Box::new(EventTimeSource {
+                spool: spool.lock().clone(),
+                tap: tap.clone(),
+            }) as Box<dyn Source>
+        };
         let receive_datagrams = self.receive_datagrams(writer, config.name.clone());
         let save_records = async {
             if is_standby {
@@ -65,7 +72,9 @@ impl LiveTap {
                 run_tap(environment, client, config, create_source(), observer).await
             }
         };
-        futures::future::try_join(receive_datagrams, save_records).await.map(drop)
+        futures::future::try_join(receive_datagrams, save_records)
+            .await
+            .map(drop)
     }
 
     async fn receive_datagrams(&self, mut writer: SpoolWriter, tap_name: String) -> Result<()> {
@@ -90,13 +99,19 @@ impl LiveTap {
     /// Returns how many of `bursts` it has appended.
     fn append_due_bursts(&self, writer: &mut SpoolWriter, bursts: &[Burst]) -> usize {
         let mut world = self.world.lock();
-        let due_count = bursts.partition_point(|burst| burst.sent_at_ms <= world.now_ms).min(MAX_GROUP_BURST_COUNT);
+        let due_count = bursts
+            .partition_point(|burst| burst.sent_at_ms <= world.now_ms)
+            .min(MAX_GROUP_BURST_COUNT);
         for burst in &bursts[..due_count] {
             let mut datagrams = Vec::from_iter(&burst.datagrams);
             world.random.shuffle(&mut datagrams);
-            datagrams.iter().for_each(|datagram| writer.append_message(datagram.exporter, &datagram.content));
+            datagrams
+                .iter()
+                .for_each(|datagram| writer.append_message(datagram.exporter, &datagram.content));
         }
-        let drained_ms = bursts.get(due_count).map_or(world.now_ms, |next| next.sent_at_ms.min(world.now_ms));
+        let drained_ms = bursts
+            .get(due_count)
+            .map_or(world.now_ms, |next| next.sent_at_ms.min(world.now_ms));
         let wall_time_ms = world.wall_start_ms + drained_ms;
         drop(world);
         writer.append_drained_time(wall_time_ms);
@@ -117,9 +132,19 @@ impl Source for EventTimeSource {
 
     fn read_records(&mut self, builder: &mut BatchBuilder, max_record_count: usize) -> Result<SourceProgress> {
         let progress = self.spool.read_records(builder, max_record_count)?;
-        let read_until_ms = progress.watermark_ms.saturating_sub(self.tap.world.lock().wall_start_ms);
-        let last_burst = self.tap.input.bursts.iter().rfind(|burst| burst.sent_at_ms < read_until_ms);
-        Ok(SourceProgress { watermark_ms: last_burst.map_or(0, |burst| burst.watermark_ms), ..progress })
+        let read_until_ms = progress
+            .watermark_ms
+            .saturating_sub(self.tap.world.lock().wall_start_ms);
+        let last_burst = self
+            .tap
+            .input
+            .bursts
+            .iter()
+            .rfind(|burst| burst.sent_at_ms < read_until_ms);
+        Ok(SourceProgress {
+            watermark_ms: last_burst.map_or(0, |burst| burst.watermark_ms),
+            ..progress
+        })
     }
 
     fn release_saved(&mut self, position: &[u8]) -> Result<()> {

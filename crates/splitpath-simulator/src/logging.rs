@@ -22,6 +22,10 @@ fn write_context(writer: &mut Writer) -> fmt::Result {
 /// Prints the log lines that match `filter`, in the syntax of `RUST_LOG`, on standard output.
 pub fn install_logger(filter: &str) -> anyhow::Result<()> {
     let timer: fn(&mut Writer) -> fmt::Result = write_context;
-    tracing_subscriber::fmt().with_env_filter(EnvFilter::try_new(filter)?).with_timer(timer).with_ansi(false).init();
+    tracing_subscriber::fmt()
+        .with_env_filter(EnvFilter::try_new(filter)?)
+        .with_timer(timer)
+        .with_ansi(false)
+        .init();
     Ok(())
 }

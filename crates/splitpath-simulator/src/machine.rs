@@ -11,7 +11,11 @@ pub(crate) struct Temporary<T> {
 
 impl<T: Copy + Default> Temporary<T> {
     pub fn get_value(&self, now_ms: u64) -> T {
-        if now_ms < self.until_ms { self.value } else { T::default() }
+        if now_ms < self.until_ms {
+            self.value
+        } else {
+            T::default()
+        }
     }
 }
 

@@ -58,10 +58,19 @@ fn main() -> Result<()> {
         arguments.feature,
         describe_features(0)
     );
-    let seeds = Mutex::new((arguments.seed..=u64::MAX).filter(has_feature).take(arguments.count as usize));
+    let seeds = Mutex::new(
+        (arguments.seed..=u64::MAX)
+            .filter(has_feature)
+            .take(arguments.count as usize),
+    );
     let summary = Mutex::new(SeedSummary::default());
     let progress = ProgressBar::new(arguments.count);
-    let take_seed = || seeds.lock().next().filter(|_| summary.lock().failed_count < arguments.max_failures);
+    let take_seed = || {
+        seeds
+            .lock()
+            .next()
+            .filter(|_| summary.lock().failed_count < arguments.max_failures)
+    };
     std::thread::scope(|scope| {
         for _ in 0..job_count.get() {
             scope.spawn(|| {
@@ -72,13 +81,22 @@ fn main() -> Result<()> {
         }
     });
     progress.finish_and_clear();
-    let SeedSummary { passed_count, failed_count, statistics } = summary.into_inner();
+    let SeedSummary {
+        passed_count,
+        failed_count,
+        statistics,
+    } = summary.into_inner();
     if arguments.statistics {
         println!("{:>8} {:>10} event", "seeds", "count");
-        statistics.iter().for_each(|(name, (seed_count, count))| println!("{seed_count:8} {count:10} {name}"));
+        statistics
+            .iter()
+            .for_each(|(name, (seed_count, count))| println!("{seed_count:8} {count:10} {name}"));
     }
     println!("{passed_count} passed, {failed_count} failed");
-    ensure!(failed_count == 0, "to inspect a failed seed, run with --seed SEED --log info");
+    ensure!(
+        failed_count == 0,
+        "to inspect a failed seed, run with --seed SEED --log info"
+    );
     Ok(())
 }
 

@@ -37,9 +37,18 @@ impl Network for SimulatedNetwork {
         async move {
             let destination = parse_address(address).expect("only simulated machines have addresses");
             let (reply, response) = oneshot::channel();
-            let payload = Payload::Request { peer: self.peer.clone(), method, message };
+            let payload = Payload::Request {
+                peer: self.peer.clone(),
+                method,
+                message,
+            };
             if !self.disk.has_stopped() {
-                self.world.lock().send_packet(Packet { source: self.machine, destination, payload, reply });
+                self.world.lock().send_packet(Packet {
+                    source: self.machine,
+                    destination,
+                    payload,
+                    reply,
+                });
             }
             match response.await {
                 Ok(result) => result,
@@ -60,9 +69,16 @@ impl World {
         }
         let ends = [packet.source, packet.destination].map(|machine| &self.machines[machine]);
         let max_delay_ms: u64 = ends.iter().map(|end| end.max_network_delay_ms.get_value(now_ms)).sum();
-        let fault_probability: f64 = ends.iter().map(|end| end.packet_fault_probability.get_value(now_ms)).sum();
+        let fault_probability: f64 = ends
+            .iter()
+            .map(|end| end.packet_fault_probability.get_value(now_ms))
+            .sum();
         if self.random.f64() < fault_probability {
-            let duplicate = Packet { payload: packet.payload.clone(), reply: oneshot::channel().0, ..packet };
+            let duplicate = Packet {
+                payload: packet.payload.clone(),
+                reply: oneshot::channel().0,
+                ..packet
+            };
             self.schedule_packet(duplicate, now_ms, MAX_DUPLICATE_DELAY_MS);
         }
         if self.random.f64() >= fault_probability {
@@ -80,12 +96,20 @@ impl World {
     /// Returns the next packet that arrives now, and its number. A blocked one is lost, or retransmitted later.
     pub fn receive_packet(&mut self) -> Option<(u64, Packet)> {
         let responses = std::mem::take(&mut self.responses).into_values();
-        responses.filter(|(_, is_sent)| *is_sent).for_each(|(packet, _)| self.send_packet(packet));
+        responses
+            .filter(|(_, is_sent)| *is_sent)
+            .for_each(|(packet, _)| self.send_packet(packet));
         loop {
-            let ((_, number), packet) =
-                self.packets.first_entry().filter(|entry| entry.key().0 <= self.now_ms)?.remove_entry();
-            let blocked_until_ms =
-                self.blocked_until_ms.get(&(packet.source, packet.destination)).copied().unwrap_or(0);
+            let ((_, number), packet) = self
+                .packets
+                .first_entry()
+                .filter(|entry| entry.key().0 <= self.now_ms)?
+                .remove_entry();
+            let blocked_until_ms = self
+                .blocked_until_ms
+                .get(&(packet.source, packet.destination))
+                .copied()
+                .unwrap_or(0);
             if blocked_until_ms <= self.now_ms {
                 return Some((number, packet));
             }
@@ -123,19 +147,38 @@ pub(crate) struct Listener<'a> {
 
 /// Completes the call of a response, or starts the handler of a request.
 pub(crate) fn deliver_packet(world: &SharedWorld, number: u64, packet: Packet, listener: Option<Listener>) {
-    let Packet { source, destination, payload, reply } = packet;
+    let Packet {
+        source,
+        destination,
+        payload,
+        reply,
+    } = packet;
     let (peer, method, message) = match payload {
         Payload::Response(result) => return drop(reply.send(result)),
         Payload::Request { peer, method, message } => (peer, method, message),
     };
-    let payload = Payload::Response(Err(RpcError::Unreachable("the connection was refused or closed".into())));
-    let packet = Some(Packet { source: destination, destination: source, payload, reply });
-    let mut responder = Responder { world: world.clone(), request_number: number, packet };
+    let payload = Payload::Response(Err(RpcError::Unreachable(
+        "the connection was refused or closed".into(),
+    )));
+    let packet = Some(Packet {
+        source: destination,
+        destination: source,
+        payload,
+        reply,
+    });
+    let mut responder = Responder {
+        world: world.clone(),
+        request_number: number,
+        packet,
+    };
     let Some(listener) = listener else { return };
     let (router, disk) = (listener.router.clone(), listener.disk.clone());
     listener.runtime.spawn(async move {
         let result = router.dispatch_request(peer, method, message).await;
-        tracing::trace!("method {method} from machine {source}: error {:?}", result.as_ref().err());
+        tracing::trace!(
+            "method {method} from machine {source}: error {:?}",
+            result.as_ref().err()
+        );
         if let Some(packet) = responder.packet.as_mut().filter(|_| !disk.has_stopped()) {
             packet.payload = Payload::Response(result);
         }

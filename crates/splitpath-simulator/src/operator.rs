@@ -52,10 +52,15 @@ impl Operator {
             Operation::RemoveNode(machine) => self.remove_node(machine).await,
             Operation::RetireTap { tap_index, duration_ms } => {
                 let name = &self.scenario.taps[tap_index].name;
-                self.world.lock().record_event(Event::RetirementRequested { tap: name.clone() });
+                self.world
+                    .lock()
+                    .record_event(Event::RetirementRequested { tap: name.clone() });
                 let retirement = retry_until_success(|| retire_tap_now(&self.client, name)).await;
                 sleep(Duration::from_millis(duration_ms)).await;
-                let restoration = TapChange { kind: TapChangeKind::Restored, ..retirement };
+                let restoration = TapChange {
+                    kind: TapChangeKind::Restored,
+                    ..retirement
+                };
                 retry_until_success(|| change_tap(&self.client, name, restoration)).await;
                 self.world.lock().count_event("RetireTap");
             }
@@ -70,7 +75,10 @@ impl Operator {
     }
 
     async fn take_backup(&self) -> Result<()> {
-        let mut backup = Backup { started_at_ms: self.world.lock().now_ms, files: Vec::new() };
+        let mut backup = Backup {
+            started_at_ms: self.world.lock().now_ms,
+            files: Vec::new(),
+        };
         copy_backup_files(&self.client, |path, content| {
             backup.files.push((path.to_owned(), content.to_vec()));
             Ok(())
@@ -84,7 +92,9 @@ impl Operator {
         const COMMAND_COUNT: usize = 1400;
         const CONCURRENT_COMMAND_COUNT: usize = 50;
         let propose = |_| retry_until_success(|| self.discard_dry_run(0));
-        stream::iter(0..COMMAND_COUNT).for_each_concurrent(CONCURRENT_COMMAND_COUNT, propose).await;
+        stream::iter(0..COMMAND_COUNT)
+            .for_each_concurrent(CONCURRENT_COMMAND_COUNT, propose)
+            .await;
         self.world.lock().count_event("FillRaftLog");
     }
 
@@ -95,14 +105,19 @@ impl Operator {
             let mut nodes: Vec<_> = state.membership.members.keys().copied().collect();
             random.shuffle(&mut nodes);
             let [former, successor, ..] = nodes[..] else { continue };
-            let result = self.propose_change(MembershipCommand::ReplaceVoter { former, successor }).await;
+            let result = self
+                .propose_change(MembershipCommand::ReplaceVoter { former, successor })
+                .await;
             tracing::info!("replacing voter {former} by {successor}: {result:?}");
             // Three nodes must remain, even if a fault destroys one meanwhile.
             if state.membership.select_nodes(|member| !member.is_draining).count() > MIN_NODE_COUNT + 1
                 && self.scenario.has_spare_node()
             {
                 for is_draining in [true, false] {
-                    let command = MembershipCommand::SetDraining { nodes: vec![former], is_draining };
+                    let command = MembershipCommand::SetDraining {
+                        nodes: vec![former],
+                        is_draining,
+                    };
                     let result = self.propose_change(command).await;
                     tracing::info!("setting is_draining of {former} to {is_draining}: {result:?}");
                     sleep(Duration::from_millis(random.u64(..3000))).await;
@@ -116,11 +131,17 @@ impl Operator {
         let mut random = self.world.lock().random.fork();
         let settings = self.scenario.trace.settings();
         for variant in 1..=change_count {
-            let modes = [RuleChangeMode::Activate, RuleChangeMode::Reclassify, RuleChangeMode::DryRun { id: variant }];
+            let modes = [
+                RuleChangeMode::Activate,
+                RuleChangeMode::Reclassify,
+                RuleChangeMode::DryRun { id: variant },
+            ];
             let from_ms = align_down(settings.start_ms + random.u64(..settings.duration_ms), INTERVAL_MS);
             let until_ms = random.bool().then(|| from_ms + random.u64(1..4) * INTERVAL_MS);
             let text = self.scenario.format_rules_variant(variant);
-            let result = self.propose_rules(choose_value(&mut random, &modes), text, Some(from_ms), until_ms).await;
+            let result = self
+                .propose_rules(choose_value(&mut random, &modes), text, Some(from_ms), until_ms)
+                .await;
             tracing::info!("rules variant {variant} from {from_ms} until {until_ms:?}: {result:?}");
             sleep(Duration::from_millis(random.u64(..3000))).await;
             retry_until_success(|| self.discard_dry_run(variant)).await;
@@ -133,7 +154,10 @@ impl Operator {
     }
 
     async fn discard_dry_run(&self, id: u64) -> Result<()> {
-        Ok(self.client.propose(Command::Processing(ProcessingCommand::DiscardDryRun { id })).await?)
+        Ok(self
+            .client
+            .propose(Command::Processing(ProcessingCommand::DiscardDryRun { id }))
+            .await?)
     }
 
     /// Without `from_ms`, the change covers the whole retained log.
@@ -147,8 +171,16 @@ impl Operator {
         let state = self.client.fetch_state().await?;
         let from_ms = from_ms.unwrap_or_else(|| get_reclassifiable_from_ms(&state));
         let change_index = state.processing.rules.change_count;
-        let change = RuleChange { change_index, mode, text: text.into(), from_ms, until_ms };
-        self.client.propose(Command::Processing(ProcessingCommand::ChangeRules(change))).await?;
+        let change = RuleChange {
+            change_index,
+            mode,
+            text: text.into(),
+            from_ms,
+            until_ms,
+        };
+        self.client
+            .propose(Command::Processing(ProcessingCommand::ChangeRules(change)))
+            .await?;
         Ok(())
     }
 
@@ -159,9 +191,18 @@ impl Operator {
         }
         retry_until_success(|| async {
             // The node has a new identity if its disk was replaced meanwhile.
-            let node = self.client.fetch_state().await?.membership.find_node(&name).context("the node is no member")?;
-            self.propose_change(MembershipCommand::PrepareRemoval(vec![node])).await?;
-            find_drain_blocker(&self.client, &[node].into()).await?.map_or(Ok(()), |blocker| bail!(blocker))
+            let node = self
+                .client
+                .fetch_state()
+                .await?
+                .membership
+                .find_node(&name)
+                .context("the node is no member")?;
+            self.propose_change(MembershipCommand::PrepareRemoval(vec![node]))
+                .await?;
+            find_drain_blocker(&self.client, &[node].into())
+                .await?
+                .map_or(Ok(()), |blocker| bail!(blocker))
         })
         .await;
         let mut world = self.world.lock();
@@ -192,7 +233,10 @@ impl Operator {
         let is_zone_lost = self.scenario.features.disaster == Some(DisasterKind::ZoneLoss);
         let destroyed_machines = self.world.lock().destroyed_nodes.clone();
         if is_zone_lost && !destroyed_machines.is_empty() {
-            ensure!(self.world.lock().are_reports_final, "the operator waits for the reports");
+            ensure!(
+                self.world.lock().are_reports_final,
+                "the operator waits for the reports"
+            );
         }
         let voters = match self.client.fetch_voters().await {
             Ok(list) => list.voters,
@@ -207,20 +251,39 @@ impl Operator {
             self.propose_change(MembershipCommand::Remove(destroyed_nodes)).await?;
             bail!("a destroyed node was a member");
         }
-        ensure!(voters.iter().all(|voter| state.membership.is_up(*voter)), "a voter is not a running member");
+        ensure!(
+            voters.iter().all(|voter| state.membership.is_up(*voter)),
+            "a voter is not a running member"
+        );
         if self.scenario.features.may_lose_data()
             && let (_, Some(loss)) = fetch_storage_status(&self.client).await?
         {
             return self.release_loss(loss).await;
         }
-        for stream in state.streams.taps.keys().filter_map(|tap| Some(state.streams.find_unsealed_stream(*tap)?.0)) {
+        for stream in state
+            .streams
+            .taps
+            .keys()
+            .filter_map(|tap| Some(state.streams.find_unsealed_stream(*tap)?.0))
+        {
             let world = self.world.lock();
-            let start_index = world.history.partition_point(|entry| entry.time_ms <= world.data_lost_at_ms);
-            ensure!(has_announced_prefix(&world.history[start_index..], stream), "stream {stream} is idle");
+            let start_index = world
+                .history
+                .partition_point(|entry| entry.time_ms <= world.data_lost_at_ms);
+            ensure!(
+                has_announced_prefix(&world.history[start_index..], stream),
+                "stream {stream} is idle"
+            );
         }
         let replication = fetch_replication_status(&self.client).await?;
-        ensure!(replication.is_fully_replicated() && replication.unreachable_nodes.is_empty(), "{replication:?}");
-        ensure!(splitpath_archive::is_archive_replicated(&self.client, &state).await, "reports lack copies");
+        ensure!(
+            replication.is_fully_replicated() && replication.unreachable_nodes.is_empty(),
+            "{replication:?}"
+        );
+        ensure!(
+            splitpath_archive::is_archive_replicated(&self.client, &state).await,
+            "reports lack copies"
+        );
         if self.scenario.features.has_zones && destroyed_machines.is_empty() {
             let status = fetch_zone_status(&self.client, &state, &voters, &replication)
                 .await
@@ -233,7 +296,13 @@ impl Operator {
     async fn release_loss(&self, BlockingLoss { lost, start_ms, notes }: BlockingLoss) -> Result<()> {
         tracing::info!("releasing {lost:?} from {start_ms}: {notes:?}");
         self.world.lock().count_event(RELEASE_EVENT);
-        self.client.propose(Command::Processing(ProcessingCommand::ReleaseLostData { lost, start_ms, notes })).await?;
+        self.client
+            .propose(Command::Processing(ProcessingCommand::ReleaseLostData {
+                lost,
+                start_ms,
+                notes,
+            }))
+            .await?;
         bail!("data was lost")
     }
 
@@ -242,7 +311,11 @@ impl Operator {
         let diagnosis = QuorumDiagnosis::fetch(&self.client).await;
         let explanation = diagnosis.to_string();
         let is_due = self.world.lock().now_ms >= self.scenario.fault_duration_ms + OVERRIDE_DELAY_MS;
-        if is_due && ["restarted", "force-quorum"].iter().all(|word| explanation.contains(word)) {
+        if is_due
+            && ["restarted", "force-quorum"]
+                .iter()
+                .all(|word| explanation.contains(word))
+        {
             diagnosis.force_voters(&self.client).await?;
             self.world.lock().count_event("ForceQuorum");
         }

@@ -23,11 +23,19 @@ impl SimulatedProcess {
     pub fn start(name: &str, now_ms: u64, seed: u64, main: impl Future<Output = Result<()>> + Send + 'static) -> Self {
         let mut builder = Builder::new_current_thread();
         seed_scheduler(builder.enable_time().start_paused(true), seed);
-        let runtime = builder.build().expect("a runtime without an I/O driver needs no resources");
+        let runtime = builder
+            .build()
+            .expect("a runtime without an I/O driver needs no resources");
         let (exit_sender, exit) = oneshot::channel();
         let origin = (now_ms, runtime.block_on(async { Instant::now() }));
         runtime.spawn(async move { drop(exit_sender.send(main.await)) });
-        Self { name: name.into(), runtime, paused_until_ms: 0, origin, exit }
+        Self {
+            name: name.into(),
+            runtime,
+            paused_until_ms: 0,
+            origin,
+            exit,
+        }
     }
 
     /// Runs the process from `start_ms` to `end_ms` unless it is paused. Returns its result if it has exited.
@@ -53,7 +61,9 @@ impl SimulatedProcess {
 #[cfg(tokio_unstable)]
 fn seed_scheduler(builder: &mut Builder, seed: u64) {
     use tokio::runtime::{RngSeed, UnhandledPanic};
-    builder.rng_seed(RngSeed::from_bytes(&seed.to_le_bytes())).unhandled_panic(UnhandledPanic::ShutdownRuntime);
+    builder
+        .rng_seed(RngSeed::from_bytes(&seed.to_le_bytes()))
+        .unhandled_panic(UnhandledPanic::ShutdownRuntime);
 }
 
 /// `RUSTFLAGS` overrides `.cargo/config.toml`. The workspace must still build then.

@@ -43,7 +43,12 @@ impl ProcessingLog {
             return;
         }
         for withdrawal in &state.processing.withdrawals.entries {
-            if self.withdrawals.entries.iter().all(|known| known.request != withdrawal.request) {
+            if self
+                .withdrawals
+                .entries
+                .iter()
+                .all(|known| known.request != withdrawal.request)
+            {
                 self.withdrawals.entries.push(withdrawal.clone());
             }
         }
@@ -51,20 +56,42 @@ impl ProcessingLog {
         let (rules, kept_from_ms) = (&state.processing.rules, self.get_floor_ms().saturating_sub(HOUR_MS));
         if let Some((_, first_digest)) = rules.schedule.range(..=kept_from_ms).next_back() {
             self.schedule.retain(|time_ms, _| *time_ms < kept_from_ms);
-            let periods = [(&kept_from_ms, first_digest)].into_iter().chain(rules.schedule.range(kept_from_ms..));
-            self.schedule.extend(periods.map(|(time_ms, digest)| (*time_ms, rules.texts[digest].clone())));
+            let periods = [(&kept_from_ms, first_digest)]
+                .into_iter()
+                .chain(rules.schedule.range(kept_from_ms..));
+            self.schedule
+                .extend(periods.map(|(time_ms, digest)| (*time_ms, rules.texts[digest].clone())));
         }
         // `state` has dropped the rules before `kept_from_ms`.
         let floor_ms = self.get_floor_ms();
         let kept_input_ms = (kept_from_ms + state.settings.join.get_lookahead_ms()).min(floor_ms);
         self.keep_applied_rules(&previous, previous.processing.live.get_floor().0..kept_input_ms);
         self.keep_applied_rules(&state, kept_input_ms..floor_ms);
-        for correction in state.processing.corrections.iter().filter(|correction| correction.is_expired()) {
-            if self.unjoined_blocks.last().is_none_or(|group| group.correction_id != correction.id) {
-                let blocks = correction.get_late_blocks().iter().map(|late| late.blocks.clone()).collect();
+        for correction in state
+            .processing
+            .corrections
+            .iter()
+            .filter(|correction| correction.is_expired())
+        {
+            if self
+                .unjoined_blocks
+                .last()
+                .is_none_or(|group| group.correction_id != correction.id)
+            {
+                let blocks = correction
+                    .get_late_blocks()
+                    .iter()
+                    .map(|late| late.blocks.clone())
+                    .collect();
                 let mut withdrawals = self.withdrawals.clone();
-                withdrawals.entries.retain(|withdrawal| withdrawal.index < correction.withdrawal_count);
-                self.unjoined_blocks.push(UnjoinedGroup { correction_id: correction.id, blocks, withdrawals });
+                withdrawals
+                    .entries
+                    .retain(|withdrawal| withdrawal.index < correction.withdrawal_count);
+                self.unjoined_blocks.push(UnjoinedGroup {
+                    correction_id: correction.id,
+                    blocks,
+                    withdrawals,
+                });
             }
         }
     }
@@ -77,8 +104,12 @@ impl ProcessingLog {
         for (time_ms, _) in differences.into_iter().filter(|(_, has_other_rules)| *has_other_rules) {
             let [start_ms, end_ms] = [time_ms.start, time_ms.end].map(|time_ms| time_ms.saturating_sub(lookahead_ms));
             self.unreclassified_ms.insert_range(start_ms..end_ms);
-            self.schedule.insert(start_ms, rules.texts[&rules.applied.get_policy(time_ms.start).rules].clone());
-            self.schedule.insert(end_ms, rules.texts[&scheduled.get_policy(time_ms.end).rules].clone());
+            self.schedule.insert(
+                start_ms,
+                rules.texts[&rules.applied.get_policy(time_ms.start).rules].clone(),
+            );
+            self.schedule
+                .insert(end_ms, rules.texts[&scheduled.get_policy(time_ms.end).rules].clone());
         }
     }
 
@@ -86,15 +117,33 @@ impl ProcessingLog {
     pub fn list_activities(&self) -> Vec<&'static str> {
         let (processing, stale) = (&self.state.processing, list_stale_policies(&self.state));
         let is_running = |is_selected: fn(&CorrectionKind) -> bool| {
-            processing.corrections.iter().any(|correction| is_selected(&correction.kind))
+            processing
+                .corrections
+                .iter()
+                .any(|correction| is_selected(&correction.kind))
         };
         select_names([
-            ("a correction", is_running(|kind| !matches!(kind, CorrectionKind::DryRun { .. }))),
-            ("a dry run", is_running(|kind| matches!(kind, CorrectionKind::DryRun { .. }))),
-            ("a reclassification", stale.iter().any(|(_, has_other_rules)| *has_other_rules)),
-            ("a count past retention", processing.list_uncounted_blocks().any(|late| late.is_expired)),
+            (
+                "a correction",
+                is_running(|kind| !matches!(kind, CorrectionKind::DryRun { .. })),
+            ),
+            (
+                "a dry run",
+                is_running(|kind| matches!(kind, CorrectionKind::DryRun { .. })),
+            ),
+            (
+                "a reclassification",
+                stale.iter().any(|(_, has_other_rules)| *has_other_rules),
+            ),
+            (
+                "a count past retention",
+                processing.list_uncounted_blocks().any(|late| late.is_expired),
+            ),
             ("a withdrawal", processing.withdrawals.find_pending_from_ms().is_some()),
-            ("unrestored shedding", stale.iter().any(|(_, has_other_rules)| !has_other_rules)),
+            (
+                "unrestored shedding",
+                stale.iter().any(|(_, has_other_rules)| !has_other_rules),
+            ),
         ])
     }
 
@@ -109,14 +158,20 @@ impl ProcessingLog {
             .corrections
             .iter()
             .any(|old| matches!(old.phase, CorrectionPhase::Publishing) && find_successor(old.id).is_none());
-        let is_truncated =
-            old.corrections.iter().any(|old| find_successor(old.id).is_some_and(|new| new.revision != old.revision));
+        let is_truncated = old
+            .corrections
+            .iter()
+            .any(|old| find_successor(old.id).is_some_and(|new| new.revision != old.revision));
         let mut new_stages = old
             .corrections
             .iter()
             .filter(|old| old.get_stage().is_none())
             .filter_map(|old| find_successor(old.id)?.get_stage());
-        let new_step = new.live.steps.back().filter(|_| new.counted_until_ms > old.counted_until_ms);
+        let new_step = new
+            .live
+            .steps
+            .back()
+            .filter(|_| new.counted_until_ms > old.counted_until_ms);
         select_names([
             ("finished correction", has_finished),
             ("interrupted correction", is_truncated),
@@ -124,8 +179,14 @@ impl ProcessingLog {
             ("distributed stage", new_stages.any(|stage| stage.plan.is_distributed)),
             ("patched step", new_step.is_some_and(|step| !step.patches.is_empty())),
             ("replay", new.live.revision != old.live.revision),
-            ("rebalancing", state.membership.assignment != self.state.membership.assignment),
-            ("late records", new.list_uncounted_blocks().count() > old.list_uncounted_blocks().count()),
+            (
+                "rebalancing",
+                state.membership.assignment != self.state.membership.assignment,
+            ),
+            (
+                "late records",
+                new.list_uncounted_blocks().count() > old.list_uncounted_blocks().count(),
+            ),
             ("shedding", new_step.is_some_and(|step| step.is_shed)),
             ("rule change", new.rules.change_count > old.rules.change_count),
             ("log expiry", new.live.get_floor().0 > old.live.get_floor().0),
@@ -134,5 +195,8 @@ impl ProcessingLog {
 }
 
 fn select_names<const N: usize>(conditions: [(&'static str, bool); N]) -> Vec<&'static str> {
-    conditions.into_iter().filter_map(|(name, is_true)| is_true.then_some(name)).collect()
+    conditions
+        .into_iter()
+        .filter_map(|(name, is_true)| is_true.then_some(name))
+        .collect()
 }

@@ -42,10 +42,18 @@ pub(crate) async fn run_node_process(
 pub(crate) fn create_tap_observer(world: SharedWorld, name: String, machine: MachineIndex) -> TapObserver {
     Arc::new(move |event: TapEvent| {
         let mut world = world.lock();
-        if let TapEvent::BatchSent { stream, sequence, batch } = event {
+        if let TapEvent::BatchSent {
+            stream,
+            sequence,
+            batch,
+        } = event
+        {
             world.batches.insert((stream, sequence), batch.clone());
             if !batch.payload.is_empty()
-                && world.writers.insert(stream.tap, machine).is_some_and(|last| last != machine)
+                && world
+                    .writers
+                    .insert(stream.tap, machine)
+                    .is_some_and(|last| last != machine)
             {
                 world.count_event("takeover");
             }
@@ -65,7 +73,14 @@ pub(crate) async fn run_tap_process(
     if let Some(live_tap) = live_tap {
         return live_tap.run_process(client, config, observer).await;
     }
-    run_tap(client.environment().clone(), client, config, scenario.create_source(tap_index), observer).await?;
+    run_tap(
+        client.environment().clone(),
+        client,
+        config,
+        scenario.create_source(tap_index),
+        observer,
+    )
+    .await?;
     Ok(())
 }
 
@@ -78,22 +93,35 @@ pub(crate) async fn run_reader_process(
     loop {
         tokio::time::sleep(READ_INTERVAL).await;
         let address = addresses[world.lock().random.usize(..addresses.len())].clone();
-        tokio::spawn(read_reports(world.clone(), ControlClient::new(environment.clone(), vec![address])));
+        tokio::spawn(read_reports(
+            world.clone(),
+            ControlClient::new(environment.clone(), vec![address]),
+        ));
     }
 }
 
 async fn read_reports(world: SharedWorld, client: ControlClient) {
     let started_at_ms = world.lock().now_ms;
     let status = fetch_status(&client).await.inspect(|status| {
-        world.lock().last_status =
-            format!("at {started_at_ms} ms, waiting for {}, alarms {:?}", status.waiting_for, status.alarms);
+        world.lock().last_status = format!(
+            "at {started_at_ms} ms, waiting for {}, alarms {:?}",
+            status.waiting_for, status.alarms
+        );
     });
     let requested_at_ms = world.lock().now_ms;
-    let query = HourQuery { versions: VersionSelection::All, ..HourQuery::default() };
+    let query = HourQuery {
+        versions: VersionSelection::All,
+        ..HourQuery::default()
+    };
     let result = fetch_reports(&client, query).await;
-    let Ok(reports) = result.inspect_err(|error| tracing::debug!("cannot read the reports: {error:#}")) else { return };
+    let Ok(reports) = result.inspect_err(|error| tracing::debug!("cannot read the reports: {error:#}")) else {
+        return;
+    };
     let mut world = world.lock();
-    world.record_event(Event::ReportsRead { requested_at_ms, reports });
+    world.record_event(Event::ReportsRead {
+        requested_at_ms,
+        reports,
+    });
     if status.is_ok_and(|status| status.is_caught_up) {
         world.caught_up_at_ms = world.caught_up_at_ms.max(started_at_ms);
     }

@@ -47,8 +47,11 @@ pub(crate) fn compare_with_reference(world: &World, reports: &[HourReport]) -> V
     let reference = Reference::new(world);
     let mut differences = Vec::new();
     let batch_counts = reference.count_named_batches(reports);
-    let is_saved =
-        |block: &&ReferenceBlock| batch_counts.get(&block.stream).is_some_and(|count| block.sequence < *count);
+    let is_saved = |block: &&ReferenceBlock| {
+        batch_counts
+            .get(&block.stream)
+            .is_some_and(|count| block.sequence < *count)
+    };
     let saved_blocks: Vec<_> = reference.blocks.iter().filter(is_saved).collect();
     let is_masked = |block: &ReferenceBlock| {
         world
@@ -58,8 +61,14 @@ pub(crate) fn compare_with_reference(world: &World, reports: &[HourReport]) -> V
             .any(|entry| entry.get_mask_ms().contains(&block.slice_ms))
     };
     let unjoined_blocks = saved_blocks.iter().filter(|block| block.unjoined_group.is_some());
-    for block in unjoined_blocks.clone().filter(|block| !block.may_be_late && !is_masked(block)) {
-        differences.push(format!("batch {} of stream {} was on time, but is not joined", block.sequence, block.stream));
+    for block in unjoined_blocks
+        .clone()
+        .filter(|block| !block.may_be_late && !is_masked(block))
+    {
+        differences.push(format!(
+            "batch {} of stream {} was on time, but is not joined",
+            block.sequence, block.stream
+        ));
     }
     let mut final_hours = reference.compute_rows(&saved_blocks);
     for versions in reports.chunk_by(|left, right| left.hour == right.hour) {
@@ -67,7 +76,11 @@ pub(crate) fn compare_with_reference(world: &World, reports: &[HourReport]) -> V
         // Records past retention get the oldest retained rules.
         let has_unjoined = unjoined_blocks.clone().any(|block| block.hour == last.hour);
         let normalize_label: fn(&str) -> &str = if has_unjoined { strip_variant } else { |label| label };
-        differences.extend(compare_rows(last, final_hours.remove(&last.hour).unwrap_or_default(), normalize_label));
+        differences.extend(compare_rows(
+            last,
+            final_hours.remove(&last.hour).unwrap_or_default(),
+            normalize_label,
+        ));
         // An earlier version may have earlier rules. It does not name the withdrawals of other hours that it reflects.
         let is_comparable =
             |report: &&HourReport| !has_pending_records(report) && world.processing.withdrawals.entries.is_empty();
@@ -91,14 +104,23 @@ impl<'a> Reference<'a> {
         let mut blocks = Vec::new();
         for (&(stream, sequence), batch) in &world.batches {
             let mut payload = batch.payload.clone();
-            for &BlockInfo { slice_start_ms, is_late, length, .. } in &batch.header.blocks {
+            for &BlockInfo {
+                slice_start_ms,
+                is_late,
+                length,
+                ..
+            } in &batch.header.blocks
+            {
                 let has_block = |blocks: &BlockSelection| {
                     blocks.stream == stream
                         && blocks.sequences.contains(sequence)
                         && blocks.time_ms.contains(&slice_start_ms)
                 };
-                let unjoined_group =
-                    world.processing.unjoined_blocks.iter().rposition(|group| group.blocks.iter().any(has_block));
+                let unjoined_group = world
+                    .processing
+                    .unjoined_blocks
+                    .iter()
+                    .rposition(|group| group.blocks.iter().any(has_block));
                 blocks.push(ReferenceBlock {
                     stream,
                     sequence,
@@ -111,16 +133,36 @@ impl<'a> Reference<'a> {
             }
         }
         let parse_rules = |text: &str| Arc::new(RuleSet::parse(text).expect("the operator's rules are valid"));
-        let schedule = world.processing.schedule.iter().map(|(time_ms, text)| (*time_ms, parse_rules(text))).collect();
-        Self { world, blocks, schedule }
+        let schedule = world
+            .processing
+            .schedule
+            .iter()
+            .map(|(time_ms, text)| (*time_ms, parse_rules(text)))
+            .collect();
+        Self {
+            world,
+            blocks,
+            schedule,
+        }
     }
 
     /// Returns the end of the batches of each stream that any of `reports` names.
     fn count_named_batches(&self, reports: &[HourReport]) -> BTreeMap<StreamId, u64> {
         let mut batch_counts = BTreeMap::<StreamId, u64>::new();
         for range in reports.iter().flat_map(|report| &report.batches) {
-            let tap = self.world.processing.state.streams.find_tap(&range.tap).expect("a tap stays registered");
-            let batch_count = batch_counts.entry(StreamId { tap, epoch: range.stream }).or_default();
+            let tap = self
+                .world
+                .processing
+                .state
+                .streams
+                .find_tap(&range.tap)
+                .expect("a tap stays registered");
+            let batch_count = batch_counts
+                .entry(StreamId {
+                    tap,
+                    epoch: range.stream,
+                })
+                .or_default();
             *batch_count = range.end_sequence.max(*batch_count);
         }
         batch_counts
@@ -151,8 +193,11 @@ impl<'a> Reference<'a> {
     /// Returns the rows of each hour.
     fn compute_rows(&self, blocks: &[&ReferenceBlock]) -> BTreeMap<String, Rows> {
         let (processing, mut hours) = (&self.world.processing, BTreeMap::<String, Rows>::new());
-        let groups =
-            processing.unjoined_blocks.iter().enumerate().map(|(index, group)| (Some(index), &group.withdrawals));
+        let groups = processing
+            .unjoined_blocks
+            .iter()
+            .enumerate()
+            .map(|(index, group)| (Some(index), &group.withdrawals));
         for (group, earlier_withdrawals) in groups.chain([(None, &processing.withdrawals)]) {
             let is_joined = |block: &&&ReferenceBlock| {
                 let mut withdrawals = earlier_withdrawals.entries.iter().filter(|entry| {
@@ -163,7 +208,11 @@ impl<'a> Reference<'a> {
                 block.unjoined_group == group
                     && withdrawals.all(|entry| group.is_none() && block.slice_ms < entry.floor_ms)
             };
-            let records: Vec<_> = blocks.iter().filter(is_joined).flat_map(|block| block.list_records()).collect();
+            let records: Vec<_> = blocks
+                .iter()
+                .filter(is_joined)
+                .flat_map(|block| block.list_records())
+                .collect();
             let mut totals = compute_scheduled_totals(&records, &processing.state.settings.join, &self.schedule);
             for mask in &processing.withdrawals.entries[group.map_or(0, |_| earlier_withdrawals.entries.len())..] {
                 totals.remove_cells(|(interval, tap)| {
@@ -192,7 +241,10 @@ fn compare_rows(report: &HourReport, expected: Rows, normalize_label: fn(&str) -
     let excess = find_row_excess(report, expected, normalize_label);
     let describe_row = |(label, counters): (Option<&str>, _)| {
         let label = label.unwrap_or("total");
-        format!("row {label} of {} exceeds the reference model by {counters:?}", name_version(report))
+        format!(
+            "row {label} of {} exceeds the reference model by {counters:?}",
+            name_version(report)
+        )
     };
     excess.into_iter().map(describe_row).collect()
 }

@@ -22,8 +22,11 @@ pub(crate) struct ResendingSource {
 
 impl Source for ResendingSource {
     fn resume_from(&mut self, position: &[u8], watermark_ms: u64) -> Result<()> {
-        let positions: [Vec<u8>; 2] =
-            if position.is_empty() { Default::default() } else { postcard::from_bytes(position)? };
+        let positions: [Vec<u8>; 2] = if position.is_empty() {
+            Default::default()
+        } else {
+            postcard::from_bytes(position)?
+        };
         self.original.resume_from(&positions[0], watermark_ms)?;
         self.repeated.resume_from(&positions[1], watermark_ms)
     }
@@ -38,8 +41,9 @@ impl Source for ResendingSource {
             }
         };
         let limit_ms = if original.is_finished { u64::MAX } else { 0 };
-        let repeated =
-            self.repeated.read_until(limit_ms, max_record_count, |record| record.cut_at_intervals(&mut push_piece));
+        let repeated = self.repeated.read_until(limit_ms, max_record_count, |record| {
+            record.cut_at_intervals(&mut push_piece)
+        });
         Ok(SourceProgress {
             record_count,
             position: postcard::to_vec(&[&original.position[..], &repeated.position[..]])?.into(),

@@ -59,8 +59,15 @@ pub(crate) struct Scenario {
 
 /// Returns the true label for one of [`Scenario::format_rules_variant`].
 pub(crate) fn strip_variant(label: &str) -> &str {
-    let is_variant = |prefix: &str| prefix.strip_prefix('v').is_some_and(|variant| variant.parse::<u64>().is_ok());
-    label.split_once('-').filter(|(prefix, _)| is_variant(prefix)).map_or(label, |(_, true_label)| true_label)
+    let is_variant = |prefix: &str| {
+        prefix
+            .strip_prefix('v')
+            .is_some_and(|variant| variant.parse::<u64>().is_ok())
+    };
+    label
+        .split_once('-')
+        .filter(|(prefix, _)| is_variant(prefix))
+        .map_or(label, |(_, true_label)| true_label)
 }
 
 pub(crate) fn format_node_name(machine: usize) -> String {
@@ -97,16 +104,27 @@ impl ScenarioFeatures {
     pub fn generate(random: &mut Rng) -> Self {
         // A third of the seeds has no cause for corrections, so version 1 of each hour must be the ground truth.
         let probability = choose_value(random, &[0.0, 0.3, 0.8]);
-        let [has_late_records, has_retirement, has_rule_changes, has_shedding, has_short_retention] =
-            std::array::from_fn(|_| random.f64() < probability);
+        let [
+            has_late_records,
+            has_retirement,
+            has_rule_changes,
+            has_shedding,
+            has_short_retention,
+        ] = std::array::from_fn(|_| random.f64() < probability);
         let is_single_failure = probability == 0.0 && random.u8(..4) == 0;
         let disasters = [DisasterKind::ZoneLoss, DisasterKind::TapSiteLoss, DisasterKind::Restore];
         let mut draw_feature = |probability| random.f64() < probability && !is_single_failure;
-        let [has_disaster, has_zones, has_live_taps, has_standbys, has_oversized_input] =
-            [0.25, 0.2, 0.4, 0.5, 0.3].map(&mut draw_feature);
+        let [
+            has_disaster,
+            has_zones,
+            has_live_taps,
+            has_standbys,
+            has_oversized_input,
+        ] = [0.25, 0.2, 0.4, 0.5, 0.3].map(&mut draw_feature);
         let disaster = has_disaster.then(|| choose_value(random, &disasters));
         let is_zone_lost = disaster == Some(DisasterKind::ZoneLoss);
-        // No mark covers late records in batches that the control state does not know. A restore also undoes operations.
+        // No mark covers late records in batches that the control state does not know. A restore also undoes
+        // operations.
         let is_exact = disaster.is_none() || is_zone_lost;
         Self {
             has_late_records: has_late_records && is_exact,
@@ -148,12 +166,18 @@ impl ScenarioFeatures {
 impl Scenario {
     pub fn generate(random: &mut Rng) -> Self {
         let features = ScenarioFeatures::generate(random);
-        let zone_letters =
-            if features.has_zones { choose_value(random, &["ababv", "ababv", "abababv", "abcabc", "abc"]) } else { "" };
+        let zone_letters = if features.has_zones {
+            choose_value(random, &["ababv", "ababv", "abababv", "abcabc", "abc"])
+        } else {
+            ""
+        };
         let (founder_count, joining_count) = match features.disaster {
             _ if features.has_zones => (zone_letters.len(), 0),
             Some(DisasterKind::TapSiteLoss) => (7, 0),
-            _ => (choose_value(random, &[3, 3, 3, 4, 4, 5, 6]), choose_value(random, &[0, 0, 0, 1, 2])),
+            _ => (
+                choose_value(random, &[3, 3, 3, 4, 4, 5, 6]),
+                choose_value(random, &[0, 0, 0, 1, 2]),
+            ),
         };
         let divisor = if features.has_oversized_input {
             Limits::MAX_DIVISOR
@@ -209,14 +233,19 @@ impl Scenario {
             ..TapConfig::new(&self.trace.tap_names()[tap_index])
         });
         let is_withdrawn = self.features.has_withdrawals && (tap_index == 0 || random.bool());
-        self.resent_ms.push(is_withdrawn.then(|| choose_intervals(random, self.trace.settings())));
+        self.resent_ms
+            .push(is_withdrawn.then(|| choose_intervals(random, self.trace.settings())));
         if is_withdrawn {
-            self.operations.push((random.u64(..self.fault_duration_ms), Operation::WithdrawRecords { tap_index }));
+            self.operations.push((
+                random.u64(..self.fault_duration_ms),
+                Operation::WithdrawRecords { tap_index },
+            ));
         }
-        self.lateness.push((self.features.has_late_records && random.bool()).then(|| Lateness {
-            divisor: choose_value(random, &[3, 31, 211]),
-            delay_ms: random.u64(..self.trace.settings().duration_ms / 2),
-        }));
+        self.lateness
+            .push((self.features.has_late_records && random.bool()).then(|| Lateness {
+                divisor: choose_value(random, &[3, 31, 211]),
+                delay_ms: random.u64(..self.trace.settings().duration_ms / 2),
+            }));
         let mut groups = read_groups(self.create_source(tap_index), choose_value(random, &[3, 10]));
         if self.features.has_oversized_input && tap_index == 0 {
             groups.splice(..0, generate_oversized_input(random, self.trace.settings().start_ms));
@@ -226,18 +255,38 @@ impl Scenario {
             bursts: encode_bursts(random, &groups, send_duration_ms),
             duration_ms: send_duration_ms,
             max_spool_bytes: choose_value(random, &[64 << 10, 256 << 10, 16 << 20]),
-            standby_machine: self.features.has_standbys.then_some((tap_index + 1) % self.founder_count),
+            standby_machine: self
+                .features
+                .has_standbys
+                .then_some((tap_index + 1) % self.founder_count),
         };
         self.live_inputs.push(is_live.then(create_input).map(Arc::new));
     }
 
     fn add_operations(&mut self, random: &mut Rng) {
-        let (tap_index, duration_ms) = (random.usize(..self.taps.len()), random.u64(..self.fault_duration_ms / 2));
+        let (tap_index, duration_ms) = (
+            random.usize(..self.taps.len()),
+            random.u64(..self.fault_duration_ms / 2),
+        );
         for (is_enabled, operation) in [
-            (self.has_spare_node() && random.u8(..3) == 0, Operation::RemoveNode(random.usize(..self.node_count))),
-            (self.features.has_retirement, Operation::RetireTap { tap_index, duration_ms }),
-            (self.features.has_rule_changes, Operation::ChangeRules { change_count: random.u64(..6) }),
-            (!self.features.is_single_failure && random.u8(..6) == 0, Operation::FillRaftLog),
+            (
+                self.has_spare_node() && random.u8(..3) == 0,
+                Operation::RemoveNode(random.usize(..self.node_count)),
+            ),
+            (
+                self.features.has_retirement,
+                Operation::RetireTap { tap_index, duration_ms },
+            ),
+            (
+                self.features.has_rule_changes,
+                Operation::ChangeRules {
+                    change_count: random.u64(..6),
+                },
+            ),
+            (
+                !self.features.is_single_failure && random.u8(..6) == 0,
+                Operation::FillRaftLog,
+            ),
             (
                 !self.features.is_single_failure
                     && self.features.disaster.is_none()
@@ -245,24 +294,37 @@ impl Scenario {
                     && random.bool(),
                 Operation::ReassignRoles,
             ),
-            (self.features.disaster == Some(DisasterKind::Restore), Operation::TakeBackup),
+            (
+                self.features.disaster == Some(DisasterKind::Restore),
+                Operation::TakeBackup,
+            ),
         ] {
-            self.operations.extend(is_enabled.then(|| (random.u64(..self.fault_duration_ms), operation)));
+            self.operations
+                .extend(is_enabled.then(|| (random.u64(..self.fault_duration_ms), operation)));
         }
     }
 
     pub fn format_initial_rules(&self) -> String {
-        if self.features.has_rule_changes { self.format_rules_variant(0) } else { self.trace.format_rules() }
+        if self.features.has_rule_changes {
+            self.format_rules_variant(0)
+        } else {
+            self.trace.format_rules()
+        }
     }
 
     /// Returns the true rules with the prefix `v{variant}-` on each label.
     pub fn format_rules_variant(&self, variant: u64) -> String {
-        self.trace.format_rules().replace("label = \"", &format!("label = \"v{variant}-"))
+        self.trace
+            .format_rules()
+            .replace("label = \"", &format!("label = \"v{variant}-"))
     }
 
     /// Returns whether a fault may destroy a node for good.
     pub fn has_spare_node(&self) -> bool {
-        let has_removal = self.operations.iter().any(|(_, operation)| matches!(operation, Operation::RemoveNode(_)));
+        let has_removal = self
+            .operations
+            .iter()
+            .any(|(_, operation)| matches!(operation, Operation::RemoveNode(_)));
         self.node_count > MIN_NODE_COUNT
             && !has_removal
             && !self.features.is_single_failure
@@ -271,12 +333,18 @@ impl Scenario {
 
     pub fn get_profile(&self, machine: MachineIndex) -> NodeProfile {
         let zone = self.zone_letters.get(machine..=machine).unwrap_or_default();
-        NodeProfile { zone: zone.into(), core_count: 1 + machine as u16 % 3, is_vote_only: zone == VOTE_ONLY_ZONE }
+        NodeProfile {
+            zone: zone.into(),
+            core_count: 1 + machine as u16 % 3,
+            is_vote_only: zone == VOTE_ONLY_ZONE,
+        }
     }
 
     /// Returns the machines in the zone of `machine`.
     pub fn list_zone_machines(&self, machine: MachineIndex) -> BTreeSet<MachineIndex> {
-        (0..self.node_count).filter(|&other| self.get_profile(other).zone == self.get_profile(machine).zone).collect()
+        (0..self.node_count)
+            .filter(|&other| self.get_profile(other).zone == self.get_profile(machine).zone)
+            .collect()
     }
 
     pub fn create_source(&self, tap_index: usize) -> Box<dyn Source> {
@@ -286,7 +354,11 @@ impl Scenario {
             None => Box::new(generated()),
         };
         match self.resent_ms[tap_index].clone() {
-            Some(time_ms) => Box::new(ResendingSource { original, repeated: generated(), time_ms }),
+            Some(time_ms) => Box::new(ResendingSource {
+                original,
+                repeated: generated(),
+                time_ms,
+            }),
             None => original,
         }
     }

@@ -56,9 +56,14 @@ fn simulate_cluster(seed: u64) -> SimulationOutcome {
     let failures = recovery_result.map_or_else(|failure| vec![failure], |()| list_violations(&world, &scenario));
     let encoded_history = postcard::to_vec(&world.history).expect("the history is serializable");
     world.packet_hasher.update(&encoded_history);
-    let totals = [("simulated seconds", world.now_ms / 1000), ("packets", world.packet_count)];
+    let totals = [
+        ("simulated seconds", world.now_ms / 1000),
+        ("packets", world.packet_count),
+    ];
     let totals = totals.into_iter().chain(count_versions(&world.history));
-    world.statistics.extend(totals.map(|(name, count)| (name.to_owned(), count)));
+    world
+        .statistics
+        .extend(totals.map(|(name, count)| (name.to_owned(), count)));
     SimulationOutcome {
         failures,
         history_hash: world.packet_hasher.digest(),
@@ -77,10 +82,15 @@ fn run_until_recovered(cluster: &mut SimulatedCluster, injector: &mut FaultInjec
         if now_ms < fault_duration_ms || injector.has_scheduled_steps() || !now_ms.is_multiple_of(CHECK_INTERVAL_MS) {
             continue;
         }
-        let Some(description) = find_unfinished_work(cluster, &mut finished_at_ms) else { return Ok(()) };
+        let Some(description) = find_unfinished_work(cluster, &mut finished_at_ms) else {
+            return Ok(());
+        };
         if now_ms >= fault_duration_ms + RECOVERY_TIMEOUT_MS {
             let world = cluster.world.lock();
-            return Err(format!("{description}; status {}; {}", world.last_status, world.redundancy_blocker));
+            return Err(format!(
+                "{description}; status {}; {}",
+                world.last_status, world.redundancy_blocker
+            ));
         }
     }
 }

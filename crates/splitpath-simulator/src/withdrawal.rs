@@ -10,7 +10,9 @@ impl Operator {
     pub(crate) async fn withdraw_records(&self, tap_index: usize) {
         let mut random = self.world.lock().random.fork();
         for index in 0..random.usize(1..=3) {
-            let resent_ms = self.scenario.resent_ms[tap_index].clone().filter(|_| index == 0 || random.bool());
+            let resent_ms = self.scenario.resent_ms[tap_index]
+                .clone()
+                .filter(|_| index == 0 || random.bool());
             let time_ms = resent_ms.unwrap_or_else(|| choose_intervals(&mut random, self.scenario.trace.settings()));
             let name = &self.scenario.taps[tap_index].name;
             while let Err(error) =

@@ -67,7 +67,12 @@ pub(crate) struct World {
 
 impl World {
     pub fn new(random: fastrand::Rng, machine_count: usize, wall_start_ms: u64) -> Self {
-        Self { wall_start_ms, random, machines: vec![MachineConditions::default(); machine_count], ..Self::default() }
+        Self {
+            wall_start_ms,
+            random,
+            machines: vec![MachineConditions::default(); machine_count],
+            ..Self::default()
+        }
     }
 
     pub fn count_event(&mut self, name: &str) {
@@ -83,7 +88,10 @@ impl World {
 
     pub fn record_event(&mut self, event: Event) {
         tracing::trace!("{event:?}");
-        self.history.push(TimedEvent { time_ms: self.now_ms, event });
+        self.history.push(TimedEvent {
+            time_ms: self.now_ms,
+            event,
+        });
     }
 
     /// Checks the safety of the replicated state machine: a version has the same content on every node, forever.
@@ -95,8 +103,13 @@ impl World {
             self.count_event(transition);
         }
         self.processing.record_state(state);
-        if self.state_hashes.insert(version, hash).is_some_and(|previous| previous != hash) {
-            self.failures.push(format!("version {version} of the control state has two contents"));
+        if self
+            .state_hashes
+            .insert(version, hash)
+            .is_some_and(|previous| previous != hash)
+        {
+            self.failures
+                .push(format!("version {version} of the control state has two contents"));
         }
     }
 }

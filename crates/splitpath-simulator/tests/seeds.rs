@@ -60,7 +60,13 @@ fn check_seeds(seeds: Range<u64>) -> BTreeSet<String> {
     for seed in seeds {
         let outcome = run_seed(seed);
         assert_eq!(outcome.failures, [""; 0], "seed {seed}");
-        events.extend(outcome.statistics.into_iter().filter(|(_, count)| *count > 0).map(|(name, _)| name));
+        events.extend(
+            outcome
+                .statistics
+                .into_iter()
+                .filter(|(_, count)| *count > 0)
+                .map(|(name, _)| name),
+        );
     }
     events
 }
@@ -69,7 +75,10 @@ fn check_seeds(seeds: Range<u64>) -> BTreeSet<String> {
 fn seeds_0_to_99_keep_every_promise_under_every_fault() {
     let first_half = std::thread::spawn(|| check_seeds(0..50));
     let events = &check_seeds(50..100) | &first_half.join().unwrap();
-    let missing: Vec<_> = EXPECTED_EVENTS.into_iter().filter(|name| !events.contains(*name)).collect();
+    let missing: Vec<_> = EXPECTED_EVENTS
+        .into_iter()
+        .filter(|name| !events.contains(*name))
+        .collect();
     assert_eq!(missing, [""; 0]);
 }
 

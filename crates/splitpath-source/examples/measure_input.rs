@@ -11,7 +11,9 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 fn read_cpu_time() -> Duration {
-    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("a CPU time is not negative")
+    clock_gettime(ClockId::ThreadCPUTime)
+        .try_into()
+        .expect("a CPU time is not negative")
 }
 
 fn add_elapsed<T>(total: &mut Duration, operation: impl FnOnce() -> T) -> T {
@@ -22,19 +24,33 @@ fn add_elapsed<T>(total: &mut Duration, operation: impl FnOnce() -> T) -> T {
 }
 
 fn main() -> Result<()> {
-    let path = PathBuf::from(std::env::args().nth(1).context("usage: measure_input FILE [BATCH_RECORD_COUNT]")?);
+    let path = PathBuf::from(
+        std::env::args()
+            .nth(1)
+            .context("usage: measure_input FILE [BATCH_RECORD_COUNT]")?,
+    );
     let batch_record_count = std::env::args().nth(2).map_or(Ok(65_536), |count| count.parse())?;
     let [mut scan, mut parse, mut read, mut encode, mut decode] = [Duration::ZERO; _];
     let (mut record_count, mut entry_count, mut payload_bytes) = (0, 0, 0);
 
     add_elapsed(&mut parse, || {
-        read_file_records(&path, &DecodeOptions { time_zone: Some(TimeZone::UTC), ..DecodeOptions::default() }, |_| {
-            record_count += 1;
-            Ok(())
-        })
+        read_file_records(
+            &path,
+            &DecodeOptions {
+                time_zone: Some(TimeZone::UTC),
+                ..DecodeOptions::default()
+            },
+            |_| {
+                record_count += 1;
+                Ok(())
+            },
+        )
     })?;
     let options = FileOptions {
-        decode: DecodeOptions { time_zone: Some(TimeZone::UTC), ..DecodeOptions::default() },
+        decode: DecodeOptions {
+            time_zone: Some(TimeZone::UTC),
+            ..DecodeOptions::default()
+        },
         ..FileOptions::default()
     };
     let mut source = FileSource::open([&path], options)?;
@@ -60,10 +76,22 @@ fn main() -> Result<()> {
 
     let divide_by_records = |total: usize| total as f64 / f64::from(record_count);
     print!("ns/record:");
-    let stages = [("scan", scan), ("parse", parse), ("parse+push", read), ("encode", encode)];
-    for (stage, total) in stages.into_iter().chain([("tap", scan + read + encode), ("decode", decode)]) {
+    let stages = [
+        ("scan", scan),
+        ("parse", parse),
+        ("parse+push", read),
+        ("encode", encode),
+    ];
+    for (stage, total) in stages
+        .into_iter()
+        .chain([("tap", scan + read + encode), ("decode", decode)])
+    {
         print!(" {stage}={:.1}", divide_by_records(total.as_nanos() as usize));
     }
-    println!(" bytes/record={:.2} keys/record={:.3}", divide_by_records(payload_bytes), divide_by_records(entry_count));
+    println!(
+        " bytes/record={:.2} keys/record={:.3}",
+        divide_by_records(payload_bytes),
+        divide_by_records(entry_count)
+    );
     Ok(())
 }

@@ -30,7 +30,9 @@ pub trait Decoder: Send {
     /// Like `decode_unit`, but only lowers `min_start_ms` to the records' earliest start. It may skip validation and
     /// cover several units, even beyond `input`. A decoder is used either for scanning or for decoding.
     fn scan_unit(&mut self, input: &[u8], is_last: bool, min_start_ms: &mut u64) -> DecodeResult {
-        self.decode_unit(input, is_last, &mut |record: &Record| *min_start_ms = record.start_ms.min(*min_start_ms))
+        self.decode_unit(input, is_last, &mut |record: &Record| {
+            *min_start_ms = record.start_ms.min(*min_start_ms)
+        })
     }
 
     /// Exchanges the decoder's exporter state with `collector`: before the first unit, to continue the tap's earlier

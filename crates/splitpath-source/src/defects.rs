@@ -34,7 +34,10 @@ impl Defects {
     pub(crate) fn add_defect(&mut self, source: &dyn std::fmt::Display, defect: &Defect) {
         match (defect.kind, defect.time_ms.clone()) {
             (DefectKind::Warning, _) => return log_warning(source, defect.cause),
-            (_, Some(time_ms)) => self.dated_quality.push(DatedQuality { time_ms, quality: defect.to_quality() }),
+            (_, Some(time_ms)) => self.dated_quality.push(DatedQuality {
+                time_ms,
+                quality: defect.to_quality(),
+            }),
             (_, None) => self.quality += defect.to_quality(),
         }
         if self.descriptions.len() < MAX_DESCRIPTION_COUNT {
@@ -53,7 +56,9 @@ impl Defects {
 
     /// `input` begins with the invalid unit.
     pub(crate) fn add_invalid_record(&mut self, source: &dyn std::fmt::Display, invalid: &InvalidRecord, input: &[u8]) {
-        let kind = DefectKind::RejectedRecord { byte_count: invalid.byte_count.map(u128::from) };
+        let kind = DefectKind::RejectedRecord {
+            byte_count: invalid.byte_count.map(u128::from),
+        };
         self.add_defect(
             source,
             &Defect {

@@ -24,7 +24,11 @@ pub(crate) fn create_format_decoder(leading_bytes: &[u8], options: &DecodeOption
         _ => Box::new(RowLimiter::new(CsvDecoder::new(options))),
     };
     match options.exporter.to_arguments().into_iter().next() {
-        Some(argument) => Box::new(ExporterOptionCheck { decoder, argument, offset: 0 }),
+        Some(argument) => Box::new(ExporterOptionCheck {
+            decoder,
+            argument,
+            offset: 0,
+        }),
         None => decoder,
     }
 }
@@ -38,12 +42,25 @@ struct ExporterOptionCheck {
 
 impl Decoder for ExporterOptionCheck {
     fn decode_unit(&mut self, input: &[u8], is_last: bool, output: &mut dyn RecordOutput) -> DecodeResult {
-        let mut output = ObservationFilter { output, rejected_bytes: None };
+        let mut output = ObservationFilter {
+            output,
+            rejected_bytes: None,
+        };
         let (offset, length) = (self.offset, self.decoder.decode_unit(input, is_last, &mut output)?);
         self.offset += length as u64;
-        let byte_count @ Some(_) = output.rejected_bytes else { return Ok(length) };
-        let cause = format!("{} cannot take effect; it applies only to IPFIX, NetFlow and nfdump input", self.argument);
-        Err(Box::new(InvalidRecord { location: format!("byte {offset}"), cause, length, byte_count }))
+        let byte_count @ Some(_) = output.rejected_bytes else {
+            return Ok(length);
+        };
+        let cause = format!(
+            "{} cannot take effect; it applies only to IPFIX, NetFlow and nfdump input",
+            self.argument
+        );
+        Err(Box::new(InvalidRecord {
+            location: format!("byte {offset}"),
+            cause,
+            length,
+            byte_count,
+        }))
     }
 
     fn scan_unit(&mut self, input: &[u8], is_last: bool, min_start_ms: &mut u64) -> DecodeResult {

@@ -20,11 +20,22 @@ impl FileSource {
         for path in paths {
             let path = path.as_ref();
             files.push(FileVersion::read_metadata(path).with_context(|| path.display().to_string())?);
-            ensure!(canonical_paths.insert(path.canonicalize()?), "{} is given twice", path.display());
+            ensure!(
+                canonical_paths.insert(path.canonicalize()?),
+                "{} is given twice",
+                path.display()
+            );
         }
-        let (mut sender, total_bytes) = (FileSender::new(options, false), files.iter().map(|file| file.length).sum());
+        let (mut sender, total_bytes) = (
+            FileSender::new(options, false),
+            files.iter().map(|file| file.length).sum(),
+        );
         sender.enqueue_files(files);
-        Ok(Self { sender, total_bytes, error: None })
+        Ok(Self {
+            sender,
+            total_bytes,
+            error: None,
+        })
     }
 
     fn fill_batch(
@@ -33,7 +44,12 @@ impl FileSource {
         piece_limit: usize,
         progress: &mut SourceProgress,
     ) -> Result<()> {
-        while let Some(file) = self.sender.get_current_file().filter(|_| !builder.is_full(piece_limit)).cloned() {
+        while let Some(file) = self
+            .sender
+            .get_current_file()
+            .filter(|_| !builder.is_full(piece_limit))
+            .cloned()
+        {
             let event = self.sender.run_step(builder, piece_limit);
             for defects in self.sender.defects.drain(..) {
                 progress.quality += defects.quality;
@@ -77,8 +93,13 @@ impl Source for FileSource {
     fn read_records(&mut self, builder: &mut BatchBuilder, max_record_count: usize) -> Result<SourceProgress> {
         let mut progress = SourceProgress::default();
         if self.error.is_none() {
-            self.error =
-                self.fill_batch(builder, builder.record_count().saturating_add(max_record_count), &mut progress).err();
+            self.error = self
+                .fill_batch(
+                    builder,
+                    builder.record_count().saturating_add(max_record_count),
+                    &mut progress,
+                )
+                .err();
         }
         Ok(SourceProgress {
             record_count: std::mem::take(&mut self.sender.record_count),

@@ -44,7 +44,10 @@ pub(crate) struct InputWindow {
 impl InputWindow {
     /// Opens a plain, gzip or zstd file. A byte order mark is removed, and UTF-16 after one becomes UTF-8.
     pub fn open(path: &Path, needs_digest: bool) -> Result<Self> {
-        ensure!(path.metadata()?.is_file(), "expected a regular file, because it is read more than once");
+        ensure!(
+            path.metadata()?.is_file(),
+            "expected a regular file, because it is read more than once"
+        );
         let file = Arc::new(File::open(path)?);
         let mut magic = [0; 4];
         file.read_at(&mut magic, 0)?;
@@ -59,7 +62,12 @@ impl InputWindow {
         let decompressed = decompressor.unwrap_or_else(|| Box::new(file.clone()));
         Ok(Self {
             file,
-            reader: Box::new(DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(decompressed)),
+            reader: Box::new(
+                DecodeReaderBytesBuilder::new()
+                    .utf8_passthru(true)
+                    .strip_bom(true)
+                    .build(decompressed),
+            ),
             is_compressed,
             max_read_length: usize::MAX,
             buffer: vec![0; INITIAL_BUFFER_BYTES],
@@ -120,7 +128,10 @@ impl InputWindow {
         self.window_end -= std::mem::take(&mut self.window_start);
         if self.window_end == self.buffer.len() {
             let offset = self.buffer_offset;
-            ensure!(self.window_end < MAX_UNIT_BYTES, "the record at byte {offset} exceeds {MAX_UNIT_BYTES} bytes");
+            ensure!(
+                self.window_end < MAX_UNIT_BYTES,
+                "the record at byte {offset} exceeds {MAX_UNIT_BYTES} bytes"
+            );
             self.buffer.resize(2 * self.window_end, 0);
         }
         let max_length =
@@ -143,7 +154,9 @@ impl InputWindow {
 
     /// Returns whether only whitespace was consumed after `offset`, which lies in or after the last consumed unit.
     pub fn is_blank_since(&self, offset: u64) -> bool {
-        let consumed = self.buffer.get(offset.saturating_sub(self.buffer_offset) as usize..self.window_start);
+        let consumed = self
+            .buffer
+            .get(offset.saturating_sub(self.buffer_offset) as usize..self.window_start);
         consumed.unwrap_or_default().trim_ascii().is_empty()
     }
 
@@ -151,7 +164,10 @@ impl InputWindow {
     pub fn compute_prefix(&self) -> Prefix {
         let mut hasher = self.hasher.clone().expect("the input was opened with needs_digest");
         hasher.update(&self.buffer[..self.window_start]);
-        Prefix { length: self.consumed_length(), digest: hasher.digest() }
+        Prefix {
+            length: self.consumed_length(),
+            digest: hasher.digest(),
+        }
     }
 
     /// Estimates how many stored (compressed) bytes the consumed bytes came from.

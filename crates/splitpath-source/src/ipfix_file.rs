@@ -15,8 +15,15 @@ pub(crate) struct IpfixDecoder {
 
 impl IpfixDecoder {
     pub fn new(options: ExporterOptions) -> Self {
-        let collector = Collector::new(CollectorSettings { options, ..CollectorSettings::default() });
-        Self { collector, defects: Defects::default(), offset: 0 }
+        let collector = Collector::new(CollectorSettings {
+            options,
+            ..CollectorSettings::default()
+        });
+        Self {
+            collector,
+            defects: Defects::default(),
+            offset: 0,
+        }
     }
 }
 
@@ -25,7 +32,12 @@ impl Decoder for IpfixDecoder {
         let offset = self.offset;
         let location = format_args!("byte {offset}");
         let reject_rest = |cause| {
-            Box::new(InvalidRecord { location: location.to_string(), cause, length: input.len(), byte_count: None })
+            Box::new(InvalidRecord {
+                location: location.to_string(),
+                cause,
+                length: input.len(),
+                byte_count: None,
+            })
         };
         let frame = match read_ipfix_frame(input).map_err(|error| reject_rest(error.to_string()))? {
             // The last message also releases the data that still waits, so it must be known to be the last.
@@ -35,7 +47,11 @@ impl Decoder for IpfixDecoder {
             }
             _ => return Ok(0),
         };
-        let output = &mut CollectorOutput { records, defects: &mut self.defects, source: &location };
+        let output = &mut CollectorOutput {
+            records,
+            defects: &mut self.defects,
+            source: &location,
+        };
         self.collector.decode_file_message(&frame, output);
         if frame.message.len() == input.len() {
             self.collector.close_exporter(Exporter::Local, output);

@@ -40,7 +40,13 @@ pub(crate) struct LinkOutput<'a> {
 impl RecordOutput for LinkOutput<'_> {
     #[inline]
     fn emit_records(&mut self, records: &[Record], observations: &[Observation]) {
-        let LinkFilter { options, subscriber_prefixes, selector, findings, all_records } = &mut *self.filter;
+        let LinkFilter {
+            options,
+            subscriber_prefixes,
+            selector,
+            findings,
+            all_records,
+        } = &mut *self.filter;
         selector.count_activity(options, records, observations);
         if !options.mappings().is_empty() {
             if let Some(tally) = all_records {
@@ -71,8 +77,17 @@ pub(crate) struct LinkDecoder {
 impl LinkDecoder {
     pub fn new(decoder: Box<dyn Decoder>, options: &DecodeOptions) -> Self {
         let all_records = (!options.link.mappings().is_empty()).then(RecordTally::default);
-        let filter = LinkFilter { all_records, ..LinkFilter::new(options) };
-        Self { decoder, filter, unit_records: RecordBuffer::default(), dated_quality: Vec::new(), offset: 0 }
+        let filter = LinkFilter {
+            all_records,
+            ..LinkFilter::new(options)
+        };
+        Self {
+            decoder,
+            filter,
+            unit_records: RecordBuffer::default(),
+            dated_quality: Vec::new(),
+            offset: 0,
+        }
     }
 }
 
@@ -80,9 +95,14 @@ impl Decoder for LinkDecoder {
     fn decode_unit(&mut self, input: &[u8], is_last: bool, records: &mut dyn RecordOutput) -> DecodeResult {
         let filter = &mut self.filter;
         if filter.options.mappings().is_empty() {
-            return self.decoder.decode_unit(input, is_last, &mut LinkOutput { filter, records });
+            return self
+                .decoder
+                .decode_unit(input, is_last, &mut LinkOutput { filter, records });
         }
-        let output = &mut LinkOutput { filter, records: &mut self.unit_records };
+        let output = &mut LinkOutput {
+            filter,
+            records: &mut self.unit_records,
+        };
         let length = self.decoder.decode_unit(input, is_last, output)?;
         let (qualities, offset) = (filter.findings.take_qualities(), self.offset);
         self.offset += length as u64;
@@ -92,10 +112,20 @@ impl Decoder for LinkDecoder {
                 byte_count += u128::from(record.byte_count);
             }
             let (location, byte_count) = (format!("byte {offset}"), byte_count.try_into().ok());
-            return Err(Box::new(InvalidRecord { location, cause: cause.to_owned(), length, byte_count }));
+            return Err(Box::new(InvalidRecord {
+                location,
+                cause: cause.to_owned(),
+                length,
+                byte_count,
+            }));
         }
         for dated in qualities {
-            match self.dated_quality.iter_mut().rev().take(RECENT_RANGE_COUNT).find(|sum| sum.time_ms == dated.time_ms)
+            match self
+                .dated_quality
+                .iter_mut()
+                .rev()
+                .take(RECENT_RANGE_COUNT)
+                .find(|sum| sum.time_ms == dated.time_ms)
             {
                 Some(sum) => sum.quality += dated.quality,
                 None => self.dated_quality.push(dated),

@@ -9,8 +9,9 @@ pub(crate) fn decode_position<T: serde::de::DeserializeOwned + Default>(tag: &[u
     if position.is_empty() {
         return Ok(T::default());
     }
-    let content =
-        position.strip_prefix(tag).context("the tap's saved position is from another kind or version of source")?;
+    let content = position
+        .strip_prefix(tag)
+        .context("the tap's saved position is from another kind or version of source")?;
     postcard::from_bytes(content).context("the tap's saved position is invalid")
 }
 

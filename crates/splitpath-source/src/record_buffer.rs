@@ -27,19 +27,33 @@ impl RecordBuffer {
     /// Returns the range from the earliest start to the latest end.
     pub fn get_time_range_ms(&self) -> Range<u64> {
         let times_ms = self.records.iter().map(|(record, _)| record.start_ms..record.end_ms);
-        times_ms.reduce(|left, right| left.start.min(right.start)..left.end.max(right.end)).unwrap_or_default()
+        times_ms
+            .reduce(|left, right| left.start.min(right.start)..left.end.max(right.end))
+            .unwrap_or_default()
     }
 
     /// Returns all records, and leaves space for as many.
     pub fn take_records(&mut self) -> Self {
-        let (records, text) =
-            (VecDeque::with_capacity(self.len() * 9 / 8), Vec::with_capacity(self.text.len() * 9 / 8));
-        std::mem::replace(self, Self { records, text, text_offset: 0 })
+        let (records, text) = (
+            VecDeque::with_capacity(self.len() * 9 / 8),
+            Vec::with_capacity(self.text.len() * 9 / 8),
+        );
+        std::mem::replace(
+            self,
+            Self {
+                records,
+                text,
+                text_offset: 0,
+            },
+        )
     }
 
     /// Pushes all records into `builder`, or returns false and pushes none if they may not fit.
     pub fn move_into_batch(&mut self, builder: &mut BatchBuilder) -> bool {
-        let sizes = self.records.iter().map(|(record, lengths)| (record.start_ms..record.end_ms, lengths.iter().sum()));
+        let sizes = self
+            .records
+            .iter()
+            .map(|(record, lengths)| (record.start_ms..record.end_ms, lengths.iter().sum()));
         if !builder.reserve_space(sizes) {
             return false;
         }
@@ -82,7 +96,12 @@ impl RecordBuffer {
             self.text_offset += length;
             &self.text[self.text_offset - length..self.text_offset]
         });
-        Some(Record { app_protocol, server_name, content_type, ..scalars })
+        Some(Record {
+            app_protocol,
+            server_name,
+            content_type,
+            ..scalars
+        })
     }
 }
 

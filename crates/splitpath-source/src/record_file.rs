@@ -23,7 +23,10 @@ impl RecordFile {
         while input.window().len() < LEADING_BYTES && !input.is_at_end() {
             input.extend_window()?;
         }
-        Ok(Self { decoder: create_decoder(input.window(), options), input })
+        Ok(Self {
+            decoder: create_decoder(input.window(), options),
+            input,
+        })
     }
 
     /// Decodes and consumes the next unit. Returns false at the end of the file. An invalid unit is not consumed.
@@ -81,8 +84,9 @@ pub fn read_file_records(
     mut visit_record: impl FnMut(&Record) -> Result<()>,
 ) -> Result<()> {
     let format_path = || path.display().to_string();
-    let mut file =
-        InputWindow::open(path, false).and_then(|input| RecordFile::new(input, options)).with_context(format_path)?;
+    let mut file = InputWindow::open(path, false)
+        .and_then(|input| RecordFile::new(input, options))
+        .with_context(format_path)?;
     let mut result = Ok(());
     while result.is_ok() {
         let mut emit_record = |record: &Record| {

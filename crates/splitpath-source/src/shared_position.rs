@@ -22,5 +22,7 @@ pub(crate) fn split_position(position: &Bytes) -> Result<Vec<Bytes>> {
     if !position.starts_with(POSITION_TAG) {
         return Ok(vec![position.clone()]);
     }
-    Ok(decode_position::<BTreeMap<SourceKind, Bytes>>(POSITION_TAG, position)?.into_values().collect())
+    Ok(decode_position::<BTreeMap<SourceKind, Bytes>>(POSITION_TAG, position)?
+        .into_values()
+        .collect())
 }

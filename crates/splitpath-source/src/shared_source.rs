@@ -22,7 +22,13 @@ pub struct SharedPositionSource {
 
 impl SharedPositionSource {
     pub fn new(kind: SourceKind, source: impl Source + 'static) -> Self {
-        Self { kind, source: Box::new(source), positions: BTreeMap::new(), resumed_watermark_ms: 0, sampler: None }
+        Self {
+            kind,
+            source: Box::new(source),
+            positions: BTreeMap::new(),
+            resumed_watermark_ms: 0,
+            sampler: None,
+        }
     }
 
     /// A live run holds its watermark for data that waits for a template or options. Another kind of source cannot
@@ -35,7 +41,13 @@ impl SharedPositionSource {
             if self.resumed_watermark_ms > 0 {
                 time_ms.start = time_ms.start.min(self.resumed_watermark_ms);
             }
-            builder.add_quality(time_ms, SourceQuality { undecodable_sets: 1, ..SourceQuality::default() });
+            builder.add_quality(
+                time_ms,
+                SourceQuality {
+                    undecodable_sets: 1,
+                    ..SourceQuality::default()
+                },
+            );
         }
         Ok(())
     }
@@ -64,7 +76,8 @@ impl Source for SharedPositionSource {
         if let Some(sampler) = &mut self.sampler {
             sampler.resume_from(self.positions.entry(SourceKind::LiveSample).or_default(), watermark_ms)?;
         }
-        self.source.resume_from(self.positions.entry(self.kind).or_default(), watermark_ms)
+        self.source
+            .resume_from(self.positions.entry(self.kind).or_default(), watermark_ms)
     }
 
     fn read_records(&mut self, builder: &mut BatchBuilder, max_record_count: usize) -> Result<SourceProgress> {
@@ -77,12 +90,16 @@ impl Source for SharedPositionSource {
             self.positions.insert(SourceKind::LiveSample, position);
         }
         self.positions.insert(self.kind, progress.position);
-        Ok(SourceProgress { position: encode_position(POSITION_TAG, &self.positions), ..progress })
+        Ok(SourceProgress {
+            position: encode_position(POSITION_TAG, &self.positions),
+            ..progress
+        })
     }
 
     fn follow_position(&mut self, position: &[u8]) -> Result<()> {
         self.positions = decode_position(POSITION_TAG, position)?;
-        self.source.follow_position(self.positions.entry(self.kind).or_default())
+        self.source
+            .follow_position(self.positions.entry(self.kind).or_default())
     }
 
     fn release_saved(&mut self, position: &[u8]) -> Result<()> {
@@ -90,6 +107,8 @@ impl Source for SharedPositionSource {
         if let Some((sampler, position)) = self.sampler.as_mut().zip(positions.get(&SourceKind::LiveSample)) {
             sampler.release_saved(position)?;
         }
-        positions.get(&self.kind).map_or(Ok(()), |position| self.source.release_saved(position))
+        positions
+            .get(&self.kind)
+            .map_or(Ok(()), |position| self.source.release_saved(position))
     }
 }

@@ -27,7 +27,13 @@ impl<'a> RecordSink<'a> {
         tally: &'a mut RecordTally,
         filter: Option<&'a mut RecordFilter<'a>>,
     ) -> Self {
-        Self { builder, piece_limit, tally, filter, subscriber_prefixes: None }
+        Self {
+            builder,
+            piece_limit,
+            tally,
+            filter,
+            subscriber_prefixes: None,
+        }
     }
 
     #[inline(always)]
@@ -47,7 +53,10 @@ impl<'a> RecordSink<'a> {
     /// Takes a copy, so that the caller's record can stay in registers.
     #[inline(never)]
     fn push_copy(&mut self, record: Record) {
-        let record = self.subscriber_prefixes.as_ref().map_or(record, |prefixes| prefixes.assign_direction(record));
+        let record = self
+            .subscriber_prefixes
+            .as_ref()
+            .map_or(record, |prefixes| prefixes.assign_direction(record));
         match &mut self.filter {
             Some(filter_record) => filter_record(&record, self.tally, self.builder),
             None => self.builder.push(&record),

@@ -27,13 +27,18 @@ impl SubscriberPrefixes {
             ranges.dedup_by(|inner, outer| inner.1 <= outer.1);
             ranges.extend(ranges.is_empty().then_some(EMPTY_RANGE));
         }
-        (!prefixes.is_empty()).then(|| Self { ranges: Arc::new(ranges) })
+        (!prefixes.is_empty()).then(|| Self {
+            ranges: Arc::new(ranges),
+        })
     }
 
     /// The result is unpredictable, so nothing here branches on it.
     #[inline(always)]
     fn contains(&self, address: &Address) -> bool {
-        let (ranges, number) = (&self.ranges[usize::from(address.is_ipv4())], u128::from_be_bytes(address.0));
+        let (ranges, number) = (
+            &self.ranges[usize::from(address.is_ipv4())],
+            u128::from_be_bytes(address.0),
+        );
         let (first, last) = ranges[ranges[..ranges.len() - 1].partition_point(|&(_, last)| last < number)];
         (first <= number) & (number <= last)
     }
@@ -48,11 +53,18 @@ impl SubscriberPrefixes {
     /// Like `assign_direction` for each of `records`.
     #[inline]
     pub(crate) fn assign_directions(&self, records: &mut [Record]) {
-        const DIRECTIONS: &[[Direction; 2]; 2] =
-            &[[Direction::Unknown, Direction::In], [Direction::Out, Direction::Unknown]];
-        for record in records.iter_mut().filter(|record| record.direction == Direction::Unknown) {
-            let (has_source, has_destination) =
-                (self.contains(&record.source.address), self.contains(&record.destination.address));
+        const DIRECTIONS: &[[Direction; 2]; 2] = &[
+            [Direction::Unknown, Direction::In],
+            [Direction::Out, Direction::Unknown],
+        ];
+        for record in records
+            .iter_mut()
+            .filter(|record| record.direction == Direction::Unknown)
+        {
+            let (has_source, has_destination) = (
+                self.contains(&record.source.address),
+                self.contains(&record.destination.address),
+            );
             record.direction = DIRECTIONS[usize::from(has_source)][usize::from(has_destination)];
         }
     }
@@ -76,9 +88,16 @@ mod tests {
             (["8.8.8.8", "192.0.3.1"], Direction::Unknown, Direction::Unknown),
             (["8.8.8.8", "2001:db8::1"], Direction::Unknown, Direction::In),
         ] {
-            let [source, destination] =
-                addresses.map(|text| Endpoint { address: text.parse::<IpAddr>().unwrap().into(), port: 0 });
-            let record = Record { source, destination, direction, ..Record::default() };
+            let [source, destination] = addresses.map(|text| Endpoint {
+                address: text.parse::<IpAddr>().unwrap().into(),
+                port: 0,
+            });
+            let record = Record {
+                source,
+                destination,
+                direction,
+                ..Record::default()
+            };
             assert_eq!(prefixes.assign_direction(record).direction, expected, "{addresses:?}");
         }
     }

@@ -60,8 +60,10 @@ impl StartGroup {
     }
 
     fn take_near_group(&self, groups: &mut BTreeMap<u64, Self>) -> Option<Self> {
-        let (&key, _) =
-            groups.range(..=self.get_max_start_ms() + HOUR_MS).next_back().filter(|(_, group)| self.is_near(group))?;
+        let (&key, _) = groups
+            .range(..=self.get_max_start_ms() + HOUR_MS)
+            .next_back()
+            .filter(|(_, group)| self.is_near(group))?;
         groups.remove(&key)
     }
 }
@@ -93,12 +95,15 @@ pub(crate) struct RecordTally {
 impl RecordTally {
     /// `digest_limit` is a power of two.
     pub fn with_digest_limit(digest_limit: usize) -> Self {
-        Self { digest_limit: Some(digest_limit), ..Self::default() }
+        Self {
+            digest_limit: Some(digest_limit),
+            ..Self::default()
+        }
     }
 
     /// A digest is a hash of the directed flow key and `bytes`, plus `end`, so a copy with a rounded time has a nearby
-    /// digest. The other fields can change with the options, the format or the exporter state under which the same input
-    /// is read again.
+    /// digest. The other fields can change with the options, the format or the exporter state under which the same
+    /// input is read again.
     #[inline(always)]
     pub fn add_record(&mut self, record: &Record) {
         let [source, destination] = [record.source.address, record.destination.address].map(|address| {
@@ -111,7 +116,9 @@ impl RecordTally {
         let hash = mix_words(key_hash, record.byte_count);
         let digest = hash.wrapping_add(record.end_ms);
         // Products, unlike sums, change if two records exchange their times.
-        self.half_sum = self.half_sum.wrapping_add(key_hash.wrapping_mul(record.end_ms / 1000 * 2 + 1));
+        self.half_sum = self
+            .half_sum
+            .wrapping_add(key_hash.wrapping_mul(record.end_ms / 1000 * 2 + 1));
         self.digest_sum = self.digest_sum.wrapping_add(hash.wrapping_mul(record.end_ms * 2 + 1));
         if !self.has_milliseconds {
             self.has_milliseconds = !record.start_ms.is_multiple_of(1000);
@@ -124,7 +131,13 @@ impl RecordTally {
         if self.record_count & self.run_mask == 0 {
             self.digests.push(std::mem::replace(&mut self.run_minimum, u64::MAX));
             let limit = self.digest_limit.unwrap_or(MAX_EXACT_RECORD_COUNT);
-            if self.digests.len() == if self.run_mask == 0 { limit } else { 2 * limit / SAMPLE_DIVISOR } {
+            if self.digests.len()
+                == if self.run_mask == 0 {
+                    limit
+                } else {
+                    2 * limit / SAMPLE_DIVISOR
+                }
+            {
                 self.lengthen_runs(limit / SAMPLE_DIVISOR);
             }
         }
@@ -134,7 +147,12 @@ impl RecordTally {
     #[inline(always)]
     pub fn add_times(&mut self, record: &Record, digest: u64) {
         let start = u128::from(record.start_ms) << 64 | u128::from(digest);
-        let group = StartGroup { earliest: start, latest: start, max_end_ms: record.end_ms, record_count: 1 };
+        let group = StartGroup {
+            earliest: start,
+            latest: start,
+            max_end_ms: record.end_ms,
+            record_count: 1,
+        };
         if self.current_group.is_near(&group) {
             self.current_group.add_group(group)
         } else {
@@ -150,7 +168,12 @@ impl RecordTally {
             (self.first_digest, self.run_minimum) = (self.last_digest, u64::MAX);
         }
         self.current_group.merge_into(&mut self.other_groups);
-        self.current_group = StartGroup { earliest: start, latest: start, max_end_ms: end_ms, record_count: 1 };
+        self.current_group = StartGroup {
+            earliest: start,
+            latest: start,
+            max_end_ms: end_ms,
+            record_count: 1,
+        };
         if let Some(near) = self.current_group.take_near_group(&mut self.other_groups) {
             self.current_group.add_group(near);
         }
@@ -164,7 +187,10 @@ impl RecordTally {
 
     /// Returns the unit to which the times may have been rounded: a millisecond, a second or a minute.
     pub fn get_time_unit_ms(&self) -> u64 {
-        match (self.has_milliseconds, self.has_seconds || self.record_count < MIN_MINUTE_RECORD_COUNT) {
+        match (
+            self.has_milliseconds,
+            self.has_seconds || self.record_count < MIN_MINUTE_RECORD_COUNT,
+        ) {
             (true, _) => 1,
             (false, true) => 1000,
             (false, false) => MAX_TIME_UNIT_MS,
@@ -186,8 +212,16 @@ impl RecordTally {
     /// Returns the digests of the first, last, earliest and latest record, where files most often overlap.
     pub fn get_boundary_digests(&self) -> [u64; 4] {
         let groups = self.list_groups();
-        let [earliest, latest] = [groups.first().map(|group| group.earliest), groups.last().map(|group| group.latest)];
-        [self.first_digest, self.last_digest, earliest.unwrap_or(0) as u64, latest.unwrap_or(0) as u64]
+        let [earliest, latest] = [
+            groups.first().map(|group| group.earliest),
+            groups.last().map(|group| group.latest),
+        ];
+        [
+            self.first_digest,
+            self.last_digest,
+            earliest.unwrap_or(0) as u64,
+            latest.unwrap_or(0) as u64,
+        ]
     }
 
     /// Returns ranges that include the start of every piece of every record.
@@ -226,5 +260,8 @@ pub(crate) fn sample_digests(digests: &[u64], max_count: usize) -> Vec<u64> {
     if digests.len() <= max_count {
         return digests.to_vec();
     }
-    digests.chunks(digests.len().div_ceil(max_count)).filter_map(|run| run.iter().copied().min()).collect()
+    digests
+        .chunks(digests.len().div_ceil(max_count))
+        .filter_map(|run| run.iter().copied().min())
+        .collect()
 }

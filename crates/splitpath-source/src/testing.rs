@@ -25,7 +25,12 @@ impl MemoryLedger {
     /// Starts `source` after a run that was sealed at `position` and `watermark_ms`.
     pub fn resume_source(&self, source: &mut dyn Source, position: &Bytes, watermark_ms: u64) -> Result<()> {
         {
-            let StoredLedger { ledger, version, is_locked, .. } = &mut *self.0.lock();
+            let StoredLedger {
+                ledger,
+                version,
+                is_locked,
+                ..
+            } = &mut *self.0.lock();
             if (std::mem::take(is_locked) || *version == 0) && !position.is_empty() {
                 ledger.uncommitted_positions.push((*version, position.clone()));
             }
@@ -62,12 +67,21 @@ impl LedgerStore for MemoryLedger {
 
     fn read_value(&mut self, blobs: &[BlobRef]) -> Result<Bytes> {
         blobs.first().map_or(Ok(Bytes::new()), |blob| {
-            self.0.lock().blobs.get(&blob.digest).cloned().context("the blob was deleted")
+            self.0
+                .lock()
+                .blobs
+                .get(&blob.digest)
+                .cloned()
+                .context("the blob was deleted")
         })
     }
 
     fn write_value(&mut self, value: Bytes) -> Result<Vec<BlobRef>> {
-        let blob = BlobRef { digest: Digest::from_content(&value), length: value.len() as u64, holders: Vec::new() };
+        let blob = BlobRef {
+            digest: Digest::from_content(&value),
+            length: value.len() as u64,
+            holders: Vec::new(),
+        };
         self.0.lock().blobs.insert(blob.digest, value);
         Ok(vec![blob])
     }
@@ -78,8 +92,14 @@ impl LedgerStore for MemoryLedger {
 
     fn commit_ledger(&mut self, content: LedgerContent) -> Result<()> {
         let mut stored = self.0.lock();
-        stored.blobs.retain(|digest, _| content.list_blobs().any(|blob| blob.digest == *digest));
-        (stored.ledger.content, stored.ledger.uncommitted_positions, stored.is_locked) = (content, Vec::new(), false);
+        stored
+            .blobs
+            .retain(|digest, _| content.list_blobs().any(|blob| blob.digest == *digest));
+        (
+            stored.ledger.content,
+            stored.ledger.uncommitted_positions,
+            stored.is_locked,
+        ) = (content, Vec::new(), false);
         Ok(())
     }
 }

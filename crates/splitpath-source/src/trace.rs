@@ -77,8 +77,14 @@ fn decode_trace_record(payload: &[u8], emit_record: impl FnOnce(&Record, Option<
         _ => (take_endpoint(input, true)?, take_endpoint(input, true)?),
     };
     let (byte_count, packet_count) = match layout & HAS_WIDE_COUNTERS {
-        0 => (u32::from_le_bytes(take_array(input)?).into(), u32::from_le_bytes(take_array(input)?).into()),
-        _ => (u64::from_le_bytes(take_array(input)?), u64::from_le_bytes(take_array(input)?)),
+        0 => (
+            u32::from_le_bytes(take_array(input)?).into(),
+            u32::from_le_bytes(take_array(input)?).into(),
+        ),
+        _ => (
+            u64::from_le_bytes(take_array(input)?),
+            u64::from_le_bytes(take_array(input)?),
+        ),
     };
     let end_ms = start_ms + duration_ms;
     if start_ms < MIN_TIME_MS
@@ -94,8 +100,14 @@ fn decode_trace_record(payload: &[u8], emit_record: impl FnOnce(&Record, Option<
         start_ms,
         end_ms,
         protocol: attributes.protocol,
-        source: Endpoint { address: Address(source.0.to_le_bytes()), port: source.1 },
-        destination: Endpoint { address: Address(destination.0.to_le_bytes()), port: destination.1 },
+        source: Endpoint {
+            address: Address(source.0.to_le_bytes()),
+            port: source.1,
+        },
+        destination: Endpoint {
+            address: Address(destination.0.to_le_bytes()),
+            port: destination.1,
+        },
         byte_count,
         packet_count,
         direction: attributes.direction,
@@ -122,7 +134,11 @@ pub struct TraceWriter<W> {
 impl<W: Write> TraceWriter<W> {
     pub fn new(mut output: W) -> io::Result<Self> {
         output.write_all(&[TRACE_MAGIC, &[TRACE_VERSION]].concat())?;
-        Ok(Self { output, frame: vec![0; FRAME_HEADER_BYTES], min_start_ms: u64::MAX })
+        Ok(Self {
+            output,
+            frame: vec![0; FRAME_HEADER_BYTES],
+            min_start_ms: u64::MAX,
+        })
     }
 
     pub fn write_record(&mut self, record: &Record) -> io::Result<()> {
@@ -138,7 +154,11 @@ impl<W: Write> TraceWriter<W> {
 
     fn complete_record(&mut self, start_ms: u64) -> io::Result<()> {
         self.min_start_ms = self.min_start_ms.min(start_ms);
-        if self.frame.len() < TARGET_PAYLOAD_BYTES { Ok(()) } else { self.write_frame() }
+        if self.frame.len() < TARGET_PAYLOAD_BYTES {
+            Ok(())
+        } else {
+            self.write_frame()
+        }
     }
 
     fn write_frame(&mut self) -> io::Result<()> {
@@ -196,7 +216,9 @@ impl TraceDecoder {
             self.is_in_trace = input.len() > TRACE_MAGIC.len();
             return Some(match input.get(..=TRACE_MAGIC.len())?.strip_prefix(TRACE_MAGIC) {
                 Some([TRACE_VERSION]) => Ok(TRACE_MAGIC.len() + 1),
-                Some([version]) => Err(format!("the trace format version is {version}, expected {TRACE_VERSION}")),
+                Some([version]) => Err(format!(
+                    "the trace format version is {version}, expected {TRACE_VERSION}"
+                )),
                 _ => Err("expected the end of the input or another trace".to_owned()),
             });
         }
@@ -206,7 +228,9 @@ impl TraceDecoder {
         let frame_start_ms = u64::from_le_bytes(take_array(header)?);
         let frame_length = FRAME_HEADER_BYTES + payload_length;
         if frame_length > MAX_UNIT_BYTES {
-            return Some(Err(format!("the frame length is {frame_length} bytes, above the limit of {MAX_UNIT_BYTES}")));
+            return Some(Err(format!(
+                "the frame length is {frame_length} bytes, above the limit of {MAX_UNIT_BYTES}"
+            )));
         }
         if let Some(min_start_ms) = min_start_ms {
             *min_start_ms = frame_start_ms.min(*min_start_ms);
@@ -224,7 +248,12 @@ impl TraceDecoder {
     fn reject_input(&mut self, cause: String, length: usize) -> DecodeResult {
         let location = format!("byte {}", self.frame_offset - self.remaining_length as u64);
         (self.is_in_trace, self.remaining_length) = (false, 0);
-        Err(Box::new(InvalidRecord { location, cause, length, byte_count: None }))
+        Err(Box::new(InvalidRecord {
+            location,
+            cause,
+            length,
+            byte_count: None,
+        }))
     }
 }
 
@@ -237,15 +266,19 @@ impl Decoder for TraceDecoder {
             .get(..self.remaining_length)
             .and_then(|payload| decode_trace_record(payload, |record, _| output.emit_record(record)))
         else {
-            return self
-                .reject_input("the record is truncated, or a time or counter is out of range".to_owned(), input.len());
+            return self.reject_input(
+                "the record is truncated, or a time or counter is out of range".to_owned(),
+                input.len(),
+            );
         };
         self.remaining_length -= length;
         Ok(length)
     }
 
     fn decode_run(&mut self, input: &[u8], sink: &mut RecordSink) -> usize {
-        let Some(mut payload) = input.get(..self.remaining_length) else { return 0 };
+        let Some(mut payload) = input.get(..self.remaining_length) else {
+            return 0;
+        };
         while !sink.is_full()
             && let Some(length) = decode_trace_record(
                 payload,

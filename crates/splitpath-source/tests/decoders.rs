@@ -20,7 +20,10 @@ const JSON_LINES: &str = r#"{"start":1799405700000,"end":"1799405700500","protoc
 "#;
 
 fn build_endpoint(address: &str, port: u16) -> Endpoint {
-    Endpoint { address: address.parse::<IpAddr>().unwrap().into(), port }
+    Endpoint {
+        address: address.parse::<IpAddr>().unwrap().into(),
+        port,
+    }
 }
 
 /// Returns the records of `CSV` and of `JSON_LINES`.
@@ -63,8 +66,13 @@ fn format_records(records: &[Record]) -> Outcomes {
 
 /// Decodes `input` as it arrives in parts of `part_length` bytes, and continues after errors as a live source does.
 fn decode_in_parts(input: &[u8], part_length: usize) -> Outcomes {
-    let mut decoder =
-        create_decoder(input, &DecodeOptions { time_zone: Some(TimeZone::UTC), ..DecodeOptions::default() });
+    let mut decoder = create_decoder(
+        input,
+        &DecodeOptions {
+            time_zone: Some(TimeZone::UTC),
+            ..DecodeOptions::default()
+        },
+    );
     let (mut outcomes, mut start, mut end) = (Vec::new(), 0, 0);
     loop {
         let is_last = end == input.len();
@@ -89,12 +97,19 @@ fn decode_input(input: impl AsRef<[u8]>) -> Outcomes {
 fn assert_decodes_to(input: impl AsRef<[u8]>, expected: &[Record]) {
     for part_length in [1, 70, 1 << 20] {
         let text = String::from_utf8_lossy(input.as_ref());
-        assert_eq!(decode_in_parts(input.as_ref(), part_length), format_records(expected), "{text}");
+        assert_eq!(
+            decode_in_parts(input.as_ref(), part_length),
+            format_records(expected),
+            "{text}"
+        );
     }
 }
 
 fn assert_first_error(input: impl AsRef<[u8]>, expected: &str) {
-    let message = decode_input(input).into_iter().find_map(Result::err).unwrap_or_default();
+    let message = decode_input(input)
+        .into_iter()
+        .find_map(Result::err)
+        .unwrap_or_default();
     assert!(message.starts_with(expected), "expected {expected:?}, got {message:?}");
 }
 
@@ -126,26 +141,101 @@ fn every_spelling_of_a_file_gives_the_same_normalised_records() {
 #[test]
 fn errors_name_the_line_the_column_and_the_cause() {
     for (text, from, to, expected) in [
-        (CSV, ",bytes", ",octets", "line 1: the header lacks required columns: bytes"),
+        (
+            CSV,
+            ",bytes",
+            ",octets",
+            "line 1: the header lacks required columns: bytes",
+        ),
         (CSV, "packets", "Bytes", "line 1: the header has the column bytes twice"),
         (CSV, CSV.lines().next().unwrap(), "", "line 2: expected a CSV header"),
-        (CSV, "807", "808", "line 2, column 8 (bytes): expected an integer from 0 to 2^63 - 1"),
+        (
+            CSV,
+            "807",
+            "808",
+            "line 2, column 8 (bytes): expected an integer from 0 to 2^63 - 1",
+        ),
         (CSV, ",84,", ",,", "line 3, column 8 (bytes): expected an integer"),
         (CSV, ",84,", ",1.000,", "line 3, column 8 (bytes): expected an integer"),
         (CSV, ",84,", ",-84,", "line 3, column 8 (bytes): expected an integer"),
-        (CSV, "700500", "699999", "line 2, column 2 (end): expected a time from start to 31 days"),
-        (CSV, "2027-01", "2027-03", "line 3, column 2 (end): expected a time from start to 31 days"),
-        (CSV, ",tcp,", ",256,", "line 2, column 3 (protocol): expected an IP protocol number or name, got \"256\""),
-        (CSV, "db8::1", "db8:::1", "line 2, column 5 (dst_ip): expected an IPv4 or IPv6 address"),
-        (CSV, "40000", "65536", "line 2, column 6 (src_port): expected an integer from 0 to 65535"),
-        (CSV, "out", "up", "line 2, column 10 (direction): expected in, out or unknown"),
-        (CSV, ",Text/HTML", "", "line 2, column 16: expected 16 fields as in the header, got 15"),
-        (CSV, "out", "\"out", "line 2, column 10: the opening quote has no closing quote"),
-        (CSV, "Text/HTML\n", "\"a\nb\"\nx", "line 4, column 1 (start): expected an RFC 3339 time"),
-        (JSON_LINES, "\"bytes\":84,", "", "line 2, column bytes: expected an integer"),
-        (JSON_LINES, "src_port", "sport", "line 1, column src_port: expected this key"),
-        (JSON_LINES, "\"start\":", "start:", "line 1, column 2: invalid JSON: expected a quoted key"),
-        (JSON_LINES, "text\"]}\n", "", "line 2, column 204: invalid JSON: expected the rest of the object"),
+        (
+            CSV,
+            "700500",
+            "699999",
+            "line 2, column 2 (end): expected a time from start to 31 days",
+        ),
+        (
+            CSV,
+            "2027-01",
+            "2027-03",
+            "line 3, column 2 (end): expected a time from start to 31 days",
+        ),
+        (
+            CSV,
+            ",tcp,",
+            ",256,",
+            "line 2, column 3 (protocol): expected an IP protocol number or name, got \"256\"",
+        ),
+        (
+            CSV,
+            "db8::1",
+            "db8:::1",
+            "line 2, column 5 (dst_ip): expected an IPv4 or IPv6 address",
+        ),
+        (
+            CSV,
+            "40000",
+            "65536",
+            "line 2, column 6 (src_port): expected an integer from 0 to 65535",
+        ),
+        (
+            CSV,
+            "out",
+            "up",
+            "line 2, column 10 (direction): expected in, out or unknown",
+        ),
+        (
+            CSV,
+            ",Text/HTML",
+            "",
+            "line 2, column 16: expected 16 fields as in the header, got 15",
+        ),
+        (
+            CSV,
+            "out",
+            "\"out",
+            "line 2, column 10: the opening quote has no closing quote",
+        ),
+        (
+            CSV,
+            "Text/HTML\n",
+            "\"a\nb\"\nx",
+            "line 4, column 1 (start): expected an RFC 3339 time",
+        ),
+        (
+            JSON_LINES,
+            "\"bytes\":84,",
+            "",
+            "line 2, column bytes: expected an integer",
+        ),
+        (
+            JSON_LINES,
+            "src_port",
+            "sport",
+            "line 1, column src_port: expected this key",
+        ),
+        (
+            JSON_LINES,
+            "\"start\":",
+            "start:",
+            "line 1, column 2: invalid JSON: expected a quoted key",
+        ),
+        (
+            JSON_LINES,
+            "text\"]}\n",
+            "",
+            "line 2, column 204: invalid JSON: expected the rest of the object",
+        ),
     ] {
         assert_first_error(text.replacen(from, to, 1), expected);
     }
@@ -170,8 +260,15 @@ fn bad_evidence_never_rejects_a_record() {
 #[test]
 fn decoding_continues_after_a_truncated_line() {
     for text in [CSV, JSON_LINES] {
-        let outcomes = decode_input(format!("{}\n{}", &text[..text.len() - 30], text.lines().last().unwrap()));
-        assert_eq!(outcomes.iter().map(Result::is_ok).collect::<Vec<_>>(), [true, false, true]);
+        let outcomes = decode_input(format!(
+            "{}\n{}",
+            &text[..text.len() - 30],
+            text.lines().last().unwrap()
+        ));
+        assert_eq!(
+            outcomes.iter().map(Result::is_ok).collect::<Vec<_>>(),
+            [true, false, true]
+        );
     }
 }
 
@@ -196,13 +293,39 @@ const NFDUMP_JSON: &str = r#"[
 #[test]
 fn nfdump_rows_give_one_record_for_each_direction_with_traffic() {
     let [tcp, icmp] = build_expected_records();
-    let Record { end_ms, protocol, source, destination, .. } = tcp;
-    let forward =
-        Record { end_ms, protocol, source, destination, byte_count: 300, packet_count: 3, tcp_flags: 26, ..icmp };
-    let reverse = Record { source: destination, destination: source, byte_count: 200, packet_count: 2, ..forward };
+    let Record {
+        end_ms,
+        protocol,
+        source,
+        destination,
+        ..
+    } = tcp;
+    let forward = Record {
+        end_ms,
+        protocol,
+        source,
+        destination,
+        byte_count: 300,
+        packet_count: 3,
+        tcp_flags: 26,
+        ..icmp
+    };
+    let reverse = Record {
+        source: destination,
+        destination: source,
+        byte_count: 200,
+        packet_count: 2,
+        ..forward
+    };
     let expected = [forward, reverse, Record { protocol: 58, ..icmp }];
     assert_decodes_to(NFDUMP_CSV.repeat(2), &expected.repeat(2));
-    assert_decodes_to(NFDUMP_JSON, &expected.map(|record| Record { is_estimate: true, ..record }));
+    assert_decodes_to(
+        NFDUMP_JSON,
+        &expected.map(|record| Record {
+            is_estimate: true,
+            ..record
+        }),
+    );
     assert_first_error(
         NFDUMP_CSV.replace("0.500", "-1"),
         "line 2, column 3 (td/duration): expected a duration in seconds",
@@ -216,13 +339,24 @@ fn nfdump_rows_give_one_record_for_each_direction_with_traffic() {
 fn decode_nfdump_rows(rows: &[String], exporter: ExporterOptions) -> Result<Vec<(u64, u64, bool)>, String> {
     let key = r#""proto":6,"src4_addr":"192.0.2.1","dst4_addr":"198.51.100.1","src_port":40000,"dst_port":443"#;
     let input = String::from_iter(rows.iter().map(|row| format!("{{{key},{row}}}\n")));
-    let options = DecodeOptions { time_zone: Some(TimeZone::UTC), exporter, ..DecodeOptions::default() };
+    let options = DecodeOptions {
+        time_zone: Some(TimeZone::UTC),
+        exporter,
+        ..DecodeOptions::default()
+    };
     let (mut decoder, mut rest, mut records) =
         (create_decoder(input.as_bytes(), &options), input.as_bytes(), Vec::new());
-    let mut add_record =
-        |record: &Record| records.push((record.start_ms / 1000 - 1_799_405_700, record.byte_count, record.is_estimate));
+    let mut add_record = |record: &Record| {
+        records.push((
+            record.start_ms / 1000 - 1_799_405_700,
+            record.byte_count,
+            record.is_estimate,
+        ))
+    };
     while !rest.is_empty() {
-        rest = &rest[decoder.decode_unit(rest, true, &mut add_record).map_err(|error| error.to_string())?..];
+        rest = &rest[decoder
+            .decode_unit(rest, true, &mut add_record)
+            .map_err(|error| error.to_string())?..];
     }
     Ok(records)
 }
@@ -235,29 +369,58 @@ fn nfdump_rows_get_exporter_semantics() {
             r#""first":"2027-01-08T10:{first}","last":"2027-01-08T10:{last}","in_bytes":{in_bytes},"out_bytes":{out_bytes}"#
         )
     };
-    let interim_rows = [format_row("55:00.900", "56:00", 5, 0), format_row("55:00.100", "57:00", 6, 0)];
+    let interim_rows = [
+        format_row("55:00.900", "56:00", 5, 0),
+        format_row("55:00.100", "57:00", 6, 0),
+    ];
     assert_eq!(decode_rows(&interim_rows), [(0, 5, false), (60, 6, false)]);
-    let totals = ExporterOptions { has_running_totals: true, ..ExporterOptions::default() };
-    assert_eq!(decode_nfdump_rows(&interim_rows, totals).unwrap(), [(0, 5, false), (60, 1, false)]);
+    let totals = ExporterOptions {
+        has_running_totals: true,
+        ..ExporterOptions::default()
+    };
+    assert_eq!(
+        decode_nfdump_rows(&interim_rows, totals).unwrap(),
+        [(0, 5, false), (60, 1, false)]
+    );
 
-    let two_way_rows = [format_row("55:00", "55:00", 5, 90), format_row("55:00", "55:00", 76, 76)];
-    assert_eq!(decode_rows(&two_way_rows), [5, 90, 76, 76].map(|byte_count| (0, byte_count, false)));
+    let two_way_rows = [
+        format_row("55:00", "55:00", 5, 90),
+        format_row("55:00", "55:00", 76, 76),
+    ];
+    assert_eq!(
+        decode_rows(&two_way_rows),
+        [5, 90, 76, 76].map(|byte_count| (0, byte_count, false))
+    );
     assert_eq!(decode_rows(&two_way_rows[1..]), [(0, 76, true)], "FortiGate");
 
     let format_event = |event_id: u8, in_bytes: u64| {
         let times = r#""first":"2027-01-08T10:55:00","last":"1970-01-01T00:00:00","t_event":"2027-01-08T10:56:00.5""#;
         format!(r#"{times},"event_id":"{event_id}","in_bytes":{in_bytes},"out_bytes":0"#)
     };
-    assert_eq!(decode_rows(&[format_event(5, 100), format_event(2, 130)]), [(0, 100, true), (60, 30, true)], "ASA");
+    assert_eq!(
+        decode_rows(&[format_event(5, 100), format_event(2, 130)]),
+        [(0, 100, true), (60, 30, true)],
+        "ASA"
+    );
 }
 
 #[test]
 fn exporter_option_that_cannot_take_effect_is_an_error() {
-    let exporter = ExporterOptions { field_mappings: vec!["server_name=7.1".parse().unwrap()], ..Default::default() };
-    for input in [CSV.as_bytes(), NFDUMP_CSV.as_bytes(), JSON_LINES.as_bytes(), &write_trace(&build_expected_records())]
-    {
-        let options =
-            DecodeOptions { time_zone: Some(TimeZone::UTC), exporter: exporter.clone(), ..Default::default() };
+    let exporter = ExporterOptions {
+        field_mappings: vec!["server_name=7.1".parse().unwrap()],
+        ..Default::default()
+    };
+    for input in [
+        CSV.as_bytes(),
+        NFDUMP_CSV.as_bytes(),
+        JSON_LINES.as_bytes(),
+        &write_trace(&build_expected_records()),
+    ] {
+        let options = DecodeOptions {
+            time_zone: Some(TimeZone::UTC),
+            exporter: exporter.clone(),
+            ..Default::default()
+        };
         let (mut decoder, mut rest) = (create_decoder(input, &options), input);
         let error = loop {
             assert!(!rest.is_empty(), "expected an error");
@@ -276,17 +439,37 @@ fn csv_of_nfdump_1_7_5_is_read() {
     for duration in ["62.000", "00:01:02.000"] {
         let header = "firstSeen,duration,proto,srcAddr,srcPort,dstAddr,dstPort,packets,bytes,flows";
         let input = format!("{header}\n2027-01-08 10:55:00.000,{duration},1,192.0.2.1,0,198.51.100.1,8.0,0,84,1\n");
-        assert_decodes_to(input, &[Record { end_ms: icmp.end_ms + 62_000, ..icmp }]);
+        assert_decodes_to(
+            input,
+            &[Record {
+                end_ms: icmp.end_ms + 62_000,
+                ..icmp
+            }],
+        );
     }
 }
 
 #[test]
 fn unescaped_quotes_in_evidence_lose_no_row() {
-    let names = ["\"a.test", "b.test", "c.test\"", "\"d\".test", "\"e.test", "f.test\"", "\"g.test"];
+    let names = [
+        "\"a.test",
+        "b.test",
+        "c.test\"",
+        "\"d\".test",
+        "\"e.test",
+        "f.test\"",
+        "\"g.test",
+    ];
     let rows = names.map(|name| format!("1799405700,1799405700,1,192.0.2.1,198.51.100.1,0,0,{name},84\n"));
-    let expected = names.map(|name| Record { server_name: name.as_bytes(), ..build_expected_records()[1] });
+    let expected = names.map(|name| Record {
+        server_name: name.as_bytes(),
+        ..build_expected_records()[1]
+    });
     assert_decodes_to(
-        format!("start,end,protocol,src_ip,dst_ip,src_port,dst_port,server_name,bytes\n{}", rows.concat()),
+        format!(
+            "start,end,protocol,src_ip,dst_ip,src_port,dst_port,server_name,bytes\n{}",
+            rows.concat()
+        ),
         &expected,
     );
 }
@@ -297,7 +480,10 @@ fn oversized_row_is_one_invalid_record() {
         let records = format_records(&build_expected_records());
         let error = Err(format!("line {line_number}: the record exceeds 1048576 bytes"));
         let input = format!("{text}{}\n{text}", "\0".repeat(3 << 20));
-        assert_eq!(decode_in_parts(input.as_bytes(), 1 << 18), [&records[..], &[error], &records].concat());
+        assert_eq!(
+            decode_in_parts(input.as_bytes(), 1 << 18),
+            [&records[..], &[error], &records].concat()
+        );
     }
 }
 
@@ -310,8 +496,17 @@ fn write_trace(records: &[Record]) -> Vec<u8> {
 #[test]
 fn concatenated_traces_give_their_records_unchanged() {
     let [tcp, icmp] = build_expected_records();
-    let records = [tcp, Record { is_estimate: true, ..icmp }];
-    assert_decodes_to([write_trace(&records), write_trace(&[]), write_trace(&records)].concat(), &records.repeat(2));
+    let records = [
+        tcp,
+        Record {
+            is_estimate: true,
+            ..icmp
+        },
+    ];
+    assert_decodes_to(
+        [write_trace(&records), write_trace(&[]), write_trace(&records)].concat(),
+        &records.repeat(2),
+    );
 }
 
 #[test]
@@ -324,8 +519,14 @@ fn every_changed_byte_and_truncation_of_a_trace_is_reported() {
             assert!(decode_input(input).iter().any(Result::is_err), "byte {index}");
         }
     }
-    assert_first_error([&trace[..7], &[9]].concat(), "byte 0: the trace format version is 9, expected 1");
-    assert_first_error(write_trace(&[Record::default()]), "byte 24: the record is truncated, or a time or counter");
+    assert_first_error(
+        [&trace[..7], &[9]].concat(),
+        "byte 0: the trace format version is 9, expected 1",
+    );
+    assert_first_error(
+        write_trace(&[Record::default()]),
+        "byte 24: the record is truncated, or a time or counter",
+    );
 }
 
 fn list_samples() -> Vec<Vec<u8>> {
@@ -382,7 +583,12 @@ fn generate_rows() -> impl Strategy<Value = Vec<Vec<String>>> {
         "|[a-z.]{1,30}(:443)?|[a-z]{60,70}A?|[a-z]{100,200}".boxed(),
         "|text/html".boxed(),
     ];
-    let edit = (any::<Index>(), any::<Index>(), 0..2usize, "[0-9a-gA:./ ,;\"\r\n\u{0}\u{e9}]?");
+    let edit = (
+        any::<Index>(),
+        any::<Index>(),
+        0..2usize,
+        "[0-9a-gA:./ ,;\"\r\n\u{0}\u{e9}]?",
+    );
     (prop::collection::vec(row, 60), prop::collection::vec(edit, 0..20)).prop_map(|(mut rows, edits)| {
         for (field_index, offset, removed_length, inserted) in edits {
             let field = field_index.get_mut(rows.as_flattened_mut());
@@ -398,7 +604,9 @@ fn scan_input(input: &[u8]) -> Vec<(usize, u64)> {
     let (mut decoder, mut units, mut offset) = (create_decoder(input, &DecodeOptions::default()), Vec::new(), 0);
     while offset < input.len() {
         let mut min_start_ms = u64::MAX;
-        let Ok(length) = decoder.scan_unit(&input[offset..], true, &mut min_start_ms) else { break };
+        let Ok(length) = decoder.scan_unit(&input[offset..], true, &mut min_start_ms) else {
+            break;
+        };
         offset += length;
         units.push((offset, min_start_ms));
     }

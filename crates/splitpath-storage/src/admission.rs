@@ -13,7 +13,10 @@ const BLOB_MARGIN_FACTOR: u64 = 8;
 
 impl Storage {
     pub fn get_disk_usage(&self) -> DiskUsage {
-        let usable_bytes = self.file_system_bytes.load(Ordering::Relaxed).saturating_sub(self.config.reserve_bytes);
+        let usable_bytes = self
+            .file_system_bytes
+            .load(Ordering::Relaxed)
+            .saturating_sub(self.config.reserve_bytes);
         DiskUsage {
             log_bytes: self.log.get_disk_bytes(),
             blob_bytes: self.blob_store.get_disk_bytes(),
@@ -24,7 +27,10 @@ impl Storage {
 
     pub(crate) fn record_checkpoint_size(&self, state: &ClusterState) {
         let total_bytes = state.processing.live.get_recovery_checkpoint().1.get_live_flow_bytes() * COPY_COUNT as u64;
-        self.checkpoint_bytes.store(total_bytes / state.membership.assignment.len().max(1) as u64, Ordering::Relaxed);
+        self.checkpoint_bytes.store(
+            total_bytes / state.membership.assignment.len().max(1) as u64,
+            Ordering::Relaxed,
+        );
     }
 
     /// Updates `file_system_bytes`, which changes when other programs use the file system.
@@ -39,7 +45,10 @@ impl Storage {
                 .map(|free_bytes| free_bytes.saturating_add(used_bytes))
         };
         let size_bytes = self.environment.run_blocking(WorkClass::Io, measure_bytes).await;
-        self.file_system_bytes.store(size_bytes.context("cannot measure the free disk space")?, Ordering::Relaxed);
+        self.file_system_bytes.store(
+            size_bytes.context("cannot measure the free disk space")?,
+            Ordering::Relaxed,
+        );
         Ok(())
     }
 
@@ -51,14 +60,23 @@ impl Storage {
             WritePriority::Required => {
                 let has_space = usage.get_committed_bytes() < take_percent(usage.capacity_bytes, REQUIRED_PERCENT);
                 // If the log holds only input that is not ready, a refusal would never end.
-                (has_space || self.control.get_state().processing.is_drained(), self.config.reserve_bytes)
+                (
+                    has_space || self.control.get_state().processing.is_drained(),
+                    self.config.reserve_bytes,
+                )
             }
             WritePriority::Blob => {
                 let reserve_bytes = self.config.reserve_bytes;
-                (true, reserve_bytes.min(reserve_bytes / 2 + size_bytes * BLOB_MARGIN_FACTOR))
+                (
+                    true,
+                    reserve_bytes.min(reserve_bytes / 2 + size_bytes * BLOB_MARGIN_FACTOR),
+                )
             }
         };
-        let limit_bytes = self.file_system_bytes.load(Ordering::Relaxed).saturating_sub(reserve_bytes);
+        let limit_bytes = self
+            .file_system_bytes
+            .load(Ordering::Relaxed)
+            .saturating_sub(reserve_bytes);
         let is_admitted = is_within_budget && usage.get_used_bytes() + size_bytes <= limit_bytes;
         self.counters.lock().refused_write_count += u64::from(!is_admitted);
         ensure!(is_admitted, usage.describe_full_disk());

@@ -27,12 +27,19 @@ pub(crate) fn register_handlers(storage: &Storage, router: &Router) {
 
 impl Storage {
     async fn serve_batches(self, request: Request<FetchBatches>) -> Result<(Vec<BatchHeader>, Vec<Bytes>)> {
-        let FetchBatches { node, stream, sequences } = request.header;
+        let FetchBatches {
+            node,
+            stream,
+            sequences,
+        } = request.header;
         self.check_identity(node)?;
         // The sync of a response delays the appends of taps, so it has half the size of their requests.
         let response_bytes = splitpath_runtime::get_limits().target_transfer_bytes as u64 / 2;
         let batches = self.log.read_batches(stream, sequences, response_bytes).await?;
-        Ok(batches.into_iter().map(|(_, batch)| (batch.header, batch.payload)).unzip())
+        Ok(batches
+            .into_iter()
+            .map(|(_, batch)| (batch.header, batch.payload))
+            .unzip())
     }
 
     /// Fetches from `source` the first of `sequences` that this node lacks, and syncs them.
@@ -48,11 +55,27 @@ impl Storage {
         if missing.is_empty() {
             return Ok(None);
         }
-        let request = FetchBatches { node: source, stream, sequences: missing };
+        let request = FetchBatches {
+            node: source,
+            stream,
+            sequences: missing,
+        };
         let (headers, body) = self.call_node(source, &request, Vec::new()).await?;
         let batches = AppendBatches::split_body(headers, body)?;
-        ensure!(!batches.is_empty(), "node {source:016x} returned no batches of stream {stream}");
+        ensure!(
+            !batches.is_empty(),
+            "node {source:016x} returned no batches of stream {stream}"
+        );
         let batches = request.sequences.iter().zip(batches).collect();
-        self.store_batches(Append { stream, saved_prefix: None, batches }, priority).await.map(Some)
+        self.store_batches(
+            Append {
+                stream,
+                saved_prefix: None,
+                batches,
+            },
+            priority,
+        )
+        .await
+        .map(Some)
     }
 }

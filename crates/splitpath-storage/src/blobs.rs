@@ -56,31 +56,51 @@ impl Storage {
         Message::check_lengths(0, content.len())?;
         let digest = self.compute_digest(content.clone()).await;
         let own_id = self.control.node_id();
-        let candidates =
-            self.rank_members(digest, |node, member| (!member.is_up(), member.is_draining, node != own_id));
+        let candidates = self.rank_members(digest, |node, member| {
+            (!member.is_up(), member.is_draining, node != own_id)
+        });
         let write_copy = |node| self.write_copy(WriteBlob { node, digest, purpose }, content.clone());
         let zones = divide_by_zone(&self.control.get_state().membership, &candidates);
         if let Some([local, remote]) = zones {
-            let copies = try_join(run_hedged(local, 1, length, write_copy), run_hedged(remote, 1, length, write_copy));
+            let copies = try_join(
+                run_hedged(local, 1, length, write_copy),
+                run_hedged(remote, 1, length, write_copy),
+            );
             // Otherwise one zone does not accept the blob now, and repair spreads the copies later.
             if let Ok(Ok((local, remote))) = timeout(ZONE_HEDGE_COUNT * get_hedge_delay(length), copies).await {
-                return Ok(BlobRef { digest, length, holders: [local, remote].concat() });
+                return Ok(BlobRef {
+                    digest,
+                    length,
+                    holders: [local, remote].concat(),
+                });
             }
             // A zone that is cut off must not keep both copies: its commit could arrive just before the zone is lost.
-            self.control.fetch_state().await.context("cannot store a blob in a second zone")?;
+            self.control
+                .fetch_state()
+                .await
+                .context("cannot store a blob in a second zone")?;
         }
         let holders = run_hedged(candidates, COPY_COUNT, length, write_copy);
-        let holders = holders.await.with_context(|| format!("cannot store a blob on {COPY_COUNT} nodes"))?;
-        Ok(BlobRef { digest, length, holders })
+        let holders = holders
+            .await
+            .with_context(|| format!("cannot store a blob on {COPY_COUNT} nodes"))?;
+        Ok(BlobRef {
+            digest,
+            length,
+            holders,
+        })
     }
 
     /// Returns the verified content of `blob` from this node, else from its first holders, else from any member.
     pub async fn get_blob(&self, blob: &BlobRef) -> Result<Bytes> {
         let own_id = self.control.node_id();
-        let candidates = self
-            .rank_members(blob.digest, |node, member| (node != own_id, !member.is_up(), !blob.holders.contains(&node)));
+        let candidates = self.rank_members(blob.digest, |node, member| {
+            (node != own_id, !member.is_up(), !blob.holders.contains(&node))
+        });
         let contents = run_hedged(candidates, 1, blob.length, |node| self.read_copy(node, blob.digest)).await;
-        Ok(contents.with_context(|| format!("no reachable node has blob {}", blob.digest))?.swap_remove(0))
+        Ok(contents
+            .with_context(|| format!("no reachable node has blob {}", blob.digest))?
+            .swap_remove(0))
     }
 
     /// Returns the members in ascending order of `get_rank`. Ties prefer this node's zone, and then follow a
@@ -98,8 +118,13 @@ impl Storage {
 
     async fn write_copy(&self, request: WriteBlob, content: Bytes) -> Result<NodeId> {
         if request.node == self.control.node_id() {
-            self.blob_purposes.lock().entry(request.digest).or_default().insert(request.purpose);
-            self.write_local_blob(request.digest, content, WritePriority::Blob).await?;
+            self.blob_purposes
+                .lock()
+                .entry(request.digest)
+                .or_default()
+                .insert(request.purpose);
+            self.write_local_blob(request.digest, content, WritePriority::Blob)
+                .await?;
         } else {
             self.call_node(request.node, &request, vec![content]).await?;
         }
@@ -108,7 +133,8 @@ impl Storage {
 
     pub(crate) async fn write_local_blob(&self, digest: Digest, content: Bytes, priority: WritePriority) -> Result<()> {
         self.admit_write(priority, content.len() as u64)?;
-        self.monitor_write("writing a blob", self.blob_store.write_blob(digest, content)).await
+        self.monitor_write("writing a blob", self.blob_store.write_blob(digest, content))
+            .await
     }
 
     pub(crate) async fn read_local_blob(&self, digest: Digest) -> Result<Bytes> {
@@ -139,7 +165,10 @@ impl Storage {
     }
 
     async fn serve_blob_read(self, request: Request<ReadBlob>) -> Result<((), Vec<Bytes>)> {
-        Ok(((), vec![self.read_copy(self.control.node_id(), request.header.digest).await?]))
+        Ok((
+            (),
+            vec![self.read_copy(self.control.node_id(), request.header.digest).await?],
+        ))
     }
 
     async fn verify_digest(&self, digest: Digest, content: &Bytes) -> Result<()> {
@@ -154,13 +183,18 @@ impl Storage {
         if content.len() <= MAX_INLINE_HASH_BYTES {
             return Digest::from_content(&content);
         }
-        self.environment.run_blocking(WorkClass::Io, move || Digest::from_content(&content)).await
+        self.environment
+            .run_blocking(WorkClass::Io, move || Digest::from_content(&content))
+            .await
     }
 }
 
 /// Returns the active `candidates` in the zone of the first one, and those in other zones, unless there are none.
 fn divide_by_zone(membership: &MembershipState, candidates: &[NodeId]) -> Option<[Vec<NodeId>; 2]> {
-    let active = candidates.iter().copied().filter(|node| membership.members.get(node).is_some_and(Member::is_active));
+    let active = candidates
+        .iter()
+        .copied()
+        .filter(|node| membership.members.get(node).is_some_and(Member::is_active));
     let zone = membership.get_zone(active.clone().next()?);
     let (local, remote): (_, Vec<_>) = active.partition(|&node| membership.get_zone(node) == zone);
     (!remote.is_empty()).then_some([local, remote])

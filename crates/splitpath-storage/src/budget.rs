@@ -50,7 +50,8 @@ impl DiskUsage {
 
     /// Returns how much retention should free on this node.
     pub fn get_excess_bytes(&self) -> u64 {
-        self.get_committed_bytes().saturating_sub(take_percent(self.capacity_bytes, RETENTION_PERCENT))
+        self.get_committed_bytes()
+            .saturating_sub(take_percent(self.capacity_bytes, RETENTION_PERCENT))
     }
 
     /// Whether the node refuses the batches that processing does not wait for.
@@ -60,7 +61,9 @@ impl DiskUsage {
 
     pub(crate) fn list_alarms(&self) -> impl Iterator<Item = String> + use<> {
         let (capacity_bytes, minimum_bytes) = (self.capacity_bytes, self.checkpoint_bytes * CHECKPOINTS_PER_CORRECTION);
-        let full = self.is_full().then(|| format!("{}, so taps that are ahead must wait", self.describe_full_disk()));
+        let full = self
+            .is_full()
+            .then(|| format!("{}, so taps that are ahead must wait", self.describe_full_disk()));
         let small = (capacity_bytes < minimum_bytes).then(|| {
             format!("the disk budget is {capacity_bytes} bytes, but a correction at this load needs {minimum_bytes}")
         });
@@ -93,12 +96,39 @@ mod tests {
 
     #[test]
     fn log_leaves_space_for_the_next_checkpoint() {
-        let usage = DiskUsage { log_bytes: 4000, blob_bytes: 2000, checkpoint_bytes: 2000, capacity_bytes: 10_000 };
-        assert_eq!((usage.get_excess_bytes(), usage.is_full(), usage.list_alarms().count()), (1500, true, 2));
-        let while_storing = DiskUsage { blob_bytes: 4000, ..usage };
+        let usage = DiskUsage {
+            log_bytes: 4000,
+            blob_bytes: 2000,
+            checkpoint_bytes: 2000,
+            capacity_bytes: 10_000,
+        };
+        assert_eq!(
+            (usage.get_excess_bytes(), usage.is_full(), usage.list_alarms().count()),
+            (1500, true, 2)
+        );
+        let while_storing = DiskUsage {
+            blob_bytes: 4000,
+            ..usage
+        };
         assert_eq!(while_storing.get_excess_bytes(), 1500);
-        let without_live_flows = DiskUsage { checkpoint_bytes: 0, ..usage };
-        assert_eq!((without_live_flows.get_excess_bytes(), without_live_flows.list_alarms().count()), (0, 0));
-        assert!(DiskUsage { log_bytes: 6000, blob_bytes: 0, ..without_live_flows }.is_full());
+        let without_live_flows = DiskUsage {
+            checkpoint_bytes: 0,
+            ..usage
+        };
+        assert_eq!(
+            (
+                without_live_flows.get_excess_bytes(),
+                without_live_flows.list_alarms().count()
+            ),
+            (0, 0)
+        );
+        assert!(
+            DiskUsage {
+                log_bytes: 6000,
+                blob_bytes: 0,
+                ..without_live_flows
+            }
+            .is_full()
+        );
     }
 }

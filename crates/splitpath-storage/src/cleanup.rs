@@ -24,7 +24,11 @@ impl Storage {
         // Any writer of a blob that was on disk at the start had a state that is not newer than this one.
         let open_purposes = self.control.get_state().list_open_purposes();
         for (digest, _) in self.blob_store.list_blobs() {
-            self.blob_purposes.lock().entry(digest).or_default().extend(&open_purposes);
+            self.blob_purposes
+                .lock()
+                .entry(digest)
+                .or_default()
+                .extend(&open_purposes);
         }
         let (mut cleaned_version, mut had_excess) = (None, false);
         loop {
@@ -32,8 +36,9 @@ impl Storage {
             self.record_checkpoint_size(&state);
             let mut result = self.measure_file_system().await;
             if cleaned_version != Some(state.version) || had_excess {
-                result =
-                    result.and(self.delete_unused_blobs(&state).await).and(self.delete_expired_batches(&state).await);
+                result = result
+                    .and(self.delete_unused_blobs(&state).await)
+                    .and(self.delete_expired_batches(&state).await);
                 cleaned_version = result.is_ok().then_some(state.version);
             }
             self.record_outcome("deleting expired data", &result);
@@ -52,7 +57,12 @@ impl Storage {
     }
 
     async fn delete_unused_blobs(&self, state: &ClusterState) -> Result<()> {
-        let mut unused: BTreeSet<_> = self.blob_store.list_blobs().into_iter().map(|(digest, _)| digest).collect();
+        let mut unused: BTreeSet<_> = self
+            .blob_store
+            .list_blobs()
+            .into_iter()
+            .map(|(digest, _)| digest)
+            .collect();
         self.blob_purposes.lock().retain(|digest, purposes| {
             purposes.retain(|&purpose| state.may_commit_blob(purpose));
             if !purposes.is_empty() {
@@ -68,7 +78,9 @@ impl Storage {
         }
         let storage = self.clone();
         let is_unused = move |digest| !storage.blob_purposes.lock().contains_key(&digest);
-        self.blob_store.remove_blobs(unused.into_iter().collect(), is_unused).await
+        self.blob_store
+            .remove_blobs(unused.into_iter().collect(), is_unused)
+            .await
     }
 
     async fn delete_expired_batches(&self, state: &ClusterState) -> Result<()> {

@@ -47,22 +47,41 @@ impl StorageConfig {
         const MAX_BYTES: u64 = 1 << 50;
         const MAX_DURATION_MS: u64 = 30 * splitpath_record::time::DAY_MS;
         for (name, value, range) in [
-            ("disk_budget_bytes", self.disk_budget_bytes.unwrap_or(MAX_BYTES), 1 << 15..=MAX_BYTES),
+            (
+                "disk_budget_bytes",
+                self.disk_budget_bytes.unwrap_or(MAX_BYTES),
+                1 << 15..=MAX_BYTES,
+            ),
             ("reserve_bytes", self.reserve_bytes, 0..=MAX_BYTES),
             ("segment_bytes", self.segment_bytes, 1 << 10..=256 << 20),
             ("repair_delay_ms", self.repair_delay_ms, 0..=MAX_DURATION_MS),
-            ("repair_bytes_per_second", self.repair_bytes_per_second, 1 << 20..=MAX_BYTES),
+            (
+                "repair_bytes_per_second",
+                self.repair_bytes_per_second,
+                1 << 20..=MAX_BYTES,
+            ),
             ("scrub_interval_ms", self.scrub_interval_ms, 100..=MAX_DURATION_MS),
-            ("scrub_bytes_per_second", self.scrub_bytes_per_second, 1 << 10..=MAX_BYTES),
+            (
+                "scrub_bytes_per_second",
+                self.scrub_bytes_per_second,
+                1 << 10..=MAX_BYTES,
+            ),
         ] {
-            ensure!(range.contains(&value), "storage.{name} must be in {range:?}, got {value}");
+            ensure!(
+                range.contains(&value),
+                "storage.{name} must be in {range:?}, got {value}"
+            );
         }
         Ok(())
     }
 
     pub(crate) fn get_log_options(&self) -> LogOptions {
-        let segment_bytes =
-            self.segment_bytes.min(self.disk_budget_bytes.unwrap_or(u64::MAX) / MIN_SEGMENTS_PER_BUDGET);
-        LogOptions { segment_bytes, min_direct_io_bytes: self.min_direct_io_bytes }
+        let segment_bytes = self
+            .segment_bytes
+            .min(self.disk_budget_bytes.unwrap_or(u64::MAX) / MIN_SEGMENTS_PER_BUDGET);
+        LogOptions {
+            segment_bytes,
+            min_direct_io_bytes: self.min_direct_io_bytes,
+        }
     }
 }

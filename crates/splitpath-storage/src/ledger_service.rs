@@ -28,7 +28,13 @@ impl Storage {
     /// Authorizes `peer`, and returns the ledger of `tap` once the local control state has reached its `version`.
     async fn get_ledger(&self, peer: &Peer, tap: TapId, version: u64) -> Result<LedgerState> {
         let state = self
-            .wait_for_state(|state| state.streams.taps.get(&tap).is_some_and(|tap| tap.ledger.version >= version))
+            .wait_for_state(|state| {
+                state
+                    .streams
+                    .taps
+                    .get(&tap)
+                    .is_some_and(|tap| tap.ledger.version >= version)
+            })
             .await?;
         let tap = &state.streams.taps[&tap];
         peer.authorize_tap(&tap.name)?;
@@ -47,7 +53,10 @@ impl Storage {
             self.get_disk_usage().capacity_bytes / LEDGER_CAPACITY_DIVISOR / state.streams.taps.len() as u64;
         let budget_bytes =
             tap_bytes.saturating_mul(state.membership.assignment.len().max(COPY_COUNT) as u64) / COPY_COUNT as u64;
-        Ok((self.put_blob(request.body, ledger.get_blob_purpose(tap)).await?, budget_bytes))
+        Ok((
+            self.put_blob(request.body, ledger.get_blob_purpose(tap)).await?,
+            budget_bytes,
+        ))
     }
 
     async fn read_ledger_blob(self, request: Request<ReadLedgerBlob>) -> Result<((), Vec<Bytes>)> {
@@ -70,12 +79,32 @@ pub async fn copy_ledger_blobs(
 ) -> Result<()> {
     for (&tap, registration) in &client.fetch_state().await?.streams.taps {
         let LedgerState { version, value, .. } = &registration.ledger;
-        for digest in &value.content.list_blobs().map(|blob| blob.digest).collect::<BTreeSet<_>>() - copied {
-            match client.call_any_with_body(&ReadLedgerBlob { tap, version: *version, digest }, READ_TIMEOUT).await {
+        for digest in &value
+            .content
+            .list_blobs()
+            .map(|blob| blob.digest)
+            .collect::<BTreeSet<_>>()
+            - copied
+        {
+            match client
+                .call_any_with_body(
+                    &ReadLedgerBlob {
+                        tap,
+                        version: *version,
+                        digest,
+                    },
+                    READ_TIMEOUT,
+                )
+                .await
+            {
                 Ok(((), content)) => write_file(&Path::new("blobs").join(digest.to_string()), &content)?,
                 Err(error) => {
                     let has_changed = client.fetch_state().await?.streams.taps[&tap].ledger.version != *version;
-                    ensure!(has_changed, "cannot read the ledger of tap {:?}: {error}", registration.name);
+                    ensure!(
+                        has_changed,
+                        "cannot read the ledger of tap {:?}: {error}",
+                        registration.name
+                    );
                     continue;
                 }
             }

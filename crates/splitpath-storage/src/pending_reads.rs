@@ -22,7 +22,11 @@ impl PendingReads {
     }
 
     pub fn get_oldest_age(&self) -> Duration {
-        self.0.lock().iter().find_map(Weak::upgrade).map_or(Duration::ZERO, |started_at| started_at.elapsed())
+        self.0
+            .lock()
+            .iter()
+            .find_map(Weak::upgrade)
+            .map_or(Duration::ZERO, |started_at| started_at.elapsed())
     }
 }
 

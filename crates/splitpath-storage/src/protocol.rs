@@ -54,8 +54,18 @@ impl AppendBatches {
     pub fn split_body(headers: Vec<BatchHeader>, mut body: Bytes) -> Result<Vec<Batch>> {
         let get_length = |header: &BatchHeader| header.blocks.iter().map(|block| block.length as usize).sum::<usize>();
         let expected_length: usize = headers.iter().map(get_length).sum();
-        ensure!(body.len() == expected_length, "the body has {} bytes, the headers list {expected_length}", body.len());
-        Ok(headers.into_iter().map(|header| Batch { payload: body.split_to(get_length(&header)), header }).collect())
+        ensure!(
+            body.len() == expected_length,
+            "the body has {} bytes, the headers list {expected_length}",
+            body.len()
+        );
+        Ok(headers
+            .into_iter()
+            .map(|header| Batch {
+                payload: body.split_to(get_length(&header)),
+                header,
+            })
+            .collect())
     }
 }
 

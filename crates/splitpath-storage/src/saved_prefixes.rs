@@ -33,9 +33,25 @@ pub async fn fetch_saved_prefix(
     nodes.sort_by_key(|node| !known.eligible.contains(node));
     let read_prefix = move |node: NodeId| async move {
         let address = &state.membership.members[&node].address;
-        environment.call(address, &ReadSavedPrefix { node, stream, batch_count }, READ_TIMEOUT).await.ok()
+        environment
+            .call(
+                address,
+                &ReadSavedPrefix {
+                    node,
+                    stream,
+                    batch_count,
+                },
+                READ_TIMEOUT,
+            )
+            .await
+            .ok()
     };
-    stream::iter(nodes).map(read_prefix).buffer_unordered(known.eligible.len()).filter_map(ready).next().await
+    stream::iter(nodes)
+        .map(read_prefix)
+        .buffer_unordered(known.eligible.len())
+        .filter_map(ready)
+        .next()
+        .await
 }
 
 impl Storage {
@@ -54,7 +70,10 @@ impl Storage {
             }));
         }
         let prefixes = try_join_all(requests).await?;
-        let position_bytes = prefixes.iter().map(|(_, prefix)| prefix.source_position.len()).fold(1, usize::max);
+        let position_bytes = prefixes
+            .iter()
+            .map(|(_, prefix)| prefix.source_position.len())
+            .fold(1, usize::max);
         for prefixes in prefixes.chunks((MAX_COMMAND_POSITION_BYTES / position_bytes).max(1)) {
             let command = StreamsCommand::ExtendSavedPrefixes(prefixes.iter().cloned().collect());
             self.control.propose(Command::Streams(command)).await?;
@@ -64,7 +83,14 @@ impl Storage {
 
     /// Fails unless this node holds the batch.
     pub(crate) async fn read_header(&self, stream: StreamId, sequence: u64) -> Result<BatchHeader> {
-        let mut batches = self.log.read_batches(stream, (sequence..sequence.saturating_add(1)).into(), 1).await?;
-        Ok(batches.pop().with_context(|| format!("batch {sequence} of stream {stream} is not held"))?.1.header)
+        let mut batches = self
+            .log
+            .read_batches(stream, (sequence..sequence.saturating_add(1)).into(), 1)
+            .await?;
+        Ok(batches
+            .pop()
+            .with_context(|| format!("batch {sequence} of stream {stream} is not held"))?
+            .1
+            .header)
     }
 }

@@ -45,7 +45,8 @@ impl Storage {
             let result = self.log.read_batches(stream, sequences.clone(), READ_BYTES).await;
             let held = self.log.find_held(stream, &sequences);
             let batches = if held == sequences { result? } else { Vec::new() };
-            self.count_scrubbed_bytes(batches.iter().map(|(_, batch)| batch.payload.len() as u64).sum()).await;
+            self.count_scrubbed_bytes(batches.iter().map(|(_, batch)| batch.payload.len() as u64).sum())
+                .await;
             sequences = held.difference(&(0..batches.last().map_or(0, |(sequence, _)| sequence + 1)).into());
         }
         Ok(())
@@ -62,10 +63,19 @@ impl Storage {
         loop {
             sleep(delay).await;
             let mut had_errors = self.log.rescan_unreadable_segments().await.unwrap_or(true);
-            for (digest, _) in self.blob_store.list_blobs().into_iter().filter(|(_, is_readable)| !is_readable) {
+            for (digest, _) in self
+                .blob_store
+                .list_blobs()
+                .into_iter()
+                .filter(|(_, is_readable)| !is_readable)
+            {
                 had_errors |= self.blob_store.read_blob(digest).await.is_err();
             }
-            delay = if had_errors { (delay * 2).min(MAX_RESCAN_DELAY) } else { MIN_RESCAN_DELAY };
+            delay = if had_errors {
+                (delay * 2).min(MAX_RESCAN_DELAY)
+            } else {
+                MIN_RESCAN_DELAY
+            };
         }
     }
 }

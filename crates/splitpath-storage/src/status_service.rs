@@ -22,13 +22,23 @@ define_rpc!(GetStorageStatus => (ReplicationStatus, Option<BlockingLoss>), metho
 impl ReplicationStatus {
     pub(crate) fn new(state: &ClusterState, inventories: &NodeInventories, deficits: &[Deficit]) -> Self {
         let mut status = Self::default();
-        for (node, member) in state.membership.members.iter().filter(|(_, member)| !member.profile.is_vote_only) {
+        for (node, member) in state
+            .membership
+            .members
+            .iter()
+            .filter(|(_, member)| !member.profile.is_vote_only)
+        {
             let Some(inventory) = inventories.get(node) else {
                 status.unreachable_nodes.push(member.name.clone());
                 continue;
             };
             status.disks.insert(member.name.clone(), inventory.log.usage);
-            status.alarms.extend(inventory.alarms.iter().map(|alarm| format!("node {:?}: {alarm}", member.name)));
+            status.alarms.extend(
+                inventory
+                    .alarms
+                    .iter()
+                    .map(|alarm| format!("node {:?}: {alarm}", member.name)),
+            );
         }
         for deficit in deficits {
             let unavailable_factor = u64::from(deficit.holders.is_empty());
@@ -36,7 +46,9 @@ impl ReplicationStatus {
                 StoredData::Batches { stream, sequences } => {
                     status.under_replicated_batch_count += sequences.len();
                     status.unavailable_batch_count += sequences.len() * unavailable_factor;
-                    status.under_replicated_taps.insert(state.streams.taps[&stream.tap].name.clone());
+                    status
+                        .under_replicated_taps
+                        .insert(state.streams.taps[&stream.tap].name.clone());
                 }
                 StoredData::Blob(_) => {
                     status.under_replicated_blob_count += 1;
@@ -63,14 +75,20 @@ impl Storage {
             return Ok((status, None));
         };
         let loss = self.describe_loss(&state, &inventories, lost).await?;
-        status.alarms.extend(loss.iter().flat_map(|loss| &loss.notes).map(|note| {
-            format!("{}; restore a disk that has a copy, or run `splitpath release-lost-data`", note.text)
-        }));
+        status
+            .alarms
+            .extend(loss.iter().flat_map(|loss| &loss.notes).map(|note| {
+                format!(
+                    "{}; restore a disk that has a copy, or run `splitpath release-lost-data`",
+                    note.text
+                )
+            }));
         Ok((status, loss))
     }
 }
 
-/// Makes a node collect all inventories now. The result covers everything that they knew to be saved when the call began.
+/// Makes a node collect all inventories now. The result covers everything that they knew to be saved when the call
+/// began.
 pub async fn fetch_storage_status(client: &ControlClient) -> Result<(ReplicationStatus, Option<BlockingLoss>)> {
     Ok(client.call_any(&GetStorageStatus, STATUS_TIMEOUT).await?)
 }

@@ -114,17 +114,26 @@ impl Storage {
     }
 
     pub fn get_inventory(&self) -> Inventory {
-        Inventory { streams: self.log.describe_streams(), usage: self.get_disk_usage() }
+        Inventory {
+            streams: self.log.describe_streams(),
+            usage: self.get_disk_usage(),
+        }
     }
 
     pub fn get_counters(&self) -> StorageCounters {
         let counters = *self.counters.lock();
-        StorageCounters { disk_error_count: counters.disk_error_count + self.log.get_damage_count(), ..counters }
+        StorageCounters {
+            disk_error_count: counters.disk_error_count + self.log.get_damage_count(),
+            ..counters
+        }
     }
 
     /// Returns the result of the latest repair round if this node is the leader.
     pub fn get_replication_status(&self) -> Option<ReplicationStatus> {
-        self.replication_status.lock().clone().filter(|_| self.control.is_leader())
+        self.replication_status
+            .lock()
+            .clone()
+            .filter(|_| self.control.is_leader())
     }
 
     /// Returns the conditions of this node's disk that need an operator's attention.
@@ -159,7 +168,10 @@ impl Storage {
         let result = match timeout(WRITE_ALARM_DELAY, &mut write).await {
             Ok(result) => result,
             Err(_) => {
-                self.record_outcome(activity, &Err(anyhow!("the disk has not responded for {WRITE_ALARM_DELAY:?}")));
+                self.record_outcome(
+                    activity,
+                    &Err(anyhow!("the disk has not responded for {WRITE_ALARM_DELAY:?}")),
+                );
                 write.await
             }
         };
@@ -172,8 +184,16 @@ impl Storage {
         append.batches.iter().try_for_each(|(_, batch)| validate_batch(batch))?;
         let size_bytes = append.batches.iter().map(|(_, batch)| batch.payload.len() as u64).sum();
         // An empty batch only carries a watermark, which lets processing go on.
-        self.admit_write(if size_bytes == 0 { WritePriority::Required } else { priority }, size_bytes)?;
-        self.monitor_write("appending to the log", self.log.append_batches(append)).await?;
+        self.admit_write(
+            if size_bytes == 0 {
+                WritePriority::Required
+            } else {
+                priority
+            },
+            size_bytes,
+        )?;
+        self.monitor_write("appending to the log", self.log.append_batches(append))
+            .await?;
         Ok(size_bytes)
     }
 
@@ -185,10 +205,17 @@ impl Storage {
         let mut states = self.control.subscribe();
         let wait_for_state = async {
             self.control.wait_until_ready().await;
-            states.wait_for(|state| is_expected(state)).await.ok().map(|state| state.clone())
+            states
+                .wait_for(|state| is_expected(state))
+                .await
+                .ok()
+                .map(|state| state.clone())
         };
         let state = timeout(CONTROL_STATE_TIMEOUT, wait_for_state).await;
-        state.ok().flatten().context("the control state of this node has not caught up")
+        state
+            .ok()
+            .flatten()
+            .context("the control state of this node has not caught up")
     }
 
     /// See [`Log::subscribe`].
@@ -208,12 +235,16 @@ impl Storage {
         sequences: &SequenceSet,
         time_ms: Range<u64>,
     ) -> Result<Vec<StoredBlock>> {
-        self.pending_reads.track_read(self.log.list_blocks(stream, sequences, time_ms)).await
+        self.pending_reads
+            .track_read(self.log.list_blocks(stream, sequences, time_ms))
+            .await
     }
 
     /// See [`Log::list_quality`].
     pub async fn list_quality(&self, stream: StreamId, sequences: &SequenceSet) -> Result<Vec<(u64, DatedQuality)>> {
-        self.pending_reads.track_read(self.log.list_quality(stream, sequences)).await
+        self.pending_reads
+            .track_read(self.log.list_quality(stream, sequences))
+            .await
     }
 
     /// See [`Log::read_blocks`].
@@ -229,7 +260,10 @@ impl Storage {
     /// Fails unless `node` is this node. A node with an empty disk can reuse the address of another.
     pub(crate) fn check_identity(&self, node: NodeId) -> Result<()> {
         let own_id = self.control.node_id();
-        ensure!(node == own_id, "the request is for node {node:016x}, but this is node {own_id:016x}");
+        ensure!(
+            node == own_id,
+            "the request is for node {node:016x}, but this is node {own_id:016x}"
+        );
         Ok(())
     }
 
@@ -242,7 +276,10 @@ impl Storage {
     ) -> Result<(R::Response, Bytes)> {
         let member = self.control.get_state().membership.members.get(&node).cloned();
         let member = member.with_context(|| format!("node {node:016x} is not a member"))?;
-        let result = self.environment.call_with_body(&member.address, request, body, TRANSFER_TIMEOUT).await;
+        let result = self
+            .environment
+            .call_with_body(&member.address, request, body, TRANSFER_TIMEOUT)
+            .await;
         result.with_context(|| format!("node {:?}", member.name))
     }
 }

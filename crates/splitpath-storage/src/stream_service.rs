@@ -52,7 +52,10 @@ pub(crate) fn register_handlers(storage: &Storage, router: &Router) {
         service.storage.control.wait_until_ready().await;
         let state = service.storage.control.get_state();
         let next_epochs = state.streams.taps.iter().map(|(tap_id, tap)| (*tap_id, tap.next_epoch));
-        service.first_new_epochs.set(next_epochs.collect()).expect("only this task sets the epochs");
+        service
+            .first_new_epochs
+            .set(next_epochs.collect())
+            .expect("only this task sets the epochs");
     });
 }
 
@@ -66,8 +69,10 @@ impl StreamService {
         is_expected: impl Fn(StreamStatus) -> bool,
     ) -> Result<()> {
         self.storage.check_identity(node)?;
-        let state =
-            self.storage.wait_for_state(|state| state.streams.get_status(stream).is_some_and(&is_expected)).await?;
+        let state = self
+            .storage
+            .wait_for_state(|state| state.streams.get_status(stream).is_some_and(&is_expected))
+            .await?;
         self.first_new_epochs.wait().await;
         Ok(peer.authorize_tap(&state.streams.taps[&stream.tap].name)?)
     }
@@ -85,14 +90,24 @@ impl StreamService {
     /// Returns the saved prefix of `stream`, and the first sequence from there on that is not held.
     fn get_progress(&self, stream: StreamId) -> (SavedPrefix, u64) {
         let prefix = self.storage.log.get_saved_prefix(stream);
-        let tail = self.storage.log.find_held(stream, &(prefix.batch_count..u64::MAX).into());
+        let tail = self
+            .storage
+            .log
+            .find_held(stream, &(prefix.batch_count..u64::MAX).into());
         let synced_until = tail.find_first_missing(prefix.batch_count);
         (prefix, synced_until)
     }
 
     async fn append_batches(self: Arc<Self>, request: Request<AppendBatches>) -> Result<AppendResponse> {
-        let AppendBatches { node, stream, saved_prefix, known_incarnation, crosses_zones, first_sequence, headers } =
-            request.header;
+        let AppendBatches {
+            node,
+            stream,
+            saved_prefix,
+            known_incarnation,
+            crosses_zones,
+            first_sequence,
+            headers,
+        } = request.header;
         self.admit_request(&request.peer, node, stream, |_| true).await?;
         if !self.is_open(stream) {
             return Ok(AppendResponse::Fenced);
@@ -101,7 +116,9 @@ impl StreamService {
             self.storage.counters.lock().cross_zone_append_bytes += request.body.len() as u64;
         }
         let batches = AppendBatches::split_body(headers, request.body)?;
-        let end_sequence = first_sequence.checked_add(batches.len() as u64).context("the sequence number overflows")?;
+        let end_sequence = first_sequence
+            .checked_add(batches.len() as u64)
+            .context("the sequence number overflows")?;
 
         self.storage.log.extend_saved_prefix(stream, &saved_prefix);
         if let Some(appends) = self.awaited_streams.lock().get(&stream) {
@@ -120,7 +137,10 @@ impl StreamService {
         if !self.is_open(stream) {
             return Ok(AppendResponse::Fenced);
         }
-        Ok(AppendResponse::Acknowledged { incarnation: self.incarnation, synced_until })
+        Ok(AppendResponse::Acknowledged {
+            incarnation: self.incarnation,
+            synced_until,
+        })
     }
 
     async fn wait_for_append(self: Arc<Self>, request: Request<WaitForAppend>) -> Result<Option<SavedPrefix>> {
@@ -145,10 +165,23 @@ impl StreamService {
             && batches.first().is_some_and(|(sequence, batch)| {
                 *sequence <= saved_prefix.batch_count || is_awaited(batch.header.watermark_ms)
             });
-        let priority = if is_required { WritePriority::Required } else { WritePriority::Ordinary };
+        let priority = if is_required {
+            WritePriority::Required
+        } else {
+            WritePriority::Ordinary
+        };
         let started_at = Instant::now();
-        let size_bytes =
-            self.storage.store_batches(Append { stream, saved_prefix: Some(saved_prefix), batches }, priority).await?;
+        let size_bytes = self
+            .storage
+            .store_batches(
+                Append {
+                    stream,
+                    saved_prefix: Some(saved_prefix),
+                    batches,
+                },
+                priority,
+            )
+            .await?;
         let mut counters = self.storage.counters.lock();
         counters.appended_bytes += size_bytes;
         counters.append_count += 1;
@@ -158,7 +191,8 @@ impl StreamService {
 
     async fn read_stream_tail(self: Arc<Self>, request: Request<ReadStreamTail>) -> Result<StreamTail> {
         let ReadStreamTail { node, stream } = request.header;
-        self.admit_request(&request.peer, node, stream, |status| status != StreamStatus::Open).await?;
+        self.admit_request(&request.peer, node, stream, |status| status != StreamStatus::Open)
+            .await?;
         let log = &self.storage.log;
         // Read before the prefix, which the confirming append extended first.
         let is_confirmed = self.is_opened_after_start(stream) || self.confirmed_streams.lock().contains(&stream);
@@ -166,33 +200,64 @@ impl StreamService {
         let saved_prefix = log.get_saved_prefix(stream);
         let mut held: Vec<SavedPrefix> = Vec::new();
         loop {
-            let unread = log.find_held(stream, &(held.last().unwrap_or(&saved_prefix).batch_count..u64::MAX).into());
+            let unread = log.find_held(
+                stream,
+                &(held.last().unwrap_or(&saved_prefix).batch_count..u64::MAX).into(),
+            );
             if unread.is_empty() {
                 let is_authoritative = is_confirmed && !log.is_tail_damaged(stream);
                 let is_complete = is_authoritative || (was_readable && !log.has_unreadable_segments());
-                ensure!(is_complete, "part of the log has read errors, and may hold batches of stream {stream}");
-                return Ok(StreamTail { saved_prefix, held, is_authoritative });
+                ensure!(
+                    is_complete,
+                    "part of the log has read errors, and may hold batches of stream {stream}"
+                );
+                return Ok(StreamTail {
+                    saved_prefix,
+                    held,
+                    is_authoritative,
+                });
             }
             let batches = log.read_batches(stream, unread, TAIL_READ_BYTES).await?;
-            held.extend(batches.iter().map(|(sequence, batch)| SavedPrefix::from_last_batch(*sequence, &batch.header)));
+            held.extend(
+                batches
+                    .iter()
+                    .map(|(sequence, batch)| SavedPrefix::from_last_batch(*sequence, &batch.header)),
+            );
         }
     }
 
     async fn read_saved_prefix(self: Arc<Self>, request: Request<ReadSavedPrefix>) -> Result<SavedPrefix> {
-        let ReadSavedPrefix { node, stream, batch_count } = request.header;
+        let ReadSavedPrefix {
+            node,
+            stream,
+            batch_count,
+        } = request.header;
         self.admit_request(&request.peer, node, stream, |_| true).await?;
         let prefix = self.storage.log.get_saved_prefix(stream);
         if prefix.batch_count >= batch_count {
             return Ok(prefix);
         }
-        Ok(SavedPrefix::from_last_batch(batch_count - 1, &self.storage.read_header(stream, batch_count - 1).await?))
+        Ok(SavedPrefix::from_last_batch(
+            batch_count - 1,
+            &self.storage.read_header(stream, batch_count - 1).await?,
+        ))
     }
 
     async fn copy_batches(self: Arc<Self>, request: Request<CopyBatches>) -> Result<()> {
-        let CopyBatches { node, stream, sequences, source } = request.header;
+        let CopyBatches {
+            node,
+            stream,
+            sequences,
+            source,
+        } = request.header;
         self.admit_request(&request.peer, node, stream, |_| true).await?;
         let sequences = SequenceSet::from(sequences);
-        while self.storage.copy_next_batches(source, stream, &sequences, WritePriority::Required).await?.is_some() {}
+        while self
+            .storage
+            .copy_next_batches(source, stream, &sequences, WritePriority::Required)
+            .await?
+            .is_some()
+        {}
         Ok(())
     }
 }

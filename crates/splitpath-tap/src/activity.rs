@@ -17,18 +17,34 @@ pub(crate) enum WriterStatus {
 
 /// Waits for the writer's next request to an eligible node.
 pub(crate) async fn wait_for_writer(client: &ControlClient, state: &ClusterState, stream: StreamId) -> WriterStatus {
-    let Some(entry) = state.streams.streams.get(&stream).filter(|entry| entry.status == StreamStatus::Open) else {
+    let Some(entry) = state
+        .streams
+        .streams
+        .get(&stream)
+        .filter(|entry| entry.status == StreamStatus::Open)
+    else {
         return WriterStatus::Silent;
     };
     let mut responses = FuturesUnordered::new();
     for &node in &entry.eligible {
         responses.push(async move {
             let (address, request) = (state.membership.get_address(node)?, WaitForAppend { node, stream });
-            client.environment().call(address, &request, 2 * APPEND_WAIT_TIMEOUT).await.ok()
+            client
+                .environment()
+                .call(address, &request, 2 * APPEND_WAIT_TIMEOUT)
+                .await
+                .ok()
         });
     }
-    let has_up_node = state.membership.list_up_members().any(|(node, _)| entry.eligible.contains(&node));
-    let mut status = if has_up_node { WriterStatus::Unknown } else { WriterStatus::Silent };
+    let has_up_node = state
+        .membership
+        .list_up_members()
+        .any(|(node, _)| entry.eligible.contains(&node));
+    let mut status = if has_up_node {
+        WriterStatus::Unknown
+    } else {
+        WriterStatus::Silent
+    };
     while let Some(response) = responses.next().await {
         match response {
             Some(Some(saved_prefix)) => return WriterStatus::Running(Box::new(saved_prefix)),

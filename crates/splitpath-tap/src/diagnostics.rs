@@ -25,11 +25,18 @@ pub(crate) struct DiagnosticsReporter<'a> {
 
 impl<'a> DiagnosticsReporter<'a> {
     pub fn new(client: &'a ControlClient, tap: &'a str, role: ProcessRole, saved_quality: SourceQuality) -> Self {
-        Self { client, tap, role, losses: (saved_quality.to_losses(), None), reported_at: None }
+        Self {
+            client,
+            tap,
+            role,
+            losses: (saved_quality.to_losses(), None),
+            reported_at: None,
+        }
     }
 
     pub fn is_due(&self) -> bool {
-        self.reported_at.is_none_or(|reported_at| reported_at.elapsed() >= DIAGNOSTICS_INTERVAL)
+        self.reported_at
+            .is_none_or(|reported_at| reported_at.elapsed() >= DIAGNOSTICS_INTERVAL)
     }
 
     pub fn update_losses(&mut self, saved_quality: SourceQuality) {
@@ -41,7 +48,11 @@ impl<'a> DiagnosticsReporter<'a> {
     /// A failure is ignored, since the next report replaces this one.
     pub async fn send_report(&mut self, mut diagnostics: TapDiagnostics, is_running: bool) {
         limit_size(&mut diagnostics);
-        if self.losses.1.is_some_and(|lost_at| lost_at.elapsed() < Duration::from_mins(LOSS_ALARM_MINUTES)) {
+        if self
+            .losses
+            .1
+            .is_some_and(|lost_at| lost_at.elapsed() < Duration::from_mins(LOSS_ALARM_MINUTES))
+        {
             let message = format!(
                 "input was lost or rejected in the last {LOSS_ALARM_MINUTES} minutes of its run, and those intervals \
                  are marked as partial; its log and reject file have the cause"
@@ -51,7 +62,12 @@ impl<'a> DiagnosticsReporter<'a> {
         // A short run with nothing to say, such as one that only moves the watermark, keeps its predecessor's report.
         if is_running || self.reported_at.is_some() || diagnostics != TapDiagnostics::default() {
             self.reported_at = Some(Instant::now());
-            let report = DiagnosticsReport { tap: self.tap.to_owned(), role: self.role, is_running, diagnostics };
+            let report = DiagnosticsReport {
+                tap: self.tap.to_owned(),
+                role: self.role,
+                is_running,
+                diagnostics,
+            };
             _ = timeout(REPORT_TIMEOUT, self.client.report_diagnostics(&report)).await;
         }
     }
@@ -62,9 +78,13 @@ fn limit_size(TapDiagnostics { exporters, alarms }: &mut TapDiagnostics) {
     exporters.truncate(MAX_EXPORTER_COUNT);
     let max_interface_count = MAX_INTERFACE_COUNT / exporters.len().max(1);
     for exporter in exporters {
-        exporter.interfaces.sort_by_key(|interface| Reverse(interface.in_bytes + interface.out_bytes));
+        exporter
+            .interfaces
+            .sort_by_key(|interface| Reverse(interface.in_bytes + interface.out_bytes));
         exporter.interfaces.truncate(max_interface_count);
     }
     alarms.truncate(MAX_ALARM_COUNT);
-    alarms.iter_mut().for_each(|(_, message)| message.truncate(message.floor_char_boundary(MAX_ALARM_BYTES)));
+    alarms
+        .iter_mut()
+        .for_each(|(_, message)| message.truncate(message.floor_char_boundary(MAX_ALARM_BYTES)));
 }

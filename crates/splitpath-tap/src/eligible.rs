@@ -17,7 +17,8 @@ const REFRESH_INTERVAL: Duration = Duration::from_secs(10);
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// Limits the requests to the leader while a failing node has no replacement.
 const MIN_REFRESH_INTERVAL: Duration = Duration::from_secs(2);
-/// How long a replaced node or zone is avoided. The cluster may consider it healthy while only this tap cannot reach it.
+/// How long a replaced node or zone is avoided. The cluster may consider it healthy while only this tap cannot reach
+/// it.
 const AVOIDANCE_DURATION: Duration = Duration::from_secs(20);
 /// A stream that has saved this much moves its second copies to another node once in each period of wall time.
 const MIN_ROTATION_BYTES: u64 = 256 << 20;
@@ -43,8 +44,9 @@ impl CommittedSet<'_> {
             self.set_destinations(&remaining);
             self.commit_set(nodes.clone(), zones.clone()).await?;
         } else {
-            let has_same_zones =
-                zones.iter().all(|(node, zone)| self.zones.get(node).is_none_or(|known| known == zone));
+            let has_same_zones = zones
+                .iter()
+                .all(|(node, zone)| self.zones.get(node).is_none_or(|known| known == zone));
             let mut all_zones = self.zones.clone();
             all_zones.extend(zones.clone());
             all_zones.retain(|_, _| has_same_zones && !self.zones.is_empty());
@@ -65,8 +67,13 @@ impl CommittedSet<'_> {
         }
         (self.nodes, self.zones, self.version) = (eligible.clone(), zones.clone(), self.version + 1);
         let (stream, saved_prefix) = (self.sender.stream, self.sender.window.lock().saved_prefix().clone());
-        let command =
-            StreamsCommand::SetEligible { stream, eligible_version: self.version, eligible, zones, saved_prefix };
+        let command = StreamsCommand::SetEligible {
+            stream,
+            eligible_version: self.version,
+            eligible,
+            zones,
+            saved_prefix,
+        };
         let propose_change = || self.client.propose(Command::Streams(command.clone()));
         let Err(error) = retry_operation("change the eligible nodes", None, propose_change).await else {
             return Ok(());
@@ -94,7 +101,13 @@ pub(crate) async fn maintain_eligible_set(
 ) -> Result<Infallible> {
     let destinations = sender.window.lock().list_destinations();
     let (nodes, zones) = (collect_nodes(&destinations), collect_zones(&destinations));
-    let mut committed = CommittedSet { client, sender, version: 0, nodes, zones };
+    let mut committed = CommittedSet {
+        client,
+        sender,
+        version: 0,
+        nodes,
+        zones,
+    };
     let (mut avoided_until, mut only_zone) = (BTreeMap::new(), None);
     let (mut refreshed_at, mut needs_refresh) = (Instant::now(), true);
     let mut membership = MembershipState::default();
@@ -104,14 +117,23 @@ pub(crate) async fn maintain_eligible_set(
         let failing_nodes = sender.window.lock().list_failing_nodes(now);
         avoided_until.extend(failing_nodes.iter().map(|&node| (node, now + AVOIDANCE_DURATION)));
         needs_refresh |= !failing_nodes.is_empty() || sender.window.lock().find_only_reachable_zone(now).is_some();
-        if now < refreshed_at + if needs_refresh { MIN_REFRESH_INTERVAL } else { REFRESH_INTERVAL } {
+        if now
+            < refreshed_at
+                + if needs_refresh {
+                    MIN_REFRESH_INTERVAL
+                } else {
+                    REFRESH_INTERVAL
+                }
+        {
             continue;
         }
         membership = retry_operation("read the membership", None, || client.fetch_membership(&membership)).await?;
         refreshed_at = Instant::now();
         avoided_until.retain(|_, deadline| *deadline > now);
         let reachable_zone = sender.window.lock().find_only_reachable_zone(refreshed_at);
-        only_zone = reachable_zone.map(|zone| (zone, refreshed_at + AVOIDANCE_DURATION)).or(only_zone);
+        only_zone = reachable_zone
+            .map(|zone| (zone, refreshed_at + AVOIDANCE_DURATION))
+            .or(only_zone);
         // Once the cluster has seen the zone fail, it also knows first when the zone is back.
         only_zone.take_if(|(_, deadline)| *deadline <= now || !membership.has_two_zones());
         let is_busy = sender.window.lock().saved_bytes() >= MIN_ROTATION_BYTES;

@@ -29,7 +29,9 @@ pub async fn wait_for_ledger(client: &ControlClient, tap: TapId) -> Result<u64> 
     loop {
         let state = client.fetch_state().await?;
         let ledger = &state.streams.taps[&tap].ledger;
-        let Some(holder) = ledger.lock_holder else { return Ok(ledger.version) };
+        let Some(holder) = ledger.lock_holder else {
+            return Ok(ledger.version);
+        };
         if !std::mem::replace(&mut is_announced, true) {
             tracing::info!("waiting for the files of stream {holder}");
         }
@@ -57,7 +59,9 @@ async fn acquire_lock(client: &ControlClient, stream: StreamId) -> Result<Arc<Cl
             return Ok(state);
         }
         let version = wait_for_ledger(client, stream.tap).await?;
-        client.propose(Command::Streams(StreamsCommand::LockLedger { stream, version })).await?;
+        client
+            .propose(Command::Streams(StreamsCommand::LockLedger { stream, version }))
+            .await?;
     }
 }
 
@@ -121,18 +125,28 @@ impl LedgerStore for ClusterLedgerStore {
     }
 
     fn fetch_status(&mut self) -> Result<(usize, bool)> {
-        let state = self.run_request("read the ledger", |client| async move { Ok(client.fetch_state().await?) })?;
-        let (ledger, withdrawals) = (&state.streams.taps[&self.stream.tap].ledger, &state.processing.withdrawals);
+        let state = self.run_request(
+            "read the ledger",
+            |client| async move { Ok(client.fetch_state().await?) },
+        )?;
+        let (ledger, withdrawals) = (
+            &state.streams.taps[&self.stream.tap].ledger,
+            &state.processing.withdrawals,
+        );
         let is_withdrawing = withdrawals.entries.iter().any(|entry| {
             entry.request.tap == self.stream.tap && !(entry.pending_ms.is_empty() && entry.get_mask_ms().is_empty())
         });
-        Ok((ledger.value.withdrawals_ms.len(), ledger.lock_holder.is_some() || is_withdrawing))
+        Ok((
+            ledger.value.withdrawals_ms.len(),
+            ledger.lock_holder.is_some() || is_withdrawing,
+        ))
     }
 
     fn lock_ledger(&mut self) -> Result<(u64, Arc<Ledger>)> {
         let stream = self.stream;
-        let state =
-            self.run_request("lock the ledger", move |client| async move { acquire_lock(&client, stream).await })?;
+        let state = self.run_request("lock the ledger", move |client| async move {
+            acquire_lock(&client, stream).await
+        })?;
         anyhow::ensure!(is_open(&state, stream), FencedError(stream));
         let ledger = &state.streams.taps[&stream.tap].ledger;
         self.locked_version = ledger.version;
@@ -141,7 +155,11 @@ impl LedgerStore for ClusterLedgerStore {
 
     fn read_value(&mut self, blobs: &[BlobRef]) -> Result<Bytes> {
         let read_blob = |blob: &BlobRef| {
-            let request = ReadLedgerBlob { tap: self.stream.tap, version: self.locked_version, digest: blob.digest };
+            let request = ReadLedgerBlob {
+                tap: self.stream.tap,
+                version: self.locked_version,
+                digest: blob.digest,
+            };
             self.run_request("read the ledger", move |client| async move {
                 Ok(client.call_any_with_body(&request, BLOB_TIMEOUT).await?.1)
             })
@@ -150,7 +168,10 @@ impl LedgerStore for ClusterLedgerStore {
     }
 
     fn write_value(&mut self, value: Bytes) -> Result<Vec<BlobRef>> {
-        let request = WriteLedgerBlob { tap: self.stream.tap, version: self.locked_version };
+        let request = WriteLedgerBlob {
+            tap: self.stream.tap,
+            version: self.locked_version,
+        };
         let write_blob = |chunk| {
             let content = value.slice_ref(chunk);
             let (blob, budget_bytes) = self.run_request("write the ledger", move |client| {
@@ -169,7 +190,12 @@ impl LedgerStore for ClusterLedgerStore {
 
     fn commit_ledger(&mut self, content: LedgerContent) -> Result<()> {
         let (stream, version, saved_prefix) = (self.stream, self.locked_version, self.saved_prefix.borrow().clone());
-        let command = Command::Streams(StreamsCommand::CommitLedger { stream, version, content, saved_prefix });
+        let command = Command::Streams(StreamsCommand::CommitLedger {
+            stream,
+            version,
+            content,
+            saved_prefix,
+        });
         self.run_request("commit the ledger", move |client| {
             let command = command.clone();
             async move { Ok(client.propose(command).await?) }

@@ -11,11 +11,22 @@ pub type TapObserver = Arc<dyn Fn(TapEvent) + Send + Sync>;
 #[derive(Clone, Copy, Debug)]
 pub enum TapEvent<'a> {
     /// The source resumes at the position and watermark of `resume_point`.
-    StreamOpened { stream: StreamId, resume_point: &'a SavedPrefix },
+    StreamOpened {
+        stream: StreamId,
+        resume_point: &'a SavedPrefix,
+    },
     /// The batch has its name, and is about to be sent for the first time.
-    BatchSent { stream: StreamId, sequence: u64, batch: &'a Batch },
+    BatchSent {
+        stream: StreamId,
+        sequence: u64,
+        batch: &'a Batch,
+    },
     /// `node` has synced every batch from the saved prefix up to `synced_until`, exclusive.
-    Acknowledged { stream: StreamId, node: NodeId, synced_until: u64 },
+    Acknowledged {
+        stream: StreamId,
+        node: NodeId,
+        synced_until: u64,
+    },
     /// Two nodes have acknowledged the batch, and the tap drops it.
     BatchSaved {
         stream: StreamId,
@@ -52,7 +63,11 @@ impl TapSummary {
         self.watermark_ms = header.watermark_ms;
         self.max_latency = self.max_latency.max(latency);
         for block in &header.blocks {
-            self.late_record_count += if block.is_late { u64::from(block.record_count) } else { 0 };
+            self.late_record_count += if block.is_late {
+                u64::from(block.record_count)
+            } else {
+                0
+            };
             self.payload_bytes += u64::from(block.length);
             self.counters += block.counters;
         }

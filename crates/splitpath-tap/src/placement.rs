@@ -41,7 +41,9 @@ impl Placement<'_> {
         }
         if rings.iter().map(count_active).sum::<usize>() >= COPY_COUNT {
             rings.retain(|ring| count_active(ring) > 0);
-            rings.iter_mut().for_each(|ring| ring.retain(|(_, member)| !member.is_draining));
+            rings
+                .iter_mut()
+                .for_each(|ring| ring.retain(|(_, member)| !member.is_draining));
         } else {
             rings = vec![rings.concat()];
             // Any two of these may save a batch, so a seal would wait for the nodes of a destroyed zone.
@@ -65,15 +67,25 @@ impl Placement<'_> {
 
     /// Returns the members of each zone in order of preference, the home node and its zone first.
     fn build_rings<'m>(&self, membership: &'m MembershipState) -> Vec<Ring<'m>> {
-        let mut members: Ring = membership.members.iter().map(|(&node, member)| (node, member)).collect();
+        let mut members: Ring = membership
+            .members
+            .iter()
+            .map(|(&node, member)| (node, member))
+            .collect();
         members.retain(|(_, member)| !member.profile.is_vote_only);
         members.sort_by_key(|(_, member)| (member.name.len(), &member.name));
         let mut zones = BTreeMap::<&str, Ring>::new();
-        members.iter().for_each(|&entry| zones.entry(&entry.1.profile.zone).or_default().push(entry));
+        members
+            .iter()
+            .for_each(|&entry| zones.entry(&entry.1.profile.zone).or_default().push(entry));
         // Within one zone, taps without a home node start two nodes apart.
         let default_index = usize::from(self.tap) * if zones.len() > 1 { 1 } else { COPY_COUNT } % members.len().max(1);
-        let home = members.iter().find(|(_, member)| Some(member.name.as_str()) == self.home_node);
-        let Some(&(home_node, home)) = home.or(members.get(default_index)) else { return Vec::new() };
+        let home = members
+            .iter()
+            .find(|(_, member)| Some(member.name.as_str()) == self.home_node);
+        let Some(&(home_node, home)) = home.or(members.get(default_index)) else {
+            return Vec::new();
+        };
 
         let home_zone_index = zones.range(..home.profile.zone.as_str()).count();
         let mut rings = Vec::from_iter(zones.into_values());
@@ -84,7 +96,10 @@ impl Placement<'_> {
         for (ring_index, ring) in rings.iter_mut().enumerate() {
             let (first_index, length) = (usize::from(ring_index == 0), ring.len());
             ring.rotate_left(home_index * length / home_ring_length);
-            rotate_items(&mut ring[first_index..length.min(first_index + SCATTER_WIDTH)], self.rotation);
+            rotate_items(
+                &mut ring[first_index..length.min(first_index + SCATTER_WIDTH)],
+                self.rotation,
+            );
         }
         rings
     }
@@ -99,7 +114,10 @@ pub(crate) fn collect_nodes(destinations: &[Destination]) -> BTreeSet<NodeId> {
 }
 
 pub(crate) fn collect_zones(destinations: &[Destination]) -> EligibleZones {
-    destinations.iter().filter_map(|destination| Some((destination.node, destination.zone.clone()?))).collect()
+    destinations
+        .iter()
+        .filter_map(|destination| Some((destination.node, destination.zone.clone()?)))
+        .collect()
 }
 
 #[cfg(test)]
@@ -108,26 +126,46 @@ mod tests {
     use splitpath_control::MemberStatus;
 
     fn choose_nodes(membership: &MembershipState, placement: Placement) -> Vec<NodeId> {
-        placement.choose_destinations(membership).iter().map(|destination| destination.node).collect()
+        placement
+            .choose_destinations(membership)
+            .iter()
+            .map(|destination| destination.node)
+            .collect()
     }
 
     fn create_placement(home_node: &str) -> Placement<'_> {
-        Placement { home_node: Some(home_node), ..Placement::default() }
+        Placement {
+            home_node: Some(home_node),
+            ..Placement::default()
+        }
     }
 
     #[test]
     fn spreads_copies_evenly() {
         let clusters =
             [(2, 5), (3, 24), (4, 24), (7, 24), (24, 24), (24, 8)].map(|(count, taps)| ("a".repeat(count), taps));
-        for (zones, tap_count) in clusters.into_iter().chain([("ab".repeat(12), 24), ("abc".repeat(8), 24)]) {
+        for (zones, tap_count) in clusters
+            .into_iter()
+            .chain([("ab".repeat(12), 24), ("abc".repeat(8), 24)])
+        {
             let membership = MembershipState::from_zone_letters(&zones);
             let mut copy_counts = vec![0; zones.len()];
             for tap in 0..tap_count {
-                for &node in &choose_nodes(&membership, Placement { tap, ..Placement::default() })[..COPY_COUNT] {
+                for &node in &choose_nodes(
+                    &membership,
+                    Placement {
+                        tap,
+                        ..Placement::default()
+                    },
+                )[..COPY_COUNT]
+                {
                     copy_counts[node as usize] += 1;
                 }
             }
-            assert!(copy_counts.iter().max().unwrap() - copy_counts.iter().min().unwrap() <= 1, "{copy_counts:?}");
+            assert!(
+                copy_counts.iter().max().unwrap() - copy_counts.iter().min().unwrap() <= 1,
+                "{copy_counts:?}"
+            );
         }
     }
 
@@ -145,11 +183,23 @@ mod tests {
         for zones in ["a".repeat(24), "ab".repeat(12)] {
             let membership = MembershipState::from_zone_letters(&zones);
             let choose_second = |home_index: usize, rotation| {
-                choose_nodes(&membership, Placement { rotation, ..create_placement(&format!("node-{home_index}")) })[1]
+                choose_nodes(
+                    &membership,
+                    Placement {
+                        rotation,
+                        ..create_placement(&format!("node-{home_index}"))
+                    },
+                )[1]
             };
             for index in 0..24 {
-                assert_eq!(BTreeSet::from_iter((0..24).map(|home_index| choose_second(home_index, index))).len(), 24);
-                assert_eq!(BTreeSet::from_iter((0..24).map(|rotation| choose_second(index, rotation))).len(), 8);
+                assert_eq!(
+                    BTreeSet::from_iter((0..24).map(|home_index| choose_second(home_index, index))).len(),
+                    24
+                );
+                assert_eq!(
+                    BTreeSet::from_iter((0..24).map(|rotation| choose_second(index, rotation))).len(),
+                    8
+                );
             }
         }
     }
@@ -158,9 +208,24 @@ mod tests {
     fn needs_two_zones_only_while_two_are_available() {
         let mut membership = MembershipState::from_zone_letters("aaaabbc");
         membership.members.get_mut(&6).unwrap().profile.is_vote_only = true;
-        assert_eq!(choose_nodes(&membership, create_placement("node-2")), [2, 5, 3, 4, 0, 1]);
-        assert_eq!(collect_zones(&create_placement("node-2").choose_destinations(&membership)).len(), 6);
-        assert_eq!(choose_nodes(&membership, Placement { only_zone: Some("b"), ..create_placement("node-2") }), [5, 4]);
+        assert_eq!(
+            choose_nodes(&membership, create_placement("node-2")),
+            [2, 5, 3, 4, 0, 1]
+        );
+        assert_eq!(
+            collect_zones(&create_placement("node-2").choose_destinations(&membership)).len(),
+            6
+        );
+        assert_eq!(
+            choose_nodes(
+                &membership,
+                Placement {
+                    only_zone: Some("b"),
+                    ..create_placement("node-2")
+                }
+            ),
+            [5, 4]
+        );
         (0..4).for_each(|node| membership.members.get_mut(&node).unwrap().status = MemberStatus::Down);
         assert_eq!(choose_nodes(&membership, create_placement("node-2")), [5, 4]);
         assert!(collect_zones(&create_placement("node-2").choose_destinations(&membership)).is_empty());

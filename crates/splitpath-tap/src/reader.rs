@@ -48,7 +48,12 @@ impl SourceState {
             || (progress.record_count > 0 && Instant::now() >= limits.due_at)
             || Instant::now() >= limits.idle_due_at;
         let watermark_ms = limits.watermark_bound.limit_watermark(progress.watermark_ms);
-        let batch = is_complete.then(|| self.builder.finish(&SourceProgress { watermark_ms, ..progress.clone() }));
+        let batch = is_complete.then(|| {
+            self.builder.finish(&SourceProgress {
+                watermark_ms,
+                ..progress.clone()
+            })
+        });
         Ok((progress, batch))
     }
 }
@@ -75,9 +80,23 @@ impl SourceReader {
         clock: watch::Receiver<Option<ClusterClock>>,
     ) -> Self {
         let resume_point = saved_prefix.borrow().clone();
-        let input = Arc::new(SourceState { source, builder: BatchBuilder::resume_after(&resume_point) }.into());
+        let input = Arc::new(
+            SourceState {
+                source,
+                builder: BatchBuilder::resume_after(&resume_point),
+            }
+            .into(),
+        );
         let end = (resume_point.watermark_ms, resume_point.source_position);
-        Self { environment, input, end, sent_batch_count: 0, kind, saved_prefix, clock }
+        Self {
+            environment,
+            input,
+            end,
+            sent_batch_count: 0,
+            kind,
+            saved_prefix,
+            clock,
+        }
     }
 
     /// Returns a function that reads the source's diagnostics between two reads of its records.
@@ -92,9 +111,13 @@ impl SourceReader {
     /// Sends batches to `output` until the source ends or fails, or `config.shutdown` is cancelled.
     pub async fn read_batches(&mut self, config: &TapConfig, output: mpsc::Sender<PendingBatch>) -> Result<()> {
         let (watermark_ms, position) = self.end.clone();
-        self.access_input(move |input| input.source.resume_from(&position, watermark_ms)).await?;
+        self.access_input(move |input| input.source.resume_from(&position, watermark_ms))
+            .await?;
         self.read_until_end(config, &output).await?;
-        self.saved_prefix.clone().wait_for(|prefix| prefix.batch_count == self.sent_batch_count).await?;
+        self.saved_prefix
+            .clone()
+            .wait_for(|prefix| prefix.batch_count == self.sent_batch_count)
+            .await?;
         self.release_saved().await?;
         self.access_input(|input| input.source.finish_run()).await
     }
@@ -120,8 +143,19 @@ impl SourceReader {
             let end = (batch.header.watermark_ms, batch.header.source_position.clone());
             if !batch.header.blocks.is_empty() || end != self.end || !batch.header.quality.is_empty() {
                 self.end = end;
-                let SourceProgress { record_count, completed_fraction, .. } = progress;
-                output.send(PendingBatch { batch, record_count, completed_fraction, scheduled_at }).await?;
+                let SourceProgress {
+                    record_count,
+                    completed_fraction,
+                    ..
+                } = progress;
+                output
+                    .send(PendingBatch {
+                        batch,
+                        record_count,
+                        completed_fraction,
+                        scheduled_at,
+                    })
+                    .await?;
                 self.sent_batch_count += 1;
             }
             if progress.is_finished {
@@ -140,13 +174,19 @@ impl SourceReader {
 
     /// Returns the saved position if it has changed since the last call.
     fn take_saved_position(&mut self) -> Result<Option<Bytes>> {
-        Ok(self.saved_prefix.has_changed()?.then(|| self.saved_prefix.borrow_and_update().source_position.clone()))
+        Ok(self
+            .saved_prefix
+            .has_changed()?
+            .then(|| self.saved_prefix.borrow_and_update().source_position.clone()))
     }
 
     /// Tells the source how far it is saved, if that has changed.
     async fn release_saved(&mut self) -> Result<()> {
-        let Some(position) = self.take_saved_position()? else { return Ok(()) };
-        self.access_input(move |input| input.source.release_saved(&position)).await
+        let Some(position) = self.take_saved_position()? else {
+            return Ok(());
+        };
+        self.access_input(move |input| input.source.release_saved(&position))
+            .await
     }
 
     async fn read_batch(&mut self, max_record_count: u64, config: &TapConfig) -> Result<(SourceProgress, Batch)> {
@@ -166,7 +206,9 @@ impl SourceReader {
                 },
             };
             let read_once = move |input: &mut SourceState| {
-                saved_position.iter().try_for_each(|position| input.source.release_saved(position))?;
+                saved_position
+                    .iter()
+                    .try_for_each(|position| input.source.release_saved(position))?;
                 input.read_once(&previous, limits)
             };
             match self.access_input(read_once).await? {
@@ -178,6 +220,8 @@ impl SourceReader {
 
     async fn access_input<T: Send + 'static>(&self, work: impl FnOnce(&mut SourceState) -> T + Send + 'static) -> T {
         let input = self.input.clone();
-        self.environment.run_blocking(WorkClass::Io, move || work(&mut input.lock())).await
+        self.environment
+            .run_blocking(WorkClass::Io, move || work(&mut input.lock()))
+            .await
     }
 }

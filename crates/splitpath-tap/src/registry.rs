@@ -17,7 +17,8 @@ pub async fn change_tap(client: &ControlClient, name: &str, change: TapChange) -
     propose_change(client, name, tap, change).await
 }
 
-/// Stops waiting for the tap `name`, and returns the change: a retirement at its watermark, unless it has an earlier one.
+/// Stops waiting for the tap `name`, and returns the change: a retirement at its watermark, unless it has an earlier
+/// one.
 ///
 /// It first seals the tap's stream, because only the tap knew that its last batches were saved.
 pub async fn retire_tap_now(client: &ControlClient, name: &str) -> Result<TapChange> {
@@ -26,8 +27,14 @@ pub async fn retire_tap_now(client: &ControlClient, name: &str) -> Result<TapCha
         || async { seal_previous_streams(client, client.fetch_state().await?, tap_id, StreamKind::Finite).await };
     let state = retry_operation("seal the tap's stream", Some(SEAL_TIMEOUT), seal_stream).await?;
     let tap = &state.streams.taps[&tap_id];
-    let time_ms = tap.get_awaited_from_ms(tap.last_seal.watermark_ms).or(tap.get_retirement_ms()).unwrap_or_default();
-    let change = TapChange { kind: TapChangeKind::Retired, time_ms };
+    let time_ms = tap
+        .get_awaited_from_ms(tap.last_seal.watermark_ms)
+        .or(tap.get_retirement_ms())
+        .unwrap_or_default();
+    let change = TapChange {
+        kind: TapChangeKind::Retired,
+        time_ms,
+    };
     propose_change(client, name, Some(tap), change).await?;
     Ok(change)
 }
@@ -35,7 +42,11 @@ pub async fn retire_tap_now(client: &ControlClient, name: &str) -> Result<TapCha
 async fn propose_change(client: &ControlClient, name: &str, tap: Option<&Tap>, change: TapChange) -> Result<()> {
     let changes = tap.map_or(&[][..], |tap| &tap.changes);
     if changes.last() != Some(&change) {
-        let command = StreamsCommand::ChangeTap { name: name.to_owned(), change_index: changes.len(), change };
+        let command = StreamsCommand::ChangeTap {
+            name: name.to_owned(),
+            change_index: changes.len(),
+            change,
+        };
         client.propose(Command::Streams(command)).await?;
     }
     Ok(())

@@ -47,11 +47,23 @@ pub async fn run_tap(
     mut source: Box<dyn Source>,
     observer: TapObserver,
 ) -> Result<TapSummary> {
-    let clock = if config.watermark.is_bounded_by_clock { Some(fetch_clock(&client, &config).await?) } else { None };
+    let clock = if config.watermark.is_bounded_by_clock {
+        Some(fetch_clock(&client, &config).await?)
+    } else {
+        None
+    };
     let (clock, clock_receiver) = watch::channel(clock);
-    let OpenedStream { stream, kind, resume_point, tap_position, destinations } =
-        retry_startup(&config, || open_stream(&client, &config)).await??;
-    observer(TapEvent::StreamOpened { stream, resume_point: &resume_point });
+    let OpenedStream {
+        stream,
+        kind,
+        resume_point,
+        tap_position,
+        destinations,
+    } = retry_startup(&config, || open_stream(&client, &config)).await??;
+    observer(TapEvent::StreamOpened {
+        stream,
+        resume_point: &resume_point,
+    });
 
     let (saved_prefix, prefix_receiver) = watch::channel(resume_point.clone());
     let (ledger_store, ledger_requests) =
@@ -59,12 +71,23 @@ pub async fn run_tap(
     source.attach_ledger(Box::new(ledger_store));
     let mut reader = SourceReader::new(environment.clone(), source, kind, prefix_receiver, clock_receiver);
     let read_diagnostics = reader.create_diagnostics_reader();
-    let mut reporter =
-        DiagnosticsReporter::new(&client, &config.name, ProcessRole::Writer(kind), resume_point.cumulative_quality);
+    let mut reporter = DiagnosticsReporter::new(
+        &client,
+        &config.name,
+        ProcessRole::Writer(kind),
+        resume_point.cumulative_quality,
+    );
     let mut window = SendWindow::new(stream, resume_point);
     window.set_destinations(&destinations, Instant::now());
     let (window, destinations_changed) = (window.into(), Notify::new());
-    let sender = Sender { environment, stream, window, destinations_changed, saved_prefix, observer };
+    let sender = Sender {
+        environment,
+        stream,
+        window,
+        destinations_changed,
+        saved_prefix,
+        observer,
+    };
 
     let (batch_sender, batch_receiver) = mpsc::channel(1);
     let transfer = futures::future::try_join(
@@ -91,8 +114,14 @@ pub async fn run_tap(
     }
     let (read_result, summary) = result?;
 
-    let command = StreamsCommand::Seal { stream, saved_prefix: sender.window.lock().saved_prefix().clone() };
-    retry_operation("seal the stream", None, || client.propose(Command::Streams(command.clone()))).await?;
+    let command = StreamsCommand::Seal {
+        stream,
+        saved_prefix: sender.window.lock().saved_prefix().clone(),
+    };
+    retry_operation("seal the stream", None, || {
+        client.propose(Command::Streams(command.clone()))
+    })
+    .await?;
     reporter.update_losses(sender.saved_prefix.borrow().cumulative_quality);
     reporter.send_report(read_diagnostics().await, false).await;
     read_result.map(|()| summary)
@@ -100,7 +129,9 @@ pub async fn run_tap(
 
 async fn report_fence(client: &ControlClient, stream: StreamId) -> Result<(), ControlError> {
     let time_ms = client.fetch_clock().await?.get_time_ms();
-    client.propose(Command::Streams(StreamsCommand::ReportFence { stream, time_ms })).await
+    client
+        .propose(Command::Streams(StreamsCommand::ReportFence { stream, time_ms }))
+        .await
 }
 
 /// Saving never waits for this: after a failure, the monotonic clock advances the previous reading.
@@ -124,14 +155,23 @@ pub async fn fetch_clock(client: &ControlClient, config: &TapConfig) -> Result<C
 
 /// Returns the cluster's join settings, which a source may need. Retries and fails like the start of [`run_tap`].
 pub async fn fetch_join_settings(client: &ControlClient, config: &TapConfig) -> Result<JoinSettings> {
-    Ok(retry_startup(config, || find_tap(client, &config.name)).await?.0.settings.join)
+    Ok(retry_startup(config, || find_tap(client, &config.name))
+        .await?
+        .0
+        .settings
+        .join)
 }
 
 async fn retry_startup<T, F: Future<Output = Result<T>>>(
     config: &TapConfig,
     operation: impl FnMut() -> F,
 ) -> Result<T> {
-    retry_operation(&format!("start tap {:?}", config.name), config.startup_timeout, operation).await
+    retry_operation(
+        &format!("start tap {:?}", config.name),
+        config.startup_timeout,
+        operation,
+    )
+    .await
 }
 
 pub(crate) async fn find_tap(client: &ControlClient, name: &str) -> Result<(Arc<ClusterState>, TapId)> {
@@ -169,7 +209,11 @@ async fn open_stream(client: &ControlClient, config: &TapConfig) -> Result<Resul
         }
     }
     let state = seal_previous_streams(client, state, tap, kind).await?;
-    let placement = Placement { tap, home_node: config.home_node.as_deref(), ..Placement::default() };
+    let placement = Placement {
+        tap,
+        home_node: config.home_node.as_deref(),
+        ..Placement::default()
+    };
     let destinations = placement.choose_destinations(&state.membership);
     ensure!(
         destinations.len() >= COPY_COUNT,
@@ -177,7 +221,10 @@ async fn open_stream(client: &ControlClient, config: &TapConfig) -> Result<Resul
         destinations.len()
     );
     let registration = &state.streams.taps[&tap];
-    let stream = StreamId { tap, epoch: registration.next_epoch };
+    let stream = StreamId {
+        tap,
+        epoch: registration.next_epoch,
+    };
     let writer_id = client.environment().host.generate_random();
     client
         .propose(Command::Streams(StreamsCommand::Open {
@@ -189,9 +236,18 @@ async fn open_stream(client: &ControlClient, config: &TapConfig) -> Result<Resul
         }))
         .await?;
     let resume_point = match &live_prefix {
-        Some(prefix) => SavedPrefix { watermark_ms: prefix.watermark_ms, ..SavedPrefix::default() },
+        Some(prefix) => SavedPrefix {
+            watermark_ms: prefix.watermark_ms,
+            ..SavedPrefix::default()
+        },
         None => registration.get_resume_point(),
     };
     let tap_position = live_prefix.as_deref().unwrap_or(&resume_point).source_position.clone();
-    Ok(Ok(OpenedStream { stream, kind, resume_point, tap_position, destinations }))
+    Ok(Ok(OpenedStream {
+        stream,
+        kind,
+        resume_point,
+        tap_position,
+        destinations,
+    }))
 }

@@ -18,7 +18,13 @@ const COPY_TIMEOUT: Duration = Duration::from_secs(10);
 type Tails = BTreeMap<NodeId, StreamTail>;
 
 pub(crate) fn find_conflicting_stream(state: &ClusterState, tap: TapId, kind: StreamKind) -> Option<StreamId> {
-    Some(state.streams.list_unsealed_streams(tap).find(|(_, stream)| kind.conflicts_with(stream.kind))?.0)
+    Some(
+        state
+            .streams
+            .list_unsealed_streams(tap)
+            .find(|(_, stream)| kind.conflicts_with(stream.kind))?
+            .0,
+    )
 }
 
 /// Seals the streams of `tap` that conflict with `kind`. Returns a state, not older than `state`, in which it has none.
@@ -40,8 +46,11 @@ pub(crate) async fn seal_stream(
     mut state: Arc<ClusterState>,
     stream_id: StreamId,
 ) -> Result<Arc<ClusterState>> {
-    while let Some(stream) =
-        state.streams.streams.get(&stream_id).filter(|stream| stream.status != StreamStatus::Sealed)
+    while let Some(stream) = state
+        .streams
+        .streams
+        .get(&stream_id)
+        .filter(|stream| stream.status != StreamStatus::Sealed)
     {
         // The eligible set is read after the fence, because the writer can change it until then.
         let command = if stream.status == StreamStatus::Open {
@@ -49,12 +58,21 @@ pub(crate) async fn seal_stream(
         } else {
             let tails = read_tails(client, &state, stream_id, stream).await?;
             let saved_prefix = replicate_tail(client, &state, stream_id, stream, &tails).await?;
-            if stream.list_copy_pairs().all(|pair| pair.iter().any(|node| state.membership.members.contains_key(node)))
+            if stream
+                .list_copy_pairs()
+                .all(|pair| pair.iter().any(|node| state.membership.members.contains_key(node)))
             {
-                StreamsCommand::Seal { stream: stream_id, saved_prefix }
+                StreamsCommand::Seal {
+                    stream: stream_id,
+                    saved_prefix,
+                }
             } else {
                 let wall_time_ms = client.fetch_clock().await?.get_time_ms();
-                StreamsCommand::SealAfterLoss { stream: stream_id, saved_prefix, wall_time_ms }
+                StreamsCommand::SealAfterLoss {
+                    stream: stream_id,
+                    saved_prefix,
+                    wall_time_ms,
+                }
             }
         };
         client.propose(Command::Streams(command)).await?;
@@ -78,8 +96,15 @@ async fn read_tails(
             continue;
         };
         responses.push(async move {
-            let request = ReadStreamTail { node, stream: stream_id };
-            (node, member, client.environment().call(&member.address, &request, READ_TIMEOUT).await)
+            let request = ReadStreamTail {
+                node,
+                stream: stream_id,
+            };
+            (
+                node,
+                member,
+                client.environment().call(&member.address, &request, READ_TIMEOUT).await,
+            )
         });
     }
     let mut tails = Tails::new();
@@ -121,7 +146,9 @@ async fn replicate_tail(
     tails: &Tails,
 ) -> Result<SavedPrefix> {
     let mut saved_prefix = stream.saved_prefix.clone();
-    tails.values().for_each(|tail| saved_prefix.extend_to(&tail.saved_prefix));
+    tails
+        .values()
+        .for_each(|tail| saved_prefix.extend_to(&tail.saved_prefix));
     let planned_count = state.processing.get_planned_batch_count(stream_id);
     if saved_prefix.batch_count < planned_count {
         saved_prefix = fetch_saved_prefix(client.environment(), state, stream_id, planned_count).await.with_context(|| {
@@ -132,21 +159,37 @@ async fn replicate_tail(
             )
         })?;
     }
-    let mut destinations: Vec<_> =
-        state.membership.list_up_members().filter(|(_, member)| member.serves_data()).collect();
+    let mut destinations: Vec<_> = state
+        .membership
+        .list_up_members()
+        .filter(|(_, member)| member.serves_data())
+        .collect();
     destinations.sort_by_key(|(node, member)| (!tails.contains_key(node), !member.is_active()));
     loop {
         let sequence = saved_prefix.batch_count;
         let find_batch = |tail: &StreamTail| tail.held.iter().find(|held| held.batch_count == sequence + 1).cloned();
-        let copies: Vec<_> = tails.iter().filter_map(|(node, tail)| Some((*node, find_batch(tail)?))).collect();
-        let Some((source, extended_prefix)) = copies.first() else { return Ok(saved_prefix) };
+        let copies: Vec<_> = tails
+            .iter()
+            .filter_map(|(node, tail)| Some((*node, find_batch(tail)?)))
+            .collect();
+        let Some((source, extended_prefix)) = copies.first() else {
+            return Ok(saved_prefix);
+        };
         if copies.len() < COPY_COUNT {
             let mut result = Err(anyhow::anyhow!("the cluster has fewer than two nodes"));
             for &(node, destination) in destinations.iter().filter(|(node, _)| node != source) {
                 let sequences = sequence..sequence + 1;
-                let request = CopyBatches { node, stream: stream_id, sequences, source: *source };
-                result =
-                    client.environment().call(&destination.address, &request, COPY_TIMEOUT).await.map_err(Into::into);
+                let request = CopyBatches {
+                    node,
+                    stream: stream_id,
+                    sequences,
+                    source: *source,
+                };
+                result = client
+                    .environment()
+                    .call(&destination.address, &request, COPY_TIMEOUT)
+                    .await
+                    .map_err(Into::into);
                 if result.is_ok() {
                     break;
                 }
@@ -163,10 +206,24 @@ mod tests {
 
     fn is_covered(authoritative_nodes: &[NodeId], restarted_nodes: &[NodeId], removed_nodes: &[NodeId]) -> bool {
         let create_tail = |node: &NodeId| {
-            (*node, StreamTail { is_authoritative: authoritative_nodes.contains(node), ..<_>::default() })
+            (
+                *node,
+                StreamTail {
+                    is_authoritative: authoritative_nodes.contains(node),
+                    ..<_>::default()
+                },
+            )
         };
-        let tails = authoritative_nodes.iter().chain(restarted_nodes).map(create_tail).collect();
-        covers_saved_batches([[1, 2], [1, 3], [2, 3]].into_iter(), &removed_nodes.iter().copied().collect(), &tails)
+        let tails = authoritative_nodes
+            .iter()
+            .chain(restarted_nodes)
+            .map(create_tail)
+            .collect();
+        covers_saved_batches(
+            [[1, 2], [1, 3], [2, 3]].into_iter(),
+            &removed_nodes.iter().copied().collect(),
+            &tails,
+        )
     }
 
     #[test]

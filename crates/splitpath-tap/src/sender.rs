@@ -34,7 +34,10 @@ pub(crate) struct Sender {
 impl Sender {
     /// Returns once `input` is closed and all its batches are saved. It retries for as long as that takes.
     pub async fn send_batches(&self, mut input: mpsc::Receiver<PendingBatch>) -> Result<TapSummary> {
-        let mut summary = TapSummary { watermark_ms: self.window.lock().saved_prefix().watermark_ms, ..<_>::default() };
+        let mut summary = TapSummary {
+            watermark_ms: self.window.lock().saved_prefix().watermark_ms,
+            ..<_>::default()
+        };
         let mut responses = FuturesUnordered::new();
         let mut is_input_open = true;
         let mut warn_at = Instant::now() + STALL_WARNING_INTERVAL;
@@ -42,7 +45,12 @@ impl Sender {
             let now = Instant::now();
             let (is_empty, is_full, deadline) = {
                 let mut window = self.window.lock();
-                responses.extend(window.take_requests(now).into_iter().map(|request| self.send_request(request)));
+                responses.extend(
+                    window
+                        .take_requests(now)
+                        .into_iter()
+                        .map(|request| self.send_request(request)),
+                );
                 (window.is_empty(), window.is_full(), window.get_next_deadline(now))
             };
             if is_empty && !is_input_open {
@@ -73,25 +81,44 @@ impl Sender {
     }
 
     async fn send_request(&self, request: OutgoingRequest) -> (u64, Result<AppendResponse, RpcError>) {
-        let OutgoingRequest { request_id, address, header, body } = request;
-        let result = self.environment.call_with_body(&address, &header, body, APPEND_TIMEOUT).await;
+        let OutgoingRequest {
+            request_id,
+            address,
+            header,
+            body,
+        } = request;
+        let result = self
+            .environment
+            .call_with_body(&address, &header, body, APPEND_TIMEOUT)
+            .await;
         (request_id, result.map(|(response, _)| response))
     }
 
     fn add_batch(&self, pending: PendingBatch) {
         let mut window = self.window.lock();
         let sequence = window.get_next_sequence();
-        (self.observer)(TapEvent::BatchSent { stream: self.stream, sequence, batch: &pending.batch });
+        (self.observer)(TapEvent::BatchSent {
+            stream: self.stream,
+            sequence,
+            batch: &pending.batch,
+        });
         window.push_batch(pending);
     }
 
     fn record_response(&self, request_id: u64, response: Result<AppendResponse, RpcError>) -> Result<()> {
         let mut window = self.window.lock();
         match response {
-            Ok(AppendResponse::Acknowledged { incarnation, synced_until }) => {
+            Ok(AppendResponse::Acknowledged {
+                incarnation,
+                synced_until,
+            }) => {
                 if let Some(node) = window.record_acknowledgement(request_id, incarnation, synced_until, Instant::now())
                 {
-                    (self.observer)(TapEvent::Acknowledged { stream: self.stream, node, synced_until });
+                    (self.observer)(TapEvent::Acknowledged {
+                        stream: self.stream,
+                        node,
+                        synced_until,
+                    });
                 }
             }
             Ok(AppendResponse::Fenced) => return Err(FencedError(self.stream).into()),
@@ -104,7 +131,12 @@ impl Sender {
     fn drop_saved_batches(&self, summary: &mut TapSummary) {
         let mut window = self.window.lock();
         while let Some((sequence, pending)) = window.pop_saved_batch() {
-            let PendingBatch { batch, record_count, completed_fraction, scheduled_at } = pending;
+            let PendingBatch {
+                batch,
+                record_count,
+                completed_fraction,
+                scheduled_at,
+            } = pending;
             let (stream, header, latency) = (self.stream, &batch.header, scheduled_at.elapsed());
             summary.add_batch(header, record_count, latency);
             (self.observer)(TapEvent::BatchSaved {

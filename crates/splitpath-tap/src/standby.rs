@@ -32,7 +32,9 @@ pub async fn run_standby_tap(
     observer: TapObserver,
     stop_waiting: CancellationToken,
 ) -> Result<TapSummary> {
-    let role = ProcessRole::Standby { process_id: environment.host.generate_random() };
+    let role = ProcessRole::Standby {
+        process_id: environment.host.generate_random(),
+    };
     let mut reporter = DiagnosticsReporter::new(&client, &config.name, role, Default::default());
     loop {
         let wait = follow_active_tap(&environment, &client, &config, create_source(), &mut reporter);
@@ -42,8 +44,19 @@ pub async fn run_standby_tap(
             return Ok(TapSummary::default());
         };
         tracing::info!("no other process saves tap {:?}, so this one takes over", config.name);
-        let config = TapConfig { takeover_epoch: Some(epoch), ..config.clone() };
-        match run_tap(environment.clone(), client.clone(), config, create_source(), observer.clone()).await {
+        let config = TapConfig {
+            takeover_epoch: Some(epoch),
+            ..config.clone()
+        };
+        match run_tap(
+            environment.clone(),
+            client.clone(),
+            config,
+            create_source(),
+            observer.clone(),
+        )
+        .await
+        {
             Err(error) if error.is::<FencedError>() => tracing::warn!("{error:#}; this process is a standby again"),
             Err(error) if error.is::<InputOverrunError>() => {
                 tracing::warn!("{error:#}; this process stops saving, so that its standby takes over");
@@ -54,7 +67,8 @@ pub async fn run_standby_tap(
     }
 }
 
-/// Passes the active tap's positions to `source` until that tap stops saving. Returns the tap's next epoch at that time.
+/// Passes the active tap's positions to `source` until that tap stops saving. Returns the tap's next epoch at that
+/// time.
 async fn follow_active_tap(
     environment: &Environment,
     client: &ControlClient,
@@ -68,8 +82,13 @@ async fn follow_active_tap(
     loop {
         let (state, tap) = retry_operation(&activity, None, || find_tap(client, &config.name)).await?;
         let (next_epoch, polled_at) = (state.streams.taps[&tap].next_epoch, Instant::now());
-        let live_stream = state.streams.list_unsealed_streams(tap).find(|(_, stream)| stream.kind == StreamKind::Live);
-        let Some((stream, _)) = live_stream else { return Ok(next_epoch) };
+        let live_stream = state
+            .streams
+            .list_unsealed_streams(tap)
+            .find(|(_, stream)| stream.kind == StreamKind::Live);
+        let Some((stream, _)) = live_stream else {
+            return Ok(next_epoch);
+        };
         let mut progress = last_progress.max(Some((stream, 0)));
         let timeout = match wait_for_writer(client, &state, stream).await {
             WriterStatus::Running(saved_prefix) => {

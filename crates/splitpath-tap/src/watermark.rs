@@ -62,9 +62,19 @@ mod tests {
     #[test]
     fn a_watermark_never_passes_the_clock_and_a_supplement_sets_only_the_final_one() {
         let limit_watermarks = |until_ms, is_supplement| {
-            let options = WatermarkOptions { until_ms, max_delay_ms: 10, is_bounded_by_clock: true };
-            [50, 100, 500]
-                .map(|time_ms| WatermarkBound { options, clock_ms: 100, is_supplement }.limit_watermark(time_ms))
+            let options = WatermarkOptions {
+                until_ms,
+                max_delay_ms: 10,
+                is_bounded_by_clock: true,
+            };
+            [50, 100, 500].map(|time_ms| {
+                WatermarkBound {
+                    options,
+                    clock_ms: 100,
+                    is_supplement,
+                }
+                .limit_watermark(time_ms)
+            })
         };
         assert_eq!(limit_watermarks(None, false), [50, 100, 90]);
         assert_eq!(limit_watermarks(Some(500), false), [50, 100, 0]);

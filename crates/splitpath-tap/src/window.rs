@@ -161,18 +161,25 @@ impl SendWindow {
     }
 
     pub fn list_destinations(&self) -> Vec<Destination> {
-        self.replicas.iter().map(|replica| replica.destination.clone()).collect()
+        self.replicas
+            .iter()
+            .map(|replica| replica.destination.clone())
+            .collect()
     }
 
     /// Returns the nodes that have synced the oldest batch.
     fn list_holders(&self) -> impl Iterator<Item = &Destination> {
-        let holders = self.replicas.iter().filter(|replica| replica.synced_until > self.saved_prefix.batch_count);
+        let holders = self
+            .replicas
+            .iter()
+            .filter(|replica| replica.synced_until > self.saved_prefix.batch_count);
         holders.map(|replica| &replica.destination)
     }
 
     /// Returns the zone that has had the oldest batch for [`ZONE_TIMEOUT`], while no other zone has stored it.
     pub fn find_only_reachable_zone(&self, now: Instant) -> Option<String> {
-        self.first_copy_at.filter(|&copied_at| now >= copied_at + ZONE_TIMEOUT)?;
+        self.first_copy_at
+            .filter(|&copied_at| now >= copied_at + ZONE_TIMEOUT)?;
         self.list_holders().next()?.zone.clone()
     }
 
@@ -180,13 +187,20 @@ impl SendWindow {
     pub fn set_destinations(&mut self, destinations: &[Destination], now: Instant) {
         let mut previous = std::mem::take(&mut self.replicas);
         for destination in destinations.iter().cloned() {
-            let index = previous.iter().position(|replica| replica.destination.node == destination.node);
+            let index = previous
+                .iter()
+                .position(|replica| replica.destination.node == destination.node);
             self.replicas.push(match index {
                 // The copies may be enough under other zones, which the response to the next request reveals.
-                Some(index) if previous[index].destination.zone != destination.zone => {
-                    Replica { destination, next_request_at: now, ..previous.swap_remove(index) }
-                }
-                Some(index) => Replica { destination, ..previous.swap_remove(index) },
+                Some(index) if previous[index].destination.zone != destination.zone => Replica {
+                    destination,
+                    next_request_at: now,
+                    ..previous.swap_remove(index)
+                },
+                Some(index) => Replica {
+                    destination,
+                    ..previous.swap_remove(index)
+                },
                 None => Replica::new(destination, now),
             });
         }
@@ -199,7 +213,12 @@ impl SendWindow {
     pub fn is_full(&self) -> bool {
         let capacity_bytes = MAX_WINDOW_BYTES.min(MIN_WINDOW_BYTES + self.saved_bytes as usize / WINDOW_GROWTH_DIVISOR);
         self.batches.len() >= MAX_WINDOW_BATCHES
-            || self.batches.iter().map(|pending| pending.batch.payload.len()).sum::<usize>() >= capacity_bytes
+            || self
+                .batches
+                .iter()
+                .map(|pending| pending.batch.payload.len())
+                .sum::<usize>()
+                >= capacity_bytes
     }
 
     pub fn get_next_sequence(&self) -> u64 {
@@ -213,7 +232,9 @@ impl SendWindow {
     /// Removes the oldest batch if two complementary nodes have synced it, and returns it with its sequence.
     pub fn pop_saved_batch(&mut self) -> Option<(u64, PendingBatch)> {
         let sequence = self.saved_prefix.batch_count;
-        let is_saved = self.list_holders().any(|first| self.list_holders().any(|second| first.complements(second)));
+        let is_saved = self
+            .list_holders()
+            .any(|first| self.list_holders().any(|second| first.complements(second)));
         let pending = self.batches.pop_front_if(|_| is_saved)?;
         self.saved_bytes += pending.batch.payload.len() as u64;
         self.first_copy_at = None;
@@ -231,13 +252,18 @@ impl SendWindow {
         let mut ranking: Vec<usize> = (0..self.replicas.len()).collect();
         ranking.sort_by_key(|&index| {
             let replica = &self.replicas[index];
-            (replica.is_slow(now), replica.has_last_request_failed, replica.demoted_until.max(now))
+            (
+                replica.is_slow(now),
+                replica.has_last_request_failed,
+                replica.demoted_until.max(now),
+            )
         });
         let has_copy = self.list_holders().next().is_some();
         self.first_copy_at = has_copy.then(|| self.first_copy_at.unwrap_or(now));
         let get_destination = |index: &usize| &self.replicas[*index].destination;
-        let second_rank =
-            ranking.iter().position(|index| get_destination(index).complements(get_destination(&ranking[0])));
+        let second_rank = ranking
+            .iter()
+            .position(|index| get_destination(index).complements(get_destination(&ranking[0])));
         let take_request = |(rank, index)| self.take_request(index, rank == 0 || Some(rank) == second_rank, now);
         ranking.into_iter().enumerate().filter_map(take_request).collect()
     }
@@ -246,7 +272,11 @@ impl SendWindow {
         let replica = &mut self.replicas[replica_index];
         let saved_count = self.saved_prefix.batch_count;
         let first_sequence = replica.synced_until.max(saved_count);
-        let held_count = if gets_batches { (first_sequence - saved_count) as usize } else { self.batches.len() };
+        let held_count = if gets_batches {
+            (first_sequence - saved_count) as usize
+        } else {
+            self.batches.len()
+        };
         let has_update = held_count < self.batches.len() || replica.announced_count < self.urgent_count;
         let is_due = now >= replica.next_request_at || (has_update && !replica.has_last_request_failed);
         if replica.in_flight.is_some() || !is_due {
@@ -263,7 +293,11 @@ impl SendWindow {
         }
         self.request_count += 1;
         let hedge_at = now + get_hedge_delay(body.iter().map(Bytes::len).sum());
-        replica.in_flight = Some(InFlightRequest { request_id: self.request_count, sent_at: now, hedge_at });
+        replica.in_flight = Some(InFlightRequest {
+            request_id: self.request_count,
+            sent_at: now,
+            hedge_at,
+        });
         replica.announced_count = saved_count;
         let header = AppendBatches {
             node: replica.destination.node,
@@ -288,7 +322,10 @@ impl SendWindow {
             Some(request) => request.hedge_at,
             None => replica.next_request_at,
         });
-        deadlines.filter(|deadline| *deadline > now).min().unwrap_or(now + HEARTBEAT_INTERVAL)
+        deadlines
+            .filter(|deadline| *deadline > now)
+            .min()
+            .unwrap_or(now + HEARTBEAT_INTERVAL)
     }
 
     /// Returns the node if it acknowledged batches that it had not acknowledged before.
@@ -306,46 +343,75 @@ impl SendWindow {
         }
         // A new incarnation becomes authoritative through the next request, so that one is due at once.
         let is_authoritative = replica.incarnation.replace(incarnation) == Some(incarnation);
-        replica.next_request_at = if is_authoritative { now + HEARTBEAT_INTERVAL } else { now };
+        replica.next_request_at = if is_authoritative {
+            now + HEARTBEAT_INTERVAL
+        } else {
+            now
+        };
         replica.in_flight = None;
         replica.has_last_request_failed = false;
-        replica.failures.take_if(|series| now >= series.last_at + DEMOTION_DURATION);
+        replica
+            .failures
+            .take_if(|series| now >= series.last_at + DEMOTION_DURATION);
         let previous_until = std::mem::replace(&mut replica.synced_until, synced_until);
         (synced_until > previous_until.max(saved_count)).then_some(replica.destination.node)
     }
 
     pub fn record_failure(&mut self, request_id: u64, cause: String, now: Instant) {
-        let Some(replica) = self.find_replica(request_id) else { return };
+        let Some(replica) = self.find_replica(request_id) else {
+            return;
+        };
         let sent_at = replica.in_flight.take().map_or(now, |request| request.sent_at);
         let failing_since = replica.failures.as_ref().map_or(sent_at, |series| series.first_at);
-        replica.failures = Some(FailureSeries { first_at: failing_since, last_at: now, cause });
+        replica.failures = Some(FailureSeries {
+            first_at: failing_since,
+            last_at: now,
+            cause,
+        });
         replica.has_last_request_failed = true;
         replica.next_request_at = now + RetryPolicy::URGENT.get_delay(now - failing_since);
         replica.demoted_until = now + DEMOTION_DURATION;
     }
 
     pub fn list_failures(&self) -> impl Iterator<Item = (&Destination, &FailureSeries)> {
-        self.replicas.iter().filter_map(|replica| Some((&replica.destination, replica.failures.as_ref()?)))
+        self.replicas
+            .iter()
+            .filter_map(|replica| Some((&replica.destination, replica.failures.as_ref()?)))
     }
 
     /// Returns the nodes that should leave the eligible set. Until they do, a second slow node has no hedge.
     pub fn list_failing_nodes(&self, now: Instant) -> Vec<NodeId> {
         let is_silent = |replica: &Replica| {
-            replica.in_flight.as_ref().is_some_and(|request| now >= request.sent_at + SILENCE_THRESHOLD)
+            replica
+                .in_flight
+                .as_ref()
+                .is_some_and(|request| now >= request.sent_at + SILENCE_THRESHOLD)
         };
         // If most nodes are silent, the likely cause is this tap's own load or network.
         let is_tap_healthy =
             2 * self.replicas.iter().filter(|replica| is_silent(replica)).count() <= self.replicas.len();
         let is_failing = |replica: &&Replica| {
             (is_tap_healthy && is_silent(replica))
-                || replica.failures.as_ref().is_some_and(|series| series.last_at >= series.first_at + FAILURE_THRESHOLD)
+                || replica
+                    .failures
+                    .as_ref()
+                    .is_some_and(|series| series.last_at >= series.first_at + FAILURE_THRESHOLD)
         };
-        self.replicas.iter().filter(is_failing).map(|replica| replica.destination.node).collect()
+        self.replicas
+            .iter()
+            .filter(is_failing)
+            .map(|replica| replica.destination.node)
+            .collect()
     }
 
     fn find_replica(&mut self, request_id: u64) -> Option<&mut Replica> {
         let mut replicas = self.replicas.iter_mut();
-        replicas.find(|replica| replica.in_flight.as_ref().is_some_and(|request| request.request_id == request_id))
+        replicas.find(|replica| {
+            replica
+                .in_flight
+                .as_ref()
+                .is_some_and(|request| request.request_id == request_id)
+        })
     }
 }
 

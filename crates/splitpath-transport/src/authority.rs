@@ -24,11 +24,17 @@ impl Authority {
         let mut parameters = create_parameters("splitpath cluster authority", Vec::new(), AUTHORITY_VALID_DAYS)?;
         parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign];
-        Ok(Self { certificate_pem: parameters.self_signed(&key)?.pem(), issuer: Issuer::new(parameters, key) })
+        Ok(Self {
+            certificate_pem: parameters.self_signed(&key)?.pem(),
+            issuer: Issuer::new(parameters, key),
+        })
     }
 
     pub fn from_pem(certificate_pem: String, key_pem: &str) -> Result<Self> {
-        Ok(Self { issuer: Issuer::from_ca_cert_pem(&certificate_pem, KeyPair::from_pem(key_pem)?)?, certificate_pem })
+        Ok(Self {
+            issuer: Issuer::from_ca_cert_pem(&certificate_pem, KeyPair::from_pem(key_pem)?)?,
+            certificate_pem,
+        })
     }
 
     pub fn certificate_pem(&self) -> &str {

@@ -22,14 +22,27 @@ impl CertificateInfo {
 
     /// Reads the verified certificate of the other end of `connection`.
     pub(crate) fn from_connection(connection: &rustls::CommonState) -> Result<Self> {
-        Self::from_der(connection.peer_certificates().and_then(<[_]>::first).context("the peer has no certificate")?)
+        Self::from_der(
+            connection
+                .peer_certificates()
+                .and_then(<[_]>::first)
+                .context("the peer has no certificate")?,
+        )
     }
 
     fn from_der(der: &[u8]) -> Result<Self> {
         let (_, certificate) = x509_parser::parse_x509_certificate(der)?;
         let subject = certificate.subject();
-        let role = subject.iter_organizational_unit().next().context("the certificate names no role")?.as_str()?;
-        let name = subject.iter_common_name().next().context("the certificate has no common name")?.as_str()?;
+        let role = subject
+            .iter_organizational_unit()
+            .next()
+            .context("the certificate names no role")?
+            .as_str()?;
+        let name = subject
+            .iter_common_name()
+            .next()
+            .context("the certificate has no common name")?
+            .as_str()?;
         Ok(Self {
             id: Digest::from_content(der),
             peer: Peer::from_role_and_name(role, name)?,

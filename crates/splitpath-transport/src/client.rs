@@ -24,12 +24,19 @@ struct ConnectionPool {
 
 impl TcpNetwork {
     pub fn new(credential: Credential) -> Self {
-        Self { credential, pool: Mutex::default(), local_node: None }
+        Self {
+            credential,
+            pool: Mutex::default(),
+            local_node: None,
+        }
     }
 
     /// Delivers requests for `address` directly to `router`, without a socket.
     pub fn with_local_router(self, address: String, router: Router) -> Self {
-        Self { local_node: Some((address, router)), ..self }
+        Self {
+            local_node: Some((address, router)),
+            ..self
+        }
     }
 
     fn get_connection(&self, address: &str, lane: Lane) -> Connection {
@@ -38,9 +45,15 @@ impl TcpNetwork {
         let certificate_id = self.credential.get_current_id();
         if pool.certificate_id != certificate_id {
             // An old connection closes after its pending calls, so that its certificate can be revoked.
-            *pool = ConnectionPool { certificate_id, connections: HashMap::new() };
+            *pool = ConnectionPool {
+                certificate_id,
+                connections: HashMap::new(),
+            };
         }
-        let connection = pool.connections.entry((address.to_owned(), lane)).or_insert_with(open_connection);
+        let connection = pool
+            .connections
+            .entry((address.to_owned(), lane))
+            .or_insert_with(open_connection);
         if connection.is_closed() {
             *connection = open_connection();
         }

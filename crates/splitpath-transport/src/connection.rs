@@ -30,7 +30,10 @@ impl Connection {
     pub fn open(address: String, credential: Credential) -> Self {
         let (calls, mut receiver) = mpsc::channel(MAX_QUEUED_CALLS);
         let failure = Arc::new(OnceLock::new());
-        let connection = Self { calls, failure: failure.clone() };
+        let connection = Self {
+            calls,
+            failure: failure.clone(),
+        };
         tokio::spawn(async move {
             let responders = Mutex::default();
             let Err(error) = exchange_frames(&address, &credential, &mut receiver, &responders).await;
@@ -44,12 +47,27 @@ impl Connection {
     }
 
     pub async fn send_request(&self, method: u16, request: Message) -> Result<Message, RpcError> {
-        let get_failure =
-            || self.failure.get().cloned().unwrap_or_else(|| RpcError::Unreachable("shutting down".to_owned()));
+        let get_failure = || {
+            self.failure
+                .get()
+                .cloned()
+                .unwrap_or_else(|| RpcError::Unreachable("shutting down".to_owned()))
+        };
         let (responder, response) = oneshot::channel();
-        self.calls.send(Call { method, request, responder }).await.map_err(|_| get_failure())?;
+        self.calls
+            .send(Call {
+                method,
+                request,
+                responder,
+            })
+            .await
+            .map_err(|_| get_failure())?;
         let frame = response.await.map_err(|_| get_failure())?;
-        if frame.method == SUCCESS { Ok(frame.message) } else { Err(frame.message.decode_value()?.0) }
+        if frame.method == SUCCESS {
+            Ok(frame.message)
+        } else {
+            Err(frame.message.decode_value()?.0)
+        }
     }
 }
 
@@ -70,7 +88,15 @@ async fn exchange_frames(
             credential.check_revocation(&certificate)?;
             call_id = call_id.wrapping_add(1);
             responders.lock().insert(call_id, call.responder);
-            write_frame(&mut writer, &RpcFrame { method: call.method, call_id, message: call.request }).await?;
+            write_frame(
+                &mut writer,
+                &RpcFrame {
+                    method: call.method,
+                    call_id,
+                    message: call.request,
+                },
+            )
+            .await?;
         }
         bail!("the client was dropped")
     };

@@ -45,7 +45,11 @@ pub async fn read_frame(reader: &mut (impl AsyncRead + Unpin)) -> io::Result<Rpc
             .map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?;
         let header = read_bytes(reader, header_length).await?;
         let body = vec![read_bytes(reader, body_length).await?];
-        Ok(RpcFrame { method, call_id, message: Message { header, body } })
+        Ok(RpcFrame {
+            method,
+            call_id,
+            message: Message { header, body },
+        })
     })
     .await?
 }

@@ -10,19 +10,28 @@ const UNNAMED_VERSION: ClusterVersion = 1;
 
 /// Returns the names of the supported versions, in the order of preference.
 pub fn list_protocol_names() -> Vec<Vec<u8>> {
-    SUPPORTED_CLUSTER_VERSIONS.rev().map(|version| format!("{NAME_PREFIX}{version}").into_bytes()).collect()
+    SUPPORTED_CLUSTER_VERSIONS
+        .rev()
+        .map(|version| format!("{NAME_PREFIX}{version}").into_bytes())
+        .collect()
 }
 
 /// Returns the newest version that both ends of `connection` support.
 pub fn get_negotiated_version(connection: &CommonState) -> ClusterVersion {
     let parse_name = |name| str::from_utf8(name).ok()?.strip_prefix(NAME_PREFIX)?.parse().ok();
-    connection.alpn_protocol().and_then(parse_name).unwrap_or(UNNAMED_VERSION)
+    connection
+        .alpn_protocol()
+        .and_then(parse_name)
+        .unwrap_or(UNNAMED_VERSION)
 }
 
 /// Whether a handshake failed with `error` because the node supports none of the offered versions.
 pub fn is_version_mismatch(error: &io::Error) -> bool {
     let cause = error.get_ref().and_then(|cause| cause.downcast_ref());
-    matches!(cause, Some(rustls::Error::AlertReceived(AlertDescription::NoApplicationProtocol)))
+    matches!(
+        cause,
+        Some(rustls::Error::AlertReceived(AlertDescription::NoApplicationProtocol))
+    )
 }
 
 pub fn create_mismatch_error() -> anyhow::Error {

@@ -26,21 +26,30 @@ async fn serve_connection(socket: BufReader<TcpStream>, credential: Credential, 
     let (gate, version) = (router.get_version_gate(), get_negotiated_version(stream.get_ref().1));
     let _registration = gate.register_connection(certificate.peer.clone(), version);
     if gate.check_peer_version(version).is_err() {
-        tracing::warn!("refusing {}, whose release supports at most cluster version {version}", certificate.peer);
+        tracing::warn!(
+            "refusing {}, whose release supports at most cluster version {version}",
+            certificate.peer
+        );
     }
     let (mut reader, mut writer) = tokio::io::split(stream);
     let (response_sender, mut responses) = mpsc::channel(MAX_PENDING_REQUESTS);
     let pending_bytes = Arc::new(Semaphore::new(MAX_PENDING_BYTES));
     let read_requests = async {
         loop {
-            let RpcFrame { method, call_id, message } = read_frame(&mut reader).await?;
+            let RpcFrame {
+                method,
+                call_id,
+                message,
+            } = read_frame(&mut reader).await?;
             let size = (message.header.len() + message.get_body_length()).max(MAX_PENDING_BYTES / MAX_PENDING_REQUESTS);
             let permit = pending_bytes.clone().acquire_many_owned(size as u32).await?;
-            let response =
-                match credential.check_revocation(&certificate).and_then(|()| gate.check_peer_version(version)) {
-                    Ok(()) => router.dispatch_request(certificate.peer.clone(), method, message),
-                    Err(error) => Box::pin(futures::future::err(error)),
-                };
+            let response = match credential
+                .check_revocation(&certificate)
+                .and_then(|()| gate.check_peer_version(version))
+            {
+                Ok(()) => router.dispatch_request(certificate.peer.clone(), method, message),
+                Err(error) => Box::pin(futures::future::err(error)),
+            };
             let response_sender = response_sender.clone();
             tokio::spawn(async move { response_sender.send((call_id, response.await, permit)).await });
         }
@@ -52,7 +61,15 @@ async fn serve_connection(socket: BufReader<TcpStream>, credential: Credential, 
                 Ok(message) => (SUCCESS, message),
                 Err(error) => (FAILURE, Message::encode_value(&error, Vec::new())?),
             };
-            write_frame(&mut writer, &RpcFrame { method, call_id, message }).await?;
+            write_frame(
+                &mut writer,
+                &RpcFrame {
+                    method,
+                    call_id,
+                    message,
+                },
+            )
+            .await?;
         }
     };
     tokio::select! {

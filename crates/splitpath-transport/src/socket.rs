@@ -24,7 +24,9 @@ const LOCAL_CONGESTION_CONTROL: &[u8] = b"reno";
 const LISTEN_BACKLOG: i32 = 4096;
 
 pub async fn bind_listener(address: &str) -> Result<TcpListener> {
-    let listener = TcpListener::bind(address).await.with_context(|| format!("cannot listen on {address}"))?;
+    let listener = TcpListener::bind(address)
+        .await
+        .with_context(|| format!("cannot listen on {address}"))?;
     SockRef::from(&listener).listen(LISTEN_BACKLOG)?;
     Ok(listener)
 }
@@ -60,7 +62,11 @@ pub(crate) fn configure_socket(socket: TcpStream) -> io::Result<BufReader<TcpStr
     socket.set_nodelay(true)?;
     let options = SockRef::from(&socket);
     options.set_tcp_user_timeout(Some(ACKNOWLEDGEMENT_TIMEOUT))?;
-    options.set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE_TIME).with_interval(ACKNOWLEDGEMENT_TIMEOUT))?;
+    options.set_tcp_keepalive(
+        &TcpKeepalive::new()
+            .with_time(KEEPALIVE_TIME)
+            .with_interval(ACKNOWLEDGEMENT_TIMEOUT),
+    )?;
     if socket.local_addr()?.ip() != socket.peer_addr()?.ip() {
         return Ok(BufReader::with_capacity(READ_BUFFER_BYTES, socket));
     }

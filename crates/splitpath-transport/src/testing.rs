@@ -7,7 +7,8 @@ use std::sync::{Arc, LazyLock};
 static CREDENTIAL: LazyLock<Credential> = LazyLock::new(|| {
     let pem =
         Authority::generate().and_then(|authority| authority.issue_credential(&Peer::Node("test".into()), &[], 1));
-    pem.and_then(|pem| Credential::from_pem(&pem)).expect("cannot create a credential")
+    pem.and_then(|pem| Credential::from_pem(&pem))
+        .expect("cannot create a credential")
 });
 
 /// Serves a new router on a free loopback port until the runtime stops. Also returns its environment and address.

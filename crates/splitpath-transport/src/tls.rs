@@ -61,7 +61,12 @@ impl TlsEndpoints {
             .with_client_auth_cert(chain, key)?;
         client_config.alpn_protocols = list_protocol_names();
         let connector = Arc::new(client_config).into();
-        Ok(Self { certificate: CertificateInfo::from_pem(pem)?, authority, connector, acceptor })
+        Ok(Self {
+            certificate: CertificateInfo::from_pem(pem)?,
+            authority,
+            connector,
+            acceptor,
+        })
     }
 }
 
@@ -83,7 +88,10 @@ impl Credential {
         let CertificateInfo { peer, expiry_ms, .. } = &renewed.certificate;
         ensure!(peer == holder, "the certificate is that of {peer}, expected {holder}");
         ensure!(*expiry_ms > now_ms, "the certificate has expired");
-        ensure!(renewed.authority == self.current.read().authority, "the credential has another authority");
+        ensure!(
+            renewed.authority == self.current.read().authority,
+            "the credential has another authority"
+        );
         *self.current.write() = renewed;
         Ok(())
     }
@@ -98,7 +106,11 @@ impl Credential {
 
     /// Returns the certificate of each open incoming connection.
     pub fn list_client_certificates(&self) -> Vec<Arc<CertificateInfo>> {
-        self.client_certificates.read().iter().filter_map(Weak::upgrade).collect()
+        self.client_certificates
+            .read()
+            .iter()
+            .filter_map(Weak::upgrade)
+            .collect()
     }
 
     /// Refuses the certificates `ids` from now on, also on open connections.
@@ -112,7 +124,10 @@ impl Credential {
 
     pub(crate) fn check_revocation(&self, certificate: &CertificateInfo) -> Result<(), RpcError> {
         if self.revoked_ids.read().contains(&certificate.id) {
-            return Err(RpcError::Denied(format!("the credential of {} is revoked", certificate.peer)));
+            return Err(RpcError::Denied(format!(
+                "the credential of {} is revoked",
+                certificate.peer
+            )));
         }
         Ok(())
     }
@@ -122,7 +137,11 @@ impl Credential {
         address: &str,
     ) -> Result<(CertificateInfo, client::TlsStream<BufReader<TcpStream>>)> {
         let socket = configure_socket(timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??)?;
-        let handshake = self.current.read().connector.connect(NODE_SERVER_NAME.try_into()?, socket);
+        let handshake = self
+            .current
+            .read()
+            .connector
+            .connect(NODE_SERVER_NAME.try_into()?, socket);
         let mut stream = match timeout(HANDSHAKE_TIMEOUT, handshake).await? {
             Ok(stream) if stream.get_ref().1.alpn_protocol().is_some() => stream,
             Err(error) if !is_version_mismatch(&error) => return Err(error.into()),
@@ -155,7 +174,10 @@ pub fn create_https_acceptor(pem: &str) -> Result<TlsAcceptor> {
 
 fn parse_chain_and_key(pem: &str) -> Result<(Vec<CertificateDer<'static>>, PrivateKeyDer<'static>)> {
     let chain = CertificateDer::pem_slice_iter(pem.as_bytes()).collect::<Result<_, _>>()?;
-    Ok((chain, PrivateKeyDer::from_pem_slice(pem.as_bytes()).context("no private key found")?))
+    Ok((
+        chain,
+        PrivateKeyDer::from_pem_slice(pem.as_bytes()).context("no private key found")?,
+    ))
 }
 
 fn build_acceptor(
@@ -175,12 +197,19 @@ fn build_acceptor(
 }
 
 /// Offers only the mandatory cipher suite of TLS 1.3, which is also the fastest with AES instructions.
-#[expect(deprecated, reason = "ring has no post-quantum key exchange, but needs no build tool beyond a C compiler")]
+#[expect(
+    deprecated,
+    reason = "ring has no post-quantum key exchange, but needs no build tool beyond a C compiler"
+)]
 fn create_provider() -> Arc<CryptoProvider> {
     let cipher_suites = vec![ring::cipher_suite::TLS13_AES_128_GCM_SHA256];
     // The provider prefers P-384, which has no assembly and dominates the N^2 handshakes of a large cluster.
     let kx_groups = vec![ring::kx_group::X25519];
-    Arc::new(CryptoProvider { cipher_suites, kx_groups, ..ring::default_provider() })
+    Arc::new(CryptoProvider {
+        cipher_suites,
+        kx_groups,
+        ..ring::default_provider()
+    })
 }
 
 #[cfg(test)]

@@ -28,19 +28,36 @@ async fn concurrent_calls_get_their_own_responses() {
     });
     let check_call = async |index: usize| {
         let body = Bytes::from(vec![index as u8; index * 10_000]);
-        assert_eq!(client.call_with_body(&address, &Echo(index), vec![body.clone()], TIMEOUT).await, Ok((index, body)));
+        assert_eq!(
+            client
+                .call_with_body(&address, &Echo(index), vec![body.clone()], TIMEOUT)
+                .await,
+            Ok((index, body))
+        );
     };
     futures::future::join_all((1..50).map(|index| check_call(index * 2))).await;
 
-    assert_eq!(client.call(&address, &Echo(0), TIMEOUT).await, Err(RpcError::Failed("index is 0".to_owned())));
+    assert_eq!(
+        client.call(&address, &Echo(0), TIMEOUT).await,
+        Err(RpcError::Failed("index is 0".to_owned()))
+    );
     let oversized = vec![Bytes::from(vec![0; get_limits().max_body_bytes + 1])];
-    assert!(matches!(client.call_with_body(&address, &Echo(1), oversized, TIMEOUT).await, Err(RpcError::Permanent(_))));
+    assert!(matches!(
+        client.call_with_body(&address, &Echo(1), oversized, TIMEOUT).await,
+        Err(RpcError::Permanent(_))
+    ));
 }
 
 #[tokio::test]
 async fn oversized_frame_is_refused_from_its_prefix() {
     let prefix = [1, 0, 9, 0, 1, 0, 0, 0, 0, 0, 0, 0, 255, 255, 255, 255];
-    assert!(read_frame(&mut &prefix[..]).await.unwrap_err().to_string().contains("exceeds its limit"));
+    assert!(
+        read_frame(&mut &prefix[..])
+            .await
+            .unwrap_err()
+            .to_string()
+            .contains("exceeds its limit")
+    );
 }
 
 proptest! {

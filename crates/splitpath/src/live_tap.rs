@@ -29,8 +29,8 @@ pub struct TapLink {
     pub options: LinkOptions,
 }
 
-/// Runs until the input ends or `termination` completes, however long the cluster is unreachable. Returns the summary of
-/// each of `links`, or `None` if input remains unsaved.
+/// Runs until the input ends or `termination` completes, however long the cluster is unreachable. Returns the summary
+/// of each of `links`, or `None` if input remains unsaved.
 pub async fn run_live_tap(
     client: &ControlClient,
     links: &[TapLink],
@@ -39,9 +39,11 @@ pub async fn run_live_tap(
     termination: impl Future<Output = ()>,
 ) -> Result<Option<Vec<TapSummary>>> {
     let (intake, loses_datagrams) = match &input {
-        LiveInput::Spool { source, has_udp_socket, is_standby } => {
-            (Some(source.get_intake_handle()), *has_udp_socket && !is_standby)
-        }
+        LiveInput::Spool {
+            source,
+            has_udp_socket,
+            is_standby,
+        } => (Some(source.get_intake_handle()), *has_udp_socket && !is_standby),
         LiveInput::Directory(_) => (None, false),
     };
     let ((saved_sender, mut saved_at), stop_waiting) = (watch::channel(None), CancellationToken::new());
@@ -51,10 +53,12 @@ pub async fn run_live_tap(
             saved_sender.send_replace(Some(Instant::now()));
         }
     });
-    let runs = create_link_runs(client, links, input, &observer, &stop_waiting).into_iter().zip(links);
-    let mut runs = pin!(try_join_all(
-        runs.map(async |(run, link)| run.await.with_context(|| format!("tap {:?}", link.config.name)))
-    ));
+    let runs = create_link_runs(client, links, input, &observer, &stop_waiting)
+        .into_iter()
+        .zip(links);
+    let mut runs = pin!(try_join_all(runs.map(async |(run, link)| {
+        run.await.with_context(|| format!("tap {:?}", link.config.name))
+    })));
     let stop_input = async || {
         stop_waiting.cancel();
         let Some(intake) = intake.clone() else {
@@ -71,7 +75,11 @@ pub async fn run_live_tap(
             let is_recent =
                 |saved_at: &Option<Instant>| saved_at.is_some_and(|time| time.elapsed() < MAX_SAVE_INTERVAL);
             let is_saving = timeout(SHUTDOWN_TIMEOUT, saved_at.wait_for(is_recent)).await.is_ok();
-            remaining_time = if is_saving { CLOSED_SOCKET_TIMEOUT } else { Duration::ZERO };
+            remaining_time = if is_saving {
+                CLOSED_SOCKET_TIMEOUT
+            } else {
+                Duration::ZERO
+            };
         }
         if stop_input().await.is_ok() {
             tokio::time::sleep(remaining_time).await;
@@ -92,9 +100,19 @@ fn create_link_runs(
     observer: &TapObserver,
     stop_waiting: &CancellationToken,
 ) -> Vec<BoxFuture<'static, Result<TapSummary>>> {
-    let get_config = |link: &TapLink| TapConfig { startup_timeout: None, ..link.config.clone() };
+    let get_config = |link: &TapLink| TapConfig {
+        startup_timeout: None,
+        ..link.config.clone()
+    };
     let run_link = |link, source: Box<dyn Source>| {
-        run_tap(client.environment().clone(), client.clone(), get_config(link), source, observer.clone()).boxed()
+        run_tap(
+            client.environment().clone(),
+            client.clone(),
+            get_config(link),
+            source,
+            observer.clone(),
+        )
+        .boxed()
     };
     match input {
         LiveInput::Directory(sources) => (links.iter().zip(sources))
@@ -103,13 +121,24 @@ fn create_link_runs(
         LiveInput::Spool { source, is_standby, .. } => Vec::from_iter(links.iter().map(|link| {
             let (source, options) = (source.clone(), link.options.clone());
             let create_source = move || -> Box<dyn Source> {
-                Box::new(SharedPositionSource::new(SourceKind::Spool, source.create_link_source(options.clone())))
+                Box::new(SharedPositionSource::new(
+                    SourceKind::Spool,
+                    source.create_link_source(options.clone()),
+                ))
             };
             if !is_standby {
                 return run_link(link, create_source());
             }
             let (environment, client, config) = (client.environment().clone(), client.clone(), get_config(link));
-            run_standby_tap(environment, client, config, create_source, observer.clone(), stop_waiting.clone()).boxed()
+            run_standby_tap(
+                environment,
+                client,
+                config,
+                create_source,
+                observer.clone(),
+                stop_waiting.clone(),
+            )
+            .boxed()
         })),
     }
 }

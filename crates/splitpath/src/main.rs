@@ -32,7 +32,9 @@ struct Arguments {
 const DEFAULT_LOG_FILTER: &str = "splitpath=info";
 
 fn run_program(arguments: Arguments) -> Result<()> {
-    let logger = tracing_subscriber::fmt().with_env_filter(EnvFilter::try_new(&arguments.log)?).with_writer(io::stderr);
+    let logger = tracing_subscriber::fmt()
+        .with_env_filter(EnvFilter::try_new(&arguments.log)?)
+        .with_writer(io::stderr);
     // A log on a full disk must not stop the process.
     let logger = logger.log_internal_errors(false);
     if arguments.log_json {
@@ -42,7 +44,13 @@ fn run_program(arguments: Arguments) -> Result<()> {
     }
     // A node has several connections per peer, which exceeds the usual soft limit of 1,024 in a large cluster.
     let maximum = getrlimit(Resource::Nofile).maximum;
-    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
+    setrlimit(
+        Resource::Nofile,
+        Rlimit {
+            current: maximum,
+            maximum,
+        },
+    )?;
 
     // Disk access and computation have their own threads, so one thread is enough for the network.
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
@@ -62,8 +70,13 @@ fn delay_memory_release() {
 
 fn main() -> ExitCode {
     delay_memory_release();
-    let Err(error) = run_program(Arguments::parse()) else { return ExitCode::SUCCESS };
-    if error.downcast_ref::<io::Error>().is_none_or(|error| error.kind() != io::ErrorKind::BrokenPipe) {
+    let Err(error) = run_program(Arguments::parse()) else {
+        return ExitCode::SUCCESS;
+    };
+    if error
+        .downcast_ref::<io::Error>()
+        .is_none_or(|error| error.kind() != io::ErrorKind::BrokenPipe)
+    {
         eprintln!("error: {error:#}");
     }
     ExitCode::FAILURE

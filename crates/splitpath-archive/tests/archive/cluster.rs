@@ -25,8 +25,10 @@ pub struct ArchiveNode {
 pub async fn start_cluster(node_count: usize) -> Vec<ArchiveNode> {
     let endpoints = futures::future::join_all((0..node_count).map(|_| start_endpoint())).await;
     let seeds: Vec<_> = endpoints.iter().map(|(.., address)| address.clone()).collect();
-    let bootstrap =
-        BootstrapConfig { taps: splitpath_report::testing::list_tap_names().collect(), ..Default::default() };
+    let bootstrap = BootstrapConfig {
+        taps: splitpath_report::testing::list_tap_names().collect(),
+        ..Default::default()
+    };
     let start_node = |endpoint| ArchiveNode::start(endpoint, seeds.clone(), Some(bootstrap.clone()));
     futures::future::join_all(endpoints.into_iter().map(start_node)).await
 }
@@ -50,10 +52,18 @@ impl ArchiveNode {
         };
         let control = Control::start(environment.clone(), config, &router).await.unwrap();
         let client = ControlClient::new(environment.clone(), vec![address.clone()]);
-        let archive =
-            Archive::start(environment, directory.path().join("archive"), control.clone(), &router).await.unwrap();
+        let archive = Archive::start(environment, directory.path().join("archive"), control.clone(), &router)
+            .await
+            .unwrap();
         control.wait_until_ready().await;
-        Self { archive, control, router, client, address, directory }
+        Self {
+            archive,
+            control,
+            router,
+            client,
+            address,
+            directory,
+        }
     }
 
     /// Adds a node with an empty disk to this node's cluster.
@@ -65,7 +75,10 @@ impl ArchiveNode {
     pub async fn prepare_hours(&self, hours: Vec<HourContent>) -> anyhow::Result<ArchiveCommand> {
         self.control.fetch_state().await.unwrap();
         let published_until_ms = hours.last().unwrap().hour_start_ms + HOUR_MS;
-        let mut draft = self.archive.begin_publication(&self.control.get_state(), "test", published_until_ms).await?;
+        let mut draft = self
+            .archive
+            .begin_publication(&self.control.get_state(), "test", published_until_ms)
+            .await?;
         draft.add_hours(hours).await?;
         draft.finish().await
     }
@@ -96,5 +109,7 @@ pub async fn wait_until(condition: impl AsyncFn() -> bool) {
             tokio::time::sleep(Duration::from_millis(20)).await;
         }
     };
-    tokio::time::timeout(Duration::from_secs(60), poll_condition).await.expect("the condition did not become true");
+    tokio::time::timeout(Duration::from_secs(60), poll_condition)
+        .await
+        .expect("the condition did not become true");
 }

@@ -26,8 +26,11 @@ async fn reads_restore_damaged_files_from_the_only_intact_copy() {
     let expected = nodes[0].query_reports(HourQuery::default()).await;
     let paths: Vec<_> = nodes.iter().map(|node| node.list_files().remove(0)).collect();
     corrupt_labels(&paths[1]);
-    let faults: [fn(&Path); 3] =
-        [corrupt_labels, |path| fs::write(path, b"SP").unwrap(), |path| fs::remove_file(path).unwrap()];
+    let faults: [fn(&Path); 3] = [
+        corrupt_labels,
+        |path| fs::write(path, b"SP").unwrap(),
+        |path| fs::remove_file(path).unwrap(),
+    ];
     for inject_fault in faults {
         inject_fault(&paths[0]);
         assert_eq!(nodes[0].query_reports(HourQuery::default()).await, expected);
@@ -41,11 +44,17 @@ async fn read_fails_and_repair_raises_an_alarm_if_no_copy_is_intact() {
     nodes[0].publish_hours(vec![create_hour(START_MS, 1)]).await;
     nodes.iter().for_each(|node| corrupt_labels(&node.list_files()[0]));
     let error = nodes[0].archive.query_hours(HourQuery::default()).await.unwrap_err();
-    assert_eq!(error.to_string(), "no reachable node has an intact copy of publication 0");
+    assert_eq!(
+        error.to_string(),
+        "no reachable node has an intact copy of publication 0"
+    );
 
     let new_node = nodes[0].add_peer().await;
     let has_alarm = async || {
-        fetch_repair_alarm(&new_node.client).await.unwrap().is_some_and(|alarm| alarm.contains("publication 0"))
+        fetch_repair_alarm(&new_node.client)
+            .await
+            .unwrap()
+            .is_some_and(|alarm| alarm.contains("publication 0"))
     };
     wait_until(has_alarm).await;
 }
@@ -54,11 +63,16 @@ async fn read_fails_and_repair_raises_an_alarm_if_no_copy_is_intact() {
 async fn node_with_an_empty_disk_copies_the_whole_chain() {
     let nodes = start_cluster(2).await;
     for index in 0..3 {
-        nodes[0].publish_hours(vec![create_hour(START_MS + index * HOUR_MS, 1)]).await;
+        nodes[0]
+            .publish_hours(vec![create_hour(START_MS + index * HOUR_MS, 1)])
+            .await;
     }
     let new_node = nodes[0].add_peer().await;
     wait_until(async || new_node.list_files().len() == 3).await;
-    assert_eq!(new_node.query_reports(HourQuery::default()).await, nodes[0].query_reports(HourQuery::default()).await);
+    assert_eq!(
+        new_node.query_reports(HourQuery::default()).await,
+        nodes[0].query_reports(HourQuery::default()).await
+    );
 }
 
 #[tokio::test]
@@ -66,12 +80,23 @@ async fn verification_restores_a_damaged_file_or_fails() {
     let nodes = start_cluster(2).await;
     nodes[0].publish_hours(vec![create_hour(START_MS, 1)]).await;
     nodes[0].publish_hours(vec![create_hour(START_MS, 2)]).await;
-    let verify_node = || nodes[0].client.environment().call(&nodes[0].address, &VerifyArchive, Duration::from_mins(1));
+    let verify_node = || {
+        nodes[0]
+            .client
+            .environment()
+            .call(&nodes[0].address, &VerifyArchive, Duration::from_mins(1))
+    };
     let paths: Vec<_> = nodes.iter().map(|node| node.list_files().remove(0)).collect();
     corrupt_labels(&paths[0]);
     let verification = verify_node().await.unwrap();
     assert_eq!((verification.publication_count, verification.version_count), (2, 2));
     assert_eq!(fs::read(&paths[0]).unwrap(), fs::read(&paths[1]).unwrap());
     paths.iter().rev().for_each(|path| corrupt_labels(path));
-    assert!(verify_node().await.unwrap_err().to_string().contains("no reachable node has an intact copy"));
+    assert!(
+        verify_node()
+            .await
+            .unwrap_err()
+            .to_string()
+            .contains("no reachable node has an intact copy")
+    );
 }

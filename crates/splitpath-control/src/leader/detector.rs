@@ -37,7 +37,13 @@ pub async fn detect_failures(service: &ControlService, term: u64) {
     if let Some((predecessor, contact_time)) = service.last_leader_contact.lock().take() {
         let silent_tick_count = contact_time.elapsed().div_duration_f64(TICK_INTERVAL) as u64;
         let heartbeat_tick = first_tick.saturating_sub(silent_tick_count);
-        observations.insert(predecessor, MemberTicks { heartbeat_tick, down_tick: first_tick });
+        observations.insert(
+            predecessor,
+            MemberTicks {
+                heartbeat_tick,
+                down_tick: first_tick,
+            },
+        );
     }
     // Polls that were recorded in an earlier term of this node say nothing about the present.
     service.heartbeats.take_nodes();
@@ -48,7 +54,10 @@ pub async fn detect_failures(service: &ControlService, term: u64) {
 
         let (mut failed_nodes, mut commands) = (Vec::new(), Vec::new());
         for (&node, member) in &state.membership.members {
-            let observation = observations.entry(node).or_insert(MemberTicks { heartbeat_tick: tick, down_tick: tick });
+            let observation = observations.entry(node).or_insert(MemberTicks {
+                heartbeat_tick: tick,
+                down_tick: tick,
+            });
             if heartbeats.contains(&node) {
                 observation.heartbeat_tick = tick;
             }
@@ -78,8 +87,9 @@ pub async fn detect_failures(service: &ControlService, term: u64) {
         // Without a quorum the leader answers no poll, so only silence that began well before that counts.
         if service.raft.ensure_linearizable(create_lease_policy()).await.is_err() {
             tracing::warn!("the leader has no recent acknowledgement from a majority of the voters");
-            for observation in
-                observations.values_mut().filter(|seen| tick - seen.heartbeat_tick <= QUORUM_LOSS_TICK_COUNT)
+            for observation in observations
+                .values_mut()
+                .filter(|seen| tick - seen.heartbeat_tick <= QUORUM_LOSS_TICK_COUNT)
             {
                 observation.heartbeat_tick = tick;
             }
@@ -90,7 +100,10 @@ pub async fn detect_failures(service: &ControlService, term: u64) {
 /// Returns the next step of flap damping for a member that has been up for `up_tick_count` ticks.
 fn release_damping(node: NodeId, member: &Member, up_tick_count: u64) -> Option<MembershipCommand> {
     if member.is_suppressed {
-        let doubling_count = member.recent_failure_count.saturating_sub(2).min(MAX_SUPPRESSION_DOUBLING_COUNT);
+        let doubling_count = member
+            .recent_failure_count
+            .saturating_sub(2)
+            .min(MAX_SUPPRESSION_DOUBLING_COUNT);
         (up_tick_count >= SUPPRESSION_TICK_COUNT << doubling_count).then_some(MembershipCommand::EndSuppression(node))
     } else {
         let is_stable = member.recent_failure_count > 0 && up_tick_count >= STABLE_TICK_COUNT;
@@ -100,6 +113,9 @@ fn release_damping(node: NodeId, member: &Member, up_tick_count: u64) -> Option<
 
 fn send_announcement(service: &ControlService, term: u64, address: String) {
     let environment = service.environment.clone();
-    let announcement = Announcement { term, address: service.node.address.clone() };
+    let announcement = Announcement {
+        term,
+        address: service.node.address.clone(),
+    };
     tokio::spawn(async move { environment.call(&address, &announcement, POLL_DURATION).await });
 }

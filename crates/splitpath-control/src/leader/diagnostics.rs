@@ -56,7 +56,11 @@ impl DiagnosticsTable {
     }
 
     fn list_reports(&self) -> Vec<DiagnosticsReport> {
-        let reports = self.0.values().flatten().filter(|(received_at, _)| received_at.elapsed() < RETENTION);
+        let reports = self
+            .0
+            .values()
+            .flatten()
+            .filter(|(received_at, _)| received_at.elapsed() < RETENTION);
         let update_report = |(received_at, report): &(Instant, DiagnosticsReport)| DiagnosticsReport {
             is_running: report.is_running && received_at.elapsed() < REPORT_TIMEOUT,
             ..report.clone()
@@ -70,22 +74,35 @@ impl DiagnosticsTable {
 
 fn check_leadership(service: &ControlService) -> LeaderResult<()> {
     let leader = *service.leader.borrow();
-    if leader == Some(service.node.id) { Ok(()) } else { Err(create_redirection(service)) }
+    if leader == Some(service.node.id) {
+        Ok(())
+    } else {
+        Err(create_redirection(service))
+    }
 }
 
 pub fn register_handlers(service: &Arc<ControlService>, router: &Router) {
     let table = Arc::new(Mutex::new(DiagnosticsTable::default()));
     let written_table = table.clone();
-    service.register_handler(router, move |service, Request::<DiagnosticsReport> { peer, header: report, .. }| {
-        let table = written_table.clone();
-        async move {
-            peer.authorize_tap(&report.tap)?;
-            service.state.borrow().streams.require_tap(&report.tap)?;
-            let length = postcard::to_vec(&report)?.len();
-            ensure!(length <= MAX_REPORT_BYTES, "diagnostics of {length} bytes exceed the limit of {MAX_REPORT_BYTES}");
-            Ok(check_leadership(&service).map(|()| table.lock().insert_report(report)))
-        }
-    });
+    service.register_handler(
+        router,
+        move |service,
+              Request::<DiagnosticsReport> {
+                  peer, header: report, ..
+              }| {
+            let table = written_table.clone();
+            async move {
+                peer.authorize_tap(&report.tap)?;
+                service.state.borrow().streams.require_tap(&report.tap)?;
+                let length = postcard::to_vec(&report)?.len();
+                ensure!(
+                    length <= MAX_REPORT_BYTES,
+                    "diagnostics of {length} bytes exceed the limit of {MAX_REPORT_BYTES}"
+                );
+                Ok(check_leadership(&service).map(|()| table.lock().insert_report(report)))
+            }
+        },
+    );
     service.register_handler(router, move |service, _: Request<ListDiagnostics>| {
         std::future::ready(Ok(check_leadership(&service).map(|()| table.lock().list_reports())))
     });

@@ -31,19 +31,30 @@ pub fn register_handlers(service: &Arc<ControlService>, router: &Router) {
         };
         authorize_command(&request.peer, &command, &state)?;
         if matches!(request.peer, Peer::Admin(_)) {
-            (service.audit_sink)(&request.peer, &format!("{:.MAX_AUDIT_CHARACTERS$}", format!("{command:?}")));
+            (service.audit_sink)(
+                &request.peer,
+                &format!("{:.MAX_AUDIT_CHARACTERS$}", format!("{command:?}")),
+            );
         }
         Ok(write_command(&service, &command).await)
     });
     service.register_handler(router, async |service, _: Request<ListVoters>| {
         Ok(read_state(&service, ReadPolicy::ReadIndex.into()).await.map(|_| {
             let metrics = service.raft.server_metrics().borrow_watched().clone();
-            let voters = metrics.membership_config.voter_ids().chain(metrics.committed_membership_config.voter_ids());
-            VoterList { leader: service.node.id, voters: voters.collect() }
+            let voters = metrics
+                .membership_config
+                .voter_ids()
+                .chain(metrics.committed_membership_config.voter_ids());
+            VoterList {
+                leader: service.node.id,
+                voters: voters.collect(),
+            }
         }))
     });
     service.register_handler(router, async |service, _: Request<ReadVersion>| {
-        Ok(read_state(&service, ReadPolicy::ReadIndex.into()).await.map(|state| state.version))
+        Ok(read_state(&service, ReadPolicy::ReadIndex.into())
+            .await
+            .map(|state| state.version))
     });
     service.register_handler(router, async |service, request: Request<ReadMembership>| {
         Ok(read_state(&service, ReadPolicy::ReadIndex.into()).await.map(|state| {
@@ -53,7 +64,11 @@ pub fn register_handlers(service: &Arc<ControlService>, router: &Router) {
     service.register_handler(router, async |service, request: Request<ReadState>| {
         Ok(read_state(&service, ReadPolicy::ReadIndex.into()).await.map(|state| {
             let term = service.raft.metrics().borrow_watched().current_term;
-            let current = ReadState { cluster_id: state.settings.cluster_id, term, version: state.version };
+            let current = ReadState {
+                cluster_id: state.settings.cluster_id,
+                term,
+                version: state.version,
+            };
             (current != request.header).then(|| {
                 let mut state = Arc::unwrap_or_clone(state);
                 (state.settings.hash_seed, state.history_checksum) = (0, 0);
@@ -68,7 +83,9 @@ pub fn register_handlers(service: &Arc<ControlService>, router: &Router) {
 fn authorize_command(peer: &Peer, command: &Command, state: &ClusterState) -> Result<(), RpcError> {
     match (peer, command) {
         (Peer::Tap(_) | Peer::Taps(_), Command::Streams(command))
-            if let Some(tap) = command.get_authorized_tap().and_then(|tap| state.streams.taps.get(&tap)) =>
+            if let Some(tap) = command
+                .get_authorized_tap()
+                .and_then(|tap| state.streams.taps.get(&tap)) =>
         {
             peer.authorize_tap(&tap.name)
         }
@@ -87,33 +104,67 @@ pub(super) fn create_redirection(service: &ControlService) -> NotLeader {
         followed.and_then(|leader| service.state.borrow().membership.get_address(leader).map(Into::into));
     let leader_address = leader_address.or_else(|| {
         let metrics = service.raft.server_metrics().borrow_watched().clone();
-        Some(metrics.membership_config.get_node(&metrics.current_leader?)?.addr.clone())
+        Some(
+            metrics
+                .membership_config
+                .get_node(&metrics.current_leader?)?
+                .addr
+                .clone(),
+        )
     });
-    NotLeader { leader_address: leader_address.filter(|address| *address != service.node.address) }
+    NotLeader {
+        leader_address: leader_address.filter(|address| *address != service.node.address),
+    }
 }
 
 /// Confirms the leadership according to `policy`, and returns the initialized state.
 async fn read_state(service: &ControlService, policy: LinearizerOption) -> LeaderResult<Arc<ClusterState>> {
-    service.raft.ensure_linearizable(policy).await.map_err(|_| create_redirection(service))?;
+    service
+        .raft
+        .ensure_linearizable(policy)
+        .await
+        .map_err(|_| create_redirection(service))?;
     wait_for_version_after(service, 0).await;
-    Some(service.get_applied_state()).filter(|state| state.is_initialized()).ok_or_else(|| create_redirection(service))
+    Some(service.get_applied_state())
+        .filter(|state| state.is_initialized())
+        .ok_or_else(|| create_redirection(service))
 }
 
 async fn write_command(service: &ControlService, command: &Command) -> LeaderResult<ApplyOutcome> {
     match EncodedCommand::from_command(command) {
-        Ok(command) => Ok(service.raft.client_write(command).await.map_err(|_| create_redirection(service))?.data),
-        Err(rejection) => Ok(ApplyOutcome { version: 0, result: Err(rejection) }),
+        Ok(command) => Ok(service
+            .raft
+            .client_write(command)
+            .await
+            .map_err(|_| create_redirection(service))?
+            .data),
+        Err(rejection) => Ok(ApplyOutcome {
+            version: 0,
+            result: Err(rejection),
+        }),
     }
 }
 
 async fn wait_for_version_after(service: &ControlService, version: u64) {
-    _ = timeout(POLL_DURATION, service.applied.clone().wait_for(|applied| applied.state.version > version)).await;
+    _ = timeout(
+        POLL_DURATION,
+        service
+            .applied
+            .clone()
+            .wait_for(|applied| applied.state.version > version),
+    )
+    .await;
 }
 
 fn check_follower(applied: &AppliedState, request: &Follow) -> Result<(), Rejection> {
     let state = &applied.state;
-    if request.cluster_id.is_some_and(|cluster_id| cluster_id != state.settings.cluster_id) {
-        return Err(Rejection::Invalid("its data directory belongs to another cluster".into()));
+    if request
+        .cluster_id
+        .is_some_and(|cluster_id| cluster_id != state.settings.cluster_id)
+    {
+        return Err(Rejection::Invalid(
+            "its data directory belongs to another cluster".into(),
+        ));
     }
     if applied.has_diverged_from(request.version, request.history_checksum) {
         return Err(Rejection::Invalid(
@@ -124,14 +175,26 @@ fn check_follower(applied: &AppliedState, request: &Follow) -> Result<(), Reject
 }
 
 async fn serve_poll(service: &ControlService, request: Follow) -> LeaderResult<Result<FollowResponse, Rejection>> {
-    let policy = if request.is_connected { create_lease_policy() } else { ReadPolicy::ReadIndex.into() };
+    let policy = if request.is_connected {
+        create_lease_policy()
+    } else {
+        ReadPolicy::ReadIndex.into()
+    };
     let state = read_state(service, policy).await?;
     if let Err(rejection) = check_follower(&service.applied.borrow(), &request) {
         return Ok(Err(rejection));
     }
-    let Follow { node, version, is_connected, .. } = request;
-    let is_registered =
-        state.membership.members.get(&node.id).is_some_and(|member| member.is_up() && member.profile == node.profile);
+    let Follow {
+        node,
+        version,
+        is_connected,
+        ..
+    } = request;
+    let is_registered = state
+        .membership
+        .members
+        .get(&node.id)
+        .is_some_and(|member| member.is_up() && member.profile == node.profile);
     drop(state);
     if is_connected {
         service.heartbeats.record_heartbeat(node.id);
@@ -147,5 +210,8 @@ async fn serve_poll(service: &ControlService, request: Follow) -> LeaderResult<R
 
         _ => Update::State(applied.state.clone()),
     };
-    Ok(Ok(FollowResponse { leader: service.node.id, update }))
+    Ok(Ok(FollowResponse {
+        leader: service.node.id,
+        update,
+    }))
 }

@@ -51,7 +51,10 @@ async fn lead_term(service: &ControlService, term: u64) {
 async fn initialize_state(service: &ControlService) -> anyhow::Result<()> {
     let legacy_log = service.applied.borrow().legacy_log.clone();
     if !legacy_log.is_empty() {
-        let state = service.environment.run_blocking(WorkClass::Io, move || legacy_log.convert_state()).await?;
+        let state = service
+            .environment
+            .run_blocking(WorkClass::Io, move || legacy_log.convert_state())
+            .await?;
         tracing::info!("converting the control state of cluster version 1");
         return commit_command(service, Command::InstallState(state.encode_snapshot())).await;
     }

@@ -16,7 +16,11 @@ pub async fn resign_on_disk_failure(service: &ControlService) {
     loop {
         let committed = metrics.borrow_watched().last_applied;
         sleep(SYNC_TIMEOUT).await;
-        let synced = metrics.borrow_watched().replication.as_ref().and_then(|nodes| nodes.get(&own_id).copied());
+        let synced = metrics
+            .borrow_watched()
+            .replication
+            .as_ref()
+            .and_then(|nodes| nodes.get(&own_id).copied());
         if synced.is_none_or(|synced| synced >= committed) {
             continue;
         }

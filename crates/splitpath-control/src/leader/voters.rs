@@ -21,10 +21,14 @@ pub async fn maintain_voters(service: &ControlService) {
     loop {
         let state = service.get_applied_state();
         let down_nodes = state.membership.select_nodes(|member| !member.is_up());
-        down_since =
-            down_nodes.map(|node| (node, down_since.get(&node).copied().unwrap_or_else(Instant::now))).collect();
-        let has_failed =
-            |node| down_since.get(&node).is_some_and(|since: &Instant| since.elapsed() >= REPLACEMENT_DELAY);
+        down_since = down_nodes
+            .map(|node| (node, down_since.get(&node).copied().unwrap_or_else(Instant::now)))
+            .collect();
+        let has_failed = |node| {
+            down_since
+                .get(&node)
+                .is_some_and(|since: &Instant| since.elapsed() >= REPLACEMENT_DELAY)
+        };
         if let Err(error) = update_voters(service, &state.membership, has_failed).await {
             tracing::warn!("cannot change the voters: {error:#}");
         }
@@ -39,9 +43,19 @@ pub async fn transfer_leadership(
     service: &ControlService,
     candidates: impl IntoIterator<Item = NodeId>,
 ) -> Result<NodeId> {
-    let replication = service.raft.metrics().borrow_watched().replication.clone().unwrap_or_default();
-    let progress = candidates.into_iter().filter_map(|node| Some(((*replication.get(&node)?)?, node)));
-    let (_, successor) = progress.max().context("no successor has acknowledged an entry of this leader")?;
+    let replication = service
+        .raft
+        .metrics()
+        .borrow_watched()
+        .replication
+        .clone()
+        .unwrap_or_default();
+    let progress = candidates
+        .into_iter()
+        .filter_map(|node| Some(((*replication.get(&node)?)?, node)));
+    let (_, successor) = progress
+        .max()
+        .context("no successor has acknowledged an entry of this leader")?;
     service.raft.trigger().transfer_leader(successor).await?;
     Ok(successor)
 }
@@ -52,8 +66,17 @@ async fn update_voters(
     has_failed: impl Fn(NodeId) -> bool,
 ) -> Result<()> {
     let raft = &service.raft;
-    let group = raft.server_metrics().borrow_watched().membership_config.membership().clone();
-    let get_raft_node = |node| membership.get_address(node).map(|address| (node, BasicNode::new(address)));
+    let group = raft
+        .server_metrics()
+        .borrow_watched()
+        .membership_config
+        .membership()
+        .clone();
+    let get_raft_node = |node| {
+        membership
+            .get_address(node)
+            .map(|address| (node, BasicNode::new(address)))
+    };
 
     // The leader coordinates the processing, which a node that only votes is too small for.
     let mut successors = service.list_other_up_voters();
@@ -62,18 +85,27 @@ async fn update_voters(
         return Ok(());
     }
 
-    let moved = group.nodes().filter_map(|(&node, known)| get_raft_node(node).filter(|(_, actual)| actual != known));
+    let moved = group
+        .nodes()
+        .filter_map(|(&node, known)| get_raft_node(node).filter(|(_, actual)| actual != known));
     let moved: BTreeMap<_, _> = moved.collect();
     if !moved.is_empty() {
         raft.change_membership(ChangeMembers::SetNodes(moved), false).await?;
     }
 
     // A previous leader can have left a joint configuration, whose last set was its goal.
-    let current = group.get_joint_config().last().context("the Raft group has no voters")?;
+    let current = group
+        .get_joint_config()
+        .last()
+        .context("the Raft group has no voters")?;
     let voters = choose_voters(membership, current, has_failed);
-    let unused_learners: BTreeSet<_> = group.non_write_voter_ids().filter(|node| !voters.contains(node)).collect();
+    let unused_learners: BTreeSet<_> = group
+        .non_write_voter_ids()
+        .filter(|node| !voters.contains(node))
+        .collect();
     if !unused_learners.is_empty() {
-        raft.change_membership(ChangeMembers::RemoveNodes(unused_learners), false).await?;
+        raft.change_membership(ChangeMembers::RemoveNodes(unused_learners), false)
+            .await?;
     }
     let up_count = voters.iter().filter(|&&node| membership.is_up(node)).count();
     if group.get_joint_config().iter().eq([&voters]) || up_count <= voters.len() / 2 {
@@ -86,8 +118,13 @@ async fn update_voters(
         return transfer_leadership(service, successors).await.map(drop);
     }
 
-    let learners: BTreeMap<_, _> = voters.difference(current).filter_map(|&node| get_raft_node(node)).collect();
-    let addition = raft.change_membership(ChangeMembers::AddNodes(learners.clone()), false).await?;
+    let learners: BTreeMap<_, _> = voters
+        .difference(current)
+        .filter_map(|&node| get_raft_node(node))
+        .collect();
+    let addition = raft
+        .change_membership(ChangeMembers::AddNodes(learners.clone()), false)
+        .await?;
     let log_id = addition.log_id;
     let mut metrics = raft.metrics();
     let catch_up = metrics.wait_until(|metrics| {
@@ -103,14 +140,20 @@ async fn update_voters(
     // openraft would add or remove a single voter in one step, which a majority of the former voters need not store.
     // A voter with an old disk relies on that majority to learn of the change (journal/voter-recovery.md).
     if voters != *current {
-        let group = addition.membership.context("the addition of learners returned no membership")?;
+        let group = addition
+            .membership
+            .context("the addition of learners returned no membership")?;
         let nodes: BTreeMap<_, _> = group.nodes().map(|(&id, node)| (id, node.clone())).collect();
         let joint = Membership::new(vec![current.clone(), voters.clone()], nodes)?;
-        let precondition = Precondition::LastMembershipLogId { last_membership_log_id: Some(log_id) };
-        raft.append_membership(joint, EntryPayload::Blank, [precondition]).await?;
+        let precondition = Precondition::LastMembershipLogId {
+            last_membership_log_id: Some(log_id),
+        };
+        raft.append_membership(joint, EntryPayload::Blank, [precondition])
+            .await?;
     }
     let names: Vec<_> = voters.iter().map(|node| &membership.members[node].name).collect();
-    raft.change_membership(ChangeMembers::ReplaceAllVoters(voters), false).await?;
+    raft.change_membership(ChangeMembers::ReplaceAllVoters(voters), false)
+        .await?;
     tracing::info!("the voters are now {names:?}");
     Ok(())
 }

@@ -67,7 +67,10 @@ impl MembershipStateV1 {
     pub fn from_nodes(nodes: Vec<NodeDescriptorV1>) -> Option<Self> {
         let mut state = Self::default();
         nodes.into_iter().try_for_each(|node| state.register_node(node))?;
-        state.update_assignment().map(|()| Self { moved_partition_count: 0, ..state })
+        state.update_assignment().map(|()| Self {
+            moved_partition_count: 0,
+            ..state
+        })
     }
 
     pub fn apply_command(&mut self, command: MembershipCommandV1) -> Option<()> {
@@ -75,7 +78,10 @@ impl MembershipStateV1 {
         match command {
             Register(node) => self.register_node(node)?,
             MarkDown(nodes) => {
-                for (_, member) in self.members.iter_mut().filter(|(id, member)| nodes.contains(id) && !member.is_down)
+                for (_, member) in self
+                    .members
+                    .iter_mut()
+                    .filter(|(id, member)| nodes.contains(id) && !member.is_down)
                 {
                     (member.is_down, member.is_suppressed) = (true, member.recent_failure_count > 0);
                     member.recent_failure_count = member.recent_failure_count.saturating_add(1);
@@ -92,7 +98,11 @@ impl MembershipStateV1 {
                 }
             }
             Remove(nodes) => {
-                if nodes.iter().filter_map(|node| self.members.remove(node)).any(|member| member.is_active()) {
+                if nodes
+                    .iter()
+                    .filter_map(|node| self.members.remove(node))
+                    .any(|member| member.is_active())
+                {
                     return None;
                 }
                 self.removed_nodes.extend(nodes);
@@ -102,7 +112,10 @@ impl MembershipStateV1 {
                     member.voter_priority = member.voter_priority.min(VoterPriorityV1::Normal);
                 }
                 self.members.get_mut(&former)?.voter_priority = VoterPriorityV1::Avoided;
-                let successor = self.members.get_mut(&successor).filter(|node| node.is_active() && !node.is_suppressed);
+                let successor = self
+                    .members
+                    .get_mut(&successor)
+                    .filter(|node| node.is_active() && !node.is_suppressed);
                 successor?.voter_priority = VoterPriorityV1::Preferred;
             }
         }
@@ -110,7 +123,10 @@ impl MembershipStateV1 {
     }
 
     fn select_nodes(&self, predicate: impl Fn(&MemberV1) -> bool) -> BTreeSet<NodeId> {
-        self.members.iter().filter_map(|(&id, member)| predicate(member).then_some(id)).collect()
+        self.members
+            .iter()
+            .filter_map(|(&id, member)| predicate(member).then_some(id))
+            .collect()
     }
 
     fn register_node(&mut self, NodeDescriptorV1 { id, name, address }: NodeDescriptorV1) -> Option<()> {
@@ -119,7 +135,9 @@ impl MembershipStateV1 {
             Some((_, member)) => !member.is_down && member.address != address,
             None => self.members.get(&id).is_some_and(|node| !node.is_down) || self.members.len() >= MAX_MEMBER_COUNT,
         };
-        let is_valid = [&name, &address].iter().all(|text| (1..=MAX_NAME_BYTES).contains(&text.len()));
+        let is_valid = [&name, &address]
+            .iter()
+            .all(|text| (1..=MAX_NAME_BYTES).contains(&text.len()));
         if has_conflict || !is_valid || self.removed_nodes.contains(&id) {
             return None;
         }
@@ -127,18 +145,34 @@ impl MembershipStateV1 {
             self.home_assignment.insert(id, partitions);
         }
         let former = former.map(|(_, member)| member.clone()).unwrap_or_default();
-        self.members.retain(|_, member| member.name != name && member.address != address);
-        self.members.insert(id, MemberV1 { name, address, is_down: false, ..former });
+        self.members
+            .retain(|_, member| member.name != name && member.address != address);
+        self.members.insert(
+            id,
+            MemberV1 {
+                name,
+                address,
+                is_down: false,
+                ..former
+            },
+        );
         Some(())
     }
 
     fn update_assignment(&mut self) -> Option<()> {
-        let candidates = [self.select_nodes(MemberV1::is_active), self.select_nodes(|member| !member.is_down)];
+        let candidates = [
+            self.select_nodes(MemberV1::is_active),
+            self.select_nodes(|member| !member.is_down),
+        ];
         let owners = candidates.into_iter().find(|owners| !owners.is_empty())?;
         let home_owners = &owners | &self.select_nodes(|member| !member.is_draining);
         self.home_assignment = assign_partitions(&self.home_assignment, home_owners, &BTreeMap::new());
         let stable_owners = &owners - &self.select_nodes(|member| member.is_suppressed);
-        let owners = if 2 * stable_owners.len() >= owners.len() { stable_owners } else { owners };
+        let owners = if 2 * stable_owners.len() >= owners.len() {
+            stable_owners
+        } else {
+            owners
+        };
         let next = assign_partitions(&self.assignment, owners, &self.home_assignment);
         for (id, share) in &next {
             self.moved_partition_count += share.difference(&get_share(&self.assignment, *id)).len() as u64;
@@ -163,7 +197,13 @@ fn assign_partitions(previous: &AssignmentV1, owners: BTreeSet<NodeId>, home: &A
         for (rank, (id, share)) in shares.iter_mut().enumerate() {
             let mut ranges = get_share(source, *id).ranges().to_vec();
             ranges.sort_by_key(|range| Reverse(range.len()));
-            share.extend(ranges.into_iter().flatten().filter(&mut claim_partition).take(count_missing(rank, share)));
+            share.extend(
+                ranges
+                    .into_iter()
+                    .flatten()
+                    .filter(&mut claim_partition)
+                    .take(count_missing(rank, share)),
+            );
         }
     }
     for (rank, (id, share)) in shares.iter_mut().enumerate() {
@@ -174,7 +214,14 @@ fn assign_partitions(previous: &AssignmentV1, owners: BTreeSet<NodeId>, home: &A
         }
     }
     for (rank, (_, share)) in shares.iter_mut().enumerate() {
-        share.extend((0..PARTITION_COUNT).filter(&mut claim_partition).take(count_missing(rank, share)));
+        share.extend(
+            (0..PARTITION_COUNT)
+                .filter(&mut claim_partition)
+                .take(count_missing(rank, share)),
+        );
     }
-    shares.into_iter().map(|(id, share)| (id, share.into_iter().collect())).collect()
+    shares
+        .into_iter()
+        .map(|(id, share)| (id, share.into_iter().collect()))
+        .collect()
 }

@@ -50,10 +50,17 @@ impl LegacyLog {
         let mut state: ClusterStateV1 = snapshot.context("the snapshot is malformed")?.unwrap_or_default();
         for command in &self.commands {
             let mut next = state.clone();
-            if next.apply_command(postcard::from_bytes_exact(command).context("a command is malformed")?).is_some() {
+            if next
+                .apply_command(postcard::from_bytes_exact(command).context("a command is malformed")?)
+                .is_some()
+            {
                 let mut hasher = crc32fast::Hasher::new_with_initial(state.history_checksum);
                 hasher.update(command);
-                state = ClusterStateV1 { version: state.version + 1, history_checksum: hasher.finalize(), ..next };
+                state = ClusterStateV1 {
+                    version: state.version + 1,
+                    history_checksum: hasher.finalize(),
+                    ..next
+                };
             }
         }
         Ok(state)

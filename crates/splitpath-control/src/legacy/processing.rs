@@ -90,16 +90,26 @@ impl UnjoinedV1 {
         if sequences.is_empty() || time_ms.is_empty() {
             return;
         }
-        match self.pending.iter_mut().find(|pending| pending.stream == stream && pending.time_ms == time_ms) {
+        match self
+            .pending
+            .iter_mut()
+            .find(|pending| pending.stream == stream && pending.time_ms == time_ms)
+        {
             Some(pending) => pending.sequences.insert_range(sequences),
-            None => self.pending.push(BlockSelectionV1 { stream, sequences: sequences.into(), time_ms }),
+            None => self.pending.push(BlockSelectionV1 {
+                stream,
+                sequences: sequences.into(),
+                time_ms,
+            }),
         }
     }
 }
 
 impl ProcessingStateV1 {
     pub fn list_tracks_mut(&mut self) -> impl Iterator<Item = &mut TrackV1> {
-        [&mut self.live].into_iter().chain(self.correction.iter_mut().map(|correction| &mut correction.track))
+        [&mut self.live]
+            .into_iter()
+            .chain(self.correction.iter_mut().map(|correction| &mut correction.track))
     }
 
     pub fn find_track_mut(&mut self, revision: u64) -> Option<&mut TrackV1> {
@@ -126,7 +136,10 @@ impl ProcessingStateV1 {
         let (floor_ms, is_live) = (self.get_joinable_from_ms(), revision == self.live.revision);
         let has_expired_blocks = self.find_track_mut(revision)?.planned_until_ms < floor_ms
             || plan.has_expired_slices
-            || plan.late_slices_ms.as_ref().is_some_and(|slices_ms| *slices_ms.start() < floor_ms);
+            || plan
+                .late_slices_ms
+                .as_ref()
+                .is_some_and(|slices_ms| *slices_ms.start() < floor_ms);
         for (&id, position) in plan.position.iter() {
             let stream = &streams.streams[&id];
             if stream.status == StreamStatusV1::Sealed && position.batch_count > stream.saved_prefix.batch_count {
@@ -134,21 +147,29 @@ impl ProcessingStateV1 {
             }
             let planned_count = self.planned_batch_counts.entry(id).or_default();
             if has_expired_blocks {
-                self.unjoined.add_pending(id, *planned_count..position.batch_count, 0..floor_ms);
+                self.unjoined
+                    .add_pending(id, *planned_count..position.batch_count, 0..floor_ms);
             }
             *planned_count = position.batch_count.max(*planned_count);
         }
         let hour_ms = get_closed_until_ms(self.live.ready_until_ms, settings);
-        let track = self.find_track_mut(revision).filter(|track| track.plan_count == plan.plan_index)?;
+        let track = self
+            .find_track_mut(revision)
+            .filter(|track| track.plan_count == plan.plan_index)?;
         track.plan_count += 1;
         track.position = plan.position;
         track.prefetch = plan.prefetch.or(track.prefetch.take()).filter(|_| plan.step.is_none());
-        let late_ms = plan.late_slices_ms.map(|slices_ms| (floor_ms.max(*slices_ms.start()), *slices_ms.end()));
+        let late_ms = plan
+            .late_slices_ms
+            .map(|slices_ms| (floor_ms.max(*slices_ms.start()), *slices_ms.end()));
         let late_ms = late_ms.filter(|(first_ms, last_ms)| first_ms <= last_ms);
         if let Some((first_ms, last_ms)) = late_ms {
             track.mark_stale(CauseV1::LateRecords, first_ms, last_ms);
         }
-        for track in self.list_tracks_mut().filter(|track| is_live || track.revision == revision) {
+        for track in self
+            .list_tracks_mut()
+            .filter(|track| is_live || track.revision == revision)
+        {
             track.ready_until_ms = track.ready_until_ms.max(plan.ready_until_ms);
             if let Some((first_ms, _)) = late_ms.filter(|&(_, last_ms)| last_ms >= hour_ms) {
                 let from_ms = hour_ms.max(first_ms);
@@ -160,10 +181,17 @@ impl ProcessingStateV1 {
             self.check_step_rules(&step.0, is_live, settings)?;
             let original = self.live.checkpoints.range(step.0.time_ms.end..).next();
             let wall_time_ms = original.map_or(plan.wall_time_ms, |(_, checkpoint)| checkpoint.wall_time_ms);
-            self.find_track_mut(revision)?.append_step(step, wall_time_ms, assignment)?;
+            self.find_track_mut(revision)?
+                .append_step(step, wall_time_ms, assignment)?;
         }
-        if let Some(CorrectionV1 { track: TrackV1 { republication: Some(republication), .. }, start_ms, .. }) =
-            &mut self.correction
+        if let Some(CorrectionV1 {
+            track: TrackV1 {
+                republication: Some(republication),
+                ..
+            },
+            start_ms,
+            ..
+        }) = &mut self.correction
         {
             republication.causes.extend(self.live.list_causes_from(*start_ms));
         }
@@ -171,10 +199,15 @@ impl ProcessingStateV1 {
     }
 
     fn check_step_rules(&self, step: &StepV1, is_live: bool, settings: &JoinSettings) -> Option<()> {
-        let schedule = self.get_dry_run().filter(|_| !is_live).map_or(&self.rules.schedule, |run| &run.schedule);
+        let schedule = self
+            .get_dry_run()
+            .filter(|_| !is_live)
+            .map_or(&self.rules.schedule, |run| &run.schedule);
         let from_ms = step.time_ms.start.saturating_sub(settings.get_lookahead_ms());
         let until_ms = step.time_ms.end.saturating_sub(settings.get_lookahead_ms());
-        let is_uniform = schedule.keys().all(|time_ms| !(from_ms + 1..until_ms).contains(time_ms));
+        let is_uniform = schedule
+            .keys()
+            .all(|time_ms| !(from_ms + 1..until_ms).contains(time_ms));
         (is_uniform && step.rules == get_rules_at(schedule, from_ms)?).then_some(())
     }
 
@@ -182,7 +215,15 @@ impl ProcessingStateV1 {
         self.last_revision += 1;
         let track = self.live.branch_at(self.last_revision, from_ms, settings)?;
         let (start_ms, target_ms) = (track.planned_until_ms, self.live.planned_until_ms);
-        self.correction.replace(CorrectionV1 { track, start_ms, target_ms, dry_run }).is_none().then_some(())
+        self.correction
+            .replace(CorrectionV1 {
+                track,
+                start_ms,
+                target_ms,
+                dry_run,
+            })
+            .is_none()
+            .then_some(())
     }
 
     pub fn rewind_live_track(&mut self, from_ms: u64, cause: CauseV1, settings: &JoinSettings) -> Option<()> {
@@ -207,11 +248,19 @@ impl ProcessingStateV1 {
     /// Publishes `hours_ms`, which starts at the end of the published hours, from the track of `revision`.
     pub fn publish_hours(&mut self, revision: u64, hours_ms: Range<u64>, settings: &JoinSettings) -> Option<()> {
         if revision != self.live.revision {
-            let CorrectionV1 { track, target_ms, dry_run, .. } = self.correction.take()?;
+            let CorrectionV1 {
+                track,
+                target_ms,
+                dry_run,
+                ..
+            } = self.correction.take()?;
             self.live = (dry_run.is_none() && track.summed_until_ms >= target_ms).then_some(track)?;
         }
         let closed_until_ms = get_closed_until_ms(self.live.summed_until_ms, settings);
-        let withheld_ms = self.live.withholding.map_or(u64::MAX, |withholding| withholding.hour_ms);
+        let withheld_ms = self
+            .live
+            .withholding
+            .map_or(u64::MAX, |withholding| withholding.hour_ms);
         self.live.republication = None;
         self.live.closed_hours.retain(|hours| hours.until_ms > hours_ms.end);
         (closed_until_ms >= hours_ms.start && hours_ms.end <= closed_until_ms.min(withheld_ms).max(hours_ms.start))

@@ -34,7 +34,13 @@ impl ProcessingStateV1 {
         published_until_ms: u64,
         settings: &JoinSettings,
     ) -> Option<()> {
-        let RuleChangeV1 { change_index, mode, text, from_ms, until_ms } = change;
+        let RuleChangeV1 {
+            change_index,
+            mode,
+            text,
+            from_ms,
+            until_ms,
+        } = change;
         let is_valid = |time_ms: u64| time_ms.is_multiple_of(INTERVAL_MS) && time_ms <= MAX_TIME_MS;
         let affected_ms = from_ms.checked_add(settings.get_lookahead_ms())?;
         if !is_valid(from_ms)
@@ -86,12 +92,19 @@ impl ProcessingStateV1 {
     }
 
     pub fn drop_unused_rules(&mut self) -> Option<()> {
-        let (schedule, oldest_ms) = (&mut self.rules.schedule, self.live.get_floor_ms().saturating_sub(HOUR_MS));
+        let (schedule, oldest_ms) = (
+            &mut self.rules.schedule,
+            self.live.get_floor_ms().saturating_sub(HOUR_MS),
+        );
         schedule.insert(0, get_rules_at(schedule, oldest_ms)?);
         schedule.retain(|&time_ms, _| time_ms == 0 || time_ms > oldest_ms);
         let mut used = BTreeSet::from_iter(schedule.values().copied());
         used.extend(self.get_dry_run().into_iter().flat_map(|run| run.schedule.values()));
-        used.extend(self.list_tracks_mut().flat_map(|track| &track.steps).map(|step| step.rules));
+        used.extend(
+            self.list_tracks_mut()
+                .flat_map(|track| &track.steps)
+                .map(|step| step.rules),
+        );
         self.rules.texts.retain(|digest, _| used.contains(digest));
         Some(())
     }

@@ -84,11 +84,22 @@ pub enum TrackChangeV1 {
     Plan(Box<PlanV1>),
     Commit(CommitV1),
     Sum(SpanSumV1),
-    Publish { publication: ArchiveCommandV1, unjoined_version: u64 },
-    StartCorrection { from_ms: u64 },
-    Rewind { from_ms: u64 },
-    AdvanceFloor { floor_ms: u64 },
-    DropSpareCheckpoints { until_ms: u64 },
+    Publish {
+        publication: ArchiveCommandV1,
+        unjoined_version: u64,
+    },
+    StartCorrection {
+        from_ms: u64,
+    },
+    Rewind {
+        from_ms: u64,
+    },
+    AdvanceFloor {
+        floor_ms: u64,
+    },
+    DropSpareCheckpoints {
+        until_ms: u64,
+    },
 }
 
 #[derive(Deserialize)]
@@ -121,11 +132,13 @@ impl ClusterStateV1 {
             CommandV1::Initialize(initialization) => self.initialize_cluster(initialization)?,
             CommandV1::Membership(command) => {
                 self.membership.apply_command(command)?;
-                self.processing.list_tracks_mut().for_each(|track| track.reassign_pending(&self.membership.assignment));
+                self.processing
+                    .list_tracks_mut()
+                    .for_each(|track| track.reassign_pending(&self.membership.assignment));
             }
-            CommandV1::Streams(command) => {
-                self.streams.apply_command(command, &self.processing.planned_batch_counts)?
-            }
+            CommandV1::Streams(command) => self
+                .streams
+                .apply_command(command, &self.processing.planned_batch_counts)?,
             CommandV1::Processing(command) => self.change_processing(command)?,
             CommandV1::Archive(command) if command.next == self.archive => {}
             CommandV1::Archive(command) => self.replace_archive(command)?,
@@ -145,7 +158,14 @@ impl ClusterStateV1 {
     }
 
     fn initialize_cluster(&mut self, initialization: InitializationV1) -> Option<()> {
-        let InitializationV1 { cluster_id, hash_seed, taps, rules_text, join, nodes } = initialization;
+        let InitializationV1 {
+            cluster_id,
+            hash_seed,
+            taps,
+            rules_text,
+            join,
+            nodes,
+        } = initialization;
         (self.cluster_id, self.hash_seed, self.join) = (cluster_id, hash_seed, join);
         let digest = Digest::from_content(rules_text.as_bytes());
         self.processing.rules.schedule.insert(0, digest);
@@ -163,14 +183,22 @@ impl ClusterStateV1 {
         if self.links.contains(&settings) || settings == Arc::default() {
             return Some(());
         }
-        let LinkSettingsV1 { version, capacities, groups } = &*settings;
+        let LinkSettingsV1 {
+            version,
+            capacities,
+            groups,
+        } = &*settings;
         let is_tap = |name: &String| self.streams.find_tap(name).is_some();
         let is_valid = *version == self.links.back().map_or(0, |current| current.version) + 1
             && groups.len() <= MAX_GROUP_COUNT
             && groups.values().flatten().count() <= MAX_GROUP_MEMBER_COUNT
             && capacities.keys().chain(groups.values().flatten()).all(is_tap)
-            && capacities.values().all(|capacity| (1..=MAX_CAPACITY).contains(capacity))
-            && groups.keys().all(|name| (1..=MAX_GROUP_NAME_BYTES).contains(&name.len()) && !is_tap(name))
+            && capacities
+                .values()
+                .all(|capacity| (1..=MAX_CAPACITY).contains(capacity))
+            && groups
+                .keys()
+                .all(|name| (1..=MAX_GROUP_NAME_BYTES).contains(&name.len()) && !is_tap(name))
             && groups.values().all(|links| !links.is_empty());
         if self.links.len() == MAX_LINKS_VERSION_COUNT {
             self.links.pop_front();
@@ -180,14 +208,20 @@ impl ClusterStateV1 {
 
     fn change_processing(&mut self, command: ProcessingCommandV1) -> Option<()> {
         use ProcessingCommandV1::*;
-        let Self { processing, streams, join, archive, .. } = self;
+        let Self {
+            processing,
+            streams,
+            join,
+            archive,
+            ..
+        } = self;
         match command {
             Track { revision, change } => self.change_track(revision, change),
             ChangeRules(change) => processing.change_rules(change, archive.published_until_ms, join),
             DiscardDryRun { id } => processing.discard_dry_run(id),
-            CountUnjoined(count, command) => {
-                processing.count_unjoined(count, streams).and(self.replace_archive(command))
-            }
+            CountUnjoined(count, command) => processing
+                .count_unjoined(count, streams)
+                .and(self.replace_archive(command)),
             RecomputeLostData(lost) => processing.recompute_lost_data(&lost, streams, join),
             ReleaseLostData(release) => {
                 processing.release_lost_data(release, archive.published_until_ms, streams, join)
@@ -197,17 +231,30 @@ impl ClusterStateV1 {
 
     fn change_track(&mut self, revision: u64, change: TrackChangeV1) -> Option<()> {
         use TrackChangeV1::*;
-        let Self { processing, streams, membership, join, .. } = self;
-        let correction_start_ms = processing.correction.as_ref().map_or(u64::MAX, |correction| correction.start_ms);
+        let Self {
+            processing,
+            streams,
+            membership,
+            join,
+            ..
+        } = self;
+        let correction_start_ms = processing
+            .correction
+            .as_ref()
+            .map_or(u64::MAX, |correction| correction.start_ms);
         let track = processing.find_track_mut(revision)?;
         match change {
             Plan(plan) => processing.extend_plan(revision, *plan, streams, &membership.assignment, join),
             Commit(commit) => track.commit_parts(commit),
             Sum(sum) => track.record_sum(sum, join),
-            Publish { publication, unjoined_version } => {
+            Publish {
+                publication,
+                unjoined_version,
+            } => {
                 let hours_ms = publication.expected.published_until_ms..publication.next.published_until_ms;
                 processing.publish_hours(revision, hours_ms, join)?;
-                self.replace_archive(publication).filter(|()| unjoined_version == self.processing.unjoined.version)
+                self.replace_archive(publication)
+                    .filter(|()| unjoined_version == self.processing.unjoined.version)
             }
             StartCorrection { from_ms } => processing.start_correction(from_ms, None, join),
             Rewind { from_ms } => processing.rewind_live_track(from_ms, CauseV1::LateRecords, join),

@@ -57,11 +57,29 @@ pub struct StreamsStateV1 {
 
 #[derive(Deserialize)]
 pub enum StreamsCommandV1 {
-    Open { stream: StreamId, writer_id: u64, eligible: BTreeSet<NodeId> },
-    SetEligible { stream: StreamId, eligible_version: u64, eligible: BTreeSet<NodeId>, saved_prefix: SavedPrefixV1 },
-    Fence { stream: StreamId },
-    Seal { stream: StreamId, saved_prefix: SavedPrefixV1 },
-    ChangeTap { name: String, change_index: usize, change: TapChangeV1 },
+    Open {
+        stream: StreamId,
+        writer_id: u64,
+        eligible: BTreeSet<NodeId>,
+    },
+    SetEligible {
+        stream: StreamId,
+        eligible_version: u64,
+        eligible: BTreeSet<NodeId>,
+        saved_prefix: SavedPrefixV1,
+    },
+    Fence {
+        stream: StreamId,
+    },
+    Seal {
+        stream: StreamId,
+        saved_prefix: SavedPrefixV1,
+    },
+    ChangeTap {
+        name: String,
+        change_index: usize,
+        change: TapChangeV1,
+    },
 }
 
 impl StreamV1 {
@@ -85,9 +103,21 @@ impl StreamsStateV1 {
             {
                 return None;
             }
-            Open { stream, writer_id, eligible } => self.open_stream(stream, writer_id, eligible)?,
-            SetEligible { stream, eligible_version, eligible, saved_prefix } => {
-                let stream = self.streams.get_mut(&stream).filter(|stream| stream.status == StreamStatusV1::Open)?;
+            Open {
+                stream,
+                writer_id,
+                eligible,
+            } => self.open_stream(stream, writer_id, eligible)?,
+            SetEligible {
+                stream,
+                eligible_version,
+                eligible,
+                saved_prefix,
+            } => {
+                let stream = self
+                    .streams
+                    .get_mut(&stream)
+                    .filter(|stream| stream.status == StreamStatusV1::Open)?;
                 if eligible_version > stream.eligible_version {
                     (stream.eligible_version, stream.eligible) = (eligible_version, eligible);
                     stream.extend_prefix(&saved_prefix);
@@ -97,12 +127,21 @@ impl StreamsStateV1 {
                 return None;
             }
             Fence { stream } | Seal { stream, .. }
-                if self.streams.get(&stream).is_none_or(|stream| stream.status == StreamStatusV1::Sealed) => {}
+                if self
+                    .streams
+                    .get(&stream)
+                    .is_none_or(|stream| stream.status == StreamStatusV1::Sealed) => {}
             Fence { stream } => self.streams.get_mut(&stream)?.status = StreamStatusV1::Fenced,
-            Seal { stream: id, saved_prefix } => {
+            Seal {
+                stream: id,
+                saved_prefix,
+            } => {
                 let stream = self.streams.get_mut(&id)?;
                 if saved_prefix.batch_count
-                    < stream.saved_prefix.batch_count.max(*planned_counts.get(&id).unwrap_or(&0))
+                    < stream
+                        .saved_prefix
+                        .batch_count
+                        .max(*planned_counts.get(&id).unwrap_or(&0))
                 {
                     return None;
                 }
@@ -113,7 +152,11 @@ impl StreamsStateV1 {
                     _ => self.taps.get_mut(&id.tap)?.last_seal = saved_prefix,
                 }
             }
-            ChangeTap { name, change_index, change } => self.change_tap(&name, change_index, change)?,
+            ChangeTap {
+                name,
+                change_index,
+                change,
+            } => self.change_tap(&name, change_index, change)?,
         }
         Some(())
     }
@@ -124,28 +167,52 @@ impl StreamsStateV1 {
 
     pub fn register_tap(&mut self, name: &str) -> Option<TapId> {
         let is_valid = (1..=MAX_TAP_NAME_BYTES).contains(&name.len()) && !name.contains(char::is_control);
-        let id = self.find_tap(name).or(TapId::try_from(self.taps.len()).ok()).filter(|_| is_valid)?;
+        let id = self
+            .find_tap(name)
+            .or(TapId::try_from(self.taps.len()).ok())
+            .filter(|_| is_valid)?;
         self.taps.entry(id).or_default().name = name.to_owned();
         Some(id)
     }
 
     fn open_stream(&mut self, id: StreamId, writer_id: u64, eligible: BTreeSet<NodeId>) -> Option<()> {
-        if self.streams.get(&id).is_some_and(|stream| stream.writer_id == writer_id) {
+        if self
+            .streams
+            .get(&id)
+            .is_some_and(|stream| stream.writer_id == writer_id)
+        {
             return Some(());
         }
         let newest = self.streams.iter().rfind(|(other, _)| other.tap == id.tap);
         let is_sealed = newest.is_none_or(|(_, stream)| stream.status == StreamStatusV1::Sealed);
-        let tap = self.taps.get_mut(&id.tap).filter(|tap| is_sealed && tap.next_epoch == id.epoch)?;
+        let tap = self
+            .taps
+            .get_mut(&id.tap)
+            .filter(|tap| is_sealed && tap.next_epoch == id.epoch)?;
         tap.next_epoch += 1;
-        let saved_prefix = SavedPrefixV1 { batch_count: 0, totals: Default::default(), ..tap.last_seal.clone() };
-        let stream = StreamV1 { status: StreamStatusV1::Open, writer_id, eligible, eligible_version: 0, saved_prefix };
+        let saved_prefix = SavedPrefixV1 {
+            batch_count: 0,
+            totals: Default::default(),
+            ..tap.last_seal.clone()
+        };
+        let stream = StreamV1 {
+            status: StreamStatusV1::Open,
+            writer_id,
+            eligible,
+            eligible_version: 0,
+            saved_prefix,
+        };
         self.streams.insert(id, stream);
         Some(())
     }
 
     fn change_tap(&mut self, name: &str, change_index: usize, change: TapChangeV1) -> Option<()> {
         let known_id = self.find_tap(name);
-        let id = if change.kind == TapChangeKindV1::Added { self.register_tap(name) } else { known_id }?;
+        let id = if change.kind == TapChangeKindV1::Added {
+            self.register_tap(name)
+        } else {
+            known_id
+        }?;
         let changes = &mut self.taps.get_mut(&id)?.changes;
         if changes.get(change_index) == Some(&change) {
             return Some(());

@@ -160,11 +160,17 @@ pub fn get_batch_count(position: &LogPositionV1, stream: StreamId) -> u64 {
 
 impl CheckpointV1 {
     pub fn list_blobs(&self) -> impl Iterator<Item = &BlobRef> {
-        self.live_flows.parts.iter().map(|(_, blob)| blob).chain(&self.open_hours)
+        self.live_flows
+            .parts
+            .iter()
+            .map(|(_, blob)| blob)
+            .chain(&self.open_hours)
     }
 
     pub fn get_needed_sequences(&self, stream: StreamId) -> SequenceSet {
-        let StreamPositionV1 { batch_count, remaining, .. } = self.position.get(&stream).cloned().unwrap_or_default();
+        let StreamPositionV1 {
+            batch_count, remaining, ..
+        } = self.position.get(&stream).cloned().unwrap_or_default();
         remaining.union(&(batch_count..u64::MAX).into())
     }
 }
@@ -175,19 +181,27 @@ impl TrackV1 {
     }
 
     pub fn list_usable_checkpoints(&self) -> impl DoubleEndedIterator<Item = (&u64, &CheckpointV1)> {
-        self.checkpoints.range(..=self.summed_until_ms).filter(|(_, stored)| stored.live_flows.pending.is_empty())
+        self.checkpoints
+            .range(..=self.summed_until_ms)
+            .filter(|(_, stored)| stored.live_flows.pending.is_empty())
     }
 
     pub fn get_recovery_ms(&self) -> u64 {
-        self.list_usable_checkpoints().next_back().map_or(0, |(&time_ms, _)| time_ms)
+        self.list_usable_checkpoints()
+            .next_back()
+            .map_or(0, |(&time_ms, _)| time_ms)
     }
 
     pub fn is_stale_before(&self, cause: CauseV1, time_ms: u64) -> bool {
-        self.stale_times_ms.get(&cause).is_some_and(|times_ms| *times_ms.start() < time_ms)
+        self.stale_times_ms
+            .get(&cause)
+            .is_some_and(|times_ms| *times_ms.start() < time_ms)
     }
 
     pub fn list_causes_from(&self, start_ms: u64) -> impl Iterator<Item = CauseV1> {
-        self.stale_times_ms.iter().filter_map(move |(&cause, times_ms)| (*times_ms.end() >= start_ms).then_some(cause))
+        self.stale_times_ms
+            .iter()
+            .filter_map(move |(&cause, times_ms)| (*times_ms.end() >= start_ms).then_some(cause))
     }
 
     pub fn mark_stale(&mut self, cause: CauseV1, first_ms: u64, last_ms: u64) {
@@ -206,15 +220,28 @@ impl TrackV1 {
             return None;
         }
         if self.spans.back().is_none_or(|span| span.is_ended) {
-            let totals = CoverageV1 { pending: assignment.clone(), parts: Vec::new() };
-            self.spans.push_back(SpanV1 { time_ms: start..start, totals, ..SpanV1::default() });
+            let totals = CoverageV1 {
+                pending: assignment.clone(),
+                parts: Vec::new(),
+            };
+            self.spans.push_back(SpanV1 {
+                time_ms: start..start,
+                totals,
+                ..SpanV1::default()
+            });
         }
         let span = self.spans.back_mut()?;
         (span.time_ms.end, span.is_ended) = (end, step.boundary != BoundaryV1::None);
         span.size_bytes += step.size_bytes;
         span.position = self.position.clone();
-        counters.traffic.into_iter().for_each(|(key, added)| *span.counters.traffic.entry(key).or_default() += added);
-        counters.quality.into_iter().for_each(|(key, added)| *span.counters.quality.entry(key).or_default() += added);
+        counters
+            .traffic
+            .into_iter()
+            .for_each(|(key, added)| *span.counters.traffic.entry(key).or_default() += added);
+        counters
+            .quality
+            .into_iter()
+            .for_each(|(key, added)| *span.counters.quality.entry(key).or_default() += added);
         self.planned_bytes += step.size_bytes;
         if step.boundary == BoundaryV1::Checkpoint {
             let checkpoint = self.checkpoints.entry(end).or_default();
@@ -230,31 +257,56 @@ impl TrackV1 {
         Some(())
     }
 
-    pub fn commit_parts(&mut self, CommitV1 { owner, time_ms, kind, parts }: CommitV1) -> Option<()> {
+    pub fn commit_parts(
+        &mut self,
+        CommitV1 {
+            owner,
+            time_ms,
+            kind,
+            parts,
+        }: CommitV1,
+    ) -> Option<()> {
         let coverage = match kind {
             OutputKindV1::Totals => {
-                &mut self.spans.iter_mut().find(|span| span.is_ended && span.time_ms.end == time_ms)?.totals
+                &mut self
+                    .spans
+                    .iter_mut()
+                    .find(|span| span.is_ended && span.time_ms.end == time_ms)?
+                    .totals
             }
             OutputKindV1::LiveFlows => &mut self.checkpoints.get_mut(&time_ms)?.live_flows,
         };
         let pending = coverage.pending.remove(&owner).unwrap_or_default();
-        if parts.iter().any(|(partitions, _)| partitions.is_empty() || !partitions.is_subset(&pending)) {
+        if parts
+            .iter()
+            .any(|(partitions, _)| partitions.is_empty() || !partitions.is_subset(&pending))
+        {
             return None;
         }
-        let pending = parts.iter().fold(pending, |pending, (partitions, _)| pending.difference(partitions));
-        coverage.pending.extend((!pending.is_empty()).then_some((owner, pending)));
+        let pending = parts
+            .iter()
+            .fold(pending, |pending, (partitions, _)| pending.difference(partitions));
+        coverage
+            .pending
+            .extend((!pending.is_empty()).then_some((owner, pending)));
         coverage.parts.extend(parts);
         self.drop_checkpointed_steps();
         Some(())
     }
 
     pub fn record_sum(&mut self, sum: SpanSumV1, settings: &JoinSettings) -> Option<()> {
-        self.spans.pop_front_if(|span| span.time_ms.end == sum.end_ms && span.totals.pending.is_empty())?;
+        self.spans
+            .pop_front_if(|span| span.time_ms.end == sum.end_ms && span.totals.pending.is_empty())?;
         let until_ms = get_closed_until_ms(sum.end_ms, settings);
         if until_ms > get_closed_until_ms(self.summed_until_ms, settings) {
-            self.closed_hours.push(ClosedHoursV1 { until_ms, sums: sum.closed_hours });
+            self.closed_hours.push(ClosedHoursV1 {
+                until_ms,
+                sums: sum.closed_hours,
+            });
         }
-        self.checkpoints.entry(sum.end_ms).and_modify(|checkpoint| checkpoint.open_hours.clone_from(&sum.open_hours));
+        self.checkpoints
+            .entry(sum.end_ms)
+            .and_modify(|checkpoint| checkpoint.open_hours.clone_from(&sum.open_hours));
         (self.summed_until_ms, self.open_hours) = (sum.end_ms, sum.open_hours);
         self.drop_checkpointed_steps();
         Some(())
@@ -263,12 +315,18 @@ impl TrackV1 {
     fn drop_checkpointed_steps(&mut self) {
         let recovery_ms = self.get_recovery_ms();
         self.steps.retain(|step| step.time_ms.start >= recovery_ms);
-        self.checkpoints.retain(|&time_ms, stored| time_ms > recovery_ms || stored.live_flows.pending.is_empty());
+        self.checkpoints
+            .retain(|&time_ms, stored| time_ms > recovery_ms || stored.live_flows.pending.is_empty());
         let usable: Vec<_> = self.list_usable_checkpoints().collect();
         if usable.len() > MAX_CHECKPOINT_COUNT
-            && let Some(closest) = usable[..=usable.len() - RECENT_CHECKPOINT_COUNT].windows(3).min_by_key(|window| {
-                (window[1].1.has_all_records, window[2].1.wall_time_ms.saturating_sub(window[0].1.wall_time_ms))
-            })
+            && let Some(closest) = usable[..=usable.len() - RECENT_CHECKPOINT_COUNT]
+                .windows(3)
+                .min_by_key(|window| {
+                    (
+                        window[1].1.has_all_records,
+                        window[2].1.wall_time_ms.saturating_sub(window[0].1.wall_time_ms),
+                    )
+                })
         {
             let time_ms = *closest[1].0;
             self.checkpoints.remove(&time_ms);
@@ -276,11 +334,20 @@ impl TrackV1 {
     }
 
     pub fn reassign_pending(&mut self, assignment: &AssignmentV1) {
-        let live_flows = self.checkpoints.values_mut().map(|checkpoint| &mut checkpoint.live_flows);
+        let live_flows = self
+            .checkpoints
+            .values_mut()
+            .map(|checkpoint| &mut checkpoint.live_flows);
         for CoverageV1 { pending, .. } in self.spans.iter_mut().map(|span| &mut span.totals).chain(live_flows) {
             for (_, orphaned) in Vec::from_iter(pending.extract_if(.., |owner, _| !assignment.contains_key(owner))) {
-                for (&owner, assigned) in assignment.iter().filter(|(_, assigned)| !assigned.is_disjoint(&orphaned)) {
-                    pending.insert(owner, get_share(pending, owner).union(&assigned.intersection(&orphaned)));
+                for (&owner, assigned) in assignment
+                    .iter()
+                    .filter(|(_, assigned)| !assigned.is_disjoint(&orphaned))
+                {
+                    pending.insert(
+                        owner,
+                        get_share(pending, owner).union(&assigned.intersection(&orphaned)),
+                    );
                 }
             }
         }
@@ -288,16 +355,23 @@ impl TrackV1 {
 
     /// Returns a track that continues from the newest usable checkpoint at or before `from_ms`, or else the oldest.
     pub fn branch_at(&self, revision: u64, from_ms: u64, settings: &JoinSettings) -> Option<Self> {
-        let usable = self.list_usable_checkpoints().map(|(&time_ms, checkpoint)| (time_ms, checkpoint.clone()));
+        let usable = self
+            .list_usable_checkpoints()
+            .map(|(&time_ms, checkpoint)| (time_ms, checkpoint.clone()));
         let checkpoints =
             BTreeMap::from_iter(usable.filter(|&(time_ms, _)| time_ms <= from_ms.max(self.get_floor_ms())));
         let (&start_ms, start) = checkpoints.last_key_value()?;
         let closed_until_ms = get_closed_until_ms(start_ms, settings);
-        let mut republication =
-            self.republication.clone().unwrap_or(RepublicationV1 { from_ms: u64::MAX, causes: BTreeSet::new() });
+        let mut republication = self.republication.clone().unwrap_or(RepublicationV1 {
+            from_ms: u64::MAX,
+            causes: BTreeSet::new(),
+        });
         republication.from_ms = republication.from_ms.min(closed_until_ms);
         republication.causes.extend(self.list_causes_from(start_ms));
-        let earlier = self.stale_times_ms.iter().filter(|(_, times_ms)| *times_ms.start() < start_ms);
+        let earlier = self
+            .stale_times_ms
+            .iter()
+            .filter(|(_, times_ms)| *times_ms.start() < start_ms);
         Some(Self {
             revision,
             ready_until_ms: self.ready_until_ms,
@@ -306,7 +380,12 @@ impl TrackV1 {
             planned_bytes: start.planned_bytes,
             position: start.position.clone(),
             open_hours: start.open_hours.clone(),
-            closed_hours: self.closed_hours.iter().filter(|hours| hours.until_ms <= closed_until_ms).cloned().collect(),
+            closed_hours: self
+                .closed_hours
+                .iter()
+                .filter(|hours| hours.until_ms <= closed_until_ms)
+                .cloned()
+                .collect(),
             stale_times_ms: earlier
                 .map(|(&cause, times_ms)| (cause, *times_ms.start()..=(start_ms - 1).min(*times_ms.end())))
                 .collect(),

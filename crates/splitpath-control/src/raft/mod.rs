@@ -38,7 +38,10 @@ impl EncodedCommand {
     pub fn from_command(command: &Command) -> Result<Self, Rejection> {
         let content = encode_with_version(command.get_required_version(), command);
         if content.len() > MAX_COMMAND_BYTES && !matches!(command, Command::InstallState(_)) {
-            return Err(Rejection::Invalid(format!("command of {} bytes exceeds {MAX_COMMAND_BYTES}", content.len())));
+            return Err(Rejection::Invalid(format!(
+                "command of {} bytes exceeds {MAX_COMMAND_BYTES}",
+                content.len()
+            )));
         }
         Ok(Self(content))
     }

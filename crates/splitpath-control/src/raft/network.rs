@@ -61,31 +61,64 @@ define_rpc!(
 );
 
 pub fn register_handlers(service: &Arc<ControlService>, router: &Router) {
-    service.register_handler(router, async |service, request: Request<Envelope<AppendEntriesRequest<Types>>>| {
-        Ok(match service.raft.append_entries(open_envelope(&service, request.header)?).await? {
-            Ok(log_id) => RaftAppendResponse::Accepted(log_id),
-            Err(AppendError::Conflict { log_id, hint }) => {
-                RaftAppendResponse::Conflict(log_id, hint.map(|hint| hint.log_ids))
-            }
-            Err(AppendError::HigherVote(vote)) => RaftAppendResponse::HigherVote(vote),
-        })
-    });
+    service.register_handler(
+        router,
+        async |service, request: Request<Envelope<AppendEntriesRequest<Types>>>| {
+            Ok(
+                match service
+                    .raft
+                    .append_entries(open_envelope(&service, request.header)?)
+                    .await?
+                {
+                    Ok(log_id) => RaftAppendResponse::Accepted(log_id),
+                    Err(AppendError::Conflict { log_id, hint }) => {
+                        RaftAppendResponse::Conflict(log_id, hint.map(|hint| hint.log_ids))
+                    }
+                    Err(AppendError::HigherVote(vote)) => RaftAppendResponse::HigherVote(vote),
+                },
+            )
+        },
+    );
     service.register_handler(router, async |service, request: Request<Envelope<RequestVote>>| {
         let RequestVote { request, is_pre_vote } = open_envelope(&service, request.header)?;
         service.gate.check_candidate(request.last_log_id)?;
-        Ok(if is_pre_vote { service.raft.pre_vote(request).await? } else { service.raft.vote(request).await? })
+        Ok(if is_pre_vote {
+            service.raft.pre_vote(request).await?
+        } else {
+            service.raft.vote(request).await?
+        })
     });
     service.register_handler(router, async |service, request: Request<Envelope<InstallSnapshot>>| {
         let InstallSnapshot { vote, meta } = open_envelope(&service, request.header)?;
-        Ok(service.raft.install_full_snapshot(vote, Snapshot { meta, snapshot: request.body }).await?)
+        Ok(service
+            .raft
+            .install_full_snapshot(
+                vote,
+                Snapshot {
+                    meta,
+                    snapshot: request.body,
+                },
+            )
+            .await?)
     });
-    service.register_handler(router, async |service, request: Request<Envelope<TransferLeaderRequest<Types>>>| {
-        Ok(service.raft.handle_transfer_leader(open_envelope(&service, request.header)?).await?)
-    });
+    service.register_handler(
+        router,
+        async |service, request: Request<Envelope<TransferLeaderRequest<Types>>>| {
+            Ok(service
+                .raft
+                .handle_transfer_leader(open_envelope(&service, request.header)?)
+                .await?)
+        },
+    );
 }
 
 fn open_envelope<T>(service: &ControlService, envelope: Envelope<T>) -> anyhow::Result<T> {
-    ensure!(envelope.target == service.node.id, "node {} is no longer at {}", envelope.target, service.node.address);
+    ensure!(
+        envelope.target == service.node.id,
+        "node {} is no longer at {}",
+        envelope.target,
+        service.node.address
+    );
     service.gate.check_replication(envelope.source_address)?;
     Ok(envelope.message)
 }
@@ -101,7 +134,11 @@ impl RaftNetworkFactory<Types> for ClientFactory {
     type Network = Client;
 
     async fn new_client(&mut self, target: NodeId, node: &BasicNode) -> Client {
-        Client { factory: self.clone(), target, address: node.addr.clone() }
+        Client {
+            factory: self.clone(),
+            target,
+            address: node.addr.clone(),
+        }
     }
 }
 
@@ -121,14 +158,29 @@ impl Client {
     where
         Envelope<T>: Rpc,
     {
-        let envelope = Envelope { target: self.target, source_address: self.factory.own_address.clone(), message };
-        let response = self.factory.environment.call_with_body(&self.address, &envelope, body, timeout).await;
-        response.map(|(response, _)| response).map_err(|error| Unreachable::new(&error))
+        let envelope = Envelope {
+            target: self.target,
+            source_address: self.factory.own_address.clone(),
+            message,
+        };
+        let response = self
+            .factory
+            .environment
+            .call_with_body(&self.address, &envelope, body, timeout)
+            .await;
+        response
+            .map(|(response, _)| response)
+            .map_err(|error| Unreachable::new(&error))
     }
 
     async fn request_vote(&self, request: VoteRequest<Types>, is_pre_vote: bool) -> CallResult<VoteResponse<Types>> {
-        self.factory.gate.check_candidate(request.last_log_id).map_err(|error| Unreachable::new(&error))?;
-        Ok(self.send_message(RequestVote { request, is_pre_vote }, Vec::new(), VOTE_TIMEOUT).await?)
+        self.factory
+            .gate
+            .check_candidate(request.last_log_id)
+            .map_err(|error| Unreachable::new(&error))?;
+        Ok(self
+            .send_message(RequestVote { request, is_pre_vote }, Vec::new(), VOTE_TIMEOUT)
+            .await?)
     }
 }
 
@@ -142,12 +194,17 @@ impl RaftNetworkV2<Types> for Client {
         request: AppendEntriesRequest<Types>,
         _: RPCOption,
     ) -> CallResult<AppendResult<Types>> {
-        let timeout = if request.entries.is_empty() { HEARTBEAT_TIMEOUT } else { APPEND_TIMEOUT };
+        let timeout = if request.entries.is_empty() {
+            HEARTBEAT_TIMEOUT
+        } else {
+            APPEND_TIMEOUT
+        };
         Ok(match self.send_message(request, Vec::new(), timeout).await? {
             RaftAppendResponse::Accepted(log_id) => Ok(log_id),
-            RaftAppendResponse::Conflict(log_id, hint) => {
-                Err(AppendError::Conflict { log_id, hint: hint.map(ConflictHint::new) })
-            }
+            RaftAppendResponse::Conflict(log_id, hint) => Err(AppendError::Conflict {
+                log_id,
+                hint: hint.map(ConflictHint::new),
+            }),
             RaftAppendResponse::HigherVote(vote) => Err(AppendError::HigherVote(vote)),
         })
     }

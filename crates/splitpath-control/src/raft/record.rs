@@ -26,18 +26,27 @@ pub enum StoreRecord {
 }
 
 pub fn encode_record(record: &StoreRecord, output: &mut Vec<u8>) {
-    framing::append_frame(output, 0, |output| postcard::to_extend(record, output).expect("records are serializable"));
+    framing::append_frame(output, 0, |output| {
+        postcard::to_extend(record, output).expect("records are serializable")
+    });
 }
 
 /// Returns the records of `file` in the current format, and the number of torn or corrupt bytes after them.
 pub fn decode_file(file: &[u8]) -> anyhow::Result<(Vec<StoreRecord>, usize)> {
     let is_legacy = file.starts_with(LEGACY_MAGIC);
-    anyhow::ensure!(is_legacy || file.starts_with(MAGIC) || MAGIC.starts_with(file), "unknown file format or version");
+    anyhow::ensure!(
+        is_legacy || file.starts_with(MAGIC) || MAGIC.starts_with(file),
+        "unknown file format or version"
+    );
     let (mut records, mut input) = (Vec::new(), file.get(MAGIC.len()..).unwrap_or_default());
     // Zeros, which a power loss can leave, are an empty record with a valid checksum.
     while let Some((content @ [_, ..], rest)) = framing::split_frame(input, 0) {
         let record = decode_exactly(content)?;
-        records.push(if is_legacy { convert_legacy_record(record) } else { record });
+        records.push(if is_legacy {
+            convert_legacy_record(record)
+        } else {
+            record
+        });
         input = rest;
     }
     Ok((records, input.len()))
@@ -45,11 +54,18 @@ pub fn decode_file(file: &[u8]) -> anyhow::Result<(Vec<StoreRecord>, usize)> {
 
 fn convert_legacy_record(mut record: StoreRecord) -> StoreRecord {
     match &mut record {
-        StoreRecord::Entry(RaftEntry { payload: EntryPayload::Normal(command), .. }) => {
+        StoreRecord::Entry(RaftEntry {
+            payload: EntryPayload::Normal(command),
+            ..
+        }) => {
             command.0 = [&[LEGACY_CLUSTER_VERSION], &command.0[..]].concat().into();
         }
         StoreRecord::Snapshot(_, snapshot) => {
-            *snapshot = LegacyLog { snapshot: Some(snapshot.clone()), commands: Vec::new() }.encode_snapshot();
+            *snapshot = LegacyLog {
+                snapshot: Some(snapshot.clone()),
+                commands: Vec::new(),
+            }
+            .encode_snapshot();
         }
         _ => {}
     }

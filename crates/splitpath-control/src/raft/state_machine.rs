@@ -32,18 +32,31 @@ pub struct AppliedState {
 impl AppliedState {
     /// Returns the accepted commands after `version`, if all of them are still held.
     pub fn list_commands_after(&self, version: u64) -> Option<Vec<EncodedCommand>> {
-        Some(self.recent_commands.range(self.find_index(version)?..).map(|(_, command)| command.clone()).collect())
+        Some(
+            self.recent_commands
+                .range(self.find_index(version)?..)
+                .map(|(_, command)| command.clone())
+                .collect(),
+        )
     }
 
     /// Whether a copy with `version` and `history_checksum` is known to have commands that this state lacks.
     pub fn has_diverged_from(&self, version: u64, history_checksum: u32) -> bool {
-        let get_checksum = |index| self.recent_commands.get(index).map_or(self.state.history_checksum, |entry| entry.0);
+        let get_checksum = |index| {
+            self.recent_commands
+                .get(index)
+                .map_or(self.state.history_checksum, |entry| entry.0)
+        };
         version > self.state.version
-            || self.find_index(version).is_some_and(|index| get_checksum(index) != history_checksum)
+            || self
+                .find_index(version)
+                .is_some_and(|index| get_checksum(index) != history_checksum)
     }
 
     fn find_index(&self, version: u64) -> Option<usize> {
-        self.recent_commands.len().checked_sub(self.state.version.checked_sub(version)? as usize)
+        self.recent_commands
+            .len()
+            .checked_sub(self.state.version.checked_sub(version)? as usize)
     }
 
     fn apply_command(&mut self, command: EncodedCommand) -> io::Result<Result<(), Rejection>> {
@@ -75,7 +88,11 @@ pub struct StateMachine {
 impl StateMachine {
     /// Starts empty. openraft restores it from the snapshot and the log in `store`.
     pub fn new(store: RaftStore) -> Self {
-        Self { store, meta: SnapshotMeta::default(), applied: watch::Sender::default() }
+        Self {
+            store,
+            meta: SnapshotMeta::default(),
+            applied: watch::Sender::default(),
+        }
     }
 
     pub fn subscribe(&self) -> watch::Receiver<AppliedState> {
@@ -112,7 +129,10 @@ impl RaftStateMachine<Types> for StateMachine {
             }
             let result = result?;
             if let Some(responder) = responder {
-                responder.send(ApplyOutcome { version: self.applied.borrow().state.version, result });
+                responder.send(ApplyOutcome {
+                    version: self.applied.borrow().state.version,
+                    result,
+                });
             }
         }
         Ok(())
@@ -135,7 +155,9 @@ impl RaftStateMachine<Types> for StateMachine {
             _ => applied.state = ClusterState::decode_snapshot(&snapshot)?.into(),
         }
         if self.store.get_snapshot().is_none_or(|stored| stored.meta != *meta) {
-            self.store.write_record(StoreRecord::Snapshot(meta.clone(), snapshot)).await?;
+            self.store
+                .write_record(StoreRecord::Snapshot(meta.clone(), snapshot))
+                .await?;
         }
         self.meta = meta.clone();
         self.applied.send_replace(applied);
@@ -158,9 +180,17 @@ impl RaftSnapshotBuilder<Types> for SnapshotBuilder {
     type SnapshotData = Bytes;
 
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
-        let snapshot =
-            if self.legacy_log.is_empty() { self.state.encode_snapshot() } else { self.legacy_log.encode_snapshot() };
-        self.store.write_record(StoreRecord::Snapshot(self.meta.clone(), snapshot.clone())).await?;
-        Ok(Snapshot { meta: self.meta.clone(), snapshot })
+        let snapshot = if self.legacy_log.is_empty() {
+            self.state.encode_snapshot()
+        } else {
+            self.legacy_log.encode_snapshot()
+        };
+        self.store
+            .write_record(StoreRecord::Snapshot(self.meta.clone(), snapshot.clone()))
+            .await?;
+        Ok(Snapshot {
+            meta: self.meta.clone(),
+            snapshot,
+        })
     }
 }

@@ -43,7 +43,10 @@ impl Content {
             }
             // A snapshot that was built locally can finish after a newer one was installed.
             StoreRecord::Snapshot(meta, _)
-                if self.snapshot.as_ref().is_some_and(|newer| newer.meta.last_log_id > meta.last_log_id) => {}
+                if self
+                    .snapshot
+                    .as_ref()
+                    .is_some_and(|newer| newer.meta.last_log_id > meta.last_log_id) => {}
             StoreRecord::Snapshot(meta, snapshot) => self.snapshot = Some(Snapshot { meta, snapshot }),
         }
     }
@@ -52,7 +55,11 @@ impl Content {
     fn encode_file(&self) -> Vec<u8> {
         let mut output = MAGIC.to_vec();
         (self.vote.map(StoreRecord::Vote).into_iter())
-            .chain(self.snapshot.clone().map(|Snapshot { meta, snapshot }| StoreRecord::Snapshot(meta, snapshot)))
+            .chain(
+                self.snapshot
+                    .clone()
+                    .map(|Snapshot { meta, snapshot }| StoreRecord::Snapshot(meta, snapshot)),
+            )
             .chain(self.last_purged.map(StoreRecord::Purge))
             .chain(self.entries.values().cloned().map(StoreRecord::Entry))
             .for_each(|record| encode_record(&record, &mut output));
@@ -72,9 +79,16 @@ impl RaftStore {
     /// Loads the valid prefix of the file at `path`, if any. Changes complete only while `run_writer` runs.
     pub async fn open(environment: Environment, path: PathBuf) -> anyhow::Result<Self> {
         let (disk, file_path) = (environment.disk.clone(), path.clone());
-        let content = environment.run_blocking(WorkClass::Io, move || load_content(&*disk, &file_path)).await;
+        let content = environment
+            .run_blocking(WorkClass::Io, move || load_content(&*disk, &file_path))
+            .await;
         let content = content.with_context(|| format!("cannot open {}", path.display()))?;
-        Ok(Self { environment, path: path.into(), content: Arc::new(content.into()), write_request: Arc::default() })
+        Ok(Self {
+            environment,
+            path: path.into(),
+            content: Arc::new(content.into()),
+            write_request: Arc::default(),
+        })
     }
 
     /// Writes changes in groups. After a failed write or sync, it replaces the whole file from memory.
@@ -88,10 +102,20 @@ impl RaftStore {
                     open_file = None;
                 }
                 let unwritten = mem::take(&mut content.unwritten);
-                (if open_file.is_some() { unwritten } else { content.encode_file() }, mem::take(&mut content.callbacks))
+                (
+                    if open_file.is_some() {
+                        unwritten
+                    } else {
+                        content.encode_file()
+                    },
+                    mem::take(&mut content.callbacks),
+                )
             };
             let (disk, path, file) = (self.environment.disk.clone(), self.path.clone(), open_file.take());
-            match self.environment.run_blocking(WorkClass::Io, move || write_output(&*disk, &path, file, &output)).await
+            match self
+                .environment
+                .run_blocking(WorkClass::Io, move || write_output(&*disk, &path, file, &output))
+                .await
             {
                 Ok(file) => {
                     open_file = Some(file);
@@ -145,7 +169,10 @@ fn load_content(disk: &dyn Disk, path: &Path) -> anyhow::Result<Content> {
     let (records, torn_bytes) = decode_file(&file)?;
     records.into_iter().for_each(|record| content.apply_record(record));
     if torn_bytes > 0 {
-        tracing::warn!("discarding {torn_bytes} torn or corrupt bytes at the end of {}", path.display());
+        tracing::warn!(
+            "discarding {torn_bytes} torn or corrupt bytes at the end of {}",
+            path.display()
+        );
     }
     // This also converts a file of an older format, atomically.
     // What was read may be only in the page cache, if the previous process died before or during a sync.
@@ -168,7 +195,10 @@ impl RaftLogReader<Types> for RaftStore {
     async fn try_get_log_entries<R: RangeBounds<u64>>(&mut self, range: R) -> io::Result<Vec<RaftEntry>> {
         let content = self.content.lock();
         let entries = content.entries.range((range.start_bound(), std::ops::Bound::Unbounded));
-        Ok(entries.take_while(|(index, _)| range.contains(index)).map(|(_, entry)| entry.clone()).collect())
+        Ok(entries
+            .take_while(|(index, _)| range.contains(index))
+            .map(|(_, entry)| entry.clone())
+            .collect())
     }
 
     /// Bounds the bytes of one replication request.
@@ -195,8 +225,15 @@ impl RaftLogStorage<Types> for RaftStore {
 
     async fn get_log_state(&mut self) -> io::Result<LogState<Types>> {
         let content = self.content.lock();
-        let last_log_id = content.entries.last_key_value().map(|(_, entry)| entry.log_id).or(content.last_purged);
-        Ok(LogState { last_purged_log_id: content.last_purged, last_log_id })
+        let last_log_id = content
+            .entries
+            .last_key_value()
+            .map(|(_, entry)| entry.log_id)
+            .or(content.last_purged);
+        Ok(LogState {
+            last_purged_log_id: content.last_purged,
+            last_log_id,
+        })
     }
 
     async fn get_log_reader(&mut self) -> Self {
@@ -212,7 +249,9 @@ impl RaftLogStorage<Types> for RaftStore {
         entries: I,
         callback: IOFlushed<Types>,
     ) -> io::Result<()> {
-        self.submit_records(entries.into_iter().map(StoreRecord::Entry), move || callback.io_completed(Ok(())));
+        self.submit_records(entries.into_iter().map(StoreRecord::Entry), move || {
+            callback.io_completed(Ok(()))
+        });
         Ok(())
     }
 

@@ -19,19 +19,38 @@ impl ControlClient {
     /// Returns a control directory with every command committed before this call.
     pub async fn fetch_control_files(&self) -> Result<ControlFiles> {
         let (leader, state) = (self.fetch_voters().await?.leader, self.fetch_state().await?);
-        let address = state.membership.get_address(leader).context("the leader is not a member yet")?;
-        Ok(self.environment().call(address, &BackUpControlState, REQUEST_TIMEOUT).await?)
+        let address = state
+            .membership
+            .get_address(leader)
+            .context("the leader is not a member yet")?;
+        Ok(self
+            .environment()
+            .call(address, &BackUpControlState, REQUEST_TIMEOUT)
+            .await?)
     }
 }
 
 pub(super) async fn encode_control_files(service: &ControlService) -> Result<ControlFiles> {
-    service.raft.ensure_linearizable(ReadPolicy::ReadIndex).await.context("the leader has changed; try again")?;
+    service
+        .raft
+        .ensure_linearizable(ReadPolicy::ReadIndex)
+        .await
+        .context("the leader has changed; try again")?;
     let cluster_id = Some(service.get_applied_state().settings.cluster_id);
     // With the leader's node id, a restored directory could vote in the name of a running node.
-    let identity = Identity { cluster_id, ..Identity::generate(&service.environment) };
-    let end_index = service.raft.with_raft_state(|state| state.local_committed().copied().next_index()).await?;
+    let identity = Identity {
+        cluster_id,
+        ..Identity::generate(&service.environment)
+    };
+    let end_index = service
+        .raft
+        .with_raft_state(|state| state.local_committed().copied().next_index())
+        .await?;
     Ok(vec![
         (IDENTITY_FILE_NAME.to_owned(), identity.encode_file()?.into()),
-        (identity.format_raft_file_name(), service.store.encode_prefix(end_index).into()),
+        (
+            identity.format_raft_file_name(),
+            service.store.encode_prefix(end_index).into(),
+        ),
     ])
 }

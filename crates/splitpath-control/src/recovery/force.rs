@@ -30,14 +30,23 @@ pub struct ForceVoters {
 impl ForceVoters {
     /// Returns the request that keeps the voters in `states`, and the address of the node with the most advanced log.
     pub(super) fn from_states(states: &VoterStates) -> Result<(&str, Self)> {
-        ensure!(states.0.values().all(|state| !state.has_leader), "the cluster has a leader, and needs no override");
+        ensure!(
+            states.0.values().all(|state| !state.has_leader),
+            "the cluster has a leader, and needs no override"
+        );
         let source = states.find_most_advanced().context("no node with a Raft log answers")?;
-        ensure!(!states.list_missing_addresses().is_empty(), "all voters answer, so the cluster needs no override");
+        ensure!(
+            !states.list_missing_addresses().is_empty(),
+            "all voters answer, so the cluster needs no override"
+        );
         let mut voters = states.list_voters();
         voters.retain(|id, _| states.0.contains_key(id));
         voters.insert(source.node.id, source.node.address.clone());
         let request = Self {
-            voters: voters.into_iter().map(|(id, address)| (id, BasicNode::new(address))).collect(),
+            voters: voters
+                .into_iter()
+                .map(|(id, address)| (id, BasicNode::new(address)))
+                .collect(),
             term: states.find_highest_vote().leader_id.term + FENCE_TERM_STEP,
             last_log_id: source.last_log_id.context("the most advanced log is empty")?,
         };
@@ -46,10 +55,20 @@ impl ForceVoters {
 }
 
 pub(super) async fn append_configuration(service: &ControlService, request: ForceVoters) -> Result<()> {
-    let ForceVoters { voters, term, last_log_id } = request;
+    let ForceVoters {
+        voters,
+        term,
+        last_log_id,
+    } = request;
     let local = read_voter_state(service).await?;
-    ensure!(!local.has_leader && local.last_log_id == Some(last_log_id), "the cluster has made progress meanwhile");
-    ensure!(voters.contains_key(&service.node.id), "this node is not one of the new voters");
+    ensure!(
+        !local.has_leader && local.last_log_id == Some(last_log_id),
+        "the cluster has made progress meanwhile"
+    );
+    ensure!(
+        voters.contains_key(&service.node.id),
+        "this node is not one of the new voters"
+    );
     tracing::warn!(
         "an operator has forced the voters to {:?}",
         voters.values().map(|node| &node.addr).collect::<Vec<_>>()
@@ -58,20 +77,40 @@ pub(super) async fn append_configuration(service: &ControlService, request: Forc
     // The restore is recorded first, so that no leader serves a tap from the old state.
     let restore = restore::create_command(service).await?.map(EntryPayload::Normal);
     let payloads = restore.into_iter().chain([EntryPayload::Membership(voters.into())]);
-    let create_entry = |(payload, index)| RaftEntry { log_id: LogId::new(vote.leader_id, index), payload };
+    let create_entry = |(payload, index)| RaftEntry {
+        log_id: LogId::new(vote.leader_id, index),
+        payload,
+    };
     let entries = payloads.zip(last_log_id.index + 1..).map(create_entry).collect();
-    let request = AppendEntriesRequest { vote, prev_log_id: Some(last_log_id), entries, leader_commit: None };
-    service.raft.append_entries(request).await?.map(drop).map_err(|error| anyhow!("{error}"))
+    let request = AppendEntriesRequest {
+        vote,
+        prev_log_id: Some(last_log_id),
+        entries,
+        leader_commit: None,
+    };
+    service
+        .raft
+        .append_entries(request)
+        .await?
+        .map(drop)
+        .map_err(|error| anyhow!("{error}"))
 }
 
 /// Forces the quorum for `splitpath restore`, and removes the restore marker once this node has a leader.
 pub async fn complete_restore(service: &ControlService) -> Result<()> {
-    let Some(mode) = restore::read_marker(service).await? else { return Ok(()) };
+    let Some(mode) = restore::read_marker(service).await? else {
+        return Ok(());
+    };
     let (mut is_ready, mut must_force) = (service.is_ready.subscribe(), mode == restore::RestoreMode::ForceQuorum);
-    while timeout(RESTORE_CHECK_INTERVAL, is_ready.wait_for(|&is_ready| is_ready)).await.is_err() {
+    while timeout(RESTORE_CHECK_INTERVAL, is_ready.wait_for(|&is_ready| is_ready))
+        .await
+        .is_err()
+    {
         if must_force {
             let result = force_sole_voter(service).await;
-            must_force = result.inspect_err(|error| tracing::warn!("the backup is not used: {error:#}")).is_err();
+            must_force = result
+                .inspect_err(|error| tracing::warn!("the backup is not used: {error:#}"))
+                .is_err();
         }
     }
     restore::remove_marker(service).await
@@ -80,9 +119,19 @@ pub async fn complete_restore(service: &ControlService) -> Result<()> {
 /// Fails if another voter answers, because its state is newer than a backup.
 async fn force_sole_voter(service: &ControlService) -> Result<()> {
     let local = read_voter_state(service).await?;
-    let addresses = service.config.seeds.iter().cloned().chain([local.node.address]).collect();
+    let addresses = service
+        .config
+        .seeds
+        .iter()
+        .cloned()
+        .chain([local.node.address])
+        .collect();
     let states = VoterStates::collect(&service.environment, addresses, local.cluster_id).await;
-    if let Some(other) = states.0.values().find(|state| state.node.id != local.node.id && state.last_log_id.is_some()) {
+    if let Some(other) = states
+        .0
+        .values()
+        .find(|state| state.node.id != local.node.id && state.last_log_id.is_some())
+    {
         bail!("node {:?} still has the control state", other.node.name);
     }
     append_configuration(service, ForceVoters::from_states(&states)?.1).await
@@ -93,12 +142,23 @@ pub struct QuorumDiagnosis(VoterStates);
 
 impl QuorumDiagnosis {
     pub async fn fetch(client: &ControlClient) -> Self {
-        Self(VoterStates::collect(client.environment(), client.list_addresses().into_iter().collect(), None).await)
+        Self(
+            VoterStates::collect(
+                client.environment(),
+                client.list_addresses().into_iter().collect(),
+                None,
+            )
+            .await,
+        )
     }
 
     /// Returns the addresses of the voters that did not answer.
     pub fn list_missing_addresses(&self) -> Vec<String> {
-        self.0.list_missing_addresses().iter().map(ToString::to_string).collect()
+        self.0
+            .list_missing_addresses()
+            .iter()
+            .map(ToString::to_string)
+            .collect()
     }
 
     /// Whether at most half of the voters answered.
@@ -125,11 +185,22 @@ impl fmt::Display for QuorumDiagnosis {
                 "no node that answers has joined a cluster; a new cluster waits for all its seeds"
             );
         }
-        write!(formatter, "{} of {} voters answer", voters.len() - missing.len(), voters.len())?;
-        let recovering = voters.keys().filter_map(|id| states.get(id)).filter(|state| state.is_recovering);
+        write!(
+            formatter,
+            "{} of {} voters answer",
+            voters.len() - missing.len(),
+            voters.len()
+        )?;
+        let recovering = voters
+            .keys()
+            .filter_map(|id| states.get(id))
+            .filter(|state| state.is_recovering);
         let recovering: Vec<_> = recovering.map(|state| &state.node.name).collect();
         if !recovering.is_empty() {
-            write!(formatter, "; {recovering:?} restarted, and too few other voters answer to rule out an old disk")?;
+            write!(
+                formatter,
+                "; {recovering:?} restarted, and too few other voters answer to rule out an old disk"
+            )?;
         }
         if missing.is_empty() || states.values().any(|state| state.has_leader) {
             return Ok(());

@@ -28,8 +28,16 @@ pub struct RecoveryGate {
 impl RecoveryGate {
     /// A new identity has promised nothing, so it needs no recovery.
     pub fn new(is_new_identity: bool) -> Self {
-        let phase = if is_new_identity { GatePhase::Recovered { floor: None } } else { GatePhase::Recovering };
-        Self { phase: phase.into(), refusal: Notify::new(), refused_address: Mutex::default() }
+        let phase = if is_new_identity {
+            GatePhase::Recovered { floor: None }
+        } else {
+            GatePhase::Recovering
+        };
+        Self {
+            phase: phase.into(),
+            refusal: Notify::new(),
+            refused_address: Mutex::default(),
+        }
     }
 
     pub fn is_recovering(&self) -> bool {
@@ -38,7 +46,8 @@ impl RecoveryGate {
 
     /// Fails unless this node may accept a message from the leader or candidate at `source_address`.
     pub fn check_replication(&self, source_address: String) -> Result<(), RecoveringError> {
-        self.refuse_unless(!self.is_recovering()).inspect_err(|_| *self.refused_address.lock() = Some(source_address))
+        self.refuse_unless(!self.is_recovering())
+            .inspect_err(|_| *self.refused_address.lock() = Some(source_address))
     }
 
     /// Fails unless this node may vote for, or be, a candidate whose log ends at `last_log_id`.
@@ -55,7 +64,9 @@ impl RecoveryGate {
         let mut phase = self.phase.lock();
         *phase = match *phase {
             GatePhase::Recovering => GatePhase::Recovered { floor },
-            GatePhase::Recovered { floor: previous } => GatePhase::Recovered { floor: floor.min(previous) },
+            GatePhase::Recovered { floor: previous } => GatePhase::Recovered {
+                floor: floor.min(previous),
+            },
         };
     }
 

@@ -50,9 +50,14 @@ define_rpc!(force::ForceVoters => (), method = 122, lane = Control, access = Adm
 define_rpc!(backup::BackUpControlState => backup::ControlFiles, method = 123, lane = Control, access = Admin);
 
 pub fn register_handlers(service: &Arc<ControlService>, router: &Router) {
-    service.register_handler(router, async |service, _: Request<ReadVoterState>| read_voter_state(&service).await);
+    service.register_handler(router, async |service, _: Request<ReadVoterState>| {
+        read_voter_state(&service).await
+    });
     service.register_handler(router, async |service, request: Request<Fence>| {
-        ensure!(request.header.voters.contains(&service.node.id), "this node is not one of the fenced voters");
+        ensure!(
+            request.header.voters.contains(&service.node.id),
+            "this node is not one of the fenced voters"
+        );
         adopt_vote(&service, Vote::new(request.header.term, NO_CANDIDATE)).await?;
         read_voter_state(&service).await
     });
@@ -87,7 +92,14 @@ async fn adopt_vote(service: &ControlService, vote: Vote) -> Result<()> {
         if current.leader_id >= vote.leader_id {
             return Ok(());
         }
-        service.raft.vote(VoteRequest { vote, last_log_id, leadership_transfer_from: Some(current) }).await?;
+        service
+            .raft
+            .vote(VoteRequest {
+                vote,
+                last_log_id,
+                leadership_transfer_from: Some(current),
+            })
+            .await?;
     }
 }
 
@@ -99,11 +111,18 @@ pub async fn run_recovery(service: &ControlService) -> Result<()> {
     if !service.raft.is_initialized().await? {
         service.gate.refusal.notified().await;
     }
-    let mut recovery = Recovery { service, has_fenced: false };
+    let mut recovery = Recovery {
+        service,
+        has_fenced: false,
+    };
     let floor = recovery.establish_floor().await?;
     if service.raft.voter_ids().eq([service.node.id]) {
         // A sole voter elects itself without any message that the gate could refuse.
-        service.raft.data_metrics().wait_until(|metrics| metrics.last_log >= floor).await?;
+        service
+            .raft
+            .data_metrics()
+            .wait_until(|metrics| metrics.last_log >= floor)
+            .await?;
     }
     service.raft.runtime_config().elect(true);
     loop {
@@ -134,8 +153,11 @@ impl Recovery<'_> {
         if highest > read_voter_state(service).await?.vote.leader_id {
             // A forgotten campaign or term of this node's own is skipped, not resumed.
             let is_own = highest.node_id == service.node.id;
-            let (term, candidate) =
-                if is_own { (highest.term + 1, NO_CANDIDATE) } else { (highest.term, highest.node_id) };
+            let (term, candidate) = if is_own {
+                (highest.term + 1, NO_CANDIDATE)
+            } else {
+                (highest.term, highest.node_id)
+            };
             adopt_vote(service, Vote::new(term, candidate)).await?;
         }
         let floor = states.find_floor();
@@ -158,7 +180,10 @@ impl Recovery<'_> {
 
         if states.find_most_advanced().is_none() {
             let is_unused = |seed: &String| {
-                states.0.values().any(|state| state.node.address == *seed && state.cluster_id.is_none())
+                states
+                    .0
+                    .values()
+                    .any(|state| state.node.address == *seed && state.cluster_id.is_none())
             };
             return Ok(service.config.seeds.iter().all(is_unused).then_some(states));
         }
@@ -182,7 +207,10 @@ impl Recovery<'_> {
 
         tracing::info!("starting a new term, because the voters at {missing_addresses:?} do not answer");
         let (voters, addresses): (_, Vec<_>) = voters.into_iter().filter(|(id, _)| states.0.contains_key(id)).unzip();
-        let fence = Fence { voters, term: highest.term + FENCE_TERM_STEP };
+        let fence = Fence {
+            voters,
+            term: highest.term + FENCE_TERM_STEP,
+        };
         let states = service.broadcast_request(&addresses, &fence, FENCE_TIMEOUT).await;
         let states = VoterStates(states.into_iter().map(|state| (state.node.id, state)).collect());
         self.has_fenced = states.intersects_every_majority(own_id);

@@ -36,15 +36,21 @@ impl RestoreMode {
 
 pub(super) async fn read_marker(service: &ControlService) -> Result<Option<RestoreMode>> {
     let (disk, directory) = (service.environment.disk.clone(), service.config.directory.clone());
-    let names = service.environment.run_blocking(WorkClass::Io, move || disk.list_directory(&directory)).await?;
-    Ok(RestoreMode::ALL.into_iter().find(|mode| names.iter().any(|name| name == mode.get_file_name())))
+    let names = service
+        .environment
+        .run_blocking(WorkClass::Io, move || disk.list_directory(&directory))
+        .await?;
+    Ok(RestoreMode::ALL
+        .into_iter()
+        .find(|mode| names.iter().any(|name| name == mode.get_file_name())))
 }
 
 pub(super) async fn remove_marker(service: &ControlService) -> Result<()> {
     while let Some(mode) = read_marker(service).await? {
         let (disk, directory) = (service.environment.disk.clone(), service.config.directory.clone());
         let remove_file = move || {
-            disk.remove_file(&directory.join(mode.get_file_name())).and_then(|()| disk.sync_directory(&directory))
+            disk.remove_file(&directory.join(mode.get_file_name()))
+                .and_then(|()| disk.sync_directory(&directory))
         };
         service
             .environment

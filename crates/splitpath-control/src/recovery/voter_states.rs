@@ -40,7 +40,9 @@ impl VoterStates {
     ) -> Self {
         let (mut states, mut asked) = (Self::default(), BTreeSet::new());
         while !addresses.is_empty() {
-            let calls = addresses.iter().map(|address| environment.call(address, &ReadVoterState, QUERY_TIMEOUT));
+            let calls = addresses
+                .iter()
+                .map(|address| environment.call(address, &ReadVoterState, QUERY_TIMEOUT));
             for state in futures::future::join_all(calls).await.into_iter().flatten() {
                 cluster_id = cluster_id.or(state.cluster_id);
                 if state.cluster_id.is_none() || state.cluster_id == cluster_id {
@@ -48,44 +50,76 @@ impl VoterStates {
                 }
             }
             asked.append(&mut addresses);
-            addresses.extend(states.list_voters().into_values().filter(|address| !asked.contains(address)));
+            addresses.extend(
+                states
+                    .list_voters()
+                    .into_values()
+                    .filter(|address| !asked.contains(address)),
+            );
         }
         states
     }
 
     pub fn find_most_advanced(&self) -> Option<&VoterState> {
-        self.0.values().filter(|state| state.last_log_id.is_some()).max_by_key(|state| state.last_log_id)
+        self.0
+            .values()
+            .filter(|state| state.last_log_id.is_some())
+            .max_by_key(|state| state.last_log_id)
     }
 
     /// Returns the end of the most advanced log of a voter or the last leader, which covers all committed entries.
     ///
     /// A learner can hold an entry that no voter has. It cannot be elected, so waiting for that entry would never end.
     pub fn find_floor(&self) -> Option<LogId> {
-        let nodes = self.list_voters().into_keys().chain([self.find_highest_vote().leader_id.node_id]);
+        let nodes = self
+            .list_voters()
+            .into_keys()
+            .chain([self.find_highest_vote().leader_id.node_id]);
         nodes.filter_map(|id| self.0.get(&id)?.last_log_id).max()
     }
 
     pub fn find_highest_vote(&self) -> Vote {
-        self.0.values().map(|state| state.vote).max_by_key(|vote| vote.leader_id).unwrap_or(Vote::new(0, 0))
+        self.0
+            .values()
+            .map(|state| state.vote)
+            .max_by_key(|vote| vote.leader_id)
+            .unwrap_or(Vote::new(0, 0))
     }
 
     /// Returns the voters that the most advanced log names, with their addresses.
     pub fn list_voters(&self) -> BTreeMap<NodeId, String> {
-        let Some(VoterState { group, .. }) = self.find_most_advanced() else { return BTreeMap::new() };
-        let find_address = |id| self.0.get(&id).map(|state| &state.node.address).or(Some(&group.get_node(&id)?.addr));
-        group.voter_ids().filter_map(|id| Some((id, find_address(id)?.clone()))).collect()
+        let Some(VoterState { group, .. }) = self.find_most_advanced() else {
+            return BTreeMap::new();
+        };
+        let find_address = |id| {
+            self.0
+                .get(&id)
+                .map(|state| &state.node.address)
+                .or(Some(&group.get_node(&id)?.addr))
+        };
+        group
+            .voter_ids()
+            .filter_map(|id| Some((id, find_address(id)?.clone())))
+            .collect()
     }
 
     /// Returns the addresses of the voters that did not answer.
     pub fn list_missing_addresses(&self) -> Vec<String> {
-        self.list_voters().into_iter().filter(|(id, _)| !self.0.contains_key(id)).map(|(_, address)| address).collect()
+        self.list_voters()
+            .into_iter()
+            .filter(|(id, _)| !self.0.contains_key(id))
+            .map(|(_, address)| address)
+            .collect()
     }
 
     /// Whether every majority includes a voter other than `excluded` that answered: n - majority + 1 such voters.
     pub fn intersects_every_majority(&self, excluded: NodeId) -> bool {
         self.find_most_advanced().is_some_and(|state| {
             state.group.get_joint_config().iter().all(|voters| {
-                let unknown_count = voters.iter().filter(|&&id| id == excluded || !self.0.contains_key(&id)).count();
+                let unknown_count = voters
+                    .iter()
+                    .filter(|&&id| id == excluded || !self.0.contains_key(&id))
+                    .count();
                 unknown_count <= voters.len() / 2 || voters.iter().eq([&excluded])
             })
         })

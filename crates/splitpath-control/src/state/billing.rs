@@ -28,7 +28,11 @@ pub struct BillingWrite {
 impl BillingState {
     pub(crate) fn apply_write(
         &mut self,
-        BillingWrite { expected_version, key, content }: BillingWrite,
+        BillingWrite {
+            expected_version,
+            key,
+            content,
+        }: BillingWrite,
     ) -> Result<(), Rejection> {
         if self.documents.get(&key) == Some(&content) {
             return Ok(());
@@ -41,7 +45,12 @@ impl BillingState {
         }
         Arc::make_mut(&mut self.documents).insert(key, content);
         self.version += 1;
-        match self.documents.iter().map(|(key, content)| key.len() + content.len()).sum() {
+        match self
+            .documents
+            .iter()
+            .map(|(key, content)| key.len() + content.len())
+            .sum()
+        {
             ..=MAX_TOTAL_BYTES => Ok(()),
             size_bytes => Err(Rejection::Invalid(format!(
                 "{size_bytes} bytes of contracts and bills exceed the limit of {MAX_TOTAL_BYTES}"

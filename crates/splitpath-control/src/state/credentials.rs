@@ -30,7 +30,9 @@ pub(crate) fn apply_command(state: &mut ClusterState, command: CredentialsComman
             return Err(Rejection::Invalid(format!("token {id} is revoked")));
         }
         CredentialsCommand::AddToken { .. } if tokens.len() >= MAX_TOKEN_COUNT => {
-            return Err(Rejection::Invalid(format!("the cluster has reached its limit of {MAX_TOKEN_COUNT} tokens")));
+            return Err(Rejection::Invalid(format!(
+                "the cluster has reached its limit of {MAX_TOKEN_COUNT} tokens"
+            )));
         }
         CredentialsCommand::AddToken { id, holder } => {
             Arc::make_mut(tokens).insert(id, holder);

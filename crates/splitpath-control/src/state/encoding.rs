@@ -7,7 +7,9 @@ use splitpath_runtime::{ClusterVersion, check_cluster_version};
 use std::io;
 
 pub fn encode_with_version(version: ClusterVersion, value: &impl Serialize) -> Bytes {
-    postcard::to_vec(&(version, value)).expect("control types are serializable").into()
+    postcard::to_vec(&(version, value))
+        .expect("control types are serializable")
+        .into()
 }
 
 /// Inverse of [`encode_with_version`]. Fails if the version is too new for this program.
@@ -21,6 +23,8 @@ pub fn decode_with_version<T: DeserializeOwned>(encoded: &[u8]) -> io::Result<T>
 pub fn decode_exactly<T: DeserializeOwned>(content: &[u8]) -> io::Result<T> {
     match postcard::take_from_bytes(content) {
         Ok((value, [])) => Ok(value),
-        _ => Err(io::Error::other("the Raft data was written by an incompatible version of this program")),
+        _ => Err(io::Error::other(
+            "the Raft data was written by an incompatible version of this program",
+        )),
     }
 }

@@ -29,7 +29,9 @@ impl LedgerState {
 
     fn add_uncommitted_position(&mut self, position: Bytes) {
         if !position.is_empty() {
-            Arc::make_mut(&mut self.value).uncommitted_positions.push((self.version, position));
+            Arc::make_mut(&mut self.value)
+                .uncommitted_positions
+                .push((self.version, position));
         }
     }
 
@@ -65,7 +67,9 @@ impl LedgerState {
     /// Lets the records in `time_ms` be sent again. The withdrawal must cover all batches that were saved at `version`.
     pub fn record_withdrawal(&mut self, version: u64, time_ms: Range<u64>) -> Result<(), Rejection> {
         if (self.version, self.lock_holder) != (version, None) {
-            return Err(Rejection::Invalid("the tap has sent files since the withdrawal was prepared".into()));
+            return Err(Rejection::Invalid(
+                "the tap has sent files since the withdrawal was prepared".into(),
+            ));
         }
         Arc::make_mut(&mut self.value).withdrawals_ms.push(time_ms);
         Ok(())
@@ -74,7 +78,10 @@ impl LedgerState {
     /// Undoes the last `record_withdrawal`, if it had these arguments and no process has used the ledger since.
     pub fn cancel_withdrawal(&mut self, version: u64, time_ms: &Range<u64>) -> bool {
         self.version == version
-            && Arc::make_mut(&mut self.value).withdrawals_ms.pop_if(|last_ms| last_ms == time_ms).is_some()
+            && Arc::make_mut(&mut self.value)
+                .withdrawals_ms
+                .pop_if(|last_ms| last_ms == time_ms)
+                .is_some()
     }
 
     /// Drops the references to blobs that have no copy left.
@@ -84,8 +91,12 @@ impl LedgerState {
         }
     }
 
-    /// Returns the purpose of the blobs that the holder of the lock writes. Each tap has a revision that no track reaches.
+    /// Returns the purpose of the blobs that the holder of the lock writes. Each tap has a revision that no track
+    /// reaches.
     pub fn get_blob_purpose(&self, tap: TapId) -> BlobPurpose {
-        BlobPurpose { revision: Revision::MAX - 1 - Revision::from(tap), time_ms: self.version }
+        BlobPurpose {
+            revision: Revision::MAX - 1 - Revision::from(tap),
+            time_ms: self.version,
+        }
     }
 }

@@ -38,7 +38,11 @@ impl LinksState {
 
 /// Makes `settings` current. Its version must follow the current one.
 pub(crate) fn apply_command(state: &mut ClusterState, settings: LinkSettings) -> Result<(), Rejection> {
-    if state.links.find_version(settings.version).is_some_and(|stored| *stored == settings) {
+    if state
+        .links
+        .find_version(settings.version)
+        .is_some_and(|stored| *stored == settings)
+    {
         return Ok(());
     }
     let next_version = state.links.get_current().version + 1;
@@ -49,7 +53,9 @@ pub(crate) fn apply_command(state: &mut ClusterState, settings: LinkSettings) ->
         )));
     }
     let tap_names: BTreeSet<&str> = state.streams.taps.values().map(|tap| tap.name.as_str()).collect();
-    settings.check_names(|name| tap_names.contains(name)).map_err(|error| Rejection::Invalid(error.to_string()))?;
+    settings
+        .check_names(|name| tap_names.contains(name))
+        .map_err(|error| Rejection::Invalid(error.to_string()))?;
     state.links.push_version(settings);
     Ok(())
 }
@@ -57,7 +63,9 @@ pub(crate) fn apply_command(state: &mut ClusterState, settings: LinkSettings) ->
 /// Adds a version if the current one lacks a change of the tap registry.
 pub(crate) fn record_inactive_periods(state: &mut ClusterState) {
     let changed_taps = state.streams.taps.values().filter(|tap| !tap.changes.is_empty());
-    let inactive_periods = changed_taps.map(|tap| (tap.name.clone(), find_inactive_periods(&tap.changes))).collect();
+    let inactive_periods = changed_taps
+        .map(|tap| (tap.name.clone(), find_inactive_periods(&tap.changes)))
+        .collect();
     let current = state.links.get_current();
     if current.inactive_periods != inactive_periods {
         state.links.push_version(LinkSettings {

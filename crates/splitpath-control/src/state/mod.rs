@@ -69,18 +69,27 @@ impl ClusterState {
 
     /// Returns every blob that this state refers to. A blob can occur more than once.
     pub fn list_blobs(&self) -> impl Iterator<Item = &BlobRef> {
-        self.processing
-            .list_blobs()
-            .chain(self.streams.taps.values().flat_map(|tap| tap.ledger.value.content.list_blobs()))
+        self.processing.list_blobs().chain(
+            self.streams
+                .taps
+                .values()
+                .flat_map(|tap| tap.ledger.value.content.list_blobs()),
+        )
     }
 
     fn list_ledger_purposes(&self) -> impl Iterator<Item = (BlobPurpose, bool)> {
-        self.streams.taps.iter().map(|(&id, tap)| (tap.ledger.get_blob_purpose(id), tap.ledger.lock_holder.is_some()))
+        self.streams
+            .taps
+            .iter()
+            .map(|(&id, tap)| (tap.ledger.get_blob_purpose(id), tap.ledger.lock_holder.is_some()))
     }
 
     /// Returns false once no later state can gain a reference to a blob that was written for `purpose`.
     pub fn may_commit_blob(&self, purpose: BlobPurpose) -> bool {
-        match self.list_ledger_purposes().find(|(current, _)| current.revision == purpose.revision) {
+        match self
+            .list_ledger_purposes()
+            .find(|(current, _)| current.revision == purpose.revision)
+        {
             Some((current, _)) => purpose >= current,
             None => self.processing.may_commit_blob(purpose),
         }
@@ -88,7 +97,9 @@ impl ClusterState {
 
     /// Returns purposes that stay open for as long as any purpose of a writer with this or an earlier state does.
     pub fn list_open_purposes(&self) -> Vec<BlobPurpose> {
-        let locked = self.list_ledger_purposes().filter_map(|(purpose, is_locked)| is_locked.then_some(purpose));
+        let locked = self
+            .list_ledger_purposes()
+            .filter_map(|(purpose, is_locked)| is_locked.then_some(purpose));
         locked.chain(self.processing.list_open_purposes()).collect()
     }
 

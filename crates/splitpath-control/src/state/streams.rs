@@ -35,12 +35,19 @@ pub struct Tap {
 impl Tap {
     /// Returns the empty prefix with which the tap's next stream starts.
     pub fn get_resume_point(&self) -> SavedPrefix {
-        SavedPrefix { batch_count: 0, totals: Default::default(), ..self.last_seal.clone() }
+        SavedPrefix {
+            batch_count: 0,
+            totals: Default::default(),
+            ..self.last_seal.clone()
+        }
     }
 
     /// Counts the running processes that were fenced in the 10 minutes before `now_ms`.
     pub fn count_recent_fences(&self, now_ms: u64) -> usize {
-        self.fence_times_ms.values().filter(|time_ms| now_ms.abs_diff(**time_ms) < RECENT_FENCE_MS).count()
+        self.fence_times_ms
+            .values()
+            .filter(|time_ms| now_ms.abs_diff(**time_ms) < RECENT_FENCE_MS)
+            .count()
     }
 }
 
@@ -50,14 +57,18 @@ pub enum StreamKind {
     #[default]
     Finite,
     Live,
-    /// Files that are sent while the tap's live stream is open. It neither continues nor changes that stream's position.
+    /// Files that are sent while the tap's live stream is open. It neither continues nor changes that stream's
+    /// position.
     Supplement,
 }
 
 impl StreamKind {
     /// Returns whether a stream of the kind `other` must be sealed before one of this kind opens.
     pub fn conflicts_with(self, other: Self) -> bool {
-        !matches!((self, other), (Self::Live, Self::Supplement) | (Self::Supplement, Self::Live))
+        !matches!(
+            (self, other),
+            (Self::Live, Self::Supplement) | (Self::Supplement, Self::Live)
+        )
     }
 }
 
@@ -91,9 +102,15 @@ pub struct Stream {
 impl Stream {
     /// Returns each pair of nodes whose acknowledgements can have saved a batch beyond `saved_prefix`.
     pub fn list_copy_pairs(&self) -> impl Iterator<Item = [NodeId; COPY_COUNT]> {
-        let pairs =
-            self.eligible.iter().flat_map(|&first| self.eligible.range(..first).map(move |&second| [first, second]));
-        pairs.filter(|[first, second]| self.zones.get(first).is_none_or(|zone| Some(zone) != self.zones.get(second)))
+        let pairs = self
+            .eligible
+            .iter()
+            .flat_map(|&first| self.eligible.range(..first).map(move |&second| [first, second]));
+        pairs.filter(|[first, second]| {
+            self.zones
+                .get(first)
+                .is_none_or(|zone| Some(zone) != self.zones.get(second))
+        })
     }
 }
 
@@ -183,7 +200,10 @@ impl StreamsCommand {
 
 impl StreamsState {
     pub fn find_tap(&self, name: &str) -> Option<TapId> {
-        self.taps.iter().find(|(_, tap)| tap.name == name).map(|(tap_id, _)| *tap_id)
+        self.taps
+            .iter()
+            .find(|(_, tap)| tap.name == name)
+            .map(|(tap_id, _)| *tap_id)
     }
 
     /// Like `find_tap`, with an error that lists registered names.
@@ -198,22 +218,33 @@ impl StreamsState {
     /// Returns the streams of `tap`, oldest first.
     pub fn list_streams(&self, tap: TapId) -> impl DoubleEndedIterator<Item = (StreamId, &Stream)> {
         let range = StreamId { tap, epoch: 0 }..=StreamId { tap, epoch: u32::MAX };
-        self.streams.range(range).map(|(stream_id, stream)| (*stream_id, stream))
+        self.streams
+            .range(range)
+            .map(|(stream_id, stream)| (*stream_id, stream))
     }
 
     pub fn list_unsealed_streams(&self, tap: TapId) -> impl DoubleEndedIterator<Item = (StreamId, &Stream)> {
-        self.list_streams(tap).filter(|(_, stream)| stream.status != StreamStatus::Sealed)
+        self.list_streams(tap)
+            .filter(|(_, stream)| stream.status != StreamStatus::Sealed)
     }
 
     /// Returns the unsealed stream of `tap` that is no supplement.
     pub fn find_unsealed_stream(&self, tap: TapId) -> Option<(StreamId, &Stream)> {
-        self.list_unsealed_streams(tap).rfind(|(_, stream)| stream.kind != StreamKind::Supplement)
+        self.list_unsealed_streams(tap)
+            .rfind(|(_, stream)| stream.kind != StreamKind::Supplement)
     }
 
     /// Returns `None` if `stream` has not been opened yet. A removed stream is sealed.
     pub fn get_status(&self, stream: StreamId) -> Option<StreamStatus> {
-        let is_opened = self.taps.get(&stream.tap).is_some_and(|tap| stream.epoch < tap.next_epoch);
-        is_opened.then(|| self.streams.get(&stream).map_or(StreamStatus::Sealed, |stream| stream.status))
+        let is_opened = self
+            .taps
+            .get(&stream.tap)
+            .is_some_and(|tap| stream.epoch < tap.next_epoch);
+        is_opened.then(|| {
+            self.streams
+                .get(&stream)
+                .map_or(StreamStatus::Sealed, |stream| stream.status)
+        })
     }
 
     /// Adds a tap to the registry, or returns the identifier that `name` already has.
@@ -228,18 +259,30 @@ impl StreamsState {
         }
         let tap_id = TapId::try_from(self.taps.len())
             .map_err(|_| Rejection::Invalid(format!("the tap registry is full with {} taps", self.taps.len())))?;
-        self.taps.insert(tap_id, Tap { name: name.to_owned(), ..Tap::default() });
+        self.taps.insert(
+            tap_id,
+            Tap {
+                name: name.to_owned(),
+                ..Tap::default()
+            },
+        );
         Ok(tap_id)
     }
 
     pub(super) fn get_tap_mut(&mut self, tap: TapId) -> Result<&mut Tap, Rejection> {
-        self.taps.get_mut(&tap).ok_or_else(|| Rejection::Invalid(format!("tap {tap} is not registered")))
+        self.taps
+            .get_mut(&tap)
+            .ok_or_else(|| Rejection::Invalid(format!("tap {tap} is not registered")))
     }
 
     /// Returns `None` if the stream is sealed.
     fn get_unsealed_mut(&mut self, stream: StreamId) -> Result<Option<&mut Stream>, Rejection> {
-        self.get_status(stream).ok_or_else(|| Rejection::Invalid(format!("stream {stream} has not been opened")))?;
-        Ok(self.streams.get_mut(&stream).filter(|stream| stream.status != StreamStatus::Sealed))
+        self.get_status(stream)
+            .ok_or_else(|| Rejection::Invalid(format!("stream {stream} has not been opened")))?;
+        Ok(self
+            .streams
+            .get_mut(&stream)
+            .filter(|stream| stream.status != StreamStatus::Sealed))
     }
 
     /// Has no effect on a sealed stream.
@@ -252,7 +295,9 @@ impl StreamsState {
     }
 
     fn get_open_mut(&mut self, stream: StreamId) -> Result<&mut Stream, Rejection> {
-        let open = self.get_unsealed_mut(stream)?.filter(|stream| stream.status == StreamStatus::Open);
+        let open = self
+            .get_unsealed_mut(stream)?
+            .filter(|stream| stream.status == StreamStatus::Open);
         open.ok_or_else(|| Rejection::Invalid(format!("stream {stream} is no longer open")))
     }
 
@@ -264,20 +309,38 @@ impl StreamsState {
         eligible: BTreeSet<NodeId>,
         zones: EligibleZones,
     ) -> Result<(), Rejection> {
-        if self.streams.get(&stream).is_some_and(|existing| existing.writer_id == writer_id) {
+        if self
+            .streams
+            .get(&stream)
+            .is_some_and(|existing| existing.writer_id == writer_id)
+        {
             return Ok(());
         }
-        let has_unsealed_stream =
-            self.list_unsealed_streams(stream.tap).any(|(_, other)| kind.conflicts_with(other.kind));
+        let has_unsealed_stream = self
+            .list_unsealed_streams(stream.tap)
+            .any(|(_, other)| kind.conflicts_with(other.kind));
         let tap = self.get_tap_mut(stream.tap)?;
         if has_unsealed_stream || stream.epoch != tap.next_epoch {
-            return Err(Rejection::Invalid(format!("another process has opened a stream of tap {:?}", tap.name)));
+            return Err(Rejection::Invalid(format!(
+                "another process has opened a stream of tap {:?}",
+                tap.name
+            )));
         }
         tap.next_epoch += 1;
         let saved_prefix = tap.get_resume_point();
         let status = StreamStatus::Open;
-        self.streams
-            .insert(stream, Stream { kind, status, writer_id, eligible, zones, eligible_version: 0, saved_prefix });
+        self.streams.insert(
+            stream,
+            Stream {
+                kind,
+                status,
+                writer_id,
+                eligible,
+                zones,
+                eligible_version: 0,
+                saved_prefix,
+            },
+        );
         Ok(())
     }
 }
@@ -295,16 +358,18 @@ fn check_eligible(eligible: &BTreeSet<NodeId>) -> Result<(), Rejection> {
 fn check_position(saved_prefix: &SavedPrefix) -> Result<(), Rejection> {
     match saved_prefix.source_position.len() {
         ..=MAX_POSITION_BYTES => Ok(()),
-        length => {
-            Err(Rejection::Invalid(format!("source position of {length} bytes exceeds {MAX_POSITION_BYTES} bytes")))
-        }
+        length => Err(Rejection::Invalid(format!(
+            "source position of {length} bytes exceeds {MAX_POSITION_BYTES} bytes"
+        ))),
     }
 }
 
 fn seal_stream(state: &mut ClusterState, stream_id: StreamId, saved_prefix: SavedPrefix) -> Result<(), Rejection> {
     check_position(&saved_prefix)?;
     let planned_count = state.processing.get_planned_batch_count(stream_id);
-    let Some(stream) = state.streams.get_unsealed_mut(stream_id)? else { return Ok(()) };
+    let Some(stream) = state.streams.get_unsealed_mut(stream_id)? else {
+        return Ok(());
+    };
     let known_count = planned_count.max(stream.saved_prefix.batch_count);
     if saved_prefix.batch_count < known_count {
         return Err(Rejection::Invalid(format!(
@@ -325,18 +390,33 @@ fn seal_stream(state: &mut ClusterState, stream_id: StreamId, saved_prefix: Save
         tap.supplement_quality += saved_prefix.cumulative_quality;
         tap.last_seal.watermark_ms = watermark_ms;
     } else {
-        tap.last_seal = SavedPrefix { watermark_ms, ..saved_prefix };
+        tap.last_seal = SavedPrefix {
+            watermark_ms,
+            ..saved_prefix
+        };
     }
     Ok(())
 }
 
 pub(crate) fn apply_command(state: &mut ClusterState, command: StreamsCommand) -> Result<(), Rejection> {
     match command {
-        StreamsCommand::Open { stream, kind, writer_id, eligible, zones } => {
+        StreamsCommand::Open {
+            stream,
+            kind,
+            writer_id,
+            eligible,
+            zones,
+        } => {
             check_eligible(&eligible)?;
             state.streams.open_stream(stream, kind, writer_id, eligible, zones)?;
         }
-        StreamsCommand::SetEligible { stream: stream_id, eligible_version, eligible, zones, saved_prefix } => {
+        StreamsCommand::SetEligible {
+            stream: stream_id,
+            eligible_version,
+            eligible,
+            zones,
+            saved_prefix,
+        } => {
             check_eligible(&eligible)?;
             check_position(&saved_prefix)?;
             let stream = state.streams.get_open_mut(stream_id)?;
@@ -352,7 +432,11 @@ pub(crate) fn apply_command(state: &mut ClusterState, command: StreamsCommand) -
             }
         }
         StreamsCommand::Seal { stream, saved_prefix } => seal_stream(state, stream, saved_prefix)?,
-        StreamsCommand::SealAfterLoss { stream, saved_prefix, wall_time_ms } => {
+        StreamsCommand::SealAfterLoss {
+            stream,
+            saved_prefix,
+            wall_time_ms,
+        } => {
             let kind = state.streams.get_unsealed_mut(stream)?.map(|stream| stream.kind);
             seal_stream(state, stream, saved_prefix)?;
             // Files are read again from the position of the seal.
@@ -361,20 +445,37 @@ pub(crate) fn apply_command(state: &mut ClusterState, command: StreamsCommand) -
             }
         }
         StreamsCommand::ExtendSavedPrefixes(prefixes) => {
-            prefixes.iter().try_for_each(|(&stream, prefix)| state.streams.extend_saved_prefix(stream, prefix))?;
+            prefixes
+                .iter()
+                .try_for_each(|(&stream, prefix)| state.streams.extend_saved_prefix(stream, prefix))?;
         }
-        StreamsCommand::ChangeTap { name, change_index, change } => {
-            change_tap(&mut state.streams, &name, change_index, change)?
-        }
+        StreamsCommand::ChangeTap {
+            name,
+            change_index,
+            change,
+        } => change_tap(&mut state.streams, &name, change_index, change)?,
         StreamsCommand::LockLedger { stream, version } => {
             state.streams.get_open_mut(stream)?;
             let tap = state.streams.get_tap_mut(stream.tap)?;
             tap.ledger.acquire_lock(stream, version, &tap.last_seal.source_position);
         }
-        StreamsCommand::CommitLedger { stream, version, content, saved_prefix } => {
+        StreamsCommand::CommitLedger {
+            stream,
+            version,
+            content,
+            saved_prefix,
+        } => {
             check_position(&saved_prefix)?;
-            state.streams.get_open_mut(stream)?.saved_prefix.extend_to(&saved_prefix);
-            state.streams.get_tap_mut(stream.tap)?.ledger.commit_content(stream, version, content);
+            state
+                .streams
+                .get_open_mut(stream)?
+                .saved_prefix
+                .extend_to(&saved_prefix);
+            state
+                .streams
+                .get_tap_mut(stream.tap)?
+                .ledger
+                .commit_content(stream, version, content);
         }
         StreamsCommand::ReportFence { stream, time_ms } => {
             let times_ms = &mut state.streams.get_tap_mut(stream.tap)?.fence_times_ms;

@@ -35,14 +35,22 @@ impl std::fmt::Display for TapChange {
 
 impl Tap {
     pub fn get_retirement_ms(&self) -> Option<u64> {
-        self.changes.last().filter(|change| change.kind == TapChangeKind::Retired).map(|change| change.time_ms)
+        self.changes
+            .last()
+            .filter(|change| change.kind == TapChangeKind::Retired)
+            .map(|change| change.time_ms)
     }
 
     /// Returns the event time from which reports wait for this tap, or `None` if it has reached its retirement.
     pub fn get_awaited_from_ms(&self, saved_watermark_ms: u64) -> Option<u64> {
         match self.get_retirement_ms() {
             Some(retirement_ms) => (saved_watermark_ms < retirement_ms).then_some(saved_watermark_ms),
-            None => Some(self.changes.last().map_or(0, |change| change.time_ms).max(saved_watermark_ms)),
+            None => Some(
+                self.changes
+                    .last()
+                    .map_or(0, |change| change.time_ms)
+                    .max(saved_watermark_ms),
+            ),
         }
     }
 
@@ -68,7 +76,11 @@ pub(super) fn change_tap(
     change: TapChange,
 ) -> Result<(), Rejection> {
     let is_new = state.find_tap(name).is_none();
-    let tap_id = if change.kind == TapChangeKind::Added { state.register_tap(name) } else { state.require_tap(name) }?;
+    let tap_id = if change.kind == TapChangeKind::Added {
+        state.register_tap(name)
+    } else {
+        state.require_tap(name)
+    }?;
     let tap = state.get_tap_mut(tap_id)?;
     if tap.changes.get(change_index) == Some(&change) {
         return Ok(());
@@ -93,7 +105,15 @@ mod tests {
     use super::*;
 
     fn apply_change(state: &mut StreamsState, index: usize, kind: TapChangeKind, hour: u64) -> Result<(), Rejection> {
-        change_tap(state, "link", index, TapChange { kind, time_ms: hour * HOUR_MS })
+        change_tap(
+            state,
+            "link",
+            index,
+            TapChange {
+                kind,
+                time_ms: hour * HOUR_MS,
+            },
+        )
     }
 
     #[test]
@@ -106,20 +126,48 @@ mod tests {
         assert_eq!(state.taps[&0].get_awaited_from_ms(4 * HOUR_MS), None);
         apply_change(&mut state, 2, Restored, 6).unwrap();
         assert_eq!(state.taps[&0].get_awaited_from_ms(4 * HOUR_MS), Some(6 * HOUR_MS));
-        let note_counts: Vec<_> = (1..8).map(|hour| state.taps[&0].list_hour_notes(hour * HOUR_MS).count()).collect();
+        let note_counts: Vec<_> = (1..8)
+            .map(|hour| state.taps[&0].list_hour_notes(hour * HOUR_MS).count())
+            .collect();
         assert_eq!(note_counts, [0, 1, 0, 1, 1, 1, 0]);
     }
 
     #[test]
     fn a_repeated_command_has_no_effect_and_a_conflicting_one_is_rejected() {
         let mut state = StreamsState::default();
-        assert!(apply_change(&mut state, 0, Retired, 1).unwrap_err().to_string().contains("unknown tap"));
-        for (index, kind, hour) in [(0, Added, 1), (1, Retired, 2), (2, Restored, 3), (1, Retired, 2), (0, Added, 1)] {
+        assert!(
+            apply_change(&mut state, 0, Retired, 1)
+                .unwrap_err()
+                .to_string()
+                .contains("unknown tap")
+        );
+        for (index, kind, hour) in [
+            (0, Added, 1),
+            (1, Retired, 2),
+            (2, Restored, 3),
+            (1, Retired, 2),
+            (0, Added, 1),
+        ] {
             apply_change(&mut state, index, kind, hour).unwrap();
         }
         assert_eq!(state.taps[&0].changes.len(), 3);
-        assert!(apply_change(&mut state, 3, Added, 4).unwrap_err().to_string().contains("already registered"));
-        assert!(apply_change(&mut state, 3, Restored, 4).unwrap_err().to_string().contains("not retired"));
-        assert!(apply_change(&mut state, 2, Retired, 4).unwrap_err().to_string().contains("concurrent"));
+        assert!(
+            apply_change(&mut state, 3, Added, 4)
+                .unwrap_err()
+                .to_string()
+                .contains("already registered")
+        );
+        assert!(
+            apply_change(&mut state, 3, Restored, 4)
+                .unwrap_err()
+                .to_string()
+                .contains("not retired")
+        );
+        assert!(
+            apply_change(&mut state, 2, Retired, 4)
+                .unwrap_err()
+                .to_string()
+                .contains("concurrent")
+        );
     }
 }

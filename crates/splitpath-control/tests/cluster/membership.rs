@@ -14,7 +14,11 @@ async fn first_assignment_has_all_seeds_without_an_election_timeout() {
     for node_count in [1, 2, 3, 24] {
         let start = Instant::now();
         let cluster = ControlCluster::start(node_count).await;
-        assert!(start.elapsed() < Duration::from_millis(500), "{:?} of virtual time", start.elapsed());
+        assert!(
+            start.elapsed() < Duration::from_millis(500),
+            "{:?} of virtual time",
+            start.elapsed()
+        );
         let state = cluster.get_state();
         assert_eq!((state.version, state.membership.assignment.len()), (1, node_count));
         assert_eq!(cluster.commit_commands(node_count - 1, 3).await, 4);
@@ -29,7 +33,10 @@ async fn client_sees_no_secret_and_tap_may_change_only_its_own_streams() {
     assert_eq!(state.settings.hash_seed, 0);
     assert_ne!(cluster.get_state().settings.hash_seed, 0);
     let create_open_command = |name| {
-        let stream = StreamId { tap: state.streams.find_tap(name).unwrap(), epoch: 0 };
+        let stream = StreamId {
+            tap: state.streams.find_tap(name).unwrap(),
+            epoch: 0,
+        };
         let eligible = state.membership.members.keys().copied().collect();
         Command::Streams(StreamsCommand::Open {
             stream,
@@ -40,7 +47,14 @@ async fn client_sees_no_secret_and_tap_may_change_only_its_own_streams() {
         })
     };
     for command in [create_empty_command(), create_open_command("west")] {
-        assert!(client.propose(command).await.unwrap_err().to_string().contains("access denied"));
+        assert!(
+            client
+                .propose(command)
+                .await
+                .unwrap_err()
+                .to_string()
+                .contains("access denied")
+        );
     }
     client.propose(create_open_command("east")).await.unwrap();
     assert_eq!(client.fetch_state().await.unwrap().version, 2);
@@ -55,7 +69,10 @@ async fn leader_resigns_only_if_its_own_disk_fails() {
     let leader = cluster.find_leader().unwrap();
     for failing_node in [(leader + 1) % 3, leader] {
         let disk = &cluster.memory_disks[&failing_node];
-        disk.set_faults(DiskFaults { sync_error_probability: 1.0, ..DiskFaults::default() });
+        disk.set_faults(DiskFaults {
+            sync_error_probability: 1.0,
+            ..DiskFaults::default()
+        });
         cluster.commit_commands(leader, 1).await;
         sleep(Duration::from_secs(10)).await;
         assert_eq!(cluster.find_leader().unwrap() == leader, failing_node != leader);
@@ -73,7 +90,11 @@ async fn election_time_counts_towards_the_failure_timeout_of_the_killed_leader()
     let start = Instant::now();
     cluster.kill_nodes([cluster.find_leader().unwrap()]).await;
     cluster.wait_until_healthy().await;
-    assert!(start.elapsed() < Duration::from_millis(5500), "{:?} of virtual time", start.elapsed());
+    assert!(
+        start.elapsed() < Duration::from_millis(5500),
+        "{:?} of virtual time",
+        start.elapsed()
+    );
 }
 
 #[tokio::test(start_paused = true)]
@@ -88,7 +109,10 @@ async fn partitioned_leader_alone_loses_its_partitions() {
         assert!(!state.membership.is_up(cluster.nodes[&leader].node_id()));
         assert_eq!(state.membership.moved_partition_count, share as u64);
         assert!(!cluster.nodes[&leader].is_leader());
-        assert!(matches!(cluster.nodes[&leader].fetch_state().await, Err(ControlError::Unavailable(_))));
+        assert!(matches!(
+            cluster.nodes[&leader].fetch_state().await,
+            Err(ControlError::Unavailable(_))
+        ));
         cluster.block_links(|_, _| false);
         cluster.wait_until_healthy().await;
     }
@@ -143,8 +167,17 @@ async fn empty_disks_get_new_ids_and_replace_their_voters() {
         sleep(Duration::from_secs(2)).await;
     }
     let after = cluster.get_state();
-    assert_eq!((after.settings.cluster_id, after.membership.members.len()), (before.settings.cluster_id, 3));
-    assert!(before.membership.members.keys().all(|id| !after.membership.members.contains_key(id)));
+    assert_eq!(
+        (after.settings.cluster_id, after.membership.members.len()),
+        (before.settings.cluster_id, 3)
+    );
+    assert!(
+        before
+            .membership
+            .members
+            .keys()
+            .all(|id| !after.membership.members.contains_key(id))
+    );
 }
 
 #[tokio::test(start_paused = true)]
@@ -165,8 +198,20 @@ async fn duplicate_name_and_foreign_directory_are_refused() {
     cluster.start_named_node(3, get_name(1)).await;
     std::fs::rename(other.get_directory(5), cluster.get_directory(4)).unwrap();
     cluster.start_nodes([4]).await;
-    assert!(cluster.nodes[&3].wait_for_failure().await.to_string().contains("\"node-1\" is in use"));
-    assert!(cluster.nodes[&4].wait_for_failure().await.to_string().contains("another cluster"));
+    assert!(
+        cluster.nodes[&3]
+            .wait_for_failure()
+            .await
+            .to_string()
+            .contains("\"node-1\" is in use")
+    );
+    assert!(
+        cluster.nodes[&4]
+            .wait_for_failure()
+            .await
+            .to_string()
+            .contains("another cluster")
+    );
     assert_eq!(cluster.get_state().version, 1);
 }
 

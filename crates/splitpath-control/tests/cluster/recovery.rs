@@ -26,7 +26,10 @@ async fn old_disk_does_not_elect_a_voter_that_missed_commits() {
         cluster.block_links(|source, target| source == 0 || target == 0);
 
         sleep(Duration::from_secs(20)).await;
-        assert!(cluster.create_admin_client().fetch_state().await.is_err(), "a leader lacks committed commands");
+        assert!(
+            cluster.create_admin_client().fetch_state().await.is_err(),
+            "a leader lacks committed commands"
+        );
         cluster.block_links(|_, _| false);
         cluster.wait_until_healthy().await;
         assert!(cluster.nodes[&2].fetch_state().await.unwrap().version >= version);
@@ -74,7 +77,10 @@ async fn forgotten_acknowledgement_does_not_complete_a_lost_commit() {
 
     connect_only(&cluster, &[1, 3, 4]).await;
     sleep(Duration::from_secs(20)).await;
-    assert!(cluster.nodes[&3].fetch_state().await.is_err(), "a leader lacks the committed command");
+    assert!(
+        cluster.nodes[&3].fetch_state().await.is_err(),
+        "a leader lacks the committed command"
+    );
     connect_only(&cluster, &[1, 2, 3, 4]).await;
     assert!(cluster.nodes[&2].fetch_state().await.unwrap().version >= 2);
 }
@@ -85,7 +91,11 @@ async fn adding_one_voter_needs_a_majority_of_the_former_voters() {
     let mut cluster = ControlCluster::start(4).await;
     cluster.start_nodes([4]).await;
     cluster.seeds.push(get_name(4));
-    cluster.wait_until("node 4 is a member", || cluster.get_state().membership.members.len() == 5).await;
+    cluster
+        .wait_until("node 4 is a member", || {
+            cluster.get_state().membership.members.len() == 5
+        })
+        .await;
     // Node 4 becomes a learner, and catches up only after nodes 1 and 2 are cut off.
     cluster.refuse_connections(4);
     sleep(Duration::from_millis(700)).await;
@@ -140,7 +150,13 @@ async fn override_releases_voters_that_cannot_prove_their_disks_current() {
     let mut cluster = ControlCluster::start(3).await;
     let client = cluster.create_admin_client();
     let version = cluster.commit_commands(0, 10).await;
-    assert!(QuorumDiagnosis::fetch(&client).await.force_voters(&client).await.is_err());
+    assert!(
+        QuorumDiagnosis::fetch(&client)
+            .await
+            .force_voters(&client)
+            .await
+            .is_err()
+    );
     cluster.kill_nodes(0..3).await;
     cluster.start_nodes(1..3).await;
     assert!(client.fetch_state().await.is_err());
@@ -175,7 +191,11 @@ async fn diagnosis_names_a_restarted_voter_that_waits_for_lost_entries() {
 async fn start_with_unknown_learner() -> (ControlCluster, DiskImage) {
     let mut cluster = ControlCluster::start(3).await;
     cluster.start_nodes([3]).await;
-    cluster.wait_until("node 3 is a member", || cluster.get_state().membership.members.len() == 4).await;
+    cluster
+        .wait_until("node 3 is a member", || {
+            cluster.get_state().membership.members.len() == 4
+        })
+        .await;
     let image = cluster.copy_disk(0);
     cluster.block_links(|source, _| source == 0);
     sleep(Duration::from_secs(1)).await;
@@ -202,7 +222,11 @@ async fn override_continues_from_a_learner_that_the_voters_do_not_know() {
     sleep(Duration::from_secs(5)).await;
 
     let client = cluster.create_client_with_addresses(Peer::Admin("operator".into()), (1..4).map(get_name).collect());
-    QuorumDiagnosis::fetch(&client).await.force_voters(&client).await.unwrap();
+    QuorumDiagnosis::fetch(&client)
+        .await
+        .force_voters(&client)
+        .await
+        .unwrap();
     cluster.wait_until_healthy().await;
 }
 
@@ -216,8 +240,18 @@ async fn override_after_a_lost_majority_stops_nodes_that_saw_lost_commands() {
     sleep(Duration::from_secs(10)).await;
     cluster.block_links(|_, _| false);
 
-    QuorumDiagnosis::fetch(&client).await.force_voters(&client).await.unwrap();
-    assert!(cluster.nodes[&6].wait_for_failure().await.to_string().contains("must be restarted"));
+    QuorumDiagnosis::fetch(&client)
+        .await
+        .force_voters(&client)
+        .await
+        .unwrap();
+    assert!(
+        cluster.nodes[&6]
+            .wait_for_failure()
+            .await
+            .to_string()
+            .contains("must be restarted")
+    );
     cluster.kill_nodes([6]).await;
     cluster.start_nodes([6]).await;
     cluster.wait_until_healthy().await;
@@ -263,7 +297,10 @@ async fn random_old_disks_and_partitions_lose_no_commit() {
         }
         cluster.wait_until_healthy().await;
         let abort_handle = writer.abort_handle();
-        assert!(timeout(Duration::from_secs(20), writer).await.is_err(), "seed {seed} lost a commit");
+        assert!(
+            timeout(Duration::from_secs(20), writer).await.is_err(),
+            "seed {seed} lost a commit"
+        );
         abort_handle.abort();
         cluster.kill_nodes(0..node_count).await;
     }

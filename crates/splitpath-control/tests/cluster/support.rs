@@ -57,8 +57,16 @@ struct MemoryNetwork {
 
 impl MemoryNetwork {
     async fn transmit_message(&self, source: &str, destination: &str) {
-        let is_blocked = self.topology.lock().blocked_links.contains(&(source.into(), destination.into()));
-        if is_blocked { std::future::pending().await } else { sleep(LATENCY).await }
+        let is_blocked = self
+            .topology
+            .lock()
+            .blocked_links
+            .contains(&(source.into(), destination.into()));
+        if is_blocked {
+            std::future::pending().await
+        } else {
+            sleep(LATENCY).await
+        }
     }
 }
 
@@ -76,9 +84,17 @@ impl Network for MemoryNetwork {
             self.transmit_message(&self.address, address).await;
             let is_refused =
                 address != self.address && self.topology.lock().refusing_address.as_deref() == Some(address);
-            let router = self.topology.lock().routers.get(address).filter(|_| !is_killed && !is_refused).cloned();
+            let router = self
+                .topology
+                .lock()
+                .routers
+                .get(address)
+                .filter(|_| !is_killed && !is_refused)
+                .cloned();
             let router = router.ok_or_else(|| RpcError::Unreachable(format!("{address} refused the connection")))?;
-            let response = tokio::spawn(router.dispatch_request(self.peer.clone(), method, request)).await.unwrap();
+            let response = tokio::spawn(router.dispatch_request(self.peer.clone(), method, request))
+                .await
+                .unwrap();
             self.transmit_message(address, &self.address).await;
             response
         })
@@ -132,10 +148,23 @@ impl ControlCluster {
 
     fn create_environment(&self, address: String, peer: Peer) -> Environment {
         let mut wall_times_ms = self.seeds.iter().zip(&self.wall_times_ms);
-        let wall_time_ms = wall_times_ms.find(|(seed, _)| **seed == address).map_or(0, |(_, time_ms)| *time_ms);
-        let host = Arc::new(SeededHost { counter: self.random_counter.clone(), wall_time_ms });
-        let network = Arc::new(MemoryNetwork { topology: self.topology.clone(), address, peer });
-        Environment { disk: Arc::new(OsDisk), network, host }
+        let wall_time_ms = wall_times_ms
+            .find(|(seed, _)| **seed == address)
+            .map_or(0, |(_, time_ms)| *time_ms);
+        let host = Arc::new(SeededHost {
+            counter: self.random_counter.clone(),
+            wall_time_ms,
+        });
+        let network = Arc::new(MemoryNetwork {
+            topology: self.topology.clone(),
+            address,
+            peer,
+        });
+        Environment {
+            disk: Arc::new(OsDisk),
+            network,
+            host,
+        }
     }
 
     pub fn create_client(&self, peer: Peer) -> ControlClient {
@@ -163,7 +192,10 @@ impl ControlCluster {
             environment.disk = Arc::new(disk.clone());
         }
         self.topology.lock().routers.insert(address.clone(), router.clone());
-        let bootstrap = Some(BootstrapConfig { taps: vec!["east".into(), "west".into()], ..Default::default() });
+        let bootstrap = Some(BootstrapConfig {
+            taps: vec!["east".into(), "west".into()],
+            ..Default::default()
+        });
         let config = ControlConfig {
             name,
             address,
@@ -172,7 +204,8 @@ impl ControlCluster {
             bootstrap,
             profile: Default::default(),
         };
-        self.nodes.insert(index, Control::start(environment, config, &router).await.unwrap());
+        self.nodes
+            .insert(index, Control::start(environment, config, &router).await.unwrap());
     }
 
     /// Disconnects the nodes before it stops them, so that they cannot hand over the leadership.
@@ -191,7 +224,11 @@ impl ControlCluster {
 
     /// Returns the files of a node, for `restore_disk`.
     pub fn copy_disk(&self, index: usize) -> DiskImage {
-        let paths = self.get_directory(index).read_dir().unwrap().map(|entry| entry.unwrap().path());
+        let paths = self
+            .get_directory(index)
+            .read_dir()
+            .unwrap()
+            .map(|entry| entry.unwrap().path());
         paths.map(|path| (path.clone(), std::fs::read(path).unwrap())).collect()
     }
 
@@ -200,7 +237,9 @@ impl ControlCluster {
         self.kill_nodes([index]).await;
         self.erase_disk(index);
         std::fs::create_dir(self.get_directory(index)).unwrap();
-        image.iter().for_each(|(path, content)| std::fs::write(path, content).unwrap());
+        image
+            .iter()
+            .for_each(|(path, content)| std::fs::write(path, content).unwrap());
         self.start_nodes([index]).await;
     }
 
@@ -212,8 +251,9 @@ impl ControlCluster {
     pub fn block_links(&self, is_blocked: impl Fn(usize, usize) -> bool) {
         let links = (0..self.seeds.len()).flat_map(|source| (0..self.seeds.len()).map(move |target| (source, target)));
         let links = links.filter(|&(source, target)| source != target && is_blocked(source, target));
-        self.topology.lock().blocked_links =
-            links.map(|(source, target)| (get_name(source), get_name(target))).collect();
+        self.topology.lock().blocked_links = links
+            .map(|(source, target)| (get_name(source), get_name(target)))
+            .collect();
     }
 
     pub fn refuse_connections(&self, index: usize) {
@@ -221,15 +261,25 @@ impl ControlCluster {
     }
 
     pub fn drop_client_packets(&self, address: &str) {
-        self.topology.lock().blocked_links.insert(("client".into(), address.into()));
+        self.topology
+            .lock()
+            .blocked_links
+            .insert(("client".into(), address.into()));
     }
 
     pub fn find_leader(&self) -> Option<usize> {
-        self.nodes.iter().find(|(_, node)| node.is_leader()).map(|(&index, _)| index)
+        self.nodes
+            .iter()
+            .find(|(_, node)| node.is_leader())
+            .map(|(&index, _)| index)
     }
 
     pub fn get_state(&self) -> Arc<ClusterState> {
-        self.nodes.values().map(Control::get_state).max_by_key(|state| state.version).unwrap()
+        self.nodes
+            .values()
+            .map(Control::get_state)
+            .max_by_key(|state| state.version)
+            .unwrap()
     }
 
     pub async fn wait_until(&self, description: &str, condition: impl Fn() -> bool) {
@@ -244,16 +294,26 @@ impl ControlCluster {
     pub async fn wait_until_healthy(&self) {
         let running: BTreeSet<_> = self.nodes.values().map(Control::node_id).collect();
         let is_healthy = |node: &Control| {
-            node.subscribe_leader().borrow().is_some_and(|leader| running.contains(&leader))
-                && node.get_state().membership.list_up_members().map(|(id, _)| id).eq(running.iter().copied())
+            node.subscribe_leader()
+                .borrow()
+                .is_some_and(|leader| running.contains(&leader))
+                && node
+                    .get_state()
+                    .membership
+                    .list_up_members()
+                    .map(|(id, _)| id)
+                    .eq(running.iter().copied())
         };
-        self.wait_until("the cluster is healthy", || self.nodes.values().all(is_healthy)).await;
+        self.wait_until("the cluster is healthy", || self.nodes.values().all(is_healthy))
+            .await;
     }
 
     /// Commits `count` commands through node `index`, and returns the resulting version.
     pub async fn commit_commands(&self, index: usize, count: usize) -> u64 {
         let node = &self.nodes[&index];
-        futures::future::try_join_all((0..count).map(|_| node.propose(create_empty_command()))).await.unwrap();
+        futures::future::try_join_all((0..count).map(|_| node.propose(create_empty_command())))
+            .await
+            .unwrap();
         node.get_state().version
     }
 }

@@ -40,7 +40,9 @@ impl OutputArguments {
 
     pub fn write_report(&self, report: &(impl Report + ?Sized)) -> Result<()> {
         let content = render_selection(report, self.get_format(), self.table.as_deref())?;
-        let Some(path) = &self.output else { return print_content(&content, self.get_format()) };
+        let Some(path) = &self.output else {
+            return print_content(&content, self.get_format());
+        };
         std::fs::write(path, content).with_context(|| format!("cannot write {}", path.display()))
     }
 }
@@ -52,6 +54,12 @@ pub fn print_report(report: &(impl Report + ?Sized), format: Format) -> Result<(
 
 fn print_content(content: &[u8], format: Format) -> Result<()> {
     let mut output = std::io::stdout();
-    ensure!(format != Format::Xlsx || !output.is_terminal(), "xlsx is a binary format: use --output FILE");
-    output.write_all(content).and_then(|()| output.flush()).context("cannot write the report")
+    ensure!(
+        format != Format::Xlsx || !output.is_terminal(),
+        "xlsx is a binary format: use --output FILE"
+    );
+    output
+        .write_all(content)
+        .and_then(|()| output.flush())
+        .context("cannot write the report")
 }

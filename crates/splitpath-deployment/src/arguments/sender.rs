@@ -44,7 +44,9 @@ pub struct SaveReport {
 
 impl SaveReport {
     pub fn from_event(event: TapEvent) -> Option<Self> {
-        let TapEvent::BatchSaved { header, latency, .. } = event else { return None };
+        let TapEvent::BatchSaved { header, latency, .. } = event else {
+            return None;
+        };
         Some(Self {
             saved_at_ms: jiff::Timestamp::now().as_millisecond() as u64,
             watermark_ms: header.watermark_ms,
@@ -58,14 +60,26 @@ impl SenderArguments {
     pub fn build_config(&self) -> Result<TapConfig> {
         let home_node = self.home_node.clone().or(self.cluster.read_home_node()?);
         let batch_interval = Duration::from_millis(self.batch_interval_ms);
-        Ok(TapConfig { home_node, batch_interval, ..TapConfig::new(&self.name) })
+        Ok(TapConfig {
+            home_node,
+            batch_interval,
+            ..TapConfig::new(&self.name)
+        })
     }
 
     /// Returns the options that give another tap process the same cluster, name and settings.
     pub fn list_options(&self) -> Vec<OsString> {
-        let options = [format!("--name={}", self.name), format!("--batch-interval-ms={}", self.batch_interval_ms)];
-        let options = options.into_iter().chain(self.home_node.iter().map(|name| format!("--home-node={name}")));
-        options.map(OsString::from).chain(["--cluster".into(), self.cluster.cluster.clone().into()]).collect()
+        let options = [
+            format!("--name={}", self.name),
+            format!("--batch-interval-ms={}", self.batch_interval_ms),
+        ];
+        let options = options
+            .into_iter()
+            .chain(self.home_node.iter().map(|name| format!("--home-node={name}")));
+        options
+            .map(OsString::from)
+            .chain(["--cluster".into(), self.cluster.cluster.clone().into()])
+            .collect()
     }
 
     /// Returns an observer that reports each save to a parent process that asked for it.
@@ -87,7 +101,13 @@ impl SenderArguments {
         let progress = (!self.report_progress).then(|| Progress::new("saving"));
         let reported_step = AtomicU64::new(0);
         Arc::new(move |event| {
-            let TapEvent::BatchSaved { completed_fraction: Some(fraction), .. } = event else { return };
+            let TapEvent::BatchSaved {
+                completed_fraction: Some(fraction),
+                ..
+            } = event
+            else {
+                return;
+            };
             let step = (fraction * REPORTED_STEP_COUNT) as u64;
             match &progress {
                 Some(progress) => progress.set_fraction(fraction),

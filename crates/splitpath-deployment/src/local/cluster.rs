@@ -59,9 +59,16 @@ pub async fn start_nodes(
     write_configuration(layout, plan)?;
     for number in (1..=plan.node_count).filter(|&number| find_lock_holder(&layout.get_node_path(number, "")).is_none())
     {
-        let log = File::options().create(true).append(true).mode(0o600).open(layout.get_node_path(number, "log"))?;
+        let log = File::options()
+            .create(true)
+            .append(true)
+            .mode(0o600)
+            .open(layout.get_node_path(number, "log"))?;
         let mut command = build_command(lifetime)?;
-        command.args(["node", "--config"]).arg(layout.get_node_path(number, "toml")).stderr(log);
+        command
+            .args(["node", "--config"])
+            .arg(layout.get_node_path(number, "toml"))
+            .stderr(log);
         children.push((number, command.spawn().context("cannot start a node process")?));
     }
 
@@ -69,9 +76,17 @@ pub async fn start_nodes(
     let deadline = Instant::now() + START_TIMEOUT;
     for number in 1..=plan.node_count {
         let node: NodeFile = config::read_config(&layout.get_node_path(number, "toml"))?;
-        while let Err(error) = client.environment().call(&node.address, &WaitUntilReady, READY_CALL_TIMEOUT).await {
+        while let Err(error) = client
+            .environment()
+            .call(&node.address, &WaitUntilReady, READY_CALL_TIMEOUT)
+            .await
+        {
             check_children(layout, children)?;
-            ensure!(Instant::now() < deadline, "{} is not ready after {START_TIMEOUT:?}: {error}", node.name);
+            ensure!(
+                Instant::now() < deadline,
+                "{} is not ready after {START_TIMEOUT:?}: {error}",
+                node.name
+            );
             sleep(POLL_INTERVAL).await;
         }
     }
@@ -89,7 +104,9 @@ pub fn check_children(layout: &Layout, children: &mut [(u16, Child)]) -> Result<
     for (number, child) in children {
         if let Some(status) = child.try_wait()? {
             let log = config::read_text(&layout.get_node_path(*number, "log"))?;
-            let cause = log.rsplit_once("error: ").map_or(log.lines().last().unwrap_or_default(), |(_, cause)| cause);
+            let cause = log
+                .rsplit_once("error: ")
+                .map_or(log.lines().last().unwrap_or_default(), |(_, cause)| cause);
             bail!("{} stopped ({status}): {}", format_node_name(*number), cause.trim_end());
         }
     }
@@ -98,7 +115,11 @@ pub fn check_children(layout: &Layout, children: &mut [(u16, Child)]) -> Result<
 
 /// Stops the nodes `numbers`: with SIGTERM, then with SIGKILL after a timeout.
 pub async fn stop_nodes(layout: &Layout, numbers: &[u16]) -> Result<()> {
-    let list_processes = || numbers.iter().filter_map(|&number| find_lock_holder(&layout.get_node_path(number, "")));
+    let list_processes = || {
+        numbers
+            .iter()
+            .filter_map(|&number| find_lock_holder(&layout.get_node_path(number, "")))
+    };
     for signal in [Signal::TERM, Signal::KILL] {
         for process in list_processes() {
             // SIGCONT lets a paused node handle the signal. The process may have exited meanwhile.
@@ -112,16 +133,30 @@ pub async fn stop_nodes(layout: &Layout, numbers: &[u16]) -> Result<()> {
             sleep(POLL_INTERVAL).await;
         }
     }
-    bail!("cannot stop the node processes {:?}", list_processes().map(|pid| pid.as_raw_nonzero()).collect::<Vec<_>>())
+    bail!(
+        "cannot stop the node processes {:?}",
+        list_processes().map(|pid| pid.as_raw_nonzero()).collect::<Vec<_>>()
+    )
 }
 
 /// Writes the configuration files that do not exist yet. Existing ones keep the operator's changes.
 fn write_configuration(layout: &Layout, plan: &ClusterPlan) -> Result<()> {
     let node_count = plan.node_count;
-    ensure!(node_count >= 2, "--nodes is {node_count}, but every batch is saved on two nodes: at least 2 are needed");
-    ensure!(node_count <= MAX_NODE_COUNT, "--nodes is {node_count}, above the limit of {MAX_NODE_COUNT}");
-    let storage_node_count = (1..=node_count).filter(|number| !plan.vote_only_nodes.contains(number)).count();
-    ensure!(storage_node_count >= 2, "every batch is saved on two nodes, but --vote-only leaves {storage_node_count}");
+    ensure!(
+        node_count >= 2,
+        "--nodes is {node_count}, but every batch is saved on two nodes: at least 2 are needed"
+    );
+    ensure!(
+        node_count <= MAX_NODE_COUNT,
+        "--nodes is {node_count}, above the limit of {MAX_NODE_COUNT}"
+    );
+    let storage_node_count = (1..=node_count)
+        .filter(|number| !plan.vote_only_nodes.contains(number))
+        .count();
+    ensure!(
+        storage_node_count >= 2,
+        "every batch is saved on two nodes, but --vote-only leaves {storage_node_count}"
+    );
     let bootstrap = BootstrapSection::from_taps(plan.taps.clone())?;
 
     let client_path = layout.get_client_path();
@@ -132,7 +167,12 @@ fn write_configuration(layout: &Layout, plan: &ClusterPlan) -> Result<()> {
         plan.base_port.map_or_else(|| find_base_port(node_count), Ok)?
     } else {
         let client: ClientFile = config::read_config(&client_path)?;
-        client.nodes.first().context("client.toml lists no node")?.parse::<SocketAddr>()?.port()
+        client
+            .nodes
+            .first()
+            .context("client.toml lists no node")?
+            .parse::<SocketAddr>()?
+            .port()
     };
     let directory = layout.directory.display();
     ensure!(
@@ -146,14 +186,19 @@ fn write_configuration(layout: &Layout, plan: &ClusterPlan) -> Result<()> {
     let format_address = |number: u16, port_offset: u16| {
         format!("127.0.0.1:{}", base_port + (number - 1) * PORTS_PER_NODE + port_offset)
     };
-    let addresses: Vec<String> = (1..=node_count).map(|number| format_address(number, RPC_PORT_OFFSET)).collect();
+    let addresses: Vec<String> = (1..=node_count)
+        .map(|number| format_address(number, RPC_PORT_OFFSET))
+        .collect();
 
     if is_new {
         for address in &addresses {
             std::net::TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))?;
         }
         config::create_directory(&layout.directory)?;
-        config::write_text(&rules_path, &plan.rules_text.clone().map_or_else(|| config::read_rules(None), Ok)?)?;
+        config::write_text(
+            &rules_path,
+            &plan.rules_text.clone().map_or_else(|| config::read_rules(None), Ok)?,
+        )?;
     } else if let Some(rules_text) = &plan.rules_text {
         ensure!(
             *rules_text == config::read_text(&rules_path)?,

@@ -19,7 +19,9 @@ pub struct Layout {
 
 impl Layout {
     pub fn new(directory: &Path) -> Result<Self> {
-        Ok(Self { directory: std::path::absolute(directory)? })
+        Ok(Self {
+            directory: std::path::absolute(directory)?,
+        })
     }
 
     pub fn get_client_path(&self) -> PathBuf {
@@ -34,14 +36,22 @@ impl Layout {
     /// Returns the URL of the first node's dashboard.
     pub fn read_dashboard_url(&self) -> Result<String> {
         let node: NodeFile = read_config(&self.get_node_path(1, "toml"))?;
-        Ok(format!("http://{}/", node.http_address.context("node-1 has no http_address")?))
+        Ok(format!(
+            "http://{}/",
+            node.http_address.context("node-1 has no http_address")?
+        ))
     }
 
     /// Returns the numbers of the nodes that have a configuration file.
     pub fn list_nodes(&self) -> Result<Vec<u16>> {
-        let entries = self.directory.read_dir().with_context(|| format!("cannot list {}", self.directory.display()))?;
+        let entries = self
+            .directory
+            .read_dir()
+            .with_context(|| format!("cannot list {}", self.directory.display()))?;
         let parse_number = |name: &str| name.strip_prefix("node-")?.strip_suffix(".toml")?.parse().ok();
-        Ok(entries.filter_map(|entry| parse_number(entry.ok()?.file_name().to_str()?)).collect())
+        Ok(entries
+            .filter_map(|entry| parse_number(entry.ok()?.file_name().to_str()?))
+            .collect())
     }
 }
 
@@ -59,5 +69,8 @@ pub fn find_base_port(node_count: u16) -> Result<u16> {
             return Ok(base_port);
         }
     }
-    bail!("no {} consecutive loopback ports are free in {AUTOMATIC_BASE_PORTS:?}", node_count * PORTS_PER_NODE)
+    bail!(
+        "no {} consecutive loopback ports are free in {AUTOMATIC_BASE_PORTS:?}",
+        node_count * PORTS_PER_NODE
+    )
 }

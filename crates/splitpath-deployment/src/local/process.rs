@@ -22,7 +22,11 @@ pub fn build_command(lifetime: Lifetime) -> Result<Command> {
         let parent = getpid();
         let attach_to_parent = move || {
             set_parent_process_death_signal(Some(Signal::KILL))?;
-            if getppid() == Some(parent) { Ok(()) } else { Err(rustix::io::Errno::SRCH.into()) }
+            if getppid() == Some(parent) {
+                Ok(())
+            } else {
+                Err(rustix::io::Errno::SRCH.into())
+            }
         };
         // SAFETY: the closure only makes system calls, which are safe between fork and exec.
         unsafe { command.kill_on_drop(true).pre_exec(attach_to_parent) };

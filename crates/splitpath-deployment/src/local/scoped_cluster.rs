@@ -38,12 +38,20 @@ pub async fn run_with_cluster<T>(
     work: impl AsyncFnOnce(&mut LocalCluster) -> Result<T>,
 ) -> Result<T> {
     let permissions = Permissions::from_mode(0o700);
-    let temporary_directory = tempfile::Builder::new().prefix("splitpath-").permissions(permissions).tempdir()?;
+    let temporary_directory = tempfile::Builder::new()
+        .prefix("splitpath-")
+        .permissions(permissions)
+        .tempdir()?;
     let layout = Layout::new(data_directory.unwrap_or(temporary_directory.path()))?;
     let (mut nodes, mut taps) = (Vec::new(), Vec::new());
     let result = run_interruptible(async {
         let client = start_nodes(&layout, plan, Lifetime::Attached, &mut nodes).await?;
-        let mut cluster = LocalCluster { layout: &layout, client, plan, taps: &mut taps };
+        let mut cluster = LocalCluster {
+            layout: &layout,
+            client,
+            plan,
+            taps: &mut taps,
+        };
         tokio::select! {
             result = work(&mut cluster) => result,
             result = wait_for_node_error(&layout, &mut nodes) => result,
@@ -80,11 +88,18 @@ impl LocalCluster<'_> {
         self.taps.clear();
         for ((name, arguments), home_node) in taps.iter().zip((1..=self.plan.node_count).cycle()) {
             let mut command = build_command(Lifetime::Attached)?;
-            command.args(subcommand).args(["--report-progress", &format!("--name={name}")]);
+            command
+                .args(subcommand)
+                .args(["--report-progress", &format!("--name={name}")]);
             command.args(["--home-node", &format_node_name(home_node)]);
             command.arg("--cluster").arg(self.layout.get_client_path());
-            self.taps
-                .push(command.args(arguments).stdout(Stdio::piped()).spawn().context("cannot start a tap process")?);
+            self.taps.push(
+                command
+                    .args(arguments)
+                    .stdout(Stdio::piped())
+                    .spawn()
+                    .context("cannot start a tap process")?,
+            );
         }
         let (progress, fraction_sum) = (Progress::new("saving records"), Cell::new(0.0));
         let wait_for_tap = async |(child, (name, _)): (&mut Child, &(String, _))| {
@@ -118,7 +133,10 @@ impl LocalCluster<'_> {
                     progress.set_detail(status.alarms.first().or(position.as_ref()).map_or("", String::as_str));
                     progress.set_fraction(1.0 - status.pending_bytes as f64 / max_pending_bytes as f64);
                 }
-                Err(error) => ensure!(last_response.elapsed() < STATUS_TIMEOUT, "the cluster has no leader: {error}"),
+                Err(error) => ensure!(
+                    last_response.elapsed() < STATUS_TIMEOUT,
+                    "the cluster has no leader: {error}"
+                ),
             }
             sleep(STATUS_POLL_INTERVAL).await;
         }

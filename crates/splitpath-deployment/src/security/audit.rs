@@ -26,7 +26,8 @@ fn append_entry(path: &Path, peer: &Peer, action: &str) -> io::Result<()> {
     let mut file = File::options().create(true).append(true).mode(0o600).open(path)?;
     file.write_all(format!("{entry}\n").as_bytes())?;
     tokio::task::spawn_blocking(move || {
-        file.sync_data().inspect_err(|error| tracing::error!(%error, "audit sync failed"))
+        file.sync_data()
+            .inspect_err(|error| tracing::error!(%error, "audit sync failed"))
     });
     Ok(())
 }

@@ -31,10 +31,16 @@ impl AuthorityDirectory {
     }
 
     pub fn open(path: &Path) -> Result<Self> {
-        let (certificate, key) = (read_text(&path.join(CERTIFICATE_FILE_NAME))?, read_text(&path.join(KEY_FILE_NAME))?);
+        let (certificate, key) = (
+            read_text(&path.join(CERTIFICATE_FILE_NAME))?,
+            read_text(&path.join(KEY_FILE_NAME))?,
+        );
         let authority = Authority::from_pem(certificate, &key)
             .with_context(|| format!("invalid authority in {}", path.display()))?;
-        Ok(Self { path: path.to_owned(), authority })
+        Ok(Self {
+            path: path.to_owned(),
+            authority,
+        })
     }
 
     /// Writes a new credential to `output_path`, and keeps its certificate so that it can be revoked if it is lost.
@@ -49,7 +55,13 @@ impl AuthorityDirectory {
         let pem = self.authority.issue_credential(peer, hosts, valid_days)?;
         let certificate_pem = pem.split_inclusive(CERTIFICATE_END).next().unwrap_or_default();
         let certificate = CertificateInfo::from_pem(certificate_pem)?;
-        write_text(&self.path.join(ISSUED_DIRECTORY_NAME).join(format!("{}.pem", certificate.id)), certificate_pem)?;
+        write_text(
+            &self
+                .path
+                .join(ISSUED_DIRECTORY_NAME)
+                .join(format!("{}.pem", certificate.id)),
+            certificate_pem,
+        )?;
         write_text(output_path, &pem)?;
         Ok(certificate)
     }
@@ -62,11 +74,24 @@ impl AuthorityDirectory {
 
     /// Writes `client` to `path`, and the credential of `peer` beside it.
     pub fn write_client_files(&self, path: &Path, client: ClientFile, peer: &Peer) -> Result<()> {
-        write_config(path, &ClientFile { credential: self.provide_credential(path, peer, &[])?, ..client })
+        write_config(
+            path,
+            &ClientFile {
+                credential: self.provide_credential(path, peer, &[])?,
+                ..client
+            },
+        )
     }
 
     pub fn write_admin_files(&self, path: &Path, nodes: Vec<String>) -> Result<()> {
-        self.write_client_files(path, ClientFile { nodes, ..ClientFile::default() }, &Peer::Admin("admin".to_owned()))
+        self.write_client_files(
+            path,
+            ClientFile {
+                nodes,
+                ..ClientFile::default()
+            },
+            &Peer::Admin("admin".to_owned()),
+        )
     }
 
     /// Returns the file name of the credential beside `config_path`, after issuing it if it does not exist.
@@ -80,6 +105,8 @@ impl AuthorityDirectory {
 
     pub fn list_certificates(&self) -> Result<Vec<CertificateInfo>> {
         let entries = self.path.join(ISSUED_DIRECTORY_NAME).read_dir()?;
-        entries.map(|entry| CertificateInfo::from_pem(&read_text(&entry?.path())?)).collect()
+        entries
+            .map(|entry| CertificateInfo::from_pem(&read_text(&entry?.path())?))
+            .collect()
     }
 }

@@ -72,7 +72,10 @@ pub struct RevocationCheckingNetwork {
 
 impl RevocationCheckingNetwork {
     pub fn new(source: RevocationSource) -> Self {
-        Self { refresh_task: source.clone().start_refreshes().map(Arc::new).boxed().shared(), source }
+        Self {
+            refresh_task: source.clone().start_refreshes().map(Arc::new).boxed().shared(),
+            source,
+        }
     }
 }
 
@@ -86,7 +89,11 @@ impl Network for RevocationCheckingNetwork {
     ) -> BoxFuture<'a, Result<Message, RpcError>> {
         async move {
             self.refresh_task.clone().await;
-            self.source.environment.network.send_request(address, lane, method, request).await
+            self.source
+                .environment
+                .network
+                .send_request(address, lane, method, request)
+                .await
         }
         .boxed()
     }

@@ -17,12 +17,17 @@ pub async fn follow_certificate_file(path: PathBuf, apply_text: impl Fn(&str) ->
     loop {
         tokio::time::sleep(POLL_INTERVAL).await;
         let read_path = path.clone();
-        let Ok(text) = tokio::task::spawn_blocking(move || read_text(&read_path)).await else { return };
+        let Ok(text) = tokio::task::spawn_blocking(move || read_text(&read_path)).await else {
+            return;
+        };
         let text = text.map_err(|error| format!("{error:#}"));
         if previous_text.replace(text.clone()).as_ref() != Some(&text)
             && let Err(error) = text.map_err(anyhow::Error::msg).and_then(|text| apply_text(&text))
         {
-            tracing::warn!("ignoring {}, and keeping the previous certificate: {error:#}", path.display());
+            tracing::warn!(
+                "ignoring {}, and keeping the previous certificate: {error:#}",
+                path.display()
+            );
         }
     }
 }
@@ -34,8 +39,10 @@ pub async fn follow_credential_file(path: PathBuf, credential: Credential) {
 
 pub fn register_expiry_handler(credential: Credential, router: &Router) {
     router.register_handler(move |_: Request<ListCertificateExpiries>| {
-        let taps =
-            credential.list_client_certificates().into_iter().filter_map(|certificate| match &certificate.peer {
+        let taps = credential
+            .list_client_certificates()
+            .into_iter()
+            .filter_map(|certificate| match &certificate.peer {
                 Peer::Tap(name) => Some((name.clone(), certificate.expiry_ms)),
                 Peer::Taps(names) => Some((names.split(',').next()?.to_owned(), certificate.expiry_ms)),
                 _ => None,

@@ -21,7 +21,11 @@ pub fn load_revocations(data_directory: &Path, credential: &Credential) -> Resul
     let path = data_directory.join(FILE_NAME);
     if path.exists() {
         let RevocationFile { format_version, ids } = read_config(&path)?;
-        ensure!(format_version == FORMAT_VERSION, "{} has the unknown format version {format_version}", path.display());
+        ensure!(
+            format_version == FORMAT_VERSION,
+            "{} has the unknown format version {format_version}",
+            path.display()
+        );
         credential.revoke_certificates(&ids.iter().map(|id| id.parse()).collect::<Result<_, _>>()?);
     }
     Ok(())
@@ -29,13 +33,19 @@ pub fn load_revocations(data_directory: &Path, credential: &Credential) -> Resul
 
 pub async fn follow_revocations(data_directory: PathBuf, credential: Credential, control: Control) {
     let (mut states, mut known_count) = (control.subscribe(), 0);
-    while states.wait_for(|state| state.credentials.revoked_ids.len() > known_count).await.is_ok() {
+    while states
+        .wait_for(|state| state.credentials.revoked_ids.len() > known_count)
+        .await
+        .is_ok()
+    {
         let ids = states.borrow().credentials.revoked_ids.clone();
         known_count = ids.len();
         credential.revoke_certificates(&ids);
         let path = data_directory.join(FILE_NAME);
-        let file =
-            RevocationFile { format_version: FORMAT_VERSION, ids: ids.iter().map(ToString::to_string).collect() };
+        let file = RevocationFile {
+            format_version: FORMAT_VERSION,
+            ids: ids.iter().map(ToString::to_string).collect(),
+        };
         if let Ok(Err(error)) = tokio::task::spawn_blocking(move || write_config(&path, &file)).await {
             tracing::warn!("{error:#}");
         }

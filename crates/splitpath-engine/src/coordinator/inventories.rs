@@ -45,7 +45,8 @@ impl Inventories {
     /// Drops the reports of nodes that are down, and replaces sealed streams with the watermarks of their seals.
     pub fn apply_state(&mut self, state: &ClusterState) {
         self.reports.retain(|&node, _| state.membership.is_up(node));
-        self.streams.retain(|&stream, _| state.streams.get_status(stream) != Some(StreamStatus::Sealed));
+        self.streams
+            .retain(|&stream, _| state.streams.get_status(stream) != Some(StreamStatus::Sealed));
         for (&tap_id, tap) in &state.streams.taps {
             self.record_watermark(tap_id, tap.last_seal.watermark_ms);
         }
@@ -58,7 +59,12 @@ impl Inventories {
                 continue;
             }
             let (batch_count, watermark_ms) = (inventory.saved_count, inventory.saved_watermark_ms);
-            let reported = ReportedPrefix { node, batch_count, watermark_ms, quality: inventory.saved_quality };
+            let reported = ReportedPrefix {
+                node,
+                batch_count,
+                watermark_ms,
+                quality: inventory.saved_quality,
+            };
             let known = self.streams.entry(*stream).or_insert(reported);
             if batch_count > known.batch_count {
                 *known = reported;
@@ -75,7 +81,11 @@ impl Inventories {
     /// Whether the cluster may have lost batches that only this coordinator still knows to be saved.
     pub fn has_lost_prefix(&self, state: &ClusterState) -> bool {
         self.streams.iter().any(|(&stream, reported)| {
-            let known_count = state.streams.streams.get(&stream).map_or(0, |stream| stream.saved_prefix.batch_count);
+            let known_count = state
+                .streams
+                .streams
+                .get(&stream)
+                .map_or(0, |stream| stream.saved_prefix.batch_count);
             reported.batch_count > known_count
                 && (state.streams.get_status(stream) == Some(StreamStatus::Sealed)
                     || !state.membership.members.contains_key(&reported.node))
@@ -90,8 +100,12 @@ impl Inventories {
 
     pub fn get_saved_input(&self, state: &ClusterState) -> SavedInput {
         let mut batch_counts = BTreeMap::new();
-        let mut watermarks_ms: BTreeMap<_, _> =
-            state.streams.taps.iter().map(|(&tap_id, tap)| (tap_id, tap.last_seal.watermark_ms)).collect();
+        let mut watermarks_ms: BTreeMap<_, _> = state
+            .streams
+            .taps
+            .iter()
+            .map(|(&tap_id, tap)| (tap_id, tap.last_seal.watermark_ms))
+            .collect();
         for (&stream_id, stream) in &state.streams.streams {
             let reported = self
                 .streams
@@ -100,11 +114,20 @@ impl Inventories {
                 .map_or((0, 0), |reported| (reported.batch_count, reported.watermark_ms));
             let (batch_count, watermark_ms) =
                 reported.max((stream.saved_prefix.batch_count, stream.saved_prefix.watermark_ms));
-            batch_counts.insert(stream_id, batch_count.max(state.processing.get_planned_batch_count(stream_id)));
-            watermarks_ms.entry(stream_id.tap).and_modify(|known_ms| *known_ms = watermark_ms.max(*known_ms));
+            batch_counts.insert(
+                stream_id,
+                batch_count.max(state.processing.get_planned_batch_count(stream_id)),
+            );
+            watermarks_ms
+                .entry(stream_id.tap)
+                .and_modify(|known_ms| *known_ms = watermark_ms.max(*known_ms));
         }
         let watermark_ms = combine_watermarks(state, &watermarks_ms).min(MAX_TIME_MS + HOUR_MS);
-        SavedInput { batch_counts, watermarks_ms, ready_until_ms: align_down(watermark_ms, SLICE_MS) }
+        SavedInput {
+            batch_counts,
+            watermarks_ms,
+            ready_until_ms: align_down(watermark_ms, SLICE_MS),
+        }
     }
 
     /// Returns the sum over all saved batches of `tap_id`.
@@ -112,7 +135,11 @@ impl Inventories {
         let tap = &state.streams.taps[&tap_id];
         let (mut quality, mut supplement_quality) = (tap.last_seal.cumulative_quality, tap.supplement_quality);
         for (stream_id, stream) in state.streams.list_unsealed_streams(tap_id) {
-            let reported = self.streams.get(&stream_id).map(|reported| reported.quality).unwrap_or_default();
+            let reported = self
+                .streams
+                .get(&stream_id)
+                .map(|reported| reported.quality)
+                .unwrap_or_default();
             match stream.kind {
                 StreamKind::Supplement => supplement_quality += reported,
                 StreamKind::Finite | StreamKind::Live => quality = quality.max(reported),
@@ -123,20 +150,34 @@ impl Inventories {
     }
 
     pub fn get_busy_times(&self) -> BusyTimes {
-        self.reports.iter().map(|(&node, report)| (node, report.load.busy_time)).collect()
+        self.reports
+            .iter()
+            .map(|(&node, report)| (node, report.load.busy_time))
+            .collect()
     }
 
     /// Returns the disks that limit retention. The floor deletes on all nodes and cannot go back, so one node whose
     /// capacity has just dropped is left out, if the others can take its writes.
     pub fn list_disk_usages(&self) -> impl Iterator<Item = DiskUsage> {
-        let mut capacities: Vec<_> =
-            self.reports.values().map(|report| report.inventory.usage.capacity_bytes).collect();
+        let mut capacities: Vec<_> = self
+            .reports
+            .values()
+            .map(|report| report.inventory.usage.capacity_bytes)
+            .collect();
         capacities.sort_unstable();
         let second_smallest_bytes = capacities.get(1).copied().unwrap_or(u64::MAX);
-        let dropped = self.reports.iter().filter(|(node, _)| self.capacities[node].has_dropped(second_smallest_bytes));
+        let dropped = self
+            .reports
+            .iter()
+            .filter(|(node, _)| self.capacities[node].has_dropped(second_smallest_bytes));
         let omitted = dropped.max_by_key(|(_, report)| report.inventory.usage.get_excess_bytes());
-        let omitted = omitted.map(|(node, _)| node).filter(|_| self.up_node_count > COPY_COUNT);
-        self.reports.iter().filter(move |(node, _)| Some(*node) != omitted).map(|(_, report)| report.inventory.usage)
+        let omitted = omitted
+            .map(|(node, _)| node)
+            .filter(|_| self.up_node_count > COPY_COUNT);
+        self.reports
+            .iter()
+            .filter(move |(node, _)| Some(*node) != omitted)
+            .map(|(_, report)| report.inventory.usage)
     }
 
     pub fn has_full_disk(&self) -> bool {
@@ -145,7 +186,10 @@ impl Inventories {
 
     /// Returns how much the fullest node needs to delete.
     pub fn get_excess_bytes(&self) -> u64 {
-        self.list_disk_usages().map(|usage| usage.get_excess_bytes()).max().unwrap_or(0)
+        self.list_disk_usages()
+            .map(|usage| usage.get_excess_bytes())
+            .max()
+            .unwrap_or(0)
     }
 
     /// Like `get_excess_bytes`, but without space that another program has taken only for a moment.
@@ -154,7 +198,11 @@ impl Inventories {
             capacity_bytes: self.capacities[node].get_sustained_bytes(),
             ..report.inventory.usage
         });
-        usages.map(|usage| usage.get_excess_bytes()).max().unwrap_or(0).min(self.get_excess_bytes())
+        usages
+            .map(|usage| usage.get_excess_bytes())
+            .max()
+            .unwrap_or(0)
+            .min(self.get_excess_bytes())
     }
 
     /// Returns the node that is up and holds most of `sequences`. Among equals, it has the smallest entry in `loads`.
@@ -180,9 +228,12 @@ impl Inventories {
         holder: NodeId,
     ) -> Option<NodeId> {
         let zone = state.membership.get_zone(holder)?;
-        let nodes = state.membership.select_nodes(|member| member.serves_data() && member.profile.zone != zone);
-        let ((held_count, _), node) =
-            nodes.filter_map(|node| Some((self.rank_holder(node, stream, sequences)?, node))).max()?;
+        let nodes = state
+            .membership
+            .select_nodes(|member| member.serves_data() && member.profile.zone != zone);
+        let ((held_count, _), node) = nodes
+            .filter_map(|node| Some((self.rank_holder(node, stream, sequences)?, node)))
+            .max()?;
         (2 * held_count >= sequences.len()).then_some(node)
     }
 
@@ -191,15 +242,25 @@ impl Inventories {
         let inventory = self.reports.get(&node)?.inventory.streams.get(&stream)?;
         let held_count = inventory.held.intersection(sequences).len();
         // Batches that are newer than all reports are most likely where the preceding ones are.
-        Some((held_count, if held_count == 0 { inventory.held.get_bounds().end } else { 0 }))
+        Some((
+            held_count,
+            if held_count == 0 {
+                inventory.held.get_bounds().end
+            } else {
+                0
+            },
+        ))
     }
 }
 
 /// Returns the earliest time from which a tap is awaited. If all are retired or begin later, that time
 /// closes the hour of the latest watermark.
 fn combine_watermarks(state: &ClusterState, watermarks_ms: &BTreeMap<TapId, u64>) -> u64 {
-    let awaited_ms =
-        state.streams.taps.iter().filter_map(|(tap_id, tap)| tap.get_awaited_from_ms(watermarks_ms[tap_id]));
+    let awaited_ms = state
+        .streams
+        .taps
+        .iter()
+        .filter_map(|(tap_id, tap)| tap.get_awaited_from_ms(watermarks_ms[tap_id]));
     let closing_ms = match watermarks_ms.values().copied().max() {
         None | Some(0) => 0,
         Some(latest_ms) => align_down(latest_ms, HOUR_MS) + HOUR_MS + state.settings.join.get_lookahead_ms(),

@@ -20,9 +20,14 @@ pub(super) fn mark_losses(state: &ClusterState, hour: &mut HourContent) {
         {
             push_unique(&mut hour.notes, &format!("Data loss: {}.", loss.text));
             for &tap in &loss.taps {
-                let quality = hour.source_quality.entry((Interval::from_time_ms(interval_ms), tap)).or_default();
+                let quality = hour
+                    .source_quality
+                    .entry((Interval::from_time_ms(interval_ms), tap))
+                    .or_default();
                 quality.loss_marks = quality.loss_marks.max(1);
-                hour.tap_names.entry(tap).or_insert_with(|| state.streams.taps[&tap].name.clone());
+                hour.tap_names
+                    .entry(tap)
+                    .or_insert_with(|| state.streams.taps[&tap].name.clone());
             }
         }
     }
@@ -32,8 +37,14 @@ impl Coordinator {
     /// Gives a new version to each published hour that lacks late records or new labels because of a loss.
     pub(super) async fn publish_losses(&self) {
         let mut states = self.services.control.subscribe();
-        while states.wait_for(|state| !state.processing.losses.list_unpublished().is_empty()).await.is_ok() {
-            self.services.retry_until_success("publishing a loss".to_owned(), || self.mark_published_hours()).await;
+        while states
+            .wait_for(|state| !state.processing.losses.list_unpublished().is_empty())
+            .await
+            .is_ok()
+        {
+            self.services
+                .retry_until_success("publishing a loss".to_owned(), || self.mark_published_hours())
+                .await;
         }
     }
 
@@ -44,8 +55,11 @@ impl Coordinator {
         let mut draft = archive.begin_publication(&state, "data loss", published_ms.end).await?;
         let mut hours_ms = BTreeSet::new();
         for loss in losses.list_unpublished() {
-            hours_ms
-                .extend(archive.list_stored_hours(align_down(loss.time_ms.start, HOUR_MS)..loss.time_ms.end).await?);
+            hours_ms.extend(
+                archive
+                    .list_stored_hours(align_down(loss.time_ms.start, HOUR_MS)..loss.time_ms.end)
+                    .await?,
+            );
             hours_ms.extend(loss.list_noted_hours(&published_ms).filter(|_| !loss.taps.is_empty()));
         }
         for hour_start_ms in hours_ms {
@@ -55,7 +69,10 @@ impl Coordinator {
             }
         }
         let (entry_count, publication) = (losses.entries.len(), draft.finish().await?);
-        let command = ProcessingCommand::PublishLosses { entry_count, publication };
+        let command = ProcessingCommand::PublishLosses {
+            entry_count,
+            publication,
+        };
         Ok(self.services.propose_command(command).await??)
     }
 }

@@ -30,14 +30,18 @@ use tokio::sync::{Mutex, watch};
 struct Coordinator {
     services: Arc<Services>,
     inventories: watch::Sender<Inventories>,
-    /// Held from preparing a sum or a publication to committing it, so that frequent ones do not keep invalidating a long one.
+    /// Held from preparing a sum or a publication to committing it, so that frequent ones do not keep invalidating a
+    /// long one.
     publication_lock: Mutex<()>,
 }
 
 /// Registers the coordinator's handlers, and returns the task that runs it whenever this node is the leader.
 pub(crate) fn start_coordinator(services: Arc<Services>, router: &Router) -> impl Future<Output = ()> + use<> {
-    let coordinator =
-        Arc::new(Coordinator { services, inventories: watch::Sender::default(), publication_lock: Mutex::new(()) });
+    let coordinator = Arc::new(Coordinator {
+        services,
+        inventories: watch::Sender::default(),
+        publication_lock: Mutex::new(()),
+    });
     reduction::register_handler(coordinator.services.clone(), router);
     withdrawal::register_handlers(&coordinator, router);
     let handle = coordinator.clone();
@@ -47,7 +51,9 @@ pub(crate) fn start_coordinator(services: Arc<Services>, router: &Router) -> imp
     async move {
         let control = &coordinator.services.control;
         control.wait_until_ready().await;
-        control.run_while_leader(|| coordinator.clone().coordinate_tracks()).await;
+        control
+            .run_while_leader(|| coordinator.clone().coordinate_tracks())
+            .await;
     }
 }
 
@@ -71,6 +77,12 @@ impl Coordinator {
                 join(coordinator.plan_track(revision), coordinator.publish_track(revision)).await;
             }
         });
-        join4(tracks, self.run_scheduler(), self.drive_corrections(), self.publish_losses()).await;
+        join4(
+            tracks,
+            self.run_scheduler(),
+            self.drive_corrections(),
+            self.publish_losses(),
+        )
+        .await;
     }
 }

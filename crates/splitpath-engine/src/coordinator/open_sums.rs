@@ -28,7 +28,11 @@ impl OpenSums {
         if self.stored == *stored {
             return Ok(self);
         }
-        Ok(Self { stored: stored.clone(), recent: HourSums::load_blobs(services, stored).await?, ..Self::default() })
+        Ok(Self {
+            stored: stored.clone(),
+            recent: HourSums::load_blobs(services, stored).await?,
+            ..Self::default()
+        })
     }
 
     /// Stores the sums of the input before `purpose.time_ms`. Also returns the hours that are still open.
@@ -38,7 +42,11 @@ impl OpenSums {
         purpose: BlobPurpose,
         settings: &JoinSettings,
     ) -> Result<(SpanSum, Self)> {
-        let Self { ended_parts: mut closed_parts, recent: mut closed, .. } = self;
+        let Self {
+            ended_parts: mut closed_parts,
+            recent: mut closed,
+            ..
+        } = self;
         let (end_ms, closed_until_ms) = (purpose.time_ms, get_closed_until_ms(purpose.time_ms, settings));
         let mut ended_parts = closed_parts.split_off(&closed_until_ms);
         let mut recent = HourSums(closed.0.split_off(&closed_until_ms));
@@ -47,8 +55,16 @@ impl OpenSums {
         let mut part_writes = Vec::new();
         for (&hour_start_ms, hour) in &mut recent.0 {
             if let Some(totals) = hour.totals.take_traffic_before(current_interval, min_bytes) {
-                let part =
-                    HourSums([(hour_start_ms, HourContent { totals, ..HourContent::new(hour_start_ms) })].into());
+                let part = HourSums(
+                    [(
+                        hour_start_ms,
+                        HourContent {
+                            totals,
+                            ..HourContent::new(hour_start_ms)
+                        },
+                    )]
+                    .into(),
+                );
                 part_writes.push(async move { Ok((hour_start_ms, part.store_blobs(services, purpose).await?)) });
             }
         }
@@ -64,6 +80,17 @@ impl OpenSums {
         }
         let stored: StoredSums = ended_parts.values().flatten().cloned().chain(recent_blobs).collect();
         let closed_hours = closed_parts.into_values().flatten().chain(closed_blobs).collect();
-        Ok((SpanSum { end_ms, open_hours: stored.clone(), closed_hours }, Self { stored, ended_parts, recent }))
+        Ok((
+            SpanSum {
+                end_ms,
+                open_hours: stored.clone(),
+                closed_hours,
+            },
+            Self {
+                stored,
+                ended_parts,
+                recent,
+            },
+        ))
     }
 }

@@ -27,26 +27,43 @@ struct ReadinessSample {
 
 impl LagMeter {
     pub fn new(max_lag: Duration) -> Self {
-        Self { max_lag, samples: VecDeque::new() }
+        Self {
+            max_lag,
+            samples: VecDeque::new(),
+        }
     }
 
     pub fn record_readiness(&mut self, ready_until_ms: u64, busy_times: BusyTimes, now: Instant) {
         let is_full = self.samples.len() >= MAX_SAMPLE_COUNT;
-        let replaced =
-            self.samples.pop_back_if(|last| is_full || now - last.created_at < self.max_lag / SAMPLES_PER_LAG);
+        let replaced = self
+            .samples
+            .pop_back_if(|last| is_full || now - last.created_at < self.max_lag / SAMPLES_PER_LAG);
         let created_at = replaced.map_or(now, |sample| sample.created_at);
-        self.samples.push_back(ReadinessSample { ready_until_ms, created_at, updated_at: now, busy_times });
+        self.samples.push_back(ReadinessSample {
+            ready_until_ms,
+            created_at,
+            updated_at: now,
+            busy_times,
+        });
     }
 
     /// Whether an owner has been busy for more than the maximum lag since the slice at `time_ms` became ready.
     ///
     /// Time spent on waiting for a holder, a leader or a disk does not count, so a fault never changes a label.
     pub fn is_overdue(&mut self, time_ms: u64, busy_times: &BusyTimes, now: Instant) -> bool {
-        while self.samples.pop_front_if(|sample| sample.ready_until_ms <= time_ms).is_some() {}
-        let Some(sample) = self.samples.front_mut() else { return false };
-        let lags =
-            busy_times.iter().map(|(&node, &time)| time.saturating_sub(*sample.busy_times.entry(node).or_insert(time)));
-        lags.max().is_some_and(|lag| lag.min(now - sample.updated_at) > self.max_lag)
+        while self
+            .samples
+            .pop_front_if(|sample| sample.ready_until_ms <= time_ms)
+            .is_some()
+        {}
+        let Some(sample) = self.samples.front_mut() else {
+            return false;
+        };
+        let lags = busy_times
+            .iter()
+            .map(|(&node, &time)| time.saturating_sub(*sample.busy_times.entry(node).or_insert(time)));
+        lags.max()
+            .is_some_and(|lag| lag.min(now - sample.updated_at) > self.max_lag)
     }
 }
 

@@ -54,24 +54,42 @@ impl Coordinator {
             let started_at = Instant::now();
             self.add_new_batches(&mut planner).await;
             // The first input must be known by slice if it is ready, or is the next to be.
-            while let Some(selections) =
-                planner.catalog.take_first_bucket(planner.steps.get_ready_until_ms() + SLICE_MS)
+            while let Some(selections) = planner
+                .catalog
+                .take_first_bucket(planner.steps.get_ready_until_ms() + SLICE_MS)
             {
                 self.add_remaining_batches(&mut planner.catalog, selections).await;
             }
             let state = self.services.control.get_state();
-            if state.processing.find_track(revision).is_none_or(|track| track.plan_count != planner.plan_count) {
+            if state
+                .processing
+                .find_track(revision)
+                .is_none_or(|track| track.plan_count != planner.plan_count)
+            {
                 return Ok(());
             }
             let (config, wall_time_ms) = (&self.services.config, self.services.environment.host.get_wall_time_ms());
             let plan = planner.create_plan(
-                &PlanContext { state: &state, config, inventories: &inventories.borrow(), now: Instant::now() },
+                &PlanContext {
+                    state: &state,
+                    config,
+                    inventories: &inventories.borrow(),
+                    now: Instant::now(),
+                },
                 wall_time_ms,
             );
-            let step_ms = plan.as_ref().and_then(|plan| plan.step.as_ref()).map(|(step, _)| step.time_ms.clone());
+            let step_ms = plan
+                .as_ref()
+                .and_then(|plan| plan.step.as_ref())
+                .map(|(step, _)| step.time_ms.clone());
             drop(state);
             if let Some(plan) = plan {
-                if self.services.change_track(revision, TrackChange::Plan(Box::new(plan))).await?.is_err() {
+                if self
+                    .services
+                    .change_track(revision, TrackChange::Plan(Box::new(plan)))
+                    .await?
+                    .is_err()
+                {
                     return Ok(());
                 }
                 if let Some(time_ms) = step_ms {
@@ -90,10 +108,15 @@ impl Coordinator {
 
     async fn load_planner(&self, revision: Revision) -> Result<Planner> {
         let state = self.services.control.get_state();
-        let track = state.processing.find_track(revision).context("the revision has been replaced")?;
+        let track = state
+            .processing
+            .find_track(revision)
+            .context("the revision has been replaced")?;
         let mut catalog = SliceCatalog::new(track.planned_until_ms, (*track.position).clone());
-        let selections =
-            track.position.iter().map(|(&stream, position)| select_batches(stream, position.remaining.clone()));
+        let selections = track
+            .position
+            .iter()
+            .map(|(&stream, position)| select_batches(stream, position.remaining.clone()));
         self.add_remaining_batches(&mut catalog, selections.collect()).await;
         let steps = StepBuilder::new(&self.services.config, Instant::now());
         Ok(Planner {
@@ -106,8 +129,9 @@ impl Coordinator {
     }
 
     async fn add_remaining_batches(&self, catalog: &mut SliceCatalog, selections: Vec<BlockSelection>) {
-        let inputs =
-            selections.into_iter().map(|selection| self.fetch_live_input(selection, catalog.get_bucketed_from_ms()));
+        let inputs = selections
+            .into_iter()
+            .map(|selection| self.fetch_live_input(selection, catalog.get_bucketed_from_ms()));
         for (stream, index, _) in join_all(inputs).await {
             catalog.add_remaining_batches(stream, index);
         }
@@ -118,7 +142,9 @@ impl Coordinator {
         let (state, mut saved) = self.get_saved_input();
         let (live, known_until_ms) = (&state.processing.live, planner.steps.get_ready_until_ms());
         let (ready_until_ms, catalog) = (saved.ready_until_ms.max(live.ready_until_ms), &mut planner.catalog);
-        let is_due = planner.index_read_at.is_none_or(|read_at| read_at.elapsed() >= INDEX_READ_INTERVAL);
+        let is_due = planner
+            .index_read_at
+            .is_none_or(|read_at| read_at.elapsed() >= INDEX_READ_INTERVAL);
         if ready_until_ms <= known_until_ms
             && !is_due
             && !has_batches_beyond(&state, |stream| catalog.get_batch_count(stream))
@@ -134,9 +160,13 @@ impl Coordinator {
             (_, saved) = self.get_saved_input();
         }
         catalog.retain_streams(|stream| saved.batch_counts.contains_key(stream));
-        let bucketed_from_ms =
-            catalog.get_bucketed_from_ms().max(state.processing.counted_until_ms.next_multiple_of(BUCKET_MS));
-        let added = saved.batch_counts.iter().map(|(&stream, &count)| (stream, catalog.get_batch_count(stream)..count));
+        let bucketed_from_ms = catalog
+            .get_bucketed_from_ms()
+            .max(state.processing.counted_until_ms.next_multiple_of(BUCKET_MS));
+        let added = saved
+            .batch_counts
+            .iter()
+            .map(|(&stream, &count)| (stream, catalog.get_batch_count(stream)..count));
         let added: Vec<_> = added.filter(|(_, sequences)| !sequences.is_empty()).collect();
         let inputs = added.into_iter().map(|(stream, sequences)| {
             self.fetch_live_input(select_batches(stream, sequences.into()), bucketed_from_ms)
@@ -146,9 +176,13 @@ impl Coordinator {
             if let Some(oldest) = late_slices_ms.ranges().iter().nth_back(MAX_LATE_RANGE_COUNT) {
                 late_slices_ms.insert_range(late_slices_ms.get_bounds().start..oldest.end);
             }
-            planner.late_slices_ms.extend((!late_slices_ms.is_empty()).then_some((stream, late_slices_ms)));
+            planner
+                .late_slices_ms
+                .extend((!late_slices_ms.is_empty()).then_some((stream, late_slices_ms)));
         }
-        planner.steps.extend_ready_time(ready_until_ms, &self.inventories.borrow(), Instant::now());
+        planner
+            .steps
+            .extend_ready_time(ready_until_ms, &self.inventories.borrow(), Instant::now());
         planner.index_read_at = Some(Instant::now());
     }
 
@@ -159,12 +193,28 @@ impl Coordinator {
         selection: BlockSelection,
         bucketed_from_ms: u64,
     ) -> Vec<(SequenceSet, SliceIndex)> {
-        let BlockSelection { stream, sequences, time_ms } = selection;
-        let holder = self.inventories.borrow().choose_holder(state, stream, &sequences, &BTreeMap::new());
+        let BlockSelection {
+            stream,
+            sequences,
+            time_ms,
+        } = selection;
+        let holder = self
+            .inventories
+            .borrow()
+            .choose_holder(state, stream, &sequences, &BTreeMap::new());
         let mut indexes = Vec::new();
         for part in BlockStatuses::new(&state.processing, None, stream, sequences).divide_sequences() {
-            let selection = BlockSelection { stream, sequences: part.clone(), time_ms: time_ms.clone() };
-            indexes.push((part, self.services.fetch_slice_index(selection, holder, bucketed_from_ms).await));
+            let selection = BlockSelection {
+                stream,
+                sequences: part.clone(),
+                time_ms: time_ms.clone(),
+            };
+            indexes.push((
+                part,
+                self.services
+                    .fetch_slice_index(selection, holder, bucketed_from_ms)
+                    .await,
+            ));
         }
         indexes
     }
@@ -187,7 +237,10 @@ impl Coordinator {
                             late_slices_ms.insert_range(slice_ms..slice_ms + SLICE_MS);
                         }
                         // Later checkpoints must still name these batches, for the time after their correction.
-                        SliceExtent { sequences: extent.sequences, ..SliceExtent::default() }
+                        SliceExtent {
+                            sequences: extent.sequences,
+                            ..SliceExtent::default()
+                        }
                     }
                     _ => extent,
                 };
@@ -212,7 +265,9 @@ impl Planner {
         let ready_until_ms = self.steps.get_ready_until_ms();
         let is_waiting_for_watermarks = step.is_none() && !self.catalog.has_input_before(ready_until_ms);
         let prefetch = is_waiting_for_watermarks.then(|| self.steps.reads.extend_prefetch(context, &self.catalog));
-        let prefetch = prefetch.flatten().map(|prefetch| PrefetchChange::new(track.prefetch.as_deref(), prefetch));
+        let prefetch = prefetch
+            .flatten()
+            .map(|prefetch| PrefetchChange::new(track.prefetch.as_deref(), prefetch));
         let is_position_behind = has_batches_beyond(state, |stream| track.get_batch_count(stream))
             && state
                 .streams
@@ -241,13 +296,21 @@ impl Planner {
 }
 
 fn select_batches(stream: StreamId, sequences: SequenceSet) -> BlockSelection {
-    BlockSelection { stream, sequences, time_ms: 0..u64::MAX }
+    BlockSelection {
+        stream,
+        sequences,
+        time_ms: 0..u64::MAX,
+    }
 }
 
 /// Whether a seal or an earlier plan gives a stream more batches than `get_batch_count` returns for it.
 pub(super) fn has_batches_beyond(state: &ClusterState, get_batch_count: impl Fn(StreamId) -> u64) -> bool {
     state.streams.streams.iter().any(|(&stream_id, stream)| {
-        let sealed_count = if stream.status == StreamStatus::Sealed { stream.saved_prefix.batch_count } else { 0 };
+        let sealed_count = if stream.status == StreamStatus::Sealed {
+            stream.saved_prefix.batch_count
+        } else {
+            0
+        };
         sealed_count.max(state.processing.get_planned_batch_count(stream_id)) > get_batch_count(stream_id)
     })
 }

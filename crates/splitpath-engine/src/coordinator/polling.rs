@@ -31,22 +31,33 @@ impl Coordinator {
             });
             state.membership.select_nodes(Member::serves_data).collect()
         };
-        loss.run_until_cancelled(self.services.run_for_each_key(list_nodes, |node| self.clone().poll_node(node))).await;
+        loss.run_until_cancelled(
+            self.services
+                .run_for_each_key(list_nodes, |node| self.clone().poll_node(node)),
+        )
+        .await;
     }
 
     async fn poll_node(self: Arc<Self>, node: NodeId) {
         let mut known_version = None;
         loop {
             known_version = self.fetch_report(PollNode { node, known_version }, POLL_TIMEOUT).await;
-            tokio::time::sleep(if known_version.is_some() { MIN_POLL_INTERVAL } else { FAILED_POLL_DELAY }).await;
+            tokio::time::sleep(if known_version.is_some() {
+                MIN_POLL_INTERVAL
+            } else {
+                FAILED_POLL_DELAY
+            })
+            .await;
         }
     }
 
     /// Replaces the report of every responsive node with one that was made after this call began.
     pub(super) async fn refresh_reports(&self) {
         let state = self.services.control.get_state();
-        let requests =
-            state.membership.select_nodes(Member::serves_data).map(|node| PollNode { node, known_version: None });
+        let requests = state.membership.select_nodes(Member::serves_data).map(|node| PollNode {
+            node,
+            known_version: None,
+        });
         join_all(requests.map(|request| self.fetch_report(request, REFRESH_TIMEOUT))).await;
     }
 
@@ -54,7 +65,8 @@ impl Coordinator {
     async fn fetch_report(&self, request: PollNode, timeout: Duration) -> Option<u64> {
         let (report, _) = self.services.call_node(request.node, &request, timeout).await.ok()?;
         let (version, state) = (report.version, self.services.control.get_state());
-        self.inventories.send_modify(|inventories| inventories.insert_report(&state, request.node, report));
+        self.inventories
+            .send_modify(|inventories| inventories.insert_report(&state, request.node, report));
         Some(version)
     }
 }

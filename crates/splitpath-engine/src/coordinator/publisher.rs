@@ -30,8 +30,10 @@ impl Coordinator {
         let mut open_sums = OpenSums::default();
         loop {
             states.mark_unchanged();
-            let is_successful =
-                retry.check_result(self.advance_publication(revision, &mut open_sums).await).await.is_some();
+            let is_successful = retry
+                .check_result(self.advance_publication(revision, &mut open_sums).await)
+                .await
+                .is_some();
             if is_successful && states.changed().await.is_err() {
                 return;
             }
@@ -42,7 +44,10 @@ impl Coordinator {
     async fn advance_publication(&self, revision: Revision, open_sums: &mut OpenSums) -> Result<()> {
         let _publication_guard = self.publication_lock.lock().await;
         let state = self.services.control.get_state();
-        let track = state.processing.find_track(revision).context("the revision has been replaced")?;
+        let track = state
+            .processing
+            .find_track(revision)
+            .context("the revision has been replaced")?;
         if let Some(hours_ms) = find_publishable_hours(&state) {
             self.publish_hours(&state, hours_ms).await?;
         } else if let Some(span) = track.spans.front().filter(|span| span.totals.is_complete()) {
@@ -54,9 +59,11 @@ impl Coordinator {
     async fn sum_span(&self, state: &ClusterState, track: &Track, span: &Span, open_sums: &mut OpenSums) -> Result<()> {
         let (services, started_at) = (&*self.services, Instant::now());
         let blobs = span.totals.parts.iter().map(|part| part.blob.clone()).collect();
-        let (totals, mut sums) =
-            try_join(sum_totals(services, blobs), std::mem::take(open_sums).update_to(services, &track.open_hours))
-                .await?;
+        let (totals, mut sums) = try_join(
+            sum_totals(services, blobs),
+            std::mem::take(open_sums).update_to(services, &track.open_hours),
+        )
+        .await?;
         let reduced_at = Instant::now();
         sums.recent.add_counters(&span.counters);
         let add_totals = move || {
@@ -71,15 +78,30 @@ impl Coordinator {
             format_time(first_open_ms)
         );
         let get_labelled_ms = |time_ms: u64| time_ms.saturating_sub(state.settings.join.get_lookahead_ms());
-        for step in track.steps.iter().filter(|step| span.time_ms.contains(&step.time_ms.start)) {
-            sums.recent.add_rules(get_labelled_ms(step.time_ms.start)..get_labelled_ms(step.time_ms.end), &step.rules);
+        for step in track
+            .steps
+            .iter()
+            .filter(|step| span.time_ms.contains(&step.time_ms.start))
+        {
+            sums.recent.add_rules(
+                get_labelled_ms(step.time_ms.start)..get_labelled_ms(step.time_ms.end),
+                &step.rules,
+            );
         }
-        span.position.iter().for_each(|(&stream, position)| sums.recent.add_batches(stream, position.batch_count));
-        let purpose = BlobPurpose { revision: track.revision, time_ms: span.time_ms.end };
+        span.position
+            .iter()
+            .for_each(|(&stream, position)| sums.recent.add_batches(stream, position.batch_count));
+        let purpose = BlobPurpose {
+            revision: track.revision,
+            time_ms: span.time_ms.end,
+        };
         let sum;
         (sum, *open_sums) = sums.store_span(services, purpose, &state.settings.join).await?;
         let stored_at = Instant::now();
-        let change = TrackChange::Sum { sum, sums_version: state.processing.sums_version };
+        let change = TrackChange::Sum {
+            sum,
+            sums_version: state.processing.sums_version,
+        };
         services.change_track(track.revision, change).await??;
         let (reduce, store, commit) = (reduced_at - started_at, stored_at - reduced_at, stored_at.elapsed());
         log_durations!(services, span.time_ms, ?reduce, ?store, ?commit, "summed a span");
@@ -88,20 +110,45 @@ impl Coordinator {
 
     async fn publish_hours(&self, state: &ClusterState, mut hours_ms: Range<u64>) -> Result<()> {
         let (started_at, processing) = (Instant::now(), &state.processing);
-        let excess_ms = processing.losses.list_noted_hours(&hours_ms).into_iter().nth(MAX_NOTED_HOUR_COUNT);
-        hours_ms.end = excess_ms.filter(|_| processing.republished_from_ms.is_none()).unwrap_or(hours_ms.end);
-        let reason =
-            if processing.republished_from_ms.is_some() { "corrections pending at the upgrade" } else { "hour closed" };
-        let mut draft = self.services.archive.begin_publication(state, reason, hours_ms.end).await?;
+        let excess_ms = processing
+            .losses
+            .list_noted_hours(&hours_ms)
+            .into_iter()
+            .nth(MAX_NOTED_HOUR_COUNT);
+        hours_ms.end = excess_ms
+            .filter(|_| processing.republished_from_ms.is_none())
+            .unwrap_or(hours_ms.end);
+        let reason = if processing.republished_from_ms.is_some() {
+            "corrections pending at the upgrade"
+        } else {
+            "hour closed"
+        };
+        let mut draft = self
+            .services
+            .archive
+            .begin_publication(state, reason, hours_ms.end)
+            .await?;
         for hours_ms in divide_hours(&processing.live, hours_ms.clone()) {
-            draft.add_hours(load_closed_hours(&self.services, state, &processing.live, hours_ms).await?).await?;
+            draft
+                .add_hours(load_closed_hours(&self.services, state, &processing.live, hours_ms).await?)
+                .await?;
         }
         let built_at = Instant::now();
-        let change = TrackChange::Publish { publication: draft.finish().await?, sums_version: processing.sums_version };
+        let change = TrackChange::Publish {
+            publication: draft.finish().await?,
+            sums_version: processing.sums_version,
+        };
         let replicated_at = Instant::now();
         self.services.change_track(processing.live.revision, change).await??;
         let (build, replicate, commit) = (built_at - started_at, replicated_at - built_at, replicated_at.elapsed());
-        tracing::info!(until = format_time(hours_ms.end), reason, ?build, ?replicate, ?commit, "published");
+        tracing::info!(
+            until = format_time(hours_ms.end),
+            reason,
+            ?build,
+            ?replicate,
+            ?commit,
+            "published"
+        );
         Ok(())
     }
 }
@@ -111,7 +158,10 @@ fn may_lack_blocks(hour: &HourContent, late: &LateBlocks) -> bool {
     let first_sequence = late.blocks.sequences.get_bounds().start;
     late.slices_ms.start < hour.hour_start_ms + HOUR_MS
         && hour.hour_start_ms < late.slices_ms.end
-        && hour.batches.iter().any(|range| range.stream == late.blocks.stream && first_sequence < range.sequences.end)
+        && hour
+            .batches
+            .iter()
+            .any(|range| range.stream == late.blocks.stream && first_sequence < range.sequences.end)
 }
 
 /// Adds the tap names and notes. `counted` are the late blocks that the version being prepared is the first to count.
@@ -122,12 +172,22 @@ pub(super) fn describe_hour(state: &ClusterState, counted: &[LateBlocks], mut ho
         count_lacking(&mut state.processing.list_uncounted_blocks()) > count_lacking(&mut counted.iter());
     hour.notes.retain(|note| note != INCOMPLETE_NOTE);
     hour.notes.extend(is_incomplete.then(|| INCOMPLETE_NOTE.to_owned()));
-    for note in state.streams.taps.values().flat_map(|tap| tap.list_hour_notes(hour.hour_start_ms)) {
+    for note in state
+        .streams
+        .taps
+        .values()
+        .flat_map(|tap| tap.list_hour_notes(hour.hour_start_ms))
+    {
         push_unique(&mut hour.notes, &note);
     }
     mark_losses(state, &mut hour);
     super::withdrawal::add_withdrawal_notes(state, &mut hour);
-    hour.tap_names = state.streams.taps.iter().map(|(&tap_id, tap)| (tap_id, tap.name.clone())).collect();
+    hour.tap_names = state
+        .streams
+        .taps
+        .iter()
+        .map(|(&tap_id, tap)| (tap_id, tap.name.clone()))
+        .collect();
     hour.update_plausibility_notes(&state.links.get_current());
     hour
 }
@@ -135,8 +195,14 @@ pub(super) fn describe_hour(state: &ClusterState, counted: &[LateBlocks], mut ho
 /// Divides `hours_ms` into the ranges that one span each has closed, so that only one is decoded at a time.
 fn divide_hours(track: &Track, hours_ms: Range<u64>) -> Vec<Range<u64>> {
     let mut start_ms = hours_ms.start;
-    let ends_ms = track.closed_hours.iter().map(|closed| closed.until_ms.clamp(hours_ms.start, hours_ms.end));
-    ends_ms.map(|end_ms| std::mem::replace(&mut start_ms, end_ms)..end_ms).filter(|range| !range.is_empty()).collect()
+    let ends_ms = track
+        .closed_hours
+        .iter()
+        .map(|closed| closed.until_ms.clamp(hours_ms.start, hours_ms.end));
+    ends_ms
+        .map(|end_ms| std::mem::replace(&mut start_ms, end_ms)..end_ms)
+        .filter(|range| !range.is_empty())
+        .collect()
 }
 
 /// Returns the content of the hours that have records in `hours_ms`, which is a result of [`divide_hours`].
@@ -149,12 +215,23 @@ async fn load_closed_hours(
     let mut hours = HourSums::default();
     if let Some(closed) = track.closed_hours.iter().find(|closed| closed.until_ms >= hours_ms.end) {
         let sums = HourSums::load_blobs(services, &closed.sums).await?;
-        hours.0.extend(sums.0.into_iter().filter(|(hour_start_ms, _)| hours_ms.contains(hour_start_ms)));
+        hours.0.extend(
+            sums.0
+                .into_iter()
+                .filter(|(hour_start_ms, _)| hours_ms.contains(hour_start_ms)),
+        );
     }
     for hour_start_ms in state.processing.losses.list_noted_hours(&hours_ms) {
         hours.get_hour_mut(hour_start_ms);
     }
     hours.apply_masks(&state.processing.withdrawals.entries);
-    hours.merge_hours(&HourSums::load_blobs(services, &state.processing.expired.sums).await?, hours_ms);
-    Ok(hours.0.into_values().map(|hour| describe_hour(state, &[], hour)).collect())
+    hours.merge_hours(
+        &HourSums::load_blobs(services, &state.processing.expired.sums).await?,
+        hours_ms,
+    );
+    Ok(hours
+        .0
+        .into_values()
+        .map(|hour| describe_hour(state, &[], hour))
+        .collect())
 }

@@ -83,7 +83,12 @@ impl ReadPlanner {
             std::iter::once(holder)
                 .chain(other_zone_holder)
                 .for_each(|node| *self.loads.entry(node).or_default() += size_bytes);
-            StreamRead { stream, sequences, holder, other_zone_holder }
+            StreamRead {
+                stream,
+                sequences,
+                holder,
+                other_zone_holder,
+            }
         });
         reads.collect()
     }
@@ -96,11 +101,20 @@ fn subtract_prefetch(
     end_ms: u64,
     inputs: Vec<StreamInput>,
 ) -> (Vec<StreamRead>, Vec<StreamInput>) {
-    let mut unread: BTreeMap<StreamId, SequenceSet> =
-        inputs.iter().map(|(stream, sequences, _)| (*stream, sequences.clone())).collect();
+    let mut unread: BTreeMap<StreamId, SequenceSet> = inputs
+        .iter()
+        .map(|(stream, sequences, _)| (*stream, sequences.clone()))
+        .collect();
     let mut reads = Vec::new();
-    for read in prefetch.iter().filter(|prefetch| prefetch.time_ms.end == end_ms).flat_map(|prefetch| &prefetch.reads) {
-        if let Some(sequences) = unread.get_mut(&read.stream).filter(|sequences| read.sequences.is_subset(sequences)) {
+    for read in prefetch
+        .iter()
+        .filter(|prefetch| prefetch.time_ms.end == end_ms)
+        .flat_map(|prefetch| &prefetch.reads)
+    {
+        if let Some(sequences) = unread
+            .get_mut(&read.stream)
+            .filter(|sequences| read.sequences.is_subset(sequences))
+        {
             *sequences = sequences.difference(&read.sequences);
             reads.push(read.clone());
         }
@@ -128,7 +142,10 @@ mod tests {
             holder: 1,
             other_zone_holder: None,
         };
-        Prefetch { time_ms: 0..SLICE_MS, reads: sequences.iter().map(create_read).collect() }
+        Prefetch {
+            time_ms: 0..SLICE_MS,
+            reads: sequences.iter().map(create_read).collect(),
+        }
     }
 
     #[test]
@@ -153,6 +170,9 @@ mod tests {
     fn step_with_another_end_ignores_the_prefetch() {
         let inputs = vec![(STREAM, (0..10).into(), 1000)];
         let prefetch = create_prefetch(&[0..4, 4..6]);
-        assert_eq!(subtract_prefetch(Some(&prefetch), 2 * SLICE_MS, inputs.clone()), (Vec::new(), inputs));
+        assert_eq!(
+            subtract_prefetch(Some(&prefetch), 2 * SLICE_MS, inputs.clone()),
+            (Vec::new(), inputs)
+        );
     }
 }

@@ -51,13 +51,28 @@ pub(super) fn register_handler(services: Arc<Services>, router: &Router) {
     let cache = CommitCache::default();
     router.register_body_handler(move |request: Request<SumTotals>| {
         let (services, cache) = (services.clone(), cache.clone());
-        async move { Ok(((), vec![Reducer { services: &services, cache }.encode_sum(request.header).await?])) }
+        async move {
+            Ok((
+                (),
+                vec![
+                    Reducer {
+                        services: &services,
+                        cache,
+                    }
+                    .encode_sum(request.header)
+                    .await?,
+                ],
+            ))
+        }
     });
 }
 
 /// Returns the sum of the totals in `blobs`.
 pub(super) async fn sum_totals(services: &Services, blobs: Vec<BlobRef>) -> Result<Totals> {
-    let reducer = &Reducer { services, cache: CommitCache::default() };
+    let reducer = &Reducer {
+        services,
+        cache: CommitCache::default(),
+    };
     let (limits, group_size) = (get_limits(), blobs.len().isqrt() + 1);
     let size_bytes: usize = blobs.iter().map(|blob| blob.length as usize).sum();
     let count = NonZeroUsize::new((size_bytes * MIN_SHARD_DIVISOR / limits.target_page_bytes).min(group_size));
@@ -65,9 +80,23 @@ pub(super) async fn sum_totals(services: &Services, blobs: Vec<BlobRef>) -> Resu
         let reads = blobs.iter().map(|blob| services.storage.get_blob(blob).boxed());
         return reducer.merge_contents(reads.collect()).await;
     };
-    tracing::debug!(commit_count = blobs.len(), shard_count = count, "summing commits in shards");
-    let create_request = |index| SumTotals { blobs: blobs.clone(), shard: TapShard { index, count }, group_size };
-    reducer.merge_contents((0..count.get()).map(|index| reducer.request_sum(create_request(index))).collect()).await
+    tracing::debug!(
+        commit_count = blobs.len(),
+        shard_count = count,
+        "summing commits in shards"
+    );
+    let create_request = |index| SumTotals {
+        blobs: blobs.clone(),
+        shard: TapShard { index, count },
+        group_size,
+    };
+    reducer
+        .merge_contents(
+            (0..count.get())
+                .map(|index| reducer.request_sum(create_request(index)))
+                .collect(),
+        )
+        .await
 }
 
 struct Reducer<'a> {
@@ -78,10 +107,22 @@ struct Reducer<'a> {
 impl Reducer<'_> {
     /// Returns the encoded sum, computed by a node that holds one of the blobs. Each shard starts at another blob.
     fn request_sum(&self, request: SumTotals) -> BoxFuture<'_, Result<Bytes>> {
-        let (services, SumTotals { blobs, shard, group_size }) = (self.services, &request);
+        let (
+            services,
+            SumTotals {
+                blobs,
+                shard,
+                group_size,
+            },
+        ) = (self.services, &request);
         let membership = &services.control.get_state().membership;
-        let candidates = blobs[shard.index * blobs.len() / shard.count..].iter().flat_map(|blob| &blob.holders);
-        let node = candidates.copied().find(|&node| membership.is_up(node)).unwrap_or(services.control.node_id());
+        let candidates = blobs[shard.index * blobs.len() / shard.count..]
+            .iter()
+            .flat_map(|blob| &blob.holders);
+        let node = candidates
+            .copied()
+            .find(|&node| membership.is_up(node))
+            .unwrap_or(services.control.node_id());
         let level_count = 1 + u32::from(blobs.len() > 1) + u32::from(blobs.len() > *group_size);
         Box::pin(async move {
             match services.call_node(node, &request, LEVEL_TIMEOUT * level_count).await {
@@ -94,7 +135,14 @@ impl Reducer<'_> {
         })
     }
 
-    async fn encode_sum(&self, SumTotals { blobs, shard, group_size }: SumTotals) -> Result<Bytes> {
+    async fn encode_sum(
+        &self,
+        SumTotals {
+            blobs,
+            shard,
+            group_size,
+        }: SumTotals,
+    ) -> Result<Bytes> {
         let environment = &self.services.environment;
         if let [blob] = &blobs[..] {
             let totals = self.load_commit(blob).await?;
@@ -102,9 +150,17 @@ impl Reducer<'_> {
             return Ok(environment.run_blocking(SUM_WORK_CLASS, encode_shard).await.into());
         }
         let groups = blobs.chunks(if blobs.len() > group_size { group_size } else { 1 });
-        let sums = groups.map(|group| self.request_sum(SumTotals { blobs: group.to_vec(), shard, group_size }));
+        let sums = groups.map(|group| {
+            self.request_sum(SumTotals {
+                blobs: group.to_vec(),
+                shard,
+                group_size,
+            })
+        });
         let sum = self.merge_contents(sums.collect()).await?;
-        Ok(environment.run_blocking(SUM_WORK_CLASS, move || sum.encode().into()).await)
+        Ok(environment
+            .run_blocking(SUM_WORK_CLASS, move || sum.encode().into())
+            .await)
     }
 
     async fn load_commit(&self, blob: &BlobRef) -> Result<Arc<Totals>> {
@@ -116,7 +172,10 @@ impl Reducer<'_> {
         let entry = self.cache.lock().entry(digest).or_insert_with(create_entry).clone();
         let read_commit = || async {
             let content = self.services.storage.get_blob(blob).await?;
-            let totals = self.services.environment.run_blocking(SUM_WORK_CLASS, move || Totals::decode(&content));
+            let totals = self
+                .services
+                .environment
+                .run_blocking(SUM_WORK_CLASS, move || Totals::decode(&content));
             Ok(Arc::new(totals.await?))
         };
         entry.get_or_try_init(read_commit).await.cloned()

@@ -22,8 +22,14 @@ impl Coordinator {
             return Ok(self.compute_status());
         }
         let leader = *control.subscribe_leader().borrow();
-        let leader = leader.filter(|_| !request.is_forwarded).context("the cluster has no leader")?;
-        Ok(self.services.call_node(leader, &GetStatus { is_forwarded: true }, STATUS_TIMEOUT).await?.0)
+        let leader = leader
+            .filter(|_| !request.is_forwarded)
+            .context("the cluster has no leader")?;
+        Ok(self
+            .services
+            .call_node(leader, &GetStatus { is_forwarded: true }, STATUS_TIMEOUT)
+            .await?
+            .0)
     }
 
     fn compute_status(&self) -> EngineStatus {
@@ -35,7 +41,10 @@ impl Coordinator {
             watermark_ms: saved.watermarks_ms[tap_id],
             source_quality: inventories.get_source_quality(&state, *tap_id),
             awaited_from_ms: tap.get_awaited_from_ms(saved.watermarks_ms[tap_id]),
-            clock_offset_ms: offsets.iter().find(|offset| offset.tap == *tap_id).map(|offset| offset.offset_ms),
+            clock_offset_ms: offsets
+                .iter()
+                .find(|offset| offset.tap == *tap_id)
+                .map(|offset| offset.offset_ms),
             last_change: tap.changes.last().map(ToString::to_string),
             unchanged_for_ms: inventories
                 .advances
@@ -43,11 +52,20 @@ impl Coordinator {
                 .map(|(_, advanced_at)| advanced_at.elapsed().as_millis() as u64),
         });
         let alarms = state.membership.list_up_members().flat_map(|(node, member)| {
-            let alarms = inventories.reports.get(&node).into_iter().flat_map(|report| &report.alarms);
+            let alarms = inventories
+                .reports
+                .get(&node)
+                .into_iter()
+                .flat_map(|report| &report.alarms);
             alarms.map(|alarm| format!("{}: {alarm}", member.name))
         });
         let correction = state.processing.corrections.first().map(|correction| {
-            describe_correction(&state, correction, &inventories, self.services.environment.host.get_wall_time_ms())
+            describe_correction(
+                &state,
+                correction,
+                &inventories,
+                self.services.environment.host.get_wall_time_ms(),
+            )
         });
         let ready_until_ms = saved.ready_until_ms.max(live.ready_until_ms);
         let taps: Vec<_> = taps.collect();
@@ -80,7 +98,11 @@ fn has_pending_changes(state: &ClusterState) -> bool {
     processing.get_track_state() == TrackState::Replaying
         || !processing.late_blocks.is_empty()
         || !list_stale_policies(state).is_empty()
-        || processing.withdrawals.entries.iter().any(|entry| entry.is_mask_pending || !entry.pending_ms.is_empty())
+        || processing
+            .withdrawals
+            .entries
+            .iter()
+            .any(|entry| entry.is_mask_pending || !entry.pending_ms.is_empty())
         || !processing.losses.list_unpublished().is_empty()
 }
 
@@ -102,7 +124,11 @@ format!("the disk budget or retention period holds less than the open hour: late
 }
 
 fn describe_clock_alarm(state: &ClusterState, offset: &ClockOffset) -> Option<String> {
-    let tap = state.streams.taps.get(&offset.tap).filter(|_| offset.exceeds_warning_threshold(&state.settings.join))?;
+    let tap = state
+        .streams
+        .taps
+        .get(&offset.tap)
+        .filter(|_| offset.exceeds_warning_threshold(&state.settings.join))?;
     Some(format!(
         "the clock of tap {:?} is {:+} ms from the other taps'; halves more than {} ms apart are not joined",
         tap.name, offset.offset_ms, state.settings.join.join_window_ms
@@ -118,7 +144,11 @@ fn describe_wait(state: &ClusterState, ready_until_ms: u64, taps: &[TapProgress]
         format!("the first watermark of {}", describe_taps_before(taps, 1))
     } else if closed_until_ms <= state.archive.published_until_ms {
         let required_ms = closed_until_ms + HOUR_MS + settings.get_lookahead_ms();
-        format!("watermark {} from {}", format_time(required_ms), describe_taps_before(taps, required_ms))
+        format!(
+            "watermark {} from {}",
+            format_time(required_ms),
+            describe_taps_before(taps, required_ms)
+        )
     } else if state
         .processing
         .find_withheld_hour()
@@ -126,22 +156,40 @@ fn describe_wait(state: &ClusterState, ready_until_ms: u64, taps: &[TapProgress]
     {
         "late records to be joined".to_owned()
     } else if let Some(span) = live.spans.front().filter(|span| !span.totals.is_complete()) {
-        let members = span.totals.pending.keys().filter_map(|node| state.membership.members.get(node));
+        let members = span
+            .totals
+            .pending
+            .keys()
+            .filter_map(|node| state.membership.members.get(node));
         let names: Vec<_> = members.map(|member| member.name.as_str()).collect();
-        format!("the totals up to {} from {}", format_time(span.time_ms.end), names.join(", "))
+        format!(
+            "the totals up to {} from {}",
+            format_time(span.time_ms.end),
+            names.join(", ")
+        )
     } else {
-        format!("the coordinator to plan, sum and publish the hours before {}", format_time(closed_until_ms))
+        format!(
+            "the coordinator to plan, sum and publish the hours before {}",
+            format_time(closed_until_ms)
+        )
     }
 }
 
 /// Names the taps whose watermark is below `required_ms`, slowest first.
 fn describe_taps_before(taps: &[TapProgress], required_ms: u64) -> String {
-    let mut taps: Vec<_> =
-        taps.iter().filter(|tap| tap.awaited_from_ms.is_some_and(|time_ms| time_ms < required_ms)).collect();
+    let mut taps: Vec<_> = taps
+        .iter()
+        .filter(|tap| tap.awaited_from_ms.is_some_and(|time_ms| time_ms < required_ms))
+        .collect();
     taps.sort_by_key(|tap| tap.watermark_ms);
     let describe_tap = |tap: &&TapProgress| match tap.unchanged_for_ms.filter(|_| tap.watermark_ms > 0) {
         Some(duration_ms) => {
-            format!("{} (at {} for {} s)", tap.name, format_time(tap.watermark_ms), duration_ms / 1000)
+            format!(
+                "{} (at {} for {} s)",
+                tap.name,
+                format_time(tap.watermark_ms),
+                duration_ms / 1000
+            )
         }
         None => tap.name.clone(),
     };

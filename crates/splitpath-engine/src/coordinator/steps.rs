@@ -44,9 +44,17 @@ pub(super) struct StepBuilder {
 
 impl StepBuilder {
     pub fn new(config: &EngineConfig, now: Instant) -> Self {
-        let (lag_meter, reads) =
-            (LagMeter::new(Duration::from_millis(config.max_classification_lag_ms)), ReadPlanner::default());
-        Self { ready_until_ms: 0, lag_meter, reads, commit_planned_at: now, checkpoint_planned_at: now }
+        let (lag_meter, reads) = (
+            LagMeter::new(Duration::from_millis(config.max_classification_lag_ms)),
+            ReadPlanner::default(),
+        );
+        Self {
+            ready_until_ms: 0,
+            lag_meter,
+            reads,
+            commit_planned_at: now,
+            checkpoint_planned_at: now,
+        }
     }
 
     pub fn get_ready_until_ms(&self) -> u64 {
@@ -56,7 +64,8 @@ impl StepBuilder {
     pub fn extend_ready_time(&mut self, ready_until_ms: u64, inventories: &Inventories, now: Instant) {
         if ready_until_ms > self.ready_until_ms {
             self.ready_until_ms = ready_until_ms;
-            self.lag_meter.record_readiness(ready_until_ms, inventories.get_busy_times(), now);
+            self.lag_meter
+                .record_readiness(ready_until_ms, inventories.get_busy_times(), now);
         }
     }
 
@@ -81,12 +90,16 @@ impl StepBuilder {
             .unwrap_or(self.ready_until_ms)
             .min(policy_end_ms)
             .min(processing.get_status_end_ms(start_ms));
-        let limit_ms = track.prefetch.as_ref().map_or(limit_ms, |prefetch| limit_ms.min(prefetch.time_ms.end));
+        let limit_ms = track
+            .prefetch
+            .as_ref()
+            .map_or(limit_ms, |prefetch| limit_ms.min(prefetch.time_ms.end));
         let first_slice_ms = catalog.find_first_slice().filter(|&slice_ms| slice_ms < limit_ms);
         let is_shed = match processing.get_track_state() {
             TrackState::Replaying => policy.is_shed,
             _ => first_slice_ms.is_some_and(|slice_ms| {
-                self.lag_meter.is_overdue(slice_ms, &context.inventories.get_busy_times(), context.now)
+                self.lag_meter
+                    .is_overdue(slice_ms, &context.inventories.get_busy_times(), context.now)
             }),
         };
         let step_bytes = context.config.step_bytes * context.count_owners();
@@ -108,7 +121,15 @@ impl StepBuilder {
     }
 
     /// Whether only a new checkpoint can free a full disk, while the watermarks allow no step that could carry one.
-    pub fn needs_idle_checkpoint(&self, PlanContext { state, inventories, now, .. }: &PlanContext) -> bool {
+    pub fn needs_idle_checkpoint(
+        &self,
+        PlanContext {
+            state,
+            inventories,
+            now,
+            ..
+        }: &PlanContext,
+    ) -> bool {
         let processing = &state.processing;
         // The floor never passes the highest watermark.
         let allows_floor = |watermark_ms| watermark_ms >= processing.live.planned_until_ms;
@@ -116,7 +137,11 @@ impl StepBuilder {
             && inventories.has_full_disk()
             && processing.is_drained()
             && processing.can_add_checkpoint()
-            && inventories.get_saved_input(state).watermarks_ms.into_values().any(allows_floor)
+            && inventories
+                .get_saved_input(state)
+                .watermarks_ms
+                .into_values()
+                .any(allows_floor)
     }
 
     /// Returns the next time at which a publication waits for totals: the last hour's close, or the end of a replay.
@@ -124,7 +149,10 @@ impl StepBuilder {
         let settings = &state.settings.join;
         let close_ms = get_closed_until_ms(self.ready_until_ms, settings) + settings.get_lookahead_ms();
         let unplanned_ms = state.processing.live.planned_until_ms + 1..=self.ready_until_ms;
-        [state.processing.counted_until_ms, close_ms].into_iter().filter(|time_ms| unplanned_ms.contains(time_ms)).min()
+        [state.processing.counted_until_ms, close_ms]
+            .into_iter()
+            .filter(|time_ms| unplanned_ms.contains(time_ms))
+            .min()
     }
 
     /// Whether a checkpoint is justified after a further step of `step_bytes`, and the disks have space for it.
@@ -170,33 +198,59 @@ impl PlanContext<'_> {
         self.state.membership.assignment.len() as u64
     }
 
-    /// Returns the input of all owners that ends a span. With costly rules it is small, so that later input can be shed.
+    /// Returns the input of all owners that ends a span. With costly rules it is small, so that later input can be
+    /// shed.
     fn get_span_bytes(&self) -> u64 {
         let loads = self.inventories.reports.values().map(|report| report.load);
         let estimates = loads.filter_map(|load| load.estimate_classified_bytes(self.config.get_max_span_duration()));
-        estimates.fold(self.config.get_commit_bytes() * self.count_owners(), u64::min).max(1)
+        estimates
+            .fold(self.config.get_commit_bytes() * self.count_owners(), u64::min)
+            .max(1)
     }
 
     /// Returns the input per owner that justifies a checkpoint.
     fn get_checkpoint_bytes(&self, is_before_close: bool) -> u64 {
-        let Self { inventories, config, .. } = self;
+        let Self {
+            inventories, config, ..
+        } = self;
         let disk = inventories.list_disk_usages().min_by_key(|usage| usage.capacity_bytes);
         let budget_bytes = disk.map_or(u64::MAX, |usage| usage.capacity_bytes) / CHECKPOINTS_PER_DISK_BUDGET;
-        let budget_bytes = if inventories.get_excess_bytes() > 0 { budget_bytes / 4 } else { budget_bytes };
+        let budget_bytes = if inventories.get_excess_bytes() > 0 {
+            budget_bytes / 4
+        } else {
+            budget_bytes
+        };
         let base_bytes = config.checkpoint_bytes.min(budget_bytes);
-        let last_size = self.state.processing.live.get_recovery_checkpoint().1.get_live_flow_bytes();
+        let last_size = self
+            .state
+            .processing
+            .live
+            .get_recovery_checkpoint()
+            .1
+            .get_live_flow_bytes();
         let scaled_bytes = base_bytes * (last_size / self.count_owners() / LARGE_CHECKPOINT_BYTES).max(1);
         let space_bytes = disk.map_or(u64::MAX, |usage| usage.get_log_space_bytes()) / COPY_COUNT as u64;
-        let scaled_bytes = scaled_bytes.min(space_bytes / MIN_CHECKPOINTS_PER_LOG_ROOM).max(base_bytes);
+        let scaled_bytes = scaled_bytes
+            .min(space_bytes / MIN_CHECKPOINTS_PER_LOG_ROOM)
+            .max(base_bytes);
         scaled_bytes
-            .min(if is_before_close { config.checkpoint_bytes / CLOSING_CHECKPOINT_DIVISOR } else { u64::MAX })
+            .min(if is_before_close {
+                config.checkpoint_bytes / CLOSING_CHECKPOINT_DIVISOR
+            } else {
+                u64::MAX
+            })
             .max(1)
     }
 }
 
 /// Returns the steps after the last planned checkpoint, newest first.
 fn list_unstored_steps(track: &Track) -> impl Iterator<Item = &PlanStep> {
-    track.steps.iter().rev().map(|step| &**step).take_while(|step| step.boundary != StepBoundary::Checkpoint)
+    track
+        .steps
+        .iter()
+        .rev()
+        .map(|step| &**step)
+        .take_while(|step| step.boundary != StepBoundary::Checkpoint)
 }
 
 fn count_unfinished_checkpoints(track: &Track) -> usize {
@@ -220,12 +274,34 @@ mod tests {
     fn create_step(fixture: &StateFixture, ready_until_ms: u64, elapsed_seconds: u64) -> Option<PlanStep> {
         let (config, inventories, started_at) = (&EngineConfig::default(), &Inventories::default(), Instant::now());
         let mut catalog = SliceCatalog::new(fixture.state.processing.live.planned_until_ms, Default::default());
-        let extent = SliceExtent { sequences: 0..2, size_bytes: 1, ..SliceExtent::default() };
-        catalog.add_new_batches(STREAM, 2, (0..600).map(|index| (index * SLICE_MS, extent.clone())).collect());
-        let (mut builder, now) =
-            (StepBuilder::new(config, started_at), started_at + Duration::from_secs(elapsed_seconds));
+        let extent = SliceExtent {
+            sequences: 0..2,
+            size_bytes: 1,
+            ..SliceExtent::default()
+        };
+        catalog.add_new_batches(
+            STREAM,
+            2,
+            (0..600).map(|index| (index * SLICE_MS, extent.clone())).collect(),
+        );
+        let (mut builder, now) = (
+            StepBuilder::new(config, started_at),
+            started_at + Duration::from_secs(elapsed_seconds),
+        );
         builder.extend_ready_time(ready_until_ms, inventories, started_at);
-        Some(builder.create_step(&PlanContext { state: &fixture.state, config, inventories, now }, &mut catalog)?.0)
+        Some(
+            builder
+                .create_step(
+                    &PlanContext {
+                        state: &fixture.state,
+                        config,
+                        inventories,
+                        now,
+                    },
+                    &mut catalog,
+                )?
+                .0,
+        )
     }
 
     #[test]
@@ -248,6 +324,9 @@ mod tests {
         let mut fixture = StateFixture::with_hours(1);
         fixture.withdraw_records(HOUR_MS..HOUR_MS + INTERVAL_MS);
         let step = create_step(&fixture, 2 * HOUR_MS, 0).unwrap();
-        assert_eq!((step.time_ms.end, &step.reads[0].sequences), (HOUR_MS + INTERVAL_MS, &(1..2).into()));
+        assert_eq!(
+            (step.time_ms.end, &step.reads[0].sequences),
+            (HOUR_MS + INTERVAL_MS, &(1..2).into())
+        );
     }
 }

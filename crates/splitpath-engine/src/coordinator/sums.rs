@@ -40,9 +40,15 @@ impl HourSums {
         if self.0.is_empty() {
             return Ok(Vec::new());
         }
-        let content =
-            Bytes::from(services.environment.run_blocking(SUM_WORK_CLASS, move || encode_versioned(&self.0)).await);
-        let pieces = content.chunks(get_limits().target_page_bytes).map(|piece| content.slice_ref(piece));
+        let content = Bytes::from(
+            services
+                .environment
+                .run_blocking(SUM_WORK_CLASS, move || encode_versioned(&self.0))
+                .await,
+        );
+        let pieces = content
+            .chunks(get_limits().target_page_bytes)
+            .map(|piece| content.slice_ref(piece));
         try_join_all(pieces.map(|piece| services.storage.put_blob(piece, purpose))).await
     }
 
@@ -57,12 +63,18 @@ impl HourSums {
             self.get_hour_mut(time_ms).add_tap_counters(time_ms, tap, traffic);
         }
         for (&(time_ms, tap), &withdrawn) in &counters.withdrawn {
-            *self.get_hour_mut(time_ms).withdrawn.entry((Interval::from_time_ms(time_ms), tap)).or_default() +=
-                withdrawn;
+            *self
+                .get_hour_mut(time_ms)
+                .withdrawn
+                .entry((Interval::from_time_ms(time_ms), tap))
+                .or_default() += withdrawn;
         }
         for (&(time_ms, tap), &quality) in &counters.quality {
-            *self.get_hour_mut(time_ms).source_quality.entry((Interval::from_time_ms(time_ms), tap)).or_default() +=
-                quality;
+            *self
+                .get_hour_mut(time_ms)
+                .source_quality
+                .entry((Interval::from_time_ms(time_ms), tap))
+                .or_default() += quality;
         }
     }
 
@@ -89,7 +101,10 @@ impl HourSums {
             for (key, counters) in &added.withdrawn {
                 *hour.withdrawn.entry(*key).or_default() += *counters;
             }
-            added.batches.iter().for_each(|range| cover_batches(hour, range.clone()));
+            added
+                .batches
+                .iter()
+                .for_each(|range| cover_batches(hour, range.clone()));
             added.notes.iter().for_each(|note| push_unique(&mut hour.notes, note));
         }
     }
@@ -105,7 +120,15 @@ impl HourSums {
 
     /// Records that all hours cover the first `batch_count` batches of `stream`. It stays covered after it has expired.
     pub fn add_batches(&mut self, stream: StreamId, batch_count: u64) {
-        self.0.values_mut().for_each(|hour| cover_batches(hour, BatchRange { stream, sequences: 0..batch_count }));
+        self.0.values_mut().for_each(|hour| {
+            cover_batches(
+                hour,
+                BatchRange {
+                    stream,
+                    sequences: 0..batch_count,
+                },
+            )
+        });
     }
 
     /// Records that `rules` labelled the flows that start in `time_ms`.
@@ -116,7 +139,9 @@ impl HourSums {
     }
 
     pub fn get_hour_mut(&mut self, time_ms: u64) -> &mut HourContent {
-        self.0.entry(align_down(time_ms, HOUR_MS)).or_insert_with_key(|&hour_start_ms| HourContent::new(hour_start_ms))
+        self.0
+            .entry(align_down(time_ms, HOUR_MS))
+            .or_insert_with_key(|&hour_start_ms| HourContent::new(hour_start_ms))
     }
 }
 

@@ -18,7 +18,11 @@ pub(super) struct Throttle {
 
 impl Throttle {
     pub fn new(min_interval: Duration, now: Instant) -> Self {
-        Self { min_interval, event_count: 0, deadline: now }
+        Self {
+            min_interval,
+            event_count: 0,
+            deadline: now,
+        }
     }
 
     /// Returns the earliest time of the next event.
@@ -31,8 +35,9 @@ impl Throttle {
             self.event_count = 0;
         }
         self.event_count += 1;
-        let interval =
-            self.min_interval.saturating_mul(2u32.saturating_pow(self.event_count.saturating_sub(BURST_COUNT)));
+        let interval = self
+            .min_interval
+            .saturating_mul(2u32.saturating_pow(self.event_count.saturating_sub(BURST_COUNT)));
         self.deadline = now + interval.min(MAX_INTERVAL).max(self.min_interval);
     }
 }

@@ -70,7 +70,11 @@ impl Coordinator {
             return Ok(Err(rejection));
         }
         let (state, Range { start, end }) = (self.services.control.fetch_state().await?, request.time_ms);
-        let published_hours_ms = self.services.archive.list_stored_hours(align_down(start, HOUR_MS)..end).await?;
+        let published_hours_ms = self
+            .services
+            .archive
+            .list_stored_hours(align_down(start, HOUR_MS)..end)
+            .await?;
         if published_hours_ms.len() > MAX_HOUR_COUNT {
             return Ok(Err(Rejection::Invalid(format!(
                 "the range has {} published hours, and the limit is {MAX_HOUR_COUNT}; withdraw up to {} first",
@@ -90,15 +94,33 @@ impl Coordinator {
             }
         };
         let expired_until_ms = retained_from_ms.min(state.archive.published_until_ms);
-        for hour_start_ms in published_hours_ms.into_iter().filter(|&hour_start_ms| hour_start_ms < expired_until_ms) {
-            self.services.archive.read_latest_content(hour_start_ms).await?.iter().for_each(&mut add_expired);
+        for hour_start_ms in published_hours_ms
+            .into_iter()
+            .filter(|&hour_start_ms| hour_start_ms < expired_until_ms)
+        {
+            self.services
+                .archive
+                .read_latest_content(hour_start_ms)
+                .await?
+                .iter()
+                .for_each(&mut add_expired);
         }
         if start < retained_from_ms {
-            self.load_unpublished_hours(&state).await?.0.values().for_each(add_expired);
+            self.load_unpublished_hours(&state)
+                .await?
+                .0
+                .values()
+                .for_each(add_expired);
         }
         for (stream, batch_count) in self.count_held_batches(&state, request.tap).await? {
-            let sequences = floor.get_needed_sequences(stream).intersection(&(0..batch_count).into());
-            let selection = BlockSelection { stream, sequences, time_ms: retained_from_ms..end };
+            let sequences = floor
+                .get_needed_sequences(stream)
+                .intersection(&(0..batch_count).into());
+            let selection = BlockSelection {
+                stream,
+                sequences,
+                time_ms: retained_from_ms..end,
+            };
             for (part, index) in self.fetch_divided_index(&state, selection, u64::MAX).await {
                 for (slice_ms, extent) in index.into_iter().filter(|(_, extent)| extent.size_bytes > 0) {
                     let mut withdrawals = state.processing.withdrawals.entries.iter();
@@ -114,12 +136,20 @@ impl Coordinator {
     async fn load_unpublished_hours(&self, state: &ClusterState) -> Result<HourSums> {
         let (processing, hours_ms) = (&state.processing, state.archive.published_until_ms..u64::MAX);
         let mut hours = HourSums::default();
-        for sums in processing.live.closed_hours.iter().map(|closed| &closed.sums).chain([&processing.live.open_hours])
+        for sums in processing
+            .live
+            .closed_hours
+            .iter()
+            .map(|closed| &closed.sums)
+            .chain([&processing.live.open_hours])
         {
             hours.merge_hours(&HourSums::load_blobs(&self.services, sums).await?, hours_ms.clone());
         }
         hours.apply_masks(&processing.withdrawals.entries);
-        hours.merge_hours(&HourSums::load_blobs(&self.services, &processing.expired.sums).await?, hours_ms);
+        hours.merge_hours(
+            &HourSums::load_blobs(&self.services, &processing.expired.sums).await?,
+            hours_ms,
+        );
         Ok(hours)
     }
 
@@ -130,28 +160,57 @@ impl Coordinator {
         for (stream_id, stream) in state.streams.list_streams(tap) {
             let nodes = stream.eligible.iter().filter(|_| stream.status != StreamStatus::Sealed);
             let polls = nodes.map(async |&node| {
-                let request = PollNode { node, known_version: None };
+                let request = PollNode {
+                    node,
+                    known_version: None,
+                };
                 let (report, _) = self.services.call_node(node, &request, INVENTORY_TIMEOUT).await.ok()?;
                 let inventory = report.inventory.streams.get(&stream_id).cloned().unwrap_or_default();
                 Some(inventory.held.find_first_missing(inventory.saved_count))
             });
             let counts = join_all(polls).await;
             let missing_count = counts.iter().filter(|count| count.is_none()).count();
-            ensure!(missing_count < COPY_COUNT, "{missing_count} nodes that store stream {stream_id} do not respond");
-            batch_counts
-                .insert(stream_id, counts.into_iter().flatten().fold(stream.saved_prefix.batch_count, u64::max));
+            ensure!(
+                missing_count < COPY_COUNT,
+                "{missing_count} nodes that store stream {stream_id} do not respond"
+            );
+            batch_counts.insert(
+                stream_id,
+                counts
+                    .into_iter()
+                    .flatten()
+                    .fold(stream.saved_prefix.batch_count, u64::max),
+            );
         }
         Ok(batch_counts)
     }
 
     async fn withdraw_records(self: Arc<Self>, withdrawal: WithdrawRecords) -> Result<Result<(), Rejection>> {
-        let WithdrawRecords { request, tap_name, ledger_version } = withdrawal;
+        let WithdrawRecords {
+            request,
+            tap_name,
+            ledger_version,
+        } = withdrawal;
         let state = self.services.control.fetch_state().await?;
-        ensure!(state.streams.require_tap(&tap_name)? == request.tap, "tap {} is not named {tap_name:?}", request.tap);
+        ensure!(
+            state.streams.require_tap(&tap_name)? == request.tap,
+            "tap {} is not named {tap_name:?}",
+            request.tap
+        );
         let batch_counts = self.count_held_batches(&state, request.tap).await?;
         let withdrawal_index = state.processing.withdrawals.total_count;
-        let command = WithdrawalCommand { request, withdrawal_index, ledger_version, batch_counts };
-        match self.services.control.propose(Command::Processing(ProcessingCommand::Withdraw(command))).await {
+        let command = WithdrawalCommand {
+            request,
+            withdrawal_index,
+            ledger_version,
+            batch_counts,
+        };
+        match self
+            .services
+            .control
+            .propose(Command::Processing(ProcessingCommand::Withdraw(command)))
+            .await
+        {
             Err(ControlError::Rejected(rejection)) => Ok(Err(rejection)),
             result => Ok(Ok(result?)),
         }
@@ -161,9 +220,18 @@ impl Coordinator {
 /// Adds a note for each withdrawal that has removed records from `hour`.
 pub(super) fn add_withdrawal_notes(state: &ClusterState, hour: &mut HourContent) {
     for withdrawal in &state.processing.withdrawals.entries {
-        let WithdrawalRequest { tap, time_ms, reason, .. } = &withdrawal.request;
-        if hour.withdrawn.keys().any(|(interval, other)| other == tap && time_ms.contains(&interval.start_ms())) {
-            let (name, [from, to]) = (&state.streams.taps[tap].name, [time_ms.start, time_ms.end].map(format_time));
+        let WithdrawalRequest {
+            tap, time_ms, reason, ..
+        } = &withdrawal.request;
+        if hour
+            .withdrawn
+            .keys()
+            .any(|(interval, other)| other == tap && time_ms.contains(&interval.start_ms()))
+        {
+            let (name, [from, to]) = (
+                &state.streams.taps[tap].name,
+                [time_ms.start, time_ms.end].map(format_time),
+            );
             let note = format!("Records of tap {name} from {from} to {to} were withdrawn: {reason}");
             push_unique(&mut hour.notes, &note);
         }

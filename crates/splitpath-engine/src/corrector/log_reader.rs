@@ -72,10 +72,15 @@ impl LogReader {
     pub fn start(job: &Arc<StageJob>, time_ms: Range<u64>, scope: ReadScope) -> Self {
         let (job, (sender, steps)) = (job.clone(), mpsc::channel(1));
         let task = spawn_task(async move {
-            let step_count = if matches!(scope, ReadScope::Keys(None)) { 1 } else { CONCURRENT_FILTERED_STEP_COUNT };
+            let step_count = if matches!(scope, ReadScope::Keys(None)) {
+                1
+            } else {
+                CONCURRENT_FILTERED_STEP_COUNT
+            };
             let divider = StepDivider::load(&job, time_ms, &scope).await;
-            let planned =
-                stream::unfold(divider, |mut divider| async move { Some((divider.plan_next_step().await?, divider)) });
+            let planned = stream::unfold(divider, |mut divider| async move {
+                Some((divider.plan_next_step().await?, divider))
+            });
             let mut fetched = std::pin::pin!(planned.map(|step| job.fetch_step(step, &scope)).buffered(step_count));
             while let Ok(permit) = sender.reserve().await
                 && let Some(step) = fetched.next().await
@@ -113,7 +118,9 @@ impl StageJob {
         }
         [
             rules.applied.clone(),
-            self.correction.get_new_policies(&rules.applied).unwrap_or_else(|| rules.applied.clone()),
+            self.correction
+                .get_new_policies(&rules.applied)
+                .unwrap_or_else(|| rules.applied.clone()),
         ]
     }
 
@@ -121,8 +128,10 @@ impl StageJob {
     fn select_batches(&self, stream: StreamId, start_ms: u64, scope: &ReadScope) -> SequenceSet {
         let processing = &self.state.processing;
         if matches!(scope, ReadScope::Changes) || self.correction.is_expired() {
-            let changed =
-                processing.list_changed_blocks(&self.correction).into_iter().filter(|blocks| blocks.stream == stream);
+            let changed = processing
+                .list_changed_blocks(&self.correction)
+                .into_iter()
+                .filter(|blocks| blocks.stream == stream);
             return changed.flat_map(|blocks| blocks.sequences.ranges().to_vec()).collect();
         }
         processing.live.find_checkpoint(start_ms).1.get_needed_sequences(stream)
@@ -137,7 +146,12 @@ impl StageJob {
             ReadScope::Keys(filter) => filter.as_ref().map_or(&[][..], |filter| &filter.key_lists),
         };
         let (quota, mut fetches) = (InputQuota::from_budget(self.get_budget_bytes()), Vec::new());
-        for read in step.changed.iter().chain([&step.unchanged]).flat_map(|records| &records.reads) {
+        for read in step
+            .changed
+            .iter()
+            .chain([&step.unchanged])
+            .flat_map(|records| &records.reads)
+        {
             let request = FetchRecords {
                 revision: self.correction.revision,
                 selection: BlockSelection {
@@ -154,7 +168,10 @@ impl StageJob {
         }
         let mut inputs = try_join_all(fetches).await?.into_iter();
         for StepRecords { reads, input } in step.changed.iter_mut().chain([&mut step.unchanged]) {
-            inputs.by_ref().take(reads.len()).for_each(|fetched| input.append(fetched));
+            inputs
+                .by_ref()
+                .take(reads.len())
+                .for_each(|fetched| input.append(fetched));
         }
         Ok(step)
     }
@@ -172,8 +189,17 @@ struct StepDivider {
 impl StepDivider {
     async fn load(job: &Arc<StageJob>, time_ms: Range<u64>, scope: &ReadScope) -> Self {
         let position = job.stage.batch_counts.iter().map(|(&stream, &batch_count)| {
-            let remaining = job.select_batches(stream, time_ms.start, scope).take_before(batch_count);
-            (stream, StreamPosition { batch_count, remaining, consumed_bytes: 0 })
+            let remaining = job
+                .select_batches(stream, time_ms.start, scope)
+                .take_before(batch_count);
+            (
+                stream,
+                StreamPosition {
+                    batch_count,
+                    remaining,
+                    consumed_bytes: 0,
+                },
+            )
         });
         let catalog = SliceCatalog::new(time_ms.start, position.collect());
         let selections = catalog.get_position().iter().map(|(&stream, position)| BlockSelection {
@@ -182,10 +208,18 @@ impl StepDivider {
             time_ms: time_ms.clone(),
         });
         let selections = selections.collect();
-        let mut divider =
-            Self { job: job.clone(), catalog, policies: job.get_policies(), remaining_ms: time_ms, total_bytes: 0 };
+        let mut divider = Self {
+            job: job.clone(),
+            catalog,
+            policies: job.get_policies(),
+            remaining_ms: time_ms,
+            total_bytes: 0,
+        };
         divider.load_indexes(selections).await;
-        Self { total_bytes: divider.catalog.count_bytes(), ..divider }
+        Self {
+            total_bytes: divider.catalog.count_bytes(),
+            ..divider
+        }
     }
 
     async fn load_indexes(&mut self, mut selections: Vec<BlockSelection>) {
@@ -196,7 +230,12 @@ impl StepDivider {
         });
         let indexes = selections.into_iter().map(|selection| async move {
             let stream = selection.stream;
-            (stream, job.services.fetch_slice_index(selection, job.get_holder(stream), bucketed_from_ms).await)
+            (
+                stream,
+                job.services
+                    .fetch_slice_index(selection, job.get_holder(stream), bucketed_from_ms)
+                    .await,
+            )
         });
         for (stream, index) in join_all(indexes).await {
             self.catalog.add_remaining_batches(stream, index);
@@ -204,17 +243,27 @@ impl StepDivider {
     }
 
     async fn plan_next_step(&mut self) -> Option<CorrectionStep> {
-        let (job, Range { start, end }) =
-            (self.job.clone(), Some(self.remaining_ms.clone()).filter(|time_ms| !time_ms.is_empty())?);
+        let (job, Range { start, end }) = (
+            self.job.clone(),
+            Some(self.remaining_ms.clone()).filter(|time_ms| !time_ms.is_empty())?,
+        );
         while let Some(selections) = self.catalog.take_first_bucket(end) {
             self.load_indexes(selections).await;
         }
-        let (processing, policy_ends_ms) =
-            (&job.state.processing, self.policies.iter().map(|schedule| schedule.get_period_end_ms(start)));
+        let (processing, policy_ends_ms) = (
+            &job.state.processing,
+            self.policies.iter().map(|schedule| schedule.get_period_end_ms(start)),
+        );
         let limit_ms = policy_ends_ms.fold(end.min(processing.get_status_end_ms(start)), u64::min);
         let is_divided = job.stage.plan.is_distributed || job.stage.plan.is_filtered;
-        let owner_count = if is_divided { job.state.membership.assignment.len().max(1) as u64 } else { 1 };
-        let content = self.catalog.take_step(limit_ms, job.services.config.step_bytes * owner_count);
+        let owner_count = if is_divided {
+            job.state.membership.assignment.len().max(1) as u64
+        } else {
+            1
+        };
+        let content = self
+            .catalog
+            .take_step(limit_ms, job.services.config.step_bytes * owner_count);
         self.remaining_ms.start = content.end_ms;
         let mut step = CorrectionStep {
             time_ms: start..content.end_ms,
@@ -227,8 +276,15 @@ impl StepDivider {
                 BlockStatuses::new(processing, Some(&job.correction), stream, sequences).select_joined(start);
             let sets = [old.difference(&new), new.difference(&old), old.intersection(&new)];
             for (records, sequences) in step.changed.iter_mut().chain([&mut step.unchanged]).zip(sets) {
-                let read = StreamRead { stream, sequences, holder: job.get_holder(stream), other_zone_holder: None };
-                records.reads.extend(Some(read).filter(|read| !read.sequences.is_empty()));
+                let read = StreamRead {
+                    stream,
+                    sequences,
+                    holder: job.get_holder(stream),
+                    other_zone_holder: None,
+                };
+                records
+                    .reads
+                    .extend(Some(read).filter(|read| !read.sequences.is_empty()));
             }
         }
         Some(step)

@@ -18,13 +18,27 @@ use tokio::sync::watch;
 pub(crate) async fn run_corrector(services: Arc<Services>) {
     services.control.wait_until_ready().await;
     let list_revisions = |state: &ClusterState| {
-        services.stage_progress.lock().retain(|&revision, _| state.processing.find_correction(revision).is_some());
+        services
+            .stage_progress
+            .lock()
+            .retain(|&revision, _| state.processing.find_correction(revision).is_some());
         if state.processing.corrections.is_empty() {
-            services.key_sets.try_lock().into_iter().for_each(|mut key_sets| key_sets.clear());
+            services
+                .key_sets
+                .try_lock()
+                .into_iter()
+                .for_each(|mut key_sets| key_sets.clear());
         }
-        state.processing.corrections.iter().map(|correction| correction.revision).collect()
+        state
+            .processing
+            .corrections
+            .iter()
+            .map(|correction| correction.revision)
+            .collect()
     };
-    services.run_for_each_key(list_revisions, |revision| join_stages(services.clone(), revision)).await;
+    services
+        .run_for_each_key(list_revisions, |revision| join_stages(services.clone(), revision))
+        .await;
 }
 
 /// This node's share of one correction.
@@ -39,11 +53,18 @@ struct Corrector {
 
 async fn join_stages(services: Arc<Services>, revision: Revision) {
     let max_partition_count = PARTITION_COUNT.into();
-    let mut corrector = Corrector { services: services.clone(), revision, max_partition_count, differing_flows: None };
+    let mut corrector = Corrector {
+        services: services.clone(),
+        revision,
+        max_partition_count,
+        differing_flows: None,
+    };
     let mut states = services.control.subscribe();
     let mut retry = Retry::new(&services, format!("joining correction {revision}"));
     loop {
-        retry.check_result(corrector.join_pending_partitions(&mut states).await).await;
+        retry
+            .check_result(corrector.join_pending_partitions(&mut states).await)
+            .await;
     }
 }
 
@@ -51,9 +72,14 @@ impl Corrector {
     /// Commits some of the pending partitions, or waits until the state changes.
     async fn join_pending_partitions(&mut self, states: &mut watch::Receiver<Arc<ClusterState>>) -> Result<()> {
         let (state, node) = (states.borrow_and_update().clone(), self.services.control.node_id());
-        let correction = state.processing.find_correction(self.revision).context("the correction has ended")?.clone();
-        let Some((stage, pending)) =
-            correction.get_stage().and_then(|stage| Some((stage, stage.totals.pending.get(&node)?)))
+        let correction = state
+            .processing
+            .find_correction(self.revision)
+            .context("the correction has ended")?
+            .clone();
+        let Some((stage, pending)) = correction
+            .get_stage()
+            .and_then(|stage| Some((stage, stage.totals.pending.get(&node)?)))
         else {
             drop((state, correction));
             return Ok(states.changed().await?);
@@ -62,9 +88,21 @@ impl Corrector {
         let partition_count = partitions.len();
         let is_shared = stage.plan.is_distributed && stage.totals.parts.is_empty() && partitions == *pending;
         let (services, stage) = (self.services.clone(), stage.clone());
-        let job = Arc::new(StageJob { services, state, correction, stage, partitions, is_shared });
+        let job = Arc::new(StageJob {
+            services,
+            state,
+            correction,
+            stage,
+            partitions,
+            is_shared,
+        });
         // A later checkpoint before the stage can complete, after which this one and its log may be deleted.
-        let checkpoint_ms = job.state.processing.live.find_checkpoint(job.stage.plan.time_ms.start).0;
+        let checkpoint_ms = job
+            .state
+            .processing
+            .live
+            .find_checkpoint(job.stage.plan.time_ms.start)
+            .0;
         let needs_checkpoint = !job.correction.is_expired();
         let is_checkpoint_dropped = |state: &Arc<ClusterState>| {
             needs_checkpoint && !state.processing.live.checkpoints.contains_key(&checkpoint_ms)

@@ -32,7 +32,11 @@ pub(super) struct StageJoin {
 
 impl StageJoin {
     pub fn new(job: Arc<StageJob>) -> Self {
-        Self { job, rules: [None, None], filter_writers: Vec::new() }
+        Self {
+            job,
+            rules: [None, None],
+            filter_writers: Vec::new(),
+        }
     }
 
     /// Commits the job's result, and returns the flows that still differ. `previous` has those of an earlier job.
@@ -43,21 +47,39 @@ impl StageJoin {
         // The flows of expired records never meet the retained log.
         let needs_patch = !job.correction.is_expired();
         let extract_result = move || {
-            let keys = if needs_patch { difference.list_differing_keys() } else { Vec::new() };
+            let keys = if needs_patch {
+                difference.list_differing_keys()
+            } else {
+                Vec::new()
+            };
             let totals = encode_totals(&difference.take_totals());
             difference.retain_keys(&keys.iter().copied().collect());
             (difference, keys, totals)
         };
         let (difference, keys, totals) = services.run_computation(revision, extract_result).await;
-        let mut patch = Patch { keys: self.store_keys(&keys).await?, flows: Vec::new() };
+        let mut patch = Patch {
+            keys: self.store_keys(&keys).await?,
+            flows: Vec::new(),
+        };
         if !patch.is_empty() {
             patch.flows = self.store_parts(difference.joiners[1].start_checkpoint()).await?;
         }
-        let totals = Vec::from_iter(totals.into_iter().map(|content| (job.partitions.clone(), content.into())));
+        let totals = Vec::from_iter(
+            totals
+                .into_iter()
+                .map(|content| (job.partitions.clone(), content.into())),
+        );
         let totals = self.store_parts(totals.into_iter()).await?;
-        let commit = CorrectionChange::CommitStage { end_ms, owner: services.control.node_id(), totals, patch };
+        let commit = CorrectionChange::CommitStage {
+            end_ms,
+            owner: services.control.node_id(),
+            totals,
+            patch,
+        };
         let activity = format!("committing a stage of correction {revision}");
-        services.retry_until_success(activity, || services.change_correction(revision, commit.clone())).await?;
+        services
+            .retry_until_success(activity, || services.change_correction(revision, commit.clone()))
+            .await?;
         let (until, differing_key_count) = (format_time(end_ms), keys.len());
         tracing::debug!(revision, until, differing_key_count, elapsed = ?started_at.elapsed(), "joined a stage");
         Ok(difference)
@@ -70,7 +92,9 @@ impl StageJoin {
         let patched_keys = self.load_patched_keys(&patches).await?;
         let (mut keys, mut filter) = (patched_keys.clone(), None);
         if plan.is_filtered {
-            let changes = self.list_keys(plan.time_ms.start..plan.changes_until_ms, ReadScope::Changes).await?;
+            let changes = self
+                .list_keys(plan.time_ms.start..plan.changes_until_ms, ReadScope::Changes)
+                .await?;
             keys.extend(changes.into_iter().map(|(_, key)| key));
             keys.sort_unstable();
             keys.dedup();
@@ -87,10 +111,23 @@ impl StageJoin {
             Some(difference) => difference,
             None => {
                 let old = self.load_counted_state(&keys, filter.as_ref()).await?;
-                let JoinDifference { joiners: [old, new], changed_input } =
-                    services.run_computation(revision, move || JoinDifference::new(old)).await?;
-                let new = FlowLoader { services, revision, filter: None }.apply_patches(new, &patches).await?;
-                let mut difference = JoinDifference { joiners: [old, new], changed_input };
+                let JoinDifference {
+                    joiners: [old, new],
+                    changed_input,
+                } = services
+                    .run_computation(revision, move || JoinDifference::new(old))
+                    .await?;
+                let new = FlowLoader {
+                    services,
+                    revision,
+                    filter: None,
+                }
+                .apply_patches(new, &patches)
+                .await?;
+                let mut difference = JoinDifference {
+                    joiners: [old, new],
+                    changed_input,
+                };
                 difference.record_patched_keys(&patched_keys);
                 difference
             }
@@ -98,11 +135,22 @@ impl StageJoin {
         drop((keys, patched_keys));
         let mut reader = LogReader::start(&job, plan.time_ms.clone(), ReadScope::Keys(filter));
         while let Some(step) = reader.read_step().await? {
-            step.changed.iter().for_each(|records| difference.record_changed_input(&records.input));
-            let JoinDifference { joiners: [old, new], changed_input } = difference;
-            let joiners = [self.advance_joiner(old, &step, 0).await?, self.advance_joiner(new, &step, 1).await?];
+            step.changed
+                .iter()
+                .for_each(|records| difference.record_changed_input(&records.input));
+            let JoinDifference {
+                joiners: [old, new],
+                changed_input,
+            } = difference;
+            let joiners = [
+                self.advance_joiner(old, &step, 0).await?,
+                self.advance_joiner(new, &step, 1).await?,
+            ];
             difference = JoinDifference { joiners, changed_input };
-            services.stage_progress.lock().insert(revision, (plan.time_ms.end, step.completed_fraction));
+            services
+                .stage_progress
+                .lock()
+                .insert(revision, (plan.time_ms.end, step.completed_fraction));
             if plan.is_filtered && step.time_ms.end >= plan.changes_until_ms {
                 let compare = move || (difference.list_differing_keys().is_empty(), difference);
                 let has_converged;
@@ -140,7 +188,10 @@ impl StageJoin {
         let (mut reader, mut keys) = (LogReader::start(&self.job, time_ms, scope), Vec::new());
         while let Some(step) = reader.read_step().await? {
             let mut added = Vec::from_iter(
-                step.changed.iter().chain([&step.unchanged]).flat_map(|records| records.input.iter_keys()),
+                step.changed
+                    .iter()
+                    .chain([&step.unchanged])
+                    .flat_map(|records| records.input.iter_keys()),
             );
             added.sort_unstable();
             added.dedup();
@@ -157,10 +208,18 @@ impl StageJoin {
         }
         let (checkpoint_ms, checkpoint) = job.state.processing.live.find_checkpoint(start_ms);
         let is_searched = filter.is_some() && keys.len() <= MAX_SEARCHED_KEY_COUNT;
-        let gap_end_ms = if is_searched { self.find_gap_end(keys, checkpoint_ms..start_ms).await? } else { None };
+        let gap_end_ms = if is_searched {
+            self.find_gap_end(keys, checkpoint_ms..start_ms).await?
+        } else {
+            None
+        };
         let mut joiner = self.create_joiner(gap_end_ms.unwrap_or(checkpoint_ms));
         if gap_end_ms.is_none() {
-            let loader = FlowLoader { services: &job.services, revision: job.correction.revision, filter };
+            let loader = FlowLoader {
+                services: &job.services,
+                revision: job.correction.revision,
+                filter,
+            };
             joiner = loader.restore_parts(joiner, &checkpoint.live_flows.parts).await?;
             joiner = loader.apply_patches(joiner, &checkpoint.patches).await?;
         }
@@ -171,7 +230,8 @@ impl StageJoin {
         Ok(joiner)
     }
 
-    /// Returns a time from which an empty joiner has the state of `keys` at the end of `time_ms`, if that range has one.
+    /// Returns a time from which an empty joiner has the state of `keys` at the end of `time_ms`, if that range has
+    /// one.
     async fn find_gap_end(&mut self, keys: &[KeyHash], time_ms: Range<u64>) -> Result<Option<u64>> {
         let mut search = GapSearch::new(&self.job.state.settings.join, keys, time_ms.end);
         while let Some((scanned_ms, keys)) = search.start_next_scan() {
@@ -188,15 +248,26 @@ impl StageJoin {
     async fn advance_joiner(&mut self, joiner: Joiner, step: &CorrectionStep, side: usize) -> Result<Joiner> {
         let (services, revision, end_ms) = (&*self.job.services, self.job.correction.revision, step.time_ms.end);
         let rules = services.compile_rules(step.policies[side].rules, revision).await?;
-        let policy =
-            SlicePolicy { rules: self.rules[side].insert(rules).clone(), is_shed: step.policies[side].is_shed };
-        let (reads, mut input) =
-            ([&step.unchanged.reads[..], &step.changed[side].reads].concat(), step.unchanged.input.clone());
+        let policy = SlicePolicy {
+            rules: self.rules[side].insert(rules).clone(),
+            is_shed: step.policies[side].is_shed,
+        };
+        let (reads, mut input) = (
+            [&step.unchanged.reads[..], &step.changed[side].reads].concat(),
+            step.unchanged.input.clone(),
+        );
         input.append(step.changed[side].input.clone());
         let (mut joiner, input) = measure_heads(services, revision, (&reads, &step.time_ms), joiner, input).await;
         let join = move || joiner.process_input(input, end_ms, &policy).map(|()| joiner);
-        let (joiner, max_bytes) = (services.run_computation(revision, join).await?, self.job.get_budget_bytes() / 2);
-        if joiner.memory_bytes() > max_bytes { Err(QuotaExceeded(max_bytes).into()) } else { Ok(joiner) }
+        let (joiner, max_bytes) = (
+            services.run_computation(revision, join).await?,
+            self.job.get_budget_bytes() / 2,
+        );
+        if joiner.memory_bytes() > max_bytes {
+            Err(QuotaExceeded(max_bytes).into())
+        } else {
+            Ok(joiner)
+        }
     }
 
     async fn store_filter(&mut self, keys: &[KeyHash]) -> Result<KeyFilter> {
@@ -208,7 +279,10 @@ impl StageJoin {
             }
         }));
         let key_lists = self.store_keys(keys).await?.into_iter().map(|part| part.blob).collect();
-        Ok(KeyFilter { key_lists, partitions: keys.iter().map(|key| key.partition).collect() })
+        Ok(KeyFilter {
+            key_lists,
+            partitions: keys.iter().map(|key| key.partition).collect(),
+        })
     }
 
     /// Stores the sorted `keys`, as lists of consecutive partitions.
@@ -217,7 +291,10 @@ impl StageJoin {
             let partitions = (keys[0].partition..keys[keys.len() - 1].partition + 1).into();
             (self.job.partitions.intersection(&partitions), encode_keys(keys).into())
         };
-        let lists = Vec::from_iter(keys.chunks(get_limits().target_page_bytes / ENCODED_KEY_BYTES).map(encode_list));
+        let lists = Vec::from_iter(
+            keys.chunks(get_limits().target_page_bytes / ENCODED_KEY_BYTES)
+                .map(encode_list),
+        );
         self.store_parts(lists.into_iter()).await
     }
 
@@ -226,14 +303,22 @@ impl StageJoin {
         mut contents: impl Iterator<Item = (PartitionSet, Bytes)> + Send + 'static,
     ) -> Result<Vec<Part>> {
         let (services, revision, mut parts) = (&self.job.services, self.job.correction.revision, Vec::new());
-        let purpose = BlobPurpose { revision, time_ms: self.job.stage.plan.time_ms.end };
+        let purpose = BlobPurpose {
+            revision,
+            time_ms: self.job.stage.plan.time_ms.end,
+        };
         loop {
             let next;
-            (next, contents) = services.run_computation(revision, move || (contents.next(), contents)).await;
-            let Some((partitions, content)) = next else { return Ok(parts) };
+            (next, contents) = services
+                .run_computation(revision, move || (contents.next(), contents))
+                .await;
+            let Some((partitions, content)) = next else {
+                return Ok(parts);
+            };
             let activity = format!("storing a result of correction {revision}");
-            let blob =
-                services.retry_until_success(activity, || services.storage.put_blob(content.clone(), purpose)).await;
+            let blob = services
+                .retry_until_success(activity, || services.storage.put_blob(content.clone(), purpose))
+                .await;
             parts.push(Part { partitions, blob });
         }
     }

@@ -63,7 +63,11 @@ impl<T> ChunkCache<T> {
             cursors: BTreeMap::new(),
             absent_partitions: BTreeMap::new(),
         });
-        Self { capacity_bytes, state, reservation_end: Notify::new() }
+        Self {
+            capacity_bytes,
+            state,
+            reservation_end: Notify::new(),
+        }
     }
 
     /// Returns the chunk of `request`. `load`, which yields a chunk and its size, is polled only on a miss.
@@ -80,7 +84,9 @@ impl<T> ChunkCache<T> {
             // After a timeout, the next attempt evicts the expired reservations.
             let _ = tokio::time::timeout(RESERVATION_TIMEOUT / 4, reservation_end).await;
         };
-        let result = cell.get_or_try_init(|| async { load.await.map(|(chunk, size)| (Arc::new(chunk), size)) }).await;
+        let result = cell
+            .get_or_try_init(|| async { load.await.map(|(chunk, size)| (Arc::new(chunk), size)) })
+            .await;
         let mut state = self.state.lock();
         if result.is_err() {
             state.entries.retain(|entry| !Arc::ptr_eq(&entry.cell, &cell));
@@ -91,7 +97,13 @@ impl<T> ChunkCache<T> {
 
     /// Notes that `partitions` get the chunk of `selection` from another holder. A call of `mark_served` must follow.
     pub fn exclude_partitions(&self, selection: &BlockSelection, partitions: &PartitionSet) {
-        if let Some(entry) = self.state.lock().entries.iter_mut().find(|entry| entry.selection == *selection) {
+        if let Some(entry) = self
+            .state
+            .lock()
+            .entries
+            .iter_mut()
+            .find(|entry| entry.selection == *selection)
+        {
             entry.served = entry.served.union(partitions);
         }
     }
@@ -99,7 +111,10 @@ impl<T> ChunkCache<T> {
     /// Notes that the partitions of `request` no longer need its chunk.
     pub fn mark_served(&self, request: &FetchRecords) {
         let mut state = self.state.lock();
-        let index = state.entries.iter().position(|entry| entry.selection == request.selection);
+        let index = state
+            .entries
+            .iter()
+            .position(|entry| entry.selection == request.selection);
         // An entry in use is not evicted, so a chunk that exceeds the capacity still serves its further pages.
         let _used_cell = index.map(|index| state.entries[index].cell.clone());
         if let Some(entry) = index.and_then(|index| state.entries.remove(index)) {
@@ -113,7 +128,12 @@ impl<T> ChunkCache<T> {
                 self.reservation_end.notify_waiters();
             }
             if !served.is_all() {
-                state.entries.push_back(ChunkEntry { reservation, served, accessed_at: Instant::now(), ..entry });
+                state.entries.push_back(ChunkEntry {
+                    reservation,
+                    served,
+                    accessed_at: Instant::now(),
+                    ..entry
+                });
             }
         }
         state.evict_until_below(None, self.capacity_bytes / 2, Duration::ZERO);
@@ -123,7 +143,10 @@ impl<T> ChunkCache<T> {
     pub async fn evict_idle_entries(&self) {
         loop {
             tokio::time::sleep(IDLE_TIMEOUT).await;
-            self.state.lock().entries.retain(|entry| !entry.is_idle_for(IDLE_TIMEOUT));
+            self.state
+                .lock()
+                .entries
+                .retain(|entry| !entry.is_idle_for(IDLE_TIMEOUT));
         }
     }
 }
@@ -223,7 +246,11 @@ mod tests {
     /// Requests the chunk that starts at `sequence`, and returns whether it had to be loaded.
     async fn request_chunk(cache: &ChunkCache<()>, sequence: u64, partitions: Range<u16>) -> bool {
         let stream = StreamId { tap: 0, epoch: 0 };
-        let selection = BlockSelection { stream, sequences: (sequence..100).into(), time_ms: 0..1 };
+        let selection = BlockSelection {
+            stream,
+            sequences: (sequence..100).into(),
+            time_ms: 0..1,
+        };
         let request = FetchRecords {
             revision: 0,
             selection,
@@ -254,7 +281,10 @@ mod tests {
             }
             load_count
         };
-        let owners = [count_loads(FIRST_HALF, Duration::ZERO), count_loads(SECOND_HALF, Duration::from_secs(1))];
+        let owners = [
+            count_loads(FIRST_HALF, Duration::ZERO),
+            count_loads(SECOND_HALF, Duration::from_secs(1)),
+        ];
         assert_eq!(futures::future::join_all(owners).await, [20, 0]);
         assert!(cache.state.lock().entries.is_empty());
     }

@@ -23,11 +23,19 @@ struct Holder {
 
 /// Registers the holder's handlers, and returns its background task.
 pub(crate) fn start_holder(services: Arc<Services>, router: &Router) -> impl Future<Output = ()> + use<> {
-    let cache =
-        ChunkCache::new(services.memory_budget.get_holder_bytes().min(services.config.scatter_cache_bytes as usize));
+    let cache = ChunkCache::new(
+        services
+            .memory_budget
+            .get_holder_bytes()
+            .min(services.config.scatter_cache_bytes as usize),
+    );
     // Two further chunks are read from the disk while the threads hash the others.
     let load_permits = [services.environment.host.get_compute_thread_count() + 2; 2].map(Semaphore::new);
-    let holder = Arc::new(Holder { services, cache, load_permits });
+    let holder = Arc::new(Holder {
+        services,
+        cache,
+        load_permits,
+    });
     sampling::register_handlers(holder.clone(), router);
     let handle = holder.clone();
     router.register_handler(move |request: Request<PollNode>| handle.clone().report_node(request.header));
@@ -63,8 +71,13 @@ impl Holder {
         drop(tokio::time::timeout(POLL_DURATION, change).await);
         let version = *self.services.report_version.borrow();
         let inventory = self.services.storage.get_inventory();
-        let alarms =
-            self.services.alarms.lock().iter().map(|(activity, error)| format!("{activity}: {error}")).collect();
+        let alarms = self
+            .services
+            .alarms
+            .lock()
+            .iter()
+            .map(|(activity, error)| format!("{activity}: {error}"))
+            .collect();
         Ok(NodeReport {
             version,
             inventory,
@@ -76,7 +89,14 @@ impl Holder {
 
     /// Returns the longest prefix of `sequences` that the local log holds. Fails if it is empty.
     fn find_held_prefix(&self, stream: StreamId, sequences: &SequenceSet) -> Result<SequenceSet> {
-        let held = self.services.storage.get_inventory().streams.remove(&stream).unwrap_or_default().held;
+        let held = self
+            .services
+            .storage
+            .get_inventory()
+            .streams
+            .remove(&stream)
+            .unwrap_or_default()
+            .held;
         let first_missing = sequences.difference(&held).iter().next().unwrap_or(u64::MAX);
         let prefix = sequences.difference(&(first_missing..u64::MAX).into());
         ensure!(!prefix.is_empty(), "the batch is not in the node's log");

@@ -25,23 +25,50 @@ struct Scanner {
 }
 
 pub(super) fn register_handlers(holder: Arc<Holder>, router: &Router) {
-    let scanner = Arc::new(Scanner { holder, permits: Semaphore::new(MAX_CONCURRENT_SCAN_COUNT) });
+    let scanner = Arc::new(Scanner {
+        holder,
+        permits: Semaphore::new(MAX_CONCURRENT_SCAN_COUNT),
+    });
     let key_scanner = scanner.clone();
     router.register_handler(move |request: Request<SampleKeys>| {
-        let SampleKeys { selection, hash_seed, threshold } = request.header;
+        let SampleKeys {
+            selection,
+            hash_seed,
+            threshold,
+        } = request.header;
         let add_block = move |sample: &mut KeySample, block: &[u8]| sample.add_block(hash_seed, block);
-        key_scanner.clone().scan_page(selection, move || KeySample::with_threshold(threshold), add_block, |_| false)
+        key_scanner.clone().scan_page(
+            selection,
+            move || KeySample::with_threshold(threshold),
+            add_block,
+            |_| false,
+        )
     });
     router.register_body_handler(move |request: Request<FetchSampledRecords>| {
-        let FetchSampledRecords { selection, hash_seed, key_hashes, range_ms } = request.header;
+        let FetchSampledRecords {
+            selection,
+            hash_seed,
+            key_hashes,
+            range_ms,
+        } = request.header;
         let create_selector = move || RecordSelector::new(hash_seed, &key_hashes, range_ms);
         let is_full = |selector: &RecordSelector| selector.encoded_bytes >= PAGE_BYTES;
-        let scan = scanner.clone().scan_page(selection, create_selector, RecordSelector::add_block, is_full);
+        let scan = scanner
+            .clone()
+            .scan_page(selection, create_selector, RecordSelector::add_block, is_full);
         let environment = scanner.holder.services.environment.clone();
         async move {
             let HolderPage { end_sequence, content } = scan.await?;
-            let body = environment.run_blocking(WorkClass::Background, || content.encode_page()).await;
-            Ok((HolderPage { end_sequence, content: () }, vec![body.into()]))
+            let body = environment
+                .run_blocking(WorkClass::Background, || content.encode_page())
+                .await;
+            Ok((
+                HolderPage {
+                    end_sequence,
+                    content: (),
+                },
+                vec![body.into()],
+            ))
         }
     });
 }
@@ -54,14 +81,22 @@ impl Scanner {
         add_block: impl Fn(&mut T, &[u8]) -> Result<(), BlockError> + Copy + Send + 'static,
         is_full: fn(&T) -> bool,
     ) -> Result<HolderPage<T>> {
-        let _permit =
-            timeout(QUEUE_TIMEOUT, self.permits.acquire()).await.context("the node is busy with breakdowns")??;
+        let _permit = timeout(QUEUE_TIMEOUT, self.permits.acquire())
+            .await
+            .context("the node is busy with breakdowns")??;
         let (environment, started_at) = (&self.holder.services.environment, Instant::now());
         let mut content = environment.run_blocking(WorkClass::Background, create_content).await;
         loop {
-            let HolderPage { end_sequence, content: blocks } = self.holder.read_chunk(&selection).await?;
-            let scan =
-                move || blocks.iter().try_for_each(|(_, block)| add_block(&mut content, block)).map(|()| content);
+            let HolderPage {
+                end_sequence,
+                content: blocks,
+            } = self.holder.read_chunk(&selection).await?;
+            let scan = move || {
+                blocks
+                    .iter()
+                    .try_for_each(|(_, block)| add_block(&mut content, block))
+                    .map(|()| content)
+            };
             content = environment.run_blocking(WorkClass::Background, scan).await?;
             selection.sequences.take_before(end_sequence);
             if selection.sequences.is_empty() || is_full(&content) || started_at.elapsed() >= PAGE_DURATION {

@@ -16,7 +16,8 @@ use tokio::sync::Semaphore;
 
 /// A typical decoded size, by which a chunk is planned before its blocks are read.
 const DECODED_RECORD_BYTES: u64 = 64;
-/// A smaller response is extracted on the network thread, which costs less than waking a compute thread and being woken.
+/// A smaller response is extracted on the network thread, which costs less than waking a compute thread and being
+/// woken.
 const MAX_INLINE_RESPONSE_BYTES: usize = 128 << 10;
 
 /// The hashed records of a prefix of a [`BlockSelection`].
@@ -30,13 +31,20 @@ type Response = (HolderPage<RecordPage>, Vec<Bytes>);
 
 impl Chunk {
     fn get_memory_bytes(&self) -> usize {
-        self.slices.iter().map(|slice| size_of_val(slice) + slice.1.memory_bytes()).sum()
+        self.slices
+            .iter()
+            .map(|slice| size_of_val(slice) + slice.1.memory_bytes())
+            .sum()
     }
 
     /// Returns a non-empty prefix of `partitions` whose records fit into a page, and about their size.
     fn limit_partitions(&self, mut partitions: PartitionSet) -> (PartitionSet, usize) {
         loop {
-            let size_bytes = self.slices.iter().map(|(_, slice)| slice.estimate_bytes(&partitions)).sum();
+            let size_bytes = self
+                .slices
+                .iter()
+                .map(|(_, slice)| slice.estimate_bytes(&partitions))
+                .sum();
             if size_bytes <= get_limits().target_page_bytes || partitions.len() == 1 {
                 return (partitions, size_bytes);
             }
@@ -49,11 +57,23 @@ impl Chunk {
         for (slice_start_ms, slice) in &self.slices {
             let parts = slice.extract(&partitions);
             if !parts.is_empty() {
-                inputs.push(SliceInput { slice_start_ms: *slice_start_ms, length: parts.iter().map(Bytes::len).sum() });
+                inputs.push(SliceInput {
+                    slice_start_ms: *slice_start_ms,
+                    length: parts.iter().map(Bytes::len).sum(),
+                });
                 body.extend(parts);
             }
         }
-        (HolderPage { end_sequence: self.end_sequence, content: RecordPage { partitions, slices: inputs } }, body)
+        (
+            HolderPage {
+                end_sequence: self.end_sequence,
+                content: RecordPage {
+                    partitions,
+                    slices: inputs,
+                },
+            },
+            body,
+        )
     }
 }
 
@@ -67,38 +87,65 @@ impl Holder {
             let extract = move || chunk.extract_partitions(chunk.limit_partitions(request.partitions).0);
             return Ok(self.services.environment.run_blocking(work_class, extract).await);
         }
-        let chunk = self.cache.get_or_load(&request, self.load_chunk(&request.selection, None, work_class)).await?;
+        let chunk = self
+            .cache
+            .get_or_load(&request, self.load_chunk(&request.selection, None, work_class))
+            .await?;
         let sequences = request.selection.sequences.difference(&(0..chunk.end_sequence).into());
         let is_first_request = !chunk.is_requested.swap(true, Ordering::Relaxed);
-        // An owner that falls back to this node does so with all owners that share its first holder, but with no others.
+        // An owner that falls back to this node does so with all owners that share its first holder, but with no
+        // others.
         if is_first_request && let Some(holders) = request.zone_holders {
-            self.cache.exclude_partitions(&request.selection, &self.list_second_holder_partitions(holders));
+            self.cache
+                .exclude_partitions(&request.selection, &self.list_second_holder_partitions(holders));
         }
         if is_first_request && !sequences.is_empty() {
-            let selection = BlockSelection { sequences, ..request.selection.clone() };
+            let selection = BlockSelection {
+                sequences,
+                ..request.selection.clone()
+            };
             tokio::spawn(self.clone().read_ahead(
-                FetchRecords { selection, partitions: PartitionSet::default(), ..request.clone() },
+                FetchRecords {
+                    selection,
+                    partitions: PartitionSet::default(),
+                    ..request.clone()
+                },
                 work_class,
             ));
         }
         let (partitions, response_bytes) = chunk.limit_partitions(request.partitions);
-        self.cache.mark_served(&FetchRecords { partitions: partitions.clone(), ..request });
+        self.cache.mark_served(&FetchRecords {
+            partitions: partitions.clone(),
+            ..request
+        });
         if response_bytes <= MAX_INLINE_RESPONSE_BYTES {
             return Ok(chunk.extract_partitions(partitions));
         }
-        Ok(self.services.environment.run_blocking(work_class, move || chunk.extract_partitions(partitions)).await)
+        Ok(self
+            .services
+            .environment
+            .run_blocking(work_class, move || chunk.extract_partitions(partitions))
+            .await)
     }
 
     fn list_second_holder_partitions(&self, holders: [NodeId; 2]) -> PartitionSet {
         let membership = &self.services.control.get_state().membership;
-        let shares =
-            membership.assignment.iter().filter(|(owner, _)| sort_by_distance(membership, **owner, holders) != holders);
-        shares.fold(PartitionSet::default(), |partitions, (_, share)| partitions.union(share))
+        let shares = membership
+            .assignment
+            .iter()
+            .filter(|(owner, _)| sort_by_distance(membership, **owner, holders) != holders);
+        shares.fold(PartitionSet::default(), |partitions, (_, share)| {
+            partitions.union(share)
+        })
     }
 
     /// Hashes the next chunk while the owners receive the current one. An owner's own request reports any error.
     async fn read_ahead(self: Arc<Self>, request: FetchRecords, work_class: WorkClass) {
-        drop(self.cache.get_or_load(&request, self.load_chunk(&request.selection, None, work_class)).await);
+        drop(
+            self.cache
+                .get_or_load(&request, self.load_chunk(&request.selection, None, work_class))
+                .await,
+        );
         self.cache.mark_served(&request);
     }
 
@@ -106,15 +153,24 @@ impl Holder {
     pub(super) async fn read_chunk(&self, selection: &BlockSelection) -> Result<HolderPage<Vec<(u64, Bytes)>>> {
         let storage = &self.services.storage;
         let held = self.find_held_prefix(selection.stream, &selection.sequences)?;
-        let mut blocks = storage.list_blocks(selection.stream, &held, selection.time_ms.clone()).await?;
+        let mut blocks = storage
+            .list_blocks(selection.stream, &held, selection.time_ms.clone())
+            .await?;
         blocks.sort_by_key(|block| block.sequence);
         let end_sequence = find_chunk_end(&blocks, self.services.config.chunk_bytes).unwrap_or(held.get_bounds().end);
         blocks.retain(|block| block.sequence < end_sequence);
         let contents = storage.read_blocks(&blocks).await?;
         let end_sequence = find_decoded_end(&blocks, &contents).unwrap_or(end_sequence);
         blocks.retain(|block| block.sequence < end_sequence);
-        let blocks = blocks.iter().map(|block| block.info.slice_start_ms).zip(contents).collect();
-        Ok(HolderPage { end_sequence, content: blocks })
+        let blocks = blocks
+            .iter()
+            .map(|block| block.info.slice_start_ms)
+            .zip(contents)
+            .collect();
+        Ok(HolderPage {
+            end_sequence,
+            content: blocks,
+        })
     }
 
     /// Returns the first chunk of `selection` and its size in memory.
@@ -126,9 +182,14 @@ impl Holder {
     ) -> Result<(Chunk, usize)> {
         let (hash_seed, tap) = (self.get_hash_seed()?, selection.stream.tap);
         let _permit = self.get_load_permits(work_class).acquire().await?;
-        let HolderPage { end_sequence, content: blocks } = self.read_chunk(selection).await?;
-        let slices =
-            self.services.environment.run_blocking(work_class, move || scatter_blocks(hash_seed, tap, keys, blocks));
+        let HolderPage {
+            end_sequence,
+            content: blocks,
+        } = self.read_chunk(selection).await?;
+        let slices = self
+            .services
+            .environment
+            .run_blocking(work_class, move || scatter_blocks(hash_seed, tap, keys, blocks));
         let chunk = Chunk {
             end_sequence,
             slices: slices.await.map_err(describe_invalid_block)?,
@@ -141,10 +202,16 @@ impl Holder {
     pub(super) async fn measure_heads(self: Arc<Self>, request: MeasureHeads) -> Result<HolderPage<Vec<HeadVolumes>>> {
         let (hash_seed, work_class) = (self.get_hash_seed()?, self.services.get_work_class(request.revision));
         let _permit = self.get_load_permits(work_class).acquire().await?;
-        let HolderPage { end_sequence, content: blocks } = self.read_chunk(&request.selection).await?;
+        let HolderPage {
+            end_sequence,
+            content: blocks,
+        } = self.read_chunk(&request.selection).await?;
         let measure = move || measure_heads(hash_seed, &request.heads, blocks.iter().map(|(_, block)| &block[..]));
         let volumes = self.services.environment.run_blocking(work_class, measure).await;
-        Ok(HolderPage { end_sequence, content: volumes.map_err(describe_invalid_block)? })
+        Ok(HolderPage {
+            end_sequence,
+            content: volumes.map_err(describe_invalid_block)?,
+        })
     }
 
     /// Each class has its own permits, so that live work never waits for a thread of lower priority.
@@ -184,7 +251,10 @@ fn find_decoded_end(blocks: &[StoredBlock], contents: &[Bytes]) -> Option<u64> {
 
 /// The block has its checksum, so the tap wrote it like this and every copy is equal.
 fn describe_invalid_block(error: JoinError) -> PermanentError {
-    PermanentError { cause: error.to_string(), hint: "upgrade the nodes to the release that the tap runs" }
+    PermanentError {
+        cause: error.to_string(),
+        hint: "upgrade the nodes to the release that the tap runs",
+    }
 }
 
 fn scatter_blocks(
@@ -200,5 +270,8 @@ fn scatter_blocks(
         blocks.iter().try_for_each(|(_, block)| scatter.add_block(tap, block))?;
         Ok((blocks[0].0, scatter.finish()))
     };
-    blocks.chunk_by(|left, right| left.0 == right.0).map(scatter_slice).collect()
+    blocks
+        .chunk_by(|left, right| left.0 == right.0)
+        .map(scatter_slice)
+        .collect()
 }

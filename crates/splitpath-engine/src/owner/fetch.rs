@@ -43,7 +43,13 @@ struct Fetch {
 
 impl Fetcher {
     pub fn new(services: Arc<Services>, revision: Revision) -> Self {
-        Self { services, revision, running: None, fetched_at: Instant::now(), pacing_period: Duration::ZERO }
+        Self {
+            services,
+            revision,
+            running: None,
+            fetched_at: Instant::now(),
+            pacing_period: Duration::ZERO,
+        }
     }
 
     /// Returns the step at `start_ms` and its input. The fetch continues if the returned future is dropped.
@@ -68,21 +74,27 @@ impl Fetcher {
 
     /// Replaces the running fetch, unless it is for the same step and partitions.
     fn start_fetch(&mut self, start_ms: u64, partitions: &PartitionSet, replay_until_ms: u64) -> &mut Fetch {
-        self.running.take_if(|fetch| fetch.start_ms != start_ms || fetch.partitions != *partitions);
+        self.running
+            .take_if(|fetch| fetch.start_ms != start_ms || fetch.partitions != *partitions);
         self.running.get_or_insert_with(|| {
             let reads = ReadSet {
                 services: self.services.clone(),
                 revision: self.revision,
                 partitions: partitions.clone(),
                 quota: Arc::new(InputQuota::from_budget(
-                    self.services.get_join_budget(self.services.get_work_class(self.revision), partitions),
+                    self.services
+                        .get_join_budget(self.services.get_work_class(self.revision), partitions),
                 )),
                 is_replay: start_ms < replay_until_ms,
                 pacing_period: self.pacing_period,
                 pacing_end: CancellationToken::new(),
                 tasks: BTreeMap::new(),
             };
-            Fetch { start_ms, partitions: partitions.clone(), input: spawn_task(reads.fetch_input(start_ms)) }
+            Fetch {
+                start_ms,
+                partitions: partitions.clone(),
+                input: spawn_task(reads.fetch_input(start_ms)),
+            }
         })
     }
 }
@@ -113,7 +125,14 @@ impl ReadSet {
             input.append(read.await??);
         }
         let (is_replay, input_bytes, elapsed) = (self.is_replay, input.memory_bytes(), started_at.elapsed());
-        log_durations!(self.services, step.time_ms, is_replay, input_bytes, ?elapsed, "fetched a step");
+        log_durations!(
+            self.services,
+            step.time_ms,
+            is_replay,
+            input_bytes,
+            ?elapsed,
+            "fetched a step"
+        );
         Ok((step, input))
     }
 
@@ -123,7 +142,10 @@ impl ReadSet {
         let mut known_prefetch = None;
         loop {
             let state = states.borrow_and_update().clone();
-            let track = state.processing.find_track(self.revision).context("the revision has been replaced")?;
+            let track = state
+                .processing
+                .find_track(self.revision)
+                .context("the revision has been replaced")?;
             if track.planned_until_ms != start_ms {
                 let [closed_ms, closing_ms] =
                     [start_ms, track.ready_until_ms].map(|time_ms| get_closed_until_ms(time_ms, &state.settings.join));
@@ -131,7 +153,10 @@ impl ReadSet {
                 if known_prefetch.is_none() || closing_ms > closed_ms {
                     self.pacing_end.cancel();
                 }
-                return track.find_step(start_ms).cloned().with_context(|| format!("no step starts at {start_ms}"));
+                return track
+                    .find_step(start_ms)
+                    .cloned()
+                    .with_context(|| format!("no step starts at {start_ms}"));
             }
             if let Some(prefetch) = track.prefetch.as_ref().filter(|_| track.prefetch != known_prefetch) {
                 self.replace_reads(&prefetch.time_ms, &prefetch.reads);
@@ -147,8 +172,11 @@ impl ReadSet {
         let mut previous_tasks = std::mem::take(&mut self.tasks);
         for read in reads.iter().filter(|read| !read.sequences.is_empty()) {
             let key = (read.stream, read.sequences.get_bounds().start);
-            let selection =
-                BlockSelection { stream: read.stream, sequences: read.sequences.clone(), time_ms: time_ms.clone() };
+            let selection = BlockSelection {
+                stream: read.stream,
+                sequences: read.sequences.clone(),
+                time_ms: time_ms.clone(),
+            };
             let task = previous_tasks.remove(&key).filter(|(started, _)| *started == selection);
             let pages = task.map_or_else(|| self.start_read(read, time_ms.clone()), |(_, pages)| pages);
             self.tasks.insert(key, (selection, pages));
@@ -157,18 +185,37 @@ impl ReadSet {
 
     fn start_read(&self, read: &StreamRead, time_ms: Range<u64>) -> ReadTask {
         let (services, partitions, quota) = (self.services.clone(), self.partitions.clone(), self.quota.clone());
-        let (revision, is_replay, StreamRead { stream, sequences, holder, other_zone_holder }) =
-            (self.revision, self.is_replay, read.clone());
+        let (
+            revision,
+            is_replay,
+            StreamRead {
+                stream,
+                sequences,
+                holder,
+                other_zone_holder,
+            },
+        ) = (self.revision, self.is_replay, read.clone());
         let (membership, owner) = (&services.control.get_state().membership, services.control.node_id());
         let zone_holders = other_zone_holder.map(|other| sort_by_distance(membership, owner, [holder, other]));
         let holder = zone_holders.map_or(holder, |[nearer, _]| nearer);
         let (delay, pacing_end) = (self.get_pacing_delay(stream), self.pacing_end.clone());
         spawn_task(async move {
             _ = timeout(delay, pacing_end.cancelled()).await;
-            let selection = BlockSelection { stream, sequences, time_ms };
+            let selection = BlockSelection {
+                stream,
+                sequences,
+                time_ms,
+            };
             read_records(
                 &services,
-                FetchRecords { revision, selection, partitions, is_replay, zone_holders, key_lists: Vec::new() },
+                FetchRecords {
+                    revision,
+                    selection,
+                    partitions,
+                    is_replay,
+                    zone_holders,
+                    key_lists: Vec::new(),
+                },
                 holder,
                 &quota,
             )

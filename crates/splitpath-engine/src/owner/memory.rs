@@ -21,12 +21,19 @@ impl InputQuota {
     pub fn from_budget(join_bytes: usize) -> Self {
         /// The joined step, its lookahead and the prefetched one.
         const HELD_STEP_COUNT: usize = 3;
-        Self { max_bytes: join_bytes / HELD_STEP_COUNT, used_bytes: AtomicUsize::new(0) }
+        Self {
+            max_bytes: join_bytes / HELD_STEP_COUNT,
+            used_bytes: AtomicUsize::new(0),
+        }
     }
 
     pub fn add_bytes(&self, size_bytes: usize) -> Result<(), QuotaExceeded> {
         let used_bytes = self.used_bytes.fetch_add(size_bytes, Ordering::Relaxed) + size_bytes;
-        if used_bytes > self.max_bytes { Err(QuotaExceeded(self.max_bytes)) } else { Ok(()) }
+        if used_bytes > self.max_bytes {
+            Err(QuotaExceeded(self.max_bytes))
+        } else {
+            Ok(())
+        }
     }
 }
 
@@ -38,14 +45,22 @@ pub(super) struct PartitionLimit {
 }
 
 impl PartitionLimit {
-    pub const NONE: Self = Self { max_count: PARTITION_COUNT as usize, exceeded_at_ms: 0 };
+    pub const NONE: Self = Self {
+        max_count: PARTITION_COUNT as usize,
+        exceeded_at_ms: 0,
+    };
 
     /// Returns the `pending` partitions to work on. Those that are `loaded` come first.
     pub fn select_partitions(&self, pending: &PartitionSet, loaded: &PartitionSet) -> PartitionSet {
         if pending.len() <= self.max_count {
             return pending.clone();
         }
-        pending.intersection(loaded).iter().chain(pending.difference(loaded).iter()).take(self.max_count).collect()
+        pending
+            .intersection(loaded)
+            .iter()
+            .chain(pending.difference(loaded).iter())
+            .take(self.max_count)
+            .collect()
     }
 
     pub fn allows_count(&self, partition_count: usize) -> bool {
@@ -54,13 +69,19 @@ impl PartitionLimit {
 
     /// Notes that `partition_count` partitions did not fit at `time_ms`.
     pub fn record_excess(&mut self, partition_count: usize, time_ms: u64) {
-        *self = Self { max_count: partition_count.div_ceil(2), exceeded_at_ms: time_ms.max(self.exceeded_at_ms) };
+        *self = Self {
+            max_count: partition_count.div_ceil(2),
+            exceeded_at_ms: time_ms.max(self.exceeded_at_ms),
+        };
     }
 
     /// Notes that twice the partitions would fit, while replays start at `checkpoint_ms`.
     pub fn record_spare_capacity(&mut self, checkpoint_ms: u64) {
         if checkpoint_ms > self.exceeded_at_ms {
-            *self = Self { max_count: Self::NONE.max_count.min(2 * self.max_count), exceeded_at_ms: checkpoint_ms };
+            *self = Self {
+                max_count: Self::NONE.max_count.min(2 * self.max_count),
+                exceeded_at_ms: checkpoint_ms,
+            };
         }
     }
 }
@@ -75,7 +96,10 @@ mod tests {
         limit.record_excess(100, 60_000);
         limit.record_excess(50, 30_000);
         limit.record_spare_capacity(60_000);
-        assert_eq!(limit.select_partitions(&pending, &loaded), (0..15).chain(90..100).collect());
+        assert_eq!(
+            limit.select_partitions(&pending, &loaded),
+            (0..15).chain(90..100).collect()
+        );
         limit.record_spare_capacity(90_000);
         limit.record_spare_capacity(90_000);
         assert_eq!(limit.select_partitions(&pending, &loaded).len(), 50);

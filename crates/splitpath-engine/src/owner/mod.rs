@@ -32,7 +32,9 @@ type StateReceiver = watch::Receiver<Arc<ClusterState>>;
 
 pub(crate) async fn run_owner(services: Arc<Services>) {
     services.control.wait_until_ready().await;
-    services.run_for_live_track(|revision| run_worker(services.clone(), revision)).await;
+    services
+        .run_for_live_track(|revision| run_worker(services.clone(), revision))
+        .await;
 }
 
 /// This node's share of one track.
@@ -76,7 +78,10 @@ impl Worker {
         // An upload finishes only after the local state reflects its commit, so this must precede reading the state.
         self.upload.take_if(|(_, handle)| handle.is_finished());
         let state = states.borrow_and_update().clone();
-        let track = state.processing.find_track(self.revision).context("the revision has been replaced")?;
+        let track = state
+            .processing
+            .find_track(self.revision)
+            .context("the revision has been replaced")?;
         let node = self.services.control.node_id();
         let Some(task) = task::find_task(track, node, self.upload.as_ref().map(|(task, _)| task)) else {
             if !state.membership.assignment.contains_key(&node) {
@@ -87,7 +92,10 @@ impl Worker {
         };
         let (checkpoint_ms, checkpoint) = track.get_recovery_checkpoint();
         let loaded = self.shards.list_partitions();
-        let task = Task { partitions: self.partition_limit.select_partitions(&task.partitions, &loaded), ..task };
+        let task = Task {
+            partitions: self.partition_limit.select_partitions(&task.partitions, &loaded),
+            ..task
+        };
         self.shards.prepare_task(&task, checkpoint_ms);
         match task.choose_action(self.shards.iter_positions(), self.upload.is_some()) {
             Action::LoadCheckpoint(missing) => {
@@ -97,7 +105,10 @@ impl Worker {
                 }
                 let joiner =
                     outputs::load_live_flows(&self.services, self.revision, checkpoint_ms, checkpoint, missing);
-                self.shards.insert_shard(Shard { joiner: joiner.await?, is_at_span_start: true })
+                self.shards.insert_shard(Shard {
+                    joiner: joiner.await?,
+                    is_at_span_start: true,
+                })
             }
             Action::JoinStep => {
                 drop(state);
@@ -133,9 +144,14 @@ impl Worker {
     /// Adapts the partition limit after a step at `time_ms` that had `input_bytes`.
     fn check_memory(&mut self, input_bytes: usize, time_ms: u64, checkpoint_ms: u64) {
         // The next step and its prefetched successor are probably as large as this one.
-        let (peak_bytes, loaded) = (self.shards.get_memory_bytes() + 2 * input_bytes, self.shards.list_partitions());
+        let (peak_bytes, loaded) = (
+            self.shards.get_memory_bytes() + 2 * input_bytes,
+            self.shards.list_partitions(),
+        );
         self.services.record_join_memory(self.revision, peak_bytes);
-        let budget_bytes = self.services.get_join_budget(self.services.get_work_class(self.revision), &loaded);
+        let budget_bytes = self
+            .services
+            .get_join_budget(self.services.get_work_class(self.revision), &loaded);
         if peak_bytes > budget_bytes {
             self.divide_work(loaded.len(), time_ms);
         } else if peak_bytes < budget_bytes / 3 {
@@ -158,14 +174,20 @@ impl Worker {
                  add nodes or raise engine.memory_budget_bytes",
                 self.services.memory_budget.total_bytes >> 20
             );
-            ScopedAlarm::new(self.services.clone(), format!("revision {} is slow", self.revision), cause)
+            ScopedAlarm::new(
+                self.services.clone(),
+                format!("revision {} is slow", self.revision),
+                cause,
+            )
         });
     }
 
     /// Releases `state` first, since the next command would otherwise be applied to a copy of it.
     async fn wait_for_change(&mut self, state: Arc<ClusterState>, states: &mut StateReceiver) -> Result<()> {
         drop(state);
-        let Some((_, upload)) = &mut self.upload else { return Ok(states.changed().await?) };
+        let Some((_, upload)) = &mut self.upload else {
+            return Ok(states.changed().await?);
+        };
         tokio::select! {
             biased;
             result = upload => {
@@ -180,9 +202,16 @@ impl Worker {
     async fn process_step(&mut self, task: &Task, step: Arc<PlanStep>, input: JoinInput) -> Result<()> {
         let fetched_at = Instant::now();
         let rules = self.services.compile_rules(step.rules, self.revision).await?;
-        let policy = SlicePolicy { rules: self.rules.insert(rules).clone(), is_shed: step.is_shed };
+        let policy = SlicePolicy {
+            rules: self.rules.insert(rules).clone(),
+            is_shed: step.is_shed,
+        };
         let (joiner, reads) = (self.shards.take_earliest(task).joiner, (&step.reads[..], &step.time_ms));
-        let loader = FlowLoader { services: &self.services, revision: self.revision, filter: None };
+        let loader = FlowLoader {
+            services: &self.services,
+            revision: self.revision,
+            filter: None,
+        };
         let joiner = loader.apply_patches(joiner, &step.patches).await?;
         let mut states = self.services.control.subscribe();
         let is_obsolete =
@@ -195,18 +224,35 @@ impl Worker {
         };
         let work_class = self.services.get_work_class(self.revision);
         let (end_ms, is_span_end) = (step.time_ms.end, step.boundary != StepBoundary::None);
-        let is_committed = task.get_output() == OwnerOutput { time_ms: end_ms, kind: OutputKind::Totals };
+        let is_committed = task.get_output()
+            == OwnerOutput {
+                time_ms: end_ms,
+                kind: OutputKind::Totals,
+            };
         let process = move || -> Result<_> {
             joiner.process_input(input, end_ms, &policy)?;
             let totals = is_span_end.then(|| joiner.take_totals());
-            Ok((joiner, totals.filter(|_| is_committed).map(|totals| encode_totals(&totals))))
+            Ok((
+                joiner,
+                totals.filter(|_| is_committed).map(|totals| encode_totals(&totals)),
+            ))
         };
         let started_at = Instant::now();
         let (joiner, totals) = self.services.environment.run_blocking(work_class, process).await?;
         let (prepare, join, memory_bytes) = (started_at - fetched_at, started_at.elapsed(), joiner.memory_bytes());
-        log_durations!(self.services, step.time_ms, memory_bytes, ?prepare, ?join, "joined a step");
+        log_durations!(
+            self.services,
+            step.time_ms,
+            memory_bytes,
+            ?prepare,
+            ?join,
+            "joined a step"
+        );
         if work_class == WorkClass::Compute {
-            self.services.load.lock().record_step(step.size_bytes, step.is_shed, started_at.elapsed());
+            self.services
+                .load
+                .lock()
+                .record_step(step.size_bytes, step.is_shed, started_at.elapsed());
             self.services.clock_samples.lock().clone_from(joiner.clock_samples());
         }
         self.processed_until_ms = self.processed_until_ms.max(end_ms);
@@ -214,11 +260,16 @@ impl Worker {
             self.services.notify_coordinator();
             let (partitions, joined_at) = (joiner.partitions().clone(), Instant::now());
             let totals_bytes: usize = totals.iter().map(Vec::len).sum();
-            let parts = totals.into_iter().map(move |content| (partitions.clone(), content.into()));
+            let parts = totals
+                .into_iter()
+                .map(move |content| (partitions.clone(), content.into()));
             outputs::commit_output(self.services.clone(), self.revision, task.get_output(), parts).await;
             log_durations!(self.services, step.time_ms, totals_bytes, elapsed = ?joined_at.elapsed(), "committed a span");
         }
-        self.shards.insert_shard(Shard { joiner, is_at_span_start: is_span_end })
+        self.shards.insert_shard(Shard {
+            joiner,
+            is_at_span_start: is_span_end,
+        })
     }
 
     async fn start_upload(&mut self, task: Task) -> Result<()> {
@@ -226,8 +277,19 @@ impl Worker {
         let write = move || (shard.joiner.start_checkpoint(), shard);
         let work_class = self.services.get_work_class(self.revision);
         let (parts, shard) = self.services.environment.run_blocking(work_class, write).await;
-        let upload = spawn_task(outputs::commit_output(self.services.clone(), self.revision, task.get_output(), parts));
-        self.upload = Some((Task { partitions: shard.joiner.partitions().clone(), ..task }, upload));
+        let upload = spawn_task(outputs::commit_output(
+            self.services.clone(),
+            self.revision,
+            task.get_output(),
+            parts,
+        ));
+        self.upload = Some((
+            Task {
+                partitions: shard.joiner.partitions().clone(),
+                ..task
+            },
+            upload,
+        ));
         self.shards.insert_shard(shard)
     }
 }

@@ -14,7 +14,8 @@ use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
-/// The pause after a part of a checkpoint is this multiple of its transfer time, which leaves links and disks to saving.
+/// The pause after a part of a checkpoint is this multiple of its transfer time, which leaves links and disks to
+/// saving.
 const PAUSE_FACTOR: u32 = 2;
 const MAX_PAUSE: Duration = Duration::from_millis(250);
 /// An upper bound of an encoded cell of totals, whatever its counters are.
@@ -33,12 +34,18 @@ pub(super) async fn commit_output(
     mut contents: impl Iterator<Item = (PartitionSet, Bytes)> + Send + 'static,
 ) {
     let activity = format!("committing {:?} of revision {revision}", output.kind);
-    let purpose = BlobPurpose { revision, time_ms: output.time_ms };
+    let purpose = BlobPurpose {
+        revision,
+        time_ms: output.time_ms,
+    };
     let (mut parts, mut transfer_time) = (Vec::new(), Duration::ZERO);
     loop {
         // Parts are encoded one at a time, so that a checkpoint does not double the memory of the live flows.
         let encode_part = move || (contents.next(), contents);
-        let (part, remaining) = services.environment.run_blocking(services.get_work_class(revision), encode_part).await;
+        let (part, remaining) = services
+            .environment
+            .run_blocking(services.get_work_class(revision), encode_part)
+            .await;
         let Some((partitions, content)) = part else { break };
         contents = remaining;
         if output.kind == OutputKind::LiveFlows && !parts.is_empty() && !has_backlog(&services, revision) {
@@ -51,9 +58,15 @@ pub(super) async fn commit_output(
         transfer_time = started_at.elapsed();
         parts.push(Part { partitions, blob });
     }
-    let commit = TrackChange::Commit { owner: services.control.node_id(), output, parts };
+    let commit = TrackChange::Commit {
+        owner: services.control.node_id(),
+        output,
+        parts,
+    };
     // After a conflict, another commit covers the partitions, or they are pending again.
-    _ = services.retry_until_success(activity, || services.change_track(revision, commit.clone())).await;
+    _ = services
+        .retry_until_success(activity, || services.change_track(revision, commit.clone()))
+        .await;
 }
 
 /// Whether the plan of `revision` may be waiting for the checkpoint that is being stored.
@@ -73,7 +86,12 @@ pub(super) async fn load_live_flows(
 ) -> Result<Joiner> {
     let settings = services.control.get_state().settings.clone();
     let joiner = Joiner::new(settings.join, settings.hash_seed, partitions, time_ms);
-    let restored =
-        FlowLoader { services, revision, filter: None }.restore_parts(joiner, &checkpoint.live_flows.parts).await;
+    let restored = FlowLoader {
+        services,
+        revision,
+        filter: None,
+    }
+    .restore_parts(joiner, &checkpoint.live_flows.parts)
+    .await;
     restored.with_context(|| format!("cannot read the checkpoint at {}", format_time(time_ms)))
 }

@@ -31,17 +31,31 @@ pub(crate) async fn read_records(
     while let Some((first_sequence, partitions)) = unread.pop_first() {
         let sequences = request.selection.sequences.difference(&(0..first_sequence).into());
         let create_request = |sequences, node| FetchRecords {
-            selection: BlockSelection { sequences, ..request.selection.clone() },
+            selection: BlockSelection {
+                sequences,
+                ..request.selection.clone()
+            },
             partitions: partitions.clone(),
             // While `holder` is up, the other owners may never ask `node`, and a reservation would block its cache.
             is_replay: request.is_replay || (node != holder && services.control.get_state().membership.is_up(holder)),
             ..request.clone()
         };
-        let Some((page, body)) = services.fetch_page(stream, sequences, holder, create_request).await else { continue };
-        let HolderPage { end_sequence, content: RecordPage { partitions: served, slices } } = page;
+        let Some((page, body)) = services.fetch_page(stream, sequences, holder, create_request).await else {
+            continue;
+        };
+        let HolderPage {
+            end_sequence,
+            content: RecordPage {
+                partitions: served,
+                slices,
+            },
+        } = page;
         for (sequence, partitions) in [(first_sequence, partitions.difference(&served)), (end_sequence, served)] {
             if !partitions.is_empty() {
-                unread.entry(sequence).and_modify(|other| *other = other.union(&partitions)).or_insert(partitions);
+                unread
+                    .entry(sequence)
+                    .and_modify(|other| *other = other.union(&partitions))
+                    .or_insert(partitions);
             }
         }
         quota.add_bytes(body.len())?;
@@ -50,7 +64,10 @@ pub(crate) async fn read_records(
             parse_page(hash_seed, slices, body)?
         } else {
             let work_class = services.get_work_class(request.revision);
-            services.environment.run_blocking(work_class, move || parse_page(hash_seed, slices, body)).await?
+            services
+                .environment
+                .run_blocking(work_class, move || parse_page(hash_seed, slices, body))
+                .await?
         });
     }
     Ok(input)
@@ -59,7 +76,10 @@ pub(crate) async fn read_records(
 fn parse_page(hash_seed: u64, slices: Vec<SliceInput>, mut body: Bytes) -> Result<JoinInput> {
     let mut input = JoinInput::default();
     for SliceInput { slice_start_ms, length } in slices {
-        ensure!(length <= body.len(), "a slice of {length} bytes exceeds the rest of the response");
+        ensure!(
+            length <= body.len(),
+            "a slice of {length} bytes exceeds the rest of the response"
+        );
         input.add_frames(hash_seed, slice_start_ms, body.split_to(length))?;
     }
     Ok(input)
@@ -77,16 +97,30 @@ pub(crate) async fn measure_heads(
         return (joiner, input);
     }
     let list_heads = move || (joiner.list_unmeasured_heads(&input), joiner, input);
-    let (heads, joiner, mut input) =
-        services.environment.run_blocking(services.get_work_class(revision), list_heads).await;
+    let (heads, joiner, mut input) = services
+        .environment
+        .run_blocking(services.get_work_class(revision), list_heads)
+        .await;
     for heads in heads.chunks(MAX_HEADS_PER_REQUEST) {
         let pages = reads.iter().map(|read| {
             services.fetch_pages(read.stream, read.sequences.clone(), read.holder, |sequences| {
-                let selection = BlockSelection { stream: read.stream, sequences, time_ms: time_ms.clone() };
-                MeasureHeads { revision, selection, heads: heads.to_vec() }
+                let selection = BlockSelection {
+                    stream: read.stream,
+                    sequences,
+                    time_ms: time_ms.clone(),
+                };
+                MeasureHeads {
+                    revision,
+                    selection,
+                    heads: heads.to_vec(),
+                }
             })
         });
-        join_all(pages).await.iter().flatten().for_each(|(volumes, _)| input.add_volumes(heads, volumes));
+        join_all(pages)
+            .await
+            .iter()
+            .flatten()
+            .for_each(|(volumes, _)| input.add_volumes(heads, volumes));
     }
     (joiner, input)
 }

@@ -23,28 +23,40 @@ pub(super) struct Shards(Vec<Shard>);
 impl Shards {
     /// Drops what `task` makes useless.
     ///
-    /// Afterwards, each shard either has no partition of `task`, or has only such partitions and can produce its output.
+    /// Afterwards, each shard either has no partition of `task`, or has only such partitions and can produce its
+    /// output.
     pub fn prepare_task(&mut self, task: &Task, checkpoint_ms: u64) {
-        self.0.retain_mut(|Shard { joiner, is_at_span_start }| {
-            let (time_ms, end_ms) = (joiner.time_ms(), task.time_ms.end);
-            if time_ms < end_ms && *is_at_span_start && !joiner.partitions().is_subset(&task.partitions) {
-                joiner.retain(&task.partitions);
-            }
-            let has_taken_totals = time_ms == end_ms && *is_at_span_start && task.kind == OutputKind::Totals;
-            let is_usable = time_ms <= end_ms && !has_taken_totals && joiner.partitions().is_subset(&task.partitions);
-            let is_ahead = time_ms >= end_ms && joiner.partitions().is_disjoint(&task.partitions);
-            time_ms >= checkpoint_ms && !joiner.partitions().is_empty() && (is_usable || is_ahead)
-        });
+        self.0.retain_mut(
+            |Shard {
+                 joiner,
+                 is_at_span_start,
+             }| {
+                let (time_ms, end_ms) = (joiner.time_ms(), task.time_ms.end);
+                if time_ms < end_ms && *is_at_span_start && !joiner.partitions().is_subset(&task.partitions) {
+                    joiner.retain(&task.partitions);
+                }
+                let has_taken_totals = time_ms == end_ms && *is_at_span_start && task.kind == OutputKind::Totals;
+                let is_usable =
+                    time_ms <= end_ms && !has_taken_totals && joiner.partitions().is_subset(&task.partitions);
+                let is_ahead = time_ms >= end_ms && joiner.partitions().is_disjoint(&task.partitions);
+                time_ms >= checkpoint_ms && !joiner.partitions().is_empty() && (is_usable || is_ahead)
+            },
+        );
     }
 
     /// Yields the time and the partitions of each shard.
     pub fn iter_positions(&self) -> impl Iterator<Item = (u64, &PartitionSet)> {
-        self.0.iter().map(|shard| (shard.joiner.time_ms(), shard.joiner.partitions()))
+        self.0
+            .iter()
+            .map(|shard| (shard.joiner.time_ms(), shard.joiner.partitions()))
     }
 
     /// Adds `shard`, merging it with a shard at the same time.
     pub fn insert_shard(&mut self, shard: Shard) -> Result<()> {
-        match self.0.binary_search_by_key(&shard.joiner.time_ms(), |other| other.joiner.time_ms()) {
+        match self
+            .0
+            .binary_search_by_key(&shard.joiner.time_ms(), |other| other.joiner.time_ms())
+        {
             Ok(index) => self.0[index].joiner.merge(shard.joiner)?,
             Err(index) => self.0.insert(index, shard),
         }
@@ -52,7 +64,9 @@ impl Shards {
     }
 
     pub fn list_partitions(&self) -> PartitionSet {
-        self.0.iter().fold(PartitionSet::default(), |partitions, shard| partitions.union(shard.joiner.partitions()))
+        self.0.iter().fold(PartitionSet::default(), |partitions, shard| {
+            partitions.union(shard.joiner.partitions())
+        })
     }
 
     pub fn get_memory_bytes(&self) -> usize {
@@ -61,7 +75,8 @@ impl Shards {
 
     /// Drops the shards that have no partition of `task`.
     pub fn drop_other_shards(&mut self, task: &Task) {
-        self.0.retain(|shard| !shard.joiner.partitions().is_disjoint(&task.partitions));
+        self.0
+            .retain(|shard| !shard.joiner.partitions().is_disjoint(&task.partitions));
     }
 
     pub fn get_earliest(&self, task: &Task) -> &Shard {
@@ -73,7 +88,10 @@ impl Shards {
     }
 
     fn find_earliest_index(&self, task: &Task) -> usize {
-        let index = self.0.iter().position(|shard| !shard.joiner.partitions().is_disjoint(&task.partitions));
+        let index = self
+            .0
+            .iter()
+            .position(|shard| !shard.joiner.partitions().is_disjoint(&task.partitions));
         index.expect("the partitions of the task are loaded")
     }
 }

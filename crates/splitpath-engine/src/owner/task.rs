@@ -42,24 +42,36 @@ impl Task {
     }
 
     pub fn get_output(&self) -> OwnerOutput {
-        OwnerOutput { time_ms: self.time_ms.end, kind: self.kind }
+        OwnerOutput {
+            time_ms: self.time_ms.end,
+            kind: self.kind,
+        }
     }
 }
 
 /// Returns the earliest output of `track` that is pending with `node`, apart from what `upload` is about to commit.
 pub(super) fn find_task(track: &Track, node: NodeId, upload: Option<&Task>) -> Option<Task> {
     let create_task = |kind, time_ms, coverage: &PartitionCommits| {
-        let mut task = Task { kind, time_ms, partitions: coverage.pending.get(&node)?.clone() };
+        let mut task = Task {
+            kind,
+            time_ms,
+            partitions: coverage.pending.get(&node)?.clone(),
+        };
         if let Some(upload) = upload.filter(|upload| upload.get_output() == task.get_output()) {
             task.partitions = task.partitions.difference(&upload.partitions);
         }
         Some(task).filter(|task| !task.partitions.is_empty())
     };
-    let totals =
-        track.spans.iter().find_map(|span| create_task(OutputKind::Totals, span.time_ms.clone(), &span.totals));
-    let live_flows = track.checkpoints.range(track.get_recovery_checkpoint().0..).find_map(|(&time_ms, checkpoint)| {
-        create_task(OutputKind::LiveFlows, time_ms..time_ms, &checkpoint.live_flows)
-    });
+    let totals = track
+        .spans
+        .iter()
+        .find_map(|span| create_task(OutputKind::Totals, span.time_ms.clone(), &span.totals));
+    let live_flows = track
+        .checkpoints
+        .range(track.get_recovery_checkpoint().0..)
+        .find_map(|(&time_ms, checkpoint)| {
+            create_task(OutputKind::LiveFlows, time_ms..time_ms, &checkpoint.live_flows)
+        });
     totals.into_iter().chain(live_flows).min_by_key(Task::get_output)
 }
 
@@ -75,15 +87,24 @@ mod tests {
         let mut fixture = StateFixture::default();
         fixture.plan_step(SLICE_MS, StepBoundary::Checkpoint).unwrap();
         let totals = find_task(&fixture.state.processing.live, 1, None).unwrap();
-        fixture.commit_part(1, totals.get_output(), totals.partitions.clone()).unwrap();
+        fixture
+            .commit_part(1, totals.get_output(), totals.partitions.clone())
+            .unwrap();
         let live_flows = find_task(&fixture.state.processing.live, 1, None).unwrap();
-        assert_eq!([totals.kind, live_flows.kind], [OutputKind::Totals, OutputKind::LiveFlows]);
+        assert_eq!(
+            [totals.kind, live_flows.kind],
+            [OutputKind::Totals, OutputKind::LiveFlows]
+        );
         assert!(find_task(&fixture.state.processing.live, 1, Some(&live_flows)).is_none());
     }
 
     #[test]
     fn gained_partitions_are_loaded_and_joined_before_live_flows_are_stored() {
-        let task = Task { kind: OutputKind::LiveFlows, time_ms: SLICE_MS..SLICE_MS, partitions: (0..8).into() };
+        let task = Task {
+            kind: OutputKind::LiveFlows,
+            time_ms: SLICE_MS..SLICE_MS,
+            partitions: (0..8).into(),
+        };
         let [owned, gained, other] = [0..4, 4..8, 8..9].map(PartitionSet::from);
         for (second_shard, is_uploading, expected) in [
             ((0, &other), false, Action::LoadCheckpoint(gained.clone())),
@@ -91,7 +112,10 @@ mod tests {
             ((SLICE_MS, &gained), true, Action::Wait),
             ((SLICE_MS, &gained), false, Action::StoreLiveFlows),
         ] {
-            assert_eq!(task.choose_action([(SLICE_MS, &owned), second_shard].into_iter(), is_uploading), expected);
+            assert_eq!(
+                task.choose_action([(SLICE_MS, &owned), second_shard].into_iter(), is_uploading),
+                expected
+            );
         }
     }
 }

@@ -23,7 +23,9 @@ pub async fn admit_request(
     next: Next,
 ) -> Result<Response, ApiError> {
     let Ok(permit) = tokio::time::timeout(QUEUE_TIMEOUT, permits.acquire_owned()).await else {
-        return Ok(refuse_as_busy(&format!("the request waited {QUEUE_TIMEOUT:?} for other reports")));
+        return Ok(refuse_as_busy(&format!(
+            "the request waited {QUEUE_TIMEOUT:?} for other reports"
+        )));
     };
     // The task keeps the permit while its blocking work runs, even if the client disconnects.
     let task = tokio::spawn(async move {
@@ -51,9 +53,23 @@ mod tests {
     async fn abandoned_request_keeps_its_permit_until_its_work_ends() {
         let router = Router::new()
             .route("/", routing::get(async || tokio::time::sleep(2 * QUEUE_TIMEOUT).await))
-            .layer(middleware::from_fn_with_state(Arc::new(Semaphore::new(1)), admit_request));
-        let send_request = async || router.clone().oneshot(Request::<String>::default()).await.unwrap().status();
-        assert!(tokio::time::timeout(Duration::from_secs(1), send_request()).await.is_err());
+            .layer(middleware::from_fn_with_state(
+                Arc::new(Semaphore::new(1)),
+                admit_request,
+            ));
+        let send_request = async || {
+            router
+                .clone()
+                .oneshot(Request::<String>::default())
+                .await
+                .unwrap()
+                .status()
+        };
+        assert!(
+            tokio::time::timeout(Duration::from_secs(1), send_request())
+                .await
+                .is_err()
+        );
         assert_eq!(send_request().await, StatusCode::SERVICE_UNAVAILABLE);
         assert_eq!(send_request().await, StatusCode::OK);
     }

@@ -42,7 +42,9 @@ pub struct ActionResponse {
 }
 
 async fn run_action(state: &HttpState, action: BillingAction) -> Result<Json<ActionResponse>, ApiError> {
-    Ok(Json(ActionResponse { message: action.run_on(&state.node.archive).await? }))
+    Ok(Json(ActionResponse {
+        message: action.run_on(&state.node.archive).await?,
+    }))
 }
 
 /// The contracts, with their effective dates
@@ -53,7 +55,9 @@ pub async fn list_contracts(
     Query(query): Query<ContractListQuery>,
     Query(output): Query<OutputParameters>,
 ) -> Result<Response, ApiError> {
-    output.build_response("contracts", state.node.archive.run_query(query).await?).await
+    output
+        .build_response("contracts", state.node.archive.run_query(query).await?)
+        .await
 }
 
 /// Create a contract, or change some of its terms
@@ -67,7 +71,15 @@ pub async fn put_contract(
     Query(dates): Query<DateParameters>,
     JsonBody(change): JsonBody<ContractChange>,
 ) -> Result<Json<ActionResponse>, ApiError> {
-    run_action(&state, BillingAction::SetContract { link, dates, change: change.into() }).await
+    run_action(
+        &state,
+        BillingAction::SetContract {
+            link,
+            dates,
+            change: change.into(),
+        },
+    )
+    .await
 }
 
 /// End a contract
@@ -91,7 +103,9 @@ pub async fn list_bills(
     Query(query): Query<ContractListQuery>,
     Query(output): Query<OutputParameters>,
 ) -> Result<Response, ApiError> {
-    output.build_response("bills", state.node.archive.run_query(BillListQuery(query)).await?).await
+    output
+        .build_response("bills", state.node.archive.run_query(BillListQuery(query)).await?)
+        .await
 }
 
 /// A period's issued bill with its adjustments, or else its draft
@@ -104,7 +118,12 @@ pub async fn get_bill(
     Query(output): Query<OutputParameters>,
 ) -> Result<Response, ApiError> {
     options.samples |= output.needs_all_tables();
-    output.build_response("bill", state.node.archive.run_query(BillQuery { link, month, options }).await?).await
+    output
+        .build_response(
+            "bill",
+            state.node.archive.run_query(BillQuery { link, month, options }).await?,
+        )
+        .await
 }
 
 /// Issue a period's bill or, if it is issued, its pending adjustment

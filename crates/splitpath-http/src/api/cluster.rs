@@ -30,7 +30,12 @@ pub async fn get_links(
     Query(output): Query<OutputParameters>,
 ) -> Result<Response, ApiError> {
     let settings = state.node.control.fetch_state().await?.links.get_current();
-    output.build_response("links", LinkOverview::new(&settings, state.client.fetch_clock().await?.get_time_ms())).await
+    output
+        .build_response(
+            "links",
+            LinkOverview::new(&settings, state.client.fetch_clock().await?.get_time_ms()),
+        )
+        .await
 }
 
 /// Replace the current link capacities and groups
@@ -44,7 +49,10 @@ pub async fn put_links(
     Query(dates): Query<DateParameters>,
     JsonBody(target): JsonBody<LinkOverview>,
 ) -> Result<StatusCode, ApiError> {
-    commit_changes(&state, &dates, |current| (target.version, current.list_changes_to(&target))).await
+    commit_changes(&state, &dates, |current| {
+        (target.version, current.list_changes_to(&target))
+    })
+    .await
 }
 
 /// Change a capacity, a group or an outage
@@ -69,9 +77,14 @@ async fn commit_changes(
     let dates = dates.resolve_dates(state.client.fetch_clock().await?.get_time_ms())?;
     let current = state.node.control.fetch_state().await?.links.get_current();
     let (version, changes) = plan_changes(LinkOverview::new(&current, dates.now_ms));
-    let mut settings = LinkSettings { version, ..Arc::unwrap_or_clone(current) };
+    let mut settings = LinkSettings {
+        version,
+        ..Arc::unwrap_or_clone(current)
+    };
     for change in changes {
-        settings.apply_change(&change, dates).map_err(|error| ApiError::new(StatusCode::CONFLICT, error))?;
+        settings
+            .apply_change(&change, dates)
+            .map_err(|error| ApiError::new(StatusCode::CONFLICT, error))?;
     }
     state.node.control.propose(Command::SetLinks(settings)).await?;
     Ok(StatusCode::NO_CONTENT)

@@ -35,7 +35,8 @@ impl Write for Download {
     fn write(&mut self, content: &[u8]) -> io::Result<usize> {
         if self.last_piece.len() == PIECE_BYTES {
             self.hasher.update(&self.last_piece);
-            self.compressed_pieces.push(compress(&self.last_piece).as_slice().into());
+            self.compressed_pieces
+                .push(compress(&self.last_piece).as_slice().into());
             self.last_piece.clear();
         }
         let length = content.len().min(PIECE_BYTES - self.last_piece.len());
@@ -74,14 +75,22 @@ pub struct DownloadBudget {
 
 impl DownloadBudget {
     pub fn new(total_bytes: usize) -> Self {
-        Self { total_bytes, free_bytes: Arc::new(Semaphore::new(total_bytes)) }
+        Self {
+            total_bytes,
+            free_bytes: Arc::new(Semaphore::new(total_bytes)),
+        }
     }
 }
 
 /// Charges a download to `budget` until it is sent, or refuses it. One that exceeds the whole budget is sent alone.
 pub async fn charge_download(State(budget): State<DownloadBudget>, response: Response) -> Response {
-    let Some(&RetainedBytes(size_bytes @ 1..)) = response.extensions().get() else { return response };
-    let Ok(permit) = budget.free_bytes.try_acquire_many_owned(size_bytes.min(budget.total_bytes) as u32) else {
+    let Some(&RetainedBytes(size_bytes @ 1..)) = response.extensions().get() else {
+        return response;
+    };
+    let Ok(permit) = budget
+        .free_bytes
+        .try_acquire_many_owned(size_bytes.min(budget.total_bytes) as u32)
+    else {
         return refuse_as_busy("other clients have not yet read their large responses");
     };
     response.map(|body| {
@@ -99,7 +108,9 @@ mod tests {
     #[tokio::test]
     async fn unread_downloads_exhaust_the_budget_for_large_responses_only() {
         let budget = DownloadBudget::new(1000);
-        let content: Vec<u8> = (0..100_000u32).flat_map(|index| format!("row {index}\n").into_bytes()).collect();
+        let content: Vec<u8> = (0..100_000u32)
+            .flat_map(|index| format!("row {index}\n").into_bytes())
+            .collect();
         let send_prefix = async |length: usize| {
             let mut download = Download::default();
             download.write_all(&content[..length]).unwrap();
@@ -111,7 +122,10 @@ mod tests {
         assert!(refused.headers().contains_key("retry-after"));
         assert_eq!(send_prefix(PIECE_BYTES).await.status(), StatusCode::OK);
 
-        assert_eq!(unread.headers().typed_get(), Some(create_etag(Digest::from_content(&content))));
+        assert_eq!(
+            unread.headers().typed_get(),
+            Some(create_etag(Digest::from_content(&content)))
+        );
         assert_eq!(unread.headers().typed_get(), Some(ContentLength(content.len() as u64)));
         assert!(axum::body::to_bytes(unread.into_body(), usize::MAX).await.unwrap() == content);
         assert_eq!(send_prefix(content.len()).await.status(), StatusCode::OK);

@@ -53,7 +53,10 @@ pub struct VersionParameter {
 
 impl VersionParameter {
     fn to_selection(&self) -> VersionSelection {
-        self.version.map(VersionSelection::Number).or(self.as_of.map(VersionSelection::AsOf)).unwrap_or_default()
+        self.version
+            .map(VersionSelection::Number)
+            .or(self.as_of.map(VersionSelection::AsOf))
+            .unwrap_or_default()
     }
 }
 
@@ -79,7 +82,9 @@ pub async fn list_hours(
     for _ in 0..MAX_PAGE_COUNT {
         let page = state.node.archive.run_query(query).await?;
         reports.extend(page.reports);
-        let Some(next_from_ms) = page.next_from_ms else { return output.build_response::<[_]>("hours", reports).await };
+        let Some(next_from_ms) = page.next_from_ms else {
+            return output.build_response::<[_]>("hours", reports).await;
+        };
         query.from_ms = next_from_ms;
     }
     let next_from = format_time(query.from_ms);
@@ -96,14 +101,21 @@ pub async fn get_hour(
     Query(output): Query<OutputParameters>,
 ) -> Result<Response, ApiError> {
     let query = HourQuery::for_hour(parse_utc_time(&hour)?, selection.to_selection());
-    let report = state.node.archive.run_query(query).await?.reports.pop().ok_or_else(|| {
-        let cause = format!(
-            "version {} of hour {} is not published",
-            selection.version.unwrap_or(1),
-            format_time(query.from_ms)
-        );
-        ApiError::new(StatusCode::NOT_FOUND, cause)
-    })?;
+    let report = state
+        .node
+        .archive
+        .run_query(query)
+        .await?
+        .reports
+        .pop()
+        .ok_or_else(|| {
+            let cause = format!(
+                "version {} of hour {} is not published",
+                selection.version.unwrap_or(1),
+                format_time(query.from_ms)
+            );
+            ApiError::new(StatusCode::NOT_FOUND, cause)
+        })?;
     output.build_response("hour", report).await
 }
 
@@ -116,7 +128,9 @@ pub async fn list_hour_versions(
     Query(output): Query<OutputParameters>,
 ) -> Result<Response, ApiError> {
     let query = VersionListQuery(HourQuery::for_hour(parse_utc_time(&hour)?, VersionSelection::All));
-    output.build_response::<[_]>("versions", state.node.archive.run_query(query).await?).await
+    output
+        .build_response::<[_]>("versions", state.node.archive.run_query(query).await?)
+        .await
 }
 
 /// The versions of all hours that have records, oldest first
@@ -128,7 +142,9 @@ pub async fn list_versions(
     Query(output): Query<OutputParameters>,
 ) -> Result<Response, ApiError> {
     let query = VersionListQuery(bounds.build_query(VersionSelection::All)?);
-    output.build_response::<[_]>("versions", state.node.archive.run_query(query).await?).await
+    output
+        .build_response::<[_]>("versions", state.node.archive.run_query(query).await?)
+        .await
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -148,7 +164,10 @@ pub async fn get_feed(
     Query(output): Query<OutputParameters>,
 ) -> Result<Response, ApiError> {
     output
-        .build_response(&format!("feed_since-{since}"), state.node.archive.run_query(FeedQuery { since }).await?)
+        .build_response(
+            &format!("feed_since-{since}"),
+            state.node.archive.run_query(FeedQuery { since }).await?,
+        )
         .await
 }
 
@@ -158,9 +177,18 @@ pub async fn get_feed(
 pub async fn diff_versions(
     State(state): State<HttpState>,
     Path(HourPath { hour }): Path<HourPath>,
-    Query(DiffParameters { old_version, new_version }): Query<DiffParameters>,
+    Query(DiffParameters {
+        old_version,
+        new_version,
+    }): Query<DiffParameters>,
     Query(output): Query<OutputParameters>,
 ) -> Result<Response, ApiError> {
-    let query = DiffQuery { time_ms: parse_utc_time(&hour)?, old_version, new_version };
-    output.build_response("diff", state.node.archive.run_query(query).await?).await
+    let query = DiffQuery {
+        time_ms: parse_utc_time(&hour)?,
+        old_version,
+        new_version,
+    };
+    output
+        .build_response("diff", state.node.archive.run_query(query).await?)
+        .await
 }

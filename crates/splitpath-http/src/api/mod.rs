@@ -41,7 +41,10 @@ struct ApiDescription;
 
 pub fn build_routes(memory_budget: MemoryBudget) -> Router<HttpState> {
     let create_admission = || {
-        middleware::from_fn_with_state(Arc::new(Semaphore::new(MAX_CONCURRENT_REPORT_COUNT)), admission::admit_request)
+        middleware::from_fn_with_state(
+            Arc::new(Semaphore::new(MAX_CONCURRENT_REPORT_COUNT)),
+            admission::admit_request,
+        )
     };
     let download_budget = download::DownloadBudget::new(memory_budget.get_response_bytes());
     let (router, mut description) = OpenApiRouter::with_openapi(ApiDescription::openapi())
@@ -55,7 +58,11 @@ pub fn build_routes(memory_budget: MemoryBudget) -> Router<HttpState> {
         .routes(routes!(billing::list_bills))
         .routes(routes!(billing::get_bill, billing::issue_bill))
         .route_layer(create_admission())
-        .merge(OpenApiRouter::new().routes(routes!(ranges::get_traffic)).route_layer(create_admission()))
+        .merge(
+            OpenApiRouter::new()
+                .routes(routes!(ranges::get_traffic))
+                .route_layer(create_admission()),
+        )
         .routes(routes!(ranges::get_breakdown))
         .routes(routes!(hours::get_hour))
         .routes(routes!(hours::list_hour_versions))
@@ -71,7 +78,13 @@ pub fn build_routes(memory_budget: MemoryBudget) -> Router<HttpState> {
     response::describe_shared_responses(&mut description);
     let description = Arc::new(description);
     router
-        .route_layer(middleware::from_fn_with_state(description.clone(), parameters::refuse_unknown_parameters))
-        .route_layer(middleware::map_response_with_state(download_budget, download::charge_download))
+        .route_layer(middleware::from_fn_with_state(
+            description.clone(),
+            parameters::refuse_unknown_parameters,
+        ))
+        .route_layer(middleware::map_response_with_state(
+            download_budget,
+            download::charge_download,
+        ))
         .route("/api/v1/openapi.json", get(async || Json(description)))
 }

@@ -31,24 +31,35 @@ pub async fn refuse_unknown_parameters(
     request: Request,
     next: Next,
 ) -> Result<Response, ApiError> {
-    let operation = description.paths.paths.get(path.as_str()).and_then(|item| match *request.method() {
-        Method::PUT => item.put.as_ref(),
-        Method::POST => item.post.as_ref(),
-        Method::DELETE => item.delete.as_ref(),
-        _ => item.get.as_ref(),
-    });
+    let operation = description
+        .paths
+        .paths
+        .get(path.as_str())
+        .and_then(|item| match *request.method() {
+            Method::PUT => item.put.as_ref(),
+            Method::POST => item.post.as_ref(),
+            Method::DELETE => item.delete.as_ref(),
+            _ => item.get.as_ref(),
+        });
     let known_names = operation.map(list_query_parameters).unwrap_or_default();
     if let Some((name, _)) = pairs.iter().find(|(name, _)| !known_names.contains(&name.as_str())) {
-        let cause = format!("unknown parameter {name:?}; the known ones are [{}]", known_names.join(", "));
+        let cause = format!(
+            "unknown parameter {name:?}; the known ones are [{}]",
+            known_names.join(", ")
+        );
         return Err(ApiError::new(StatusCode::BAD_REQUEST, cause));
     }
     Ok(next.run(request).await)
 }
 
 pub fn list_query_parameters(operation: &Operation) -> Vec<&str> {
-    let names = operation.parameters.iter().flatten().filter_map(|parameter| match parameter {
-        RefOr::T(parameter) if parameter.parameter_in == ParameterIn::Query => Some(parameter.name.as_str()),
-        _ => None,
-    });
+    let names = operation
+        .parameters
+        .iter()
+        .flatten()
+        .filter_map(|parameter| match parameter {
+            RefOr::T(parameter) if parameter.parameter_in == ParameterIn::Query => Some(parameter.name.as_str()),
+            _ => None,
+        });
     names.collect()
 }

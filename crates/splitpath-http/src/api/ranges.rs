@@ -27,7 +27,12 @@ pub async fn get_traffic(
     Query(options): Query<TrafficOptions>,
     Query(output): Query<OutputParameters>,
 ) -> Result<Response, ApiError> {
-    output.build_response("traffic", state.node.archive.run_query(TrafficQuery { range, options }).await?).await
+    output
+        .build_response(
+            "traffic",
+            state.node.archive.run_query(TrafficQuery { range, options }).await?,
+        )
+        .await
 }
 
 /// The 95th percentile, utilisation and busy hour of each link and group
@@ -40,7 +45,12 @@ pub async fn get_statement(
     Query(output): Query<OutputParameters>,
 ) -> Result<Response, ApiError> {
     options.samples |= output.needs_all_tables();
-    output.build_response("statement", state.node.archive.run_query(StatementQuery { range, options }).await?).await
+    output
+        .build_response(
+            "statement",
+            state.node.archive.run_query(StatementQuery { range, options }).await?,
+        )
+        .await
 }
 
 /// Weekly 95th percentiles, trends, upgrade dates and failure loads. The default range is the last year
@@ -52,7 +62,12 @@ pub async fn get_capacity(
     Query(options): Query<CapacityOptions>,
     Query(output): Query<OutputParameters>,
 ) -> Result<Response, ApiError> {
-    output.build_response("capacity", state.node.archive.run_query(CapacityQuery { range, options }).await?).await
+    output
+        .build_response(
+            "capacity",
+            state.node.archive.run_query(CapacityQuery { range, options }).await?,
+        )
+        .await
 }
 
 /// The applications and links whose mean rates moved most between two periods
@@ -64,7 +79,12 @@ pub async fn get_comparison(
     Query(options): Query<ComparisonOptions>,
     Query(output): Query<OutputParameters>,
 ) -> Result<Response, ApiError> {
-    output.build_response("comparison", state.node.archive.run_query(ComparisonQuery { range, options }).await?).await
+    output
+        .build_response(
+            "comparison",
+            state.node.archive.run_query(ComparisonQuery { range, options }).await?,
+        )
+        .await
 }
 
 /// Why a peer's billable rate differs from ours
@@ -86,7 +106,16 @@ pub async fn post_dispute(
     output
         .build_response(
             "dispute",
-            state.node.archive.run_query(DisputeQuery { range, options, import, content }).await?,
+            state
+                .node
+                .archive
+                .run_query(DisputeQuery {
+                    range,
+                    options,
+                    import,
+                    content,
+                })
+                .await?,
         )
         .await
 }
@@ -100,5 +129,10 @@ pub async fn get_breakdown(
     Query(options): Query<BreakdownOptions>,
     Query(output): Query<OutputParameters>,
 ) -> Result<Response, ApiError> {
-    output.build_response("breakdown", BreakdownQuery { range, options }.send_to(&state.client).await?).await
+    output
+        .build_response(
+            "breakdown",
+            BreakdownQuery { range, options }.send_to(&state.client).await?,
+        )
+        .await
 }

@@ -42,31 +42,48 @@ impl OutputParameters {
         report: impl Borrow<R> + Send + 'static,
     ) -> Result<Response, ApiError> {
         let format = self.format.unwrap_or(Format::Json);
-        let name_parts =
-            [vec![file_stem.to_owned()], report.borrow().list_name_parts(), self.table.iter().cloned().collect()]
-                .concat();
+        let name_parts = [
+            vec![file_stem.to_owned()],
+            report.borrow().list_name_parts(),
+            self.table.iter().cloned().collect(),
+        ]
+        .concat();
         let body = tokio::task::spawn_blocking(move || {
             let mut download = Download::default();
             write_selection(report.borrow(), format, self.table.as_deref(), &mut download).map(|()| download)
         })
         .await;
-        let body = body.context("rendering was cancelled")?.map_err(|error| match error.downcast::<QueryError>() {
-            Ok(invalid) => anyhow::Error::from(invalid),
-            Err(error) => anyhow::Error::from(error).context("cannot render the report"),
-        })?;
+        let body = body
+            .context("rendering was cancelled")?
+            .map_err(|error| match error.downcast::<QueryError>() {
+                Ok(invalid) => anyhow::Error::from(invalid),
+                Err(error) => anyhow::Error::from(error).context("cannot render the report"),
+            })?;
         let disposition = match format {
             Format::Json | Format::Table => "inline".to_owned(),
             Format::Csv => format_attachment(&name_parts, "csv"),
             Format::Xlsx => format_attachment(&name_parts, "xlsx"),
         };
-        Ok(([(CONTENT_TYPE, get_content_type(format)), (CONTENT_DISPOSITION, &disposition)], body).into_response())
+        Ok((
+            [
+                (CONTENT_TYPE, get_content_type(format)),
+                (CONTENT_DISPOSITION, &disposition),
+            ],
+            body,
+        )
+            .into_response())
     }
 }
 
 /// Returns a `Content-Disposition` (RFC 6266) whose file name keeps only the letters and digits of `name_parts`.
 fn format_attachment(name_parts: &[String], extension: &str) -> String {
-    let replace_unsafe =
-        |character: char| if character.is_alphanumeric() || character == '_' { character } else { '-' };
+    let replace_unsafe = |character: char| {
+        if character.is_alphanumeric() || character == '_' {
+            character
+        } else {
+            '-'
+        }
+    };
     let stem: String = name_parts.join("_").chars().map(replace_unsafe).collect();
     let name = format!("{}.{extension}", &stem[..stem.floor_char_boundary(MAX_FILE_STEM_BYTES)]);
     match name.is_ascii() {
@@ -90,13 +107,23 @@ fn get_content_type(format: Format) -> &'static str {
 
 /// Adds what all GET operations share to `description`: the 304 response, and the content type of each `format`.
 pub fn describe_shared_responses(description: &mut OpenApi) {
-    for operation in description.paths.paths.values_mut().filter_map(|item| item.get.as_mut()) {
+    for operation in description
+        .paths
+        .paths
+        .values_mut()
+        .filter_map(|item| item.get.as_mut())
+    {
         let has_format = list_query_parameters(operation).contains(&"format");
         let responses = &mut operation.responses.responses;
-        responses.insert("304".to_owned(), openapi::Response::new("If-None-Match has the current ETag.").into());
+        responses.insert(
+            "304".to_owned(),
+            openapi::Response::new("If-None-Match has the current ETag.").into(),
+        );
         if let Some(RefOr::T(success)) = responses.get_mut("200") {
             success.description = "The result, with an ETag.".to_owned();
-            let formats = [Format::Table, Format::Csv, Format::Xlsx].into_iter().filter(|_| has_format);
+            let formats = [Format::Table, Format::Csv, Format::Xlsx]
+                .into_iter()
+                .filter(|_| has_format);
             success
                 .content
                 .extend(formats.map(|format| (get_content_type(format).to_owned(), Content::default().into())));

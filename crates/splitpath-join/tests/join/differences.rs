@@ -31,11 +31,22 @@ struct History {
 }
 
 fn read_input(log: &TestLog, time_ms: Range<u64>, keys: Option<&[KeyHash]>) -> JoinInput {
-    let (mut input, keys) = (JoinInput::default(), keys.map(|keys| Arc::new(KeySet::from_iter(keys.iter().copied()))));
+    let (mut input, keys) = (
+        JoinInput::default(),
+        keys.map(|keys| Arc::new(KeySet::from_iter(keys.iter().copied()))),
+    );
     for (&slice_ms, blocks) in log.range(time_ms) {
         let mut scatter = Scatter::with_keys(HASH_SEED, keys.clone());
-        blocks.iter().for_each(|(tap, block)| scatter.add_block(*tap, block).unwrap());
-        input.add_frames(HASH_SEED, slice_ms, scatter.finish().extract(&PartitionSet::all()).concat().into()).unwrap();
+        blocks
+            .iter()
+            .for_each(|(tap, block)| scatter.add_block(*tap, block).unwrap());
+        input
+            .add_frames(
+                HASH_SEED,
+                slice_ms,
+                scatter.finish().extract(&PartitionSet::all()).concat().into(),
+            )
+            .unwrap();
     }
     input
 }
@@ -45,7 +56,9 @@ impl History {
         let Range { start, end } = self.other_rules_ms;
         for (end_ms, policy) in [(start, &*POLICY), (end, &*OTHER_POLICY), (u64::MAX, &*POLICY)] {
             let time_ms = joiner.time_ms()..end_ms.clamp(joiner.time_ms(), until_ms);
-            joiner.process_input(read_input(&self.log, time_ms.clone(), keys), time_ms.end, policy).unwrap();
+            joiner
+                .process_input(read_input(&self.log, time_ms.clone(), keys), time_ms.end, policy)
+                .unwrap();
         }
     }
 }
@@ -78,7 +91,11 @@ impl Case {
         let changed_input = read_input(&changes, 0..self.live_ms, None);
         let changed_keys: Vec<_> = changed_input.iter_keys().map(|(_, key)| key).collect();
         let keys = (old.other_rules_ms == new.other_rules_ms).then_some(&changed_keys[..]);
-        let start_ms = changes.keys().next().filter(|_| keys.is_some()).map_or(START_MS, |&slice_ms| slice_ms);
+        let start_ms = changes
+            .keys()
+            .next()
+            .filter(|_| keys.is_some())
+            .map_or(START_MS, |&slice_ms| slice_ms);
         let mut search = GapSearch::new(&self.settings, &changed_keys, start_ms);
         while let Some((time_ms, keys)) = search.start_next_scan() {
             search.finish_scan(read_input(&old.log, time_ms, Some(&keys)).iter_keys().collect());
@@ -88,9 +105,14 @@ impl Case {
 
         let mut difference = JoinDifference::new(initial).unwrap();
         difference.record_changed_input(&changed_input);
-        let rule_ends_ms = self.other_rules_ms.iter().filter(|_| keys.is_none()).map(|time_ms| time_ms.end);
-        let mut time_ms =
-            rule_ends_ms.chain(changes.keys().map(|slice_ms| slice_ms + SLICE_MS)).fold(start_ms, u64::max);
+        let rule_ends_ms = self
+            .other_rules_ms
+            .iter()
+            .filter(|_| keys.is_none())
+            .map(|time_ms| time_ms.end);
+        let mut time_ms = rule_ends_ms
+            .chain(changes.keys().map(|slice_ms| slice_ms + SLICE_MS))
+            .fold(start_ms, u64::max);
         let mut keys = keys.map(<[_]>::to_vec);
         let patched_keys = loop {
             for (history, joiner) in histories.iter().zip(&mut difference.joiners) {
@@ -106,7 +128,9 @@ impl Case {
         };
         if !patched_keys.is_empty() {
             live.retain_keys(|key| !patched_keys.contains(key));
-            difference.joiners[1].start_checkpoint().for_each(|(_, part)| live.restore(&part).unwrap());
+            difference.joiners[1]
+                .start_checkpoint()
+                .for_each(|(_, part)| live.restore(&part).unwrap());
         }
         new.advance_joiner(&mut live, END_MS, None);
         let mut actual = live.take_totals();
@@ -155,13 +179,29 @@ fn create_record(is_reply: bool, time_ms: Range<u64>, tcp_flags: u8, server_name
     endpoints.rotate_left(is_reply.into());
     let ([source, destination], server_name) = (endpoints, server_name.as_bytes());
     let (start_ms, end_ms) = (START_MS + time_ms.start, START_MS + time_ms.end);
-    let record =
-        Record { start_ms, end_ms, protocol: TCP, source, destination, tcp_flags, server_name, ..Record::default() };
-    (is_reply.into(), Record { byte_count: 1000, ..record })
+    let record = Record {
+        start_ms,
+        end_ms,
+        protocol: TCP,
+        source,
+        destination,
+        tcp_flags,
+        server_name,
+        ..Record::default()
+    };
+    (
+        is_reply.into(),
+        Record {
+            byte_count: 1000,
+            ..record
+        },
+    )
 }
 
 fn create_exchange(time_ms: Range<u64>) -> Vec<TestRecord<'static>> {
-    [false, true].map(|is_reply| create_record(is_reply, time_ms.clone(), PSH, "")).into()
+    [false, true]
+        .map(|is_reply| create_record(is_reply, time_ms.clone(), PSH, ""))
+        .into()
 }
 
 fn count_flows(totals: Totals) -> i128 {
@@ -170,8 +210,9 @@ fn count_flows(totals: Totals) -> i128 {
 
 /// Returns the only label of the hour that contains `time_ms`.
 fn get_label(totals: &Totals, time_ms: u64) -> &str {
-    let mut cells =
-        totals.iter_traffic().filter(|(key, ..)| key.interval.hour_start_ms() == align_down(time_ms, HOUR_MS));
+    let mut cells = totals
+        .iter_traffic()
+        .filter(|(key, ..)| key.interval.hour_start_ms() == align_down(time_ms, HOUR_MS));
     let (_, class, _) = cells.next().unwrap();
     assert!(cells.all(|(_, other, _)| other == class));
     &class.label
@@ -181,7 +222,12 @@ fn get_label(totals: &Totals, time_ms: u64) -> &str {
 fn late_record_merges_two_flows() {
     let kept = [create_exchange(0..1000), create_exchange(900_000..901_000)].concat();
     let late = vec![create_record(false, 450_000..450_000, PSH, "")];
-    let case = Case { kept, late, live_ms: HOUR_BOUNDARY_MS, ..Case::default() };
+    let case = Case {
+        kept,
+        late,
+        live_ms: HOUR_BOUNDARY_MS,
+        ..Case::default()
+    };
     assert_eq!(case.check_correction().map(count_flows), [2, 1]);
 }
 
@@ -189,25 +235,51 @@ fn late_record_merges_two_flows() {
 fn late_record_splits_a_flow() {
     let kept = [create_exchange(0..1000), create_exchange(200_000..201_000)].concat();
     let late = vec![create_record(false, 199_000..199_000, SYN, "")];
-    let case = Case { kept, late, live_ms: HOUR_BOUNDARY_MS, ..Case::default() };
+    let case = Case {
+        kept,
+        late,
+        live_ms: HOUR_BOUNDARY_MS,
+        ..Case::default()
+    };
     assert_eq!(case.check_correction().map(count_flows), [1, 2]);
 }
 
 #[test]
 fn late_record_changes_the_head_of_a_flow_that_is_live_days_later() {
     let late = vec![create_record(false, 1..1, PSH, "b.test")];
-    let case = Case { kept: create_exchange(0..3 * DAY_MS), late, live_ms: START_MS + 2 * DAY_MS, ..Case::default() };
+    let case = Case {
+        kept: create_exchange(0..3 * DAY_MS),
+        late,
+        live_ms: START_MS + 2 * DAY_MS,
+        ..Case::default()
+    };
     let replays = case.check_correction();
-    assert_eq!(replays.each_ref().map(|totals| get_label(totals, START_MS + 3 * DAY_MS - 1)), ["other", "web"]);
+    assert_eq!(
+        replays
+            .each_ref()
+            .map(|totals| get_label(totals, START_MS + 3 * DAY_MS - 1)),
+        ["other", "web"]
+    );
 }
 
 #[test]
 fn late_record_makes_a_late_join_across_an_hour_boundary_and_a_rule_change() {
     let kept = vec![create_record(false, HOUR_MS - INTERVAL_MS..3 * HOUR_MS, PSH, "b.test")];
-    let late = vec![create_record(true, HOUR_MS + 2 * INTERVAL_MS..HOUR_MS + 2 * INTERVAL_MS, PSH, "")];
+    let late = vec![create_record(
+        true,
+        HOUR_MS + 2 * INTERVAL_MS..HOUR_MS + 2 * INTERVAL_MS,
+        PSH,
+        "",
+    )];
     for (rules_ms, expected) in [(0..0, "web"), (HOUR_BOUNDARY_MS + INTERVAL_MS..END_MS, "changed")] {
         let (other_rules_ms, live_ms) = ([rules_ms.clone(), rules_ms], HOUR_BOUNDARY_MS + HOUR_MS);
-        let case = Case { kept: kept.clone(), late: late.clone(), other_rules_ms, live_ms, ..Case::default() };
+        let case = Case {
+            kept: kept.clone(),
+            late: late.clone(),
+            other_rules_ms,
+            live_ms,
+            ..Case::default()
+        };
         let [_, totals] = case.check_correction();
         let labels = [0, 1, 2].map(|index| get_label(&totals, START_MS + index * HOUR_MS));
         assert_eq!(labels, ["unclassified-one-sided", expected, expected]);

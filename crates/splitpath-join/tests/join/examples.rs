@@ -16,10 +16,32 @@ use std::collections::BTreeMap;
 /// Returns a client half of 100 bytes that names `a.test`, and a server half of 1,000 bytes.
 fn create_halves(start_ms: u64, duration_ms: u64) -> [TestRecord<'static>; 2] {
     let [client, server] = ["10.0.0.9:50000", "10.0.0.1:443"].map(parse_endpoint);
-    let record = Record { start_ms, end_ms: start_ms + duration_ms, protocol: UDP, ..Record::default() };
+    let record = Record {
+        start_ms,
+        end_ms: start_ms + duration_ms,
+        protocol: UDP,
+        ..Record::default()
+    };
     [
-        (0, Record { source: client, destination: server, byte_count: 100, server_name: b"a.test", ..record }),
-        (1, Record { source: server, destination: client, byte_count: 1000, ..record }),
+        (
+            0,
+            Record {
+                source: client,
+                destination: server,
+                byte_count: 100,
+                server_name: b"a.test",
+                ..record
+            },
+        ),
+        (
+            1,
+            Record {
+                source: server,
+                destination: client,
+                byte_count: 1000,
+                ..record
+            },
+        ),
     ]
 }
 
@@ -27,10 +49,14 @@ fn create_halves(start_ms: u64, duration_ms: u64) -> [TestRecord<'static>; 2] {
 fn get_rows(totals: &Totals) -> Vec<(u64, &str, i128, i128)> {
     let mut rows = BTreeMap::<_, (i128, i128)>::new();
     for (key, class, counters) in totals.iter_traffic() {
-        let row = rows.entry((key.interval.hour_start_ms(), class.label.as_str())).or_default();
+        let row = rows
+            .entry((key.interval.hour_start_ms(), class.label.as_str()))
+            .or_default();
         *row = (row.0 + counters.bytes, row.1 + counters.flows);
     }
-    rows.into_iter().map(|((hour_ms, label), (bytes, flows))| (hour_ms, label, bytes, flows)).collect()
+    rows.into_iter()
+        .map(|((hour_ms, label), (bytes, flows))| (hour_ms, label, bytes, flows))
+        .collect()
 }
 
 #[test]
@@ -38,7 +64,10 @@ fn late_join_relabels_its_own_hour_only() {
     let [earlier_hour, _] = create_halves(HOUR_BOUNDARY_MS - 50_000, 50_000);
     let [same_hour, _] = create_halves(HOUR_BOUNDARY_MS, 400_000);
     let [_, reply] = create_halves(HOUR_BOUNDARY_MS + 400_000, 0);
-    let expected = [(START_MS, "unclassified-one-sided", 100, 1), (HOUR_BOUNDARY_MS, "web", 1100, 0)];
+    let expected = [
+        (START_MS, "unclassified-one-sided", 100, 1),
+        (HOUR_BOUNDARY_MS, "web", 1100, 0),
+    ];
     assert_eq!(get_rows(&join_records(&[earlier_hour, same_hour, reply])), expected);
 }
 
@@ -48,23 +77,48 @@ fn server_name_separates_tcp_connections_only_without_flags() {
         let mut connections = [create_halves(START_MS, 1000), create_halves(START_MS + 200_000, 1000)];
         connections[1][0].1.server_name = b"b.test";
         for (halves, tcp_flags) in connections.iter_mut().zip(tcp_flags) {
-            *halves = halves.map(|(tap, half)| (tap, Record { protocol: TCP, tcp_flags, ..half }));
+            *halves = halves.map(|(tap, half)| {
+                (
+                    tap,
+                    Record {
+                        protocol: TCP,
+                        tcp_flags,
+                        ..half
+                    },
+                )
+            });
         }
         let totals = join_records(connections.as_flattened());
-        assert_eq!(get_rows(&totals).iter().map(|row| row.3).sum::<i128>(), expected_flow_count);
+        assert_eq!(
+            get_rows(&totals).iter().map(|row| row.3).sum::<i128>(),
+            expected_flow_count
+        );
     }
 }
 
 #[test]
 fn sums_exceed_64_bits() {
-    let halves =
-        create_halves(START_MS, 60_000).map(|(tap, half)| (tap, Record { byte_count: i64::MAX as u64, ..half }));
-    assert_eq!(get_rows(&join_records(&halves.repeat(5))), [(START_MS, "web", 10 * i128::from(i64::MAX), 1)]);
+    let halves = create_halves(START_MS, 60_000).map(|(tap, half)| {
+        (
+            tap,
+            Record {
+                byte_count: i64::MAX as u64,
+                ..half
+            },
+        )
+    });
+    assert_eq!(
+        get_rows(&join_records(&halves.repeat(5))),
+        [(START_MS, "web", 10 * i128::from(i64::MAX), 1)]
+    );
 }
 
 #[test]
 fn flow_keeps_its_label_through_a_policy_change_and_a_checkpoint() {
-    let shedding_policy = SlicePolicy { is_shed: true, ..POLICY.clone() };
+    let shedding_policy = SlicePolicy {
+        is_shed: true,
+        ..POLICY.clone()
+    };
     let old_policy = create_policy("[[rule]]\nlabel = 'old'");
     for (first_policy, second_policy, expected_label) in [
         (&old_policy, &*POLICY, "old"),
@@ -75,24 +129,50 @@ fn flow_keeps_its_label_through_a_policy_change_and_a_checkpoint() {
         process_records(&mut first_joiner, &create_halves(START_MS, 5000), first_policy);
         first_joiner.advance_to(START_MS + 300_000, first_policy);
         let mut second_joiner = create_joiner(first_joiner.time_ms());
-        first_joiner.start_checkpoint().for_each(|(_, part)| second_joiner.restore(&part).unwrap());
+        first_joiner
+            .start_checkpoint()
+            .for_each(|(_, part)| second_joiner.restore(&part).unwrap());
         process_records(&mut second_joiner, &create_halves(START_MS + 400_000, 0), second_policy);
         second_joiner.advance_to(END_MS, second_policy);
-        assert_eq!(get_rows(&first_joiner.take_totals()), [(START_MS, expected_label, 1100, 1)]);
-        assert_eq!(get_rows(&second_joiner.take_totals()), [(START_MS, expected_label, 1100, 0)]);
+        assert_eq!(
+            get_rows(&first_joiner.take_totals()),
+            [(START_MS, expected_label, 1100, 1)]
+        );
+        assert_eq!(
+            get_rows(&second_joiner.take_totals()),
+            [(START_MS, expected_label, 1100, 0)]
+        );
     }
 }
 
 #[test]
 fn block_with_more_names_than_a_frame_holds() {
     let flow_count = 70_000;
-    let names: Vec<String> = (0..flow_count).map(|index| format!("{index}.{}.test", ["a", "c"][index % 2])).collect();
+    let names: Vec<String> = (0..flow_count)
+        .map(|index| format!("{index}.{}.test", ["a", "c"][index % 2]))
+        .collect();
     let mut records = Vec::new();
     for (name, index) in names.iter().zip(0u32..) {
         let [(_, request), (_, reply)] = create_halves(START_MS, 0);
-        let client = Endpoint { address: std::net::IpAddr::from(index.to_be_bytes()).into(), ..request.source };
-        records.push((0, Record { source: client, server_name: name.as_bytes(), ..request }));
-        records.push((0, Record { destination: client, ..reply }));
+        let client = Endpoint {
+            address: std::net::IpAddr::from(index.to_be_bytes()).into(),
+            ..request.source
+        };
+        records.push((
+            0,
+            Record {
+                source: client,
+                server_name: name.as_bytes(),
+                ..request
+            },
+        ));
+        records.push((
+            0,
+            Record {
+                destination: client,
+                ..reply
+            },
+        ));
     }
     let expected = ["download", "web"].map(|label| (START_MS, label, 550 * flow_count as i128, flow_count as i128 / 2));
     assert_eq!(get_rows(&join_records(&records)), expected);
@@ -104,13 +184,34 @@ fn input_of_a_hot_key_does_not_grow_with_its_records() {
     let mut records = Vec::new();
     for (name, start_ms) in names.iter().zip(START_MS + 7..) {
         let [(tap, request), reply] = create_halves(start_ms, 1 + start_ms % 900);
-        records.extend([(tap, Record { server_name: name.as_bytes(), ..request }), reply]);
+        records.extend([
+            (
+                tap,
+                Record {
+                    server_name: name.as_bytes(),
+                    ..request
+                },
+            ),
+            reply,
+        ]);
     }
     let mut joiner = create_joiner(START_MS);
-    let input = fetch_input(&joiner, &Vec::from_iter(build_blocks(&records, 20_000)), usize::MAX, 512);
-    assert!(input.memory_bytes() < 10_000, "the input has {} bytes", input.memory_bytes());
+    let input = fetch_input(
+        &joiner,
+        &Vec::from_iter(build_blocks(&records, 20_000)),
+        usize::MAX,
+        512,
+    );
+    assert!(
+        input.memory_bytes() < 10_000,
+        "the input has {} bytes",
+        input.memory_bytes()
+    );
     joiner.process_input(input, END_MS, &POLICY).unwrap();
-    assert_eq!(joiner.take_totals(), compute_totals(&records, &Default::default(), &POLICY.rules));
+    assert_eq!(
+        joiner.take_totals(),
+        compute_totals(&records, &Default::default(), &POLICY.rules)
+    );
 }
 
 #[test]
@@ -132,7 +233,10 @@ fn selected_keys_are_joined_as_if_no_other_key_existed() {
     });
     let keys = std::sync::Arc::new(expected.iter_keys().collect::<KeySet>());
     actual.retain_keys(|hash| keys.contains(hash));
-    assert_eq!((actual.live_flow_count(), actual.memory_bytes()), (10, expected.memory_bytes()));
+    assert_eq!(
+        (actual.live_flow_count(), actual.memory_bytes()),
+        (10, expected.memory_bytes())
+    );
 
     let later_ms = START_MS + 120_000;
     process_records(&mut expected, &create_flows(1000..1010, later_ms), &POLICY);
@@ -140,8 +244,15 @@ fn selected_keys_are_joined_as_if_no_other_key_existed() {
     for (tap, block) in &build_blocks(&create_flows(1000..3000, later_ms), usize::MAX)[&later_ms] {
         scatter.add_block(*tap, block).unwrap();
     }
-    actual.process_slices([(later_ms, scatter.finish().extract(actual.partitions()))].into(), &POLICY).unwrap();
-    [&mut expected, &mut actual].into_iter().for_each(|joiner| joiner.advance_to(END_MS, &POLICY));
+    actual
+        .process_slices(
+            [(later_ms, scatter.finish().extract(actual.partitions()))].into(),
+            &POLICY,
+        )
+        .unwrap();
+    [&mut expected, &mut actual]
+        .into_iter()
+        .for_each(|joiner| joiner.advance_to(END_MS, &POLICY));
     assert_eq!(actual.take_totals(), expected.take_totals());
 }
 
@@ -153,7 +264,9 @@ fn clock_offsets_are_estimated_apart_from_the_reply_delay() {
         let taps = [index % 5, index / 5 % 5];
         let delays_ms = [0, 300 + i64::from(index % 41)];
         for (side, (_, mut half)) in create_halves(START_MS + 15_000, 0).into_iter().enumerate() {
-            half.start_ms = half.start_ms.strict_add_signed(offsets_ms[usize::from(taps[side])] + delays_ms[side]);
+            half.start_ms = half
+                .start_ms
+                .strict_add_signed(offsets_ms[usize::from(taps[side])] + delays_ms[side]);
             half.end_ms = half.start_ms;
             [&mut half.source, &mut half.destination][side].port += index;
             records.push((taps[side], half));
@@ -165,8 +278,14 @@ fn clock_offsets_are_estimated_apart_from_the_reply_delay() {
     let estimates = joiner.clock_samples().estimate_offsets();
     assert_eq!(estimates.len(), offsets_ms.len());
     for (estimate, expected_ms) in estimates.iter().zip(offsets_ms) {
-        assert!(estimate.offset_ms.abs_diff(expected_ms) <= 20, "{estimate:?}, expected {expected_ms} ms");
-        assert_eq!(estimate.exceeds_warning_threshold(&Default::default()), expected_ms == -9000);
+        assert!(
+            estimate.offset_ms.abs_diff(expected_ms) <= 20,
+            "{estimate:?}, expected {expected_ms} ms"
+        );
+        assert_eq!(
+            estimate.exceeds_warning_threshold(&Default::default()),
+            expected_ms == -9000
+        );
     }
 }
 
@@ -177,11 +296,25 @@ fn restored_joiner_keeps_only_the_input_of_its_own_partitions() {
     for (name, port) in names.iter().zip(10_000..) {
         let [(tap, request), _] = create_halves(START_MS, 0);
         let source = Endpoint { port, ..request.source };
-        records.push((tap, Record { source, server_name: name.as_bytes(), ..request }));
+        records.push((
+            tap,
+            Record {
+                source,
+                server_name: name.as_bytes(),
+                ..request
+            },
+        ));
     }
     let mut owner = create_joiner(START_MS);
     process_records(&mut owner, &records, &POLICY);
-    let mut restored = Joiner::new(Default::default(), HASH_SEED, (0..PARTITION_COUNT / 16).into(), owner.time_ms());
-    owner.start_checkpoint().for_each(|(_, part)| restored.restore(&part).unwrap());
+    let mut restored = Joiner::new(
+        Default::default(),
+        HASH_SEED,
+        (0..PARTITION_COUNT / 16).into(),
+        owner.time_ms(),
+    );
+    owner
+        .start_checkpoint()
+        .for_each(|(_, part)| restored.restore(&part).unwrap());
     assert!((owner.memory_bytes() / 20..owner.memory_bytes() / 12).contains(&restored.memory_bytes()));
 }

@@ -35,7 +35,10 @@ rule = [
 pub static POLICY: LazyLock<SlicePolicy> = LazyLock::new(|| create_policy(RULES));
 
 pub fn create_policy(rules: &str) -> SlicePolicy {
-    SlicePolicy { rules: Arc::new(RuleSet::parse(rules).unwrap()), is_shed: false }
+    SlicePolicy {
+        rules: Arc::new(RuleSet::parse(rules).unwrap()),
+        is_shed: false,
+    }
 }
 
 /// Returns the blocks of each slice, from batches of at most `batch_size` records.
@@ -44,14 +47,18 @@ pub fn build_blocks(records: &[TestRecord], batch_size: usize) -> BTreeMap<u64, 
     records.sort_by_key(|&(tap, _)| tap);
     let mut builder = BatchBuilder::new(0);
     let mut slices = BTreeMap::<_, Vec<_>>::new();
-    for batch_records in
-        records.chunk_by(|left, right| left.0 == right.0).flat_map(|records| records.chunks(batch_size))
+    for batch_records in records
+        .chunk_by(|left, right| left.0 == right.0)
+        .flat_map(|records| records.chunks(batch_size))
     {
         batch_records.iter().for_each(|(_, record)| builder.push(record));
         let mut batch = builder.finish(&SourceProgress::default());
         for info in batch.header.blocks {
             let block = batch.payload.split_to(info.length as usize);
-            slices.entry(info.slice_start_ms).or_default().push((batch_records[0].0, block));
+            slices
+                .entry(info.slice_start_ms)
+                .or_default()
+                .push((batch_records[0].0, block));
         }
     }
     slices
@@ -59,7 +66,9 @@ pub fn build_blocks(records: &[TestRecord], batch_size: usize) -> BTreeMap<u64, 
 
 pub fn scatter_blocks(blocks: &[TapBlock]) -> ScatteredChunk {
     let mut scatter = Scatter::new(HASH_SEED);
-    blocks.iter().for_each(|(tap, block)| scatter.add_block(*tap, block).unwrap());
+    blocks
+        .iter()
+        .for_each(|(tap, block)| scatter.add_block(*tap, block).unwrap());
     scatter.finish()
 }
 
@@ -75,11 +84,15 @@ pub fn fetch_input(
         let mut frames = Vec::new();
         for blocks in blocks.rchunks(blocks_per_chunk) {
             let mut scatter = Scatter::new(HASH_SEED).combine_hot_keys(hot_key_entry_count);
-            blocks.iter().for_each(|(tap, block)| scatter.add_block(*tap, block).unwrap());
+            blocks
+                .iter()
+                .for_each(|(tap, block)| scatter.add_block(*tap, block).unwrap());
             frames.extend(scatter.finish().extract(joiner.partitions()));
         }
         for frames in frames.chunks(2) {
-            input.add_frames(HASH_SEED, *slice_start_ms, frames.concat().into()).unwrap();
+            input
+                .add_frames(HASH_SEED, *slice_start_ms, frames.concat().into())
+                .unwrap();
         }
     }
     let heads = joiner.list_unmeasured_heads(&input);

@@ -42,7 +42,12 @@ const PLAIN_STEP: SliceStep = SliceStep {
 
 fn generate_steps() -> impl Strategy<Value = Vec<SliceStep>> {
     let restore = (1..4u16).prop_map(|owner_count| OwnerEvent::Restore { owner_count });
-    let event = prop_oneof![Just(OwnerEvent::Nothing), restore, Just(OwnerEvent::Merge), Just(OwnerEvent::HandOver)];
+    let event = prop_oneof![
+        Just(OwnerEvent::Nothing),
+        restore,
+        Just(OwnerEvent::Merge),
+        Just(OwnerEvent::HandOver)
+    ];
     let step = (event, 1..5usize, 1..4usize, prop_oneof![Just(2), Just(usize::MAX)]).prop_map(
         |(event, slice_count, blocks_per_chunk, hot_key_entry_count)| SliceStep {
             event,
@@ -57,7 +62,13 @@ fn generate_steps() -> impl Strategy<Value = Vec<SliceStep>> {
 fn apply_event(event: OwnerEvent, owners: &mut Vec<Joiner>, settings: JoinSettings) {
     let time_ms = owners[0].time_ms();
     let parts: Vec<_> = owners.iter().flat_map(Joiner::start_checkpoint).collect();
-    assert!(parts.iter().fold(PartitionSet::default(), |listed, (partitions, _)| listed.union(partitions)).is_all());
+    assert!(
+        parts
+            .iter()
+            .fold(PartitionSet::default(), |listed, (partitions, _)| listed
+                .union(partitions))
+            .is_all()
+    );
     let restore_owner = |partitions: PartitionSet| {
         let mut owner = Joiner::new(settings, HASH_SEED, partitions.clone(), time_ms);
         parts
@@ -69,11 +80,17 @@ fn apply_event(event: OwnerEvent, owners: &mut Vec<Joiner>, settings: JoinSettin
     match event {
         OwnerEvent::Nothing => {}
         OwnerEvent::Restore { owner_count } => {
-            let get_partitions =
-                |index| (0..PARTITION_COUNT).filter(|partition| partition / 100 % owner_count == index).collect();
+            let get_partitions = |index| {
+                (0..PARTITION_COUNT)
+                    .filter(|partition| partition / 100 % owner_count == index)
+                    .collect()
+            };
             *owners = (0..owner_count).map(get_partitions).map(restore_owner).collect();
         }
-        OwnerEvent::Merge => owners.split_off(1).into_iter().for_each(|other| owners[0].merge(other).unwrap()),
+        OwnerEvent::Merge => owners
+            .split_off(1)
+            .into_iter()
+            .for_each(|other| owners[0].merge(other).unwrap()),
         OwnerEvent::HandOver => {
             let lower_half = PartitionSet::from(0..PARTITION_COUNT / 2);
             let moved = owners[0].partitions().difference(&lower_half);
@@ -104,14 +121,19 @@ fn run_owners(
         if slices.is_empty() {
             break;
         }
-        let step_slices: Vec<_> = std::iter::from_fn(|| slices.pop_first()).take(step.slice_count).collect();
+        let step_slices: Vec<_> = std::iter::from_fn(|| slices.pop_first())
+            .take(step.slice_count)
+            .collect();
         let end_ms = step_slices.last().unwrap().0 + SLICE_MS;
         for owner in &mut owners {
             let input = fetch_input(owner, &step_slices, step.blocks_per_chunk, step.hot_key_entry_count);
             owner.process_input(input, end_ms, &POLICY).unwrap();
         }
     }
-    assert!(owners.iter().all(|owner| owner.memory_bytes() == 0), "state remains after all timeouts");
+    assert!(
+        owners.iter().all(|owner| owner.memory_bytes() == 0),
+        "state remains after all timeouts"
+    );
     history
 }
 

@@ -24,7 +24,10 @@ const GAPS_MS: &[u64] = &[
 
 pub fn parse_endpoint(text: &str) -> Endpoint {
     let address: SocketAddr = text.parse().unwrap();
-    Endpoint { address: address.ip().into(), port: address.port() }
+    Endpoint {
+        address: address.ip().into(),
+        port: address.port(),
+    }
 }
 
 pub fn generate_settings() -> impl Strategy<Value = JoinSettings> {
@@ -45,13 +48,32 @@ pub fn generate_records() -> impl Strategy<Value = Vec<TestRecord<'static>>> {
 /// Dense records of one key: a few kinds of records, repeated with other times, names and counters.
 pub fn generate_hot_key() -> impl Strategy<Value = Vec<TestRecord<'static>>> {
     let names = select(&["a.test", "b.test", "www.b.test", "c.test"][..]);
-    let repetition = (any::<Index>(), select(&GAPS_MS[..18]), select(&GAPS_MS[..18]), 0..100u64, names);
+    let repetition = (
+        any::<Index>(),
+        select(&GAPS_MS[..18]),
+        select(&GAPS_MS[..18]),
+        0..100u64,
+        names,
+    );
     (generate_sequence(), prop::collection::vec(repetition, 5..100)).prop_map(|(kinds, repetitions)| {
         let create_record = |(index, delay_ms, duration_ms, byte_count, name): (Index, u64, u64, u64, &'static str)| {
             let &(tap, kind) = index.get(&kinds[..kinds.len().min(5)]);
             let start_ms = kind.start_ms + delay_ms;
-            let server_name = if kind.server_name.is_empty() { b"" } else { name.as_bytes() };
-            (tap, Record { start_ms, end_ms: start_ms + duration_ms, byte_count, server_name, ..kind })
+            let server_name = if kind.server_name.is_empty() {
+                b""
+            } else {
+                name.as_bytes()
+            };
+            (
+                tap,
+                Record {
+                    start_ms,
+                    end_ms: start_ms + duration_ms,
+                    byte_count,
+                    server_name,
+                    ..kind
+                },
+            )
         };
         repetitions.into_iter().map(create_record).collect()
     })

@@ -9,7 +9,9 @@ use splitpath_runtime::memory::{DiskFaults, MemoryDisk};
 const CONTENT: &[u8] = &[7; 3000];
 
 async fn open_store(disk: &MemoryDisk) -> BlobStore {
-    BlobStore::open(create_environment(disk.clone()), "/blobs".into(), 2000).await.unwrap()
+    BlobStore::open(create_environment(disk.clone()), "/blobs".into(), 2000)
+        .await
+        .unwrap()
 }
 
 #[tokio::test]
@@ -18,7 +20,10 @@ async fn power_loss_at_any_step_leaves_the_whole_blob_or_no_file() {
     for seed in 0..200 {
         let disk = MemoryDisk::new(seed);
         let store = open_store(&disk).await;
-        disk.set_faults(DiskFaults { remaining_operation_count: Some(seed % 8), ..DiskFaults::default() });
+        disk.set_faults(DiskFaults {
+            remaining_operation_count: Some(seed % 8),
+            ..DiskFaults::default()
+        });
         let is_acknowledged = store.write_blob(digest, CONTENT.into()).await.is_ok();
         assert!(is_acknowledged || seed % 8 < 7);
 

@@ -10,10 +10,22 @@ use splitpath_runtime::memory::{DiskFaults, MemoryDisk};
 fn choose_faults(random: &mut fastrand::Rng) -> DiskFaults {
     let none = DiskFaults::default();
     match random.u8(..5) {
-        0 => DiskFaults { remaining_operation_count: Some(random.u64(..40)), ..none },
-        1 => DiskFaults { sync_error_probability: 0.3, ..none },
-        2 => DiskFaults { write_error_probability: 0.3, ..none },
-        3 => DiskFaults { capacity_bytes: Some(random.u64(..200_000)), ..none },
+        0 => DiskFaults {
+            remaining_operation_count: Some(random.u64(..40)),
+            ..none
+        },
+        1 => DiskFaults {
+            sync_error_probability: 0.3,
+            ..none
+        },
+        2 => DiskFaults {
+            write_error_probability: 0.3,
+            ..none
+        },
+        3 => DiskFaults {
+            capacity_bytes: Some(random.u64(..200_000)),
+            ..none
+        },
         _ => none,
     }
 }
@@ -26,8 +38,14 @@ async fn run_seed(seed: u64) {
     for _ in 0..8 {
         let log = open_log(&disk).await;
         for (index, stream) in STREAMS.into_iter().enumerate() {
-            assert!(acknowledged[index].is_subset(&get_held(&log, stream)), "seed {seed} lost a batch");
-            assert!(log.get_saved_prefix(stream).batch_count >= saved_counts[index], "seed {seed} lost a prefix");
+            assert!(
+                acknowledged[index].is_subset(&get_held(&log, stream)),
+                "seed {seed} lost a batch"
+            );
+            assert!(
+                log.get_saved_prefix(stream).batch_count >= saved_counts[index],
+                "seed {seed} lost a prefix"
+            );
         }
         check_content(&log, 0..u64::MAX).await;
 
@@ -38,7 +56,9 @@ async fn run_seed(seed: u64) {
                 let start = (acknowledged[index].get_bounds().end + 1).saturating_sub(random.u64(..4));
                 (index, start..start + random.u64(1..4))
             });
-            let appends = requests.clone().map(|(index, sequences)| create_append(STREAMS[index], sequences));
+            let appends = requests
+                .clone()
+                .map(|(index, sequences)| create_append(STREAMS[index], sequences));
             let results = join_all(appends.map(|append| log.append_batches(append))).await;
             for ((index, sequences), _) in requests.into_iter().zip(results).filter(|(_, result)| result.is_ok()) {
                 saved_counts[index] = sequences.start.max(saved_counts[index]);
@@ -48,13 +68,20 @@ async fn run_seed(seed: u64) {
                 let index = random.usize(..STREAMS.len());
                 let expired = SequenceSet::from(random.u64(..3)..saved_counts[index]);
                 acknowledged[index] = acknowledged[index].difference(&expired);
-                let expiry = Expiry { sequences: [(STREAMS[index], expired)].into(), unsealed_streams: STREAMS.into() };
+                let expiry = Expiry {
+                    sequences: [(STREAMS[index], expired)].into(),
+                    unsealed_streams: STREAMS.into(),
+                };
                 drop(log.expire_batches(expiry).await);
             }
         }
         disk.set_faults(DiskFaults::default());
         check_content(&log, random.u64(..10 * SLICE_MS)..random.u64(..20 * SLICE_MS)).await;
-        disk = if random.bool() { disk.take_snapshot() } else { disk.take_power_loss_snapshot() };
+        disk = if random.bool() {
+            disk.take_snapshot()
+        } else {
+            disk.take_power_loss_snapshot()
+        };
     }
 }
 

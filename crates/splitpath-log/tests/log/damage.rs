@@ -14,7 +14,10 @@ async fn count_lost_batches(log: &Log) -> u64 {
         let result = log.read_batches(stream, held.clone(), u64::MAX).await;
         assert_eq!(result.is_ok(), get_held(log, stream) == held);
     }
-    STREAMS.into_iter().map(|stream| BATCH_COUNT - get_held(log, stream).len()).sum()
+    STREAMS
+        .into_iter()
+        .map(|stream| BATCH_COUNT - get_held(log, stream).len())
+        .sum()
 }
 
 #[tokio::test]
@@ -61,7 +64,10 @@ async fn only_a_loss_beyond_the_saved_prefix_damages_the_tail() {
     assert!(count_lost_batches(&log).await > 0);
     assert!(!log.is_tail_damaged(STREAMS[1]));
 
-    disk.open_file(&segments.last().unwrap().0, OpenMode::Existing).unwrap().set_length(1).unwrap();
+    disk.open_file(&segments.last().unwrap().0, OpenMode::Existing)
+        .unwrap()
+        .set_length(1)
+        .unwrap();
     count_lost_batches(&log).await;
     assert!(log.is_tail_damaged(STREAMS[1]));
     check_content(&log, 0..u64::MAX).await;
@@ -70,7 +76,10 @@ async fn only_a_loss_beyond_the_saved_prefix_damages_the_tail() {
 #[tokio::test]
 async fn transient_read_errors_cause_no_permanent_loss() {
     let (disk, log) = create_filled_log(BATCH_COUNT).await;
-    disk.set_faults(DiskFaults { read_error_probability: 1.0, ..DiskFaults::default() });
+    disk.set_faults(DiskFaults {
+        read_error_probability: 1.0,
+        ..DiskFaults::default()
+    });
     assert!(count_lost_batches(&log).await > 0);
     assert_eq!(count_lost_batches(&open_log(&disk.take_snapshot()).await).await, 0);
     disk.set_faults(DiskFaults::default());
@@ -81,7 +90,14 @@ async fn transient_read_errors_cause_no_permanent_loss() {
 #[tokio::test]
 async fn segment_of_another_format_version_is_refused() {
     let (disk, _) = create_filled_log(1).await;
-    disk.open_file("/log/0000000009-00000000000000ab.v3.segment".as_ref(), OpenMode::Create).unwrap();
-    let error = Log::open(create_environment(disk), "/log".into(), OPTIONS).await.err().unwrap();
-    assert!(format!("{error:#}").ends_with("v3.segment is not a segment of format v1 to v2"), "{error:#}");
+    disk.open_file("/log/0000000009-00000000000000ab.v3.segment".as_ref(), OpenMode::Create)
+        .unwrap();
+    let error = Log::open(create_environment(disk), "/log".into(), OPTIONS)
+        .await
+        .err()
+        .unwrap();
+    assert!(
+        format!("{error:#}").ends_with("v3.segment is not a segment of format v1 to v2"),
+        "{error:#}"
+    );
 }

@@ -6,7 +6,10 @@ use splitpath_record::SequenceSet;
 use splitpath_runtime::memory::DiskFaults;
 
 fn create_expiry(sequences: SequenceSet) -> Expiry {
-    Expiry { sequences: STREAMS.map(|stream| (stream, sequences.clone())).into(), unsealed_streams: STREAMS.into() }
+    Expiry {
+        sequences: STREAMS.map(|stream| (stream, sequences.clone())).into(),
+        unsealed_streams: STREAMS.into(),
+    }
 }
 
 #[tokio::test]
@@ -14,9 +17,14 @@ async fn scattered_remaining_batches_do_not_keep_their_segments() {
     let (disk, log) = create_filled_log(400).await;
     let original_bytes = log.get_disk_bytes();
     let remaining: SequenceSet = (0..400).step_by(10).map(|sequence| sequence..sequence + 1).collect();
-    log.expire_batches(create_expiry(SequenceSet::from(0..400).difference(&remaining))).await.unwrap();
+    log.expire_batches(create_expiry(SequenceSet::from(0..400).difference(&remaining)))
+        .await
+        .unwrap();
     let file_bytes: u64 = disk.list_files().iter().map(|(_, length)| length).sum();
-    assert!(file_bytes < original_bytes / 4, "{file_bytes} of {original_bytes} bytes remain");
+    assert!(
+        file_bytes < original_bytes / 4,
+        "{file_bytes} of {original_bytes} bytes remain"
+    );
     assert_eq!(get_held(&log, STREAMS[0]), remaining);
 
     let log = open_log(&disk.take_power_loss_snapshot()).await;
@@ -28,7 +36,10 @@ async fn scattered_remaining_batches_do_not_keep_their_segments() {
 #[tokio::test]
 async fn expiry_frees_a_completely_full_disk() {
     let (disk, log) = create_filled_log(100).await;
-    disk.set_faults(DiskFaults { capacity_bytes: Some(log.get_disk_bytes()), ..DiskFaults::default() });
+    disk.set_faults(DiskFaults {
+        capacity_bytes: Some(log.get_disk_bytes()),
+        ..DiskFaults::default()
+    });
     assert!(log.append_batches(create_append(STREAMS[0], 100..120)).await.is_err());
     log.expire_batches(create_expiry((1..90).into())).await.unwrap();
     log.append_batches(create_append(STREAMS[0], 100..120)).await.unwrap();
@@ -37,6 +48,14 @@ async fn expiry_frees_a_completely_full_disk() {
 #[tokio::test]
 async fn completely_expired_sealed_streams_leave_nothing() {
     let (disk, log) = create_filled_log(30).await;
-    log.expire_batches(Expiry { unsealed_streams: Vec::new(), ..create_expiry((0..u64::MAX).into()) }).await.unwrap();
-    assert_eq!((disk.list_files(), log.describe_streams().len(), log.get_disk_bytes()), (Vec::new(), 0, 0));
+    log.expire_batches(Expiry {
+        unsealed_streams: Vec::new(),
+        ..create_expiry((0..u64::MAX).into())
+    })
+    .await
+    .unwrap();
+    assert_eq!(
+        (disk.list_files(), log.describe_streams().len(), log.get_disk_bytes()),
+        (Vec::new(), 0, 0)
+    );
 }

@@ -12,7 +12,10 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 pub const STREAMS: [StreamId; 2] = [StreamId { tap: 0, epoch: 0 }, StreamId { tap: 1, epoch: 3 }];
-pub const OPTIONS: LogOptions = LogOptions { segment_bytes: 16 << 10, min_direct_io_bytes: 2000 };
+pub const OPTIONS: LogOptions = LogOptions {
+    segment_bytes: 16 << 10,
+    min_direct_io_bytes: 2000,
+};
 
 struct UnusedNetwork;
 
@@ -29,11 +32,16 @@ impl Network for UnusedNetwork {
 }
 
 pub fn create_environment(disk: impl Disk + 'static) -> Environment {
-    Environment { disk: Arc::new(disk), ..os::create_environment(Arc::new(UnusedNetwork)) }
+    Environment {
+        disk: Arc::new(disk),
+        ..os::create_environment(Arc::new(UnusedNetwork))
+    }
 }
 
 pub async fn open_log(disk: &MemoryDisk) -> Log {
-    Log::open(create_environment(disk.clone()), "/log".into(), OPTIONS).await.unwrap()
+    Log::open(create_environment(disk.clone()), "/log".into(), OPTIONS)
+        .await
+        .unwrap()
 }
 
 /// Returns a disk with a log of several segments that holds batches `0..batch_count` of each stream.
@@ -42,14 +50,19 @@ pub async fn create_filled_log(batch_count: u64) -> (MemoryDisk, Log) {
     let log = open_log(&disk).await;
     for sequence in 0..batch_count {
         for stream in STREAMS {
-            log.append_batches(create_append(stream, sequence..sequence + 1)).await.unwrap();
+            log.append_batches(create_append(stream, sequence..sequence + 1))
+                .await
+                .unwrap();
         }
     }
     (disk, log)
 }
 
 pub fn list_files(disk: &MemoryDisk, extension: &str) -> Vec<(PathBuf, u64)> {
-    disk.list_files().into_iter().filter(|(path, _)| path.extension().is_some_and(|found| found == extension)).collect()
+    disk.list_files()
+        .into_iter()
+        .filter(|(path, _)| path.extension().is_some_and(|found| found == extension))
+        .collect()
 }
 
 pub fn create_batch(stream: StreamId, sequence: u64) -> Batch {
@@ -59,7 +72,10 @@ pub fn create_batch(stream: StreamId, sequence: u64) -> Batch {
         source_position: sequence.to_string().into(),
         quality: Vec::from_iter((random.u64(..8) == 7).then(|| DatedQuality {
             time_ms: 0..SLICE_MS,
-            quality: SourceQuality { socket_drops: sequence + 1, ..SourceQuality::default() },
+            quality: SourceQuality {
+                socket_drops: sequence + 1,
+                ..SourceQuality::default()
+            },
         })),
         ..BatchHeader::default()
     };
@@ -75,7 +91,10 @@ pub fn create_batch(stream: StreamId, sequence: u64) -> Batch {
         });
         payload.extend(block);
     }
-    Batch { header, payload: payload.into() }
+    Batch {
+        header,
+        payload: payload.into(),
+    }
 }
 
 /// Returns the append of `sequences` by a tap that has saved all earlier batches.
@@ -84,7 +103,9 @@ pub fn create_append(stream: StreamId, sequences: Range<u64>) -> Append {
     Append {
         stream,
         saved_prefix: last_saved.map(|last| SavedPrefix::from_last_batch(last, &create_batch(stream, last).header)),
-        batches: sequences.map(|sequence| (sequence, create_batch(stream, sequence))).collect(),
+        batches: sequences
+            .map(|sequence| (sequence, create_batch(stream, sequence)))
+            .collect(),
     }
 }
 
@@ -96,23 +117,36 @@ pub fn get_held(log: &Log, stream: StreamId) -> SequenceSet {
 pub async fn check_content(log: &Log, time_ms: Range<u64>) {
     for (stream, inventory) in log.describe_streams() {
         let held = &inventory.held;
-        let batches: Vec<_> = held.iter().map(|sequence| (sequence, create_batch(stream, sequence))).collect();
+        let batches: Vec<_> = held
+            .iter()
+            .map(|sequence| (sequence, create_batch(stream, sequence)))
+            .collect();
         assert_eq!(log.read_batches(stream, held.clone(), u64::MAX).await.unwrap(), batches);
 
         let (mut expected_blocks, mut expected_quality) = (Vec::new(), Vec::new());
         for (sequence, Batch { header, mut payload }) in batches {
-            assert_eq!(inventory.late.contains(sequence), header.blocks.iter().any(|info| info.is_late));
+            assert_eq!(
+                inventory.late.contains(sequence),
+                header.blocks.iter().any(|info| info.is_late)
+            );
             expected_quality.extend(header.quality.iter().map(|dated| (sequence, dated.clone())));
-            expected_blocks
-                .extend(header.blocks.iter().map(|info| (sequence, *info, payload.split_to(info.length as usize))));
+            expected_blocks.extend(
+                header
+                    .blocks
+                    .iter()
+                    .map(|info| (sequence, *info, payload.split_to(info.length as usize))),
+            );
         }
         assert_eq!(log.list_quality(stream, held).await.unwrap(), expected_quality);
 
         expected_blocks.retain(|(_, info, _)| time_ms.contains(&info.slice_start_ms));
         let listed = log.list_blocks(stream, held, time_ms.clone()).await.unwrap();
         let contents = log.read_blocks(&listed).await.unwrap();
-        let blocks: Vec<_> =
-            listed.iter().zip(contents).map(|(block, content)| (block.sequence, block.info, content)).collect();
+        let blocks: Vec<_> = listed
+            .iter()
+            .zip(contents)
+            .map(|(block, content)| (block.sequence, block.info, content))
+            .collect();
         assert_eq!(blocks, expected_blocks);
     }
 }

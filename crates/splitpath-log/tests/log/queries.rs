@@ -26,7 +26,10 @@ async fn real_files_keep_their_content_after_reopening() {
 #[tokio::test]
 async fn concurrent_appends_share_one_write_and_one_sync() {
     let (disk, log) = create_filled_log(1).await;
-    disk.set_faults(DiskFaults { remaining_operation_count: Some(2), ..DiskFaults::default() });
+    disk.set_faults(DiskFaults {
+        remaining_operation_count: Some(2),
+        ..DiskFaults::default()
+    });
     try_join_all((1..9).map(|sequence| log.append_batches(create_append(STREAMS[0], sequence..sequence + 1))))
         .await
         .unwrap();
@@ -37,7 +40,10 @@ async fn concurrent_appends_share_one_write_and_one_sync() {
 async fn query_fails_and_names_batches_that_are_not_held() {
     let (_, log) = create_filled_log(5).await;
     log.append_batches(create_append(STREAMS[0], 7..9)).await.unwrap();
-    let error = log.list_blocks(STREAMS[0], &(0..9).into(), 0..SLICE_MS).await.unwrap_err();
+    let error = log
+        .list_blocks(STREAMS[0], &(0..9).into(), 0..SLICE_MS)
+        .await
+        .unwrap_err();
     assert_eq!(error.to_string(), "this node lacks batches 5..7 of stream 0/0");
 }
 
@@ -68,17 +74,37 @@ async fn subscribers_wake_only_when_the_saved_watermark_enters_another_slice() {
     let changes = log.subscribe();
     log.append_batches(create_append(STREAMS[0], 0..1)).await.unwrap();
     for (batch_count, watermark_ms, is_changed) in [(1, SLICE_MS - 1, false), (2, SLICE_MS, true)] {
-        log.extend_saved_prefix(STREAMS[1], &SavedPrefix { batch_count, watermark_ms, ..SavedPrefix::default() });
+        log.extend_saved_prefix(
+            STREAMS[1],
+            &SavedPrefix {
+                batch_count,
+                watermark_ms,
+                ..SavedPrefix::default()
+            },
+        );
         assert_eq!(changes.has_changed().unwrap(), is_changed);
     }
 }
 
 #[test]
 fn validation_rejects_a_payload_that_differs_from_its_header() {
-    let batch = (0..).map(|sequence| create_batch(STREAMS[0], sequence)).find(|batch| batch.payload.len() > 1).unwrap();
+    let batch = (0..)
+        .map(|sequence| create_batch(STREAMS[0], sequence))
+        .find(|batch| batch.payload.len() > 1)
+        .unwrap();
     validate_batch(&batch).unwrap();
     let reversed = batch.payload.iter().rev().copied().collect();
-    for payload in [batch.payload.slice(1..), [&batch.payload[..], &[0]].concat().into(), reversed] {
-        assert!(validate_batch(&Batch { payload, ..batch.clone() }).is_err());
+    for payload in [
+        batch.payload.slice(1..),
+        [&batch.payload[..], &[0]].concat().into(),
+        reversed,
+    ] {
+        assert!(
+            validate_batch(&Batch {
+                payload,
+                ..batch.clone()
+            })
+            .is_err()
+        );
     }
 }

@@ -72,11 +72,17 @@ impl InheritedSession {
     /// `is_restart` says that the message has an initial number that this copy has already had.
     fn is_saved(&mut self, message: &ExportMessage, digest: MessageDigest, received_ms: u64, is_restart: bool) -> bool {
         let sequence = &self.saved.sequence;
-        let Some((settled, newest)) = sequence.get_settled().zip(sequence.get_newest()) else { return false };
-        let (is_older, is_newer) =
-            (message.time.unix_ms < settled.time.unix_ms, message.time.unix_ms > newest.time.unix_ms);
+        let Some((settled, newest)) = sequence.get_settled().zip(sequence.get_newest()) else {
+            return false;
+        };
+        let (is_older, is_newer) = (
+            message.time.unix_ms < settled.time.unix_ms,
+            message.time.unix_ms > newest.time.unix_ms,
+        );
         let has_saved_number = sequence.contains_number(message.sequence);
-        let Some(anchor) = self.anchor else { return is_older || !is_newer && has_saved_number };
+        let Some(anchor) = self.anchor else {
+            return is_older || !is_newer && has_saved_number;
+        };
         if (digest == anchor.digest || received_ms > anchor.received_ms) && self.phase == OverlapPhase::BeforeAnchor {
             self.phase = OverlapPhase::AfterAnchor;
         }
@@ -133,15 +139,31 @@ impl AnchorSearch {
             end_ms: now_ms + MAX_ARRIVAL_DIFFERENCE_MS,
             following_keys: BTreeSet::new(),
         };
-        Self { handover, has_older_message: false }
+        Self {
+            handover,
+            has_older_message: false,
+        }
     }
 
     /// Finds the anchors that precede the spool's messages, from the state that they left in `collector`.
     pub fn add_snapshot(&mut self, collector: &Collector) {
         for (&SessionKey { version, domain, .. }, entry) in &collector.sessions.entries {
-            let Some((exporter, newest)) = entry.transport.zip(entry.session.sequence.get_newest()) else { continue };
-            let (key, received_ms) = (SenderKey { version, domain, exporter }, entry.session.profile.last_received_ms);
-            let anchor = Anchor { key, digest: MessageDigest::default(), received_ms };
+            let Some((exporter, newest)) = entry.transport.zip(entry.session.sequence.get_newest()) else {
+                continue;
+            };
+            let (key, received_ms) = (
+                SenderKey {
+                    version,
+                    domain,
+                    exporter,
+                },
+                entry.session.profile.last_received_ms,
+            );
+            let anchor = Anchor {
+                key,
+                digest: MessageDigest::default(),
+                received_ms,
+            };
             self.add_anchor(anchor, OverlapPhase::AfterAnchor, |saved| {
                 let identify_message = |message: MessageSummary| (message.sequence, message.time.unix_ms);
                 saved.sequence.get_newest().map(identify_message) == Some(identify_message(newest))
@@ -151,16 +173,29 @@ impl AnchorSearch {
 
     /// `is_read` says that this spool's own saved position is past the message, so the handover begins after it.
     pub fn add_message(&mut self, exporter: Exporter, bytes: &[u8], received_ms: u64, is_read: bool) {
-        let Ok(message) = ExportMessage::parse(bytes) else { return };
-        let anchor = Anchor { key: SenderKey::new(exporter, &message), digest: compute_digest(bytes), received_ms };
-        let phase = if is_read { OverlapPhase::AfterAnchor } else { OverlapPhase::BeforeAnchor };
+        let Ok(message) = ExportMessage::parse(bytes) else {
+            return;
+        };
+        let anchor = Anchor {
+            key: SenderKey::new(exporter, &message),
+            digest: compute_digest(bytes),
+            received_ms,
+        };
+        let phase = if is_read {
+            OverlapPhase::AfterAnchor
+        } else {
+            OverlapPhase::BeforeAnchor
+        };
         self.add_anchor(anchor, phase, |saved| saved.recent_digests.contains(&anchor.digest));
-        self.has_older_message |=
-            find_domain_sessions(&mut self.handover.sessions, &anchor.key).iter().any(|session| {
+        self.has_older_message |= find_domain_sessions(&mut self.handover.sessions, &anchor.key)
+            .iter()
+            .any(|session| {
                 let sequence = &session.saved.sequence;
                 session.key.has_same_origin(&anchor.key)
                     && sequence.contains_number(message.sequence)
-                    && sequence.get_settled().is_some_and(|settled| message.time.unix_ms < settled.time.unix_ms)
+                    && sequence
+                        .get_settled()
+                        .is_some_and(|settled| message.time.unix_ms < settled.time.unix_ms)
             });
     }
 
@@ -169,10 +204,15 @@ impl AnchorSearch {
         let measure_similarity = |key: &SenderKey| (key.has_same_origin(&anchor.key), *key == anchor.key);
         let sessions = find_domain_sessions(&mut self.handover.sessions, &anchor.key);
         let max_similarity = sessions.iter().map(|session| measure_similarity(&session.key)).max();
-        for session in sessions.iter_mut().filter(|session| Some(measure_similarity(&session.key)) == max_similarity) {
+        for session in sessions
+            .iter_mut()
+            .filter(|session| Some(measure_similarity(&session.key)) == max_similarity)
+        {
             let has_same_origin = |anchor: &Anchor| anchor.key.has_same_origin(&session.key);
             if is_latest(&session.saved)
-                && session.anchor.is_none_or(|previous| has_same_origin(&anchor) || !has_same_origin(&previous))
+                && session
+                    .anchor
+                    .is_none_or(|previous| has_same_origin(&anchor) || !has_same_origin(&previous))
             {
                 (session.anchor, session.phase) = (Some(anchor), phase);
             }
@@ -218,8 +258,18 @@ impl Handover {
 
     /// Returns the handover of a standby, for which every message is saved.
     pub fn for_standby() -> Self {
-        let bounds = HandoverBounds { shared_from_ms: 0, shared_until_ms: u64::MAX, includes_connections: true };
-        Self { sessions: Vec::new(), bounds, drained_ms: u64::MAX, end_ms: u64::MAX, following_keys: <_>::default() }
+        let bounds = HandoverBounds {
+            shared_from_ms: 0,
+            shared_until_ms: u64::MAX,
+            includes_connections: true,
+        };
+        Self {
+            sessions: Vec::new(),
+            bounds,
+            drained_ms: u64::MAX,
+            end_ms: u64::MAX,
+            following_keys: <_>::default(),
+        }
     }
 
     /// Makes `progress` that of this process, and reports what the other one had read and not saved.
@@ -237,7 +287,10 @@ impl Handover {
 
     /// Returns this handover in place of `previous`, which has decoded the input so far.
     pub fn continue_after(self, previous: Option<Self>) -> Self {
-        Self { following_keys: previous.map(|previous| previous.following_keys).unwrap_or_default(), ..self }
+        Self {
+            following_keys: previous.map(|previous| previous.following_keys).unwrap_or_default(),
+            ..self
+        }
     }
 
     /// Returns whether the other process had read its own input at `time_ms`.
@@ -256,7 +309,9 @@ impl Handover {
         output: &mut dyn Output,
     ) -> bool {
         let is_shared = exporter != Exporter::Local && received_ms >= self.bounds.shared_from_ms;
-        let Some(message) = ExportMessage::parse(bytes).ok().filter(|_| is_shared) else { return false };
+        let Some(message) = ExportMessage::parse(bytes).ok().filter(|_| is_shared) else {
+            return false;
+        };
         let key = SenderKey::new(exporter, &message);
         let can_be_saved = received_ms < self.bounds.shared_until_ms
             && (self.bounds.includes_connections || matches!(exporter, Exporter::Udp(_)));
@@ -264,7 +319,12 @@ impl Handover {
         let is_saved = match &mut inherited {
             Some(session) if can_be_saved || session.anchor.is_some() => {
                 let sessions = &collector.sessions;
-                let has_number = |key| sessions.entries[&key].session.sequence.contains_number(message.sequence);
+                let has_number = |key| {
+                    sessions.entries[&key]
+                        .session
+                        .sequence
+                        .contains_number(message.sequence)
+                };
                 let is_restart =
                     message.sequence <= 1 && sessions.find_session(exporter, &message).is_some_and(has_number);
                 let digest = compute_digest(bytes);
@@ -273,7 +333,11 @@ impl Handover {
                     && session.successor.is_none()
                     && session.saved.recent_digests.contains(&digest)
                 {
-                    session.anchor = Some(Anchor { key, digest, received_ms });
+                    session.anchor = Some(Anchor {
+                        key,
+                        digest,
+                        received_ms,
+                    });
                     progress.record_proof(&session.key);
                 }
                 session.is_saved(&message, digest, received_ms, is_restart)
@@ -293,7 +357,10 @@ impl Handover {
             }
             let continued_sequence = has_successor.then(|| session.sequence.clone());
             let is_first_message = session.sequence.get_newest().is_none();
-            let mut saved_output = DiscardingOutput { records: is_split.then_some(output), has_loss: false };
+            let mut saved_output = DiscardingOutput {
+                records: is_split.then_some(output),
+                has_loss: false,
+            };
             collector.decode_message(exporter, bytes, received_ms, &mut saved_output);
             discarded.has_loss |= saved_output.has_loss;
             let (session, context) = collector.open_session(session_key, discarded);
@@ -320,7 +387,9 @@ impl Handover {
             if inherited.anchor.is_none() {
                 discarded.has_loss = true;
                 if inherited.saved.sequence.measure_distance(&message).is_none() {
-                    inherited.saved.report_listening_gap(&inherited.key, received_ms, output);
+                    inherited
+                        .saved
+                        .report_listening_gap(&inherited.key, received_ms, output);
                 }
             }
         }
@@ -340,7 +409,8 @@ impl Handover {
         output: &mut dyn Output,
     ) -> bool {
         let discarded = &mut DiscardingOutput::default();
-        self.following_keys.retain(|key| collector.sessions.entries.contains_key(key));
+        self.following_keys
+            .retain(|key| collector.sessions.entries.contains_key(key));
         for &key in &self.following_keys {
             let (session, mut context) = collector.open_session(key, discarded);
             session.report_gaps(now_ms, 0, &mut context.destination);
@@ -367,11 +437,21 @@ fn find_inherited_session<'a>(
         Some(known_key) => (known_key == key).then_some((0, 0)),
         None if session.key == key => Some((1, 0)),
         None => {
-            let distance = session.saved.sequence.get_newest()?.sequence.wrapping_sub(message.sequence).cast_signed();
-            session.key.has_same_origin(&key).then_some((2, distance.unsigned_abs()))
+            let distance = session
+                .saved
+                .sequence
+                .get_newest()?
+                .sequence
+                .wrapping_sub(message.sequence)
+                .cast_signed();
+            session
+                .key
+                .has_same_origin(&key)
+                .then_some((2, distance.unsigned_abs()))
         }
     };
-    let ranked =
-        find_domain_sessions(sessions, &key).iter_mut().filter_map(|session| Some((rank_session(session)?, session)));
+    let ranked = find_domain_sessions(sessions, &key)
+        .iter_mut()
+        .filter_map(|session| Some((rank_session(session)?, session)));
     ranked.min_by_key(|(rank, _)| *rank).map(|(_, session)| session)
 }

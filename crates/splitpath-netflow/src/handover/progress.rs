@@ -40,7 +40,11 @@ pub(super) struct SenderKey {
 
 impl SenderKey {
     pub fn new(exporter: Exporter, message: &ExportMessage) -> Self {
-        Self { version: message.version, domain: message.domain, exporter }
+        Self {
+            version: message.version,
+            domain: message.domain,
+            exporter,
+        }
     }
 
     /// Ignores the source port, which differs between two destinations and after an exporter's restart.
@@ -74,7 +78,12 @@ impl SessionProgress {
     /// Reports a loss of messages that arrived, or would have, within `received_ms`.
     pub fn report_loss(&self, quality: SourceQuality, cause: &str, received_ms: Range<u64>, output: &mut dyn Output) {
         let time_ms = Some(self.estimate_event_times(received_ms));
-        output.report_defect(&Defect { kind: DefectKind::Loss(&quality), cause, content: &[], time_ms });
+        output.report_defect(&Defect {
+            kind: DefectKind::Loss(&quality),
+            cause,
+            content: &[],
+            time_ms,
+        });
     }
 
     /// Reports that an unknown number of messages between the latest one and `until_ms` may be lost.
@@ -82,12 +91,18 @@ impl SessionProgress {
         let SenderKey { exporter, domain, .. } = key;
         let cause =
             format!("no sequence number of {exporter}, domain {domain}, shows what was sent while no tap saved");
-        let quality = SourceQuality { listening_gaps: 1, ..SourceQuality::default() };
+        let quality = SourceQuality {
+            listening_gaps: 1,
+            ..SourceQuality::default()
+        };
         self.report_loss(quality, &cause, self.received_ms..until_ms, output);
     }
 
     fn estimate_event_times(&self, received_ms: Range<u64>) -> Range<u64> {
-        let Range { start, end } = self.event_times_ms.clone().unwrap_or(self.received_ms..self.received_ms);
+        let Range { start, end } = self
+            .event_times_ms
+            .clone()
+            .unwrap_or(self.received_ms..self.received_ms);
         start.saturating_sub(self.received_ms.saturating_sub(received_ms.start))
             ..end + received_ms.end.saturating_sub(self.received_ms)
     }
@@ -106,7 +121,9 @@ pub struct ExportProgress {
 impl ExportProgress {
     /// Records a message that no earlier batch covers.
     pub fn add_message(&mut self, exporter: Exporter, bytes: &[u8], received_ms: u64) {
-        let Some(message) = ExportMessage::parse(bytes).ok().filter(|_| exporter != Exporter::Local) else { return };
+        let Some(message) = ExportMessage::parse(bytes).ok().filter(|_| exporter != Exporter::Local) else {
+            return;
+        };
         let key = SenderKey::new(exporter, &message);
         if self.sessions.len() >= MAX_SESSION_COUNT
             && !self.sessions.contains_key(&key)
@@ -114,9 +131,14 @@ impl ExportProgress {
         {
             self.sessions.remove(&oldest_key);
         }
-        let create_session = || SessionProgress { constant_sequence: Some(message.sequence), ..<_>::default() };
+        let create_session = || SessionProgress {
+            constant_sequence: Some(message.sequence),
+            ..<_>::default()
+        };
         let session = self.sessions.entry(key).or_insert_with(create_session);
-        session.constant_sequence.take_if(|sequence| *sequence != message.sequence);
+        session
+            .constant_sequence
+            .take_if(|sequence| *sequence != message.sequence);
         session.recent_digests.rotate_right(1);
         (session.recent_digests[0], session.received_ms) = (compute_digest(bytes), received_ms);
         // From here on, the collector reports what the sequence numbers show.
@@ -126,12 +148,17 @@ impl ExportProgress {
     /// Records that `exporter` has closed its connection. Must precede `Collector::close_exporter`.
     pub fn close_exporter(&mut self, exporter: Exporter, collector: &Collector) {
         self.update_sequences(collector);
-        self.sessions.iter_mut().for_each(|(key, session)| session.is_closed |= key.exporter == exporter);
+        self.sessions
+            .iter_mut()
+            .for_each(|(key, session)| session.is_closed |= key.exporter == exporter);
     }
 
     /// Moves an inherited entry to the key under which this process receives its messages.
     pub(super) fn rename_session(&mut self, inherited_key: &SenderKey, key: SenderKey) {
-        if self.sessions.get(inherited_key).is_some_and(|session| session.is_inherited)
+        if self
+            .sessions
+            .get(inherited_key)
+            .is_some_and(|session| session.is_inherited)
             && let Some(session) = self.sessions.remove(inherited_key)
         {
             self.sessions.insert(key, session);
@@ -144,9 +171,17 @@ impl ExportProgress {
             .filter_map(|entry| entry.session.estimate_pending_times())
             .reduce(|left, right| left.start.min(right.start)..left.end.max(right.end));
         for (key, entry) in &collector.sessions.entries {
-            let key = entry.transport.map(|exporter| SenderKey { version: key.version, domain: key.domain, exporter });
-            let progress = key.and_then(|key| self.sessions.get_mut(&key)).filter(|progress| !progress.is_inherited);
-            let (Some(progress), session) = (progress, &entry.session) else { continue };
+            let key = entry.transport.map(|exporter| SenderKey {
+                version: key.version,
+                domain: key.domain,
+                exporter,
+            });
+            let progress = key
+                .and_then(|key| self.sessions.get_mut(&key))
+                .filter(|progress| !progress.is_inherited);
+            let (Some(progress), session) = (progress, &entry.session) else {
+                continue;
+            };
             let export_ms = session.sequence.get_newest().map_or(0, |newest| newest.time.unix_ms);
             progress.sequence.clone_from(&session.sequence);
             progress.event_times_ms = session.profile.estimate_event_times(export_ms..export_ms);
@@ -160,14 +195,20 @@ impl ExportProgress {
         for (key, entry) in &collector.sessions.entries {
             // The collector reports interrupted connections.
             if let Some(exporter @ Exporter::Udp(_)) = entry.transport
-                && let key = (SenderKey { version: key.version, domain: key.domain, exporter })
+                && let key = (SenderKey {
+                    version: key.version,
+                    domain: key.domain,
+                    exporter,
+                })
                 && self.sessions.get(&key).is_some_and(|session| !session.is_inherited)
             {
                 self.require_proof(&key, started_ms);
             }
         }
-        let inherited =
-            self.sessions.iter().filter(|(_, session)| session.is_inherited && started_ms > self.drained_ms);
+        let inherited = self
+            .sessions
+            .iter()
+            .filter(|(_, session)| session.is_inherited && started_ms > self.drained_ms);
         for key in Vec::from_iter(inherited.map(|(key, _)| *key)) {
             self.require_proof(&key, started_ms);
         }
@@ -178,7 +219,9 @@ impl ExportProgress {
     pub fn advance_to(&mut self, drained_ms: u64, mut watermark_ms: u64, output: &mut dyn Output) -> u64 {
         self.drained_ms = self.drained_ms.max(drained_ms);
         for (key, session) in &mut self.sessions {
-            let Some(until_ms) = session.unproven_until_ms else { continue };
+            let Some(until_ms) = session.unproven_until_ms else {
+                continue;
+            };
             let gap_start_ms = session.estimate_event_times(session.received_ms..until_ms).start;
             if watermark_ms > gap_start_ms && drained_ms >= until_ms + MIN_PROOF_TIMEOUT_MS {
                 session.unproven_until_ms = None;
@@ -188,7 +231,11 @@ impl ExportProgress {
             }
         }
         self.sessions.retain(|_, session| {
-            let lifetime_ms = if session.is_closed { CLOSED_SESSION_LIFETIME_MS } else { SESSION_LIFETIME_MS };
+            let lifetime_ms = if session.is_closed {
+                CLOSED_SESSION_LIFETIME_MS
+            } else {
+                SESSION_LIFETIME_MS
+            };
             session.unproven_until_ms.is_some() || drained_ms < session.received_ms + lifetime_ms
         });
         watermark_ms
@@ -209,7 +256,10 @@ impl ExportProgress {
             session.is_inherited = true;
             if let Some(since_ms) = session.pending_since_ms.take() {
                 let cause = format!("data of {exporter} was waiting for its template or options in the previous tap");
-                let quality = SourceQuality { undecodable_sets: 1, ..SourceQuality::default() };
+                let quality = SourceQuality {
+                    undecodable_sets: 1,
+                    ..SourceQuality::default()
+                };
                 session.report_loss(quality, &cause, since_ms..session.received_ms, output);
             }
         }
@@ -217,20 +267,31 @@ impl ExportProgress {
 
     pub(super) fn require_proof(&mut self, key: &SenderKey, until_ms: u64) {
         let has_successor = self.has_successor(key);
-        if let Some(session) = self.sessions.get_mut(key).filter(|session| !session.is_closed && !has_successor) {
+        if let Some(session) = self
+            .sessions
+            .get_mut(key)
+            .filter(|session| !session.is_closed && !has_successor)
+        {
             session.unproven_until_ms = session.unproven_until_ms.max(Some(until_ms));
         }
     }
 
     /// Records that this process has received one of the latest saved messages of `key`.
     pub(super) fn record_proof(&mut self, key: &SenderKey) {
-        self.sessions.entry(*key).and_modify(|session| session.unproven_until_ms = None);
+        self.sessions
+            .entry(*key)
+            .and_modify(|session| session.unproven_until_ms = None);
     }
 
     /// Returns whether the exporter has left the session `key` for one on another source port.
     fn has_successor(&self, key: &SenderKey) -> bool {
-        let ended_ms = self.sessions.get(key).map_or(u64::MAX, |session| session.received_ms + MIN_PROOF_TIMEOUT_MS);
-        self.sessions.iter().any(|(other_key, other)| other_key.has_same_origin(key) && other.received_ms > ended_ms)
+        let ended_ms = self
+            .sessions
+            .get(key)
+            .map_or(u64::MAX, |session| session.received_ms + MIN_PROOF_TIMEOUT_MS);
+        self.sessions
+            .iter()
+            .any(|(other_key, other)| other_key.has_same_origin(key) && other.received_ms > ended_ms)
     }
 
     /// Reports the open sequence gaps of the inherited sessions that no message has continued.
@@ -238,7 +299,9 @@ impl ExportProgress {
         for session in self.sessions.values_mut().filter(|session| session.is_inherited) {
             while let Some(gap) = session.sequence.take_overdue_gap(u64::MAX, 0) {
                 let newest_ms = session.sequence.get_newest().map_or(0, |newest| newest.time.unix_ms);
-                let since_ms = session.received_ms.saturating_sub(newest_ms.saturating_sub(gap.export_ms.start));
+                let since_ms = session
+                    .received_ms
+                    .saturating_sub(newest_ms.saturating_sub(gap.export_ms.start));
                 session.report_loss(gap.quality, &gap.cause, since_ms..session.received_ms, output);
             }
         }
@@ -251,6 +314,8 @@ impl ExportProgress {
 
     /// Returns each exporter with the arrival time of its latest message.
     pub fn iter_exporters(&self) -> impl Iterator<Item = (Exporter, u64)> {
-        self.sessions.iter().map(|(key, session)| (key.exporter, session.received_ms))
+        self.sessions
+            .iter()
+            .map(|(key, session)| (key.exporter, session.received_ms))
     }
 }

@@ -41,24 +41,41 @@ fn insert_counters<'a, K: Eq + Hash, V: Default>(
 impl ActivityTable {
     /// All of `observations` have the same exporter.
     pub fn add_records(&mut self, records: &[Record], observations: &[Observation]) {
-        let Some(&Observation { exporter, .. }) = observations.first() else { return };
+        let Some(&Observation { exporter, .. }) = observations.first() else {
+            return;
+        };
         if !self.exporters.contains_key(&exporter) {
             insert_counters(&mut self.exporters, exporter, &mut self.entry_count);
         }
-        let Some(ExporterBytes { byte_count, interface_bytes }) = self.exporters.get_mut(&exporter) else { return };
+        let Some(ExporterBytes {
+            byte_count,
+            interface_bytes,
+        }) = self.exporters.get_mut(&exporter)
+        else {
+            return;
+        };
         *byte_count += records.iter().map(|record| u128::from(record.byte_count)).sum::<u128>();
         let has_interface =
             |observation: &Observation| observation.ingress_interface.or(observation.egress_interface).is_some();
-        for (record, observation) in
-            records.iter().zip(observations).filter(|(_, observation)| has_interface(observation))
+        for (record, observation) in records
+            .iter()
+            .zip(observations)
+            .filter(|(_, observation)| has_interface(observation))
         {
-            for (side, index) in [observation.ingress_interface, observation.egress_interface].iter().enumerate() {
-                let Some(key) = index.map(|index| (index, Interface::get_vlans(observation)[side])) else { continue };
+            for (side, index) in [observation.ingress_interface, observation.egress_interface]
+                .iter()
+                .enumerate()
+            {
+                let Some(key) = index.map(|index| (index, Interface::get_vlans(observation)[side])) else {
+                    continue;
+                };
                 let totals = match interface_bytes.get_mut(&key) {
                     None => insert_counters(interface_bytes, key, &mut self.entry_count),
                     totals => totals,
                 };
-                totals.into_iter().for_each(|totals| totals[side] += u128::from(record.byte_count));
+                totals
+                    .into_iter()
+                    .for_each(|totals| totals[side] += u128::from(record.byte_count));
             }
         }
     }
@@ -72,23 +89,46 @@ impl ActivityTable {
         }));
         interfaces.sort_by_cached_key(|(interface, [in_bytes, out_bytes])| {
             let is_unmapped = options.find_link_name(interface, tap_name).is_none();
-            (is_unmapped, Reverse(in_bytes + out_bytes), interface.index, interface.vlan)
+            (
+                is_unmapped,
+                Reverse(in_bytes + out_bytes),
+                interface.index,
+                interface.vlan,
+            )
         });
         interfaces.truncate(MAX_LISTED_COUNT);
         let describe_interface = |&(ref interface, [in_bytes, out_bytes]): &(Interface, [u128; 2])| {
             let vlan_suffix = interface.vlan.map(|vlan| format!(".{vlan}")).unwrap_or_default();
             let link = options.find_link_name(interface, tap_name).map(str::to_owned);
-            InterfaceActivity { interface: format!("{}{vlan_suffix}", interface.index), link, in_bytes, out_bytes }
+            InterfaceActivity {
+                interface: format!("{}{vlan_suffix}", interface.index),
+                link,
+                in_bytes,
+                out_bytes,
+            }
         };
         let describe_exporter = |(exporter, bytes): (Option<Address>, _)| ExporterActivity {
-            exporter: exporter.map(|address| IpAddr::from(address).to_string()).unwrap_or_default(),
+            exporter: exporter
+                .map(|address| IpAddr::from(address).to_string())
+                .unwrap_or_default(),
             bytes,
             quiet_seconds: None,
-            interfaces: interfaces.iter().filter(|(key, _)| key.exporter == exporter).map(describe_interface).collect(),
+            interfaces: interfaces
+                .iter()
+                .filter(|(key, _)| key.exporter == exporter)
+                .map(describe_interface)
+                .collect(),
         };
-        let mut exporters =
-            Vec::from_iter(self.exporters.iter().map(|(&exporter, bytes)| (exporter, bytes.byte_count)));
+        let mut exporters = Vec::from_iter(
+            self.exporters
+                .iter()
+                .map(|(&exporter, bytes)| (exporter, bytes.byte_count)),
+        );
         exporters.sort_by_key(|&(exporter, bytes)| (Reverse(bytes), exporter.map(IpAddr::from)));
-        exporters.into_iter().take(MAX_LISTED_COUNT).map(describe_exporter).collect()
+        exporters
+            .into_iter()
+            .take(MAX_LISTED_COUNT)
+            .map(describe_exporter)
+            .collect()
     }
 }

@@ -61,7 +61,9 @@ impl CopyFilter {
 
     #[inline]
     pub fn classify_record(&mut self, record: &Record, observation: &Observation) -> CopyStatus {
-        let Some(point) = observation.metering_point else { return CopyStatus::Original };
+        let Some(point) = observation.metering_point else {
+            return CopyStatus::Original;
+        };
         if self.0.len() >= MAX_PAIR_COUNT {
             self.evict_idle_pairs();
         }
@@ -70,9 +72,18 @@ impl CopyFilter {
             pack_interface(observation.egress_interface, observation.egress_vlan),
             observation.exporter.map(|address| u128::from_be_bytes(address.0)),
         );
-        let new_state = PairState { counted_point: point, latest_end_ms: 0, max_duration_ms: 0, unmatched: None };
+        let new_state = PairState {
+            counted_point: point,
+            latest_end_ms: 0,
+            max_duration_ms: 0,
+            unmatched: None,
+        };
         let state = self.0.entry(key).or_insert(new_state);
-        let status = if point == state.counted_point { CopyStatus::Original } else { state.add_copy(record) };
+        let status = if point == state.counted_point {
+            CopyStatus::Original
+        } else {
+            state.add_copy(record)
+        };
         if !matches!(status, CopyStatus::Copy) {
             (state.counted_point, state.unmatched) = (point, None);
             state.latest_end_ms = state.latest_end_ms.max(record.end_ms);
@@ -91,11 +102,21 @@ impl CopyFilter {
 
 impl PairState {
     fn add_copy(&mut self, record: &Record) -> CopyStatus {
-        let Record { start_ms, end_ms, byte_count, .. } = *record;
+        let Record {
+            start_ms,
+            end_ms,
+            byte_count,
+            ..
+        } = *record;
         if end_ms <= self.latest_end_ms + MAX_TIME_DIFFERENCE_MS {
             return CopyStatus::Copy;
         }
-        let none = UnmatchedCopies { time_ms: start_ms..end_ms, record_count: 0, byte_count: 0, first_end_ms: end_ms };
+        let none = UnmatchedCopies {
+            time_ms: start_ms..end_ms,
+            record_count: 0,
+            byte_count: 0,
+            first_end_ms: end_ms,
+        };
         let copies = self.unmatched.get_or_insert(none.clone());
         if copies.record_count >= MIN_UNMATCHED_COUNT
             && end_ms > copies.first_end_ms + METER_TIMEOUT_MS + self.max_duration_ms

@@ -23,8 +23,13 @@ impl Interface {
     #[inline]
     pub fn from_observation(observation: &Observation) -> [Option<Self>; 2] {
         let [ingress_vlan, egress_vlan] = Self::get_vlans(observation);
-        let create_interface =
-            |index: Option<u32>, vlan| Some(Self { exporter: observation.exporter, index: index?, vlan });
+        let create_interface = |index: Option<u32>, vlan| {
+            Some(Self {
+                exporter: observation.exporter,
+                index: index?,
+                vlan,
+            })
+        };
         [
             create_interface(observation.ingress_interface, ingress_vlan),
             create_interface(observation.egress_interface, egress_vlan),
@@ -33,7 +38,13 @@ impl Interface {
 
     /// Returns the VLANs of those interfaces. A record with one VLAN id comes from a device that does not change it.
     #[inline]
-    pub fn get_vlans(&Observation { ingress_vlan, egress_vlan, .. }: &Observation) -> [Option<u16>; 2] {
+    pub fn get_vlans(
+        &Observation {
+            ingress_vlan,
+            egress_vlan,
+            ..
+        }: &Observation,
+    ) -> [Option<u16>; 2] {
         [ingress_vlan.or(egress_vlan), egress_vlan.or(ingress_vlan)]
     }
 }
@@ -62,12 +73,21 @@ impl FromStr for InterfaceMapping {
     type Err = anyhow::Error;
 
     fn from_str(text: &str) -> Result<Self> {
-        let (text, link) = text.split_once('=').map_or((text, None), |(text, link)| (text, Some(link.to_owned())));
+        let (text, link) = text
+            .split_once('=')
+            .map_or((text, None), |(text, link)| (text, Some(link.to_owned())));
         ensure!(link.as_deref() != Some(""), "expected a link name after =");
-        let (exporter, text) = text.split_once('/').map_or((None, text), |(exporter, text)| (Some(exporter), text));
-        let (index, vlan) = text.split_once('.').map_or((text, None), |(index, vlan)| (index, Some(vlan)));
+        let (exporter, text) = text
+            .split_once('/')
+            .map_or((None, text), |(exporter, text)| (Some(exporter), text));
+        let (index, vlan) = text
+            .split_once('.')
+            .map_or((text, None), |(index, vlan)| (index, Some(vlan)));
         let parse_exporter = |text: &str| {
-            let address = text.trim_matches(['[', ']']).parse().map(|address: IpAddr| address.to_canonical());
+            let address = text
+                .trim_matches(['[', ']'])
+                .parse()
+                .map(|address: IpAddr| address.to_canonical());
             address.with_context(|| format!("expected the exporter's IP address before /, got {text:?}"))
         };
         let parse_vlan = |text: &str| {
@@ -76,7 +96,9 @@ impl FromStr for InterfaceMapping {
         };
         Ok(Self {
             exporter: exporter.map(parse_exporter).transpose()?,
-            index: index.parse().with_context(|| format!("expected an interface's SNMP index, got {index:?}"))?,
+            index: index
+                .parse()
+                .with_context(|| format!("expected an interface's SNMP index, got {index:?}"))?,
             vlan: vlan.map(parse_vlan).transpose()?,
             link,
         })
@@ -85,7 +107,9 @@ impl FromStr for InterfaceMapping {
 
 impl fmt::Display for InterfaceMapping {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        self.exporter.iter().try_for_each(|exporter| write!(formatter, "{exporter}/"))?;
+        self.exporter
+            .iter()
+            .try_for_each(|exporter| write!(formatter, "{exporter}/"))?;
         write!(formatter, "{}", self.index)?;
         self.vlan.iter().try_for_each(|vlan| write!(formatter, ".{vlan}"))?;
         self.link.iter().try_for_each(|link| write!(formatter, "={link}"))
@@ -112,13 +136,23 @@ impl LinkOptions {
     /// Returns the options that select the link `tap_name`.
     pub fn new(tap_name: &str, mappings: &[InterfaceMapping]) -> Result<Self> {
         let mut mappings = mappings.to_vec();
-        mappings.iter_mut().for_each(|mapping| drop(mapping.link.take_if(|link| link == tap_name)));
+        mappings
+            .iter_mut()
+            .for_each(|mapping| drop(mapping.link.take_if(|link| link == tap_name)));
         mappings.sort_by_key(|mapping| {
-            (mapping.index, mapping.exporter.is_none(), mapping.vlan.is_none(), mapping.get_key())
+            (
+                mapping.index,
+                mapping.exporter.is_none(),
+                mapping.vlan.is_none(),
+                mapping.get_key(),
+            )
         });
         mappings.dedup();
         for [first, second] in mappings.array_windows() {
-            ensure!(first.get_key() != second.get_key(), "--interface {first} conflicts with --interface {second}");
+            ensure!(
+                first.get_key() != second.get_key(),
+                "--interface {first} conflicts with --interface {second}"
+            );
         }
         ensure!(
             mappings.is_empty() || mappings.iter().any(|mapping| mapping.link.is_none()),
@@ -134,17 +168,32 @@ impl LinkOptions {
                 mapping.link == selected_link
                     || missing_fields & !get_missing_fields(mapping.exporter, mapping.vlan) != 0
             };
-            mappings.iter().filter(is_relevant).fold(0, |bits, mapping| bits | 1u64.wrapping_shl(mapping.index))
+            mappings
+                .iter()
+                .filter(is_relevant)
+                .fold(0, |bits, mapping| bits | 1u64.wrapping_shl(mapping.index))
         });
-        Self { mappings, selected_link, index_bits }
+        Self {
+            mappings,
+            selected_link,
+            index_bits,
+        }
     }
 
     /// Returns the options of each link that the mappings name. The link that has the tap's name comes first.
     pub fn split_by_link(&self) -> Vec<Self> {
-        let mut links: Vec<_> = self.mappings.iter().map(|mapping| mapping.link.clone()).chain([None]).collect();
+        let mut links: Vec<_> = self
+            .mappings
+            .iter()
+            .map(|mapping| mapping.link.clone())
+            .chain([None])
+            .collect();
         links.sort();
         links.dedup();
-        links.into_iter().map(|selected_link| Self::from_sorted(self.mappings.clone(), selected_link)).collect()
+        links
+            .into_iter()
+            .map(|selected_link| Self::from_sorted(self.mappings.clone(), selected_link))
+            .collect()
     }
 
     pub fn mappings(&self) -> &[InterfaceMapping] {
@@ -176,8 +225,10 @@ impl LinkOptions {
     pub(super) fn may_concern_link(&self, observation: &Observation) -> bool {
         let get_bit = |index: Option<u32>| index.map_or(0, |index| 1u64.wrapping_shl(index));
         let bits = get_bit(observation.ingress_interface) | get_bit(observation.egress_interface);
-        let missing_fields =
-            get_missing_fields(observation.exporter, observation.ingress_vlan.or(observation.egress_vlan));
+        let missing_fields = get_missing_fields(
+            observation.exporter,
+            observation.ingress_vlan.or(observation.egress_vlan),
+        );
         bits == 0 || bits & self.index_bits[missing_fields] != 0
     }
 
@@ -207,8 +258,14 @@ impl LinkOptions {
     #[inline]
     fn find_mapping(&self, interface: &Interface) -> Result<Option<&InterfaceMapping>, &'static str> {
         let first_index = self.mappings.partition_point(|mapping| mapping.index < interface.index);
-        for mapping in self.mappings[first_index..].iter().take_while(|mapping| mapping.index == interface.index) {
-            let (exporters, vlans) = (mapping.exporter.zip(interface.exporter), mapping.vlan.zip(interface.vlan));
+        for mapping in self.mappings[first_index..]
+            .iter()
+            .take_while(|mapping| mapping.index == interface.index)
+        {
+            let (exporters, vlans) = (
+                mapping.exporter.zip(interface.exporter),
+                mapping.vlan.zip(interface.vlan),
+            );
             if exporters.is_some_and(|(mapped, stated)| Address::from(mapped) != stated)
                 || vlans.is_some_and(|(mapped, stated)| mapped != stated)
             {

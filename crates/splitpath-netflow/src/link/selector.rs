@@ -26,7 +26,10 @@ impl LinkFindings {
 
     pub fn take_qualities(&mut self) -> impl Iterator<Item = DatedQuality> + use<> {
         let qualities = std::mem::take(&mut self.qualities).into_iter();
-        qualities.map(|((start_ms, end_ms), quality)| DatedQuality { time_ms: start_ms..end_ms, quality })
+        qualities.map(|((start_ms, end_ms), quality)| DatedQuality {
+            time_ms: start_ms..end_ms,
+            quality,
+        })
     }
 }
 
@@ -59,7 +62,10 @@ impl LinkSelector {
     ) {
         let is_tap_link = options.extra_link_name().is_none();
         for (index, record) in records.iter().enumerate() {
-            if !is_tap_link && observations.get(index).is_some_and(|observation| !options.may_concern_link(observation))
+            if !is_tap_link
+                && observations
+                    .get(index)
+                    .is_some_and(|observation| !options.may_concern_link(observation))
             {
                 continue;
             }
@@ -110,7 +116,10 @@ impl LinkSelector {
     fn is_copy(&mut self, record: &Record, observation: &Observation, findings: &mut LinkFindings) -> bool {
         let status = self.copy_filter.classify_record(record, observation);
         if let CopyStatus::FirstOfNewMeter(dropped) = &status {
-            let quality = findings.qualities.entry((dropped.time_ms.start, dropped.time_ms.end)).or_default();
+            let quality = findings
+                .qualities
+                .entry((dropped.time_ms.start, dropped.time_ms.end))
+                .or_default();
             quality.rejected_records += dropped.record_count;
             quality.rejected_bytes += dropped.byte_count;
         }

@@ -40,7 +40,11 @@ fn uptime_is_anchored_and_may_wrap() {
     let mut ipfix = CollectorFixture::new(10);
     assert_eq!(ipfix.decode_ages(&times), [1500, 0]);
     let mut ipfix = CollectorFixture::new(10);
-    ipfix.send_options(&encode_integers(&[(143, 1), (160, NOW_MS - 2000 - (1 << 32)), (86, 99)]));
+    ipfix.send_options(&encode_integers(&[
+        (143, 1),
+        (160, NOW_MS - 2000 - (1 << 32)),
+        (86, 99),
+    ]));
     assert_eq!(ipfix.decode_ages(&times), [3000, 1500]);
     assert_eq!(ipfix.results.quality, SourceQuality::default());
 }
@@ -48,19 +52,39 @@ fn uptime_is_anchored_and_may_wrap() {
 #[test]
 fn two_way_record_gives_each_half_that_has_traffic() {
     let mut fixture = CollectorFixture::new(10);
-    let reverse_fields =
-        [encode_integer(REVERSE, 1, 4, 70), encode_integer(6871, 16398, 1, 2), encode_integer(6871, 16399, 1, 9)];
-    let [forward, reverse] = fixture.decode_flow(&[(1, 30), (239, 2), (61, 0)], &reverse_fields)[..] else { panic!() };
-    assert_eq!((forward.byte_count, forward.role, forward.direction), (30, Role::Server, Direction::Unknown));
-    assert_eq!((reverse.byte_count, reverse.tcp_flags, reverse.source), (70, 11, forward.destination));
-    assert_eq!(list_bytes(&fixture.decode_flow(&[(1, 0)], &reverse_fields)), [(70, false)]);
+    let reverse_fields = [
+        encode_integer(REVERSE, 1, 4, 70),
+        encode_integer(6871, 16398, 1, 2),
+        encode_integer(6871, 16399, 1, 9),
+    ];
+    let [forward, reverse] = fixture.decode_flow(&[(1, 30), (239, 2), (61, 0)], &reverse_fields)[..] else {
+        panic!()
+    };
+    assert_eq!(
+        (forward.byte_count, forward.role, forward.direction),
+        (30, Role::Server, Direction::Unknown)
+    );
+    assert_eq!(
+        (reverse.byte_count, reverse.tcp_flags, reverse.source),
+        (70, 11, forward.destination)
+    );
+    assert_eq!(
+        list_bytes(&fixture.decode_flow(&[(1, 0)], &reverse_fields)),
+        [(70, false)]
+    );
 }
 
 #[test]
 fn deltas_are_preferred_and_never_added_to_other_counters() {
     let decode_bytes = |counters| CollectorFixture::new(10).decode_flow(counters, &[])[0].byte_count;
     assert_eq!(
-        [&[(85, 9), (23, 8), (1, 7)][..], &[(85, 9), (23, 8)], &[(85, 9)], &[(85, 9), (1, 0)]].map(decode_bytes),
+        [
+            &[(85, 9), (23, 8), (1, 7)][..],
+            &[(85, 9), (23, 8)],
+            &[(85, 9)],
+            &[(85, 9), (1, 0)]
+        ]
+        .map(decode_bytes),
         [7, 8, 9, 0]
     );
 }
@@ -92,8 +116,17 @@ fn vendor_fields_become_normalised_evidence() {
         (record.server_name, record.content_type, record.direction),
         (&b"b.test"[..], &b"video/mp4"[..], Direction::Out)
     );
-    assert_eq!(fixture.decode_flow(&[(1, 7)], &[encode_text(7, 1, &[b'a'; 256])])[0].server_name, b"");
-    assert!("sni=5".parse::<FieldMapping>().unwrap_err().to_string().contains("server_name"));
+    assert_eq!(
+        fixture.decode_flow(&[(1, 7)], &[encode_text(7, 1, &[b'a'; 256])])[0].server_name,
+        b""
+    );
+    assert!(
+        "sni=5"
+            .parse::<FieldMapping>()
+            .unwrap_err()
+            .to_string()
+            .contains("server_name")
+    );
 }
 
 #[test]
@@ -113,9 +146,19 @@ fn unused_address_family_and_odd_lengths_are_skipped() {
     let fields = fields.map(|(id, length, value)| encode_integer(0, id, length, value));
     fixture.send_template(256, 0, &fields);
     fixture.send_data(256, &fields);
-    let Record { destination, byte_count, packet_count, .. } = fixture.results.records[0];
+    let Record {
+        destination,
+        byte_count,
+        packet_count,
+        ..
+    } = fixture.results.records[0];
     assert_eq!(
-        (IpAddr::from(destination.address).to_string().as_str(), destination.port, byte_count, packet_count),
+        (
+            IpAddr::from(destination.address).to_string().as_str(),
+            destination.port,
+            byte_count,
+            packet_count
+        ),
         ("::6", 0, 7, 0)
     );
 }
@@ -133,7 +176,11 @@ fn invalid_records_are_rejected_with_their_bytes() {
     }
     assert_eq!(
         fixture.results.quality,
-        SourceQuality { rejected_records: 4, rejected_bytes: 15 + (1 << 63), ..SourceQuality::default() }
+        SourceQuality {
+            rejected_records: 4,
+            rejected_bytes: 15 + (1 << 63),
+            ..SourceQuality::default()
+        }
     );
 }
 
@@ -146,8 +193,10 @@ fn mutated_messages_give_only_valid_records() {
         310,
     ];
     for seed in 0..seed_count {
-        let (random, mut fixture) =
-            (&mut fastrand::Rng::with_seed(seed), CollectorFixture::new([5, 9, 10, 10][seed as usize % 4]));
+        let (random, mut fixture) = (
+            &mut fastrand::Rng::with_seed(seed),
+            CollectorFixture::new([5, 9, 10, 10][seed as usize % 4]),
+        );
         fixture.collector.settings.options.has_running_totals = random.bool();
         for _ in 0..20 {
             let mut draw_integer = |_| {
@@ -159,9 +208,12 @@ fn mutated_messages_give_only_valid_records() {
             let integers: Vec<_> = (0..seed % 7).map(&mut draw_integer).chain([(85, 9)]).collect();
             let (specifiers, values): (Vec<_>, Vec<_>) =
                 build_flow(&integers, &[encode_text(9, 12235, b"")]).into_iter().unzip();
-            let template = fixture.exporter.encode_template(random.u16(256..258), random.u16(..4) / 3, &specifiers);
-            let mut message =
-                fixture.exporter.encode_message(&[template, encode_set(256, &values.concat().repeat(2))].concat(), 2);
+            let template = fixture
+                .exporter
+                .encode_template(random.u16(256..258), random.u16(..4) / 3, &specifiers);
+            let mut message = fixture
+                .exporter
+                .encode_message(&[template, encode_set(256, &values.concat().repeat(2))].concat(), 2);
             for _ in 0..random.usize(..3) {
                 let index = random.usize(..message.len());
                 message[index] = [0, 255, random.u8(..)][random.usize(..3)];
@@ -175,23 +227,41 @@ fn mutated_messages_give_only_valid_records() {
 
 #[test]
 fn payload_bytes_are_estimates_and_yield_to_ip_bytes() {
-    assert_eq!(CollectorFixture::new(10).decode_bytes(&[(231, 5), (232, 6)]), [(5, true), (6, true)]);
-    assert_eq!(CollectorFixture::new(10).decode_bytes(&[(231, 5), (1, 7)]), [(7, false)]);
-    assert_eq!(CollectorFixture::new(10).decode_bytes(&[(1, 7), (232, 1)]), [(7, false)], "Huawei");
+    assert_eq!(
+        CollectorFixture::new(10).decode_bytes(&[(231, 5), (232, 6)]),
+        [(5, true), (6, true)]
+    );
+    assert_eq!(
+        CollectorFixture::new(10).decode_bytes(&[(231, 5), (1, 7)]),
+        [(7, false)]
+    );
+    assert_eq!(
+        CollectorFixture::new(10).decode_bytes(&[(1, 7), (232, 1)]),
+        [(7, false)],
+        "Huawei"
+    );
 }
 
 #[test]
 fn element_23_follows_the_vendor_or_names_the_option() {
     let (mut fixture, counters) = (CollectorFixture::new(9), [(1, 100), (2, 2), (23, 9900), (24, 8)]);
-    assert_eq!(fixture.decode_bytes(&[(1, 76), (23, 76), (57590, 9)]), [(76, false); 2], "nProbe");
+    assert_eq!(
+        fixture.decode_bytes(&[(1, 76), (23, 76), (57590, 9)]),
+        [(76, false); 2],
+        "nProbe"
+    );
     assert_eq!(fixture.decode_bytes(&[(1, 76), (23, 76)]), [(76, false)]);
     let fortinet_application = [encode_text(0, 95, b"\x14\0\0\x30\x44\0\0\0\0")];
-    assert_eq!(list_bytes(&fixture.decode_flow(&counters, &fortinet_application)), [(100, false)]);
+    assert_eq!(
+        list_bytes(&fixture.decode_flow(&counters, &fortinet_application)),
+        [(100, false)]
+    );
     assert!(fixture.collector.list_alarms().is_empty());
     assert_eq!(fixture.decode_bytes(&counters), [(100, true)]);
-    for (mapping, expected) in
-        [("reverse_bytes=23", &[(100, false), (9900, false)][..]), ("ignore=23", &[(100, false)])]
-    {
+    for (mapping, expected) in [
+        ("reverse_bytes=23", &[(100, false), (9900, false)][..]),
+        ("ignore=23", &[(100, false)]),
+    ] {
         assert!(fixture.has_alarm(mapping));
         fixture.collector.settings.options.field_mappings = vec![mapping.parse().unwrap()];
         assert_eq!(fixture.decode_bytes(&counters), expected);
@@ -204,16 +274,34 @@ fn only_host_and_common_name_tags_give_a_server_name() {
         CollectorFixture::new(10).decode_flow(&[(1, 7)], &values.map(|value| encode_text(9, 12235, value)))[0]
             .server_name
     };
-    assert_eq!(decode_name([b"\x03\0\0\x50\x34\x02", b"\x0d\0\x01\xc5\x34\x01a.test"]), b"a.test");
-    assert_eq!(decode_name([b"\x03\0\0\x50\x34\x01/index", b"\x03\0\0\x50\x34\x02b.test"]), b"b.test");
-    assert_eq!(decode_name([b"\x03\0\0\x50\x34\x03agent a.test", b"\x03\0\0\x50\x34\x02"]), b"");
+    assert_eq!(
+        decode_name([b"\x03\0\0\x50\x34\x02", b"\x0d\0\x01\xc5\x34\x01a.test"]),
+        b"a.test"
+    );
+    assert_eq!(
+        decode_name([b"\x03\0\0\x50\x34\x01/index", b"\x03\0\0\x50\x34\x02b.test"]),
+        b"b.test"
+    );
+    assert_eq!(
+        decode_name([b"\x03\0\0\x50\x34\x03agent a.test", b"\x03\0\0\x50\x34\x02"]),
+        b""
+    );
 }
 
 #[test]
 fn boot_time_in_the_record_and_slightly_inverted_times_are_accepted() {
-    assert_eq!(CollectorFixture::new(10).decode_ages(&[(160, NOW_MS - 9000), (22, 1000), (21, 2000)]), [8000, 7000]);
-    assert_eq!(CollectorFixture::new(10).decode_ages(&[(160, NOW_MS - 9000), (22, 2061), (21, 2000)]), [7000, 7000]);
-    assert_eq!(CollectorFixture::new(10).decode_ages(&[(152, NOW_MS - 39), (153, NOW_MS - 100)]), [100, 100]);
+    assert_eq!(
+        CollectorFixture::new(10).decode_ages(&[(160, NOW_MS - 9000), (22, 1000), (21, 2000)]),
+        [8000, 7000]
+    );
+    assert_eq!(
+        CollectorFixture::new(10).decode_ages(&[(160, NOW_MS - 9000), (22, 2061), (21, 2000)]),
+        [7000, 7000]
+    );
+    assert_eq!(
+        CollectorFixture::new(10).decode_ages(&[(152, NOW_MS - 39), (153, NOW_MS - 100)]),
+        [100, 100]
+    );
 }
 
 #[test]
@@ -224,13 +312,20 @@ fn syn_without_ack_gives_the_client_role() {
         [0x02, 0xc2, 0x12, 0].map(|flags| decode_role(flags, &[])),
         [Role::Client, Role::Client, Role::Unknown, Role::Unknown]
     );
-    assert_eq!(decode_role(0x10, &[encode_integer(6871, 14, 1, 2)]), Role::Client, "YAF's first packet");
+    assert_eq!(
+        decode_role(0x10, &[encode_integer(6871, 14, 1, 2)]),
+        Role::Client,
+        "YAF's first packet"
+    );
 }
 
 #[test]
 fn translated_destination_replaces_the_outside_address() {
     let decode_destination = |translated_source| {
-        let addresses = [encode_integer(0, 225, 4, translated_source), encode_integer(0, 226, 4, 0xc0a8_0001)];
+        let addresses = [
+            encode_integer(0, 225, 4, translated_source),
+            encode_integer(0, 226, 4, 0xc0a8_0001),
+        ];
         let destination = CollectorFixture::new(10).decode_flow(&[(1, 7), (228, 8443)], &addresses)[0].destination;
         (IpAddr::from(destination.address), destination.port)
     };
@@ -242,11 +337,20 @@ fn translated_destination_replaces_the_outside_address() {
 fn fixed_fields_may_follow_variable_ones_in_every_record_of_a_set() {
     let build_fields = |length: u64| {
         let name = encode_text(35632, 188, &b"A".repeat(length as usize));
-        [vec![name], build_flow(&[], &[encode_text(0, 82, b"eth0")]), encode_integers(&[(1, length)])].concat()
+        [
+            vec![name],
+            build_flow(&[], &[encode_text(0, 82, b"eth0")]),
+            encode_integers(&[(1, length)]),
+        ]
+        .concat()
     };
     let mut fixture = CollectorFixture::new(10);
     fixture.send_template(256, 0, &build_fields(0));
     fixture.send_data(256, &Vec::from_iter((0..150).flat_map(build_fields)));
-    let decoded = fixture.results.records.iter().map(|record| (record.server_name.to_vec(), record.byte_count));
+    let decoded = fixture
+        .results
+        .records
+        .iter()
+        .map(|record| (record.server_name.to_vec(), record.byte_count));
     assert!(decoded.eq((0..150).map(|length| (b"a".repeat(length), length as u64))));
 }

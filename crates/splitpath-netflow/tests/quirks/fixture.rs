@@ -13,23 +13,42 @@ pub const REVERSE: u32 = 29305;
 pub type TestField = (FieldSpecifier, Vec<u8>);
 
 pub fn encode_integer(enterprise: u32, id: u16, length: u16, value: u64) -> TestField {
-    ((enterprise, id, length), u128::from(value).to_be_bytes()[16 - usize::from(length)..].to_vec())
+    (
+        (enterprise, id, length),
+        u128::from(value).to_be_bytes()[16 - usize::from(length)..].to_vec(),
+    )
 }
 
 /// Returns standard elements of 8 bytes each.
 pub fn encode_integers(values: &[(u16, u64)]) -> Vec<TestField> {
-    values.iter().map(|&(id, value)| encode_integer(0, id, 8, value)).collect()
+    values
+        .iter()
+        .map(|&(id, value)| encode_integer(0, id, 8, value))
+        .collect()
 }
 
 pub fn encode_text(enterprise: u32, id: u16, text: &[u8]) -> TestField {
-    ((enterprise, id, u16::MAX), [&[255], &(text.len() as u16).to_be_bytes()[..], text].concat())
+    (
+        (enterprise, id, u16::MAX),
+        [&[255], &(text.len() as u16).to_be_bytes()[..], text].concat(),
+    )
 }
 
 /// Returns the fields of one TCP flow key, then `integers` and `other_fields`.
 pub fn build_flow(integers: &[(u16, u64)], other_fields: &[TestField]) -> Vec<TestField> {
-    let key = [(8, 4, 0x0a00_0001), (12, 4, 0x0a00_0002), (7, 2, 50_000), (11, 2, 443), (4, 1, 6)];
-    [&key.map(|(id, length, value)| encode_integer(0, id, length, value))[..], &encode_integers(integers), other_fields]
-        .concat()
+    let key = [
+        (8, 4, 0x0a00_0001),
+        (12, 4, 0x0a00_0002),
+        (7, 2, 50_000),
+        (11, 2, 443),
+        (4, 1, 6),
+    ];
+    [
+        &key.map(|(id, length, value)| encode_integer(0, id, length, value))[..],
+        &encode_integers(integers),
+        other_fields,
+    ]
+    .concat()
 }
 
 #[derive(Default)]
@@ -47,7 +66,12 @@ impl RecordOutput for Results {
             assert!(i64::try_from(record.byte_count).is_ok());
             let [app_protocol, server_name, content_type] =
                 [record.app_protocol, record.server_name, record.content_type].map(|value| &*value.to_vec().leak());
-            self.records.push(Record { app_protocol, server_name, content_type, ..*record });
+            self.records.push(Record {
+                app_protocol,
+                server_name,
+                content_type,
+                ..*record
+            });
         }
     }
 }
@@ -99,7 +123,11 @@ impl CollectorFixture {
     }
 
     pub fn send_data(&mut self, id: u16, fields: &[TestField]) {
-        let content: Vec<u8> = fields.iter().flat_map(|field| field.1.clone()).chain([0xab; 2]).collect();
+        let content: Vec<u8> = fields
+            .iter()
+            .flat_map(|field| field.1.clone())
+            .chain([0xab; 2])
+            .collect();
         self.send_set(&encode_set(id, &content), 1);
     }
 
@@ -116,7 +144,8 @@ impl CollectorFixture {
     }
 
     pub fn advance_clock(&mut self, elapsed_ms: u64) -> u64 {
-        self.collector.expire_pending_sets(NOW_MS + elapsed_ms, &mut self.results)
+        self.collector
+            .expire_pending_sets(NOW_MS + elapsed_ms, &mut self.results)
     }
 
     /// Returns the bytes and the estimate mark of each half.
@@ -131,7 +160,10 @@ impl CollectorFixture {
     }
 
     pub fn has_alarm(&self, text: &str) -> bool {
-        self.collector.list_alarms().iter().any(|(_, message)| message.contains(text))
+        self.collector
+            .list_alarms()
+            .iter()
+            .any(|(_, message)| message.contains(text))
     }
 
     /// Returns how long before the export the flow started and ended.
@@ -142,5 +174,8 @@ impl CollectorFixture {
 }
 
 pub fn list_bytes(records: &[Record]) -> Vec<(u64, bool)> {
-    records.iter().map(|record| (record.byte_count, record.is_estimate)).collect()
+    records
+        .iter()
+        .map(|record| (record.byte_count, record.is_estimate))
+        .collect()
 }

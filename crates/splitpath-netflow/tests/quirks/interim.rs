@@ -10,15 +10,26 @@ fn running_totals_become_deltas() {
         let mut fixture = CollectorFixture::new(10);
         fixture.collector.settings.options.has_running_totals = counter_id == 1;
         let mut decode_interim = |start_ms, end_ms, total| {
-            let record = fixture
-                .decode_flow(&[(counter_id, total), (6, 10), (152, NOW_MS + start_ms), (153, NOW_MS + end_ms)], &[])[0];
+            let record = fixture.decode_flow(
+                &[
+                    (counter_id, total),
+                    (6, 10),
+                    (152, NOW_MS + start_ms),
+                    (153, NOW_MS + end_ms),
+                ],
+                &[],
+            )[0];
             (record.start_ms - NOW_MS, record.byte_count, record.tcp_flags)
         };
         assert_eq!(decode_interim(0, 60_000, 100), (0, 100, 10));
         assert_eq!(decode_interim(0, 180_000, 400), (60_000, 300, 8));
         assert_eq!(decode_interim(0, 120_000, 250).1, 0, "a reordered record");
         assert_eq!(decode_interim(0, 190_000, 410).1, 10);
-        assert_eq!(decode_interim(200_000, 201_000, 500), (200_000, 500, 10), "a new connection");
+        assert_eq!(
+            decode_interim(200_000, 201_000, 500),
+            (200_000, 500, 10),
+            "a new connection"
+        );
     }
 }
 
@@ -26,21 +37,34 @@ fn running_totals_become_deltas() {
 fn running_total_without_its_predecessor_is_an_estimate() {
     let mut fixture = CollectorFixture::new(10);
     let mut decode_total = |total| fixture.decode_flow(&[(85, total), (152, NOW_MS - 5000), (153, NOW_MS)], &[]);
-    assert_eq!(list_bytes(&[decode_total(5), decode_total(7)].concat()), [(5, false), (2, false)]);
+    assert_eq!(
+        list_bytes(&[decode_total(5), decode_total(7)].concat()),
+        [(5, false), (2, false)]
+    );
     for _ in 0..2 {
         fixture.exporter.export_seconds += 3 * 3600;
         fixture.send_set(&[], 0);
     }
-    assert_eq!(list_bytes(&fixture.decode_flow(&[(85, 9), (152, NOW_MS - 5000), (153, NOW_MS)], &[])), [(9, true)]);
+    assert_eq!(
+        list_bytes(&fixture.decode_flow(&[(85, 9), (152, NOW_MS - 5000), (153, NOW_MS)], &[])),
+        [(9, true)]
+    );
 }
 
 #[test]
 fn interim_records_lose_a_repeated_syn_and_start() {
     let mut fixture = CollectorFixture::new(9);
     let mut decode_interim = |start_ms, end_ms, flags, reason| {
-        let record = fixture
-            .decode_flow(&[(1, 5), (6, flags), (136, reason), (152, NOW_MS + start_ms), (153, NOW_MS + end_ms)], &[])
-            [0];
+        let record = fixture.decode_flow(
+            &[
+                (1, 5),
+                (6, flags),
+                (136, reason),
+                (152, NOW_MS + start_ms),
+                (153, NOW_MS + end_ms),
+            ],
+            &[],
+        )[0];
         (record.start_ms - NOW_MS, record.tcp_flags, record.byte_count)
     };
     assert_eq!(decode_interim(0, 60_000, 10, 2), (0, 10, 5));
@@ -63,7 +87,11 @@ fn firewall_teardown_adds_only_what_its_updates_lack() {
         let decode_event = |&(event, byte_count)| {
             fixture.decode_bytes(&[(148, 7), (233, event), (231, byte_count), (232, 0), (152, NOW_MS)])
         };
-        assert_eq!(events.iter().flat_map(decode_event).map(|half| half.0).sum::<u64>(), expected, "{events:?}");
+        assert_eq!(
+            events.iter().flat_map(decode_event).map(|half| half.0).sum::<u64>(),
+            expected,
+            "{events:?}"
+        );
         assert_eq!(fixture.results.quality, SourceQuality::default());
     }
 }
@@ -74,7 +102,10 @@ fn totals_are_separate_for_each_key_field_of_the_exporter() {
         let mut fixture = CollectorFixture::new(10);
         let mut decode_total =
             |key, total| fixture.decode_bytes(&[(key_element, key), (85, total), (152, NOW_MS)])[0].0;
-        assert_eq!([decode_total(0, 1000), decode_total(1, 800), decode_total(0, 1001)], [1000, 800, 1]);
+        assert_eq!(
+            [decode_total(0, 1000), decode_total(1, 800), decode_total(0, 1001)],
+            [1000, 800, 1]
+        );
     }
 }
 
@@ -102,7 +133,11 @@ fn repeated_start_may_have_any_age() {
                 } else {
                     (60_000, false)
                 };
-                assert_eq!((NOW_MS + elapsed_ms - record.start_ms, record.is_estimate), expected, "{age_ms}");
+                assert_eq!(
+                    (NOW_MS + elapsed_ms - record.start_ms, record.is_estimate),
+                    expected,
+                    "{age_ms}"
+                );
             }
         }
     }
@@ -112,7 +147,10 @@ fn repeated_start_may_have_any_age() {
 fn first_delta_covers_the_announced_active_timeout() {
     let mut fixture = CollectorFixture::new(10);
     fixture.send_options(&encode_integers(&[(144, 1), (36, 60)]));
-    assert_eq!(fixture.decode_ages(&[(152, NOW_MS - DAY_MS), (153, NOW_MS)]), [60_000, 0]);
+    assert_eq!(
+        fixture.decode_ages(&[(152, NOW_MS - DAY_MS), (153, NOW_MS)]),
+        [60_000, 0]
+    );
 }
 
 #[test]
@@ -120,7 +158,10 @@ fn long_records_raise_an_alarm_that_ends_an_hour_after_them() {
     let mut fixture = CollectorFixture::new(10);
     fixture.decode_bytes(&[(1, 1000), (152, NOW_MS - 60_000)]);
     for expects_alarm in [false, true] {
-        assert_eq!(fixture.decode_bytes(&[(1, 100), (152, NOW_MS - HOUR_MS), (136, 1)]), [(100, false)]);
+        assert_eq!(
+            fixture.decode_bytes(&[(1, 100), (152, NOW_MS - HOUR_MS), (136, 1)]),
+            [(100, false)]
+        );
         assert_eq!(fixture.has_alarm("flattens the 5-minute rates"), expects_alarm);
     }
     fixture.exporter.export_seconds += 3600;

@@ -26,7 +26,10 @@ fn sampled_records_are_scaled_and_marked() {
 #[test]
 fn record_waits_for_its_sampler_and_is_never_exact_without_it() {
     let mut fixture = CollectorFixture::new(9);
-    assert_eq!([0, 3, 4].map(|sampler| fixture.decode_flow(&[(1, 7), (48, sampler)], &[]).len()), [1, 0, 0]);
+    assert_eq!(
+        [0, 3, 4].map(|sampler| fixture.decode_flow(&[(1, 7), (48, sampler)], &[]).len()),
+        [1, 0, 0]
+    );
     fixture.send_options(&encode_integers(&[(1, 0), (48, 3), (50, 100)]));
     fixture.advance_clock(1000);
     assert_eq!(list_bytes(&fixture.results.records), [(700, true)]);
@@ -56,7 +59,10 @@ fn process_wide_options_apply_to_other_domains_only_of_that_process() {
     ]);
     assert_eq!(fixture.release_bytes(), [(7000, true)]);
     fixture.exporter.domain = 0;
-    assert_eq!(fixture.decode_flow(&[(1, 7), (48, 4), (95, 69)], &[])[0].app_protocol, b"bittorrent");
+    assert_eq!(
+        fixture.decode_flow(&[(1, 7), (48, 4), (95, 69)], &[])[0].app_protocol,
+        b"bittorrent"
+    );
     (fixture.port, fixture.exporter.sequence) = (2, 0);
     assert_eq!(fixture.decode_bytes(&[(1, 7)]), [(7, false)]);
 }
@@ -76,10 +82,16 @@ fn options_apply_to_their_scope() {
         fixture.send_options(&encode_integers(&[(2, interface), (61, direction), (34, interval)]));
     }
     for [ingress, egress, direction, expected] in [[1, 2, 0, 10], [2, 1, 1, 20], [2, 1, 0, 30]] {
-        assert_eq!(fixture.decode_bytes(&[(1, 1), (10, ingress), (14, egress), (61, direction)]), [(expected, true)]);
+        assert_eq!(
+            fixture.decode_bytes(&[(1, 1), (10, ingress), (14, egress), (61, direction)]),
+            [(expected, true)]
+        );
     }
     fixture.decode_bytes(&[(1, 1), (10, 3)]);
-    assert_eq!((fixture.release_bytes(), fixture.has_alarm("--sampling-interval")), (vec![(1, true)], true));
+    assert_eq!(
+        (fixture.release_bytes(), fixture.has_alarm("--sampling-interval")),
+        (vec![(1, true)], true)
+    );
 }
 
 #[test]

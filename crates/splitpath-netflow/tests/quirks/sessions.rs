@@ -13,12 +13,24 @@ fn data_waits_for_its_own_exporters_template_and_the_options_after_it() {
     fixture.send_data(300, &flow);
     (fixture.port, fixture.exporter.sequence) = (2, 0);
     fixture.send_template(256, 0, &flow);
-    assert_eq!((fixture.advance_clock(5000), fixture.results.records.len()), (NOW_MS, 0));
+    assert_eq!(
+        (fixture.advance_clock(5000), fixture.results.records.len()),
+        (NOW_MS, 0)
+    );
     (fixture.port, fixture.exporter.sequence) = (1, 2);
     fixture.send_template(256, 0, &flow);
     fixture.send_options(&encode_integers(&[(1, 0), (34, 10)]));
-    assert_eq!((fixture.advance_clock(6000), list_bytes(&fixture.results.records)), (NOW_MS, vec![(70, true)]));
-    assert_eq!((fixture.advance_clock(1_800_000), fixture.results.quality.undecodable_sets), (NOW_MS + 1_800_000, 1));
+    assert_eq!(
+        (fixture.advance_clock(6000), list_bytes(&fixture.results.records)),
+        (NOW_MS, vec![(70, true)])
+    );
+    assert_eq!(
+        (
+            fixture.advance_clock(1_800_000),
+            fixture.results.quality.undecodable_sets
+        ),
+        (NOW_MS + 1_800_000, 1)
+    );
 }
 
 #[test]
@@ -34,7 +46,10 @@ fn withdrawn_or_invalid_template_is_not_used() {
 
 #[test]
 fn lost_messages_are_counted_and_duplicates_are_dropped() {
-    let endpoint = Endpoint { address: IpAddr::from([10, 0, 0, 1]).into(), port: 80 };
+    let endpoint = Endpoint {
+        address: IpAddr::from([10, 0, 0, 1]).into(),
+        port: 80,
+    };
     let record = Record {
         start_ms: NOW_MS - 50,
         end_ms: NOW_MS - 9,
@@ -49,7 +64,12 @@ fn lost_messages_are_counted_and_duplicates_are_dropped() {
         let record = if version == 5 {
             record
         } else {
-            Record { role: Role::Server, is_bypassed: true, server_name: b"a.example", ..record }
+            Record {
+                role: Role::Server,
+                is_bypassed: true,
+                server_name: b"a.example",
+                ..record
+            }
         };
         fixture.collector.settings.options.field_mappings = vec![INSPECTED_MAPPING.parse().unwrap()];
         fixture.exporter.sequence = u32::MAX - 1;
@@ -66,7 +86,12 @@ fn lost_messages_are_counted_and_duplicates_are_dropped() {
         let [lost_messages, lost_records] = if version == 9 { [1, 0] } else { [0, 3] };
         assert_eq!(
             fixture.results.quality,
-            SourceQuality { sequence_gaps: 1, lost_messages, lost_records, ..SourceQuality::default() }
+            SourceQuality {
+                sequence_gaps: 1,
+                lost_messages,
+                lost_records,
+                ..SourceQuality::default()
+            }
         );
     }
 }
@@ -79,7 +104,10 @@ fn many_senders_without_templates_do_not_evict_a_working_exporter() {
         (fixture.port, fixture.exporter.sequence) = (port, u32::from(port - 1) << 16);
         fixture.send_data(256, &flow);
     }
-    assert_eq!((fixture.results.records.len(), fixture.results.quality.undecodable_sets), (1, 599 - 512));
+    assert_eq!(
+        (fixture.results.records.len(), fixture.results.quality.undecodable_sets),
+        (1, 599 - 512)
+    );
 }
 
 #[test]
@@ -91,7 +119,10 @@ fn session_follows_its_sequence_to_a_new_port() {
             (fixture.port, fixture.exporter.sequence) = (port, fixture.exporter.sequence + lost_count);
             fixture.send_data(256, &build_flow(&[(1, 8)], &[]));
         }
-        assert_eq!((fixture.release_bytes(), fixture.results.quality.sequence_gaps), (vec![(8, false); 3], 1));
+        assert_eq!(
+            (fixture.release_bytes(), fixture.results.quality.sequence_gaps),
+            (vec![(8, false); 3], 1)
+        );
     }
 }
 
@@ -109,7 +140,9 @@ fn templates_and_boot_time_do_not_outlive_a_restart() {
         fixture.send_template(256, 0, &flow);
         fixture.send_options(&encode_integers(&[(143, 1), (160, NOW_MS + 150_000)]));
         fixture.advance_clock(200_000);
-        let [Record { byte_count, end_ms, .. }] = fixture.results.records[..] else { panic!("expected one record") };
+        let [Record { byte_count, end_ms, .. }] = fixture.results.records[..] else {
+            panic!("expected one record")
+        };
         assert_eq!((byte_count, end_ms), (1500, NOW_MS + 190_000));
     }
 }
@@ -124,7 +157,11 @@ fn growth_of_the_exporters_loss_totals_is_a_loss() {
     }
     assert_eq!(
         fixture.results.quality,
-        SourceQuality { lost_packets: 19, lost_bytes: 1900, ..SourceQuality::default() }
+        SourceQuality {
+            lost_packets: 19,
+            lost_bytes: 1900,
+            ..SourceQuality::default()
+        }
     );
     assert_eq!(fixture.results.loss_times_ms[0], NOW_MS + 1_140_000..NOW_MS + 1_800_001);
 }
@@ -140,14 +177,22 @@ fn reordering_is_no_loss_and_each_loss_has_its_size_and_times() {
             let templates = fixture.exporter.encode_record_templates();
             fixture.deliver_message(&templates);
         }
-        let endpoint = Endpoint { address: IpAddr::from([10, 0, 0, 1]).into(), port: 0 };
+        let endpoint = Endpoint {
+            address: IpAddr::from([10, 0, 0, 1]).into(),
+            port: 0,
+        };
         let (mut deliveries, mut lost_times_ms, mut record_counts) = (Vec::new(), Vec::new(), [0; 2]);
         for index in 0..100 {
             let start_ms = NOW_MS + index * 100 - 500;
             (fixture.exporter.export_seconds, fixture.exporter.uptime_ms) =
                 ((NOW_MS / 1000 + index / 10) as u32, index as u32 / 10 * 1000);
-            let record =
-                Record { start_ms, end_ms: start_ms, source: endpoint, destination: endpoint, ..Record::default() };
+            let record = Record {
+                start_ms,
+                end_ms: start_ms,
+                source: endpoint,
+                destination: endpoint,
+                ..Record::default()
+            };
             let record_count = random.usize(1..30);
             let mut message = fixture.exporter.encode_records(&vec![record; record_count]);
             if is_inclusive {
@@ -156,7 +201,11 @@ fn reordering_is_no_loss_and_each_loss_has_its_size_and_times() {
             let is_lost = seed % 8 > 3 && (20..90).contains(&index) && random.u8(..10) == 0;
             record_counts[usize::from(is_lost)] += record_count;
             lost_times_ms.extend(is_lost.then_some(start_ms));
-            let delivery_count = if is_lost { 0 } else { 1 + usize::from(random.u8(..10) == 0) };
+            let delivery_count = if is_lost {
+                0
+            } else {
+                1 + usize::from(random.u8(..10) == 0)
+            };
             (0..delivery_count).for_each(|_| deliveries.push((start_ms + 500 + random.u64(..300), message.clone())));
         }
         deliveries.sort();
@@ -166,12 +215,24 @@ fn reordering_is_no_loss_and_each_loss_has_its_size_and_times() {
             fixture.advance_clock(received_ms - NOW_MS);
         }
         assert_eq!(fixture.release_bytes().len(), record_counts[0], "seed {seed}");
-        let Results { quality, loss_times_ms, .. } = fixture.results;
-        let expected = if version == 9 { [lost_times_ms.len(), 0] } else { [0, record_counts[1]] };
-        assert_eq!([quality.lost_messages as usize, quality.lost_records as usize], expected, "seed {seed}");
+        let Results {
+            quality, loss_times_ms, ..
+        } = fixture.results;
+        let expected = if version == 9 {
+            [lost_times_ms.len(), 0]
+        } else {
+            [0, record_counts[1]]
+        };
+        assert_eq!(
+            [quality.lost_messages as usize, quality.lost_records as usize],
+            expected,
+            "seed {seed}"
+        );
         assert_eq!(quality.has_loss(), !lost_times_ms.is_empty(), "seed {seed}");
         assert!(
-            lost_times_ms.iter().all(|time_ms| loss_times_ms.iter().any(|range| range.contains(time_ms))),
+            lost_times_ms
+                .iter()
+                .all(|time_ms| loss_times_ms.iter().any(|range| range.contains(time_ms))),
             "seed {seed}"
         );
     }
@@ -184,11 +245,23 @@ fn state_of_a523f5e_keeps_its_templates_options_totals_and_waiting_data() {
     (fixture.collector, fixture.port, fixture.exporter.sequence) = (Collector::decode(state).unwrap(), 11_851, 4);
     // The time at which the state was recorded.
     fixture.exporter.export_seconds = 1_799_403_392;
-    let build_total = |total| [(85, total), (152, NOW_MS - 60_000), (10, 4), (58, 20), (48, 3), (95, 69)];
+    let build_total = |total| {
+        [
+            (85, total),
+            (152, NOW_MS - 60_000),
+            (10, 4),
+            (58, 20),
+            (48, 3),
+            (95, 69),
+        ]
+    };
     fixture.send_data(256, &build_flow(&build_total(1200), &[]));
     assert_eq!(fixture.results.records[0].app_protocol, b"dns");
     // The template that is sent again has the VLAN as a key field.
     assert_eq!(fixture.decode_bytes(&build_total(1230)), [(2000, true), (300, true)]);
     fixture.send_template(300, 0, &build_flow(&[(1, 0), (48, 0)], &[]));
-    assert_eq!((fixture.release_bytes(), fixture.results.quality), (vec![(70, true)], SourceQuality::default()));
+    assert_eq!(
+        (fixture.release_bytes(), fixture.results.quality),
+        (vec![(70, true)], SourceQuality::default())
+    );
 }

@@ -109,7 +109,11 @@ impl Biller<'_> {
         let time_zone = (dates.time_zone.clone())
             .or_else(|| change.as_ref()?.billing_zone.clone())
             .or_else(|| Some(find_nearest_terms(contract?, now_ms)?.billing_zone.clone()));
-        let dates = DateParameters { time_zone, ..dates.clone() }.resolve_dates(now_ms)?;
+        let dates = DateParameters {
+            time_zone,
+            ..dates.clone()
+        }
+        .resolve_dates(now_ms)?;
         let is_known =
             self.state.streams.find_tap(link).is_some() || self.state.links.get_current().groups.contains_key(link);
         let terms = match change {
@@ -122,10 +126,17 @@ impl Biller<'_> {
             }
             None => None,
         };
-        let time_ms =
-            dates.set_value(&mut self.contracts.0, link, terms).map_err(|error| QueryError(error.to_string()))?;
-        let message = format!("The change of the contract of {link:?} applies {}.", EffectivePeriod::from(time_ms));
-        Ok((Some(BillingStore(&self.state.billing).write_contracts(&self.contracts)), message))
+        let time_ms = dates
+            .set_value(&mut self.contracts.0, link, terms)
+            .map_err(|error| QueryError(error.to_string()))?;
+        let message = format!(
+            "The change of the contract of {link:?} applies {}.",
+            EffectivePeriod::from(time_ms)
+        );
+        Ok((
+            Some(BillingStore(&self.state.billing).write_contracts(&self.contracts)),
+            message,
+        ))
     }
 
     async fn issue_bill(
@@ -136,10 +147,23 @@ impl Biller<'_> {
         issued_at_ms: u64,
     ) -> Result<ActionPlan> {
         let (store, month) = (BillingStore(&self.state.billing), format_month(parse_month(month)?));
-        let (mut bill, Evaluation { basis, charges, coverage, .. }) = match store.read_bill(link, &month)? {
+        let (
+            mut bill,
+            Evaluation {
+                basis,
+                charges,
+                coverage,
+                ..
+            },
+        ) = match store.read_bill(link, &month)? {
             Some(bill) => match self.find_pending_charges(&bill).await?? {
                 Some(pending) => (bill, pending),
-                None => return Ok((None, format!("Bill {} is issued, and needs no further adjustment.", bill.number))),
+                None => {
+                    return Ok((
+                        None,
+                        format!("Bill {} is issued, and needs no further adjustment.", bill.number),
+                    ));
+                }
             },
             None => {
                 let draft = self.evaluate_basis(self.build_basis(link, &month)?).await?;
@@ -164,11 +188,20 @@ impl Biller<'_> {
                 coverage.unmeasured_sample_count
             ))
         );
-        let subject =
-            if bill.issues.is_empty() { String::new() } else { format!("adjustment {} of ", bill.issues.len()) };
-        let message =
-            format!("Issued {subject}bill {}, whose total is now {} {}.", bill.number, charges.total, charges.currency);
-        bill.issues.push(IssuedCharges { issued_at_ms, basis, charges });
+        let subject = if bill.issues.is_empty() {
+            String::new()
+        } else {
+            format!("adjustment {} of ", bill.issues.len())
+        };
+        let message = format!(
+            "Issued {subject}bill {}, whose total is now {} {}.",
+            bill.number, charges.total, charges.currency
+        );
+        bill.issues.push(IssuedCharges {
+            issued_at_ms,
+            basis,
+            charges,
+        });
         Ok((Some(store.write_bill(&bill)), message))
     }
 }

@@ -95,18 +95,21 @@ impl IssuedBill {
 
     /// Returns the issued adjustments, followed by the one that `pending` would make.
     pub fn list_adjustments(&self, pending: Option<(&BillingBasis, &Charges)>) -> Vec<Adjustment> {
-        let issued = self.issues[1..].iter().map(|issue| (Some(issue.issued_at_ms), &issue.basis, &issue.charges));
+        let issued = self.issues[1..]
+            .iter()
+            .map(|issue| (Some(issue.issued_at_ms), &issue.basis, &issue.charges));
         let successors = issued.chain(pending.map(|(basis, charges)| (None, basis, charges)));
         let adjustments =
-            (1..).zip(&self.issues).zip(successors).map(|((number, previous), (issued_at_ms, basis, charges))| {
-                Adjustment {
+            (1..)
+                .zip(&self.issues)
+                .zip(successors)
+                .map(|((number, previous), (issued_at_ms, basis, charges))| Adjustment {
                     number,
                     issued_at: issued_at_ms.map(format_time),
                     amount: Amount(charges.total.0 - previous.charges.total.0),
                     reason: describe_changes(&previous.basis, basis),
                     charges: charges.clone(),
-                }
-            });
+                });
         adjustments.collect()
     }
 
@@ -134,10 +137,27 @@ fn describe_changes(old: &BillingBasis, new: &BillingBasis) -> String {
             (old.as_of, old.published_until_ms) != (new.as_of, new.published_until_ms),
             format!("hours were published or corrected after publication {}", old.as_of),
         ),
-        ((&old.contract, &old.period_ms) != (&new.contract, &new.period_ms), "the contract changed".to_owned()),
-        (old_links.groups != new_links.groups, "the group's members changed".to_owned()),
-        (old_links.outages != new_links.outages, "the declared outages changed".to_owned()),
-        (old_links.inactive_periods != new_links.inactive_periods, "a tap was retired or restored".to_owned()),
+        (
+            (&old.contract, &old.period_ms) != (&new.contract, &new.period_ms),
+            "the contract changed".to_owned(),
+        ),
+        (
+            old_links.groups != new_links.groups,
+            "the group's members changed".to_owned(),
+        ),
+        (
+            old_links.outages != new_links.outages,
+            "the declared outages changed".to_owned(),
+        ),
+        (
+            old_links.inactive_periods != new_links.inactive_periods,
+            "a tap was retired or restored".to_owned(),
+        ),
     ];
-    Vec::from_iter(causes.into_iter().filter_map(|(is_changed, cause)| is_changed.then_some(cause))).join("; ")
+    Vec::from_iter(
+        causes
+            .into_iter()
+            .filter_map(|(is_changed, cause)| is_changed.then_some(cause)),
+    )
+    .join("; ")
 }

@@ -100,7 +100,11 @@ pub(super) fn compute_charges(
             other.terms.currency, other.from
         )));
     }
-    let total = segments.iter().flat_map(|segment| &segment.lines).map(|line| line.amount.0).sum();
+    let total = segments
+        .iter()
+        .flat_map(|segment| &segment.lines)
+        .map(|line| line.amount.0)
+        .sum();
     let charges = Charges {
         total: round_amount(total, find_decimal_count(&currency)?),
         currency,
@@ -139,9 +143,15 @@ fn compute_segment(
             amount,
         })
     };
-    let lines = divide_rate(terms, billable_rate.unwrap_or(0)).map(create_line).collect::<Option<_>>();
-    let lines = lines
-        .ok_or_else(|| QueryError(format!("the charge for {} bit/s exceeds 28 digits", billable_rate.unwrap_or(0))))?;
+    let lines = divide_rate(terms, billable_rate.unwrap_or(0))
+        .map(create_line)
+        .collect::<Option<_>>();
+    let lines = lines.ok_or_else(|| {
+        QueryError(format!(
+            "the charge for {} bit/s exceeds 28 digits",
+            billable_rate.unwrap_or(0)
+        ))
+    })?;
     let [in_bytes, out_bytes] =
         [Direction::In, Direction::Out].map(|direction| series.sum_bytes(direction, 0..series.coverage.len()));
     let [busier, other] = [in_bytes.max(out_bytes), in_bytes.min(out_bytes)]
@@ -170,11 +180,22 @@ fn compute_segment(
 /// Divides `billable_rate`, or the commit if that is higher, into the bands that have one price each.
 fn divide_rate(terms: &ContractTerms, billable_rate: i128) -> impl Iterator<Item = (ChargeKind, Range<i128>, Amount)> {
     let commit = i128::from(terms.commit_bits_per_second);
-    let tiers =
-        std::iter::once(PriceTier { above_bits_per_second: 0, price: terms.price }).chain(terms.tiers.iter().copied());
-    let ends = terms.tiers.iter().map(|tier| i128::from(tier.above_bits_per_second)).chain([i128::MAX]);
+    let tiers = std::iter::once(PriceTier {
+        above_bits_per_second: 0,
+        price: terms.price,
+    })
+    .chain(terms.tiers.iter().copied());
+    let ends = terms
+        .tiers
+        .iter()
+        .map(|tier| i128::from(tier.above_bits_per_second))
+        .chain([i128::MAX]);
     let bursts = tiers.zip(ends).map(move |(tier, end)| {
-        (ChargeKind::Burst, commit.max(tier.above_bits_per_second.into())..end.min(billable_rate), tier.price)
+        (
+            ChargeKind::Burst,
+            commit.max(tier.above_bits_per_second.into())..end.min(billable_rate),
+            tier.price,
+        )
     });
     std::iter::once((ChargeKind::Commit, 0..commit, terms.price))
         .chain(bursts)
@@ -183,8 +204,18 @@ fn divide_rate(terms: &ContractTerms, billable_rate: i128) -> impl Iterator<Item
 
 /// Issued bills store this digest, so its input must never change.
 fn compute_samples_digest(samples: &[SampleRow]) -> String {
-    let format_sample = |SampleRow { time, coverage, in_bytes, out_bytes, unknown_direction_bytes, .. }: &SampleRow| {
-        format!("{time},{},{in_bytes},{out_bytes},{unknown_direction_bytes}\n", format_variant(coverage))
+    let format_sample = |SampleRow {
+                             time,
+                             coverage,
+                             in_bytes,
+                             out_bytes,
+                             unknown_direction_bytes,
+                             ..
+                         }: &SampleRow| {
+        format!(
+            "{time},{},{in_bytes},{out_bytes},{unknown_direction_bytes}\n",
+            format_variant(coverage)
+        )
     };
     Digest::from_content(samples.iter().map(format_sample).collect::<String>().as_bytes()).to_string()
 }

@@ -67,22 +67,35 @@ impl Default for ContractTerms {
 
 impl ContractTerms {
     pub(crate) fn get_percentile(&self) -> Percentile {
-        Percentile((self.percentile.0 * Decimal::ONE_HUNDRED).try_into().expect("the percentile is at most 100"))
+        Percentile(
+            (self.percentile.0 * Decimal::ONE_HUNDRED)
+                .try_into()
+                .expect("the percentile is at most 100"),
+        )
     }
 
     fn check_values(&self) -> Result<(), QueryError> {
         find_decimal_count(&self.currency)?;
         find_time_zone(Some(&self.billing_zone))?;
-        let base = PriceTier { above_bits_per_second: self.commit_bits_per_second, price: self.price };
+        let base = PriceTier {
+            above_bits_per_second: self.commit_bits_per_second,
+            price: self.price,
+        };
         let (tiers, percentile) = (|| self.tiers.iter().chain([&base]), self.percentile.0);
         let cause = if let Some(tier) = tiers().find(|tier| !(Decimal::ZERO..=MAX_PRICE.into()).contains(&tier.price.0))
         {
             format!("a price must be 0 to {MAX_PRICE}, got {}", tier.price)
         } else if let Some(tier) = tiers().find(|tier| tier.above_bits_per_second > MAX_RATE) {
-            format!("a commit or tier must be at most {MAX_RATE} bit/s, got {}", tier.above_bits_per_second)
+            format!(
+                "a commit or tier must be at most {MAX_RATE} bit/s, got {}",
+                tier.above_bits_per_second
+            )
         } else if self.tiers.len() > MAX_TIER_COUNT {
             format!("{} tiers exceed the limit of {MAX_TIER_COUNT}", self.tiers.len())
-        } else if !self.tiers.is_sorted_by(|left, right| left.above_bits_per_second < right.above_bits_per_second) {
+        } else if !self
+            .tiers
+            .is_sorted_by(|left, right| left.above_bits_per_second < right.above_bits_per_second)
+        {
             "two tiers start at the same rate".to_owned()
         } else if !(1..=31).contains(&self.billing_day) {
             format!("billing_day must be 1 to 31, got {}", self.billing_day)
@@ -91,9 +104,13 @@ impl ContractTerms {
         {
             format!("percentile must be 50 to 100 with at most two decimals, got {percentile}")
         } else if self.framing_bytes > MAX_FRAMING_BYTES {
-            format!("framing_bytes must be at most {MAX_FRAMING_BYTES}, got {}", self.framing_bytes)
-        } else if let Some(ratio) =
-            self.max_ratio.filter(|ratio| !(Decimal::ONE..=Decimal::ONE_THOUSAND).contains(&ratio.0))
+            format!(
+                "framing_bytes must be at most {MAX_FRAMING_BYTES}, got {}",
+                self.framing_bytes
+            )
+        } else if let Some(ratio) = self
+            .max_ratio
+            .filter(|ratio| !(Decimal::ONE..=Decimal::ONE_THOUSAND).contains(&ratio.0))
         {
             format!("max_ratio must be 1 to 1000, or 0 for no limit, got {ratio}")
         } else {
@@ -150,7 +167,9 @@ impl ContractChange {
         }
         let previous = previous.cloned().unwrap_or_default();
         let mut terms = ContractTerms {
-            currency: self.currency.map_or(previous.currency, |code| code.trim().to_ascii_uppercase()),
+            currency: self
+                .currency
+                .map_or(previous.currency, |code| code.trim().to_ascii_uppercase()),
             commit_bits_per_second: self.commit_bits_per_second.unwrap_or(previous.commit_bits_per_second),
             price: self.price.unwrap_or(previous.price),
             tiers: self.tiers.unwrap_or(previous.tiers),
@@ -169,10 +188,19 @@ impl ContractChange {
 
 fn parse_tiers(text: &str) -> Result<Vec<PriceTier>, String> {
     let parse_tier = |tier: &str| {
-        let (rate, price) = tier.split_once('=').ok_or_else(|| format!("{tier:?} is not a tier such as 100G=0.30"))?;
-        Ok(PriceTier { above_bits_per_second: parse_rate(rate)?, price: price.parse()? })
+        let (rate, price) = tier
+            .split_once('=')
+            .ok_or_else(|| format!("{tier:?} is not a tier such as 100G=0.30"))?;
+        Ok(PriceTier {
+            above_bits_per_second: parse_rate(rate)?,
+            price: price.parse()?,
+        })
     };
-    if text.eq_ignore_ascii_case("none") { Ok(Vec::new()) } else { text.split(',').map(parse_tier).collect() }
+    if text.eq_ignore_ascii_case("none") {
+        Ok(Vec::new())
+    } else {
+        text.split(',').map(parse_tier).collect()
+    }
 }
 
 /// The terms of one link or group in one period.

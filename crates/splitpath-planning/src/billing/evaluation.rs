@@ -27,19 +27,30 @@ pub(super) struct Biller<'a> {
 
 impl<'a> Biller<'a> {
     pub fn new(archive: &'a Archive, state: &'a ClusterState) -> Result<Self> {
-        Ok(Self { archive, state, contracts: BillingStore(&state.billing).read_contracts()? })
+        Ok(Self {
+            archive,
+            state,
+            contracts: BillingStore(&state.billing).read_contracts()?,
+        })
     }
 
     pub fn build_basis(&self, link: &str, month: &str) -> Result<BillingBasis, QueryError> {
         let contract = self.contracts.0.get(link).cloned().unwrap_or_default();
-        BillingBasis::new(link, parse_month(month)?, &contract, |range| self.archive.resolve_context(self.state, range))
+        BillingBasis::new(link, parse_month(month)?, &contract, |range| {
+            self.archive.resolve_context(self.state, range)
+        })
     }
 
     pub async fn evaluate_basis(&self, basis: BillingBasis) -> Result<Evaluation> {
         let sample_set = self.archive.aggregate_range(basis.to_query()).await?;
         let evaluate = move || {
             let (charges, samples) = compute_charges(&basis, &sample_set)?;
-            Ok(Evaluation { basis, charges, samples, coverage: sample_set.coverage })
+            Ok(Evaluation {
+                basis,
+                charges,
+                samples,
+                coverage: sample_set.coverage,
+            })
         };
         self.archive.run_blocking(evaluate).await
     }
@@ -57,7 +68,9 @@ impl<'a> Biller<'a> {
             let (currency, expected) = (&latest.charges.currency, &last.charges.currency);
             ensure!(
                 currency == expected,
-                QueryError(format!("the contract is now in {currency}, but the bill is in {expected}"))
+                QueryError(format!(
+                    "the contract is now in {currency}, but the bill is in {expected}"
+                ))
             );
             Ok((latest.charges.total != last.charges.total).then_some(latest))
         };

@@ -29,7 +29,10 @@ pub(super) fn format_month(month: Date) -> String {
 
 /// Returns the terms at `time_ms` or, without any, the last earlier ones or else the first.
 pub(super) fn find_nearest_terms(contract: &Contract, time_ms: u64) -> Option<&ContractTerms> {
-    let period = contract.iter_periods(0..time_ms + 1).last().or_else(|| contract.iter_periods(ALL_TIME_MS).next());
+    let period = contract
+        .iter_periods(0..time_ms + 1)
+        .last()
+        .or_else(|| contract.iter_periods(ALL_TIME_MS).next());
     period.and_then(|(_, terms)| terms.as_ref())
 }
 
@@ -38,10 +41,19 @@ pub(super) fn find_nearest_terms(contract: &Contract, time_ms: u64) -> Option<&C
 fn find_period_start(contract: &Contract, month: Date) -> Option<(u64, &str)> {
     let convert_to_ms =
         |day: Date, zone: &TimeZone| u64::try_from(zone.to_timestamp(day.into()).ok()?.as_millisecond()).ok();
-    let terms =
-        find_nearest_terms(contract, convert_to_ms(month.tomorrow().ok()?, &TimeZone::fixed(jiff::tz::offset(12)))?)?;
-    let day = month.with().day(terms.billing_day.cast_signed().min(month.days_in_month())).build().ok()?;
-    Some((convert_to_ms(day, &find_time_zone(Some(&terms.billing_zone)).ok()?)?, &terms.billing_zone))
+    let terms = find_nearest_terms(
+        contract,
+        convert_to_ms(month.tomorrow().ok()?, &TimeZone::fixed(jiff::tz::offset(12)))?,
+    )?;
+    let day = month
+        .with()
+        .day(terms.billing_day.cast_signed().min(month.days_in_month()))
+        .build()
+        .ok()?;
+    Some((
+        convert_to_ms(day, &find_time_zone(Some(&terms.billing_zone)).ok()?)?,
+        &terms.billing_zone,
+    ))
 }
 
 /// Everything but the published hours that one period's charges depend on. An issued bill keeps a copy, so that later
@@ -68,8 +80,12 @@ impl BillingBasis {
         contract: &Contract,
         resolve_context: impl FnOnce(&RangeParameters) -> Result<RangeContext, QueryError>,
     ) -> Result<Self, QueryError> {
-        let create_error =
-            || QueryError(format!("{link:?} has no contract in {}: see `splitpath contracts`", format_month(month)));
+        let create_error = || {
+            QueryError(format!(
+                "{link:?} has no contract in {}: see `splitpath contracts`",
+                format_month(month)
+            ))
+        };
         let (start_ms, time_zone) = find_period_start(contract, month).ok_or_else(create_error)?;
         let (end_ms, _) = find_period_start(contract, month + 1.month()).ok_or_else(create_error)?;
         let period_ms = start_ms..end_ms;
@@ -77,10 +93,16 @@ impl BillingBasis {
             .filter(|contract| !contract.is_empty())
             .ok_or_else(create_error)?;
         let context = resolve_context(&build_range(&contract, time_zone, None))?;
-        let (selection, settings, time_ms) =
-            (context.select_links(Some(link))?, &context.links, &context.range.time_ms);
-        let members =
-            selection.iter_periods(time_ms.clone()).flat_map(|(_, links)| links).map(String::as_str).collect();
+        let (selection, settings, time_ms) = (
+            context.select_links(Some(link))?,
+            &context.links,
+            &context.range.time_ms,
+        );
+        let members = selection
+            .iter_periods(time_ms.clone())
+            .flat_map(|(_, links)| links)
+            .map(String::as_str)
+            .collect();
         let links = LinkSettings {
             version: settings.version,
             capacities: clip_timelines(&settings.capacities, &members, time_ms),
@@ -102,11 +124,21 @@ impl BillingBasis {
 
     /// Whether both give the same charges for certain.
     pub fn is_equivalent(&self, other: &Self) -> bool {
-        *self == Self { links: LinkSettings { version: self.links.version, ..other.links.clone() }, ..other.clone() }
+        *self
+            == Self {
+                links: LinkSettings {
+                    version: self.links.version,
+                    ..other.links.clone()
+                },
+                ..other.clone()
+            }
     }
 
     pub fn to_query(&self) -> BasisQuery {
-        BasisQuery { range: build_range(&self.contract, &self.time_zone, Some(self.as_of)), basis: self.clone() }
+        BasisQuery {
+            range: build_range(&self.contract, &self.time_zone, Some(self.as_of)),
+            basis: self.clone(),
+        }
     }
 }
 
@@ -127,7 +159,9 @@ pub(super) fn clip_timeline<T: Clone + Default + PartialEq>(
     time_ms: &Range<u64>,
 ) -> Timeline<T> {
     let mut clipped = Timeline::default();
-    timeline.iter_periods(time_ms.clone()).for_each(|(time_ms, value)| clipped.set_value(time_ms, value.clone()));
+    timeline
+        .iter_periods(time_ms.clone())
+        .for_each(|(time_ms, value)| clipped.set_value(time_ms, value.clone()));
     clipped
 }
 
@@ -136,8 +170,9 @@ fn clip_timelines<T: Clone + Default + PartialEq>(
     names: &BTreeSet<&str>,
     time_ms: &Range<u64>,
 ) -> BTreeMap<String, Timeline<T>> {
-    let clipped =
-        names.iter().filter_map(|&name| Some((name.to_owned(), clip_timeline(timelines.get(name)?, time_ms))));
+    let clipped = names
+        .iter()
+        .filter_map(|&name| Some((name.to_owned(), clip_timeline(timelines.get(name)?, time_ms))));
     clipped.filter(|(_, timeline)| !timeline.is_empty()).collect()
 }
 
@@ -157,6 +192,11 @@ impl RangeQuery for BasisQuery {
 
     fn create_aggregator(self, mut context: RangeContext) -> Result<Self::Aggregator, QueryError> {
         (context.links, context.published_ms.end) = (self.basis.links.into(), self.basis.published_until_ms);
-        SampleQuery { range: self.range, link: Some(self.basis.link), has_packets: true }.create_aggregator(context)
+        SampleQuery {
+            range: self.range,
+            link: Some(self.basis.link),
+            has_packets: true,
+        }
+        .create_aggregator(context)
     }
 }

@@ -53,14 +53,24 @@ define_query!(BillListQuery => BillList, list_bills, method = 431, timeout_secon
 define_query!(BillQuery => Bill, compute_bill, method = 432, timeout_seconds = 60);
 
 async fn list_contracts(archive: &Archive, query: ContractListQuery) -> Result<ContractList> {
-    let contracts = BillingStore(&archive.synchronize_catalog().await?.billing).read_contracts()?.0;
-    let selected = contracts.iter().filter(|(link, _)| query.link.as_ref().is_none_or(|selected| selected == *link));
+    let contracts = BillingStore(&archive.synchronize_catalog().await?.billing)
+        .read_contracts()?
+        .0;
+    let selected = contracts
+        .iter()
+        .filter(|(link, _)| query.link.as_ref().is_none_or(|selected| selected == *link));
     let dated = selected.flat_map(|(link, contract)| {
         contract.iter_periods(ALL_TIME_MS).filter_map(|(time_ms, terms)| {
-            Some(DatedContract { link: link.clone(), period: time_ms.into(), terms: terms.clone()? })
+            Some(DatedContract {
+                link: link.clone(),
+                period: time_ms.into(),
+                terms: terms.clone()?,
+            })
         })
     });
-    Ok(ContractList { contracts: dated.collect() })
+    Ok(ContractList {
+        contracts: dated.collect(),
+    })
 }
 
 async fn list_bills(archive: &Archive, BillListQuery(filter): BillListQuery) -> Result<BillList> {
@@ -78,22 +88,37 @@ async fn list_bills(archive: &Archive, BillListQuery(filter): BillListQuery) -> 
 
 async fn compute_bill(archive: &Archive, BillQuery { link, month, options }: BillQuery) -> Result<Bill> {
     let (state, month) = (archive.synchronize_catalog().await?, format_month(parse_month(&month)?));
-    let (biller, issued) = (Biller::new(archive, &state)?, BillingStore(&state.billing).read_bill(&link, &month)?);
+    let (biller, issued) = (
+        Biller::new(archive, &state)?,
+        BillingStore(&state.billing).read_bill(&link, &month)?,
+    );
     let (unissued, adjustment_error) = match &issued {
         Some(bill) => biller
             .find_pending_charges(bill)
             .await?
             .map_or_else(|error| (None, Some(error.0)), |pending| (pending, None)),
-        None => (Some(biller.evaluate_basis(biller.build_basis(&link, &month)?).await?), None),
+        None => (
+            Some(biller.evaluate_basis(biller.build_basis(&link, &month)?).await?),
+            None,
+        ),
     };
     let pending = unissued.as_ref().map(|pending| (&pending.basis, &pending.charges));
-    let adjustments = issued.as_ref().map(|bill| bill.list_adjustments(pending)).unwrap_or_default();
-    let (issues, index) = (issued.as_ref().map_or(&[][..], |bill| &bill.issues), options.adjustment.unwrap_or(0));
+    let adjustments = issued
+        .as_ref()
+        .map(|bill| bill.list_adjustments(pending))
+        .unwrap_or_default();
+    let (issues, index) = (
+        issued.as_ref().map_or(&[][..], |bill| &bill.issues),
+        options.adjustment.unwrap_or(0),
+    );
     let selected = match (issues.get(index), unissued) {
         (Some(issue), _) => {
             let evaluation = biller.evaluate_basis(issue.basis.clone()).await?;
             let (digest, expected) = (&evaluation.charges.samples_digest, &issue.charges.samples_digest);
-            ensure!(digest == expected, "the issued samples have digest {digest}, expected {expected}");
+            ensure!(
+                digest == expected,
+                "the issued samples have digest {digest}, expected {expected}"
+            );
             evaluation
         }
         (None, Some(unissued)) if index == issues.len() => unissued,
@@ -104,7 +129,9 @@ async fn compute_bill(archive: &Archive, BillQuery { link, month, options }: Bil
         month,
         number: issued.as_ref().map(|bill| bill.number),
         issued_at: issued.as_ref().map(|bill| bill.to_summary(None).issued_at),
-        adjusted_total: issues.last().map_or(selected.charges.total, |issue| issue.charges.total),
+        adjusted_total: issues
+            .last()
+            .map_or(selected.charges.total, |issue| issue.charges.total),
         charges: issues.first().map_or(selected.charges, |issue| issue.charges.clone()),
         adjustments,
         adjustment_error,

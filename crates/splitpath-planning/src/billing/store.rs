@@ -36,7 +36,11 @@ impl BillingStore<'_> {
     }
 
     pub(crate) fn find_terms(&self, link: &str, time_ms: u64) -> Result<Option<ContractTerms>> {
-        Ok(self.read_contracts()?.0.get(link).and_then(|contract| contract.get_value(time_ms)?.clone()))
+        Ok(self
+            .read_contracts()?
+            .0
+            .get(link)
+            .and_then(|contract| contract.get_value(time_ms)?.clone()))
     }
 
     pub(super) fn read_bill(&self, link: &str, month: &str) -> Result<Option<IssuedBill>> {
@@ -44,8 +48,14 @@ impl BillingStore<'_> {
     }
 
     pub(super) fn list_bills(&self) -> Result<Vec<IssuedBill>> {
-        let documents = self.0.documents.iter().filter(|(key, _)| key.starts_with(BILL_KEY_PREFIX));
-        Ok(documents.map(|(_, content)| decode_versioned(content)).collect::<Result<_, _>>()?)
+        let documents = self
+            .0
+            .documents
+            .iter()
+            .filter(|(key, _)| key.starts_with(BILL_KEY_PREFIX));
+        Ok(documents
+            .map(|(_, content)| decode_versioned(content))
+            .collect::<Result<_, _>>()?)
     }
 
     pub(super) fn write_contracts(&self, contracts: &Contracts) -> Command {
@@ -57,7 +67,12 @@ impl BillingStore<'_> {
     }
 
     fn read_document<T: Versioned>(&self, key: &str) -> Result<Option<T>> {
-        Ok(self.0.documents.get(key).map(|content| decode_versioned(content)).transpose()?)
+        Ok(self
+            .0
+            .documents
+            .get(key)
+            .map(|content| decode_versioned(content))
+            .transpose()?)
     }
 
     fn write_document(&self, key: String, value: &impl Versioned) -> Command {

@@ -129,8 +129,12 @@ struct Curves {
 impl DisputeInput {
     pub fn analyze_dispute(self) -> Result<Dispute, QueryError> {
         let (own_rule, curves) = (self.terms.direction_rule, self.build_curves()?);
-        let agreements: Vec<_> =
-            curves.shifted.iter().zip(&curves.peer).map(|(own, peer)| compare_samples(*own, *peer)).collect();
+        let agreements: Vec<_> = curves
+            .shifted
+            .iter()
+            .zip(&curves.peer)
+            .map(|(own, peer)| compare_samples(*own, *peer))
+            .collect();
         let count_intervals = |expected| agreements.iter().filter(|&&agreement| agreement == expected).count() as u64;
         let [peer_missing_count, own_missing_count] =
             [SampleAgreement::PeerMissing, SampleAgreement::OwnMissing].map(count_intervals);
@@ -147,12 +151,13 @@ impl DisputeInput {
 
         let (peer_rule, peer_missing) = self.find_peer_rules(&curves.peer);
         // Our samples, but with the peer's wherever one of us lacks the interval.
-        let merged = agreements.iter().zip(curves.shifted.iter().zip(&curves.peer)).map(|(agreement, (own, peer))| {
-            match agreement {
+        let merged = agreements
+            .iter()
+            .zip(curves.shifted.iter().zip(&curves.peer))
+            .map(|(agreement, (own, peer))| match agreement {
                 SampleAgreement::Agrees | SampleAgreement::Differs => *own,
                 _ => *peer,
-            }
-        });
+            });
         let merged: Vec<_> = merged.collect();
         let has_other_missing_rule = peer_missing != self.terms.missing && merged.contains(&None);
         let steps = [
@@ -161,34 +166,69 @@ impl DisputeInput {
                     "the peer adds {} bytes to each packet, and we add {}",
                     curves.framing_bytes, self.terms.framing_bytes
                 );
-                (DifferenceCause::Framing, description, (&curves.framed, own_rule, self.terms.missing))
+                (
+                    DifferenceCause::Framing,
+                    description,
+                    (&curves.framed, own_rule, self.terms.missing),
+                )
             }),
             (curves.shift_minutes != 0).then(|| {
                 let relation = if curves.shift_minutes > 0 { "later" } else { "earlier" };
-                let description =
-                    format!("the peer's times are {} min {relation} than ours", curves.shift_minutes.abs());
-                (DifferenceCause::TimeShift, description, (&curves.shifted, own_rule, self.terms.missing))
+                let description = format!(
+                    "the peer's times are {} min {relation} than ours",
+                    curves.shift_minutes.abs()
+                );
+                (
+                    DifferenceCause::TimeShift,
+                    description,
+                    (&curves.shifted, own_rule, self.terms.missing),
+                )
             }),
             (peer_missing_count + own_missing_count > 0 || has_other_missing_rule).then(|| {
-                let treatment = if peer_missing == MissingRule::Zero { ", which it counts as zero" } else { "" };
+                let treatment = if peer_missing == MissingRule::Zero {
+                    ", which it counts as zero"
+                } else {
+                    ""
+                };
                 let description = format!(
                     "the peer lacks {}{treatment}, and we lack {own_missing_count}",
                     format_quantity(peer_missing_count, "interval")
                 );
-                (DifferenceCause::MissingIntervals, description, (&merged, own_rule, peer_missing))
+                (
+                    DifferenceCause::MissingIntervals,
+                    description,
+                    (&merged, own_rule, peer_missing),
+                )
             }),
             (peer_rule != own_rule).then(|| {
-                let description =
-                    format!("the peer bills {}, and we bill {}", format_variant(&peer_rule), format_variant(&own_rule));
-                (DifferenceCause::DirectionRule, description, (&merged, peer_rule, peer_missing))
+                let description = format!(
+                    "the peer bills {}, and we bill {}",
+                    format_variant(&peer_rule),
+                    format_variant(&own_rule)
+                );
+                (
+                    DifferenceCause::DirectionRule,
+                    description,
+                    (&merged, peer_rule, peer_missing),
+                )
             }),
         ];
         let mut explained_rate = own_rate;
-        let causes = steps.into_iter().flatten().map(|(cause, description, (curve, rule, missing))| {
-            let rate = self.compute_billable_rate(curve, rule, missing).unwrap_or(explained_rate);
-            let change = rate - std::mem::replace(&mut explained_rate, rate);
-            DisputeCause { cause, description, bits_per_second: change, percent: compute_percent(change, own_rate) }
-        });
+        let causes = steps
+            .into_iter()
+            .flatten()
+            .map(|(cause, description, (curve, rule, missing))| {
+                let rate = self
+                    .compute_billable_rate(curve, rule, missing)
+                    .unwrap_or(explained_rate);
+                let change = rate - std::mem::replace(&mut explained_rate, rate);
+                DisputeCause {
+                    cause,
+                    description,
+                    bits_per_second: change,
+                    percent: compute_percent(change, own_rate),
+                }
+            });
         let causes = causes.collect();
         let peer_rate = self
             .invoiced_rate
@@ -227,32 +267,56 @@ impl DisputeInput {
             let get_bytes = |direction| {
                 series.get_bytes(direction, index) + i128::from(framing_bytes) * series.get_packets(direction, index)
             };
-            MissingRule::Exclude.is_sample(*series.coverage.get(index)?).then(|| DIRECTIONS.map(get_bytes))
+            MissingRule::Exclude
+                .is_sample(*series.coverage.get(index)?)
+                .then(|| DIRECTIONS.map(get_bytes))
         };
-        let get_peer =
-            |index| self.peer.get(&context.get_start_ms(index)).copied().filter(|_| indexes.contains(&index));
+        let get_peer = |index| {
+            self.peer
+                .get(&context.get_start_ms(index))
+                .copied()
+                .filter(|_| indexes.contains(&index))
+        };
         let collect_values = |get_values: &dyn Fn(usize) -> IntervalBytes| -> Vec<_> {
             let values = (0..to_index(context.range.time_ms.end))
                 .map(|index| get_values(index).filter(|values| *values != [0; 2]));
-            values.map(|values| values.map(|values| values.map(|value| value as f64))).collect()
+            values
+                .map(|values| values.map(|values| values.map(|value| value as f64)))
+                .collect()
         };
         let (own_values, peer_values) = (collect_values(&|index| get_own(index, 0)), collect_values(&get_peer));
         let packets = collect_values(&|index| Some(DIRECTIONS.map(|direction| series.get_packets(direction, index))));
         let alignment = find_alignment(&own_values, &peer_values);
         let framing = find_framing(alignment, &own_values, &packets, &peer_values);
-        let framing_bytes = framing.as_ref().map_or(self.terms.framing_bytes, |framing| framing.byte_count);
+        let framing_bytes = framing
+            .as_ref()
+            .map_or(self.terms.framing_bytes, |framing| framing.byte_count);
         let notes = [
-            (alignment.is_swapped, "The file's inbound traffic is our outbound. This comparison uses our directions."),
-            (packets.iter().all(Option::is_none), "Our records have no packet counts, so framing cannot be tested."),
+            (
+                alignment.is_swapped,
+                "The file's inbound traffic is our outbound. This comparison uses our directions.",
+            ),
+            (
+                packets.iter().all(Option::is_none),
+                "Our records have no packet counts, so framing cannot be tested.",
+            ),
             (
                 framing.is_some_and(|framing| !framing.is_distinct),
                 "A constant factor would explain the peer's samples as well as framing does, so check the framing with the peer.",
             ),
         ];
-        let orient_bytes =
-            |[first, second]: [i128; 2]| if alignment.is_swapped { [second, first] } else { [first, second] };
+        let orient_bytes = |[first, second]: [i128; 2]| {
+            if alignment.is_swapped {
+                [second, first]
+            } else {
+                [first, second]
+            }
+        };
         Ok(Curves {
-            own: indexes.clone().map(|index| get_own(index, self.terms.framing_bytes)).collect(),
+            own: indexes
+                .clone()
+                .map(|index| get_own(index, self.terms.framing_bytes))
+                .collect(),
             framed: indexes.clone().map(|index| get_own(index, framing_bytes)).collect(),
             shifted: indexes
                 .clone()
@@ -262,7 +326,11 @@ impl DisputeInput {
             framing_bytes,
             shift_minutes: alignment.shift as i64 * (INTERVAL_MS / 60_000) as i64,
             is_swapped: alignment.is_swapped,
-            notes: notes.into_iter().filter(|(applies, _)| *applies).map(|(_, note)| note.to_owned()).collect(),
+            notes: notes
+                .into_iter()
+                .filter(|(applies, _)| *applies)
+                .map(|(_, note)| note.to_owned())
+                .collect(),
         })
     }
 
@@ -272,9 +340,13 @@ impl DisputeInput {
         rule: DirectionRule,
         missing: MissingRule,
     ) -> Option<i128> {
-        let coverage = curve
-            .iter()
-            .map(|bytes| if bytes.is_some() { SampleCoverage::Measured } else { SampleCoverage::Unmeasured });
+        let coverage = curve.iter().map(|bytes| {
+            if bytes.is_some() {
+                SampleCoverage::Measured
+            } else {
+                SampleCoverage::Unmeasured
+            }
+        });
         let mut series = LinkSeries::new(coverage.collect());
         for (index, bytes) in curve.iter().enumerate() {
             DIRECTIONS
@@ -289,8 +361,13 @@ impl DisputeInput {
 
     /// Returns the rules under which the peer's samples come closest to its invoice. Ours win a tie.
     fn find_peer_rules(&self, peer: &[IntervalBytes]) -> (DirectionRule, MissingRule) {
-        let assumed = (self.peer_direction_rule.unwrap_or(self.terms.direction_rule), self.terms.missing);
-        let Some(invoiced_rate) = self.invoiced_rate else { return assumed };
+        let assumed = (
+            self.peer_direction_rule.unwrap_or(self.terms.direction_rule),
+            self.terms.missing,
+        );
+        let Some(invoiced_rate) = self.invoiced_rate else {
+            return assumed;
+        };
         let rules = DirectionRule::value_variants()
             .iter()
             .copied()
@@ -318,12 +395,22 @@ impl DisputeInput {
         curves: &Curves,
         agreements: &[SampleAgreement],
     ) -> (Vec<DisputeSample>, Vec<DifferingRange>) {
-        let format_start =
-            |index: usize| self.own.context.range.format_local_time(self.time_ms.start + index as u64 * INTERVAL_MS);
+        let format_start = |index: usize| {
+            self.own
+                .context
+                .range
+                .format_local_time(self.time_ms.start + index as u64 * INTERVAL_MS)
+        };
         let samples = agreements.iter().enumerate().map(|(index, &agreement)| {
             let [own, peer, adjusted] = [&curves.own, &curves.peer, &curves.shifted]
                 .map(|curve| curve[index].map(|bytes| bytes.map(|bytes| compute_rate(bytes, INTERVAL_MS))));
-            DisputeSample { time: format_start(index), agreement, own, peer, adjusted }
+            DisputeSample {
+                time: format_start(index),
+                agreement,
+                own,
+                peer,
+                adjusted,
+            }
         });
         let mut end_index = 0;
         let ranges = agreements.chunk_by(SampleAgreement::eq).filter_map(|run| {

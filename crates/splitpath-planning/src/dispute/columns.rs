@@ -100,7 +100,11 @@ pub(super) struct SampleColumns {
 
 /// Returns the index of the header row, and its candidates for the time, inbound and outbound columns.
 pub(super) fn find_header(table: &SampleTable, options: &ImportOptions) -> Option<(usize, [Vec<usize>; 3])> {
-    let roles = [(&options.time_column, TIME_WORDS), (&options.in_column, IN_WORDS), (&options.out_column, OUT_WORDS)];
+    let roles = [
+        (&options.time_column, TIME_WORDS),
+        (&options.in_column, IN_WORDS),
+        (&options.out_column, OUT_WORDS),
+    ];
     let list_candidates = |row: &TableRow| {
         roles.map(|(name, role_words)| {
             let is_match = |text: &str| match name {
@@ -108,14 +112,26 @@ pub(super) fn find_header(table: &SampleTable, options: &ImportOptions) -> Optio
                 // "Outbound in Mbps" and "Time in UTC" are not inbound.
                 None => {
                     !has_word(text, IGNORED_WORDS)
-                        && [OUT_WORDS, TIME_WORDS, IN_WORDS].into_iter().find(|words| has_word(text, words))
+                        && [OUT_WORDS, TIME_WORDS, IN_WORDS]
+                            .into_iter()
+                            .find(|words| has_word(text, words))
                             == Some(role_words)
                 }
             };
-            Vec::from_iter(row.cells.iter().filter(|(_, text)| is_match(text)).map(|(index, _)| *index))
+            Vec::from_iter(
+                row.cells
+                    .iter()
+                    .filter(|(_, text)| is_match(text))
+                    .map(|(index, _)| *index),
+            )
         })
     };
-    let mut candidates = table.rows.iter().take(MAX_TITLE_ROW_COUNT).map(list_candidates).enumerate();
+    let mut candidates = table
+        .rows
+        .iter()
+        .take(MAX_TITLE_ROW_COUNT)
+        .map(list_candidates)
+        .enumerate();
     candidates.find(|(_, columns)| columns.iter().all(|indexes| !indexes.is_empty()))
 }
 
@@ -138,15 +154,24 @@ impl SampleColumns {
         Ok(Self {
             header_index,
             time,
-            directions: [choose_column(header, &inbound, "in")?, choose_column(header, &outbound, "out")?],
+            directions: [
+                choose_column(header, &inbound, "in")?,
+                choose_column(header, &outbound, "out")?,
+            ],
         })
     }
 }
 
 /// Columns with different units give the same traffic, so any of them will do. Those with the same unit do not.
 fn choose_column(header: &TableRow, candidates: &[usize], direction: &str) -> Result<(usize, Option<SampleUnit>)> {
-    let columns = || candidates.iter().map(|&index| (index, find_unit(header.get_cell(index))));
-    let (index, unit) = columns().find(|(_, unit)| unit.is_some()).unwrap_or((candidates[0], None));
+    let columns = || {
+        candidates
+            .iter()
+            .map(|&index| (index, find_unit(header.get_cell(index))))
+    };
+    let (index, unit) = columns()
+        .find(|(_, unit)| unit.is_some())
+        .unwrap_or((candidates[0], None));
     if let Some((other, _)) = columns().find(|&(other, other_unit)| other != index && other_unit == unit) {
         let [first, second] = [index, other].map(|index| header.get_cell(index));
         bail!(
@@ -166,22 +191,36 @@ fn find_unit(name: &str) -> Option<SampleUnit> {
     let lowercase = name.to_lowercase();
     let is_rate = has_word(name, &["s", "sec", "second"]);
     let has_prefix = |short: &str, long: &str| {
-        ["bps", "bit"].iter().any(|unit| lowercase.contains(&format!("{short}{unit}")))
+        ["bps", "bit"]
+            .iter()
+            .any(|unit| lowercase.contains(&format!("{short}{unit}")))
             || lowercase.contains(&format!("{long}bit"))
             || (lowercase.contains(&format!("{short}b/s")) && name.contains("b/s"))
     };
     let units = [
-        (name.contains("MBps") || name.contains("KBps") || name.contains("kBps") || name.contains("GBps"), None),
+        (
+            name.contains("MBps") || name.contains("KBps") || name.contains("kBps") || name.contains("GBps"),
+            None,
+        ),
         (has_prefix("k", "kilo"), Some(SampleUnit::Kbps)),
         (has_prefix("m", "mega"), Some(SampleUnit::Mbps)),
         (has_prefix("g", "giga"), Some(SampleUnit::Gbps)),
-        (has_word(name, &["bps"]) || (is_rate && has_word(name, &["bit", "bits"])), Some(SampleUnit::Bps)),
-        (is_rate && has_word(name, &["bytes", "octets"]), Some(SampleUnit::BytesPerSecond)),
+        (
+            has_word(name, &["bps"]) || (is_rate && has_word(name, &["bit", "bits"])),
+            Some(SampleUnit::Bps),
+        ),
+        (
+            is_rate && has_word(name, &["bytes", "octets"]),
+            Some(SampleUnit::BytesPerSecond),
+        ),
         (
             has_word(name, &["counter"]) || (lowercase.contains("if") && lowercase.contains("octets")),
             Some(SampleUnit::Counter),
         ),
-        (has_word(name, &["bytes"]) || lowercase.contains("octets"), Some(SampleUnit::Bytes)),
+        (
+            has_word(name, &["bytes"]) || lowercase.contains("octets"),
+            Some(SampleUnit::Bytes),
+        ),
     ];
     units.into_iter().find(|(is_match, _)| *is_match)?.1
 }

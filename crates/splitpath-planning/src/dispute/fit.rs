@@ -46,14 +46,17 @@ fn get_value(values: &DirectionValues, index: usize, direction: usize) -> f64 {
 
 /// The sum of the absolute differences between `scale` times the first values and the second, relative to the second.
 fn compute_error(pairs: impl Iterator<Item = (f64, f64)>, scale: f64) -> f64 {
-    let (error, sum) =
-        pairs.fold((0.0, 0.0), |(error, sum), (own, peer)| (error + (own * scale - peer).abs(), sum + peer));
+    let (error, sum) = pairs.fold((0.0, 0.0), |(error, sum), (own, peer)| {
+        (error + (own * scale - peer).abs(), sum + peer)
+    });
     error / f64::max(sum, 1.0)
 }
 
 /// [`compute_error`] with the scale that makes the sums equal.
 fn compute_scaled_error(pairs: impl Iterator<Item = (f64, f64)> + Clone) -> f64 {
-    let (own_sum, peer_sum) = pairs.clone().fold((0.0, 0.0), |sums, (own, peer)| (sums.0 + own, sums.1 + peer));
+    let (own_sum, peer_sum) = pairs
+        .clone()
+        .fold((0.0, 0.0), |sums, (own, peer)| (sums.0 + own, sums.1 + peer));
     compute_error(pairs, peer_sum / f64::max(own_sum, 1.0))
 }
 
@@ -61,13 +64,17 @@ fn compute_scaled_error(pairs: impl Iterator<Item = (f64, f64)> + Clone) -> f64 
 pub(super) fn find_alignment(own: &DirectionValues, peer: &DirectionValues) -> Alignment {
     let unshifted_count = Alignment::default().iter_pairs(own, peer).count();
     let compute_alignment_error = |alignment: Alignment| {
-        let pairs =
-            alignment.iter_pairs(own, peer).map(|(index, direction, value)| (get_value(own, index, direction), value));
+        let pairs = alignment
+            .iter_pairs(own, peer)
+            .map(|(index, direction, value)| (get_value(own, index, direction), value));
         let has_overlap =
             alignment.shift == 0 || pairs.clone().count() >= (unshifted_count / 2).max(2 * MIN_SHIFT_SAMPLE_COUNT);
         let change_count = i32::from(alignment.shift != 0) + i32::from(alignment.is_swapped);
         has_overlap.then(|| {
-            (alignment, (compute_scaled_error(pairs) + NEGLIGIBLE_ERROR) / REQUIRED_ERROR_SHARE.powi(change_count))
+            (
+                alignment,
+                (compute_scaled_error(pairs) + NEGLIGIBLE_ERROR) / REQUIRED_ERROR_SHARE.powi(change_count),
+            )
         })
     };
     let shifts = (0..=MAX_SHIFT).flat_map(|distance| [distance, -distance]).skip(1);
@@ -93,7 +100,11 @@ pub(super) fn find_framing(
     peer: &DirectionValues,
 ) -> Option<FramingFit> {
     let triples = alignment.iter_pairs(own, peer).map(|(index, direction, value)| {
-        (get_value(own, index, direction), get_value(packets, index, direction), value)
+        (
+            get_value(own, index, direction),
+            get_value(packets, index, direction),
+            value,
+        )
     });
     let mut excesses: Vec<_> = triples
         .clone()
@@ -103,9 +114,12 @@ pub(super) fn find_framing(
     excesses.sort_unstable_by(f64::total_cmp);
     // The median ignores the intervals that differ for another reason.
     let byte_count = Some(excesses.get(excesses.len() / 2)?.round()).filter(|median| FRAMING_BYTES.contains(median))?;
-    let framed_error =
-        compute_error(triples.clone().map(|(own, packets, peer)| (own + byte_count * packets, peer)), 1.0)
-            + NEGLIGIBLE_ERROR;
+    let framed_error = compute_error(
+        triples
+            .clone()
+            .map(|(own, packets, peer)| (own + byte_count * packets, peer)),
+        1.0,
+    ) + NEGLIGIBLE_ERROR;
     let scaled_error = compute_scaled_error(triples.map(|(own, _, peer)| (own, peer))) + NEGLIGIBLE_ERROR;
     (byte_count == 0.0 || framed_error * REQUIRED_ERROR_SHARE <= scaled_error).then_some(FramingFit {
         byte_count: byte_count as u16,

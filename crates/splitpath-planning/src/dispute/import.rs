@@ -55,7 +55,10 @@ fn read_samples(content: &[u8], options: &ImportOptions, zone: &TimeZone) -> Res
     )?;
     let columns = SampleColumns::new(&table, header)?;
     let get_time = |row: &TableRow| {
-        Vec::from_iter(columns.time.iter().map(|&column| row.get_cell(column))).join(" ").trim().to_owned()
+        Vec::from_iter(columns.time.iter().map(|&column| row.get_cell(column)))
+            .join(" ")
+            .trim()
+            .to_owned()
     };
     let header_row = &table.rows[columns.header_index];
     let is_data = |row: &&TableRow| row.cells != header_row.cells && !row.cells[0].1.starts_with('#');
@@ -65,25 +68,54 @@ fn read_samples(content: &[u8], options: &ImportOptions, zone: &TimeZone) -> Res
         !get_time(row).starts_with(|first: char| first.is_ascii_digit()) || get_time(row).to_lowercase().contains("th")
     };
     let is_comment = |row: &&&TableRow| is_comment(row) && !is_time(&get_time(row));
-    rows.truncate(rows.len() - rows.iter().rev().take(MAX_COMMENT_ROW_COUNT).take_while(is_comment).count());
+    rows.truncate(
+        rows.len()
+            - rows
+                .iter()
+                .rev()
+                .take(MAX_COMMENT_ROW_COUNT)
+                .take_while(is_comment)
+                .count(),
+    );
     rows.drain(..rows.iter().take(MAX_COMMENT_ROW_COUNT).take_while(is_comment).count());
-    let times_ms = parse_times(&Vec::from_iter(rows.iter().map(|row| (row.number, get_time(row)))), zone)?;
+    let times_ms = parse_times(
+        &Vec::from_iter(rows.iter().map(|row| (row.number, get_time(row)))),
+        zone,
+    )?;
 
     let iter_cells = |column| {
-        let cells = rows.iter().zip(&times_ms).map(move |(row, &time_ms)| (row.number, time_ms, row.get_cell(column)));
+        let cells = rows
+            .iter()
+            .zip(&times_ms)
+            .map(move |(row, &time_ms)| (row.number, time_ms, row.get_cell(column)));
         cells.filter(|(.., text)| !is_missing_value(text))
     };
-    let all_cells =
-        columns.directions.iter().flat_map(|&(column, _)| iter_cells(column)).map(|(row, _, text)| (row, text));
+    let all_cells = columns
+        .directions
+        .iter()
+        .flat_map(|&(column, _)| iter_cells(column))
+        .map(|(row, _, text)| (row, text));
     let separator = find_decimal_separator(all_cells, table.decimal_separator)?;
     let [inbound, outbound] = columns.directions.map(|(column, unit)| {
-        let spans = read_column(iter_cells(column), separator, options.unit.or(unit), options.unit.is_some());
-        spans.map(sum_intervals).with_context(|| format!("column {:?}", header_row.get_cell(column)))
+        let spans = read_column(
+            iter_cells(column),
+            separator,
+            options.unit.or(unit),
+            options.unit.is_some(),
+        );
+        spans
+            .map(sum_intervals)
+            .with_context(|| format!("column {:?}", header_row.get_cell(column)))
     });
     let (inbound, outbound) = (inbound?, outbound?);
-    let samples: PeerSamples =
-        inbound.into_iter().filter_map(|(time_ms, bytes)| Some((time_ms, [bytes, *outbound.get(&time_ms)?]))).collect();
-    ensure!(!samples.is_empty(), "it has no interval with a value for both directions");
+    let samples: PeerSamples = inbound
+        .into_iter()
+        .filter_map(|(time_ms, bytes)| Some((time_ms, [bytes, *outbound.get(&time_ms)?])))
+        .collect();
+    ensure!(
+        !samples.is_empty(),
+        "it has no interval with a value for both directions"
+    );
     Ok(samples)
 }
 
@@ -94,20 +126,37 @@ fn read_column<'a>(
     is_unit_explicit: bool,
 ) -> Result<Vec<MeasuredSpan>> {
     // Cells such as "12.5 Gbit/s" have their own unit.
-    let has_own_units = cells.clone().all(|(.., text)| text.ends_with(char::is_alphabetic) && !text.ends_with("Bps"));
-    let unit =
-        if has_own_units { SampleUnit::Bps } else { unit.context("its name has no known unit; give one with --unit")? };
+    let has_own_units = cells
+        .clone()
+        .all(|(.., text)| text.ends_with(char::is_alphabetic) && !text.ends_with("Bps"));
+    let unit = if has_own_units {
+        SampleUnit::Bps
+    } else {
+        unit.context("its name has no known unit; give one with --unit")?
+    };
     let parse_cell = |(row, time_ms, text): (u64, u64, &str)| {
         let number = normalize_number(text, separator).unwrap_or_default();
-        let value = if has_own_units { parse_rate(&number).ok().map(|rate| rate as f64) } else { number.parse().ok() };
+        let value = if has_own_units {
+            parse_rate(&number).ok().map(|rate| rate as f64)
+        } else {
+            number.parse().ok()
+        };
         let value = value.filter(|value| (0.0..MAX_VALUE).contains(value));
         let value = value.ok_or_else(|| anyhow!("row {row}: {text:?} is not a number from 0 to {MAX_VALUE:e}"))?;
-        Ok(Reading { row, time_ms, value, count: number.parse().unwrap_or(value as u64) })
+        Ok(Reading {
+            row,
+            time_ms,
+            value,
+            count: number.parse().unwrap_or(value as u64),
+        })
     };
     let mut readings: Vec<_> = cells.map(parse_cell).collect::<Result<_>>()?;
     readings.sort_by_key(|reading| reading.time_ms);
     readings.dedup_by_key(|reading| (reading.time_ms, reading.value));
-    if let Some([first, second]) = readings.array_windows().find(|[first, second]| first.time_ms == second.time_ms) {
+    if let Some([first, second]) = readings
+        .array_windows()
+        .find(|[first, second]| first.time_ms == second.time_ms)
+    {
         bail!(
             "rows {} and {} have different values for {}; the file must hold one link, and its local times need --time-zone",
             first.row,
@@ -115,12 +164,23 @@ fn read_column<'a>(
             format_time(first.time_ms)
         );
     }
-    let mut steps_ms: Vec<_> = readings.array_windows().map(|[first, second]| second.time_ms - first.time_ms).collect();
+    let mut steps_ms: Vec<_> = readings
+        .array_windows()
+        .map(|[first, second]| second.time_ms - first.time_ms)
+        .collect();
     steps_ms.sort_unstable();
     let step_ms = steps_ms.get(steps_ms.len() / 4).copied().unwrap_or(INTERVAL_MS);
-    ensure!(step_ms <= MAX_STEP_MS, "its rows are {} s apart, but a sample covers 300 s", step_ms / 1000);
+    ensure!(
+        step_ms <= MAX_STEP_MS,
+        "its rows are {} s apart, but a sample covers 300 s",
+        step_ms / 1000
+    );
     // Pollers jitter by seconds around a step of whole minutes.
-    let duration_ms = if step_ms < 45_000 { step_ms } else { align_down(step_ms + 30_000, 60_000) };
+    let duration_ms = if step_ms < 45_000 {
+        step_ms
+    } else {
+        align_down(step_ms + 30_000, 60_000)
+    };
     let bytes_per_bit_rate = duration_ms as f64 / 8000.0;
     let bytes_per_unit = match unit {
         SampleUnit::Counter => return Ok(readings.array_windows().filter_map(subtract_counters).collect()),
@@ -136,13 +196,20 @@ fn read_column<'a>(
     };
     Ok(readings
         .iter()
-        .map(|reading| MeasuredSpan { start_ms: reading.time_ms, duration_ms, bytes: reading.value * bytes_per_unit })
+        .map(|reading| MeasuredSpan {
+            start_ms: reading.time_ms,
+            duration_ms,
+            bytes: reading.value * bytes_per_unit,
+        })
         .collect())
 }
 
 /// Traffic rises in about half of its steps, and a counter in all but its wraps and resets.
 fn resembles_counter(readings: &[Reading]) -> bool {
-    let rise_count = readings.array_windows().filter(|[first, second]| second.value > first.value).count();
+    let rise_count = readings
+        .array_windows()
+        .filter(|[first, second]| second.value > first.value)
+        .count();
     readings.len() >= MIN_COUNTER_ROW_COUNT && rise_count * 10 >= (readings.len() - 1) * 9
 }
 
@@ -153,7 +220,11 @@ fn subtract_counters([first, second]: &[Reading; 2]) -> Option<MeasuredSpan> {
     let wrapped = || Some(modulus - u128::from(first.count - second.count)).filter(|&bytes| bytes < modulus / 2);
     let bytes = second.count.checked_sub(first.count).map(u128::from).or_else(wrapped)?;
     let duration_ms = second.time_ms - first.time_ms;
-    (duration_ms <= MAX_STEP_MS).then_some(MeasuredSpan { start_ms: first.time_ms, duration_ms, bytes: bytes as f64 })
+    (duration_ms <= MAX_STEP_MS).then_some(MeasuredSpan {
+        start_ms: first.time_ms,
+        duration_ms,
+        bytes: bytes as f64,
+    })
 }
 
 /// Gives each interval the mean rate of the spans whose middle it contains. Dividing a span between two intervals
@@ -161,14 +232,18 @@ fn subtract_counters([first, second]: &[Reading; 2]) -> Option<MeasuredSpan> {
 fn sum_intervals(spans: Vec<MeasuredSpan>) -> BTreeMap<u64, i128> {
     let mut sums = BTreeMap::<u64, (f64, u64)>::new();
     for span in spans {
-        let (bytes, duration_ms) =
-            sums.entry(align_down(span.start_ms + span.duration_ms / 2, INTERVAL_MS)).or_default();
+        let (bytes, duration_ms) = sums
+            .entry(align_down(span.start_ms + span.duration_ms / 2, INTERVAL_MS))
+            .or_default();
         *bytes += span.bytes;
         *duration_ms += span.duration_ms;
     }
     sums.into_iter()
         .map(|(time_ms, (bytes, duration_ms))| {
-            (time_ms, (bytes * (INTERVAL_MS as f64 / duration_ms as f64)).round() as i128)
+            (
+                time_ms,
+                (bytes * (INTERVAL_MS as f64 / duration_ms as f64)).round() as i128,
+            )
         })
         .collect()
 }

@@ -11,10 +11,14 @@ pub(super) fn is_missing_value(text: &str) -> bool {
 
 /// Returns `text` without digit grouping and with a decimal point, or `None` if it cannot have `decimal_separator`.
 pub(super) fn normalize_number(text: &str, decimal_separator: char) -> Option<String> {
-    let (text, group_separator) =
-        (text.replace(DIGIT_GROUP_SPACES, ""), if decimal_separator == '.' { ',' } else { '.' });
+    let (text, group_separator) = (
+        text.replace(DIGIT_GROUP_SPACES, ""),
+        if decimal_separator == '.' { ',' } else { '.' },
+    );
     let (integer, fraction) = text.split_once(decimal_separator).unwrap_or((&text, ""));
-    let mut groups = integer.trim_end_matches(|character: char| !character.is_ascii_digit()).split(group_separator);
+    let mut groups = integer
+        .trim_end_matches(|character: char| !character.is_ascii_digit())
+        .split(group_separator);
     let first_group = groups.next()?;
     let is_grouped_correctly =
         groups.all(|group| group.len() == 3 && (1..=3).contains(&first_group.len()) && first_group != "0");
@@ -28,7 +32,11 @@ pub(super) fn find_decimal_separator<'a>(
     cells: impl Iterator<Item = (u64, &'a str)> + Clone,
     implied: Option<char>,
 ) -> Result<char> {
-    let find_unparsable = |separator| cells.clone().find(|(_, text)| normalize_number(text, separator).is_none());
+    let find_unparsable = |separator| {
+        cells
+            .clone()
+            .find(|(_, text)| normalize_number(text, separator).is_none())
+    };
     match (find_unparsable('.'), find_unparsable(',')) {
         (None, Some(_)) => Ok('.'),
         (Some(_), None) => Ok(','),

@@ -51,12 +51,24 @@ define_query!(DisputeQuery => Dispute, compute_dispute, method = 433, timeout_se
 
 async fn compute_dispute(
     archive: &Archive,
-    DisputeQuery { mut range, options, import, content }: DisputeQuery,
+    DisputeQuery {
+        mut range,
+        options,
+        import,
+        content,
+    }: DisputeQuery,
 ) -> Result<Dispute> {
-    let invoiced_rate =
-        options.invoiced_rate.as_deref().map(parse_rate).transpose().map_err(QueryError)?.map(i128::from);
+    let invoiced_rate = options
+        .invoiced_rate
+        .as_deref()
+        .map(parse_rate)
+        .transpose()
+        .map_err(QueryError)?
+        .map(i128::from);
     let zone = find_time_zone(range.time_zone.as_deref())?;
-    let peer = archive.run_blocking(move || import_samples(&content, &import, &zone)).await?;
+    let peer = archive
+        .run_blocking(move || import_samples(&content, &import, &zone))
+        .await?;
     let file_ms = peer.keys().next().map_or(0, |first_ms| *first_ms)
         ..peer.keys().next_back().map_or(0, |last_ms| last_ms + INTERVAL_MS);
     if !range.has_calendar_period() {
@@ -85,7 +97,11 @@ async fn compute_dispute(
     coverage.as_of = own.coverage.as_of;
     let terms = BillingStore(&archive.synchronize_catalog().await?.billing)
         .find_terms(&options.link, time_ms.start.midpoint(time_ms.end))?;
-    let DisputeOptions { link, peer_direction_rule, .. } = options;
+    let DisputeOptions {
+        link,
+        peer_direction_rule,
+        ..
+    } = options;
     let input = DisputeInput {
         link,
         terms: terms.unwrap_or_default(),

@@ -32,9 +32,15 @@ struct PeerTimeParser {
 
 impl PeerTimeParser {
     fn new(is_day_first: bool) -> Self {
-        let dates = UNAMBIGUOUS_DATES.into_iter().chain(if is_day_first { DAY_FIRST_DATES } else { MONTH_FIRST_DATES });
+        let dates = UNAMBIGUOUS_DATES.into_iter().chain(if is_day_first {
+            DAY_FIRST_DATES
+        } else {
+            MONTH_FIRST_DATES
+        });
         Self {
-            formats: dates.flat_map(|date| TIMES_OF_DAY.map(|time| format!("{date}{time}"))).collect(),
+            formats: dates
+                .flat_map(|date| TIMES_OF_DAY.map(|time| format!("{date}{time}")))
+                .collect(),
             is_day_first,
         }
     }
@@ -42,11 +48,18 @@ impl PeerTimeParser {
     fn parse_time(&mut self, text: &str) -> Option<ParsedTime> {
         let text = text.to_ascii_uppercase();
         if let Some(local) = text.strip_suffix("UTC").or_else(|| text.strip_suffix("GMT")) {
-            return TimeZone::UTC.to_timestamp(self.parse_local_time(local.trim())?).ok().map(ParsedTime::Absolute);
+            return TimeZone::UTC
+                .to_timestamp(self.parse_local_time(local.trim())?)
+                .ok()
+                .map(ParsedTime::Absolute);
         }
         let parse_unix_time = || {
-            let digits =
-                format!("{:.0}", text.parse::<f64>().ok().filter(|&number| number >= (MIN_TIME_MS / 1000) as f64)?);
+            let digits = format!(
+                "{:.0}",
+                text.parse::<f64>()
+                    .ok()
+                    .filter(|&number| number >= (MIN_TIME_MS / 1000) as f64)?
+            );
             Timestamp::from_millisecond(parse_utc_time(&digits).ok()?.cast_signed()).ok()
         };
         let absolute = text.parse().ok().or_else(parse_unix_time).map(ParsedTime::Absolute);
@@ -54,7 +67,12 @@ impl PeerTimeParser {
     }
 
     fn parse_local_time(&mut self, text: &str) -> Option<DateTime> {
-        if let Some(days) = text.replace(',', ".").parse::<f64>().ok().filter(|days| SERIAL_DAYS.contains(days)) {
+        if let Some(days) = text
+            .replace(',', ".")
+            .parse::<f64>()
+            .ok()
+            .filter(|days| SERIAL_DAYS.contains(days))
+        {
             return DateTime::from(date(1899, 12, 30))
                 .checked_add(SignedDuration::from_secs((days * 86_400.0).round() as i64))
                 .ok();
@@ -67,9 +85,16 @@ impl PeerTimeParser {
             return None;
         }
         let text = text.trim_end_matches(".000").replace(['/', '.', '-', ','], " ");
-        let parse_with = |format: &String| DateTime::strptime(format, &text).ok().filter(|time| time.year() >= 2000);
-        let (index, time) =
-            self.formats.iter().enumerate().find_map(|(index, format)| Some((index, parse_with(format)?)))?;
+        let parse_with = |format: &String| {
+            DateTime::strptime(format, &text)
+                .ok()
+                .filter(|time| time.year() >= 2000)
+        };
+        let (index, time) = self
+            .formats
+            .iter()
+            .enumerate()
+            .find_map(|(index, format)| Some((index, parse_with(format)?)))?;
         self.formats.swap(0, index);
         Some(time)
     }
@@ -77,22 +102,31 @@ impl PeerTimeParser {
 
 /// Whether `text` is a time in any of the known spellings.
 pub(super) fn is_time(text: &str) -> bool {
-    [true, false].into_iter().any(|is_day_first| PeerTimeParser::new(is_day_first).parse_time(text).is_some())
+    [true, false]
+        .into_iter()
+        .any(|is_day_first| PeerTimeParser::new(is_day_first).parse_time(text).is_some())
 }
 
 /// Parses `cells`, each with its row number, into milliseconds. Times without an offset are in `zone`.
 pub(super) fn parse_times(cells: &[(u64, String)], zone: &TimeZone) -> Result<Vec<u64>> {
     let [day_first, month_first] = [true, false].map(|is_day_first| {
         let mut parser = PeerTimeParser::new(is_day_first);
-        cells.iter().map_while(|(_, text)| parser.parse_time(text)).collect::<Vec<_>>()
+        cells
+            .iter()
+            .map_while(|(_, text)| parser.parse_time(text))
+            .collect::<Vec<_>>()
     });
     if let Some((row, text)) = cells.get(day_first.len().max(month_first.len())) {
         bail!(
             "row {row}: {text:?} is not a time such as 2027-01-04 10:05, or orders day and month unlike the rows before it"
         );
     }
-    let readings = [day_first, month_first].into_iter().filter(|times| times.len() == cells.len());
-    let mut readings: Vec<_> = readings.map(|times| resolve_times(cells, times, zone)).collect::<Result<_>>()?;
+    let readings = [day_first, month_first]
+        .into_iter()
+        .filter(|times| times.len() == cells.len());
+    let mut readings: Vec<_> = readings
+        .map(|times| resolve_times(cells, times, zone))
+        .collect::<Result<_>>()?;
     // Samples are consecutive, and the wrong order of day and month makes them months apart.
     let get_span_ms = |times_ms: &Vec<u64>| Some(times_ms.iter().max()? - times_ms.iter().min()?);
     readings.sort_by_key(get_span_ms);
@@ -100,7 +134,11 @@ pub(super) fn parse_times(cells: &[(u64, String)], zone: &TimeZone) -> Result<Ve
         && first != second
         && get_span_ms(first) == get_span_ms(second)
     {
-        bail!("row {}: {:?} can have the day or the month first; write dates as 2027-01-04", cells[0].0, cells[0].1);
+        bail!(
+            "row {}: {:?} can have the day or the month first; write dates as 2027-01-04",
+            cells[0].0,
+            cells[0].1
+        );
     }
     Ok(readings.swap_remove(0))
 }
@@ -110,7 +148,11 @@ fn resolve_times(cells: &[(u64, String)], times: Vec<ParsedTime>, zone: &TimeZon
     let is_descending = times.first() > times.last();
     let (mut seen_minutes, mut times_ms) = (BTreeSet::new(), vec![0; times.len()]);
     for position in 0..times.len() {
-        let index = if is_descending { times.len() - 1 - position } else { position };
+        let index = if is_descending {
+            times.len() - 1 - position
+        } else {
+            position
+        };
         let timestamp = match times[index] {
             ParsedTime::Absolute(timestamp) => timestamp,
             ParsedTime::Local(time) if seen_minutes.insert((time.date(), time.hour(), time.minute())) => {

@@ -17,7 +17,9 @@ fn build_terms_sheet<'a>(terms: impl Iterator<Item = &'a ContractTerms>) -> Shee
         terms,
         &[
             ("currency", |terms| Value::from(&terms.currency)),
-            ("commit_bits_per_second", |terms| Value::Rate(terms.commit_bits_per_second.into())),
+            ("commit_bits_per_second", |terms| {
+                Value::Rate(terms.commit_bits_per_second.into())
+            }),
             ("price", |terms| terms.price.to_value()),
             ("tiers", |terms| {
                 let tiers = terms
@@ -90,8 +92,11 @@ impl Report for BillList {
 
 impl Bill {
     fn build_line_sheet(&self) -> Sheet {
-        let lines =
-            self.charges.segments.iter().flat_map(|segment| segment.lines.iter().map(move |line| (segment, line)));
+        let lines = self
+            .charges
+            .segments
+            .iter()
+            .flat_map(|segment| segment.lines.iter().map(move |line| (segment, line)));
         build_sheet(
             "Lines",
             lines,
@@ -99,11 +104,15 @@ impl Bill {
                 ("from", |(segment, _)| Value::from(&segment.from)),
                 ("to", |(segment, _)| Value::from(&segment.to)),
                 ("kind", |(_, line)| format_variant(&line.kind).into()),
-                ("above_bits_per_second", |(_, line)| Value::Rate(line.above_bits_per_second)),
+                ("above_bits_per_second", |(_, line)| {
+                    Value::Rate(line.above_bits_per_second)
+                }),
                 ("charged_bits_per_second", |(_, line)| Value::Rate(line.bits_per_second)),
                 ("price", |(_, line)| line.price.to_value()),
                 ("intervals", |(segment, _)| Value::Count(segment.interval_count.into())),
-                ("period_intervals", |(segment, _)| Value::Count(segment.period_interval_count.into())),
+                ("period_intervals", |(segment, _)| {
+                    Value::Count(segment.period_interval_count.into())
+                }),
                 ("amount", |(_, line)| line.amount.to_value()),
             ],
         )
@@ -116,17 +125,29 @@ impl Bill {
             &[
                 ("from", |segment| Value::from(&segment.from)),
                 ("to", |segment| Value::from(&segment.to)),
-                ("billable_bits_per_second", |segment| convert_rate(segment.billable_bits_per_second)),
-                ("measured_sample_count", |segment| Value::Count(segment.measured_sample_count.into())),
-                ("partial_sample_count", |segment| Value::Count(segment.partial_sample_count.into())),
-                ("unmeasured_sample_count", |segment| Value::Count(segment.unmeasured_sample_count.into())),
+                ("billable_bits_per_second", |segment| {
+                    convert_rate(segment.billable_bits_per_second)
+                }),
+                ("measured_sample_count", |segment| {
+                    Value::Count(segment.measured_sample_count.into())
+                }),
+                ("partial_sample_count", |segment| {
+                    Value::Count(segment.partial_sample_count.into())
+                }),
+                ("unmeasured_sample_count", |segment| {
+                    Value::Count(segment.unmeasured_sample_count.into())
+                }),
                 ("in_bytes", |segment| Value::Bytes(segment.in_bytes)),
                 ("out_bytes", |segment| Value::Bytes(segment.out_bytes)),
                 ("ratio", |segment| convert_amount(segment.ratio)),
-                ("exceeds_max_ratio", |segment| segment.exceeds_max_ratio.to_string().into()),
+                ("exceeds_max_ratio", |segment| {
+                    segment.exceeds_max_ratio.to_string().into()
+                }),
             ],
         );
-        sheet.append_columns(build_terms_sheet(self.charges.segments.iter().map(|segment| &segment.terms)));
+        sheet.append_columns(build_terms_sheet(
+            self.charges.segments.iter().map(|segment| &segment.terms),
+        ));
         sheet
     }
 
@@ -136,13 +157,19 @@ impl Bill {
             &self.adjustments,
             &[
                 ("adjustment", |adjustment| Value::Count(adjustment.number.into())),
-                ("issued_at", |adjustment| adjustment.issued_at.as_deref().unwrap_or("pending").into()),
+                ("issued_at", |adjustment| {
+                    adjustment.issued_at.as_deref().unwrap_or("pending").into()
+                }),
                 ("amount", |adjustment| adjustment.amount.to_value()),
                 ("new_total", |adjustment| adjustment.charges.total.to_value()),
                 ("billable_rates", |adjustment| {
-                    Vec::from_iter(adjustment.charges.segments.iter().map(format_billable_rate)).join(", ").into()
+                    Vec::from_iter(adjustment.charges.segments.iter().map(format_billable_rate))
+                        .join(", ")
+                        .into()
                 }),
-                ("is_complete", |adjustment| adjustment.charges.is_complete.to_string().into()),
+                ("is_complete", |adjustment| {
+                    adjustment.charges.is_complete.to_string().into()
+                }),
                 ("as_of", |adjustment| Value::Count(adjustment.charges.as_of.into())),
                 ("reason", |adjustment| Value::from(&adjustment.reason)),
             ],
@@ -151,14 +178,24 @@ impl Bill {
 }
 
 fn format_billable_rate(segment: &ChargeSegment) -> String {
-    segment.billable_bits_per_second.map_or_else(|| "no samples".to_owned(), format_rate)
+    segment
+        .billable_bits_per_second
+        .map_or_else(|| "no samples".to_owned(), format_rate)
 }
 
 fn describe_segment(segment: &ChargeSegment) -> String {
-    let ContractTerms { direction_rule, percentile, framing_bytes, max_ratio, .. } = &segment.terms;
+    let ContractTerms {
+        direction_rule,
+        percentile,
+        framing_bytes,
+        max_ratio,
+        ..
+    } = &segment.terms;
     let ratio = max_ratio.map(|limit| {
         let comparison = if segment.exceeds_max_ratio { "ABOVE" } else { "within" };
-        let ratio = segment.ratio.map_or_else(|| "undefined".to_owned(), |ratio| ratio.to_string());
+        let ratio = segment
+            .ratio
+            .map_or_else(|| "undefined".to_owned(), |ratio| ratio.to_string());
         format!(" The traffic ratio is {ratio}, {comparison} the limit of {limit}.")
     });
     format!(
@@ -173,7 +210,11 @@ fn describe_segment(segment: &ChargeSegment) -> String {
 impl Report for Bill {
     fn to_sheets(&self) -> Vec<Sheet> {
         let properties = vec![
-            ("bill_number", self.number.map_or_else(|| "draft".into(), |number| Value::Count(number.into()))),
+            (
+                "bill_number",
+                self.number
+                    .map_or_else(|| "draft".into(), |number| Value::Count(number.into())),
+            ),
             ("link", Value::from(&self.link)),
             ("month", Value::from(&self.month)),
             ("issued_at", convert_text(&self.issued_at)),
@@ -182,41 +223,75 @@ impl Report for Bill {
             ("adjusted_total", self.adjusted_total.to_value()),
             (
                 "pending_adjustment",
-                convert_amount(self.adjustments.last().filter(|last| last.issued_at.is_none()).map(|last| last.amount)),
+                convert_amount(
+                    self.adjustments
+                        .last()
+                        .filter(|last| last.issued_at.is_none())
+                        .map(|last| last.amount),
+                ),
             ),
             ("adjustment_error", convert_text(&self.adjustment_error)),
             ("samples_digest", Value::from(&self.charges.samples_digest)),
         ];
-        let csv_constants = properties.iter().map(|(name, value)| ((*name).to_owned(), value.clone())).collect();
+        let csv_constants = properties
+            .iter()
+            .map(|(name, value)| ((*name).to_owned(), value.clone()))
+            .collect();
         let sheets = [
-            Sheet { csv_constants, ..self.build_line_sheet() },
+            Sheet {
+                csv_constants,
+                ..self.build_line_sheet()
+            },
             self.build_segment_sheet(),
             self.build_adjustment_sheet(),
         ];
         let samples = self.samples.as_deref().map(SampleRow::build_sheet);
-        sheets.into_iter().chain(self.range.build_sheets(properties)).chain(samples).collect()
+        sheets
+            .into_iter()
+            .chain(self.range.build_sheets(properties))
+            .chain(samples)
+            .collect()
     }
 
     fn to_text(&self) -> String {
-        let Charges { currency, total, is_complete, segments, .. } = &self.charges;
+        let Charges {
+            currency,
+            total,
+            is_complete,
+            segments,
+            ..
+        } = &self.charges;
         let title = match (self.number, &self.issued_at) {
             (Some(number), Some(issued_at)) => format!("Bill {number}, issued at {issued_at},"),
             _ => "DRAFT bill".to_owned(),
         };
-        let mut text = format_line(&format!("{title} for {} from {}", self.link, self.range.format_period()));
+        let mut text = format_line(&format!(
+            "{title} for {} from {}",
+            self.link,
+            self.range.format_period()
+        ));
         text.extend(segments.iter().map(describe_segment));
         text += &self.build_line_sheet().to_text();
-        let completeness = if *is_complete { "" } else { ", from an INCOMPLETE period" };
+        let completeness = if *is_complete {
+            ""
+        } else {
+            ", from an INCOMPLETE period"
+        };
         text += &format!("Total: {total} {currency}{completeness}. Prices are per Mbit/s and month.\n");
         if !self.adjustments.is_empty() {
             text += &self.build_adjustment_sheet().to_text();
-            text += &format!("Total with the issued adjustments: {} {currency}.\n", self.adjusted_total);
+            text += &format!(
+                "Total with the issued adjustments: {} {currency}.\n",
+                self.adjusted_total
+            );
         }
         if self.adjustments.last().is_some_and(|last| last.issued_at.is_none()) {
             text += "`splitpath bills issue` issues the pending adjustment.\n";
         }
         text.extend(
-            self.adjustment_error.iter().map(|cause| format_line(&format!("No adjustment can be computed: {cause}."))),
+            self.adjustment_error
+                .iter()
+                .map(|cause| format_line(&format!("No adjustment can be computed: {cause}."))),
         );
         text + &self.range.format_versions() + &self.range.format_warnings()
     }
@@ -226,7 +301,14 @@ impl Report for Bill {
     }
 
     fn list_name_parts(&self) -> Vec<String> {
-        let number = self.number.map_or_else(|| "draft".to_owned(), |number| number.to_string());
-        vec![number, self.link.clone(), self.month.clone(), format!("as-of-{}", self.range.as_of)]
+        let number = self
+            .number
+            .map_or_else(|| "draft".to_owned(), |number| number.to_string());
+        vec![
+            number,
+            self.link.clone(),
+            self.month.clone(),
+            format!("as-of-{}", self.range.as_of),
+        ]
     }
 }

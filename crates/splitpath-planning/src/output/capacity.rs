@@ -24,13 +24,21 @@ impl CapacityPlan {
             &[
                 ("kind", |outlook| format_variant(&outlook.kind).into()),
                 ("name", |outlook| Value::from(&outlook.name)),
-                ("capacity_bits_per_second", |outlook| convert_rate(outlook.capacity_bits_per_second)),
-                ("weekly_p95_bits_per_second", |outlook| convert_rate(outlook.p95_bits_per_second)),
-                ("utilisation_percent", |outlook| convert_percent(outlook.utilisation_percent)),
+                ("capacity_bits_per_second", |outlook| {
+                    convert_rate(outlook.capacity_bits_per_second)
+                }),
+                ("weekly_p95_bits_per_second", |outlook| {
+                    convert_rate(outlook.p95_bits_per_second)
+                }),
+                ("utilisation_percent", |outlook| {
+                    convert_percent(outlook.utilisation_percent)
+                }),
                 ("yearly_growth_percent", |outlook| {
                     convert_percent(outlook.trend.as_ref().map(|trend| trend.growth_percent_per_year))
                 }),
-                ("model", |outlook| convert_text(&outlook.trend.as_ref().map(|trend| format_variant(&trend.model)))),
+                ("model", |outlook| {
+                    convert_text(&outlook.trend.as_ref().map(|trend| format_variant(&trend.model)))
+                }),
                 ("upgrade_date", |outlook| convert_text(&outlook.upgrade.expected)),
                 ("earliest", |outlook| convert_text(&outlook.upgrade.earliest)),
                 ("latest", |outlook| convert_text(&outlook.upgrade.latest)),
@@ -38,7 +46,10 @@ impl CapacityPlan {
             ],
         );
         Sheet {
-            csv_constants: vec![("threshold_percent".to_owned(), Value::Count(self.threshold_percent.into()))],
+            csv_constants: vec![(
+                "threshold_percent".to_owned(),
+                Value::Count(self.threshold_percent.into()),
+            )],
             ..sheet
         }
     }
@@ -53,7 +64,9 @@ impl CapacityPlan {
                 ("remaining_capacity_bits_per_second", |(_, failure)| {
                     convert_rate(failure.remaining_capacity_bits_per_second)
                 }),
-                ("utilisation_percent", |(_, failure)| convert_percent(failure.utilisation_percent)),
+                ("utilisation_percent", |(_, failure)| {
+                    convert_percent(failure.utilisation_percent)
+                }),
                 ("overload_date", |(_, failure)| convert_text(&failure.overload.expected)),
                 ("earliest", |(_, failure)| convert_text(&failure.overload.earliest)),
                 ("latest", |(_, failure)| convert_text(&failure.overload.latest)),
@@ -70,7 +83,9 @@ impl Report for CapacityPlan {
             &[
                 ("name", |(name, _)| Value::from(*name)),
                 ("start", |(_, week)| Value::from(&week.start)),
-                ("p95_bits_per_second", |(_, week)| convert_rate(week.p95_bits_per_second)),
+                ("p95_bits_per_second", |(_, week)| {
+                    convert_rate(week.p95_bits_per_second)
+                }),
                 ("sample_count", |(_, week)| Value::Count(week.sample_count.into())),
                 ("is_in_trend", |(_, week)| week.is_complete.to_string().into()),
             ],
@@ -81,9 +96,15 @@ impl Report for CapacityPlan {
             &[
                 ("name", |(name, _)| Value::from(*name)),
                 ("start", |(_, week)| Value::from(&week.start)),
-                ("low_bits_per_second", |(_, week)| Value::Rate(week.low_bits_per_second.into())),
-                ("p95_bits_per_second", |(_, week)| Value::Rate(week.bits_per_second.into())),
-                ("high_bits_per_second", |(_, week)| Value::Rate(week.high_bits_per_second.into())),
+                ("low_bits_per_second", |(_, week)| {
+                    Value::Rate(week.low_bits_per_second.into())
+                }),
+                ("p95_bits_per_second", |(_, week)| {
+                    Value::Rate(week.bits_per_second.into())
+                }),
+                ("high_bits_per_second", |(_, week)| {
+                    Value::Rate(week.high_bits_per_second.into())
+                }),
             ],
         );
         let properties = vec![
@@ -105,7 +126,8 @@ impl Report for CapacityPlan {
             self.threshold_percent
         );
         text.extend(
-            self.iter_named(|outlook| &outlook.notes).map(|(name, note)| format_line(&format!("{name}: {note}."))),
+            self.iter_named(|outlook| &outlook.notes)
+                .map(|(name, note)| format_line(&format!("{name}: {note}."))),
         );
         if !failures.rows.is_empty() {
             text += &format!(

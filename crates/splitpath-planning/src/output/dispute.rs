@@ -12,15 +12,35 @@ impl Dispute {
     /// Our rate, followed by the amounts that lead from it to the peer's.
     fn build_cause_sheet(&self) -> Sheet {
         let create_row = |name: &str, rate, percent: f64, description: &str| {
-            vec![name.into(), Value::Rate(rate), Value::Decimal(format!("{percent:.3}")), description.into()]
+            vec![
+                name.into(),
+                Value::Rate(rate),
+                Value::Decimal(format!("{percent:.3}")),
+                description.into(),
+            ]
         };
         let own = create_row("own_rate", self.own_bits_per_second, 100.0, "");
         let causes = self.causes.iter().map(|cause| {
-            create_row(&format_variant(&cause.cause), cause.bits_per_second, cause.percent, &cause.description)
+            create_row(
+                &format_variant(&cause.cause),
+                cause.bits_per_second,
+                cause.percent,
+                &cause.description,
+            )
         });
         let rest = [
-            create_row("unexplained", self.unexplained_bits_per_second, self.unexplained_percent, ""),
-            create_row("peer_rate", self.peer_bits_per_second, 100.0 + self.difference_percent, ""),
+            create_row(
+                "unexplained",
+                self.unexplained_bits_per_second,
+                self.unexplained_percent,
+                "",
+            ),
+            create_row(
+                "peer_rate",
+                self.peer_bits_per_second,
+                100.0 + self.difference_percent,
+                "",
+            ),
         ];
         Sheet::new(
             "Causes",
@@ -51,20 +71,38 @@ impl Report for Dispute {
             &[
                 ("time", |sample| Value::from(&sample.time)),
                 ("agreement", |sample| format_variant(&sample.agreement).into()),
-                ("own_in_bits_per_second", |sample| convert_rate(sample.own.map(|rates| rates[0]))),
-                ("own_out_bits_per_second", |sample| convert_rate(sample.own.map(|rates| rates[1]))),
-                ("peer_in_bits_per_second", |sample| convert_rate(sample.peer.map(|rates| rates[0]))),
-                ("peer_out_bits_per_second", |sample| convert_rate(sample.peer.map(|rates| rates[1]))),
-                ("adjusted_in_bits_per_second", |sample| convert_rate(sample.adjusted.map(|rates| rates[0]))),
-                ("adjusted_out_bits_per_second", |sample| convert_rate(sample.adjusted.map(|rates| rates[1]))),
+                ("own_in_bits_per_second", |sample| {
+                    convert_rate(sample.own.map(|rates| rates[0]))
+                }),
+                ("own_out_bits_per_second", |sample| {
+                    convert_rate(sample.own.map(|rates| rates[1]))
+                }),
+                ("peer_in_bits_per_second", |sample| {
+                    convert_rate(sample.peer.map(|rates| rates[0]))
+                }),
+                ("peer_out_bits_per_second", |sample| {
+                    convert_rate(sample.peer.map(|rates| rates[1]))
+                }),
+                ("adjusted_in_bits_per_second", |sample| {
+                    convert_rate(sample.adjusted.map(|rates| rates[0]))
+                }),
+                ("adjusted_out_bits_per_second", |sample| {
+                    convert_rate(sample.adjusted.map(|rates| rates[1]))
+                }),
             ],
         );
         let notes = self.notes.iter().map(|note| ("note", Value::from(note)));
-        let coverage_sheets =
-            self.range.build_sheets([("link", Value::from(&self.link))].into_iter().chain(notes).collect());
-        let causes =
-            Sheet { csv_constants: vec![("link".to_owned(), Value::from(&self.link))], ..self.build_cause_sheet() };
-        [causes, self.build_difference_sheet(), samples].into_iter().chain(coverage_sheets).collect()
+        let coverage_sheets = self
+            .range
+            .build_sheets([("link", Value::from(&self.link))].into_iter().chain(notes).collect());
+        let causes = Sheet {
+            csv_constants: vec![("link".to_owned(), Value::from(&self.link))],
+            ..self.build_cause_sheet()
+        };
+        [causes, self.build_difference_sheet(), samples]
+            .into_iter()
+            .chain(coverage_sheets)
+            .collect()
     }
 
     fn to_text(&self) -> String {

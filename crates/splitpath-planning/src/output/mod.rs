@@ -12,7 +12,12 @@ type SheetColumn<T> = (&'static str, fn(&T) -> Value);
 
 fn build_sheet<T>(name: &'static str, rows: impl IntoIterator<Item = T>, columns: &[SheetColumn<T>]) -> Sheet {
     let names: Vec<_> = columns.iter().map(|(name, _)| *name).collect();
-    Sheet::new(name, &names, rows.into_iter().map(|row| columns.iter().map(|(_, get_value)| get_value(&row)).collect()))
+    Sheet::new(
+        name,
+        &names,
+        rows.into_iter()
+            .map(|row| columns.iter().map(|(_, get_value)| get_value(&row)).collect()),
+    )
 }
 
 fn convert_text(text: &Option<String>) -> Value {

@@ -46,10 +46,13 @@ impl ColumnBuffer {
         let min_width = match encoding {
             Encoding::MinWidth(width) => width,
             Encoding::VaryingBits => {
-                let (any_bits, common_bits) =
-                    values.iter().fold((0, u32::MAX), |(any, common), value| (any | value, common & value));
+                let (any_bits, common_bits) = values
+                    .iter()
+                    .fold((0, u32::MAX), |(any, common), value| (any | value, common & value));
                 let shift = (any_bits ^ common_bits).trailing_zeros() % u32::BITS;
-                values.iter_mut().for_each(|value| *value = (*value ^ common_bits) >> shift);
+                values
+                    .iter_mut()
+                    .for_each(|value| *value = (*value ^ common_bits) >> shift);
                 output.push(shift as u8);
                 output.extend_from_slice(&common_bits.to_le_bytes());
                 0
@@ -70,9 +73,10 @@ impl ColumnBuffer {
     pub fn unpack_values(&mut self, value_count: usize, encoding: Encoding, input: &mut &[u8]) -> Option<()> {
         let varying_bits = match encoding {
             Encoding::MinWidth(_) => None,
-            Encoding::VaryingBits => {
-                Some((*input.split_off_first()?, u32::from_le_bytes(input.split_off(..4)?.try_into().ok()?)))
-            }
+            Encoding::VaryingBits => Some((
+                *input.split_off_first()?,
+                u32::from_le_bytes(input.split_off(..4)?.try_into().ok()?),
+            )),
         };
         let packer = BitPacker4x::new();
         for first_index in (0..value_count).step_by(CHUNK_VALUE_COUNT) {
@@ -88,7 +92,9 @@ impl ColumnBuffer {
             }
         }
         if let Some((shift, common_bits)) = varying_bits {
-            self.0[..value_count].iter_mut().for_each(|value| *value = value.wrapping_shl(shift.into()) ^ common_bits);
+            self.0[..value_count]
+                .iter_mut()
+                .for_each(|value| *value = value.wrapping_shl(shift.into()) ^ common_bits);
         }
         Some(())
     }

@@ -28,7 +28,9 @@ pub(super) fn compress_names(
         return None;
     }
     let compressed = lz4_flex::block::compress(dictionary);
-    (compressed.len() + 1..=compressed.len() * MAX_COMPRESSION_RATIO).contains(&dictionary.len()).then_some(compressed)
+    (compressed.len() + 1..=compressed.len() * MAX_COMPRESSION_RATIO)
+        .contains(&dictionary.len())
+        .then_some(compressed)
 }
 
 /// Returns the dictionary of `length` bytes that `stored` holds. It is compressed unless it has that length.

@@ -35,12 +35,21 @@ impl Dictionary {
         let index = slots.len() as u32;
         // glibc's AVX-512 `memcmp` takes about 100 ns on the dangling pointer of an empty slice.
         let is_match = |slot: &Slot| {
-            if value.is_empty() { slot.get_value(encoded).is_empty() } else { slot.get_value(encoded) == value }
+            if value.is_empty() {
+                slot.get_value(encoded).is_empty()
+            } else {
+                slot.get_value(encoded) == value
+            }
         };
-        match slots.entry(hasher.hash_one(value), is_match, |slot| hasher.hash_one(slot.get_value(encoded))) {
+        match slots.entry(hasher.hash_one(value), is_match, |slot| {
+            hasher.hash_one(slot.get_value(encoded))
+        }) {
             Entry::Occupied(slot) => slot.get().index,
             Entry::Vacant(slot) => {
-                slot.insert(Slot { offset: encoded.len() as u32, index });
+                slot.insert(Slot {
+                    offset: encoded.len() as u32,
+                    index,
+                });
                 encoded.push(value.len() as u8);
                 encoded.extend_from_slice(value);
                 index
@@ -65,6 +74,10 @@ impl Dictionary {
 /// Consumes `value_count` encoded values from the front of `input`. Returns `None` if `input` is too short.
 pub(super) fn read_values<'a>(input: &mut &'a [u8], value_count: u32) -> Option<Vec<&'a [u8]>> {
     (0..value_count)
-        .map(|_| input.split_off_first().and_then(|&length| input.split_off(..usize::from(length))))
+        .map(|_| {
+            input
+                .split_off_first()
+                .and_then(|&length| input.split_off(..usize::from(length)))
+        })
         .collect()
 }

@@ -129,7 +129,11 @@ impl Columns {
         use Encoding::{MinWidth, VaryingBits};
         use std::slice::from_mut;
         let groups = [
-            (from_mut(&mut self.prefixes), counts.entries, MinWidth(ENTRY_PREFIX_WIDTH)),
+            (
+                from_mut(&mut self.prefixes),
+                counts.entries,
+                MinWidth(ENTRY_PREFIX_WIDTH),
+            ),
             (from_mut(&mut self.time_differences), counts.entries, MinWidth(0)),
             (from_mut(&mut self.durations), counts.entries, MinWidth(0)),
             (from_mut(&mut self.explicit_ports), counts.explicit_ports, MinWidth(0)),
@@ -138,11 +142,18 @@ impl Columns {
             (&mut self.pair_differences, counts.pairs, MinWidth(0)),
             (from_mut(&mut self.attributes), counts.count_records(), MinWidth(0)),
             (&mut self.counter_lengths, counts.count_records(), MinWidth(0)),
-            (from_mut(&mut self.server_name_indexes), counts.server_names, MinWidth(0)),
+            (
+                from_mut(&mut self.server_name_indexes),
+                counts.server_names,
+                MinWidth(0),
+            ),
         ];
-        groups.into_iter().filter(|&(_, value_count, _)| value_count > 0).flat_map(
-            |(columns, value_count, encoding)| columns.iter_mut().map(move |column| (column, value_count, encoding)),
-        )
+        groups
+            .into_iter()
+            .filter(|&(_, value_count, _)| value_count > 0)
+            .flat_map(|(columns, value_count, encoding)| {
+                columns.iter_mut().map(move |column| (column, value_count, encoding))
+            })
     }
 }
 

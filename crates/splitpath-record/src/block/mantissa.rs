@@ -15,11 +15,18 @@ struct NumberShape {
 
 /// The shape for each bit length. The invalid lengths above 64 decode as 0.
 static NUMBER_SHAPES: [NumberShape; 256] = {
-    let mut shapes = [NumberShape { leading_bit: 0, mantissa_mask: 0, mantissa_width: 0 }; 256];
+    let mut shapes = [NumberShape {
+        leading_bit: 0,
+        mantissa_mask: 0,
+        mantissa_width: 0,
+    }; 256];
     let mut width = 0;
     while width < 64 {
-        shapes[width as usize + 1] =
-            NumberShape { leading_bit: 1 << width, mantissa_mask: (1 << width) - 1, mantissa_width: width };
+        shapes[width as usize + 1] = NumberShape {
+            leading_bit: 1 << width,
+            mantissa_mask: (1 << width) - 1,
+            mantissa_width: width,
+        };
         width += 1;
     }
     shapes
@@ -40,7 +47,12 @@ pub(super) struct MantissaWriter<'a> {
 
 impl<'a> MantissaWriter<'a> {
     pub fn new(buffer: &'a mut [u8]) -> Self {
-        Self { buffer, byte_count: 0, pending_bits: 0, pending_width: 0 }
+        Self {
+            buffer,
+            byte_count: 0,
+            pending_bits: 0,
+            pending_width: 0,
+        }
     }
 
     /// Appends the mantissas of two counters, and returns their bit lengths.
@@ -54,7 +66,10 @@ impl<'a> MantissaWriter<'a> {
             self.write_field(first | second << first_shape.mantissa_width, total_width);
         } else {
             std::hint::cold_path();
-            for (mantissa, width) in [(first, first_shape.mantissa_width), (second, second_shape.mantissa_width)] {
+            for (mantissa, width) in [
+                (first, first_shape.mantissa_width),
+                (second, second_shape.mantissa_width),
+            ] {
                 self.write_field(mantissa & u64::from(u32::MAX), width.min(32));
                 self.write_field(mantissa >> 32, width.saturating_sub(32));
             }
@@ -64,7 +79,10 @@ impl<'a> MantissaWriter<'a> {
 
     #[inline(always)]
     fn write_field(&mut self, value: u64, width: u32) {
-        let (word, offset) = (self.pending_bits | value << self.pending_width, self.byte_count as usize);
+        let (word, offset) = (
+            self.pending_bits | value << self.pending_width,
+            self.byte_count as usize,
+        );
         self.buffer[offset..offset + 8].copy_from_slice(&word.to_le_bytes());
         let total_width = self.pending_width + width;
         self.byte_count += total_width / 8;
@@ -101,7 +119,10 @@ impl<'a> MantissaReader<'a> {
             (bits, bits >> first_shape.mantissa_width)
         } else {
             std::hint::cold_path();
-            (self.read_wide_field(first_shape.mantissa_width), self.read_wide_field(second_shape.mantissa_width))
+            (
+                self.read_wide_field(first_shape.mantissa_width),
+                self.read_wide_field(second_shape.mantissa_width),
+            )
         };
         (
             first & first_shape.mantissa_mask | first_shape.leading_bit,
@@ -113,7 +134,10 @@ impl<'a> MantissaReader<'a> {
     #[inline(always)]
     fn read_field(&mut self, width: u32) -> u64 {
         let offset = self.bit_offset / 8;
-        let word = self.bytes.get(offset..offset + 8).and_then(|bytes| bytes.try_into().ok());
+        let word = self
+            .bytes
+            .get(offset..offset + 8)
+            .and_then(|bytes| bytes.try_into().ok());
         let value = word.map_or(0, u64::from_le_bytes) >> (self.bit_offset % 8);
         self.bit_offset += width as usize;
         value

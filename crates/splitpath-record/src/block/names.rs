@@ -30,7 +30,10 @@ pub(super) struct PaddedName {
 }
 
 impl PaddedName {
-    pub const EMPTY: Self = Self { hash: 0, groups: [[0; _]; _] };
+    pub const EMPTY: Self = Self {
+        hash: 0,
+        groups: [[0; _]; _],
+    };
 
     /// Copies the first 255 bytes of `name`. `block_id` separates the blocks that share a `NameIndexCache`.
     #[inline(always)]
@@ -57,9 +60,9 @@ impl PaddedName {
         self.groups[0][0] = length as u8;
         self.groups.as_flattened_mut()[1..=length].copy_from_slice(&name[..length]);
         let parts = &self.groups.as_flattened().as_chunks().0[..=length / PART_BYTES];
-        self.hash = parts
-            .iter()
-            .fold(block_id, |hash, part| hash_part(part, hash ^ PART_SEEDS[0]).wrapping_mul(HASH_MULTIPLIER));
+        self.hash = parts.iter().fold(block_id, |hash, part| {
+            hash_part(part, hash ^ PART_SEEDS[0]).wrapping_mul(HASH_MULTIPLIER)
+        });
     }
 
     #[inline(always)]
@@ -73,9 +76,9 @@ impl PaddedName {
         match stored.first_chunk::<GROUP_BYTES>() {
             Some(stored) if length <= GROUP_BYTES => {
                 let masks = &BYTE_MASKS.as_flattened()[GROUP_BYTES - length..][..GROUP_BYTES];
-                (0..GROUP_BYTES)
-                    .fold(0, |difference, index| difference | (stored[index] ^ self.groups[0][index]) & masks[index])
-                    == 0
+                (0..GROUP_BYTES).fold(0, |difference, index| {
+                    difference | (stored[index] ^ self.groups[0][index]) & masks[index]
+                }) == 0
             }
             _ => stored.starts_with(&self.groups.as_flattened()[..length]),
         }
@@ -96,7 +99,10 @@ impl NameIndexCache {
     /// Returns the slot index and the hash tag of `name`.
     #[inline(always)]
     fn locate_name(name: &PaddedName) -> (usize, u32) {
-        ((name.hash >> (64 - SLOT_COUNT_LOG2)) as usize, (name.hash >> 16) as u32 & !NAME_INDEX_MASK)
+        (
+            (name.hash >> (64 - SLOT_COUNT_LOG2)) as usize,
+            (name.hash >> 16) as u32 & !NAME_INDEX_MASK,
+        )
     }
 
     #[inline(always)]
@@ -122,7 +128,9 @@ impl NameDictionary {
     /// Prefetches the stored name that `intern_name` will compare, without a branch on whether there is one.
     #[inline(always)]
     pub fn prefetch_name(&self, name: &PaddedName, table: &NameIndexCache) {
-        let Some(last_index) = self.offsets.len().checked_sub(1) else { return };
+        let Some(last_index) = self.offsets.len().checked_sub(1) else {
+            return;
+        };
         let offset = self.offsets[last_index.min(table.get_candidate(name) as usize)] as usize;
         prefetch_element(&self.encoded, offset);
         prefetch_element(&self.encoded, offset + GROUP_BYTES - 1);

@@ -23,7 +23,9 @@ const MAX_SLOT_COUNT: usize = 1 << 17;
 fn hash_key(record: &StagedRecord) -> u64 {
     let hash_endpoint =
         |index: usize| u128::from_be_bytes(record.addresses[index].0) as u64 ^ u64::from(record.ports[index]) << 32;
-    hash_endpoint(0).wrapping_add(hash_endpoint(1)).wrapping_mul(HASH_MULTIPLIER)
+    hash_endpoint(0)
+        .wrapping_add(hash_endpoint(1))
+        .wrapping_mul(HASH_MULTIPLIER)
 }
 
 #[inline(always)]
@@ -71,7 +73,11 @@ pub(super) struct PairingTable {
 impl Default for PairingTable {
     fn default() -> Self {
         let slots = vec![0; MAX_SLOT_COUNT].try_into().expect("the lengths are equal");
-        Self { slots, window_record_count: 2 * MIN_WINDOW_RECORD_COUNT, distances: PairDistances::default() }
+        Self {
+            slots,
+            window_record_count: 2 * MIN_WINDOW_RECORD_COUNT,
+            distances: PairDistances::default(),
+        }
     }
 }
 
@@ -96,7 +102,9 @@ impl PairingTable {
             let is_unpacked = distance.wrapping_sub(1) < index - first_unpacked_index;
             candidate_count += usize::from(is_unpacked & ((content ^ previous) >> 16 == 0));
         }
-        let candidates = candidates[..candidate_count].iter().map(|&(first, second)| (first as usize, second as usize));
+        let candidates = candidates[..candidate_count]
+            .iter()
+            .map(|&(first, second)| (first as usize, second as usize));
         for (first_index, _) in candidates.clone() {
             records.prefetch_record(first_index);
             references.prefetch_record(first_index);
@@ -114,7 +122,11 @@ impl PairingTable {
 
     /// Chooses the window of the next batch.
     pub fn finish_batch(&mut self) {
-        let PairDistances { pair_count, beyond_quarter_count, beyond_half_count } = std::mem::take(&mut self.distances);
+        let PairDistances {
+            pair_count,
+            beyond_quarter_count,
+            beyond_half_count,
+        } = std::mem::take(&mut self.distances);
         if beyond_half_count > pair_count / 32 {
             self.window_record_count = MAX_WINDOW_RECORD_COUNT.min(self.window_record_count * 2);
         } else if beyond_quarter_count < pair_count / 64 {

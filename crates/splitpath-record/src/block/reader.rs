@@ -48,7 +48,10 @@ impl<'a> BlockReader<'a> {
         const ATTRIBUTES_BYTES: usize = 8;
         let estimate_bytes = || {
             let (header, mut input) = postcard::take_from_bytes::<BlockHeader>(block.get(1..)?).ok()?;
-            let max_term_length = read_values(&mut input, header.term_count)?.iter().map(|term| term.len()).max();
+            let max_term_length = read_values(&mut input, header.term_count)?
+                .iter()
+                .map(|term| term.len())
+                .max();
             Some(
                 header.entry_count as usize * KEY_BYTES
                     + header.record_count as usize * RECORD_BYTES
@@ -73,18 +76,31 @@ impl<'a> BlockReader<'a> {
 
         let terms = read_values(&mut input, header.term_count)?;
         let packed_attributes = read_values(&mut input, header.attributes_count)?;
-        let name_dictionary =
-            decompress_names(input.split_off(..header.stored_names_length as usize)?, header.names_length as usize)?;
+        let name_dictionary = decompress_names(
+            input.split_off(..header.stored_names_length as usize)?,
+            header.names_length as usize,
+        )?;
         let name_ranges = find_name_ranges(&name_dictionary, header.server_name_count)?;
         let get_term = |index: [u8; 4]| terms.get(u32::from_le_bytes(index) as usize).copied();
         let unpack_attributes = |packed: &[u8]| match *packed.as_chunks::<4>().0 {
-            [[scalars @ .., _], app_protocol, content_type] => {
-                Some(Attributes::from_packed(scalars, get_term(app_protocol)?, get_term(content_type)?))
-            }
+            [[scalars @ .., _], app_protocol, content_type] => Some(Attributes::from_packed(
+                scalars,
+                get_term(app_protocol)?,
+                get_term(content_type)?,
+            )),
             _ => None,
         };
-        let attributes = packed_attributes.into_iter().map(unpack_attributes).collect::<Option<_>>()?;
-        Some(Self { header, attributes, name_dictionary, name_ranges, row_groups: input })
+        let attributes = packed_attributes
+            .into_iter()
+            .map(unpack_attributes)
+            .collect::<Option<_>>()?;
+        Some(Self {
+            header,
+            attributes,
+            name_dictionary,
+            name_ranges,
+            row_groups: input,
+        })
     }
 
     #[inline]
@@ -111,7 +127,10 @@ impl<'a> BlockReader<'a> {
     /// Returns the block's server names, which rarely repeat. Index 0 is the empty name.
     #[inline]
     pub fn list_server_names(&self) -> Vec<&[u8]> {
-        self.name_ranges.iter().map(|range| &self.name_dictionary[range.start as usize..range.end as usize]).collect()
+        self.name_ranges
+            .iter()
+            .map(|range| &self.name_dictionary[range.start as usize..range.end as usize])
+            .collect()
     }
 
     /// Calls `visit_entry` with each entry, in no particular order, up to the first invalid one.

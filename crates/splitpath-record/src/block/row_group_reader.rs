@@ -45,8 +45,16 @@ pub(super) struct RowGroupReader {
 
 impl RowGroupReader {
     pub fn new() -> Self {
-        let (entries_by_shape, records) = (Box::new([[Default::default(); _]; _]), Box::new([Default::default(); _]));
-        Self { columns: Columns::allocate(), entries_by_shape, shape_counts: [0; _], records }
+        let (entries_by_shape, records) = (
+            Box::new([[Default::default(); _]; _]),
+            Box::new([Default::default(); _]),
+        );
+        Self {
+            columns: Columns::allocate(),
+            entries_by_shape,
+            shape_counts: [0; _],
+            records,
+        }
     }
 
     /// Consumes the row group at the front of `input`, and returns its entry count. Returns `None` if it is invalid.
@@ -102,7 +110,10 @@ impl RowGroupReader {
             counts.ipv6_entries += usize::from(prefix & IS_IPV6 != 0);
         }
         self.shape_counts = shape_counts;
-        ColumnCounts { entries: header.counts.entries, ..counts }
+        ColumnCounts {
+            entries: header.counts.entries,
+            ..counts
+        }
     }
 
     /// Keeps the entries whose first attributes index and endpoints `is_selected` accepts. Returns whether any remain.
@@ -122,7 +133,10 @@ impl RowGroupReader {
             let resolved = self.entries_by_shape[shape as usize][index];
             let record_index = usize::from(resolved.entry_index + resolved.earlier_pair_count);
             let attributes_index = self.columns.attributes.get_value(record_index) >> 1;
-            if is_selected(attributes_index as usize, &self.assemble_entry(&resolved, shape).endpoints) {
+            if is_selected(
+                attributes_index as usize,
+                &self.assemble_entry(&resolved, shape).endpoints,
+            ) {
                 self.entries_by_shape[shape as usize][kept_count] = resolved;
                 kept_count += 1;
             }
@@ -133,8 +147,12 @@ impl RowGroupReader {
     /// Returns how many server names and mantissa bytes the records take.
     #[inline(never)]
     fn resolve_records(&mut self, record_count: usize, mantissas: &[u8]) -> (usize, usize) {
-        let Columns { attributes, counter_lengths: [byte_lengths, packet_lengths], server_name_indexes, .. } =
-            &*self.columns;
+        let Columns {
+            attributes,
+            counter_lengths: [byte_lengths, packet_lengths],
+            server_name_indexes,
+            ..
+        } = &*self.columns;
         let (mut mantissas, mut name_count) = (MantissaReader::new(mantissas), 0);
         for (index, record) in self.records[..record_count].iter_mut().enumerate() {
             let (attributes_index, has_name) = (attributes.get_value(index) >> 1, attributes.get_value(index) & 1);
@@ -142,7 +160,12 @@ impl RowGroupReader {
             name_count += has_name as usize;
             let (byte_count, packet_count) =
                 mantissas.read_counters(byte_lengths.get_value(index), packet_lengths.get_value(index));
-            *record = ResolvedRecord { byte_count, packet_count, attributes_index, server_name_index };
+            *record = ResolvedRecord {
+                byte_count,
+                packet_count,
+                attributes_index,
+                server_name_index,
+            };
         }
         (name_count, mantissas.consumed_length())
     }
@@ -167,19 +190,31 @@ impl RowGroupReader {
 
     #[inline(always)]
     fn assemble_entry(&self, resolved: &ResolvedEntry, shape: u32) -> BlockEntry {
-        let (entry_index, pair_index) = (usize::from(resolved.entry_index), usize::from(resolved.earlier_pair_count));
+        let (entry_index, pair_index) = (
+            usize::from(resolved.entry_index),
+            usize::from(resolved.earlier_pair_count),
+        );
         let prefix = self.columns.prefixes.get_value(entry_index);
         let inside_index = usize::from(prefix & IS_INSIDE_SECOND != 0);
         let endpoints = [
-            Endpoint { address: self.get_address(resolved, shape, inside_index), port: resolved.low_port },
+            Endpoint {
+                address: self.get_address(resolved, shape, inside_index),
+                port: resolved.low_port,
+            },
             Endpoint {
                 address: self.get_address(resolved, shape, inside_index ^ 1),
                 port: (prefix >> HIGH_PORT_SHIFT) as u16,
             },
         ];
-        let mut entry = BlockEntry { endpoints, is_pair: shape & IS_PAIR != 0, ..BlockEntry::default() };
-        let (side, duration_ms) =
-            (u8::from(prefix & IS_SENDER_SECOND != 0), self.columns.durations.get_value(entry_index));
+        let mut entry = BlockEntry {
+            endpoints,
+            is_pair: shape & IS_PAIR != 0,
+            ..BlockEntry::default()
+        };
+        let (side, duration_ms) = (
+            u8::from(prefix & IS_SENDER_SECOND != 0),
+            self.columns.durations.get_value(entry_index),
+        );
         entry.records[0] = self.assemble_record(entry_index + pair_index, side, resolved.start_offset_ms, duration_ms);
         if entry.is_pair {
             let [start_differences, duration_differences] = &self.columns.pair_differences;
@@ -198,10 +233,17 @@ impl RowGroupReader {
     fn get_address(&self, resolved: &ResolvedEntry, shape: u32, column_index: usize) -> Address {
         let ipv6_index = usize::from(resolved.earlier_ipv6_count);
         let words = if shape & IS_IPV6 != 0 {
-            self.columns.ipv6_words[column_index].each_ref().map(|column| column.get_value(ipv6_index))
+            self.columns.ipv6_words[column_index]
+                .each_ref()
+                .map(|column| column.get_value(ipv6_index))
         } else {
             let ipv4_index = usize::from(resolved.entry_index) - ipv6_index;
-            [0, 0, 0xffff, self.columns.ipv4_addresses[column_index].get_value(ipv4_index)]
+            [
+                0,
+                0,
+                0xffff,
+                self.columns.ipv4_addresses[column_index].get_value(ipv4_index),
+            ]
         };
         let mut address = Address::default();
         address.0.copy_from_slice(words.map(u32::to_be_bytes).as_flattened());
@@ -210,8 +252,12 @@ impl RowGroupReader {
 
     #[inline(always)]
     fn assemble_record(&self, record_index: usize, side: u8, start_offset_ms: u32, duration_ms: u32) -> BlockRecord {
-        let ResolvedRecord { byte_count, packet_count, attributes_index, server_name_index } =
-            self.records[record_index % self.records.len()];
+        let ResolvedRecord {
+            byte_count,
+            packet_count,
+            attributes_index,
+            server_name_index,
+        } = self.records[record_index % self.records.len()];
         BlockRecord {
             side,
             start_offset_ms,

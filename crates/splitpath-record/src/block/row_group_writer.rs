@@ -1,7 +1,7 @@
 //! Transposes staged records into the columns of one row group, and packs them.
 //!
-//! The first loop sorts the indexes of entries into lists without a branch. Each later loop takes one list, so that none
-//! depends on whether an entry is a pair or IPv6.
+//! The first loop sorts the indexes of entries into lists without a branch. Each later loop takes one list, so that
+//! none depends on whether an entry is a pair or IPv6.
 
 use super::column::{COLUMN_CAPACITY, ColumnBuffer};
 use super::layout::{
@@ -37,14 +37,23 @@ pub(super) struct RowGroupWriter {
 impl Default for RowGroupWriter {
     fn default() -> Self {
         let zeros = ColumnBuffer::ZEROS;
-        let lists = Box::new(IndexLists { entries: zeros, addresses: [zeros; _], pairs: zeros, records: zeros });
-        Self { lists, columns: Columns::allocate(), mantissas: Box::new([0; _]) }
+        let lists = Box::new(IndexLists {
+            entries: zeros,
+            addresses: [zeros; _],
+            pairs: zeros,
+            records: zeros,
+        });
+        Self {
+            lists,
+            columns: Columns::allocate(),
+            mantissas: Box::new([0; _]),
+        }
     }
 }
 
 impl RowGroupWriter {
-    /// Appends a row group with the first entries of `unpacked`, if it has any, and removes them from that range. Returns
-    /// their number.
+    /// Appends a row group with the first entries of `unpacked`, if it has any, and removes them from that range.
+    /// Returns their number.
     pub fn write_row_group(
         &mut self,
         ring: &mut RecordRing,
@@ -103,22 +112,28 @@ impl RowGroupWriter {
             let is_ipv6 = !(source.is_ipv4() & destination.is_ipv4());
             let is_pair = partner_distance != UNPAIRED;
             let low_port = source_port.min(destination_port);
-            let port_code: u32 = (0..).zip(COMMON_PORTS).map(|(code, port)| code * u32::from(port == low_port)).sum();
+            let port_code: u32 = (0..)
+                .zip(COMMON_PORTS)
+                .map(|(code, port)| code * u32::from(port == low_port))
+                .sum();
             let flags = u32::from(is_pair) * IS_PAIR
                 + u32::from(is_ipv6) * IS_IPV6
                 + u32::from(is_sender_second) * IS_SENDER_SECOND
                 + u32::from(is_inside_second) * IS_INSIDE_SECOND;
             let high_port = u32::from(source_port.max(destination_port));
-            columns
-                .prefixes
-                .set_value(counts.entries, flags | port_code << PORT_CODE_SHIFT | high_port << HIGH_PORT_SHIFT);
+            columns.prefixes.set_value(
+                counts.entries,
+                flags | port_code << PORT_CODE_SHIFT | high_port << HIGH_PORT_SHIFT,
+            );
             columns.explicit_ports.set_value(counts.explicit_ports, low_port.into());
             let address_index = index << 1 | u32::from(is_sender_second != is_inside_second);
             lists.addresses[0].set_value(counts.count_ipv4_entries(), address_index);
             lists.addresses[1].set_value(counts.ipv6_entries, address_index);
             lists.pairs.set_value(counts.pairs, index);
             lists.records.set_value(counts.count_records(), index);
-            lists.records.set_value(counts.count_records() + 1, index + partner_distance);
+            lists
+                .records
+                .set_value(counts.count_records() + 1, index + partner_distance);
             counts.entries += 1;
             counts.explicit_ports += usize::from(port_code == 0);
             counts.ipv6_entries += usize::from(is_ipv6);
@@ -129,7 +144,10 @@ impl RowGroupWriter {
 
     #[inline(never)]
     fn write_times(&mut self, records: &RingView, header: &mut RowGroupHeader) {
-        let (indexes, columns) = (self.lists.entries.list_values(header.counts.entries), &mut *self.columns);
+        let (indexes, columns) = (
+            self.lists.entries.list_values(header.counts.entries),
+            &mut *self.columns,
+        );
         header.is_ordered_by_end = is_ordered_by_end(records, indexes);
         let duration_mask = header.get_duration_mask();
         let get_time = |record: &StagedRecord| u32::from(record.start_offset_ms) + (record.duration_ms & duration_mask);
@@ -139,7 +157,9 @@ impl RowGroupWriter {
             let record = &records[index as usize];
             let time_ms = get_time(record);
             columns.durations.set_value(entry_index, record.duration_ms);
-            columns.time_differences.set_value(entry_index, encode_difference(time_ms, previous_time_ms));
+            columns
+                .time_differences
+                .set_value(entry_index, encode_difference(time_ms, previous_time_ms));
             previous_time_ms = time_ms;
         }
     }
@@ -193,11 +213,19 @@ impl RowGroupWriter {
     ) {
         let (columns, mut mantissas) = (&mut *self.columns, MantissaWriter::new(&mut *self.mantissas));
         let mut name_count = 0;
-        for (record_index, &index) in self.lists.records.list_values(header.counts.count_records()).iter().enumerate() {
+        for (record_index, &index) in self
+            .lists
+            .records
+            .list_values(header.counts.count_records())
+            .iter()
+            .enumerate()
+        {
             let record = &records[index as usize];
             let name_index = references[index as usize].server_name_index;
             let has_name = name_index != 0;
-            columns.attributes.set_value(record_index, record.attributes_index << 1 | u32::from(has_name));
+            columns
+                .attributes
+                .set_value(record_index, record.attributes_index << 1 | u32::from(has_name));
             columns.server_name_indexes.set_value(name_count, name_index);
             name_count += usize::from(has_name);
             let (byte_length, packet_length) = mantissas.write_counters(record.byte_count, record.packet_count);

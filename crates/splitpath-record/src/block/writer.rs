@@ -69,9 +69,18 @@ impl BlockWriter {
     /// Empties the writer. `block_id` is not 0, and is unique among the blocks that share a `WriterCaches`.
     pub fn start_block(&mut self, block_id: u64, slice_start_ms: u64, is_late: bool) {
         self.block_id = block_id;
-        self.info = BlockInfo { slice_start_ms, is_late, ..BlockInfo::default() };
-        (self.record_count, self.paired_count, self.packed_count, self.record_limit, self.entry_count) =
-            (0, 0, 0, 0, 0);
+        self.info = BlockInfo {
+            slice_start_ms,
+            is_late,
+            ..BlockInfo::default()
+        };
+        (
+            self.record_count,
+            self.paired_count,
+            self.packed_count,
+            self.record_limit,
+            self.entry_count,
+        ) = (0, 0, 0, 0, 0);
         self.packed_row_groups.clear();
         self.terms.clear();
         self.attributes.clear();
@@ -115,7 +124,8 @@ impl BlockWriter {
     pub fn free_ring_slots(&mut self, caches: &mut WriterCaches) {
         let window_record_count = caches.pairing.window_record_count;
         if self.record_count == 0 {
-            self.records.set_capacity(self.records.capacity().clamp(MIN_RING_CAPACITY, window_record_count));
+            self.records
+                .set_capacity(self.records.capacity().clamp(MIN_RING_CAPACITY, window_record_count));
         }
         self.pair_new_records(caches);
         if self.is_window_full(caches) {
@@ -130,7 +140,10 @@ impl BlockWriter {
         let group = std::mem::replace(&mut self.paired_count, self.record_count)..self.record_count;
         let (records, mut counters) = (self.records.borrow_records(), self.info.counters);
         for record in group.clone().map(|index| &records[index]) {
-            counters += TapCounters { bytes: record.byte_count.into(), packets: record.packet_count.into() };
+            counters += TapCounters {
+                bytes: record.byte_count.into(),
+                packets: record.packet_count.into(),
+            };
         }
         (self.info.counters, self.info.record_count) = (counters, self.record_count as u32);
         caches.pairing.pair_records(&mut self.records, group, self.packed_count);
@@ -151,13 +164,21 @@ impl BlockWriter {
     #[inline(always)]
     fn find_attributes(&mut self, record: &Record, key: Option<AttributesKey>, caches: &mut WriterCaches) -> u32 {
         let intern = |writer: &mut Self| {
-            writer.intern_attributes(Attributes::pack_scalars(record), record.app_protocol, record.content_type)
+            writer.intern_attributes(
+                Attributes::pack_scalars(record),
+                record.app_protocol,
+                record.content_type,
+            )
         };
         let Some(key) = key else { return intern(self) };
         let hash = (key.0 ^ self.block_id << 12).wrapping_mul(HASH_MULTIPLIER);
         let slot = &mut caches.attributes[(hash >> (64 - ATTRIBUTES_SLOT_BITS)) as usize];
         if slot.key != key || slot.block_id != self.block_id {
-            *slot = CachedAttributes { key, block_id: self.block_id, index: intern(self) };
+            *slot = CachedAttributes {
+                key,
+                block_id: self.block_id,
+                index: intern(self),
+            };
         }
         slot.index
     }
@@ -179,7 +200,13 @@ impl BlockWriter {
         while self.packed_count < self.record_count {
             self.pack_row_group(caches);
         }
-        let sum_lengths = |writer: &Self| writer.list_sections().iter().map(|section| section.len()).sum::<usize>();
+        let sum_lengths = |writer: &Self| {
+            writer
+                .list_sections()
+                .iter()
+                .map(|section| section.len())
+                .sum::<usize>()
+        };
         self.compressed_names = compress_names(
             self.server_names.as_bytes(),
             sum_lengths(self),
@@ -209,9 +236,15 @@ impl BlockWriter {
         let header = self.build_header();
         output.push(FORMAT_VERSION);
         postcard::to_extend(&header, output).expect("a Vec accepts any header");
-        self.list_sections().into_iter().for_each(|section| output.extend_from_slice(section));
+        self.list_sections()
+            .into_iter()
+            .for_each(|section| output.extend_from_slice(section));
         let block = &output[block_offset..];
-        BlockInfo { length: block.len() as u32, checksum: crc32fast::hash(block), ..self.info }
+        BlockInfo {
+            length: block.len() as u32,
+            checksum: crc32fast::hash(block),
+            ..self.info
+        }
     }
 
     fn build_header(&self) -> BlockHeader {

@@ -34,7 +34,13 @@ impl WriterSet {
             open_count: 0,
             started_block_count: 0,
             caches: WriterCaches::default(),
-            names: Box::new([QueuedName { record_index: 0, writer_index: 0, name: PaddedName::EMPTY }; _]),
+            names: Box::new(
+                [QueuedName {
+                    record_index: 0,
+                    writer_index: 0,
+                    name: PaddedName::EMPTY,
+                }; _],
+            ),
             name_count: 0,
         }
     }
@@ -84,7 +90,9 @@ impl WriterSet {
         let (writers, table) = (&mut self.writers[..], &mut self.caches.names);
         let names = &self.names[..std::mem::take(&mut self.name_count)];
         for queued in names {
-            writers[queued.writer_index].server_names.prefetch_name(&queued.name, table);
+            writers[queued.writer_index]
+                .server_names
+                .prefetch_name(&queued.name, table);
         }
         for queued in names {
             let writer = &mut writers[queued.writer_index];
@@ -102,9 +110,14 @@ impl WriterSet {
         self.drain_queue();
         let writers = &mut self.writers[..std::mem::take(&mut self.open_count)];
         let mut payload = Vec::with_capacity(
-            writers.iter_mut().map(|writer| writer.close_block(record_count, &mut self.caches)).sum(),
+            writers
+                .iter_mut()
+                .map(|writer| writer.close_block(record_count, &mut self.caches))
+                .sum(),
         );
-        let blocks = writer_indexes.map(|writer_index| writers[writer_index].write_block(&mut payload)).collect();
+        let blocks = writer_indexes
+            .map(|writer_index| writers[writer_index].write_block(&mut payload))
+            .collect();
         if !writers.is_empty() {
             self.caches.pairing.finish_batch();
         }

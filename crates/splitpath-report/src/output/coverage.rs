@@ -18,7 +18,11 @@ impl Coverage {
     /// Names the versions, what is missing, and how to reproduce the result.
     pub fn format_footer(&self) -> String {
         let options = format!("--as-of {} --links-version {}", self.as_of, self.links_version);
-        format!("{}Reproduce this range with {options}.\n{}", self.format_versions(), self.format_warnings())
+        format!(
+            "{}Reproduce this range with {options}.\n{}",
+            self.format_versions(),
+            self.format_warnings()
+        )
     }
 
     pub fn format_versions(&self) -> String {
@@ -27,32 +31,51 @@ impl Coverage {
         let named = corrected.iter().take(TEXT_CORRECTION_COUNT);
         parts.extend(named.map(|reference| format!("{} at version {}", reference.hour, reference.version)));
         if corrected.len() > TEXT_CORRECTION_COUNT {
-            parts.push(format_quantity((corrected.len() - TEXT_CORRECTION_COUNT) as u64, "more corrected hour"));
+            parts.push(format_quantity(
+                (corrected.len() - TEXT_CORRECTION_COUNT) as u64,
+                "more corrected hour",
+            ));
         }
         format!("Versions used: {}.\n", parts.join(", "))
     }
 
     /// One line for each gap, defect or note.
     pub fn format_warnings(&self) -> String {
-        self.list_warnings().iter().map(|warning| format_line(warning)).collect()
+        self.list_warnings()
+            .iter()
+            .map(|warning| format_line(warning))
+            .collect()
     }
 
     /// The columns that a CSV file repeats on every row.
     pub(super) fn list_provenance(&self) -> Vec<(&'static str, Value)> {
-        let digests: String = self.versions.iter().map(|reference| reference.digest.as_str()).collect();
+        let digests: String = self
+            .versions
+            .iter()
+            .map(|reference| reference.digest.as_str())
+            .collect();
         vec![
             ("as_of", Value::Count(self.as_of.into())),
             ("links_version", Value::Count(self.links_version.into())),
-            ("unpublished_from", self.unpublished_hours.first().map_or(Value::Empty, Value::from)),
+            (
+                "unpublished_from",
+                self.unpublished_hours.first().map_or(Value::Empty, Value::from),
+            ),
             ("is_estimate", Value::from(self.is_estimate.to_string())),
             ("is_complete", Value::from(self.is_complete.to_string())),
             ("measured_sample_count", Value::Count(self.measured_sample_count.into())),
             ("partial_sample_count", Value::Count(self.partial_sample_count.into())),
-            ("unmeasured_sample_count", Value::Count(self.unmeasured_sample_count.into())),
+            (
+                "unmeasured_sample_count",
+                Value::Count(self.unmeasured_sample_count.into()),
+            ),
             ("from", Value::from(&self.from)),
             ("to", Value::from(&self.to)),
             ("time_zone", Value::from(&self.time_zone)),
-            ("versions_digest", Value::from(Digest::from_content(digests.as_bytes()).to_string())),
+            (
+                "versions_digest",
+                Value::from(Digest::from_content(digests.as_bytes()).to_string()),
+            ),
         ]
     }
 
@@ -68,21 +91,33 @@ impl Coverage {
 
     /// The `Summary` sheet, which starts with `properties`, and the `Versions` and `Gaps` sheets.
     pub fn build_sheets(&self, properties: Vec<(&str, Value)>) -> [Sheet; 3] {
-        let properties = properties
-            .into_iter()
-            .chain(self.list_provenance())
-            .chain(self.list_warnings().into_iter().map(|warning| ("note", Value::from(warning))));
+        let properties = properties.into_iter().chain(self.list_provenance()).chain(
+            self.list_warnings()
+                .into_iter()
+                .map(|warning| ("note", Value::from(warning))),
+        );
         let published = self.versions.iter().map(|reference| {
-            vec![Value::from(&reference.hour), Value::Count(reference.version.into()), Value::from(&reference.digest)]
+            vec![
+                Value::from(&reference.hour),
+                Value::Count(reference.version.into()),
+                Value::from(&reference.digest),
+            ]
         });
-        let unpublished =
-            self.unpublished_hours.iter().map(|hour| vec![Value::from(hour), Value::from("unpublished"), Value::Empty]);
-        let gaps = self
-            .gaps
+        let unpublished = self
+            .unpublished_hours
             .iter()
-            .map(|gap| [&gap.link, &gap.from, &gap.to, &format_variant(&gap.coverage)].map(Value::from).into());
+            .map(|hour| vec![Value::from(hour), Value::from("unpublished"), Value::Empty]);
+        let gaps = self.gaps.iter().map(|gap| {
+            [&gap.link, &gap.from, &gap.to, &format_variant(&gap.coverage)]
+                .map(Value::from)
+                .into()
+        });
         [
-            Sheet::new("Summary", &["property", "value"], properties.map(|(name, value)| vec![name.into(), value])),
+            Sheet::new(
+                "Summary",
+                &["property", "value"],
+                properties.map(|(name, value)| vec![name.into(), value]),
+            ),
             Sheet::new("Versions", &["hour", "version", "digest"], published.chain(unpublished)),
             Sheet::new("Gaps", &["link", "from", "to", "coverage"], gaps),
         ]
@@ -95,12 +130,21 @@ impl Coverage {
             warnings.push(format!("INCOMPLETE: not yet published from {first_hour} on ({hours})."));
         }
         if !self.gaps.is_empty() {
-            let [measured, partial, unmeasured] =
-                [self.measured_sample_count, self.partial_sample_count, self.unmeasured_sample_count]
-                    .map(|count| format_count(count.into()));
+            let [measured, partial, unmeasured] = [
+                self.measured_sample_count,
+                self.partial_sample_count,
+                self.unmeasured_sample_count,
+            ]
+            .map(|count| format_count(count.into()));
             let gaps = self.gaps.iter().take(TEXT_GAP_COUNT);
             let gaps = gaps.map(|gap| {
-                format!("{} is {} from {} to {}", gap.link, format_variant(&gap.coverage), gap.from, gap.to)
+                format!(
+                    "{} is {} from {} to {}",
+                    gap.link,
+                    format_variant(&gap.coverage),
+                    gap.from,
+                    gap.to
+                )
             });
             let remainder = (self.gaps.len() > TEXT_GAP_COUNT).then(|| "the table `gaps` has the others".to_owned());
             warnings.push(format!(

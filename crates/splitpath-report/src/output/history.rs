@@ -7,8 +7,15 @@ use crate::{Change, HourDiff, VersionFeed, VersionInfo};
 const SHORT_DIGEST_LENGTH: usize = 12;
 /// A terminal shows this many changes of each kind.
 const TEXT_CHANGE_COUNT: usize = 20;
-const CHANGE_COLUMNS: [&str; 7] =
-    ["kind", "name", "old_bytes", "new_bytes", "bytes_change", "packets_change", "flows_change"];
+const CHANGE_COLUMNS: [&str; 7] = [
+    "kind",
+    "name",
+    "old_bytes",
+    "new_bytes",
+    "bytes_change",
+    "packets_change",
+    "flows_change",
+];
 
 impl Report for [VersionInfo] {
     fn to_sheets(&self) -> Vec<Sheet> {
@@ -31,14 +38,25 @@ impl Report for VersionFeed {
     }
 
     fn to_text(&self) -> String {
-        let state = if self.has_more { "More versions follow" } else { "This is up to date" };
-        format!("{}{state}. Continue with --since {}.\n", self.versions.to_text(), self.next_since)
+        let state = if self.has_more {
+            "More versions follow"
+        } else {
+            "This is up to date"
+        };
+        format!(
+            "{}{state}. Continue with --since {}.\n",
+            self.versions.to_text(),
+            self.next_since
+        )
     }
 }
 
 fn build_version_sheet(versions: &[VersionInfo], digest_length: usize) -> Sheet {
     let format_digests = |digests: &[String]| {
-        let prefixes: Vec<String> = digests.iter().map(|digest| digest.chars().take(digest_length).collect()).collect();
+        let prefixes: Vec<String> = digests
+            .iter()
+            .map(|digest| digest.chars().take(digest_length).collect())
+            .collect();
         Value::from(prefixes.join(" "))
     };
     let rows = versions.iter().map(|info| {
@@ -53,7 +71,16 @@ fn build_version_sheet(versions: &[VersionInfo], digest_length: usize) -> Sheet 
             format_digests(info.previous_digest.as_slice()),
         ]
     });
-    let columns = ["hour", "version", "publication", "reason", "published_at", "rules", "digest", "previous_digest"];
+    let columns = [
+        "hour",
+        "version",
+        "publication",
+        "reason",
+        "published_at",
+        "rules",
+        "digest",
+        "previous_digest",
+    ];
     Sheet::new("Versions", &columns, rows)
 }
 
@@ -64,7 +91,11 @@ impl Report for [HourDiff] {
             let prefix = [&[Value::from(&diff.hour)], &versions[..]].concat();
             list_change_rows(diff, usize::MAX).map(move |row| [prefix.clone(), row].concat())
         });
-        vec![Sheet::new("Changes", &[&["hour", "old_version", "new_version"], &CHANGE_COLUMNS[..]].concat(), rows)]
+        vec![Sheet::new(
+            "Changes",
+            &[&["hour", "old_version", "new_version"], &CHANGE_COLUMNS[..]].concat(),
+            rows,
+        )]
     }
 
     fn to_text(&self) -> String {
@@ -73,7 +104,10 @@ impl Report for [HourDiff] {
 
     fn list_name_parts(&self) -> Vec<String> {
         let [diff] = self else { return Vec::new() };
-        vec![shorten_time(&diff.hour), format!("version-{}-to-{}", diff.old_version, diff.new_version)]
+        vec![
+            shorten_time(&diff.hour),
+            format!("version-{}-to-{}", diff.old_version, diff.new_version),
+        ]
     }
 }
 
@@ -99,9 +133,12 @@ fn list_change_rows(diff: &HourDiff, max_count_per_kind: usize) -> impl Iterator
         ("link", &diff.links),
     ];
     kinds.into_iter().flat_map(move |(kind, changes)| {
-        changes.iter().take(max_count_per_kind).map(move |Change { name, old, new, change }| {
-            let counters = [old.bytes, new.bytes, change.bytes, change.packets, change.flows].map(Value::Count);
-            [&[Value::from(kind), Value::from(name)], &counters[..]].concat()
-        })
+        changes
+            .iter()
+            .take(max_count_per_kind)
+            .map(move |Change { name, old, new, change }| {
+                let counters = [old.bytes, new.bytes, change.bytes, change.packets, change.flows].map(Value::Count);
+                [&[Value::from(kind), Value::from(name)], &counters[..]].concat()
+            })
     })
 }

@@ -10,8 +10,13 @@ use crate::{HourReport, LabelRow, OutcomeBytes, TapRow};
 
 const SUMMARY_LABEL_COUNT: usize = 4;
 const LABEL_COLUMNS: [&str; 5] = ["label", "share_percent", "bytes", "packets", "flows"];
-pub(super) const OUTCOME_COLUMNS: [&str; 5] =
-    ["matched_percent", "split_percent", "one_sided_percent", "bypassed_percent", "shed_percent"];
+pub(super) const OUTCOME_COLUMNS: [&str; 5] = [
+    "matched_percent",
+    "split_percent",
+    "one_sided_percent",
+    "bypassed_percent",
+    "shed_percent",
+];
 
 impl Report for [HourReport] {
     fn to_sheets(&self) -> Vec<Sheet> {
@@ -23,7 +28,11 @@ impl Report for [HourReport] {
                 let flags = [quality.estimated_bytes > 0, quality.has_loss()].map(|flag| Value::from(flag.to_string()));
                 [&prefix[..], &values, &flags, counters, &[Value::from(&report.digest)]].concat()
             };
-            let by_tap: Vec<_> = report.taps.iter().map(|tap| format!("{}={}", tap.tap, tap.bytes)).collect();
+            let by_tap: Vec<_> = report
+                .taps
+                .iter()
+                .map(|tap| format!("{}={}", tap.tap, tap.bytes))
+                .collect();
             let tap_counters = [
                 Value::Bytes(report.taps.iter().map(|tap| tap.bytes).sum()),
                 Value::Count(report.taps.iter().map(|tap| tap.packets).sum()),
@@ -45,20 +54,38 @@ impl Report for [HourReport] {
                 ];
                 tap_rows.push(complete_row(list_tap_values(tap), quality, &counters));
             }
-            note_rows.extend(report.notes.iter().map(|note| [&prefix[..], &[Value::from(note)]].concat()));
+            note_rows.extend(
+                report
+                    .notes
+                    .iter()
+                    .map(|note| [&prefix[..], &[Value::from(note)]].concat()),
+            );
         }
         let complete_columns = |columns: &[&'static str], counters: [&'static str; 3]| {
-            [&["hour", "version"], columns, &["is_estimate", "has_lost_input"], &counters, &["digest"]].concat()
+            [
+                &["hour", "version"],
+                columns,
+                &["is_estimate", "has_lost_input"],
+                &counters,
+                &["digest"],
+            ]
+            .concat()
         };
         vec![
             Sheet::new(
                 "Labels",
-                &complete_columns(&LABEL_COLUMNS, ["hour_tap_bytes", "hour_tap_packets", "hour_bytes_by_tap"]),
+                &complete_columns(
+                    &LABEL_COLUMNS,
+                    ["hour_tap_bytes", "hour_tap_packets", "hour_bytes_by_tap"],
+                ),
                 label_rows,
             ),
             Sheet::new(
                 "Taps",
-                &complete_columns(&list_tap_columns(), ["withdrawn_bytes", "filtered_bytes", "source_quality"]),
+                &complete_columns(
+                    &list_tap_columns(),
+                    ["withdrawn_bytes", "filtered_bytes", "source_quality"],
+                ),
                 tap_rows,
             ),
             Sheet::new("Notes", &["hour", "version", "note"], note_rows),
@@ -84,7 +111,10 @@ impl Report for [HourReport] {
 fn format_hour(report: &HourReport) -> String {
     let mut rows: Vec<&LabelRow> = report.rows.iter().collect();
     rows.sort_by_key(|row| Reverse(row.bytes));
-    let mut text = format_line(&format!("Hour {}, version {} ({})", report.hour, report.version, report.reason));
+    let mut text = format_line(&format!(
+        "Hour {}, version {} ({})",
+        report.hour, report.version, report.reason
+    ));
     if !rows.is_empty() {
         text += &format_line(&format_label_summary(&rows, report.total_bytes));
         let label_rows = rows.iter().map(|row| list_label_values(row, report.total_bytes));
@@ -98,7 +128,11 @@ fn format_hour(report: &HourReport) -> String {
     );
     for tap in &report.taps {
         if tap.withdrawn_bytes > 0 {
-            text += &format_line(&format!("Withdrawn from {}: {} bytes.", tap.tap, format_count(tap.withdrawn_bytes)));
+            text += &format_line(&format!(
+                "Withdrawn from {}: {} bytes.",
+                tap.tap,
+                format_count(tap.withdrawn_bytes)
+            ));
         }
         if let Some(description) = describe_source_quality(&tap.source_quality) {
             text += &format_line(&format!("Source of {}: {description}.", tap.tap));
@@ -111,7 +145,10 @@ fn format_hour(report: &HourReport) -> String {
 fn format_label_summary(rows: &[&LabelRow], total_bytes: i128) -> String {
     let (unclassified, classified): (Vec<&LabelRow>, Vec<_>) =
         rows.iter().partition(|row| row.label.starts_with("unclassified-"));
-    let shares = classified.iter().take(SUMMARY_LABEL_COUNT).map(|row| (row.label.as_str(), row.bytes));
+    let shares = classified
+        .iter()
+        .take(SUMMARY_LABEL_COUNT)
+        .map(|row| (row.label.as_str(), row.bytes));
     let shares = shares.chain([("unclassified", unclassified.iter().map(|row| row.bytes).sum())]);
     let format_share = |(label, bytes)| format!("{label} {:.0}%", compute_percent(bytes, total_bytes));
     shares.map(format_share).collect::<Vec<_>>().join(", ")
@@ -119,7 +156,13 @@ fn format_label_summary(rows: &[&LabelRow], total_bytes: i128) -> String {
 
 fn list_label_values(row: &LabelRow, total_bytes: i128) -> Vec<Value> {
     let share = Value::Percent(compute_percent(row.bytes, total_bytes));
-    vec![Value::from(&row.label), share, Value::Bytes(row.bytes), Value::Count(row.packets), Value::Count(row.flows)]
+    vec![
+        Value::from(&row.label),
+        share,
+        Value::Bytes(row.bytes),
+        Value::Count(row.packets),
+        Value::Count(row.flows),
+    ]
 }
 
 fn list_tap_columns() -> Vec<&'static str> {
@@ -127,12 +170,22 @@ fn list_tap_columns() -> Vec<&'static str> {
 }
 
 fn list_tap_values(tap: &TapRow) -> Vec<Value> {
-    let counters = [Value::from(&tap.tap), Value::Bytes(tap.bytes), Value::Count(tap.packets)];
+    let counters = [
+        Value::from(&tap.tap),
+        Value::Bytes(tap.bytes),
+        Value::Count(tap.packets),
+    ];
     [&counters[..], &list_outcome_values(&tap.outcomes, tap.bytes)].concat()
 }
 
 pub(super) fn list_outcome_values(outcomes: &OutcomeBytes, total_bytes: i128) -> [Value; 5] {
-    let OutcomeBytes { matched_bytes, split_bytes, one_sided_bytes, bypassed_bytes, shed_bytes } = *outcomes;
+    let OutcomeBytes {
+        matched_bytes,
+        split_bytes,
+        one_sided_bytes,
+        bypassed_bytes,
+        shed_bytes,
+    } = *outcomes;
     [matched_bytes, split_bytes, one_sided_bytes, bypassed_bytes, shed_bytes]
         .map(|bytes| Value::Percent(compute_percent(bytes, total_bytes)))
 }
@@ -162,7 +215,11 @@ pub fn describe_source_quality(quality: &SourceQuality) -> Option<String> {
             name = if *count == 1 { name.trim_end_matches('s') } else { name }
         )
     };
-    let parts: Vec<_> = counters.iter().filter(|(count, _)| *count > 0).map(describe_counter).collect();
+    let parts: Vec<_> = counters
+        .iter()
+        .filter(|(count, _)| *count > 0)
+        .map(describe_counter)
+        .collect();
     (!parts.is_empty()).then(|| parts.join(", "))
 }
 

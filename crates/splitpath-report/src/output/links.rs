@@ -8,7 +8,10 @@ impl Report for LinkOverview {
     fn to_sheets(&self) -> Vec<Sheet> {
         let links: BTreeSet<_> = self.capacities.keys().chain(self.groups.values().flatten()).collect();
         let rows = links.into_iter().map(|link| {
-            let capacity = self.capacities.get(link).map_or(Value::Empty, |&capacity| Value::Rate(capacity.into()));
+            let capacity = self
+                .capacities
+                .get(link)
+                .map_or(Value::Empty, |&capacity| Value::Rate(capacity.into()));
             let groups = self.groups.iter().filter(|(_, members)| members.contains(link));
             let group_names: Vec<_> = groups.map(|(name, _)| name.as_str()).collect();
             vec![Value::from(link), capacity, Value::from(group_names.join(", "))]
@@ -19,13 +22,19 @@ impl Report for LinkOverview {
                 Value::from(&setting.name),
                 setting.period.from.as_ref().map_or(Value::Empty, Value::from),
                 setting.period.to.as_ref().map_or(Value::Empty, Value::from),
-                setting.capacity_bits_per_second.map_or(Value::Empty, |capacity| Value::Rate(capacity.into())),
+                setting
+                    .capacity_bits_per_second
+                    .map_or(Value::Empty, |capacity| Value::Rate(capacity.into())),
                 Vec::from_iter(setting.links.iter().cloned()).join(", ").into(),
             ]
         });
         vec![
             Sheet::new("Links", &["link", "capacity_bits_per_second", "groups"], rows),
-            Sheet::new("History", &["kind", "name", "from", "to", "capacity_bits_per_second", "links"], history),
+            Sheet::new(
+                "History",
+                &["kind", "name", "from", "to", "capacity_bits_per_second", "links"],
+                history,
+            ),
         ]
     }
 

@@ -115,21 +115,30 @@ pub fn write_selection(
         };
     };
     let (sheets, create_error) = (report.to_sheets(), |cause| std::io::Error::other(QueryError(cause)));
-    let sheet = sheets.iter().find(|sheet| sheet.name.eq_ignore_ascii_case(table_name)).ok_or_else(|| {
-        let names: Vec<_> = sheets.iter().map(|sheet| sheet.name.to_lowercase()).collect();
-        create_error(format!("there is no table {table_name:?}; the tables are {}", names.join(", ")))
-    })?;
+    let sheet = sheets
+        .iter()
+        .find(|sheet| sheet.name.eq_ignore_ascii_case(table_name))
+        .ok_or_else(|| {
+            let names: Vec<_> = sheets.iter().map(|sheet| sheet.name.to_lowercase()).collect();
+            create_error(format!(
+                "there is no table {table_name:?}; the tables are {}",
+                names.join(", ")
+            ))
+        })?;
     match format {
         Format::Table => output.write_all(sheet.to_text().as_bytes()),
         Format::Csv => write_csv(report, sheet, output),
-        Format::Json | Format::Xlsx => {
-            Err(create_error("only the formats csv and table can select a table".to_owned()))
-        }
+        Format::Json | Format::Xlsx => Err(create_error(
+            "only the formats csv and table can select a table".to_owned(),
+        )),
     }
 }
 
 fn write_csv(report: &(impl Report + ?Sized), sheet: &Sheet, output: &mut dyn Write) -> std::io::Result<()> {
-    sheet.write_csv(&report.get_coverage().map(Coverage::list_provenance).unwrap_or_default(), output)
+    sheet.write_csv(
+        &report.get_coverage().map(Coverage::list_provenance).unwrap_or_default(),
+        output,
+    )
 }
 
 /// Escapes `text` for a terminal, and adds a newline.
@@ -139,5 +148,8 @@ pub fn format_line(text: &str) -> String {
 
 fn format_total(bytes: i128, packets: i128, flows: i128) -> String {
     let [exact_bytes, packets, flows] = [bytes, packets, flows].map(format_count);
-    format!("Total: {exact_bytes} bytes ({}), {packets} packets, {flows} flows.", format_bytes(bytes))
+    format!(
+        "Total: {exact_bytes} bytes ({}), {packets} packets, {flows} flows.",
+        format_bytes(bytes)
+    )
 }

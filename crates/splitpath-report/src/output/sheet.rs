@@ -81,7 +81,10 @@ impl Sheet {
     /// Appends the columns of `other`, which has the same number of rows.
     pub fn append_columns(&mut self, other: Self) {
         self.columns.extend(other.columns);
-        self.rows.iter_mut().zip(other.rows).for_each(|(row, values)| row.extend(values));
+        self.rows
+            .iter_mut()
+            .zip(other.rows)
+            .for_each(|(row, values)| row.extend(values));
     }
 
     /// Appends columns that have the same value in every row.
@@ -96,8 +99,10 @@ impl Sheet {
     pub fn to_text(&self) -> String {
         let mut table = Table::new();
         table.load_style(presets::UTF8_FULL_CONDENSED);
-        let names =
-            self.columns.iter().map(|name| name.trim_end_matches("_percent").trim_end_matches("_bits_per_second"));
+        let names = self
+            .columns
+            .iter()
+            .map(|name| name.trim_end_matches("_percent").trim_end_matches("_bits_per_second"));
         table.set_header(names.map(|name| name.replace('_', " ")));
         table.add_rows(self.rows.iter().map(|row| row.iter().map(Value::to_terminal_cell)));
         format!("{table}\n")
@@ -118,7 +123,8 @@ impl Sheet {
         let mut writer = csv::Writer::from_writer(output);
         writer.write_record(self.columns.iter().chain(&names))?;
         for row in &self.rows {
-            row.iter().try_for_each(|value| writer.write_field(value.to_csv_field()))?;
+            row.iter()
+                .try_for_each(|value| writer.write_field(value.to_csv_field()))?;
             writer.write_record(&fields)?;
         }
         writer.flush()

@@ -10,54 +10,100 @@ const TEXT_APPLICATION_COUNT: usize = 10;
 
 type UsageColumn = (&'static str, fn(&LinkUsage) -> Value);
 
-const NAME_COLUMNS: [UsageColumn; 2] =
-    [("kind", |usage| format_variant(&usage.kind).into()), ("name", |usage| Value::from(&usage.name))];
+const NAME_COLUMNS: [UsageColumn; 2] = [
+    ("kind", |usage| format_variant(&usage.kind).into()),
+    ("name", |usage| Value::from(&usage.name)),
+];
 
 const BILLING_COLUMNS: [UsageColumn; 7] = [
-    ("billable_bits_per_second", |usage| usage.billable_bits_per_second.map_or(Value::Empty, Value::Rate)),
-    ("p95_in_bits_per_second", |usage| Value::Rate(usage.inbound.p95_bits_per_second)),
-    ("p95_out_bits_per_second", |usage| Value::Rate(usage.outbound.p95_bits_per_second)),
-    ("capacity_bits_per_second", |usage| usage.capacity_bits_per_second.map_or(Value::Empty, Value::Rate)),
-    ("p95_utilisation_percent", |usage| usage.p95_utilisation_percent.map_or(Value::Empty, Value::Percent)),
-    ("peak_utilisation_percent", |usage| usage.peak_utilisation_percent.map_or(Value::Empty, Value::Percent)),
+    ("billable_bits_per_second", |usage| {
+        usage.billable_bits_per_second.map_or(Value::Empty, Value::Rate)
+    }),
+    ("p95_in_bits_per_second", |usage| {
+        Value::Rate(usage.inbound.p95_bits_per_second)
+    }),
+    ("p95_out_bits_per_second", |usage| {
+        Value::Rate(usage.outbound.p95_bits_per_second)
+    }),
+    ("capacity_bits_per_second", |usage| {
+        usage.capacity_bits_per_second.map_or(Value::Empty, Value::Rate)
+    }),
+    ("p95_utilisation_percent", |usage| {
+        usage.p95_utilisation_percent.map_or(Value::Empty, Value::Percent)
+    }),
+    ("peak_utilisation_percent", |usage| {
+        usage.peak_utilisation_percent.map_or(Value::Empty, Value::Percent)
+    }),
     ("bytes", |usage| Value::Bytes(usage.bytes)),
 ];
 
 const BUSY_HOUR_COLUMNS: [UsageColumn; 2] = [
-    ("busy_hour_start", |usage| usage.busy_hour.as_ref().map_or(Value::Empty, |hour| Value::from(&hour.start))),
+    ("busy_hour_start", |usage| {
+        usage
+            .busy_hour
+            .as_ref()
+            .map_or(Value::Empty, |hour| Value::from(&hour.start))
+    }),
     ("busy_hour_bits_per_second", |usage| {
-        usage.busy_hour.as_ref().map_or(Value::Empty, |hour| Value::Rate(hour.bits_per_second))
+        usage
+            .busy_hour
+            .as_ref()
+            .map_or(Value::Empty, |hour| Value::Rate(hour.bits_per_second))
     }),
 ];
 
 const DETAIL_COLUMNS: [UsageColumn; 8] = [
-    ("billable_sample_bytes", |usage| usage.billable_sample_bytes.map_or(Value::Empty, Value::Bytes)),
+    ("billable_sample_bytes", |usage| {
+        usage.billable_sample_bytes.map_or(Value::Empty, Value::Bytes)
+    }),
     ("in_bytes", |usage| Value::Bytes(usage.inbound.bytes)),
     ("out_bytes", |usage| Value::Bytes(usage.outbound.bytes)),
-    ("unknown_direction_bytes", |usage| Value::Bytes(usage.unknown_direction.bytes)),
-    ("p95_unknown_direction_bits_per_second", |usage| Value::Rate(usage.unknown_direction.p95_bits_per_second)),
-    ("peak_in_bits_per_second", |usage| Value::Rate(usage.inbound.peak_bits_per_second)),
-    ("peak_out_bits_per_second", |usage| Value::Rate(usage.outbound.peak_bits_per_second)),
+    ("unknown_direction_bytes", |usage| {
+        Value::Bytes(usage.unknown_direction.bytes)
+    }),
+    ("p95_unknown_direction_bits_per_second", |usage| {
+        Value::Rate(usage.unknown_direction.p95_bits_per_second)
+    }),
+    ("peak_in_bits_per_second", |usage| {
+        Value::Rate(usage.inbound.peak_bits_per_second)
+    }),
+    ("peak_out_bits_per_second", |usage| {
+        Value::Rate(usage.outbound.peak_bits_per_second)
+    }),
     ("links", |usage| usage.links.join(", ").into()),
 ];
 
 const COVERAGE_COLUMNS: [UsageColumn; 4] = [
-    ("measured_sample_count", |usage| Value::Count(usage.measured_sample_count.into())),
-    ("partial_sample_count", |usage| Value::Count(usage.partial_sample_count.into())),
-    ("unmeasured_sample_count", |usage| Value::Count(usage.unmeasured_sample_count.into())),
+    ("measured_sample_count", |usage| {
+        Value::Count(usage.measured_sample_count.into())
+    }),
+    ("partial_sample_count", |usage| {
+        Value::Count(usage.partial_sample_count.into())
+    }),
+    ("unmeasured_sample_count", |usage| {
+        Value::Count(usage.unmeasured_sample_count.into())
+    }),
     ("billable_with_missing_as_zero_bits_per_second", |usage| {
-        usage.billable_with_missing_as_zero_bits_per_second.map_or(Value::Empty, Value::Rate)
+        usage
+            .billable_with_missing_as_zero_bits_per_second
+            .map_or(Value::Empty, Value::Rate)
     }),
 ];
 
 const VALIDITY_COLUMNS: [UsageColumn; 2] = [
     ("is_complete", |usage| usage.is_complete.to_string().into()),
-    ("unbillable_reason", |usage| usage.unbillable_reason.as_ref().map_or(Value::Empty, Value::from)),
+    ("unbillable_reason", |usage| {
+        usage.unbillable_reason.as_ref().map_or(Value::Empty, Value::from)
+    }),
 ];
 
 const PEAK_TIME_COLUMNS: [UsageColumn; 2] = [
-    ("peak_in_time", |usage| usage.inbound.peak_time.as_ref().map_or(Value::Empty, Value::from)),
-    ("peak_out_time", |usage| usage.outbound.peak_time.as_ref().map_or(Value::Empty, Value::from)),
+    ("peak_in_time", |usage| {
+        usage.inbound.peak_time.as_ref().map_or(Value::Empty, Value::from)
+    }),
+    ("peak_out_time", |usage| {
+        usage.outbound.peak_time.as_ref().map_or(Value::Empty, Value::from)
+    }),
 ];
 
 impl SampleRow {
@@ -67,7 +113,12 @@ impl SampleRow {
             let rates = [sample.in_bits_per_second, sample.out_bits_per_second]
                 .map(|rate| rate.map_or(Value::Empty, Value::Rate));
             let bytes = [sample.in_bytes, sample.out_bytes, sample.unknown_direction_bytes].map(Value::Bytes);
-            [&[Value::from(&sample.time), format_variant(&sample.coverage).into()], &rates[..], &bytes].concat()
+            [
+                &[Value::from(&sample.time), format_variant(&sample.coverage).into()],
+                &rates[..],
+                &bytes,
+            ]
+            .concat()
         });
         let columns = [
             "time",
@@ -100,13 +151,20 @@ impl Report for Statement {
             direction_rule,
             byte_definition,
             ("sample_count", Value::Count(self.sample_count.into())),
-            ("discarded_sample_count", Value::Count(self.discarded_sample_count.into())),
+            (
+                "discarded_sample_count",
+                Value::Count(self.discarded_sample_count.into()),
+            ),
             missing,
             undirected,
             ("link", self.link.as_ref().map_or(Value::Empty, Value::from)),
         ]);
-        let sheets = [usage, self.build_application_sheet(usize::MAX)].into_iter().chain(coverage_sheets);
-        sheets.chain(self.samples.as_deref().map(SampleRow::build_sheet)).collect()
+        let sheets = [usage, self.build_application_sheet(usize::MAX)]
+            .into_iter()
+            .chain(coverage_sheets);
+        sheets
+            .chain(self.samples.as_deref().map(SampleRow::build_sheet))
+            .collect()
     }
 
     fn to_text(&self) -> String {
@@ -167,14 +225,23 @@ impl Report for Statement {
 
     fn list_name_parts(&self) -> Vec<String> {
         let missing = (self.missing == MissingRule::Zero).then(|| "missing-zero".to_owned());
-        let parts = self.link.iter().cloned().chain([format_variant(&self.direction_rule)]).chain(missing);
+        let parts = self
+            .link
+            .iter()
+            .cloned()
+            .chain([format_variant(&self.direction_rule)])
+            .chain(missing);
         parts.chain(self.range.list_name_parts()).collect()
     }
 }
 
 impl Statement {
     fn format_direction_rule(&self) -> String {
-        format!("{} ({})", format_variant(&self.direction_rule), self.direction_rule_description)
+        format!(
+            "{} ({})",
+            format_variant(&self.direction_rule),
+            self.direction_rule_description
+        )
     }
 
     fn build_usage_sheet(&self, column_groups: &[&[UsageColumn]]) -> Sheet {
@@ -183,17 +250,28 @@ impl Statement {
 
     fn build_columns(&self, column_groups: &[&[UsageColumn]]) -> Sheet {
         let (names, getters): (Vec<_>, Vec<_>) = column_groups.concat().into_iter().unzip();
-        let rows = self.usage.iter().map(|usage| getters.iter().map(|get_value| get_value(usage)).collect());
+        let rows = self
+            .usage
+            .iter()
+            .map(|usage| getters.iter().map(|get_value| get_value(usage)).collect());
         Sheet::new("Statement", &names, rows)
     }
 
     fn build_outcome_sheet(&self) -> Sheet {
-        let rows = self.usage.iter().map(|usage| list_outcome_values(&usage.outcomes, usage.bytes).into());
+        let rows = self
+            .usage
+            .iter()
+            .map(|usage| list_outcome_values(&usage.outcomes, usage.bytes).into());
         Sheet::new("Outcomes", &OUTCOME_COLUMNS, rows)
     }
 
     fn build_application_sheet(&self, max_row_count: usize) -> Sheet {
         let rows = &self.applications[..self.applications.len().min(max_row_count)];
-        build_traffic_sheet(rows, false, &[Dimension::Label, Dimension::Application], self.total_bytes)
+        build_traffic_sheet(
+            rows,
+            false,
+            &[Dimension::Label, Dimension::Application],
+            self.total_bytes,
+        )
     }
 }

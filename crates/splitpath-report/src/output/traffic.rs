@@ -12,13 +12,22 @@ impl Report for TrafficReport {
             ("total_packets", Value::Count(self.total_packets)),
             ("total_flows", Value::Count(self.total_flows)),
         ];
-        let filters = self.filters.iter().map(|(name, value)| (name.as_str(), Value::from(value)));
+        let filters = self
+            .filters
+            .iter()
+            .map(|(name, value)| (name.as_str(), Value::from(value)));
         let coverage_sheets = self.range.build_sheets(totals.into_iter().chain(filters).collect());
-        std::iter::once(self.build_main_sheet()).chain(coverage_sheets).collect()
+        std::iter::once(self.build_main_sheet())
+            .chain(coverage_sheets)
+            .collect()
     }
 
     fn to_text(&self) -> String {
-        let filters: String = self.filters.iter().map(|(name, value)| format!(", {name} {value}")).collect();
+        let filters: String = self
+            .filters
+            .iter()
+            .map(|(name, value)| format!(", {name} {value}"))
+            .collect();
         let table = match self.rows.is_empty() && !self.filters.is_empty() {
             true => format_line("No published traffic matches these filters. Names must be complete."),
             false => self.build_main_sheet().to_text(),
@@ -37,8 +46,16 @@ impl Report for TrafficReport {
     }
 
     fn list_name_parts(&self) -> Vec<String> {
-        let groupings = self.group_by.iter().map(Dimension::to_string).chain(self.step.as_ref().map(format_variant));
-        let parts = self.filters.values().cloned().chain(groupings.map(|grouping| format!("by-{grouping}")));
+        let groupings = self
+            .group_by
+            .iter()
+            .map(Dimension::to_string)
+            .chain(self.step.as_ref().map(format_variant));
+        let parts = self
+            .filters
+            .values()
+            .cloned()
+            .chain(groupings.map(|grouping| format!("by-{grouping}")));
         parts.chain(self.range.list_name_parts()).collect()
     }
 }
@@ -46,7 +63,11 @@ impl Report for TrafficReport {
 impl TrafficReport {
     fn build_main_sheet(&self) -> Sheet {
         Sheet {
-            csv_constants: self.filters.iter().map(|(name, value)| (format!("{name}_filter"), value.into())).collect(),
+            csv_constants: self
+                .filters
+                .iter()
+                .map(|(name, value)| (format!("{name}_filter"), value.into()))
+                .collect(),
             ..build_traffic_sheet(&self.rows, self.step.is_some(), &self.group_by, self.total_bytes)
         }
     }
@@ -73,9 +94,17 @@ pub(super) fn build_traffic_sheet(
             Value::Count(row.flows),
             Value::Rate(row.bits_per_second),
         ];
-        has_time.then(|| convert_text(&row.time)).into_iter().chain(keys).chain(counters).collect()
+        has_time
+            .then(|| convert_text(&row.time))
+            .into_iter()
+            .chain(keys)
+            .chain(counters)
+            .collect()
     };
-    let key_columns = has_time.then(|| "time".to_owned()).into_iter().chain(group_by.iter().map(Dimension::to_string));
+    let key_columns = has_time
+        .then(|| "time".to_owned())
+        .into_iter()
+        .chain(group_by.iter().map(Dimension::to_string));
     let counter_columns = ["share_percent", "bytes", "packets", "flows", "mean_bits_per_second"].map(String::from);
     Sheet {
         name: "Traffic",

@@ -49,7 +49,11 @@ fn write_worksheet(worksheet: &mut Worksheet, sheet: &Sheet) -> Result<(), XlsxE
         worksheet.write_string_with_format(0, column, name, &Format::new().set_bold())?;
         write_column(worksheet, column, sheet.rows.iter().map(|row| &row[index]), style)?;
     }
-    worksheet.set_freeze_panes(1, 0)?.set_autofit_max_width(MAX_COLUMN_PIXELS).set_autofit_max_row(200).autofit();
+    worksheet
+        .set_freeze_panes(1, 0)?
+        .set_autofit_max_width(MAX_COLUMN_PIXELS)
+        .set_autofit_max_row(200)
+        .autofit();
     Ok(())
 }
 
@@ -85,7 +89,14 @@ fn write_column<'a>(
 
 /// Returns `digits` as a number with a format that shows all its decimals, unless a spreadsheet would round it.
 fn convert_decimal(digits: &str) -> Option<(f64, Format)> {
-    digits.replace('.', "").parse::<i128>().ok().filter(|mantissa| mantissa.abs() <= MAX_EXACT_INTEGER)?;
+    digits
+        .replace('.', "")
+        .parse::<i128>()
+        .ok()
+        .filter(|mantissa| mantissa.abs() <= MAX_EXACT_INTEGER)?;
     let decimal_count = digits.split_once('.').map_or(0, |(_, decimals)| decimals.len());
-    Some((digits.parse().ok()?, Format::new().set_num_format(format!("{:.decimal_count$}", 0.0))))
+    Some((
+        digits.parse().ok()?,
+        Format::new().set_num_format(format!("{:.decimal_count$}", 0.0)),
+    ))
 }

@@ -51,9 +51,17 @@ impl RangeParameters {
     pub fn resolve_range(&self, stored_ms: Range<u64>) -> Result<TimeRange, QueryError> {
         let zone = find_time_zone(self.time_zone.as_deref())?;
         let parse_bound = |text: &Option<String>| text.as_ref().map(|text| parse_time(text, &zone)).transpose();
-        let time_ms = match (self.resolve_period(&zone, 0)?, parse_bound(&self.from)?, parse_bound(&self.to)?) {
+        let time_ms = match (
+            self.resolve_period(&zone, 0)?,
+            parse_bound(&self.from)?,
+            parse_bound(&self.to)?,
+        ) {
             (Some(period_ms), None, None) => period_ms,
-            (Some(_), ..) => return Err(QueryError("from and to cannot be combined with a calendar period".into())),
+            (Some(_), ..) => {
+                return Err(QueryError(
+                    "from and to cannot be combined with a calendar period".into(),
+                ));
+            }
             (None, None, None) => stored_ms.start.max(stored_ms.end.saturating_sub(DAY_MS))..stored_ms.end,
             (None, from_ms, to_ms) => from_ms.unwrap_or(stored_ms.start)..to_ms.unwrap_or(stored_ms.end),
         };
@@ -63,7 +71,9 @@ impl RangeParameters {
     }
 
     pub fn has_calendar_period(&self) -> bool {
-        [&self.day, &self.week, &self.month, &self.year].iter().any(|period| period.is_some())
+        [&self.day, &self.week, &self.month, &self.year]
+            .iter()
+            .any(|period| period.is_some())
     }
 
     /// Returns parameters for `time_ms`, with the same zone and versions.
@@ -71,15 +81,27 @@ impl RangeParameters {
         self.with_period(&format!("{}/{}", format_time(time_ms.start), format_time(time_ms.end)))
     }
 
-    /// Returns parameters for `period`, which is a day, week, month, year or `FROM/TO`, with the same zone and versions.
+    /// Returns parameters for `period`, which is a day, week, month, year or `FROM/TO`, with the same zone and
+    /// versions.
     pub fn with_period(&self, period: &str) -> Self {
-        let Self { as_of, links_version, .. } = *self;
+        let Self {
+            as_of, links_version, ..
+        } = *self;
         let (base, text) = (
-            Self { time_zone: self.time_zone.clone(), as_of, links_version, ..Self::default() },
+            Self {
+                time_zone: self.time_zone.clone(),
+                as_of,
+                links_version,
+                ..Self::default()
+            },
             Some(period.to_owned()),
         );
         match (period.split_once('/'), period.matches('-').count()) {
-            (Some((from, to)), _) => Self { from: Some(from.to_owned()), to: Some(to.to_owned()), ..base },
+            (Some((from, to)), _) => Self {
+                from: Some(from.to_owned()),
+                to: Some(to.to_owned()),
+                ..base
+            },
             _ if period.contains(['W', 'w']) => Self { week: text, ..base },
             (None, 0) => Self { year: text, ..base },
             (None, 1) => Self { month: text, ..base },
@@ -91,7 +113,9 @@ impl RangeParameters {
     /// they resolved to.
     pub fn find_preceding_ms(&self, range: &TimeRange) -> Result<Range<u64>, QueryError> {
         let Range { start, end } = range.time_ms;
-        Ok(self.resolve_period(&range.zone, -1)?.unwrap_or(start.saturating_sub(end - start)..start))
+        Ok(self
+            .resolve_period(&range.zone, -1)?
+            .unwrap_or(start.saturating_sub(end - start)..start))
     }
 
     /// Returns the calendar period that is `offset` periods after the given one, if one is given.
@@ -99,9 +123,12 @@ impl RangeParameters {
         let (text, example, first_day, length) = match (&self.day, &self.week, &self.month, &self.year) {
             (None, None, None, None) => return Ok(None),
             (Some(day), None, None, None) => (day, "day such as 2027-01-04", day.parse(), 1.day()),
-            (None, Some(week), None, None) => {
-                (week, "week such as 2027-W01", format!("{week}-1").parse().map(ISOWeekDate::date), 1.week())
-            }
+            (None, Some(week), None, None) => (
+                week,
+                "week such as 2027-W01",
+                format!("{week}-1").parse().map(ISOWeekDate::date),
+                1.week(),
+            ),
             (None, None, Some(month), None) => {
                 (month, "month such as 2027-01", format!("{month}-01").parse(), 1.month())
             }
@@ -111,7 +138,9 @@ impl RangeParameters {
         let period_ms = first_day
             .ok()
             .and_then(|first_day: Date| find_period_ms(first_day.checked_add(length * offset).ok()?, length, zone));
-        period_ms.map(Some).ok_or_else(|| QueryError(format!("{text:?} is not a {example}")))
+        period_ms
+            .map(Some)
+            .ok_or_else(|| QueryError(format!("{text:?} is not a {example}")))
     }
 }
 
@@ -128,7 +157,10 @@ pub fn parse_utc_time(text: &str) -> Result<u64, QueryError> {
 /// Returns the zone with the IANA `name`. `None` is UTC.
 pub fn find_time_zone(name: Option<&str>) -> Result<TimeZone, QueryError> {
     let name = name.unwrap_or("UTC");
-    let zone = jiff::tz::TimeZoneDatabase::bundled().get(name).ok().filter(|zone| !zone.is_unknown());
+    let zone = jiff::tz::TimeZoneDatabase::bundled()
+        .get(name)
+        .ok()
+        .filter(|zone| !zone.is_unknown());
     zone.ok_or_else(|| QueryError(format!("time zone {name:?} is not an IANA time zone name")))
 }
 
@@ -137,14 +169,21 @@ pub fn parse_time(text: &str, zone: &TimeZone) -> Result<u64, QueryError> {
     let parse_unix_time = || {
         let number: u64 = text.parse().ok()?;
         let candidates_ms = [number.saturating_mul(1000), number, number / 1000, number / 1_000_000];
-        candidates_ms.into_iter().find(|time_ms| (MIN_TIME_MS..=MAX_TIME_MS).contains(time_ms))
+        candidates_ms
+            .into_iter()
+            .find(|time_ms| (MIN_TIME_MS..=MAX_TIME_MS).contains(time_ms))
     };
     let parse_calendar_time = || {
-        let timestamp = text.parse::<Timestamp>().or_else(|_| zone.to_timestamp(text.parse::<DateTime>()?)).ok()?;
+        let timestamp = text
+            .parse::<Timestamp>()
+            .or_else(|_| zone.to_timestamp(text.parse::<DateTime>()?))
+            .ok()?;
         u64::try_from(timestamp.as_millisecond()).ok()
     };
     parse_unix_time().or_else(parse_calendar_time).ok_or_else(|| {
-        QueryError(format!("{text:?} is not a time such as 2027-01-04, 2027-01-04T10:00 or 2027-01-04T10:00:00Z"))
+        QueryError(format!(
+            "{text:?} is not a time such as 2027-01-04, 2027-01-04T10:00 or 2027-01-04T10:00:00Z"
+        ))
     })
 }
 
@@ -189,8 +228,9 @@ impl TimeRange {
 
     /// The start of this range, followed by each later start of a `step` within it.
     pub fn list_period_starts(&self, step: Option<Step>) -> Vec<u64> {
-        let starts_ms =
-            std::iter::successors(Some(self.time_ms.start), |&time_ms| self.find_next_start(time_ms, step?));
+        let starts_ms = std::iter::successors(Some(self.time_ms.start), |&time_ms| {
+            self.find_next_start(time_ms, step?)
+        });
         starts_ms.take_while(|&time_ms| time_ms < self.time_ms.end).collect()
     }
 
@@ -204,7 +244,11 @@ impl TimeRange {
             Step::Month => (local.date().first_of_month(), 1.month()),
         };
         // Where clocks go back across midnight, the next day can have begun before `time_ms`.
-        Some(find_period_ms(first_day, length, &self.zone)?.end.max(time_ms + INTERVAL_MS))
+        Some(
+            find_period_ms(first_day, length, &self.zone)?
+                .end
+                .max(time_ms + INTERVAL_MS),
+        )
     }
 
     fn check_limits(&self) -> Result<(), QueryError> {

@@ -38,7 +38,13 @@ impl RangeContext {
         taps: BTreeMap<TapId, RegisteredTap>,
     ) -> Self {
         let Range { start, end } = range.time_ms;
-        Self { published_ms: start..published_until_ms.clamp(start, end), range, as_of, links, taps }
+        Self {
+            published_ms: start..published_until_ms.clamp(start, end),
+            range,
+            as_of,
+            links,
+            taps,
+        }
     }
 
     /// The number of published intervals.
@@ -47,7 +53,9 @@ impl RangeContext {
     }
 
     pub fn find_index(&self, time_ms: u64) -> Option<usize> {
-        self.published_ms.contains(&time_ms).then(|| ((time_ms - self.published_ms.start) / INTERVAL_MS) as usize)
+        self.published_ms
+            .contains(&time_ms)
+            .then(|| ((time_ms - self.published_ms.start) / INTERVAL_MS) as usize)
     }
 
     /// The indexes of the published intervals that overlap `time_ms`.
@@ -71,19 +79,23 @@ impl RangeContext {
         &self,
         timeline: Option<&'a Timeline<T>>,
     ) -> impl Iterator<Item = (Range<usize>, &'a T)> {
-        let periods = timeline.into_iter().flat_map(|timeline| timeline.iter_periods(self.published_ms.clone()));
+        let periods = timeline
+            .into_iter()
+            .flat_map(|timeline| timeline.iter_periods(self.published_ms.clone()));
         periods.map(|(time_ms, value)| (self.to_indexes(time_ms), value))
     }
 
     /// Resolves the name of a link or group. `None` selects all links.
     pub fn select_links(&self, name: Option<&str>) -> Result<GroupMembers, QueryError> {
         let mut tap_names = self.taps.values().map(|tap| &tap.name);
-        let Some(name) = name else { return Ok(Timeline::new_constant(tap_names.cloned().collect())) };
+        let Some(name) = name else {
+            return Ok(Timeline::new_constant(tap_names.cloned().collect()));
+        };
         match self.links.groups.get(name) {
             Some(members) if members.iter_periods(self.range.time_ms.clone()).next().is_some() => Ok(members.clone()),
-            Some(_) => {
-                Err(QueryError(format!("group {name:?} has no links in this range: `links list` has its dates")))
-            }
+            Some(_) => Err(QueryError(format!(
+                "group {name:?} has no links in this range: `links list` has its dates"
+            ))),
             None if tap_names.any(|tap_name| tap_name == name) => Ok(Timeline::new_constant([name.to_owned()].into())),
             None => Err(QueryError(format!("{name:?} is neither a link nor a group of links"))),
         }

@@ -43,7 +43,11 @@ impl FromIterator<SampleCoverage> for SampleCounts {
         let mut counts = [0; 4];
         samples.into_iter().for_each(|coverage| counts[coverage as usize] += 1);
         let [_inactive, measured, partial, unmeasured] = counts;
-        Self { measured, partial, unmeasured }
+        Self {
+            measured,
+            partial,
+            unmeasured,
+        }
     }
 }
 
@@ -118,7 +122,11 @@ impl IntervalFlags {
         if !self.contains(Self::SELECTED) || self.contains(Self::WHOLLY_INACTIVE) {
             SampleCoverage::Inactive
         } else if self.contains(Self::RECORDS) {
-            if self.contains(Self::LOSS) { SampleCoverage::Partial } else { SampleCoverage::Measured }
+            if self.contains(Self::LOSS) {
+                SampleCoverage::Partial
+            } else {
+                SampleCoverage::Measured
+            }
         } else if self.contains(Self::PARTLY_INACTIVE) {
             // A tap that is retired at its watermark lives for a few seconds of an interval without records.
             SampleCoverage::Inactive
@@ -145,26 +153,49 @@ impl LinkCoverage {
     fn new(name: &str, is_added: bool, selection: &GroupMembers, context: &RangeContext) -> Self {
         let settings = &context.links;
         let mut flags = vec![IntervalFlags::default(); context.count_intervals()];
-        let mut set_flag = |time_ms, flag| flags[context.to_indexes(time_ms)].iter_mut().for_each(|old| old.0 |= flag);
+        let mut set_flag = |time_ms, flag| {
+            flags[context.to_indexes(time_ms)]
+                .iter_mut()
+                .for_each(|old| old.0 |= flag)
+        };
         let published_ms = || context.published_ms.clone();
-        for (time_ms, _) in selection.iter_periods(published_ms()).filter(|(_, links)| links.contains(name)) {
+        for (time_ms, _) in selection
+            .iter_periods(published_ms())
+            .filter(|(_, links)| links.contains(name))
+        {
             set_flag(time_ms, IntervalFlags::SELECTED);
         }
-        for (time_ms, _) in settings.outages.get(name).iter().flat_map(|outages| outages.iter_periods(published_ms())) {
+        for (time_ms, _) in settings
+            .outages
+            .get(name)
+            .iter()
+            .flat_map(|outages| outages.iter_periods(published_ms()))
+        {
             set_flag(time_ms, IntervalFlags::OUTAGE);
         }
         let inactive_periods = settings.inactive_periods.get(name);
-        for (time_ms, _) in inactive_periods.iter().flat_map(|periods| periods.iter_periods(published_ms())) {
+        for (time_ms, _) in inactive_periods
+            .iter()
+            .flat_map(|periods| periods.iter_periods(published_ms()))
+        {
             let whole_ms = time_ms.start.next_multiple_of(INTERVAL_MS)..align_down(time_ms.end, INTERVAL_MS);
             set_flag(whole_ms, IntervalFlags::WHOLLY_INACTIVE);
             set_flag(time_ms, IntervalFlags::PARTLY_INACTIVE);
         }
-        let mut member_sets = settings.groups.values().flat_map(|members| members.iter_periods(published_ms()));
+        let mut member_sets = settings
+            .groups
+            .values()
+            .flat_map(|members| members.iter_periods(published_ms()));
         let is_listed = !is_added
             || inactive_periods.is_some()
             || settings.capacities.contains_key(name)
             || member_sets.any(|(_, links)| links.contains(name));
-        Self { name: name.to_owned(), flags, is_listed, impossible_bytes: Vec::new() }
+        Self {
+            name: name.to_owned(),
+            flags,
+            is_listed,
+            impossible_bytes: Vec::new(),
+        }
     }
 
     pub fn is_selected(&self, index: usize) -> bool {
@@ -177,23 +208,27 @@ impl LinkCoverage {
 
     fn iter_gaps(&self, context: &RangeContext) -> impl Iterator<Item = CoverageGap> {
         let mut end_index = 0;
-        self.flags.chunk_by(|left, right| left.to_coverage() == right.to_coverage()).filter_map(move |run| {
-            end_index += run.len();
-            let coverage = run[0].to_coverage();
-            (coverage > SampleCoverage::Measured).then(|| CoverageGap {
-                link: self.name.clone(),
-                from: context.format_start(end_index - run.len()),
-                to: context.format_start(end_index),
-                coverage,
+        self.flags
+            .chunk_by(|left, right| left.to_coverage() == right.to_coverage())
+            .filter_map(move |run| {
+                end_index += run.len();
+                let coverage = run[0].to_coverage();
+                (coverage > SampleCoverage::Measured).then(|| CoverageGap {
+                    link: self.name.clone(),
+                    from: context.format_start(end_index - run.len()),
+                    to: context.format_start(end_index),
+                    coverage,
+                })
             })
-        })
     }
 
     fn iter_notes(&self, context: &RangeContext) -> impl Iterator<Item = String> {
-        let outages = context.iter_periods(context.links.outages.get(&self.name)).map(|(indexes, _)| {
-            let [from, to] = [indexes.start, indexes.end].map(|index| context.format_start(index));
-            format!("Link {} has a declared outage from {from} to {to}.", self.name)
-        });
+        let outages = context
+            .iter_periods(context.links.outages.get(&self.name))
+            .map(|(indexes, _)| {
+                let [from, to] = [indexes.start, indexes.end].map(|index| context.format_start(index));
+                format!("Link {} has a declared outage from {from} to {to}.", self.name)
+            });
         let impossible = ImplausibleTraffic::find_impossible_records(&self.name, self.impossible_bytes.iter().copied());
         outages.chain(impossible.map(|traffic| traffic.to_note()))
     }
@@ -214,14 +249,28 @@ impl CoverageCollector {
     /// `link` names a link or group. `None` selects all links.
     pub fn new(context: RangeContext, link: Option<&str>) -> Result<Self, QueryError> {
         let selection = context.select_links(link)?;
-        let names: BTreeSet<_> =
-            selection.iter_periods(context.range.time_ms.clone()).flat_map(|(_, links)| links).collect();
+        let names: BTreeSet<_> = selection
+            .iter_periods(context.range.time_ms.clone())
+            .flat_map(|(_, links)| links)
+            .collect();
         let taps = context.taps.iter().filter(|(_, tap)| names.contains(&tap.name));
         let links = taps
-            .map(|(&id, tap)| (id, LinkCoverage::new(&tap.name, tap.is_added && link.is_none(), &selection, &context)))
+            .map(|(&id, tap)| {
+                (
+                    id,
+                    LinkCoverage::new(&tap.name, tap.is_added && link.is_none(), &selection, &context),
+                )
+            })
             .collect();
         let (source_quality, notes, versions) = Default::default();
-        Ok(Self { context, selection, links, source_quality, notes, versions })
+        Ok(Self {
+            context,
+            selection,
+            links,
+            source_quality,
+            notes,
+            versions,
+        })
     }
 
     /// Returns the index of the interval at `time_ms`, if the query covers that interval of `tap`.
@@ -231,7 +280,10 @@ impl CoverageCollector {
     }
 
     pub fn iter_links(&self) -> impl Iterator<Item = (TapId, &LinkCoverage)> {
-        self.links.iter().filter(|(_, link)| link.is_listed).map(|(&tap, link)| (tap, link))
+        self.links
+            .iter()
+            .filter(|(_, link)| link.is_listed)
+            .map(|(&tap, link)| (tap, link))
     }
 
     pub fn add_version(&mut self, header: &VersionHeader, (counters, qualities, _): &TapCounterSection) {
@@ -241,18 +293,25 @@ impl CoverageCollector {
                 link.is_listed = true;
             }
         }
-        let hour_indexes = self.context.to_indexes(header.hour_start_ms..header.hour_start_ms + HOUR_MS);
+        let hour_indexes = self
+            .context
+            .to_indexes(header.hour_start_ms..header.hour_start_ms + HOUR_MS);
         for ((interval, tap), quality) in qualities {
             let Some(link) = self.links.get_mut(tap) else { continue };
             if hour_indexes.clone().any(|index| link.is_selected(index)) {
                 self.source_quality += *quality;
             }
-            if let Some(index) = self.context.find_index(interval.start_ms()).filter(|&index| link.is_selected(index)) {
+            if let Some(index) = self
+                .context
+                .find_index(interval.start_ms())
+                .filter(|&index| link.is_selected(index))
+            {
                 if quality.has_loss() {
                     link.flags[index].0 |= IntervalFlags::LOSS;
                 }
                 if quality.impossible_records > 0 {
-                    link.impossible_bytes.push((interval.start_ms(), quality.impossible_bytes));
+                    link.impossible_bytes
+                        .push((interval.start_ms(), quality.impossible_bytes));
                 }
             }
         }
@@ -261,12 +320,21 @@ impl CoverageCollector {
             self.notes.entry(note.clone()).or_insert(header.hour_start_ms);
         }
         let (hour, digest) = (format_time(header.hour_start_ms), header.compute_digest().to_string());
-        self.versions.push(VersionReference { hour, version: header.version, digest });
+        self.versions.push(VersionReference {
+            hour,
+            version: header.version,
+            digest,
+        });
     }
 
     /// Whether `note` names a selected tap, or none at all. A statement for one peer must not describe the others.
     fn is_relevant(&self, note: &str) -> bool {
-        let mut named_taps = self.context.taps.iter().filter(|(_, tap)| mentions_tap(note, &tap.name)).peekable();
+        let mut named_taps = self
+            .context
+            .taps
+            .iter()
+            .filter(|(_, tap)| mentions_tap(note, &tap.name))
+            .peekable();
         named_taps.peek().is_none() || named_taps.any(|(tap, _)| self.links.contains_key(tap))
     }
 
@@ -290,10 +358,16 @@ impl CoverageCollector {
             measured_sample_count: counts.measured,
             partial_sample_count: counts.partial,
             unmeasured_sample_count: counts.unmeasured,
-            gaps: links.iter().flat_map(|link| link.iter_gaps(context)).take(MAX_GAP_COUNT).collect(),
+            gaps: links
+                .iter()
+                .flat_map(|link| link.iter_gaps(context))
+                .take(MAX_GAP_COUNT)
+                .collect(),
             is_estimate: self.source_quality.estimated_bytes > 0,
             source_quality: self.source_quality,
-            notes: notes.chain(links.iter().flat_map(|link| link.iter_notes(context))).collect(),
+            notes: notes
+                .chain(links.iter().flat_map(|link| link.iter_notes(context)))
+                .collect(),
             empty_hour_count: (published.len() - self.versions.len()) as u64,
             unpublished_hours: unpublished.into_iter().map(format_time).collect(),
             versions: self.versions.clone(),
@@ -303,10 +377,18 @@ impl CoverageCollector {
 
 /// Whether `note` has `name` in quotes, or as a whole word after "tap".
 fn mentions_tap(note: &str, name: &str) -> bool {
-    let mut suffixes = note
-        .match_indices(name)
-        .filter_map(|(start, _)| note[..start].to_lowercase().ends_with("tap ").then_some(&note[start + name.len()..]));
+    let mut suffixes = note.match_indices(name).filter_map(|(start, _)| {
+        note[..start]
+            .to_lowercase()
+            .ends_with("tap ")
+            .then_some(&note[start + name.len()..])
+    });
     note.contains(&format!("{name:?}"))
-        || suffixes
-            .any(|suffix| suffix.trim_start_matches([',', '.', ':', ';']).chars().next().is_none_or(|next| next == ' '))
+        || suffixes.any(|suffix| {
+            suffix
+                .trim_start_matches([',', '.', ':', ';'])
+                .chars()
+                .next()
+                .is_none_or(|next| next == ' ')
+        })
 }

@@ -46,21 +46,26 @@ pub struct SampleSet {
 impl SampleSet {
     /// Returns the selected links, followed by the group `requested_name` or, without one, by all groups of the range.
     pub fn iter_rows(&self, requested_name: Option<&str>) -> impl Iterator<Item = (UsageKind, &str, GroupMembers)> {
-        let links = self
-            .links
-            .keys()
-            .map(|link| (UsageKind::Link, link.as_str(), Timeline::new_constant([link.clone()].into())));
+        let links = self.links.keys().map(|link| {
+            (
+                UsageKind::Link,
+                link.as_str(),
+                Timeline::new_constant([link.clone()].into()),
+            )
+        });
         let groups = self
             .context
             .links
             .groups
             .keys()
             .filter(move |name| requested_name.is_none_or(|requested| requested == *name));
-        links.chain(
-            groups.filter_map(|name| {
-                Some((UsageKind::Group, name.as_str(), self.context.select_links(Some(name)).ok()?))
-            }),
-        )
+        links.chain(groups.filter_map(|name| {
+            Some((
+                UsageKind::Group,
+                name.as_str(),
+                self.context.select_links(Some(name)).ok()?,
+            ))
+        }))
     }
 
     /// Sums, in each interval, the links that `members` has at that time.
@@ -93,13 +98,18 @@ impl SampleSet {
         for (indexes, names) in context.iter_periods(Some(members)) {
             for (name, link) in names.iter().filter_map(|name| self.links.get_key_value(name)) {
                 let capacities = context.links.capacities.get(name);
-                for index in indexes.clone().filter(|&index| link.coverage[index] != SampleCoverage::Inactive) {
+                for index in indexes
+                    .clone()
+                    .filter(|&index| link.coverage[index] != SampleCoverage::Inactive)
+                {
                     let add_capacity = |sum: u64| Some(sum + capacities?.get_value(context.get_start_ms(index))?);
                     sums[index] = sums[index].and_then(add_capacity);
                 }
             }
         }
-        sums.into_iter().map(|sum| sum.filter(|&capacity| capacity > 0)).collect()
+        sums.into_iter()
+            .map(|sum| sum.filter(|&capacity| capacity > 0))
+            .collect()
     }
 }
 
@@ -113,7 +123,11 @@ impl RangeQuery for SampleQuery {
 
     fn create_aggregator(self, context: RangeContext) -> Result<SampleAggregator, QueryError> {
         let collector = CoverageCollector::new(context, self.link.as_deref())?;
-        Ok(SampleAggregator { collector, has_packets: self.has_packets, links: BTreeMap::new() })
+        Ok(SampleAggregator {
+            collector,
+            has_packets: self.has_packets,
+            links: BTreeMap::new(),
+        })
     }
 }
 
@@ -145,11 +159,15 @@ impl Aggregator for SampleAggregator {
         let (_, table): CellSection = decode_section(version, SERIES_SECTION)?;
         let table = table
             .unpack_runs(|(interval, tap, _)| self.collector.find_selected_index(tap, interval.start_ms()).is_some())?;
-        self.collector.add_version(version.get_header(), &read_tap_counters(version)?);
+        self.collector
+            .add_version(version.get_header(), &read_tap_counters(version)?);
         let interval_count = self.collector.context.count_intervals();
         for (key, counters) in table.cells {
-            let Some(index) =
-                self.collector.context.find_index(key.interval.start_ms()).filter(|_| !self.is_over_limit())
+            let Some(index) = self
+                .collector
+                .context
+                .find_index(key.interval.start_ms())
+                .filter(|_| !self.is_over_limit())
             else {
                 continue;
             };
@@ -157,7 +175,12 @@ impl Aggregator for SampleAggregator {
                 .links
                 .entry(key.tap)
                 .or_insert_with(|| LinkSeries::new(vec![SampleCoverage::Inactive; interval_count]));
-            link.add_traffic(key.direction, index, counters.bytes, if self.has_packets { counters.packets } else { 0 });
+            link.add_traffic(
+                key.direction,
+                index,
+                counters.bytes,
+                if self.has_packets { counters.packets } else { 0 },
+            );
         }
         Ok(())
     }
@@ -181,6 +204,11 @@ impl Aggregator for SampleAggregator {
             }
             links.insert(link.name.clone(), series);
         }
-        Ok(SampleSet { context: self.collector.context, coverage, selection: self.collector.selection, links })
+        Ok(SampleSet {
+            context: self.collector.context,
+            coverage,
+            selection: self.collector.selection,
+            links,
+        })
     }
 }

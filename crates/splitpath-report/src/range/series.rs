@@ -65,7 +65,11 @@ impl Percentile {
     pub fn select_sample<T: Copy + PartialOrd>(self, samples: impl Iterator<Item = T>) -> Option<T> {
         let mut samples: Vec<_> = samples.collect();
         let index = samples.len().checked_sub(1 + self.count_discarded(samples.len()))?;
-        Some(*samples.select_nth_unstable_by(index, |left, right| left.partial_cmp(right).expect("no sample is NaN")).1)
+        Some(
+            *samples
+                .select_nth_unstable_by(index, |left, right| left.partial_cmp(right).expect("no sample is NaN"))
+                .1,
+        )
     }
 }
 
@@ -88,7 +92,10 @@ impl Series {
     fn add_series(&mut self, other: &Self, indexes: Range<usize>) {
         if let Some(values) = other.0.get(indexes.clone()) {
             self.0.resize(other.0.len().max(self.0.len()), 0);
-            self.0[indexes].iter_mut().zip(values).for_each(|(sum, value)| *sum += value);
+            self.0[indexes]
+                .iter_mut()
+                .zip(values)
+                .for_each(|(sum, value)| *sum += value);
         }
     }
 }
@@ -122,7 +129,10 @@ pub struct SampleRow {
 impl LinkSeries {
     /// Returns a series without traffic.
     pub fn new(coverage: Vec<SampleCoverage>) -> Self {
-        Self { coverage, ..Self::default() }
+        Self {
+            coverage,
+            ..Self::default()
+        }
     }
 
     pub fn get_bytes(&self, direction: Direction, index: usize) -> i128 {
@@ -140,7 +150,12 @@ impl LinkSeries {
     }
 
     pub fn sum_bytes(&self, direction: Direction, indexes: Range<usize>) -> i128 {
-        self.bytes[direction as usize].0.get(indexes).unwrap_or_default().iter().sum()
+        self.bytes[direction as usize]
+            .0
+            .get(indexes)
+            .unwrap_or_default()
+            .iter()
+            .sum()
     }
 
     pub fn add_traffic(&mut self, direction: Direction, index: usize, bytes: i128, packets: i128) {
@@ -183,12 +198,16 @@ impl LinkSeries {
         has_third_direction: bool,
     ) -> Option<i128> {
         let select_bytes = |combine: &dyn Fn([i128; 3]) -> i128| {
-            percentile
-                .select_sample(self.iter_sample_indexes(missing).map(|index| combine(self.get_interval_bytes(index))))
+            percentile.select_sample(
+                self.iter_sample_indexes(missing)
+                    .map(|index| combine(self.get_interval_bytes(index))),
+            )
         };
         let directions = usize::from(!has_third_direction)..3;
         match rule {
-            DirectionRule::Max => directions.filter_map(|direction| select_bytes(&|bytes| bytes[direction])).max(),
+            DirectionRule::Max => directions
+                .filter_map(|direction| select_bytes(&|bytes| bytes[direction]))
+                .max(),
             DirectionRule::MaxPerInterval => {
                 select_bytes(&|bytes| bytes[directions.clone()].iter().copied().fold(0, Ord::max))
             }

@@ -164,10 +164,24 @@ impl RangeQuery for StatementQuery {
 
     fn create_aggregator(self, context: RangeContext) -> Result<StatementAggregator, QueryError> {
         let group_by = vec![Dimension::Label, Dimension::Application];
-        let traffic_options = TrafficOptions { group_by, link: self.options.link.clone(), ..TrafficOptions::default() };
-        let member_periods = context.links.groups.values().flat_map(|members| context.iter_periods(Some(members)));
-        let period_starts = member_periods.flat_map(|(indexes, _)| [indexes.start, indexes.end]).chain([0]).collect();
-        let sample_query = SampleQuery { link: self.options.link.clone(), ..SampleQuery::default() };
+        let traffic_options = TrafficOptions {
+            group_by,
+            link: self.options.link.clone(),
+            ..TrafficOptions::default()
+        };
+        let member_periods = context
+            .links
+            .groups
+            .values()
+            .flat_map(|members| context.iter_periods(Some(members)));
+        let period_starts = member_periods
+            .flat_map(|(indexes, _)| [indexes.start, indexes.end])
+            .chain([0])
+            .collect();
+        let sample_query = SampleQuery {
+            link: self.options.link.clone(),
+            ..SampleQuery::default()
+        };
         Ok(StatementAggregator {
             applications: TrafficGroups::new(traffic_options, &context),
             samples: sample_query.create_aggregator(context)?,
@@ -194,18 +208,30 @@ impl Aggregator for StatementAggregator {
 
     fn list_sections(&self, hour_start_ms: u64) -> Vec<SectionKind> {
         let applications = self.applications.find_section(&self.samples.collector, hour_start_ms);
-        [self.samples.list_sections(hour_start_ms), vec![SectionKind::Outcomes, applications]].concat()
+        [
+            self.samples.list_sections(hour_start_ms),
+            vec![SectionKind::Outcomes, applications],
+        ]
+        .concat()
     }
 
     fn add_version<R: SectionReader>(&mut self, version: &R) -> Result<(), R::Error> {
         let (_, outcomes): OutcomeSection = decode_section(version, SectionKind::Outcomes)?;
         let cells = self.applications.read_cells(&self.samples.collector, version)?;
         self.samples.add_version(version)?;
-        cells.into_iter().for_each(|table| self.applications.add_cells(version.get_header().hour_start_ms, table));
+        cells
+            .into_iter()
+            .for_each(|table| self.applications.add_cells(version.get_header().hour_start_ms, table));
         for (key, counters) in outcomes {
-            let index = self.samples.collector.find_selected_index(key.tap, key.interval.start_ms());
+            let index = self
+                .samples
+                .collector
+                .find_selected_index(key.tap, key.interval.start_ms());
             if let Some(&period_start) = index.and_then(|index| self.period_starts.range(..=index).next_back()) {
-                self.outcomes.entry((key.tap, period_start)).or_default().add_bytes(key.outcome, counters.bytes);
+                self.outcomes
+                    .entry((key.tap, period_start))
+                    .or_default()
+                    .add_bytes(key.outcome, counters.bytes);
             }
         }
         Ok(())
@@ -213,8 +239,17 @@ impl Aggregator for StatementAggregator {
 
     fn finish(self) -> Result<Statement, QueryError> {
         let (options, samples) = (self.options, self.samples.finish()?);
-        let usage = UsageInput { options: &options, samples: &samples, outcomes: &self.outcomes }.list_usage();
-        let list_samples = || samples.sum_links(&samples.selection).list_sample_rows(&samples.context, options.missing);
+        let usage = UsageInput {
+            options: &options,
+            samples: &samples,
+            outcomes: &self.outcomes,
+        }
+        .list_usage();
+        let list_samples = || {
+            samples
+                .sum_links(&samples.selection)
+                .list_sample_rows(&samples.context, options.missing)
+        };
         let sample_rows = options.samples.then(list_samples);
         let applications = self.applications.finish(&samples.context, samples.coverage)?;
         Ok(Statement {
@@ -244,7 +279,9 @@ struct UsageInput<'a> {
 impl UsageInput<'_> {
     fn list_usage(&self) -> Vec<LinkUsage> {
         let requested_name = self.options.link.as_deref();
-        let total = requested_name.is_none().then(|| (UsageKind::Total, "all links", self.samples.selection.clone()));
+        let total = requested_name
+            .is_none()
+            .then(|| (UsageKind::Total, "all links", self.samples.selection.clone()));
         self.samples
             .iter_rows(requested_name)
             .chain(total)
@@ -253,13 +290,20 @@ impl UsageInput<'_> {
     }
 
     fn compute_usage(&self, kind: UsageKind, name: &str, members: &GroupMembers) -> LinkUsage {
-        let &StatementOptions { direction_rule, missing, undirected, .. } = self.options;
+        let &StatementOptions {
+            direction_rule,
+            missing,
+            undirected,
+            ..
+        } = self.options;
         let (series, capacities) = (self.samples.sum_links(members), self.samples.sum_capacities(members));
         let usages = DIRECTIONS.map(|direction| self.compute_direction_usage(&series, &capacities, direction));
         let find_highest =
             |get_percent: fn(&DirectionUsage) -> Option<f64>| usages.iter().filter_map(get_percent).reduce(f64::max);
         let has_third_direction = undirected == UndirectedRule::ThirdDirection;
-        let direction_error = series.describe_missing_directions(direction_rule).filter(|_| !has_third_direction);
+        let direction_error = series
+            .describe_missing_directions(direction_rule)
+            .filter(|_| !has_third_direction);
         let [billable_sample_bytes, zero_filled_bytes] = [missing, MissingRule::Zero].map(|missing| {
             let bytes = series.find_billable_bytes(direction_rule, Percentile::P95, missing, has_third_direction);
             bytes.filter(|_| direction_error.is_none())
@@ -302,8 +346,11 @@ impl UsageInput<'_> {
     ) -> DirectionUsage {
         let get_bytes = |index| series.get_bytes(direction, index);
         let (all_indexes, sample_indexes) = (0..capacities.len(), series.iter_sample_indexes(self.options.missing));
-        let peak_index =
-            all_indexes.clone().rev().max_by_key(|&index| get_bytes(index)).filter(|&index| get_bytes(index) > 0);
+        let peak_index = all_indexes
+            .clone()
+            .rev()
+            .max_by_key(|&index| get_bytes(index))
+            .filter(|&index| get_bytes(index) > 0);
         let compute_utilisation = |index: usize| {
             capacities[index]
                 .map(|capacity| compute_percent(compute_rate(get_bytes(index), INTERVAL_MS), capacity.into()))
@@ -325,11 +372,18 @@ impl UsageInput<'_> {
     fn find_busy_hour(&self, series: &LinkSeries) -> Option<BusyHour> {
         let start_indexes = 0..=series.coverage.len().checked_sub(HOUR_INTERVAL_COUNT)?;
         let windows = DIRECTIONS.into_iter().flat_map(|direction| {
-            let sum_hour =
-                move |index| (series.sum_bytes(direction, index..index + HOUR_INTERVAL_COUNT), direction, index);
+            let sum_hour = move |index| {
+                (
+                    series.sum_bytes(direction, index..index + HOUR_INTERVAL_COUNT),
+                    direction,
+                    index,
+                )
+            };
             start_indexes.clone().rev().map(sum_hour)
         });
-        let (bytes, direction, index) = windows.max_by_key(|&(bytes, ..)| bytes).filter(|&(bytes, ..)| bytes > 0)?;
+        let (bytes, direction, index) = windows
+            .max_by_key(|&(bytes, ..)| bytes)
+            .filter(|&(bytes, ..)| bytes > 0)?;
         Some(BusyHour {
             start: self.samples.context.format_start(index),
             direction,

@@ -114,7 +114,10 @@ impl RangeQuery for TrafficQuery {
 
     fn create_aggregator(self, context: RangeContext) -> Result<TrafficAggregator, QueryError> {
         let collector = CoverageCollector::new(context, self.options.link.as_deref())?;
-        Ok(TrafficAggregator { groups: TrafficGroups::new(self.options, &collector.context), collector })
+        Ok(TrafficAggregator {
+            groups: TrafficGroups::new(self.options, &collector.context),
+            collector,
+        })
     }
 }
 
@@ -165,7 +168,11 @@ impl TrafficOptions {
             (false, true) => ClassDetail::Label,
             (false, false) => ClassDetail::None,
         };
-        Dimensions::new(has_interval, is_needed(Dimension::Link) || is_needed(Dimension::Direction), class)
+        Dimensions::new(
+            has_interval,
+            is_needed(Dimension::Link) || is_needed(Dimension::Direction),
+            class,
+        )
     }
 }
 
@@ -174,7 +181,9 @@ impl TrafficGroups {
         if options.group_by.is_empty() && options.step.is_none() {
             options.group_by.push(Dimension::Label);
         }
-        options.group_by = list_dimensions().filter(|&dimension| options.is_grouped_by(dimension)).collect();
+        options.group_by = list_dimensions()
+            .filter(|&dimension| options.is_grouped_by(dimension))
+            .collect();
         Self {
             time_ms: context.range.time_ms.clone(),
             period_starts_ms: context.range.list_period_starts(options.step),
@@ -197,10 +206,15 @@ impl TrafficGroups {
 
     /// Returns the coarsest cells that can be assigned to the groups.
     pub fn find_section(&self, collector: &CoverageCollector, hour_start_ms: u64) -> SectionKind {
-        let (hour_ms, period_indices) =
-            (hour_start_ms..hour_start_ms + HOUR_MS, self.list_period_indices(hour_start_ms));
+        let (hour_ms, period_indices) = (
+            hour_start_ms..hour_start_ms + HOUR_MS,
+            self.list_period_indices(hour_start_ms),
+        );
         let has_interval = period_indices.iter().any(|index| *index != period_indices[0])
-            || collector.selection.iter_periods(hour_ms.clone()).any(|(time_ms, _)| time_ms != hour_ms);
+            || collector
+                .selection
+                .iter_periods(hour_ms.clone())
+                .any(|(time_ms, _)| time_ms != hour_ms);
         SectionKind::Cells(self.options.find_dimensions(has_interval))
     }
 
@@ -210,7 +224,10 @@ impl TrafficGroups {
         collector: &CoverageCollector,
         version: &R,
     ) -> Result<Vec<CellTable>, R::Error> {
-        let (options, section) = (&self.options, self.find_section(collector, version.get_header().hour_start_ms));
+        let (options, section) = (
+            &self.options,
+            self.find_section(collector, version.get_header().hour_start_ms),
+        );
         let (tap_names, table): CellSection = decode_section(version, section)?;
         let is_selected = |(interval, tap, direction): RunKey| {
             (options.link.is_none() || collector.find_selected_index(tap, interval.start_ms()).is_some())
@@ -224,10 +241,18 @@ impl TrafficGroups {
             && !options.is_grouped_by(Dimension::Direction)
             && 2 * collector.iter_links().count() > tap_names.len()
         {
-            let (_, all_links): CellSection =
-                decode_section(version, SectionKind::Cells(Dimensions { has_link: false, ..dimensions }))?;
+            let (_, all_links): CellSection = decode_section(
+                version,
+                SectionKind::Cells(Dimensions {
+                    has_link: false,
+                    ..dimensions
+                }),
+            )?;
             let mut other_links = table.unpack_runs(|key| !is_selected(key))?;
-            other_links.cells.iter_mut().for_each(|(_, counters)| *counters = Counters::default() - *counters);
+            other_links
+                .cells
+                .iter_mut()
+                .for_each(|(_, counters)| *counters = Counters::default() - *counters);
             return Ok(vec![all_links.unpack_runs(|_| true)?, other_links]);
         }
         Ok(vec![table.unpack_runs(is_selected)?])
@@ -247,24 +272,44 @@ impl TrafficGroups {
 
     fn build_rows(&self, context: &RangeContext) -> Vec<TrafficRow> {
         let options = &self.options;
-        let link_names: BTreeMap<_, Arc<str>> =
-            context.taps.iter().map(|(&id, tap)| (id, tap.name.as_str().into())).collect();
+        let link_names: BTreeMap<_, Arc<str>> = context
+            .taps
+            .iter()
+            .map(|(&id, tap)| (id, tap.name.as_str().into()))
+            .collect();
         let mut groups: Vec<_> = self.groups.iter().collect();
         groups.sort_unstable_by_key(|(key, _)| key.period_index);
         let mut rows = Vec::with_capacity(groups.len());
         for period in groups.chunk_by(|left, right| left.0.period_index == right.0.period_index) {
             let period_index = period[0].0.period_index as usize;
             let start_ms = self.period_starts_ms[period_index];
-            let end_ms =
-                self.period_starts_ms.get(period_index + 1).unwrap_or(&u64::MAX).min(&context.published_ms.end);
-            let time = options.step.map(|_| Arc::from(context.range.format_local_time(start_ms)));
+            let end_ms = self
+                .period_starts_ms
+                .get(period_index + 1)
+                .unwrap_or(&u64::MAX)
+                .min(&context.published_ms.end);
+            let time = options
+                .step
+                .map(|_| Arc::from(context.range.format_local_time(start_ms)));
             let first_row_index = rows.len();
             rows.extend(period.iter().map(|&(key, &Counters { bytes, packets, flows })| {
                 let (label, application) = self.classes[key.class_index as usize].clone();
-                let link = options.is_grouped_by(Dimension::Link).then(|| link_names[&key.tap].clone());
+                let link = options
+                    .is_grouped_by(Dimension::Link)
+                    .then(|| link_names[&key.tap].clone());
                 let direction = options.is_grouped_by(Dimension::Direction).then_some(key.direction);
                 let (time, bits_per_second) = (time.clone(), compute_rate(bytes, end_ms - start_ms));
-                TrafficRow { time, label, application, link, direction, bytes, packets, flows, bits_per_second }
+                TrafficRow {
+                    time,
+                    label,
+                    application,
+                    link,
+                    direction,
+                    bytes,
+                    packets,
+                    flows,
+                    bits_per_second,
+                }
             }));
             rows[first_row_index..]
                 .sort_by(|left, right| (Reverse(left.bytes), left).cmp(&(Reverse(right.bytes), right)));
@@ -285,7 +330,11 @@ impl TrafficGroups {
                 period_index: period_indices[key.interval.get_index_in_hour()]?,
                 class_index: class_indices[key.class.index()]?,
                 tap: if has_link { key.tap } else { TapId::default() },
-                direction: if has_direction { key.direction } else { Direction::default() },
+                direction: if has_direction {
+                    key.direction
+                } else {
+                    Direction::default()
+                },
             })
         };
         for (key, counters) in table.cells {
@@ -321,20 +370,26 @@ impl Aggregator for TrafficAggregator {
     type Output = TrafficReport;
 
     fn list_sections(&self, hour_start_ms: u64) -> Vec<SectionKind> {
-        vec![SectionKind::TapCounters, self.groups.find_section(&self.collector, hour_start_ms)]
+        vec![
+            SectionKind::TapCounters,
+            self.groups.find_section(&self.collector, hour_start_ms),
+        ]
     }
 
     fn add_version<R: SectionReader>(&mut self, version: &R) -> Result<(), R::Error> {
         if self.groups.groups.len() <= MAX_ROW_COUNT {
             let (cells, header) = (self.groups.read_cells(&self.collector, version)?, version.get_header());
             self.collector.add_version(header, &read_tap_counters(version)?);
-            cells.into_iter().for_each(|table| self.groups.add_cells(header.hour_start_ms, table));
+            cells
+                .into_iter()
+                .for_each(|table| self.groups.add_cells(header.hour_start_ms, table));
         }
         Ok(())
     }
 
     fn finish(self) -> Result<TrafficReport, QueryError> {
-        self.groups.finish(&self.collector.context, self.collector.to_coverage())
+        self.groups
+            .finish(&self.collector.context, self.collector.to_coverage())
     }
 }
 

@@ -18,7 +18,10 @@ const FORMULA_LABEL: &str = "=1+1";
 fn create_hours(cell_bytes: u64) -> impl Iterator<Item = HourContent> {
     (0..2).map(move |index| {
         let mut content = HourContent::new(START_MS + index * HOUR_MS);
-        for (link, label) in [(0, Direction::In), (1, Direction::Out)].into_iter().zip([FORMULA_LABEL, "web"]) {
+        for (link, label) in [(0, Direction::In), (1, Direction::Out)]
+            .into_iter()
+            .zip([FORMULA_LABEL, "web"])
+        {
             add_flow(&mut content, 0, link, (label, "first"), cell_bytes);
             add_flow(&mut content, HOUR_MS / 2, link, ("web", "second"), cell_bytes);
         }
@@ -27,8 +30,16 @@ fn create_hours(cell_bytes: u64) -> impl Iterator<Item = HourContent> {
 }
 
 fn query_traffic(cell_bytes: u64, options: &str) -> TrafficReport {
-    let query = TrafficQuery { options: parse_options(options), ..Default::default() };
-    run_query(query, &build_versions(create_hours(cell_bytes)), LinkSettings::default()).unwrap()
+    let query = TrafficQuery {
+        options: parse_options(options),
+        ..Default::default()
+    };
+    run_query(
+        query,
+        &build_versions(create_hours(cell_bytes)),
+        LinkSettings::default(),
+    )
+    .unwrap()
 }
 
 fn read_xlsx_column(report: &impl Report, sheet: &str, column: &str) -> Vec<Data> {
@@ -41,8 +52,16 @@ fn read_xlsx_column(report: &impl Report, sheet: &str, column: &str) -> Vec<Data
 
 fn read_csv_column(report: &impl Report, column: &str) -> Vec<String> {
     let mut reader = csv::Reader::from_reader(Cursor::new(render_report(report, Format::Csv).unwrap()));
-    let index = reader.headers().unwrap().iter().position(|name| name == column).unwrap();
-    reader.records().map(|record| record.unwrap()[index].to_owned()).collect()
+    let index = reader
+        .headers()
+        .unwrap()
+        .iter()
+        .position(|name| name == column)
+        .unwrap();
+    reader
+        .records()
+        .map(|record| record.unwrap()[index].to_owned())
+        .collect()
 }
 
 fn sum_integers(cells: &[impl ToString]) -> i128 {
@@ -53,29 +72,54 @@ fn sum_integers(cells: &[impl ToString]) -> i128 {
 fn every_grouping_and_export_has_the_same_exact_total() {
     for cell_bytes in [1001, 900_000_000_000_001, (1 << 53) + 1, i64::MAX as u64] {
         let expected = 8 * i128::from(cell_bytes);
-        for options in ["", "--group-by application", "--group-by link,direction", "--step 5m --group-by label,link"] {
+        for options in [
+            "",
+            "--group-by application",
+            "--group-by link,direction",
+            "--step 5m --group-by label,link",
+        ] {
             let report = query_traffic(cell_bytes, options);
             let parsed: TrafficReport = serde_json::from_slice(&render_report(&report, Format::Json).unwrap()).unwrap();
-            assert_eq!((parsed.total_bytes, parsed.rows.iter().map(|row| row.bytes).sum()), (expected, expected));
+            assert_eq!(
+                (parsed.total_bytes, parsed.rows.iter().map(|row| row.bytes).sum()),
+                (expected, expected)
+            );
             assert_eq!(sum_integers(&read_csv_column(&report, "bytes")), expected);
             let cells = read_xlsx_column(&report, "Traffic", "bytes");
             assert_eq!(sum_integers(&cells), expected);
-            assert!(cells.iter().all(|cell| matches!(cell, Data::String(_)) == (cell_bytes > 1001)), "{cells:?}");
-            assert_eq!(sum_integers(&read_xlsx_column(&report, "Summary", "value")[..1]), expected);
+            assert!(
+                cells
+                    .iter()
+                    .all(|cell| matches!(cell, Data::String(_)) == (cell_bytes > 1001)),
+                "{cells:?}"
+            );
+            assert_eq!(
+                sum_integers(&read_xlsx_column(&report, "Summary", "value")[..1]),
+                expected
+            );
         }
         let versions = build_versions(create_hours(cell_bytes));
         let statement = run_query(StatementQuery::default(), &versions, LinkSettings::default()).unwrap();
         assert_eq!(read_csv_column(&statement, "kind"), ["link", "link", "total"]);
         assert_eq!(sum_integers(&read_csv_column(&statement, "bytes")[..2]), expected);
-        assert_eq!(sum_integers(&read_xlsx_column(&statement, "Statement", "bytes")[2..]), expected);
-        assert_eq!(sum_integers(&read_xlsx_column(&statement, "Traffic", "bytes")), expected);
+        assert_eq!(
+            sum_integers(&read_xlsx_column(&statement, "Statement", "bytes")[2..]),
+            expected
+        );
+        assert_eq!(
+            sum_integers(&read_xlsx_column(&statement, "Traffic", "bytes")),
+            expected
+        );
     }
 }
 
 #[test]
 fn label_that_looks_like_a_formula_stays_text() {
     let report = query_traffic(1, "");
-    assert_eq!(read_xlsx_column(&report, "Traffic", "label")[1], Data::String(FORMULA_LABEL.to_owned()));
+    assert_eq!(
+        read_xlsx_column(&report, "Traffic", "label")[1],
+        Data::String(FORMULA_LABEL.to_owned())
+    );
     assert_eq!(read_csv_column(&report, "label")[1], format!("'{FORMULA_LABEL}"));
 }
 
@@ -92,9 +136,16 @@ fn export_has_its_range_filters_completeness_and_numeric_samples() {
     ] {
         assert_eq!(read_csv_column(&report, column), [expected]);
     }
-    let query = StatementQuery { options: parse_options("--link link0 --samples"), ..Default::default() };
-    let statement =
-        run_query(query, &build_versions(create_hours(22_500_000_000_000_000)), LinkSettings::default()).unwrap();
+    let query = StatementQuery {
+        options: parse_options("--link link0 --samples"),
+        ..Default::default()
+    };
+    let statement = run_query(
+        query,
+        &build_versions(create_hours(22_500_000_000_000_000)),
+        LinkSettings::default(),
+    )
+    .unwrap();
     let rates = read_xlsx_column(&statement, "Samples", "in_bits_per_second");
     assert_eq!((rates.len(), &rates[..2]), (24, &[Data::Float(6e14), Data::Empty][..]));
 }

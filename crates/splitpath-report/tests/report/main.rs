@@ -15,5 +15,8 @@ fn parse_options<T: clap::Args>(options: &str) -> T {
 }
 
 fn build_versions(hours: impl IntoIterator<Item = HourContent>) -> Vec<ReportVersion> {
-    hours.into_iter().map(|content| ReportVersion::new(&content, "closed", None).unwrap()).collect()
+    hours
+        .into_iter()
+        .map(|content| ReportVersion::new(&content, "closed", None).unwrap())
+        .collect()
 }

@@ -17,7 +17,11 @@ fn sum_deltas<'a>(deltas: impl IntoIterator<Item = &'a TestDelta>, sign: i128) -
     let mut totals = Totals::default();
     for &(interval, tap, class, bytes) in deltas {
         let class = totals.intern_class(&format!("label{}", class / 2), &format!("application{class}"));
-        let delta = Counters { bytes: sign * i128::from(bytes), packets: sign, flows: 0 };
+        let delta = Counters {
+            bytes: sign * i128::from(bytes),
+            packets: sign,
+            flows: 0,
+        };
         totals.add_traffic(interval * INTERVAL_MS, tap, Direction::In, class, delta);
         totals.add_outcome(interval * INTERVAL_MS, tap, FlowOutcome::Matched, delta);
     }

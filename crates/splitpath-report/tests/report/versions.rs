@@ -7,7 +7,10 @@ use splitpath_report::testing::{START_MS, add_flow, create_hour};
 use splitpath_report::{BatchRange, CheckError, Counters, FlowOutcome, HourContent, ReportVersion, SectionReader};
 
 fn render_hour(content: &HourContent, format: Format) -> String {
-    let report = ReportVersion::new(content, "closed", None).unwrap().read_report().unwrap();
+    let report = ReportVersion::new(content, "closed", None)
+        .unwrap()
+        .read_report()
+        .unwrap();
     String::from_utf8(render_report(&[report][..], format).unwrap()).unwrap()
 }
 
@@ -20,7 +23,10 @@ fn create_labelled_hour(rows: &[(&str, u64)]) -> HourContent {
 }
 
 fn move_bytes(content: &mut HourContent, bytes: i128, offset_ms: u64, label: &str) {
-    let delta = Counters { bytes, ..Counters::default() };
+    let delta = Counters {
+        bytes,
+        ..Counters::default()
+    };
     for (time_ms, label, delta) in [(START_MS, "video", -delta), (START_MS + offset_ms, label, delta)] {
         let class = content.totals.intern_class(label, label);
         content.totals.add_traffic(time_ms, 0, Direction::In, class, delta);
@@ -40,8 +46,14 @@ fn check_refuses_each_inconsistency() {
     let error = check_after(|content| move_bytes(content, 101, 0, "web"));
     assert!(matches!(error, Some(CheckError::NegativeCell { .. })), "{error:?}");
     let error = check_after(|content| add_flow(content, HOUR_MS, (0, Direction::In), ("web", "web"), 1));
-    assert!(matches!(error, Some(CheckError::IntervalOutsideHour { .. })), "{error:?}");
-    assert_eq!(check_after(|content| content.tap_names.clear()), Some(CheckError::UnnamedTap(0)));
+    assert!(
+        matches!(error, Some(CheckError::IntervalOutsideHour { .. })),
+        "{error:?}"
+    );
+    assert_eq!(
+        check_after(|content| content.tap_names.clear()),
+        Some(CheckError::UnnamedTap(0))
+    );
     let error = check_after(|content| content.add_tap_counters(START_MS, 0, TapCounters { bytes: 0, packets: 1 }));
     assert_eq!(
         error.unwrap().to_string(),
@@ -53,29 +65,64 @@ fn check_refuses_each_inconsistency() {
 #[test]
 fn version_preserves_its_content() {
     let mut content = create_hour(START_MS, 100);
-    content.totals.add_outcome(START_MS, 0, FlowOutcome::Shed, Counters { bytes: 100, packets: 0, flows: 1 });
+    content.totals.add_outcome(
+        START_MS,
+        0,
+        FlowOutcome::Shed,
+        Counters {
+            bytes: 100,
+            packets: 0,
+            flows: 1,
+        },
+    );
     content.source_quality.insert(
         (splitpath_report::Interval::from_time_ms(content.hour_start_ms), 0),
-        SourceQuality { sequence_gaps: 3, ..SourceQuality::default() },
+        SourceQuality {
+            sequence_gaps: 3,
+            ..SourceQuality::default()
+        },
     );
     content.tap_names.insert(1, "idle".to_owned());
-    content.batches.push(BatchRange { stream: StreamId { tap: 1, epoch: 2 }, sequences: 3..9 });
+    content.batches.push(BatchRange {
+        stream: StreamId { tap: 1, epoch: 2 },
+        sequences: 3..9,
+    });
     content.notes.push("a note".to_owned());
-    assert_eq!(ReportVersion::new(&content, "closed", Some(1)).unwrap().read_content().unwrap(), content);
+    assert_eq!(
+        ReportVersion::new(&content, "closed", Some(1))
+            .unwrap()
+            .read_content()
+            .unwrap(),
+        content
+    );
 }
 
 #[test]
 fn table_has_a_label_summary_and_the_source_quality() {
-    let rows =
-        [("conferencing", 9), ("video-streaming", 85), ("unclassified-overload", 2), ("unclassified-one-sided", 4)];
+    let rows = [
+        ("conferencing", 9),
+        ("video-streaming", 85),
+        ("unclassified-overload", 2),
+        ("unclassified-one-sided", 4),
+    ];
     let mut content = create_labelled_hour(&rows);
     content.source_quality.insert(
         (splitpath_report::Interval::from_time_ms(content.hour_start_ms), 0),
-        SourceQuality { estimated_bytes: 50, socket_drops: 7, ..Default::default() },
+        SourceQuality {
+            estimated_bytes: 50,
+            socket_drops: 7,
+            ..Default::default()
+        },
     );
     let text = render_hour(&content, Format::Table);
-    assert_eq!(text.lines().nth(1), Some("video-streaming 85%, conferencing 9%, unclassified 6%"));
-    assert!(text.contains("link0: 50 bytes are an ESTIMATE, 7 socket drops."), "{text}");
+    assert_eq!(
+        text.lines().nth(1),
+        Some("video-streaming 85%, conferencing 9%, unclassified 6%")
+    );
+    assert!(
+        text.contains("link0: 50 bytes are an ESTIMATE, 7 socket drops."),
+        "{text}"
+    );
 }
 
 #[test]

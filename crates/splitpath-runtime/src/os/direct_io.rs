@@ -41,7 +41,10 @@ pub(super) fn read_at(file: &File, offset: u64, length: usize) -> io::Result<Byt
         while allocation.len() < start + required_length {
             let filled_length = allocation.len() - start;
             let buffer = &mut allocation.spare_capacity_mut()[..aligned_length - filled_length];
-            match rustix::io::pread(file, buffer, aligned_offset + filled_length as u64)?.0.len() {
+            match rustix::io::pread(file, buffer, aligned_offset + filled_length as u64)?
+                .0
+                .len()
+            {
                 0 => return Err(io::ErrorKind::UnexpectedEof.into()),
                 // SAFETY: `pread` has initialized this many bytes at the start of the spare capacity.
                 size_bytes => unsafe { allocation.set_len(allocation.len() + size_bytes) },
@@ -58,7 +61,12 @@ pub(super) fn write_at(file: &File, mut offset: u64, parts: &[Bytes]) -> io::Res
     {
         return bypass_page_cache(file, || file.write_all_at(part, offset));
     }
-    let buffer_length = parts.iter().map(Bytes::len).sum::<usize>().next_multiple_of(ALIGNMENT).min(MAX_WRITE_BYTES);
+    let buffer_length = parts
+        .iter()
+        .map(Bytes::len)
+        .sum::<usize>()
+        .next_multiple_of(ALIGNMENT)
+        .min(MAX_WRITE_BYTES);
     let (mut allocation, start) = allocate_aligned(buffer_length);
     bypass_page_cache(file, || {
         for mut part in parts.iter().map(|part| &part[..]) {
@@ -88,7 +96,10 @@ mod tests {
             let file = tempfile::tempfile().unwrap();
             let mut expected = vec![0; total_length];
             random.fill(&mut expected);
-            let parts: Vec<_> = expected.chunks(total_length / 3 + 1).map(Bytes::copy_from_slice).collect();
+            let parts: Vec<_> = expected
+                .chunks(total_length / 3 + 1)
+                .map(Bytes::copy_from_slice)
+                .collect();
             write_at(&file, 0, &parts).unwrap();
             expected.resize(total_length.next_multiple_of(ALIGNMENT), 0);
             assert!(read_at(&file, 0, expected.len()).unwrap() == expected);

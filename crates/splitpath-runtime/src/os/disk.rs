@@ -13,7 +13,12 @@ pub struct OsDisk;
 impl Disk for OsDisk {
     fn open_file(&self, path: &Path, mode: OpenMode) -> io::Result<Arc<dyn File>> {
         Ok(Arc::new(
-            fs::File::options().read(true).write(true).create(mode == OpenMode::Create).mode(0o600).open(path)?,
+            fs::File::options()
+                .read(true)
+                .write(true)
+                .create(mode == OpenMode::Create)
+                .mode(0o600)
+                .open(path)?,
         ))
     }
 
@@ -21,7 +26,10 @@ impl Disk for OsDisk {
         let path = std::path::absolute(path)?;
         let missing_count = path.ancestors().take_while(|ancestor| !ancestor.exists()).count();
         fs::DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
-        path.ancestors().skip(1).take(missing_count).try_for_each(|parent| self.sync_directory(parent))
+        path.ancestors()
+            .skip(1)
+            .take(missing_count)
+            .try_for_each(|parent| self.sync_directory(parent))
     }
 
     fn list_directory(&self, path: &Path) -> io::Result<Vec<String>> {

@@ -21,7 +21,10 @@ pub struct OsHost {
 impl OsHost {
     /// Returns a host that has `core_count` cores, instead of all available ones.
     pub fn with_core_count(core_count: usize) -> Self {
-        Self { core_count: Some(core_count), ..Self::default() }
+        Self {
+            core_count: Some(core_count),
+            ..Self::default()
+        }
     }
 
     fn build_pool(&self, name: &'static str, niceness: i32) -> ThreadPool {
@@ -62,18 +65,25 @@ impl Host for OsHost {
     }
 
     fn get_compute_thread_count(&self) -> usize {
-        self.core_count.unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from))
+        self.core_count
+            .unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from))
     }
 
     /// Returns the machine's memory, or the limit of the process's control group if that is lower.
     fn get_available_memory_bytes(&self) -> usize {
-        let Ok(mut system) = System::new() else { return usize::MAX };
+        let Ok(mut system) = System::new() else {
+            return usize::MAX;
+        };
         let pid = Pid::from_u32(std::process::id());
         system.refresh_memory();
         system.refresh_processes_specifics(ProcessesToUpdate::Some(&[pid]), false, ProcessRefreshKind::nothing());
         let group_limits = system.process(pid).and_then(Process::cgroup_limits);
         let size_bytes = group_limits.map_or(system.total_memory(), |limits| limits.total_memory);
         // The size is 0 if /proc is hidden from the process.
-        if size_bytes == 0 { usize::MAX } else { size_bytes as usize }
+        if size_bytes == 0 {
+            usize::MAX
+        } else {
+            size_bytes as usize
+        }
     }
 }

@@ -12,5 +12,9 @@ use std::sync::Arc;
 
 /// Returns the environment of a real process that uses `network`.
 pub fn create_environment(network: Arc<dyn Network>) -> Environment {
-    Environment { disk: Arc::new(OsDisk), network, host: Arc::new(OsHost::default()) }
+    Environment {
+        disk: Arc::new(OsDisk),
+        network,
+        host: Arc::new(OsHost::default()),
+    }
 }

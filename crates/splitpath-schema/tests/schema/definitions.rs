@@ -29,21 +29,31 @@ pub struct SourceDefinitions {
 }
 
 fn has_attribute(attributes: &[Attribute], name: &str, text: &str) -> bool {
-    attributes.iter().any(|attribute| attribute.path().is_ident(name) && quote!(#attribute).to_string().contains(text))
+    attributes
+        .iter()
+        .any(|attribute| attribute.path().is_ident(name) && quote!(#attribute).to_string().contains(text))
 }
 
 /// Returns the serde attributes that replace a type's postcard encoding.
 fn list_conversions(attributes: &[Attribute]) -> TokenStream {
     let is_conversion = |attribute: &&Attribute| {
         let keys = ["with =", "from =", "into =", "skip_"];
-        keys.iter().any(|key| has_attribute(std::slice::from_ref(attribute), "serde", key))
+        keys.iter()
+            .any(|key| has_attribute(std::slice::from_ref(attribute), "serde", key))
     };
-    attributes.iter().filter(is_conversion).map(ToTokens::to_token_stream).collect()
+    attributes
+        .iter()
+        .filter(is_conversion)
+        .map(ToTokens::to_token_stream)
+        .collect()
 }
 
 fn describe_fields(fields: &Fields, member_names: &mut Vec<String>) -> TokenStream {
     let mut layout = TokenStream::new();
-    for field in fields.iter().filter(|field| !has_attribute(&field.attrs, "serde", "(skip)")) {
+    for field in fields
+        .iter()
+        .filter(|field| !has_attribute(&field.attrs, "serde", "(skip)"))
+    {
         member_names.extend(field.ident.as_ref().map(ToString::to_string));
         layout.extend([list_conversions(&field.attrs), field.ty.to_token_stream()]);
     }
@@ -52,7 +62,11 @@ fn describe_fields(fields: &Fields, member_names: &mut Vec<String>) -> TokenStre
 
 impl SourceDefinitions {
     pub fn add_file(&mut self, path: &str, code: &str) {
-        syn::parse_file(code).expect(path).items.into_iter().for_each(|item| self.add_item(path, item));
+        syn::parse_file(code)
+            .expect(path)
+            .items
+            .into_iter()
+            .for_each(|item| self.add_item(path, item));
     }
 
     fn add_item(&mut self, path: &str, item: Item) {
@@ -82,7 +96,12 @@ impl SourceDefinitions {
                 add_definition(&item.ident, quote!({ #layout }), names);
             }
             // An alias such as `Result` can hide the type that it refers to.
-            Item::Type(item) if item.ty.to_token_stream().into_iter().any(|token| item.ident == token.to_string()) => {}
+            Item::Type(item)
+                if item
+                    .ty
+                    .to_token_stream()
+                    .into_iter()
+                    .any(|token| item.ident == token.to_string()) => {}
             Item::Type(item) => add_definition(&item.ident, item.ty.to_token_stream(), names),
             Item::Impl(item) => {
                 let mut layout = item.self_ty.to_token_stream();
@@ -100,13 +119,24 @@ impl SourceDefinitions {
                     add_definition(&"rpc", layout, Vec::new());
                 }
             }
-            Item::Macro(item) if RPC_MACROS.iter().any(|name| item.mac.path.segments.last().unwrap().ident == name) => {
+            Item::Macro(item)
+                if RPC_MACROS
+                    .iter()
+                    .any(|name| item.mac.path.segments.last().unwrap().ident == name) =>
+            {
                 add_definition(&"rpc", item.mac.tokens, Vec::new());
             }
             Item::Const(item) => {
-                self.constants.insert((path.into(), item.ident.to_string()), item.expr.to_token_stream().to_string());
+                self.constants.insert(
+                    (path.into(), item.ident.to_string()),
+                    item.expr.to_token_stream().to_string(),
+                );
             }
-            Item::Use(item) => self.imports.entry(path.into()).or_default().push(quote!(#item).to_string()),
+            Item::Use(item) => self
+                .imports
+                .entry(path.into())
+                .or_default()
+                .push(quote!(#item).to_string()),
             _ => {}
         }
     }
@@ -114,12 +144,30 @@ impl SourceDefinitions {
     /// Returns the index of the definition that `name` means in the file at `path`.
     pub fn resolve_name(&self, path: &str, name: &str) -> Option<usize> {
         let split_words = |text: &str| Vec::from_iter(text.split(|c: char| !c.is_alphanumeric()).map(str::to_owned));
-        let mut imports = self.imports.get(path).into_iter().flatten().map(|import| split_words(import));
-        let import = imports.find(|words| words.iter().any(|word| word == name)).unwrap_or_default();
-        let candidates = self.definitions.iter().enumerate().filter(|(_, definition)| definition.name == name);
+        let mut imports = self
+            .imports
+            .get(path)
+            .into_iter()
+            .flatten()
+            .map(|import| split_words(import));
+        let import = imports
+            .find(|words| words.iter().any(|word| word == name))
+            .unwrap_or_default();
+        let candidates = self
+            .definitions
+            .iter()
+            .enumerate()
+            .filter(|(_, definition)| definition.name == name);
         let best = candidates.max_by_key(|(_, other)| {
-            let shared_word_count = split_words(&other.path).iter().filter(|word| import.contains(word)).count();
-            (other.path == path, shared_word_count, other.path.split('/').next() == path.split('/').next())
+            let shared_word_count = split_words(&other.path)
+                .iter()
+                .filter(|word| import.contains(word))
+                .count();
+            (
+                other.path == path,
+                shared_word_count,
+                other.path.split('/').next() == path.split('/').next(),
+            )
         });
         best.map(|(index, _)| index)
     }
@@ -137,7 +185,11 @@ impl SourceDefinitions {
                 TokenTree::Group(group) => format!("({})", self.expand_layout(path, group.stream(), visited)),
                 TokenTree::Ident(name) if let Some(index) = self.resolve_name(path, &name.to_string()) => {
                     visited.push(index);
-                    self.expand_layout(&self.definitions[index].path, self.definitions[index].layout.clone(), visited)
+                    self.expand_layout(
+                        &self.definitions[index].path,
+                        self.definitions[index].layout.clone(),
+                        visited,
+                    )
                 }
                 _ => format!("{token} "),
             };
@@ -165,6 +217,10 @@ fn layout_changes_with_the_encoding_of_any_nested_type_and_not_with_names() {
         ("id: u64", "id: u64, flag: bool", false),
         ("id:", "#[serde(with = \"fixed\")] id:", false),
     ] {
-        assert_eq!(expand_root(&code.replace(old, new)) == expand_root(code), is_same, "{new}");
+        assert_eq!(
+            expand_root(&code.replace(old, new)) == expand_root(code),
+            is_same,
+            "{new}"
+        );
     }
 }

@@ -45,7 +45,10 @@ fn list_records(slice_index: u8) -> impl Iterator<Item = Record<'static>> {
 pub fn encode_examples() -> BTreeMap<&'static str, Vec<u8>> {
     let mut examples = BTreeMap::<_, Vec<u8>>::new();
     let mut append_example = |format, content: &[u8]| examples.entry(format).or_default().extend(content);
-    let policy = SlicePolicy { rules: RuleSet::parse(RULES).unwrap().into(), is_shed: false };
+    let policy = SlicePolicy {
+        rules: RuleSet::parse(RULES).unwrap().into(),
+        is_shed: false,
+    };
     let mut joiner = Joiner::new(JoinSettings::default(), HASH_SEED, PartitionSet::all(), START_MS);
     let mut trace = TraceWriter::new(Vec::new()).unwrap();
     for slice_index in 0..4 {
@@ -59,10 +62,14 @@ pub fn encode_examples() -> BTreeMap<&'static str, Vec<u8>> {
         let frames = scatter.finish().extract(&PartitionSet::all()).concat();
         append_example("block", &block);
         append_example("cluster", &frames);
-        joiner.process_slices([(joiner.time_ms(), vec![frames.into()])].into(), &policy).unwrap();
+        joiner
+            .process_slices([(joiner.time_ms(), vec![frames.into()])].into(), &policy)
+            .unwrap();
     }
     append_example("totals", &joiner.take_totals().encode());
-    joiner.start_checkpoint().for_each(|(_, part)| append_example("checkpoint", &part));
+    joiner
+        .start_checkpoint()
+        .for_each(|(_, part)| append_example("checkpoint", &part));
     append_example("trace", &trace.finish().unwrap());
     examples
 }

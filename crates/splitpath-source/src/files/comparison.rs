@@ -31,7 +31,11 @@ pub(super) fn scan_start_times(
     state: &mut Collector,
 ) -> Result<StartIndex> {
     if version.length >= SLOW_SCAN_BYTES {
-        tracing::info!("reading the start times of {} ({} MiB)", version.path.display(), version.length >> 20);
+        tracing::info!(
+            "reading the start times of {} ({} MiB)",
+            version.path.display(),
+            version.length >> 20
+        );
     }
     let mut reader = FileReader::open(&version.path, options, state, false)?;
     let start_index = reader.scan_start_times()?;
@@ -39,8 +43,8 @@ pub(super) fn scan_start_times(
     Ok(start_index)
 }
 
-/// Compares `file` with the ledger. Decodes it only as far as its times overlap those of earlier files, unless that part
-/// is related to one of them. Only then does the tally cover the whole file.
+/// Compares `file` with the ledger. Decodes it only as far as its times overlap those of earlier files, unless that
+/// part is related to one of them. Only then does the tally cover the whole file.
 pub(super) fn find_repeats(
     file: &ScannedFile,
     leading_bytes: &LeadingBytes,
@@ -70,7 +74,11 @@ pub(super) fn find_repeats(
         range.start.saturating_sub(TIME_MARGIN_MS)..range.end.saturating_add(MAX_TIME_UNIT_MS)
     };
     let entries = round.find_entries(pages, &time_ms.ranges().iter().map(widen_range).collect())?;
-    let Some(end_ms) = entries.iter().map(|entry| entry.summary.time_ms.get_bounds().end + TIME_MARGIN_MS).max() else {
+    let Some(end_ms) = entries
+        .iter()
+        .map(|entry| entry.summary.time_ms.get_bounds().end + TIME_MARGIN_MS)
+        .max()
+    else {
         return Ok(Default::default());
     };
     let mut scan = FileScan::new(open_reader()?, &entries);
@@ -80,5 +88,8 @@ pub(super) fn find_repeats(
         return Ok(Default::default());
     }
     scan.read_records(|_| true)?;
-    Ok((RepeatedRecords::from_scan(&scan, round.get_withdrawals_ms()), scan.tally))
+    Ok((
+        RepeatedRecords::from_scan(&scan, round.get_withdrawals_ms()),
+        scan.tally,
+    ))
 }

@@ -69,13 +69,17 @@ impl FileSummary {
 
     /// Returns the part of `time_ms` that is still counted after the tap's `withdrawals_ms`.
     pub fn get_counted_ms(&self, withdrawals_ms: &[Range<u64>]) -> SequenceSet {
-        self.time_ms.difference(&withdrawals_ms.iter().skip(self.withdrawal_count).cloned().collect())
+        self.time_ms
+            .difference(&withdrawals_ms.iter().skip(self.withdrawal_count).cloned().collect())
     }
 }
 
 impl From<FileSummary> for FileEntry {
     fn from(summary: FileSummary) -> Self {
-        Self { summary, digests: Vec::new() }
+        Self {
+            summary,
+            digests: Vec::new(),
+        }
     }
 }
 
@@ -86,12 +90,19 @@ impl FileEntry {
 
     /// Returns a copy with at most `max_count` digests.
     pub fn to_sample(&self, max_count: usize) -> Self {
-        Self { summary: self.summary.clone(), digests: sample_digests(&self.digests, max_count) }
+        Self {
+            summary: self.summary.clone(),
+            digests: sample_digests(&self.digests, max_count),
+        }
     }
 
     /// Returns one entry with the times of `entries`, and a sample of at most `max_count` of their digests.
     pub fn merge_entries<'a>(kind: EntryKind, entries: impl Iterator<Item = &'a Self>, max_count: usize) -> Self {
-        let mut merged = Self::from(FileSummary { kind, record_count: u64::MAX, ..FileSummary::default() });
+        let mut merged = Self::from(FileSummary {
+            kind,
+            record_count: u64::MAX,
+            ..FileSummary::default()
+        });
         for entry in entries {
             let summary = &mut merged.summary;
             summary.time_ms = limit_range_count(summary.time_ms.union(&entry.summary.time_ms));
@@ -106,7 +117,11 @@ impl FileEntry {
 
     /// Returns each known digest, once per record if all are known.
     pub fn list_digests(&self) -> impl Iterator<Item = u64> {
-        let boundaries = if self.has_all_digests() { &[][..] } else { &self.summary.boundary_digests };
+        let boundaries = if self.has_all_digests() {
+            &[][..]
+        } else {
+            &self.summary.boundary_digests
+        };
         self.digests.iter().chain(boundaries).copied()
     }
 }
@@ -127,6 +142,12 @@ mod digest_bytes {
     }
 
     pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<u64>, D::Error> {
-        Ok(<&[u8]>::deserialize(deserializer)?.as_chunks().0.iter().copied().map(u64::from_le_bytes).collect())
+        Ok(<&[u8]>::deserialize(deserializer)?
+            .as_chunks()
+            .0
+            .iter()
+            .copied()
+            .map(u64::from_le_bytes)
+            .collect())
     }
 }

@@ -46,7 +46,10 @@ impl ExporterStates {
         if self.current.is_empty() && self.resent.is_none() {
             return Bytes::new();
         }
-        let resent = self.resent.as_ref().map(|(count, collector)| (count, Bytes::from(collector.encode())));
+        let resent = self
+            .resent
+            .as_ref()
+            .map(|(count, collector)| (count, Bytes::from(collector.encode())));
         encode_position(EXPORTER_STATE_TAG, &(Bytes::from(self.current.encode()), resent))
     }
 
@@ -55,8 +58,13 @@ impl ExporterStates {
             return Ok(Self::default());
         }
         let (current, resent): (Bytes, Option<(usize, Bytes)>) = decode_position(EXPORTER_STATE_TAG, encoded)?;
-        let resent = resent.map(|(count, encoded)| anyhow::Ok((count, Collector::decode(&encoded)?))).transpose()?;
-        Ok(Self { current: Collector::decode(&current)?, resent })
+        let resent = resent
+            .map(|(count, encoded)| anyhow::Ok((count, Collector::decode(&encoded)?)))
+            .transpose()?;
+        Ok(Self {
+            current: Collector::decode(&current)?,
+            resent,
+        })
     }
 }
 
@@ -74,7 +82,10 @@ impl LedgerRound {
     /// Locks the ledger. `watermark_ms` is the tap's.
     pub fn begin(pages: &mut PageStore, watermark_ms: u64) -> Result<Self> {
         let (ledger_version, ledger) = pages.store.lock_ledger()?;
-        let new_entries = recover_entries(&ledger, watermark_ms)?.into_iter().map(Arc::new).collect();
+        let new_entries = recover_entries(&ledger, watermark_ms)?
+            .into_iter()
+            .map(Arc::new)
+            .collect();
         let exporter_states = match &ledger.content.exporter_state {
             Some(blobs) => {
                 ExporterStates::decode(&pages.store.read_value(blobs)?).context("cannot decode the exporter state")?
@@ -87,14 +98,24 @@ impl LedgerRound {
                 }
             }
         };
-        let position = RoundPosition { ledger_version, files: Vec::new() };
+        let position = RoundPosition {
+            ledger_version,
+            files: Vec::new(),
+        };
         let mut live_entries = Entries::new();
         for part in split_position(&pages.store.get_initial_position())? {
             if part.starts_with(LIVE_POSITION_TAG) {
                 live_entries = decode_position(LIVE_POSITION_TAG, &part)?;
             }
         }
-        Ok(Self { ledger, position, new_entries, live_entries, digest_count: 0, exporter_states })
+        Ok(Self {
+            ledger,
+            position,
+            new_entries,
+            live_entries,
+            digest_count: 0,
+            exporter_states,
+        })
     }
 
     pub fn get_withdrawals_ms(&self) -> &[Range<u64>] {
@@ -102,7 +123,11 @@ impl LedgerRound {
     }
 
     fn list_pages(&self, time_ms: &SequenceSet) -> impl Iterator<Item = &LedgerPage> {
-        self.ledger.content.pages.iter().filter(|page| !page.time_ms.is_disjoint(time_ms))
+        self.ledger
+            .content
+            .pages
+            .iter()
+            .filter(|page| !page.time_ms.is_disjoint(time_ms))
     }
 
     pub fn has_entries(&self) -> bool {
@@ -117,8 +142,13 @@ impl LedgerRound {
     /// Returns the files that may have records in `time_ms`.
     pub fn find_entries(&self, pages: &mut PageStore, time_ms: &SequenceSet) -> Result<Entries> {
         let is_overlapping = |entry: &&Arc<FileEntry>| !entry.summary.time_ms.is_disjoint(time_ms);
-        let mut entries: Entries =
-            self.new_entries.iter().chain(&self.live_entries).filter(is_overlapping).cloned().collect();
+        let mut entries: Entries = self
+            .new_entries
+            .iter()
+            .chain(&self.live_entries)
+            .filter(is_overlapping)
+            .cloned()
+            .collect();
         for page in self.list_pages(time_ms) {
             entries.extend(pages.read_page(page)?.iter().filter(is_overlapping).cloned());
         }
@@ -141,18 +171,29 @@ impl LedgerRound {
     }
 
     fn create_position_entry(&self, summary: FileSummary, digests: &[u64], sample_count: usize) -> FileEntry {
-        let max_count =
-            if self.digest_count + digests.len() <= MAX_POSITION_DIGEST_COUNT { usize::MAX } else { sample_count };
+        let max_count = if self.digest_count + digests.len() <= MAX_POSITION_DIGEST_COUNT {
+            usize::MAX
+        } else {
+            sample_count
+        };
         FileEntry {
-            summary: FileSummary { kind: EntryKind::Interrupted, ..summary },
+            summary: FileSummary {
+                kind: EntryKind::Interrupted,
+                ..summary
+            },
             digests: sample_digests(digests, max_count),
         }
     }
 
     pub fn add_entry(&mut self, summary: FileSummary, digests: &[u64]) {
-        self.position.files.push(self.create_position_entry(summary.clone(), digests, READ_FILE_SAMPLE_COUNT));
+        self.position
+            .files
+            .push(self.create_position_entry(summary.clone(), digests, READ_FILE_SAMPLE_COUNT));
         self.digest_count += digests.len();
-        self.new_entries.push(Arc::new(FileEntry { summary, digests: digests.to_vec() }));
+        self.new_entries.push(Arc::new(FileEntry {
+            summary,
+            digests: digests.to_vec(),
+        }));
     }
 
     pub fn has_read_files(&self) -> bool {
@@ -176,13 +217,22 @@ impl LedgerRound {
 
     /// All records of the added entries must be saved.
     pub fn commit_entries(self, pages: &mut PageStore) -> Result<()> {
-        let intact_pages =
-            Vec::from_iter(self.ledger.content.pages.iter().filter(|page| page.entries.is_some()).cloned());
+        let intact_pages = Vec::from_iter(
+            self.ledger
+                .content
+                .pages
+                .iter()
+                .filter(|page| page.entries.is_some())
+                .cloned(),
+        );
         let exporter_state = match self.has_read_files() {
             true => Some(pages.store.write_value(self.exporter_states.encode())?),
             false => self.ledger.content.exporter_state.clone(),
         };
-        let content = LedgerContent { pages: pages.append_entries(&intact_pages, &self.new_entries)?, exporter_state };
+        let content = LedgerContent {
+            pages: pages.append_entries(&intact_pages, &self.new_entries)?,
+            exporter_state,
+        };
         pages.store.commit_ledger(content)
     }
 }
@@ -192,7 +242,11 @@ fn recover_entries(ledger: &Ledger, watermark_ms: u64) -> Result<Vec<FileEntry>>
     let mut entries = Vec::new();
     for (version, shared_position) in &ledger.uncommitted_positions {
         for position in split_position(shared_position)? {
-            entries.extend(list_legacy_files(&position, watermark_ms)?.into_iter().map(FileEntry::from));
+            entries.extend(
+                list_legacy_files(&position, watermark_ms)?
+                    .into_iter()
+                    .map(FileEntry::from),
+            );
             if position.starts_with(POSITION_TAG) {
                 let RoundPosition { ledger_version, files } = decode_position(POSITION_TAG, &position)?;
                 // The position of an earlier round is committed, or is listed under its own version.
@@ -202,7 +256,15 @@ fn recover_entries(ledger: &Ledger, watermark_ms: u64) -> Result<Vec<FileEntry>>
     }
     for page in ledger.content.pages.iter().filter(|page| page.entries.is_none()) {
         let (time_ms, withdrawal_count) = (page.time_ms.clone(), ledger.withdrawals_ms.len());
-        entries.push(FileSummary { kind: EntryKind::Unidentified, time_ms, withdrawal_count, ..<_>::default() }.into());
+        entries.push(
+            FileSummary {
+                kind: EntryKind::Unidentified,
+                time_ms,
+                withdrawal_count,
+                ..<_>::default()
+            }
+            .into(),
+        );
     }
     Ok(entries)
 }

@@ -39,8 +39,20 @@ struct DirectoryPosition {
 }
 
 fn describe_file(prefix: Prefix, record_count: u64, time_ms: Range<u64>) -> FileSummary {
-    let content = Some([Prefix { length: 0, digest: xxh3_64(&[]) }, prefix]);
-    FileSummary { kind: EntryKind::Legacy, record_count, time_ms: time_ms.into(), content, ..FileSummary::default() }
+    let content = Some([
+        Prefix {
+            length: 0,
+            digest: xxh3_64(&[]),
+        },
+        prefix,
+    ]);
+    FileSummary {
+        kind: EntryKind::Legacy,
+        record_count,
+        time_ms: time_ms.into(),
+        content,
+        ..FileSummary::default()
+    }
 }
 
 /// Returns the files that `position` lists, if it has a released format. `watermark_ms` is the tap's.
@@ -48,7 +60,13 @@ pub(super) fn list_legacy_files(position: &[u8], watermark_ms: u64) -> Result<Ve
     let (mut files, mut unidentified_until_ms) = (Vec::new(), 0);
     if position.starts_with(COMMAND_TAG) {
         let position: CommandPosition = decode_position(COMMAND_TAG, position)?;
-        for SavedFile { prefix, record_count, min_start_ms, .. } in position.files {
+        for SavedFile {
+            prefix,
+            record_count,
+            min_start_ms,
+            ..
+        } in position.files
+        {
             files.push(describe_file(
                 prefix,
                 record_count,
@@ -68,7 +86,11 @@ pub(super) fn list_legacy_files(position: &[u8], watermark_ms: u64) -> Result<Ve
     }
     if unidentified_until_ms > MIN_TIME_MS {
         let time_ms = (MIN_TIME_MS..unidentified_until_ms).into();
-        files.push(FileSummary { kind: EntryKind::Unidentified, time_ms, ..FileSummary::default() });
+        files.push(FileSummary {
+            kind: EntryKind::Unidentified,
+            time_ms,
+            ..FileSummary::default()
+        });
     }
     Ok(files)
 }

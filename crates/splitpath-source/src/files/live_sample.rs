@@ -1,7 +1,7 @@
 //! Enters a sample of the records from sockets and standard input in the ledger, so that a file cannot repeat them.
 //!
-//! The source position describes the records that are not yet in the ledger. A thread commits them, so that saving never
-//! waits for the ledger's lock.
+//! The source position describes the records that are not yet in the ledger. A thread commits them, so that saving
+//! never waits for the ledger's lock.
 
 use super::entry::{EntryKind, FileEntry, FileSummary, LIVE_POSITION_TAG};
 use super::ledger::LedgerRound;
@@ -71,13 +71,20 @@ impl LiveSampler {
         if self.opened_at.elapsed() >= COMMIT_INTERVAL && self.running_commit.is_none() {
             self.close_entry();
         }
-        let closed_entries = self.closed_entries.iter().map(|entry| entry.to_sample(POSITION_DIGEST_COUNT));
+        let closed_entries = self
+            .closed_entries
+            .iter()
+            .map(|entry| entry.to_sample(POSITION_DIGEST_COUNT));
         let entries = Vec::from_iter(closed_entries.chain(self.describe_open_entry(POSITION_DIGEST_COUNT)));
         encode_position(LIVE_POSITION_TAG, &entries)
     }
 
     fn describe_open_entry(&self, max_digest_count: usize) -> Option<FileEntry> {
-        let Self { record_count, withdrawal_count, .. } = *self;
+        let Self {
+            record_count,
+            withdrawal_count,
+            ..
+        } = *self;
         (self.tally.record_count > 0).then(|| FileEntry {
             summary: FileSummary {
                 kind: EntryKind::Live,
@@ -90,7 +97,8 @@ impl LiveSampler {
     }
 
     fn close_entry(&mut self) {
-        self.closed_entries.extend(self.describe_open_entry(MAX_ENTRY_DIGEST_COUNT));
+        self.closed_entries
+            .extend(self.describe_open_entry(MAX_ENTRY_DIGEST_COUNT));
         self.tally = RecordTally::with_digest_limit(MAX_ENTRY_DIGEST_COUNT);
         (self.record_count, self.opened_at) = (0, Instant::now());
     }
@@ -99,7 +107,10 @@ impl LiveSampler {
     pub fn release_saved(&mut self, position: &[u8]) -> Result<()> {
         if let Some(newest) = self.closed_entries[self.saved_entry_count..].last() {
             let saved_entries: Vec<FileEntry> = decode_position(LIVE_POSITION_TAG, position)?;
-            if saved_entries.iter().any(|saved| saved.summary.digest_sum == newest.summary.digest_sum) {
+            if saved_entries
+                .iter()
+                .any(|saved| saved.summary.digest_sum == newest.summary.digest_sum)
+            {
                 self.start_commit();
             }
         } else if self.running_commit.is_none() && self.closed_entries.len() > MAX_UNCOMMITTED_ENTRY_COUNT {
@@ -127,7 +138,11 @@ impl LiveSampler {
     }
 
     fn collect_commit(&mut self, timeout: Duration) {
-        let Some(Ok(result)) = self.running_commit.as_ref().map(|receiver| receiver.recv_timeout(timeout)) else {
+        let Some(Ok(result)) = self
+            .running_commit
+            .as_ref()
+            .map(|receiver| receiver.recv_timeout(timeout))
+        else {
             return;
         };
         self.running_commit = None;

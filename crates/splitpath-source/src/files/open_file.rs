@@ -27,7 +27,9 @@ pub(super) struct OpenFile {
 impl OpenFile {
     /// Reads until `builder` is full. Returns false at the end of the file.
     pub fn read_records(&mut self, builder: &mut BatchBuilder, piece_limit: usize) -> Result<bool> {
-        let Self { reader, tally, repeats, .. } = self;
+        let Self {
+            reader, tally, repeats, ..
+        } = self;
         let (previous_count, mut skipped_count, mut has_more) = (tally.record_count, 0, Ok(true));
         let mut filter_record = |record: &Record, tally: &RecordTally, builder: &mut BatchBuilder| {
             skipped_count += u64::from(!repeats.push_unsaved_pieces(tally.record_count - 1, record, builder));

@@ -1,4 +1,5 @@
-//! Keeps the entries of any number of files in a bounded number of pages. Old entries lose digests, and at last their identity.
+//! Keeps the entries of any number of files in a bounded number of pages. Old entries lose digests, and at last their
+//! identity.
 
 use super::entry::{EntryKind, FileEntry, limit_range_count};
 use crate::position_encoding::{decode_position, encode_position};
@@ -33,33 +34,55 @@ pub(super) fn get_page_bytes(page: &LedgerPage) -> u64 {
 
 impl PageStore {
     pub fn new(store: Box<dyn LedgerStore>) -> Self {
-        Self { store, cache: Vec::new() }
+        Self {
+            store,
+            cache: Vec::new(),
+        }
     }
 
     pub fn read_page(&mut self, page: &LedgerPage) -> Result<&Entries> {
         let blobs = page.entries.as_deref().unwrap_or_default();
-        let index = self.cache.iter().position(|(cached, _)| cached == blobs).unwrap_or(self.cache.len());
+        let index = self
+            .cache
+            .iter()
+            .position(|(cached, _)| cached == blobs)
+            .unwrap_or(self.cache.len());
         if index == self.cache.len() {
             let entries: Vec<FileEntry> = decode_position(PAGE_TAG, &self.store.read_value(blobs)?)
                 .context("cannot decode a page of the ledger")?;
-            self.cache.push((blobs.to_vec(), entries.into_iter().map(Arc::new).collect()));
+            self.cache
+                .push((blobs.to_vec(), entries.into_iter().map(Arc::new).collect()));
         }
         Ok(&self.cache[index].1)
     }
 
     fn write_page(&mut self, entries: Entries) -> Result<LedgerPage> {
-        let blobs =
-            self.store.write_value(encode_position(PAGE_TAG, &Vec::from_iter(entries.iter().map(Arc::as_ref))))?;
-        let time_ms: SequenceSet = entries.iter().flat_map(|entry| entry.summary.time_ms.ranges()).cloned().collect();
+        let blobs = self.store.write_value(encode_position(
+            PAGE_TAG,
+            &Vec::from_iter(entries.iter().map(Arc::as_ref)),
+        ))?;
+        let time_ms: SequenceSet = entries
+            .iter()
+            .flat_map(|entry| entry.summary.time_ms.ranges())
+            .cloned()
+            .collect();
         let file_count = entries.len() as u64;
         self.cache.push((blobs.clone(), entries));
-        Ok(LedgerPage { time_ms: limit_range_count(time_ms), file_count, entries: Some(blobs) })
+        Ok(LedgerPage {
+            time_ms: limit_range_count(time_ms),
+            file_count,
+            entries: Some(blobs),
+        })
     }
 
     /// Returns `pages` with `entries` added.
     pub fn append_entries(&mut self, pages: &[LedgerPage], entries: &[Arc<FileEntry>]) -> Result<Vec<LedgerPage>> {
         let mut pages = pages.to_vec();
-        let mut entries = entries.iter().filter(|entry| !entry.summary.time_ms.is_empty()).cloned().peekable();
+        let mut entries = entries
+            .iter()
+            .filter(|entry| !entry.summary.time_ms.is_empty())
+            .cloned()
+            .peekable();
         let has_new_page = entries.peek().is_some();
         while let Some(first) = entries.next() {
             let (mut digest_count, mut page) = (first.digests.len(), vec![first]);
@@ -77,7 +100,11 @@ impl PageStore {
                 .collect::<Result<_>>()?;
         }
         // Only a commit that adds a page can exceed the budget. The oldest pages lose their digests first.
-        let budget_bytes = if has_new_page { self.store.get_budget_bytes().min(MAX_LEDGER_BYTES) } else { u64::MAX };
+        let budget_bytes = if has_new_page {
+            self.store.get_budget_bytes().min(MAX_LEDGER_BYTES)
+        } else {
+            u64::MAX
+        };
         let page_digest_count = budget_bytes as usize / size_of::<u64>() / MAX_PAGE_COUNT;
         for index in 0..pages.len() {
             if pages.iter().map(get_page_bytes).sum::<u64>() > budget_bytes {
@@ -94,7 +121,8 @@ impl PageStore {
             pages.insert(0, self.summarize_pages(&old_pages, page_digest_count.max(1))?);
         }
         let recent_pages = pages.iter().rev().take(RECENT_PAGE_COUNT);
-        self.cache.retain(|(blobs, _)| recent_pages.clone().any(|page| page.entries.as_ref() == Some(blobs)));
+        self.cache
+            .retain(|(blobs, _)| recent_pages.clone().any(|page| page.entries.as_ref() == Some(blobs)));
         Ok(pages)
     }
 
@@ -103,7 +131,11 @@ impl PageStore {
         let entries = self.read_pages(pages)?;
         let merged = [(EntryKind::Live, digest_count), (EntryKind::Unidentified, 1)].map(|(kind, max_count)| {
             let is_included = |entry: &&FileEntry| (entry.summary.kind == EntryKind::Live) == (kind == EntryKind::Live);
-            Arc::new(FileEntry::merge_entries(kind, entries.iter().map(Arc::as_ref).filter(is_included), max_count))
+            Arc::new(FileEntry::merge_entries(
+                kind,
+                entries.iter().map(Arc::as_ref).filter(is_included),
+                max_count,
+            ))
         });
         self.write_page(merged.into())
     }
@@ -126,7 +158,11 @@ impl PageStore {
         let mut entries = self.read_pages(pages)?;
         let mut max_count = MAX_PAGE_DIGEST_COUNT;
         while max_count > 1
-            && entries.iter().map(|entry| entry.digests.len().min(max_count)).sum::<usize>() > digest_count
+            && entries
+                .iter()
+                .map(|entry| entry.digests.len().min(max_count))
+                .sum::<usize>()
+                > digest_count
         {
             max_count /= 2;
         }
@@ -142,7 +178,9 @@ fn group_pages(pages: Vec<LedgerPage>) -> Vec<Vec<LedgerPage>> {
     let mut groups: Vec<_> = pages.into_iter().map(|page| vec![page]).collect();
     while groups.len() > MERGED_PAGE_COUNT {
         let find_smallest_pair = |groups: &[Vec<LedgerPage>], get_size: fn(&LedgerPage) -> u64| {
-            let sizes = groups.windows(2).map(|pair| pair.iter().flatten().map(get_size).sum::<u64>());
+            let sizes = groups
+                .windows(2)
+                .map(|pair| pair.iter().flatten().map(get_size).sum::<u64>());
             sizes.zip(0usize..).min().expect("there are several groups")
         };
         let index = match find_smallest_pair(&groups, get_page_bytes) {

@@ -26,7 +26,10 @@ pub(crate) struct FileVersion {
 impl FileVersion {
     pub fn read_metadata(path: &Path) -> Result<Self> {
         let metadata = path.metadata()?;
-        anyhow::ensure!(metadata.is_file(), "expected a regular file, because it is read more than once");
+        anyhow::ensure!(
+            metadata.is_file(),
+            "expected a regular file, because it is read more than once"
+        );
         Ok(Self {
             modified_at: metadata.modified()?,
             path: path.to_owned(),
@@ -48,7 +51,9 @@ pub(crate) struct ReadOptions {
 }
 
 pub(super) fn is_system_error(error: &anyhow::Error) -> bool {
-    error.downcast_ref::<io::Error>().is_some_and(|error| error.raw_os_error().is_some())
+    error
+        .downcast_ref::<io::Error>()
+        .is_some_and(|error| error.raw_os_error().is_some())
 }
 
 pub(super) fn add_unreadable_file(defects: &mut Defects, path: &Path, error: &anyhow::Error) {
@@ -86,7 +91,11 @@ impl FileReader {
             sink.push_record(&record, AttributesKey::pack_record(&record));
             return Ok(true);
         }
-        let result = match if allows_runs { self.records.read_run(sink) } else { Ok(false) } {
+        let result = match if allows_runs {
+            self.records.read_run(sink)
+        } else {
+            Ok(false)
+        } {
             Ok(false) => self.records.read_unit(&mut |record: &Record| match sink.is_full() {
                 true => self.overflow.push_record(record),
                 false => sink.push_record(record, AttributesKey::pack_record(record)),
@@ -107,7 +116,8 @@ impl FileReader {
             return Ok(false);
         };
         let input = &mut self.records.input;
-        self.defects.add_invalid_record(&self.path.display(), invalid, input.window());
+        self.defects
+            .add_invalid_record(&self.path.display(), invalid, input.window());
         input.consume_bytes(invalid.length.min(input.window().len()))?;
         Ok(invalid.length > 0)
     }
@@ -120,7 +130,11 @@ impl FileReader {
         let mut index = StartIndexBuilder::default();
         loop {
             let mut min_start_ms = u64::MAX;
-            match self.records.scan_unit(&mut min_start_ms).or_else(|error| self.skip_invalid_input(error)) {
+            match self
+                .records
+                .scan_unit(&mut min_start_ms)
+                .or_else(|error| self.skip_invalid_input(error))
+            {
                 Ok(true) => index.add_unit(self.records.input.consumed_length(), min_start_ms),
                 Ok(false) => return Ok(index.finish()),
                 Err(error) if error.is::<io::Error>() => {

@@ -79,27 +79,50 @@ pub(super) struct RepeatedRecords {
 impl RepeatedRecords {
     /// `scan` must have read the whole file.
     pub fn from_scan(scan: &FileScan, withdrawals_ms: &[Range<u64>]) -> Self {
-        let file = FileSummary { time_ms: scan.tally.get_time_ms(), ..FileSummary::from_tally(&scan.tally) };
+        let file = FileSummary {
+            time_ms: scan.tally.get_time_ms(),
+            ..FileSummary::from_tally(&scan.tally)
+        };
         let shared_records = Vec::from_iter(scan.entries.iter().map(|entry| scan.list_shared_records(entry)));
-        let mut repeats =
-            Self { withdrawals_ms: withdrawals_ms.to_vec(), known_length: scan.known_length, ..Self::default() };
+        let mut repeats = Self {
+            withdrawals_ms: withdrawals_ms.to_vec(),
+            known_length: scan.known_length,
+            ..Self::default()
+        };
         for prefix in &scan.prefix_matches {
             let entry = &scan.entries[prefix.entry_index].summary;
             repeats.prefixes.push((prefix.record_count, entry.withdrawal_count));
-            repeats.continued_sums.extend((entry.kind == EntryKind::Interrupted).then_some(entry.digest_sum));
+            repeats
+                .continued_sums
+                .extend((entry.kind == EntryKind::Interrupted).then_some(entry.digest_sum));
             repeats.prefix_count = repeats.prefix_count.max(prefix.record_count);
             repeats.is_file_known |= prefix.record_count == file.record_count
                 && !scan.is_invalid
                 && entry.kind == EntryKind::Complete
                 && entry.get_counted_ms(withdrawals_ms) == entry.time_ms;
         }
-        for (entry, shared) in scan.entries.iter().zip(&shared_records).filter(|(entry, _)| entry.has_all_digests()) {
-            let saved_copies = shared.iter().flat_map(|(saved_count, copies)| copies.iter().take(*saved_count));
-            repeats.records.extend(saved_copies.map(|&(_, index)| (index, entry.summary.withdrawal_count)));
+        for (entry, shared) in scan
+            .entries
+            .iter()
+            .zip(&shared_records)
+            .filter(|(entry, _)| entry.has_all_digests())
+        {
+            let saved_copies = shared
+                .iter()
+                .flat_map(|(saved_count, copies)| copies.iter().take(*saved_count));
+            repeats
+                .records
+                .extend(saved_copies.map(|&(_, index)| (index, entry.summary.withdrawal_count)));
         }
-        repeats.records.sort_unstable_by_key(|&(index, withdrawal_count)| (index, std::cmp::Reverse(withdrawal_count)));
+        repeats
+            .records
+            .sort_unstable_by_key(|&(index, withdrawal_count)| (index, std::cmp::Reverse(withdrawal_count)));
         repeats.records.dedup_by_key(|(index, _)| *index);
-        let later_count = repeats.records.iter().filter(|(index, _)| *index >= repeats.prefix_count).count();
+        let later_count = repeats
+            .records
+            .iter()
+            .filter(|(index, _)| *index >= repeats.prefix_count)
+            .count();
         repeats.repeated_count = repeats.prefix_count + later_count as u64;
         for (entry_index, shared) in shared_records.iter().enumerate() {
             repeats.check_entry(scan, &file, entry_index, shared);
@@ -115,18 +138,29 @@ impl RepeatedRecords {
         entry_index: usize,
         shared: &[(usize, &[(u64, u64)])],
     ) {
-        let (entry, has_all_digests) =
-            (&scan.entries[entry_index].summary, scan.entries[entry_index].has_all_digests());
-        let is_prefix = scan.prefix_matches.iter().any(|prefix| prefix.entry_index == entry_index);
+        let (entry, has_all_digests) = (
+            &scan.entries[entry_index].summary,
+            scan.entries[entry_index].has_all_digests(),
+        );
+        let is_prefix = scan
+            .prefix_matches
+            .iter()
+            .any(|prefix| prefix.entry_index == entry_index);
         let has_same_halves = (entry.record_count, entry.half_sum) == (file.record_count, file.half_sum);
         let counted_ms = entry.get_counted_ms(&self.withdrawals_ms);
         let withdrawn_from_ms = entry.time_ms.difference(&counted_ms).iter().next();
         if is_prefix || has_same_halves || !shared.is_empty() {
             self.withdrawn_from_ms = self.withdrawn_from_ms.into_iter().chain(withdrawn_from_ms).min();
         }
-        let shared_count =
-            shared.iter().map(|(saved_count, copies)| copies.len().min(*saved_count) as u64).sum::<u64>();
-        let copy_indexes = || shared.iter().flat_map(|(_, copies)| copies.iter().map(|&(_, index)| index));
+        let shared_count = shared
+            .iter()
+            .map(|(saved_count, copies)| copies.len().min(*saved_count) as u64)
+            .sum::<u64>();
+        let copy_indexes = || {
+            shared
+                .iter()
+                .flat_map(|(_, copies)| copies.iter().map(|&(_, index)| index))
+        };
         let is_changed = match entry.kind {
             // The operator has withdrawn what was wrong, and sends the corrected file.
             _ if is_prefix || withdrawn_from_ms.is_some() => false,
@@ -170,15 +204,21 @@ impl RepeatedRecords {
             _ => return,
         };
         if !time_ms.is_empty() {
-            let refusal = self.refusal.get_or_insert(FileRefusal { cause, time_ms: SequenceSet::default() });
+            let refusal = self.refusal.get_or_insert(FileRefusal {
+                cause,
+                time_ms: SequenceSet::default(),
+            });
             refusal.time_ms = refusal.time_ms.union(&time_ms);
         }
     }
 
     /// Returns `None` if the record at `index` is new.
     fn find_withdrawal_count(&self, index: u64) -> Option<usize> {
-        let record =
-            self.records.binary_search_by_key(&index, |(index, _)| *index).ok().map(|found| &self.records[found]);
+        let record = self
+            .records
+            .binary_search_by_key(&index, |(index, _)| *index)
+            .ok()
+            .map(|found| &self.records[found]);
         self.prefixes
             .iter()
             .filter(|(record_count, _)| index < *record_count)
@@ -189,7 +229,10 @@ impl RepeatedRecords {
 
     /// Returns the index after the last repeated record.
     pub fn get_end_index(&self) -> u64 {
-        self.records.last().map_or(0, |(index, _)| index + 1).max(self.prefix_count)
+        self.records
+            .last()
+            .map_or(0, |(index, _)| index + 1)
+            .max(self.prefix_count)
     }
 
     /// Pushes the record at `index` if it is new, or else those of its pieces that were withdrawn. Returns whether it
@@ -199,7 +242,12 @@ impl RepeatedRecords {
         match self.find_withdrawal_count(index) {
             None => builder.push(record),
             Some(withdrawal_count) => record.cut_at_intervals(|piece| {
-                if self.withdrawals_ms.iter().skip(withdrawal_count).any(|time_ms| time_ms.contains(&piece.start_ms)) {
+                if self
+                    .withdrawals_ms
+                    .iter()
+                    .skip(withdrawal_count)
+                    .any(|time_ms| time_ms.contains(&piece.start_ms))
+                {
                     builder.push(piece);
                 }
             }),

@@ -22,12 +22,17 @@ impl LeadingBytes {
         let mut input = InputWindow::open(path, false)?;
         // A failure recurs, and is reported, when the records are read.
         while input.window().len() < COMPARED_LEADING_BYTES && !input.is_at_end() && input.extend_window().is_ok() {}
-        Ok(Self(input.window().iter().take(COMPARED_LEADING_BYTES).copied().collect()))
+        Ok(Self(
+            input.window().iter().take(COMPARED_LEADING_BYTES).copied().collect(),
+        ))
     }
 
     pub fn compute_prefix(&self, max_length: u64) -> Prefix {
         let length = max_length.min(self.0.len() as u64);
-        Prefix { length, digest: xxh3_64(&self.0[..length as usize]) }
+        Prefix {
+            length,
+            digest: xxh3_64(&self.0[..length as usize]),
+        }
     }
 }
 
@@ -39,7 +44,10 @@ impl DigestFilter {
     fn new(digest_count: usize, digests: impl Iterator<Item = u64>) -> Self {
         let mut filter = Self(vec![0; (digest_count / 2).next_power_of_two()]);
         digests.for_each(|digest| {
-            for bound in [digest.wrapping_sub(MAX_TIME_UNIT_MS), digest.wrapping_add(MAX_TIME_UNIT_MS)] {
+            for bound in [
+                digest.wrapping_sub(MAX_TIME_UNIT_MS),
+                digest.wrapping_add(MAX_TIME_UNIT_MS),
+            ] {
                 let (index, bits) = filter.locate_digest(bound);
                 filter.0[index] |= bits;
             }
@@ -96,9 +104,15 @@ pub(super) struct FileScan<'a> {
 impl<'a> FileScan<'a> {
     pub fn new(reader: FileReader, entries: &'a [Arc<FileEntry>]) -> Self {
         let digest_count = entries.iter().map(|entry| entry.list_digests().count()).sum();
-        let counts = entries.iter().map(|entry| entry.summary.record_count).zip(0..).filter(|(count, _)| *count > 0);
-        let mut longer_entries =
-            Vec::from_iter(counts.map(|(record_count, entry_index)| PrefixMatch { record_count, entry_index }));
+        let counts = entries
+            .iter()
+            .map(|entry| entry.summary.record_count)
+            .zip(0..)
+            .filter(|(count, _)| *count > 0);
+        let mut longer_entries = Vec::from_iter(counts.map(|(record_count, entry_index)| PrefixMatch {
+            record_count,
+            entry_index,
+        }));
         longer_entries.sort_by_key(|entry| Reverse(entry.record_count));
         Self {
             entries,
@@ -133,11 +147,18 @@ impl<'a> FileScan<'a> {
             }
             self.read_while(false, |offset| offset < content.length)?;
             let is_row_extended = !self.reader.records.input.is_blank_since(content.length);
-            let record_count = if is_row_extended { self.count_before_unit } else { self.tally.record_count };
+            let record_count = if is_row_extended {
+                self.count_before_unit
+            } else {
+                self.tally.record_count
+            };
             if is_row_extended && record_count < self.entries[entry_index].summary.record_count {
                 self.truncated_entry_index = Some(entry_index);
             }
-            self.prefix_matches.push(PrefixMatch { record_count, entry_index });
+            self.prefix_matches.push(PrefixMatch {
+                record_count,
+                entry_index,
+            });
             self.known_length = content.length;
         }
         Ok(())
@@ -157,7 +178,10 @@ impl<'a> FileScan<'a> {
             if self.filter.may_contain(tally.last_digest) {
                 self.candidates.push((tally.last_digest, tally.record_count - 1));
             }
-            while let Some(prefix) = self.longer_entries.pop_if(|entry| entry.record_count == tally.record_count) {
+            while let Some(prefix) = self
+                .longer_entries
+                .pop_if(|entry| entry.record_count == tally.record_count)
+            {
                 if self.entries[prefix.entry_index].summary.digest_sum == tally.digest_sum {
                     self.prefix_matches.push(prefix);
                 }
@@ -193,18 +217,27 @@ impl<'a> FileScan<'a> {
         let (file_unit_ms, entry_unit_ms) = (self.tally.get_time_unit_ms(), entry.summary.time_unit_ms);
         let max_error_ms = file_unit_ms.max(entry_unit_ms) - 1;
         let digests = entry.list_digests().take_while(move |_| file_unit_ms != entry_unit_ms);
-        digests.filter(|&digest| self.candidate_filter.may_contain(digest)).flat_map(move |digest| {
-            let index = self.candidates.partition_point(|(other, _)| *other < digest.saturating_sub(max_error_ms));
-            let nearby = self.candidates[index..].iter();
-            nearby.take_while(move |(other, _)| other.abs_diff(digest) <= max_error_ms).map(|(_, index)| *index)
-        })
+        digests
+            .filter(|&digest| self.candidate_filter.may_contain(digest))
+            .flat_map(move |digest| {
+                let index = self
+                    .candidates
+                    .partition_point(|(other, _)| *other < digest.saturating_sub(max_error_ms));
+                let nearby = self.candidates[index..].iter();
+                nearby
+                    .take_while(move |(other, _)| other.abs_diff(digest) <= max_error_ms)
+                    .map(|(_, index)| *index)
+            })
     }
 
     /// For each distinct record that the file shares with `entry`, returns the number of copies in `entry`, and the
     /// digest and index of each copy in the file.
     pub fn list_shared_records(&self, entry: &FileEntry) -> Vec<(usize, &[(u64, u64)])> {
-        let mut digests =
-            Vec::from_iter(entry.list_digests().filter(|&digest| self.candidate_filter.may_contain(digest)));
+        let mut digests = Vec::from_iter(
+            entry
+                .list_digests()
+                .filter(|&digest| self.candidate_filter.may_contain(digest)),
+        );
         digests.sort_unstable();
         let find_copies = |equal: &[u64]| {
             let later = &self.candidates[self.candidates.partition_point(|(digest, _)| *digest < equal[0])..];

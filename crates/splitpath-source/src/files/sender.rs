@@ -80,7 +80,10 @@ pub(crate) struct FileSender {
 impl FileSender {
     pub fn new(options: FileOptions, is_live: bool) -> Self {
         Self {
-            read_options: ReadOptions { decode: options.decode.clone(), is_live },
+            read_options: ReadOptions {
+                decode: options.decode.clone(),
+                is_live,
+            },
             options,
             pages: None,
             round: None,
@@ -122,26 +125,33 @@ impl FileSender {
 
     /// Returns the file that the next step works on.
     pub fn get_current_file(&self) -> Option<&FileVersion> {
-        self.unscanned_files.front().or(self.files.front().map(|file| &file.version))
+        self.unscanned_files
+            .front()
+            .or(self.files.front().map(|file| &file.version))
     }
 
     /// Removes the current file from the queue.
     pub fn remove_current_file(&mut self) -> Option<FileVersion> {
         self.open_file = None;
-        let Some(version) = self.unscanned_files.pop_front() else { return Some(self.files.pop_front()?.version) };
+        let Some(version) = self.unscanned_files.pop_front() else {
+            return Some(self.files.pop_front()?.version);
+        };
         if self.unscanned_files.is_empty() {
             self.scan_state = None;
             for index in (1..self.files.len()).rev() {
-                self.files[index - 1].unread_from_ms =
-                    self.files[index - 1].unread_from_ms.min(self.files[index].unread_from_ms);
+                self.files[index - 1].unread_from_ms = self.files[index - 1]
+                    .unread_from_ms
+                    .min(self.files[index].unread_from_ms);
             }
         }
         Some(version)
     }
 
     pub fn run_step(&mut self, builder: &mut BatchBuilder, piece_limit: usize) -> Result<SenderEvent> {
-        let Some(version) =
-            self.get_current_file().filter(|_| !self.round.as_ref().is_some_and(LedgerRound::is_full)).cloned()
+        let Some(version) = self
+            .get_current_file()
+            .filter(|_| !self.round.as_ref().is_some_and(LedgerRound::is_full))
+            .cloned()
         else {
             return match self.round.as_ref().map(LedgerRound::has_read_files) {
                 None => Ok(SenderEvent::Idle),
@@ -182,11 +192,18 @@ impl FileSender {
 
     fn scan_file(&mut self, version: &FileVersion) -> Result<()> {
         let round = self.round.as_ref().expect("a round has begun");
-        let state = self.scan_state.get_or_insert_with(|| round.exporter_states.current.clone());
-        let start_index =
-            (!self.options.is_single_pass).then(|| scan_start_times(version, &self.read_options, state)).transpose()?;
+        let state = self
+            .scan_state
+            .get_or_insert_with(|| round.exporter_states.current.clone());
+        let start_index = (!self.options.is_single_pass)
+            .then(|| scan_start_times(version, &self.read_options, state))
+            .transpose()?;
         let unread_from_ms = start_index.as_ref().map_or(0, |index| index.get_min_start_after(0));
-        self.files.push_back(ScannedFile { version: version.clone(), start_index, unread_from_ms });
+        self.files.push_back(ScannedFile {
+            version: version.clone(),
+            start_index,
+            unread_from_ms,
+        });
         self.remove_current_file();
         Ok(())
     }
@@ -194,17 +211,29 @@ impl FileSender {
     /// Opens the first file, completes it if it is known, or returns its refusal.
     fn start_file(&mut self, version: &FileVersion) -> Result<Option<String>> {
         let (round, pages) = self.round.as_mut().zip(self.pages.as_mut()).expect("a round has begun");
-        let (file, options, leading_bytes) =
-            (&self.files[0], &self.read_options, LeadingBytes::read_file(&version.path)?);
+        let (file, options, leading_bytes) = (
+            &self.files[0],
+            &self.read_options,
+            LeadingBytes::read_file(&version.path)?,
+        );
         let mut state = &round.exporter_states.current;
         let (mut repeats, mut tally) = find_repeats(file, &leading_bytes, options, state, round, pages)?;
-        let resent_from_ms = repeats.withdrawn_from_ms.filter(|_| !repeats.is_file_known && !state.is_empty());
+        let resent_from_ms = repeats
+            .withdrawn_from_ms
+            .filter(|_| !repeats.is_file_known && !state.is_empty());
         if let Some(from_ms) = resent_from_ms {
             let (withdrawal_count, states) = (round.get_withdrawals_ms().len(), &mut round.exporter_states);
-            if states.resent.as_ref().is_none_or(|(count, _)| *count != withdrawal_count) {
+            if states
+                .resent
+                .as_ref()
+                .is_none_or(|(count, _)| *count != withdrawal_count)
+            {
                 let mut collector = states.current.clone();
-                let mut output =
-                    CollectorOutput { records: &mut |_: &Record| {}, defects: &mut Defects::default(), source: &"" };
+                let mut output = CollectorOutput {
+                    records: &mut |_: &Record| {},
+                    defects: &mut Defects::default(),
+                    source: &"",
+                };
                 collector.mark_history_incomplete(from_ms - 1, &mut output);
                 states.resent = Some((withdrawal_count, collector));
             }
@@ -214,16 +243,23 @@ impl FileSender {
             state = &round.exporter_states.current;
         }
         if repeats.is_file_known {
-            tracing::info!("{}: all {} records are already saved", version.path.display(), tally.record_count);
+            tracing::info!(
+                "{}: all {} records are already saved",
+                version.path.display(),
+                tally.record_count
+            );
             self.complete_file(&tally);
             return Ok(None);
         }
         if let Some(refusal) = repeats.refusal.as_ref().filter(|_| !self.options.allows_duplicates) {
-            return Ok(Some(
-                refusal.format_message(options.decode.link.extra_link_name().unwrap_or(&self.options.tap_name)),
-            ));
+            return Ok(Some(refusal.format_message(
+                options.decode.link.extra_link_name().unwrap_or(&self.options.tap_name),
+            )));
         }
-        let (reader, is_resent) = (FileReader::open(&version.path, options, state, true)?, resent_from_ms.is_some());
+        let (reader, is_resent) = (
+            FileReader::open(&version.path, options, state, true)?,
+            resent_from_ms.is_some(),
+        );
         self.open_file = Some(OpenFile {
             reader,
             leading_bytes,
@@ -236,19 +272,33 @@ impl FileSender {
     }
 
     fn read_file(&mut self, version: &FileVersion, builder: &mut BatchBuilder, piece_limit: usize) -> Result<()> {
-        let (file, round) = self.open_file.as_mut().zip(self.round.as_mut()).expect("a file is open");
+        let (file, round) = self
+            .open_file
+            .as_mut()
+            .zip(self.round.as_mut())
+            .expect("a file is open");
         let previous_count = file.pushed_count;
         let has_more = file.read_records(builder, piece_limit);
         self.record_count += file.pushed_count - previous_count;
-        self.defects.extend([std::mem::take(&mut file.reader.defects), file.reader.records.take_defects()]);
-        for dated in self.defects.iter_mut().flat_map(|defects| defects.dated_quality.drain(..)) {
+        self.defects.extend([
+            std::mem::take(&mut file.reader.defects),
+            file.reader.records.take_defects(),
+        ]);
+        for dated in self
+            .defects
+            .iter_mut()
+            .flat_map(|defects| defects.dated_quality.drain(..))
+        {
             builder.add_quality(dated.time_ms, dated.quality);
         }
         if has_more? {
             return Ok(());
         }
         round.add_entry(
-            FileSummary { kind: EntryKind::Complete, ..file.summarize_read_part(round) },
+            FileSummary {
+                kind: EntryKind::Complete,
+                ..file.summarize_read_part(round)
+            },
             file.tally.get_digests(),
         );
         let state = match &mut round.exporter_states.resent {
@@ -256,15 +306,19 @@ impl FileSender {
             _ => &mut round.exporter_states.current,
         };
         file.reader.records.swap_collector(state);
-        self.diagnostics.exporters =
-            state.link_selector.list_exporters(&self.options.decode.link, &self.options.tap_name);
+        self.diagnostics.exporters = state
+            .link_selector
+            .list_exporters(&self.options.decode.link, &self.options.tap_name);
         self.diagnostics.alarms = state.list_alarms();
         let (tally, path) = (std::mem::take(&mut file.tally), version.path.display());
         match tally.record_count - file.pushed_count {
             _ if tally.record_count == 0 && !self.read_options.is_live => tracing::warn!("{path} has no records"),
             0 => {}
             skipped_count => {
-                tracing::info!("{path}: {skipped_count} of {} records are already saved", tally.record_count)
+                tracing::info!(
+                    "{path}: {skipped_count} of {} records are already saved",
+                    tally.record_count
+                )
             }
         }
         self.complete_file(&tally);
@@ -287,9 +341,13 @@ impl FileSender {
     }
 
     pub fn encode_position(&mut self) -> Bytes {
-        let Some(round) = &mut self.round else { return Bytes::new() };
+        let Some(round) = &mut self.round else {
+            return Bytes::new();
+        };
         round.encode_position(
-            self.open_file.as_ref().map(|file| (file.summarize_read_part(round), file.tally.get_digests())),
+            self.open_file
+                .as_ref()
+                .map(|file| (file.summarize_read_part(round), file.tally.get_digests())),
         )
     }
 
@@ -311,7 +369,11 @@ impl FileSender {
     /// Returns a lower bound of the starts of the queue's unread records.
     pub fn get_unread_from_ms(&self) -> u64 {
         let get_from_ms = |index: usize| self.files.get(index).map_or(u64::MAX, |file| file.unread_from_ms);
-        match self.open_file.as_ref().zip(self.files.front().and_then(|file| file.start_index.as_ref())) {
+        match self
+            .open_file
+            .as_ref()
+            .zip(self.files.front().and_then(|file| file.start_index.as_ref()))
+        {
             _ if !self.unscanned_files.is_empty() => 0,
             Some((OpenFile { reader, .. }, start_index)) => {
                 let offset = reader.records.input.consumed_length() - u64::from(!reader.overflow.is_empty());
@@ -323,20 +385,28 @@ impl FileSender {
 
     /// Returns the latest start that was read, without outliers.
     pub fn get_latest_start_ms(&self) -> u64 {
-        self.open_file.as_ref().map_or(0, |file| self.find_latest_start(&file.tally).0).max(self.latest_start_ms)
+        self.open_file
+            .as_ref()
+            .map_or(0, |file| self.find_latest_start(&file.tally).0)
+            .max(self.latest_start_ms)
     }
 
     /// `tally` has the link's own records of the current file.
     fn find_latest_start(&self, tally: &RecordTally) -> (u64, u64) {
         let clock_ms = self.options.max_plausible_start_ms.unwrap_or(u64::MAX);
-        (self.open_file.as_ref().and_then(|file| file.reader.records.find_latest_input_start(clock_ms)))
-            .unwrap_or_else(|| tally.find_latest_start(clock_ms))
+        (self
+            .open_file
+            .as_ref()
+            .and_then(|file| file.reader.records.find_latest_input_start(clock_ms)))
+        .unwrap_or_else(|| tally.find_latest_start(clock_ms))
     }
 
     /// Estimates how many stored bytes of the files were read.
     pub fn estimate_read_bytes(&mut self) -> Result<f64> {
-        let offset =
-            self.open_file.as_mut().map_or(Ok(0.0), |file| file.reader.records.input.estimate_stored_offset())?;
+        let offset = self
+            .open_file
+            .as_mut()
+            .map_or(Ok(0.0), |file| file.reader.records.input.estimate_stored_offset())?;
         Ok(self.read_bytes as f64 + offset)
     }
 }

@@ -25,15 +25,19 @@ impl LiveClock {
     }
 
     pub fn starting_at(start_ms: u64) -> Self {
-        Self { started_at: Instant::now(), start_ms, has_stepped: false }
+        Self {
+            started_at: Instant::now(),
+            start_ms,
+            has_stepped: false,
+        }
     }
 
     pub fn get_time_ms(&self) -> u64 {
         self.start_ms + self.started_at.elapsed().as_millis() as u64
     }
 
-    /// Returns whether `wall_ms` agrees with this clock. If not, either may be wrong, so the watermark must not advance.
-    /// Counts each new step in `quality`.
+    /// Returns whether `wall_ms` agrees with this clock. If not, either may be wrong, so the watermark must not
+    /// advance. Counts each new step in `quality`.
     pub fn check_agreement(&mut self, wall_ms: u64, quality: &mut SourceQuality) -> bool {
         let difference_ms = wall_ms.abs_diff(self.get_time_ms());
         let has_stepped = difference_ms > MAX_CLOCK_DIFFERENCE_MS;
@@ -56,6 +60,9 @@ mod tests {
         let (mut clock, mut quality) = (LiveClock::new(), SourceQuality::default());
         let agreements = [0, 3_600_000, 3_600_000, 0, -60_000]
             .map(|step_ms| clock.check_agreement(clock.get_time_ms().saturating_add_signed(step_ms), &mut quality));
-        assert_eq!((agreements, quality.clock_steps), ([true, false, false, true, false], 2));
+        assert_eq!(
+            (agreements, quality.clock_steps),
+            ([true, false, false, true, false], 2)
+        );
     }
 }

@@ -35,12 +35,21 @@ pub struct DirectorySource {
 impl DirectorySource {
     /// Returns a source for each of `links`. A file is moved once all of them have saved it.
     pub fn open_links(directory: &Path, links: Vec<LiveOptions>, options: &FileOptions) -> Result<Vec<Self>> {
-        let directory =
-            Arc::new(WatchedDirectory::open(directory, links.first().context("a tap needs a link")?, links.len())?);
+        let directory = Arc::new(WatchedDirectory::open(
+            directory,
+            links.first().context("a tap needs a link")?,
+            links.len(),
+        )?);
         let create_source = |(link_index, link): (usize, LiveOptions)| Self {
             directory: directory.clone(),
             link_index,
-            sender: FileSender::new(FileOptions { decode: link.decode.clone(), ..options.clone() }, true),
+            sender: FileSender::new(
+                FileOptions {
+                    decode: link.decode.clone(),
+                    ..options.clone()
+                },
+                true,
+            ),
             options: link,
             clock: LiveClock::new(),
             watermark_ms: 0,
@@ -57,7 +66,12 @@ impl DirectorySource {
         let mut files = (self.directory.list_files(self.link_index))
             .with_context(|| format!("cannot list {}", self.directory.path.display()))?;
         let file_count = files.len();
-        files.retain(|file| !file.modified_at.elapsed().is_ok_and(|age| age < Duration::from_millis(MIN_FILE_AGE_MS)));
+        files.retain(|file| {
+            !file
+                .modified_at
+                .elapsed()
+                .is_ok_and(|age| age < Duration::from_millis(MIN_FILE_AGE_MS))
+        });
         if files.len() == file_count {
             (self.listed_ms, self.incomplete_listing_ms) = (now_ms, None);
         } else if *self.incomplete_listing_ms.get_or_insert(now_ms) + MIN_FILE_AGE_MS < now_ms {
@@ -82,7 +96,9 @@ impl DirectorySource {
     }
 
     fn finish_files(&self, files: &[FileVersion]) -> Result<()> {
-        files.iter().try_for_each(|file| self.directory.finish_file(file, self.link_index, false))
+        files
+            .iter()
+            .try_for_each(|file| self.directory.finish_file(file, self.link_index, false))
     }
 }
 
@@ -118,8 +134,11 @@ impl Source for DirectorySource {
             SenderEvent::FileChanged => self.listed_ms = 0,
             SenderEvent::Idle => {
                 let has_files = self.queue_files()?;
-                progress.is_finished =
-                    !has_files && self.options.until_ms.is_some_and(|until_ms| self.watermark_ms >= until_ms);
+                progress.is_finished = !has_files
+                    && self
+                        .options
+                        .until_ms
+                        .is_some_and(|until_ms| self.watermark_ms >= until_ms);
                 if !self.sender.has_unread_files() {
                     std::thread::sleep(POLL_TIMEOUT);
                 }
@@ -129,7 +148,10 @@ impl Source for DirectorySource {
             progress.quality += self.directory.reject_file.record_defects(defects);
         }
         if self.clock.check_agreement(read_wall_clock_ms(), &mut progress.quality) {
-            let watermark_ms = self.options.compute_watermark_ms(self.listed_ms).min(self.sender.get_unread_from_ms());
+            let watermark_ms = self
+                .options
+                .compute_watermark_ms(self.listed_ms)
+                .min(self.sender.get_unread_from_ms());
             self.watermark_ms = self.watermark_ms.max(watermark_ms);
         }
         Ok(SourceProgress {
@@ -152,7 +174,11 @@ impl Source for DirectorySource {
 
     fn get_diagnostics(&self) -> TapDiagnostics {
         let mut diagnostics = self.sender.diagnostics.clone();
-        diagnostics.alarms.extend(self.directory.describe_refused_files().map(|text| (AlarmKind::RefusedFile, text)));
+        diagnostics.alarms.extend(
+            self.directory
+                .describe_refused_files()
+                .map(|text| (AlarmKind::RefusedFile, text)),
+        );
         let quiet_duration = self.last_file_at.elapsed();
         if quiet_duration > Duration::from_millis(self.options.max_delay_ms) && !self.sender.has_unread_files() {
             let (path, seconds) = (self.directory.path.display(), quiet_duration.as_secs());

@@ -86,7 +86,10 @@ impl IntakeHandle {
         intake.request_stop();
         let is_writing = |synced: &mut SyncedState| synced.has_writer_thread && !synced.is_finished;
         intake.synced_changed.wait_while(&mut intake.synced.lock(), is_writing);
-        intake.failure.get().map_or(Ok(()), |failure| Err(anyhow::Error::msg(failure.clone())))
+        intake
+            .failure
+            .get()
+            .map_or(Ok(()), |failure| Err(anyhow::Error::msg(failure.clone())))
     }
 }
 
@@ -99,7 +102,9 @@ impl Intake {
         );
         let (mut segment_lengths, started_ms) = (directory.recover_segments()?, host.get_wall_time_ms());
         recover_staged_frames(&directory, &mut segment_lengths)?;
-        let min_run_id = segment_lengths.last_key_value().map_or(0, |(segment, _)| segment.run_id + 1);
+        let min_run_id = segment_lengths
+            .last_key_value()
+            .map_or(0, |(segment, _)| segment.run_id + 1);
         Ok(Self {
             options,
             reject_file: RejectFile::new(&directory),
@@ -137,7 +142,11 @@ impl Intake {
     }
 
     pub fn delete_staging_file(&self) -> std::io::Result<()> {
-        self.buffer.lock().staging_file.take().map_or(Ok(()), |file| file.delete(&self.directory))
+        self.buffer
+            .lock()
+            .staging_file
+            .take()
+            .map_or(Ok(()), |file| file.delete(&self.directory))
     }
 
     /// Returns whether `buffer` must be written without waiting for the end of the sync interval.
@@ -206,7 +215,10 @@ impl Intake {
             self.buffer_changed.notify_all();
         }
         let arrival_times_ms = &mut buffer.arrival_times_ms;
-        if let SpoolEntry::Message { exporter: Exporter::Udp(sender) | Exporter::Tcp(sender), received_ms } = *entry
+        if let SpoolEntry::Message {
+            exporter: Exporter::Udp(sender) | Exporter::Tcp(sender),
+            received_ms,
+        } = *entry
             && let address = sender.ip().to_canonical()
             && (arrival_times_ms.len() < MAX_LISTED_EXPORTER_COUNT || arrival_times_ms.contains_key(&address))
         {

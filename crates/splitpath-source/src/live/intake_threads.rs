@@ -31,13 +31,23 @@ pub struct LiveInputs {
 }
 
 pub(super) fn start_threads(writer: SpoolWriter, inputs: LiveInputs) {
-    let LiveInputs { udp_sockets, inherited_udp_sockets, tcp_listeners, stream, allowed_exporters, sync_interval } =
-        inputs;
+    let LiveInputs {
+        udp_sockets,
+        inherited_udp_sockets,
+        tcp_listeners,
+        stream,
+        allowed_exporters,
+        sync_interval,
+    } = inputs;
     let intake = writer.intake.clone();
     let has_sockets = udp_sockets.len() + inherited_udp_sockets.len() + tcp_listeners.len() > 0;
     let follows_clock = has_sockets || intake.options.until_ms.is_none();
     intake.synced.lock().has_writer_thread = true;
-    let receivers = Arc::new(ReceiverSet { intake, allowed_exporters, drained_times_ms: Default::default() });
+    let receivers = Arc::new(ReceiverSet {
+        intake,
+        allowed_exporters,
+        drained_times_ms: Default::default(),
+    });
     for (sockets, is_inherited) in [(udp_sockets, false), (inherited_udp_sockets, true)] {
         for socket in sockets {
             receivers.spawn_receiver((socket, is_inherited), udp_receiver::receive_datagrams);
@@ -57,9 +67,13 @@ fn write_groups(mut writer: SpoolWriter, receivers: &ReceiverSet, follows_clock:
     let (intake, mut watermark_at, mut synced_at) = (&receivers.intake, Instant::now(), Instant::now());
     loop {
         let is_filling = |buffer: &mut _| !intake.is_group_full(buffer) && receivers.get_drained_ms().is_some();
-        intake.buffer_changed.wait_while_until(&mut intake.buffer.lock(), is_filling, synced_at + sync_interval);
+        intake
+            .buffer_changed
+            .wait_while_until(&mut intake.buffer.lock(), is_filling, synced_at + sync_interval);
         synced_at = Instant::now();
-        let Some(drained_ms) = receivers.get_drained_ms() else { break };
+        let Some(drained_ms) = receivers.get_drained_ms() else {
+            break;
+        };
         if follows_clock && synced_at >= watermark_at + WATERMARK_INTERVAL {
             watermark_at = synced_at;
             writer.append_drained_time(drained_ms);

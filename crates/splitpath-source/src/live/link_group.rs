@@ -1,8 +1,8 @@
 //! Decodes the spool once for all links that are at its end with the same exporter state.
 //!
-//! Each link starts with its own cursor, because its saved position, handover and state resets are its own. It joins the
-//! group once none of those matters any more. Whichever member needs input then decodes it, and queues every member's
-//! records. A member that falls far behind is dropped, and continues from its snapshot as after a restart.
+//! Each link starts with its own cursor, because its saved position, handover and state resets are its own. It joins
+//! the group once none of those matters any more. Whichever member needs input then decodes it, and queues every
+//! member's records. A member that falls far behind is dropped, and continues from its snapshot as after a restart.
 
 use super::spool_cursor::{SharedProgress, SpoolCursor};
 use super::spool_position::SpoolOffset;
@@ -56,7 +56,11 @@ impl RecordOutput for MemberOutput {
     fn emit_records(&mut self, records: &[Record], observations: &[Observation]) {
         self.record_count += records.len();
         for member in self.members.values_mut() {
-            LinkOutput { filter: &mut member.filter, records: &mut member.records }.emit_records(records, observations);
+            LinkOutput {
+                filter: &mut member.filter,
+                records: &mut member.records,
+            }
+            .emit_records(records, observations);
         }
     }
 }
@@ -74,13 +78,22 @@ impl LinkGroup {
     fn add_member(&mut self, cursor: &mut SpoolCursor) -> Result<Option<u64>> {
         let end = cursor.get_offset();
         while !self.output.members.values().any(GroupMember::is_queue_full) && self.decode_step(Some(end))? {}
-        if self.cursor.as_ref().is_some_and(|shared| shared.get_offset() != end || !cursor.compare_state(shared)) {
+        if self
+            .cursor
+            .as_ref()
+            .is_some_and(|shared| shared.get_offset() != end || !cursor.compare_state(shared))
+        {
             return Ok(None);
         }
         let (shared, filter) = cursor.split_decoder()?;
         self.cursor.get_or_insert(shared);
         self.last_member_id += 1;
-        let member = GroupMember { filter, records: <_>::default(), steps: VecDeque::new(), queued_record_count: 0 };
+        let member = GroupMember {
+            filter,
+            records: <_>::default(),
+            steps: VecDeque::new(),
+            queued_record_count: 0,
+        };
         self.output.members.insert(self.last_member_id, member);
         Ok(Some(self.last_member_id))
     }
@@ -92,17 +105,28 @@ impl LinkGroup {
 
     /// Returns `None` if the member was dropped.
     pub fn get_member_state(&self, member_id: u64) -> Option<(&Collector, &LinkFilter)> {
-        Some((&self.cursor.as_ref()?.decoder.collector, &self.output.members.get(&member_id)?.filter))
+        Some((
+            &self.cursor.as_ref()?.decoder.collector,
+            &self.output.members.get(&member_id)?.filter,
+        ))
     }
 
     /// Returns `None` if there is no more synced input, or the member was dropped.
     fn take_step(&mut self, member_id: u64) -> Result<Option<DecodedStep>> {
-        if self.output.members.get(&member_id).is_some_and(|member| member.steps.is_empty()) {
+        if self
+            .output
+            .members
+            .get(&member_id)
+            .is_some_and(|member| member.steps.is_empty())
+        {
             self.output.members.retain(|_, member| !member.is_queue_full());
             self.decode_step(None)?;
         }
         Ok(self.output.members.get_mut(&member_id).and_then(|member| {
-            member.steps.pop_front().inspect(|step| member.queued_record_count -= step.records.len())
+            member
+                .steps
+                .pop_front()
+                .inspect(|step| member.queued_record_count -= step.records.len())
         }))
     }
 
@@ -124,7 +148,11 @@ impl LinkGroup {
                     .cloned()
                     .chain(member.filter.findings.take_qualities())
                     .collect(),
-                descriptions: if is_tap_link { std::mem::take(&mut defects.descriptions) } else { Vec::new() },
+                descriptions: if is_tap_link {
+                    std::mem::take(&mut defects.descriptions)
+                } else {
+                    Vec::new()
+                },
             };
             member.queued_record_count += member.records.len();
             member.steps.push_back(DecodedStep {
@@ -137,7 +165,9 @@ impl LinkGroup {
     }
 
     fn decode_frames(&mut self, limit: Option<SpoolOffset>, defects: &mut Defects) -> Result<Option<SharedProgress>> {
-        let (Some(cursor), output, mut frame_count) = (&mut self.cursor, &mut self.output, 0) else { return Ok(None) };
+        let (Some(cursor), output, mut frame_count) = (&mut self.cursor, &mut self.output, 0) else {
+            return Ok(None);
+        };
         output.record_count = 0;
         while output.record_count < STEP_RECORD_COUNT
             && frame_count < MAX_STEP_FRAME_COUNT
@@ -145,9 +175,10 @@ impl LinkGroup {
         {
             if cursor.decode_shared_frame(output, defects)? {
                 frame_count += 1;
-            } else if !cursor
-                .find_more_input(false, &Vec::from_iter(output.members.values().map(|member| &member.filter)))?
-            {
+            } else if !cursor.find_more_input(
+                false,
+                &Vec::from_iter(output.members.values().map(|member| &member.filter)),
+            )? {
                 break;
             }
         }
@@ -173,7 +204,11 @@ impl GroupMembership {
     /// Returns `None` if the offset or the state of `cursor` differs from the group's.
     pub fn join_group(group: &Arc<Mutex<LinkGroup>>, cursor: &mut SpoolCursor) -> Result<Option<Self>> {
         let member_id = group.lock().add_member(cursor)?;
-        Ok(member_id.map(|member_id| Self { group: group.clone(), member_id, next_step: None }))
+        Ok(member_id.map(|member_id| Self {
+            group: group.clone(),
+            member_id,
+            next_step: None,
+        }))
     }
 
     /// Like `SpoolCursor::read_records`. Returns `None`, having read nothing, if the link needs its own cursor again.

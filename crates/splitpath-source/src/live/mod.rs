@@ -62,7 +62,9 @@ impl LiveOptions {
     }
 
     fn compute_watermark_ms(&self, drained_ms: u64) -> u64 {
-        drained_ms.saturating_sub(self.max_delay_ms).min(self.until_ms.unwrap_or(u64::MAX))
+        drained_ms
+            .saturating_sub(self.max_delay_ms)
+            .min(self.until_ms.unwrap_or(u64::MAX))
     }
 
     fn to_collector_settings(&self) -> splitpath_netflow::CollectorSettings {

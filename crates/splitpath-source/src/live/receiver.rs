@@ -41,7 +41,11 @@ impl ReceiverSet {
         input: T,
         receive_input: fn(&Receiver, T) -> Result<()>,
     ) {
-        let receiver = Receiver { intake: self.intake.clone(), set: self.clone(), drained_ms: Arc::default() };
+        let receiver = Receiver {
+            intake: self.intake.clone(),
+            set: self.clone(),
+            drained_ms: Arc::default(),
+        };
         self.drained_times_ms.lock().push(Arc::downgrade(&receiver.drained_ms));
         std::thread::spawn(move || {
             if let Err(error) = receive_input(&receiver, input) {
@@ -62,7 +66,10 @@ impl ReceiverSet {
     pub fn get_drained_ms(&self) -> Option<u64> {
         let mut times_ms = self.drained_times_ms.lock();
         times_ms.retain(|time_ms| time_ms.strong_count() > 0);
-        times_ms.iter().map(|time_ms| time_ms.upgrade().map_or(0, |time_ms| time_ms.load(Ordering::Acquire))).min()
+        times_ms
+            .iter()
+            .map(|time_ms| time_ms.upgrade().map_or(0, |time_ms| time_ms.load(Ordering::Acquire)))
+            .min()
     }
 }
 
@@ -99,7 +106,11 @@ impl Receiver {
             return Ok(Readiness::Stopped);
         }
         self.drained_ms.store(now_ms, Ordering::Release);
-        Ok(if is_readable(IDLE_TIMEOUT)? { Readiness::Readable } else { Readiness::Idle })
+        Ok(if is_readable(IDLE_TIMEOUT)? {
+            Readiness::Readable
+        } else {
+            Readiness::Idle
+        })
     }
 
     /// Records that all input before `drained_ms` is appended. Then pauses for as long as a kernel buffer of

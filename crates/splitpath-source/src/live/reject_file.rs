@@ -30,7 +30,11 @@ pub(super) struct RejectFile {
 
 impl RejectFile {
     pub fn new(directory: &SpoolDirectory) -> Self {
-        Self { disk: directory.disk.clone(), path: directory.path.join("rejected.jsonl"), has_warned: false.into() }
+        Self {
+            disk: directory.disk.clone(),
+            path: directory.path.join("rejected.jsonl"),
+            has_warned: false.into(),
+        }
     }
 
     /// Appends the descriptions of `defects` and returns their counters. A failure to write never stops the source.
@@ -49,11 +53,18 @@ impl RejectFile {
     fn append_lines(&self, descriptions: &[DefectDescription]) -> io::Result<()> {
         let (time, mut lines) = (format_time(read_wall_clock_ms()), Vec::new());
         for description in descriptions {
-            serde_json::to_writer(&mut lines, &RejectLine { time: &time, description })?;
+            serde_json::to_writer(
+                &mut lines,
+                &RejectLine {
+                    time: &time,
+                    description,
+                },
+            )?;
             lines.push(b'\n');
         }
         if self.disk.open_file(&self.path, OpenMode::Create)?.get_length()? > MAX_FILE_BYTES {
-            self.disk.rename_file(&self.path, &self.path.with_extension("previous.jsonl"))?;
+            self.disk
+                .rename_file(&self.path, &self.path.with_extension("previous.jsonl"))?;
         }
         let file = self.disk.open_file(&self.path, OpenMode::Create)?;
         file.write_at(file.get_length()?, &lines)

@@ -46,7 +46,9 @@ struct BatchOutput<'a> {
 impl RecordOutput for BatchOutput<'_> {
     fn emit_records(&mut self, records: &[Record], _observations: &[Observation]) {
         self.record_count += records.len() as u64;
-        records[self.builder.push_records(records)..].iter().for_each(|record| self.overflow.push_record(record));
+        records[self.builder.push_records(records)..]
+            .iter()
+            .for_each(|record| self.overflow.push_record(record));
     }
 }
 
@@ -83,21 +85,28 @@ impl SpoolCursor {
     /// Starts at the link's oldest snapshot.
     pub fn open(intake: Arc<Intake>, options: LiveOptions, position: SpoolPosition) -> Result<Self> {
         let (directory, lengths, link) = (&intake.directory, intake.list_segments(), options.get_extra_link_name());
-        let own_snapshot = directory.find_snapshot(lengths.keys().copied(), link)?.map(|segment| (segment, link));
+        let own_snapshot = directory
+            .find_snapshot(lengths.keys().copied(), link)?
+            .map(|segment| (segment, link));
         // A link that is new to the spool begins with the state of the tap's own link.
-        let snapshot =
-            own_snapshot.or(directory.find_snapshot(lengths.keys().copied(), None)?.map(|segment| (segment, None)));
+        let snapshot = own_snapshot.or(directory
+            .find_snapshot(lengths.keys().copied(), None)?
+            .map(|segment| (segment, None)));
         let (segment, decoder) = match snapshot {
             // The segments before it are no longer needed, and their deletion was interrupted.
             Some((segment, link)) => {
                 let check_content = |content: Option<_>| content.context("the checksum does not match");
                 let read_shared = || check_content(directory.read_snapshot(segment, GROUP_NAME)?);
                 let content = check_content(directory.read_snapshot(segment, link)?);
-                (segment, content.and_then(|content| SpoolDecoder::from_snapshot(&content, &options, read_shared)))
+                (
+                    segment,
+                    content.and_then(|content| SpoolDecoder::from_snapshot(&content, &options, read_shared)),
+                )
             }
             None => {
-                let mut unread =
-                    lengths.iter().filter(|&(&segment, &length)| !position.covers_segment(segment, length));
+                let mut unread = lengths
+                    .iter()
+                    .filter(|&(&segment, &length)| !position.covers_segment(segment, length));
                 let (&segment, _) = unread.next().context("it has no segment")?;
                 let decoder = (!position.covers_segment(segment, 1)).then(|| SpoolDecoder::new(&options));
                 (segment, decoder.context("it does not exist"))
@@ -106,7 +115,10 @@ impl SpoolCursor {
         let is_state_stale = decoder.is_err();
         let decoder = decoder.unwrap_or_else(|error| {
             let path = directory.get_snapshot_path(segment, link);
-            tracing::error!("cannot read {}, so the templates must come again: {error:#}", path.display());
+            tracing::error!(
+                "cannot read {}, so the templates must come again: {error:#}",
+                path.display()
+            );
             SpoolDecoder::new(&options)
         });
         if own_snapshot.is_none() && !is_state_stale {
@@ -155,9 +167,20 @@ impl SpoolCursor {
 
     /// Scans the messages for those with which the other spool's saved input ends.
     fn create_handover(&mut self, lengths: &BTreeMap<SpoolSegmentId, u64>) -> Result<Handover> {
-        let (Intake { directory, clock, started_ms, .. }, is_standby) = (&*self.intake, self.options.is_standby);
+        let (
+            Intake {
+                directory,
+                clock,
+                started_ms,
+                ..
+            },
+            is_standby,
+        ) = (&*self.intake, self.options.is_standby);
         let bounds = HandoverBounds {
-            shared_from_ms: self.position.get_exclusive_end_ms(lengths).saturating_sub(MAX_CLOCK_OFFSET_MS),
+            shared_from_ms: self
+                .position
+                .get_exclusive_end_ms(lengths)
+                .saturating_sub(MAX_CLOCK_OFFSET_MS),
             shared_until_ms: if is_standby { u64::MAX } else { *started_ms },
             includes_connections: is_standby,
         };
@@ -180,7 +203,9 @@ impl SpoolCursor {
         // Arrival times do not show when the input began either, if it has waited in the socket's buffer.
         let is_replacement =
             self.decoder.drained_ms == 0 && !search.has_overlap() && !self.position.progress.has_inherited_sessions();
-        self.position.successor_starts_ms.insert(previous_run_id, if is_replacement { first_received_ms } else { 0 });
+        self.position
+            .successor_starts_ms
+            .insert(previous_run_id, if is_replacement { first_received_ms } else { 0 });
         Ok(search.into_handover())
     }
 
@@ -212,7 +237,11 @@ impl SpoolCursor {
         record_count: u64,
         mut defects: Defects,
     ) -> Result<SourceProgress> {
-        for dated in defects.dated_quality.drain(..).chain(self.decoder.filter.findings.take_qualities()) {
+        for dated in defects
+            .dated_quality
+            .drain(..)
+            .chain(self.decoder.filter.findings.take_qualities())
+        {
             builder.add_quality(dated.time_ms, dated.quality);
         }
         if self.options.get_extra_link_name().is_some() {
@@ -231,16 +260,31 @@ impl SpoolCursor {
 
     /// Returns the number of records that the next frame adds to `builder`, or `None` if the reader has no frame.
     fn read_frame(&mut self, builder: &mut BatchBuilder, defects: &mut Defects) -> Result<Option<u64>> {
-        let Self { decoder, position, overflow, options, .. } = self;
-        let Some(SpoolFrame { end, entry, payload }) = self.reader.read_frame()? else { return Ok(None) };
+        let Self {
+            decoder,
+            position,
+            overflow,
+            options,
+            ..
+        } = self;
+        let Some(SpoolFrame { end, entry, payload }) = self.reader.read_frame()? else {
+            return Ok(None);
+        };
         let is_new = position.advance_to(end);
         let defects = if is_new { defects } else { &mut Defects::default() };
-        let output = &mut CollectorOutput { records: &mut discard_record, defects, source: &"spool" };
+        let output = &mut CollectorOutput {
+            records: &mut discard_record,
+            defects,
+            source: &"spool",
+        };
         if is_new {
             if decoder.handover.is_none() && self.next_handover.is_none()
                 || matches!(entry, Some(SpoolEntry::Stopped)) && end.segment.run_id == self.intake.run_id
             {
-                position.split_frames.drain(..).for_each(|split| report_lost_records(&split, output));
+                position
+                    .split_frames
+                    .drain(..)
+                    .for_each(|split| report_lost_records(&split, output));
             }
             if std::mem::take(&mut self.is_state_stale) {
                 position.state_resets.insert(end, self.intake.clock.get_time_ms());
@@ -260,25 +304,45 @@ impl SpoolCursor {
         let is_this_frame =
             |split: &SplitFrame| split.end == end || is_shared && split.payload_hash == xxh3_64(payload);
         let split_index = position.split_frames.iter().position(is_this_frame);
-        let mut batch = BatchOutput { builder, overflow, record_count: 0 };
+        let mut batch = BatchOutput {
+            builder,
+            overflow,
+            record_count: 0,
+        };
         let records: &mut dyn RecordOutput = match split_index {
             Some(_) => batch.overflow,
             None if is_new => &mut batch,
             None => &mut discard_record,
         };
-        let progress = if is_new { &mut position.progress } else { &mut ExportProgress::default() };
+        let progress = if is_new {
+            &mut position.progress
+        } else {
+            &mut ExportProgress::default()
+        };
         // The findings of a frame that was read before are already reported.
         let findings = (!is_new || split_index.is_some()).then(|| std::mem::take(&mut decoder.filter.findings));
-        let output = EntryOutput { records, defects, progress, is_split: split_index.is_some() };
+        let output = EntryOutput {
+            records,
+            defects,
+            progress,
+            is_split: split_index.is_some(),
+        };
         let watermark_ms = decoder.decode_entry(entry, payload, options, output)?;
         if let Some(findings) = findings {
             decoder.filter.findings = findings;
         }
         let (record_count, remaining_count) = (batch.record_count, overflow.len() as u64);
         if let Some(index) = split_index {
-            let split = SplitFrame { end, ..position.split_frames.remove(index) };
+            let split = SplitFrame {
+                end,
+                ..position.split_frames.remove(index)
+            };
             // With another number of records, the decoder's state differs, and the remaining ones cannot be identified.
-            let kept_count = if split.record_count == remaining_count { split.remaining_count } else { 0 };
+            let kept_count = if split.record_count == remaining_count {
+                split.remaining_count
+            } else {
+                0
+            };
             (kept_count..remaining_count).for_each(|_| _ = overflow.pop_record());
             position.split_frames.push(split);
             return Ok(Some(0));
@@ -308,7 +372,12 @@ impl SpoolCursor {
             }
             if let Some(SpoolFrame { entry, payload, .. }) = self.reader.read_frame()? {
                 let (defects, progress) = (&mut Defects::default(), &mut ExportProgress::default());
-                let output = EntryOutput { records: &mut discard_record, defects, progress, is_split: false };
+                let output = EntryOutput {
+                    records: &mut discard_record,
+                    defects,
+                    progress,
+                    is_split: false,
+                };
                 self.decoder.decode_entry(entry, payload, &self.options, output)?;
                 _ = self.decoder.filter.findings.take_qualities();
             } else if !self.find_more_input(false, &[])? {
@@ -326,7 +395,9 @@ impl SpoolCursor {
         if is_at_end && may_wait && !synced.is_finished && synced.has_writer_thread {
             // A full spool gets no input until the caller releases what is saved.
             let is_full = self.intake.is_spool_full.load(Ordering::Acquire);
-            self.intake.synced_changed.wait_for(&mut synced, if is_full { POLL_TIMEOUT } else { INPUT_TIMEOUT });
+            self.intake
+                .synced_changed
+                .wait_for(&mut synced, if is_full { POLL_TIMEOUT } else { INPUT_TIMEOUT });
         }
     }
 
@@ -335,27 +406,40 @@ impl SpoolCursor {
     /// `members` has the filters of the link group, if this is its cursor.
     pub fn find_more_input(&mut self, may_wait: bool, members: &[&LinkFilter]) -> Result<bool> {
         let segment = self.reader.end.segment;
-        self.wait_for_input(SpoolOffset { segment, offset: self.reader.synced_length }, may_wait);
+        self.wait_for_input(
+            SpoolOffset {
+                segment,
+                offset: self.reader.synced_length,
+            },
+            may_wait,
+        );
         let synced = self.intake.synced.lock();
         if let Some((_, frames)) = synced.recent_groups.iter().find(|(start, _)| *start == self.reader.end) {
             self.reader.add_synced_frames(frames.clone());
             return Ok(true);
         }
         let length = synced.segment_lengths[&segment];
-        let mut later_segments =
-            synced.segment_lengths.range((Bound::Excluded(segment), Bound::Unbounded)).map(|(&segment, _)| segment);
+        let mut later_segments = synced
+            .segment_lengths
+            .range((Bound::Excluded(segment), Bound::Unbounded))
+            .map(|(&segment, _)| segment);
         let (next_segment, is_next_last) = (later_segments.next(), later_segments.next().is_none());
         drop(synced);
         let has_grown = std::mem::replace(&mut self.reader.synced_length, length) < length;
-        let Some(next_segment) = next_segment.filter(|_| !has_grown) else { return Ok(has_grown) };
+        let Some(next_segment) = next_segment.filter(|_| !has_grown) else {
+            return Ok(has_grown);
+        };
 
         let (directory, link) = (&self.intake.directory, self.options.get_extra_link_name());
         self.bytes_until_snapshot = self.bytes_until_snapshot.saturating_sub(length);
         let needs_space = is_next_last && self.intake.is_spool_full.load(Ordering::Acquire);
         let link = if members.is_empty() { link } else { GROUP_NAME };
         if self.bytes_until_snapshot == 0 || next_segment.index == 0 || needs_space {
-            let snapshot =
-                if members.is_empty() { self.decoder.encode_snapshot() } else { self.decoder.collector.encode() };
+            let snapshot = if members.is_empty() {
+                self.decoder.encode_snapshot()
+            } else {
+                self.decoder.collector.encode()
+            };
             self.bytes_until_snapshot = snapshot.len() as u64 * SNAPSHOT_SPACING_FACTOR;
             directory.write_snapshot(next_segment, link, snapshot)?;
             for filter in members {
@@ -367,7 +451,11 @@ impl SpoolCursor {
             }
         } else {
             // An earlier run may have left one that lacks a state reset.
-            for link in members.iter().map(|filter| filter.options.extra_link_name()).chain([link]) {
+            for link in members
+                .iter()
+                .map(|filter| filter.options.extra_link_name())
+                .chain([link])
+            {
                 directory.delete_snapshot(next_segment, link)?;
             }
         }
@@ -407,8 +495,14 @@ impl SpoolCursor {
 
     /// Returns a cursor that continues this one for all links, and this link's filter. Only the position stays valid.
     pub fn split_decoder(&mut self) -> Result<(Self, LinkFilter)> {
-        let options = LiveOptions { decode: <_>::default(), ..self.options.clone() };
-        let (position, decoder) = (SpoolPosition::decode(&self.position.encode())?, SpoolDecoder::new(&options));
+        let options = LiveOptions {
+            decode: <_>::default(),
+            ..self.options.clone()
+        };
+        let (position, decoder) = (
+            SpoolPosition::decode(&self.position.encode())?,
+            SpoolDecoder::new(&options),
+        );
         let reader = SpoolSegmentReader::open(&self.intake.directory, self.reader.end.segment)?;
         let filter = std::mem::replace(&mut self.decoder.filter, LinkFilter::new(&options.decode));
         let shared = Self {
@@ -428,10 +522,19 @@ impl SpoolCursor {
 
     /// Returns false if the reader has no frame.
     pub fn decode_shared_frame(&mut self, records: &mut dyn RecordOutput, defects: &mut Defects) -> Result<bool> {
-        let Some(SpoolFrame { end, entry, payload }) = self.reader.read_frame()? else { return Ok(false) };
+        let Some(SpoolFrame { end, entry, payload }) = self.reader.read_frame()? else {
+            return Ok(false);
+        };
         self.position.advance_to(end);
-        let output = EntryOutput { records, defects, progress: &mut self.position.progress, is_split: false };
-        self.watermark_ms = self.watermark_ms.max(self.decoder.decode_entry(entry, payload, &self.options, output)?);
+        let output = EntryOutput {
+            records,
+            defects,
+            progress: &mut self.position.progress,
+            is_split: false,
+        };
+        self.watermark_ms = self
+            .watermark_ms
+            .max(self.decoder.decode_entry(entry, payload, &self.options, output)?);
         Ok(true)
     }
 
@@ -444,14 +547,29 @@ impl SpoolCursor {
         }
     }
 
-    pub fn apply_shared_progress(&mut self, SharedProgress { end, exports, watermark_ms }: SharedProgress) {
+    pub fn apply_shared_progress(
+        &mut self,
+        SharedProgress {
+            end,
+            exports,
+            watermark_ms,
+        }: SharedProgress,
+    ) {
         self.position.advance_to(end);
         (self.position.progress, self.watermark_ms) = (exports, self.watermark_ms.max(watermark_ms));
     }
 }
 
 fn report_lost_records(split: &SplitFrame, output: &mut dyn Output) {
-    let kind = DefectKind::Loss(&SourceQuality { lost_records: split.remaining_count, ..SourceQuality::default() });
+    let kind = DefectKind::Loss(&SourceQuality {
+        lost_records: split.remaining_count,
+        ..SourceQuality::default()
+    });
     let cause = "a message was saved in part, and the spool or the state that gives its other records is gone";
-    output.report_defect(&Defect { kind, cause, content: &[], time_ms: Some(split.time_ms.clone()) });
+    output.report_defect(&Defect {
+        kind,
+        cause,
+        content: &[],
+        time_ms: Some(split.time_ms.clone()),
+    });
 }

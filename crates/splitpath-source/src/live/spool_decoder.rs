@@ -47,7 +47,12 @@ pub(super) struct SpoolDecoder {
 impl SpoolDecoder {
     pub fn new(options: &LiveOptions) -> Self {
         let collector = Collector::new(options.to_collector_settings());
-        Self { collector, filter: LinkFilter::new(&options.decode), handover: None, drained_ms: 0 }
+        Self {
+            collector,
+            filter: LinkFilter::new(&options.decode),
+            handover: None,
+            drained_ms: 0,
+        }
     }
 
     /// `read_shared` returns the link group's snapshot of the same segment, which has the state if `snapshot` lacks it.
@@ -56,15 +61,34 @@ impl SpoolDecoder {
         options: &LiveOptions,
         read_shared: impl FnOnce() -> Result<Vec<u8>>,
     ) -> Result<Self> {
-        let (SnapshotHeader { mappings, selector, handover, drained_ms }, state) =
-            match snapshot.strip_prefix(SNAPSHOT_MAGIC) {
-                Some(content) => postcard::take_from_bytes(content)?,
-                None => (SnapshotHeader::default(), snapshot),
-            };
-        let mut filter = LinkFilter { selector, ..LinkFilter::new(&options.decode) };
+        let (
+            SnapshotHeader {
+                mappings,
+                selector,
+                handover,
+                drained_ms,
+            },
+            state,
+        ) = match snapshot.strip_prefix(SNAPSHOT_MAGIC) {
+            Some(content) => postcard::take_from_bytes(content)?,
+            None => (SnapshotHeader::default(), snapshot),
+        };
+        let mut filter = LinkFilter {
+            selector,
+            ..LinkFilter::new(&options.decode)
+        };
         filter.options.set_mappings(mappings);
-        let collector = if state.is_empty() { Collector::decode(&read_shared()?) } else { Collector::decode(state) }?;
-        Ok(Self { collector, filter, handover, drained_ms })
+        let collector = if state.is_empty() {
+            Collector::decode(&read_shared()?)
+        } else {
+            Collector::decode(state)
+        }?;
+        Ok(Self {
+            collector,
+            filter,
+            handover,
+            drained_ms,
+        })
     }
 
     pub fn encode_snapshot(&self) -> Vec<u8> {
@@ -92,25 +116,53 @@ impl SpoolDecoder {
         entry: Option<SpoolEntry>,
         payload: &[u8],
         options: &LiveOptions,
-        EntryOutput { records, defects, progress, is_split }: EntryOutput,
+        EntryOutput {
+            records,
+            defects,
+            progress,
+            is_split,
+        }: EntryOutput,
     ) -> Result<u64> {
-        let Self { collector, filter, handover, drained_ms } = self;
+        let Self {
+            collector,
+            filter,
+            handover,
+            drained_ms,
+        } = self;
         let entry = entry.map(SpoolEntry::into_current_format);
-        if let Some(SpoolEntry::Start(RunSettings { mappings, started_ms, .. })) = &entry {
+        if let Some(SpoolEntry::Start(RunSettings {
+            mappings, started_ms, ..
+        })) = &entry
+        {
             filter.options.set_mappings(mappings.clone());
             *drained_ms = *started_ms;
         }
         // The losses and watermarks of a run without this link say nothing about it.
         let has_input = filter.options.has_input();
-        let (defects, progress) =
-            if has_input { (defects, progress) } else { (&mut Defects::default(), &mut ExportProgress::default()) };
+        let (defects, progress) = if has_input {
+            (defects, progress)
+        } else {
+            (&mut Defects::default(), &mut ExportProgress::default())
+        };
         // Where another process has saved its own copy of the input, only new messages can show a loss.
-        let is_in_overlap = handover.as_ref().is_some_and(|handover| handover.covers_arrival_time(*drained_ms));
-        let is_local_loss =
-            matches!(entry, None | Some(SpoolEntry::Defects(_) | SpoolEntry::Start(_) | SpoolEntry::Stopped));
-        let defects = if is_in_overlap && is_local_loss { &mut Defects::default() } else { defects };
+        let is_in_overlap = handover
+            .as_ref()
+            .is_some_and(|handover| handover.covers_arrival_time(*drained_ms));
+        let is_local_loss = matches!(
+            entry,
+            None | Some(SpoolEntry::Defects(_) | SpoolEntry::Start(_) | SpoolEntry::Stopped)
+        );
+        let defects = if is_in_overlap && is_local_loss {
+            &mut Defects::default()
+        } else {
+            defects
+        };
         let records = &mut LinkOutput { filter, records };
-        let output = &mut CollectorOutput { records, defects, source: &"spool" };
+        let output = &mut CollectorOutput {
+            records,
+            defects,
+            source: &"spool",
+        };
         let mut watermark_ms = 0;
         match entry {
             None => {
@@ -123,7 +175,11 @@ impl SpoolDecoder {
                 collector.settings = settings.collector;
             }
             Some(SpoolEntry::Message { exporter, received_ms }) => {
-                let output = &mut CollectorOutput { records, defects, source: &exporter };
+                let output = &mut CollectorOutput {
+                    records,
+                    defects,
+                    source: &exporter,
+                };
                 let message = (exporter, payload, received_ms);
                 if handover
                     .as_mut()
@@ -174,5 +230,7 @@ fn decode_trace(mut trace: &[u8], records: &mut dyn RecordOutput) -> Result<()> 
 
 fn decode_observed_trace(trace: &[u8], observations: &[Observation], output: &mut dyn RecordOutput) -> Result<()> {
     let mut observations = observations.chunks(1);
-    decode_trace(trace, &mut |record: &Record| output.emit_records(&[*record], observations.next().unwrap_or_default()))
+    decode_trace(trace, &mut |record: &Record| {
+        output.emit_records(&[*record], observations.next().unwrap_or_default())
+    })
 }

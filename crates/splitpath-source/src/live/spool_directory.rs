@@ -29,7 +29,13 @@ impl SpoolSegmentId {
 }
 
 pub(super) fn ignore_not_found(result: io::Result<()>) -> io::Result<()> {
-    result.or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) })
+    result.or_else(|error| {
+        if error.kind() == ErrorKind::NotFound {
+            Ok(())
+        } else {
+            Err(error)
+        }
+    })
 }
 
 /// Returns the CRC-32 that ends a snapshot.
@@ -57,12 +63,21 @@ impl SpoolDirectory {
             lock.try_lock().context("another process uses it").map(|()| lock)
         };
         let lock = Some(lock_directory().with_context(|| describe_failure(path))?);
-        Ok(Self { lock, ..Self::open_unlocked(Arc::new(OsDisk), path, tap_name)? })
+        Ok(Self {
+            lock,
+            ..Self::open_unlocked(Arc::new(OsDisk), path, tap_name)?
+        })
     }
 
     pub fn open_unlocked(disk: Arc<dyn Disk>, path: &Path, tap_name: &str) -> Result<Self> {
-        let directory = Self { disk, path: path.to_owned(), lock: None };
-        directory.establish_identity(tap_name).with_context(|| describe_failure(path))?;
+        let directory = Self {
+            disk,
+            path: path.to_owned(),
+            lock: None,
+        };
+        directory
+            .establish_identity(tap_name)
+            .with_context(|| describe_failure(path))?;
         Ok(directory)
     }
 
@@ -72,7 +87,11 @@ impl SpoolDirectory {
             [1, FORMAT_VERSION].map(|version| format!("format {version} of tap {tap_name:?}"));
         let path = self.path.join("identity");
         self.disk.create_directory(&self.path)?;
-        match self.disk.read_file(&path).map(|content| String::from_utf8_lossy(&content).into_owned()) {
+        match self
+            .disk
+            .read_file(&path)
+            .map(|content| String::from_utf8_lossy(&content).into_owned())
+        {
             Ok(stored) if stored == identity => return Ok(()),
             Ok(stored) => ensure!(stored == old_identity, "it holds {stored}, expected {identity}"),
             Err(error) => ignore_not_found(Err(error))?,
@@ -91,7 +110,9 @@ impl SpoolDirectory {
 
     /// `link` is `None` for the link that has the tap's name.
     pub fn get_snapshot_path(&self, segment: SpoolSegmentId, link: Option<&str>) -> PathBuf {
-        let link_part = link.map(|name| format!("{:016x}.", xxh3_64(name.as_bytes()))).unwrap_or_default();
+        let link_part = link
+            .map(|name| format!("{:016x}.", xxh3_64(name.as_bytes())))
+            .unwrap_or_default();
         self.path.join(segment.format_file_name(&format!("{link_part}state")))
     }
 
@@ -99,11 +120,16 @@ impl SpoolDirectory {
     pub fn recover_segments(&self) -> io::Result<BTreeMap<SpoolSegmentId, u64>> {
         let parse_name = |name: String| {
             let (run_id, index) = name.strip_suffix(".spool")?.split_once('-')?;
-            Some(SpoolSegmentId { run_id: run_id.parse().ok()?, index: index.parse().ok()? })
+            Some(SpoolSegmentId {
+                run_id: run_id.parse().ok()?,
+                index: index.parse().ok()?,
+            })
         };
         let mut lengths = BTreeMap::new();
         for segment in self.disk.list_directory(&self.path)?.into_iter().filter_map(parse_name) {
-            let file = self.disk.open_file(&self.get_segment_path(segment), OpenMode::Existing)?;
+            let file = self
+                .disk
+                .open_file(&self.get_segment_path(segment), OpenMode::Existing)?;
             file.sync_data()?;
             lengths.insert(segment, file.get_length()?);
         }
@@ -120,7 +146,11 @@ impl SpoolDirectory {
             file.write_at(offset, frames)?;
         }
         file.sync_data()?;
-        if offset == 0 { self.disk.sync_directory(&self.path) } else { Ok(()) }
+        if offset == 0 {
+            self.disk.sync_directory(&self.path)
+        } else {
+            Ok(())
+        }
     }
 
     /// Deletes the segment's snapshots first, and durably, so that no reader starts before a missing segment.
@@ -147,7 +177,10 @@ impl SpoolDirectory {
         link: Option<&str>,
     ) -> io::Result<Option<SpoolSegmentId>> {
         for segment in segments {
-            match self.disk.open_file(&self.get_snapshot_path(segment, link), OpenMode::Existing) {
+            match self
+                .disk
+                .open_file(&self.get_snapshot_path(segment, link), OpenMode::Existing)
+            {
                 Ok(_) => return Ok(Some(segment)),
                 Err(error) => ignore_not_found(Err(error))?,
             }

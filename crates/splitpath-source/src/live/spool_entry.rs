@@ -60,9 +60,11 @@ pub(super) enum SpoolEntry {
 impl SpoolEntry {
     pub fn into_current_format(self) -> Self {
         match self {
-            Self::StartV1(old) => {
-                Self::Start(RunSettings { collector: old.into(), mappings: Vec::new(), started_ms: 0 })
-            }
+            Self::StartV1(old) => Self::Start(RunSettings {
+                collector: old.into(),
+                mappings: Vec::new(),
+                started_ms: 0,
+            }),
             Self::DefectsV1(old) => Self::Defects(old.into()),
             current => current,
         }
@@ -79,7 +81,10 @@ pub(super) fn append_frame(output: &mut Vec<u8>, run_id: u64, entry: &SpoolEntry
 
 /// Returns how many bytes [`parse_frame`] needs, as far as `input` tells.
 pub(super) fn get_frame_length(input: &[u8]) -> usize {
-    let length = input.strip_prefix(FRAME_MARKER).and_then(framing::get_frame_length).unwrap_or(framing::PREFIX_BYTES);
+    let length = input
+        .strip_prefix(FRAME_MARKER)
+        .and_then(framing::get_frame_length)
+        .unwrap_or(framing::PREFIX_BYTES);
     (FRAME_MARKER.len() + length).min(MAX_FRAME_BYTES)
 }
 

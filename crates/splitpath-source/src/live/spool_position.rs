@@ -60,7 +60,12 @@ impl SpoolPosition {
             return decode_position(POSITION_TAG, encoded);
         }
         let (run_ends, max_unlisted_run_id, state_resets) = decode_position(VERSION_1_TAG, encoded)?;
-        Ok(Self { run_ends, max_unlisted_run_id, state_resets, ..Self::default() })
+        Ok(Self {
+            run_ends,
+            max_unlisted_run_id,
+            state_resets,
+            ..Self::default()
+        })
     }
 
     pub fn encode(&self) -> Bytes {
@@ -73,7 +78,8 @@ impl SpoolPosition {
 
     /// Returns whether the last frame that was read is missing from the spool with `segments`.
     pub fn is_from_other_spool(&self, segments: &BTreeMap<SpoolSegmentId, u64>) -> bool {
-        self.get_last_offset().is_some_and(|end| segments.get(&end.segment) < Some(&end.offset))
+        self.get_last_offset()
+            .is_some_and(|end| segments.get(&end.segment) < Some(&end.offset))
     }
 
     fn find_run(&self, run_id: u64) -> Option<usize> {
@@ -87,12 +93,17 @@ impl SpoolPosition {
 
     /// Returns whether the first `offset` bytes of `segment` were read.
     pub fn covers_segment(&self, segment: SpoolSegmentId, offset: u64) -> bool {
-        self.find_run(segment.run_id).is_some_and(|index| SpoolOffset { segment, offset } <= self.run_ends[index])
+        self.find_run(segment.run_id)
+            .is_some_and(|index| SpoolOffset { segment, offset } <= self.run_ends[index])
     }
 
-    /// Returns the time before which the unread input of the spool with `segments` reached no spool that was read since.
+    /// Returns the time before which the unread input of the spool with `segments` reached no spool that was read
+    /// since.
     pub fn get_exclusive_end_ms(&self, segments: &BTreeMap<SpoolSegmentId, u64>) -> u64 {
-        let last_index = segments.keys().filter_map(|segment| self.find_run(segment.run_id)).max();
+        let last_index = segments
+            .keys()
+            .filter_map(|segment| self.find_run(segment.run_id))
+            .max();
         let later_ends = &self.run_ends[last_index.unwrap_or(self.run_ends.len())..];
         later_ends
             .iter()
@@ -105,7 +116,8 @@ impl SpoolPosition {
     pub fn advance_to(&mut self, end: SpoolOffset) -> bool {
         let is_new = !self.covers_segment(end.segment, end.offset);
         if is_new {
-            self.run_ends.retain(|listed| listed.segment.run_id != end.segment.run_id);
+            self.run_ends
+                .retain(|listed| listed.segment.run_id != end.segment.run_id);
             self.run_ends.push(end);
         }
         is_new
@@ -126,5 +138,9 @@ impl SpoolPosition {
 /// Removes from the `encoded` position the event times of the data that waits in its spool, and returns them.
 pub(crate) fn take_pending_times(encoded: &mut Bytes) -> Result<Option<Range<u64>>> {
     let mut position = SpoolPosition::decode(encoded)?;
-    Ok(position.progress.pending_times_ms.take().inspect(|_| *encoded = position.encode()))
+    Ok(position
+        .progress
+        .pending_times_ms
+        .take()
+        .inspect(|_| *encoded = position.encode()))
 }

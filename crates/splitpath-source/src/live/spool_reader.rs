@@ -29,7 +29,9 @@ pub(super) struct SpoolSegmentReader {
 
 impl SpoolSegmentReader {
     pub fn open(directory: &SpoolDirectory, segment: SpoolSegmentId) -> io::Result<Self> {
-        let file = directory.disk.open_file(&directory.get_segment_path(segment), OpenMode::Existing)?;
+        let file = directory
+            .disk
+            .open_file(&directory.get_segment_path(segment), OpenMode::Existing)?;
         Ok(Self {
             end: SpoolOffset { segment, offset: 0 },
             synced_length: 0,
@@ -75,8 +77,10 @@ impl SpoolSegmentReader {
 
     /// Returns false if the buffer already reaches `synced_length`.
     fn extend_buffer(&mut self) -> io::Result<bool> {
-        let (unread_length, remaining_length) =
-            (self.buffer.len() - self.consumed_length, self.synced_length - self.end.offset);
+        let (unread_length, remaining_length) = (
+            self.buffer.len() - self.consumed_length,
+            self.synced_length - self.end.offset,
+        );
         let length = (2 * unread_length).max(READ_BYTES).min(remaining_length as usize);
         if length > unread_length {
             // Reading the incomplete frame again costs less than copying the rest after it.

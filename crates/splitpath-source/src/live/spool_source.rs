@@ -60,15 +60,23 @@ impl SpoolSource {
     /// `create_link_source`, or no segment is deleted.
     pub fn open(options: LiveOptions, inputs: LiveInputs) -> Result<Self> {
         // Datagrams queue while the spool is opened, so the receive buffers are enlarged first.
-        inputs.udp_sockets.iter().chain(&inputs.inherited_udp_sockets).try_for_each(udp_receiver::configure_socket)?;
+        inputs
+            .udp_sockets
+            .iter()
+            .chain(&inputs.inherited_udp_sockets)
+            .try_for_each(udp_receiver::configure_socket)?;
         let directory = SpoolDirectory::open(&options.spool_directory, &options.tap_name)?;
         let (source, writer) = Self::open_directory(options, directory, Arc::new(OsHost::default()))?;
-        writer.intake.create_staging_file().with_context(|| source.describe_failure())?;
+        writer
+            .intake
+            .create_staging_file()
+            .with_context(|| source.describe_failure())?;
         start_threads(writer, inputs);
         Ok(source)
     }
 
-    /// Like `open`, without threads, sockets or the operating system. The caller drives the writer, and reads never wait.
+    /// Like `open`, without threads, sockets or the operating system. The caller drives the writer, and reads never
+    /// wait.
     pub fn open_unthreaded(
         options: LiveOptions,
         disk: Arc<dyn Disk>,
@@ -129,7 +137,10 @@ impl SpoolSource {
     fn open_cursor(&self, position: SpoolPosition) -> Result<SpoolCursor> {
         // The lock keeps the other links from deleting the segment at which the cursor starts.
         let mut needed_segments = self.spool.needed_segments.lock();
-        needed_segments.insert(self.options.get_extra_link_name().map(str::to_owned), SpoolSegmentId::default());
+        needed_segments.insert(
+            self.options.get_extra_link_name().map(str::to_owned),
+            SpoolSegmentId::default(),
+        );
         SpoolCursor::open(self.spool.intake.clone(), self.options.clone(), position)
     }
 
@@ -139,7 +150,10 @@ impl SpoolSource {
     }
 
     fn read_link_records(&mut self, builder: &mut BatchBuilder, max_record_count: usize) -> Result<SourceProgress> {
-        let cursor = self.cursor.as_mut().context("read_records was called before resume_from")?;
+        let cursor = self
+            .cursor
+            .as_mut()
+            .context("read_records was called before resume_from")?;
         let Some(membership) = &mut self.membership else {
             let progress = cursor.read_records(builder, max_record_count)?;
             let has_other_links = self.spool.needed_segments.lock().len() > 1;
@@ -159,8 +173,12 @@ impl SpoolSource {
     fn restart_cursor(&mut self, position: &[u8], watermark_ms: u64) -> Result<()> {
         (self.cursor, self.membership) = (None, None);
         self.known_overrun_ms = self.spool.intake.get_overrun_ms();
-        let mut cursor = self.open_cursor(SpoolPosition::decode(position)?).with_context(|| self.describe_failure())?;
-        cursor.resume_saving(watermark_ms).with_context(|| self.describe_failure())?;
+        let mut cursor = self
+            .open_cursor(SpoolPosition::decode(position)?)
+            .with_context(|| self.describe_failure())?;
+        cursor
+            .resume_saving(watermark_ms)
+            .with_context(|| self.describe_failure())?;
         self.cursor = Some(cursor);
         Ok(())
     }
@@ -168,7 +186,9 @@ impl SpoolSource {
     fn find_last_saved_segment(&self, position: &[u8]) -> Result<Option<SpoolSegmentId>> {
         // After a takeover, the position ends in the other spool until this one gets input, which a full one cannot.
         let (position, segments) = (SpoolPosition::decode(position)?, self.spool.intake.list_segments());
-        Ok(segments.into_keys().rfind(|&segment| position.covers_segment(segment, 1)))
+        Ok(segments
+            .into_keys()
+            .rfind(|&segment| position.covers_segment(segment, 1)))
     }
 
     /// Deletes the segments that no link needs, given that this link needs no entry before `last_segment`.
@@ -181,15 +201,22 @@ impl SpoolSource {
             return Ok(());
         };
         needed_segments.insert(link.map(str::to_owned), needed);
-        let oldest_needed = needed_segments.values().fold(needed, |oldest, &segment| oldest.min(segment));
+        let oldest_needed = needed_segments
+            .values()
+            .fold(needed, |oldest, &segment| oldest.min(segment));
         for segment in segments.into_iter().take_while(|&segment| segment < oldest_needed) {
-            directory.delete_segment(segment).with_context(|| self.describe_failure())?;
+            directory
+                .delete_segment(segment)
+                .with_context(|| self.describe_failure())?;
             synced.lock().segment_lengths.remove(&segment);
         }
         if let Some(cursor) = &mut self.cursor
             && !cursor.position.is_from_other_spool(&synced.lock().segment_lengths)
         {
-            cursor.position.handover.take_if(|(offset, _)| offset.segment < oldest_needed);
+            cursor
+                .position
+                .handover
+                .take_if(|(offset, _)| offset.segment < oldest_needed);
         }
         Ok(())
     }
@@ -219,7 +246,8 @@ impl Source for SpoolSource {
         {
             self.release_segments(segment)?;
         }
-        self.read_link_records(builder, max_record_count).with_context(|| self.describe_failure())
+        self.read_link_records(builder, max_record_count)
+            .with_context(|| self.describe_failure())
     }
 
     fn release_saved(&mut self, position: &[u8]) -> Result<()> {
@@ -241,7 +269,11 @@ impl Source for SpoolSource {
             }
             None => self.open_cursor(position).with_context(|| self.describe_failure())?,
         };
-        let segment = self.cursor.insert(cursor).discard_input(end_ms).with_context(|| self.describe_failure())?;
+        let segment = self
+            .cursor
+            .insert(cursor)
+            .discard_input(end_ms)
+            .with_context(|| self.describe_failure())?;
         self.release_segments(segment)
     }
 
@@ -250,12 +282,20 @@ impl Source for SpoolSource {
         let (arrival_times_ms, now_ms) = (intake.list_arrival_times_ms(), intake.clock.get_time_ms());
         if let Some(SpoolCursor { decoder, position, .. }) = &self.cursor {
             let group = self.spool.group.lock();
-            let shared_state = self.membership.as_ref().and_then(|member| group.get_member_state(member.member_id));
+            let shared_state = self
+                .membership
+                .as_ref()
+                .and_then(|member| group.get_member_state(member.member_id));
             let (collector, filter) = shared_state.unwrap_or((&decoder.collector, &decoder.filter));
             diagnostics.exporters = filter.selector.list_exporters(&filter.options, &self.options.tap_name);
             diagnostics.alarms = collector.list_alarms();
-            let rejection = filter.findings.rejection_cause.map(|cause| format!("records are rejected: {cause}"));
-            diagnostics.alarms.extend(rejection.map(|message| (AlarmKind::AmbiguousInput, message)));
+            let rejection = filter
+                .findings
+                .rejection_cause
+                .map(|cause| format!("records are rejected: {cause}"));
+            diagnostics
+                .alarms
+                .extend(rejection.map(|message| (AlarmKind::AmbiguousInput, message)));
             let missing_exporters = position.progress.iter_exporters().filter_map(|(exporter, saved_ms)| {
                 let address = exporter.get_address()?;
                 let received_ms = arrival_times_ms.get(&address).unwrap_or(&intake.started_ms);
@@ -270,7 +310,11 @@ impl Source for SpoolSource {
                         .iter_exporters()
                         .all(|(exporter, _)| exporter.get_address().as_ref() != Some(address))
             };
-            if arrival_times_ms.iter().filter(is_other_address).take(missing_exporters.len()).count()
+            if arrival_times_ms
+                .iter()
+                .filter(is_other_address)
+                .take(missing_exporters.len())
+                .count()
                 == missing_exporters.len()
             {
                 missing_exporters.clear();
@@ -283,9 +327,17 @@ impl Source for SpoolSource {
         }
         for (address, received_ms) in arrival_times_ms {
             let (exporter, quiet_seconds) = (address.to_string(), Some(now_ms.saturating_sub(received_ms) / 1000));
-            match diagnostics.exporters.iter_mut().find(|activity| activity.exporter == exporter) {
+            match diagnostics
+                .exporters
+                .iter_mut()
+                .find(|activity| activity.exporter == exporter)
+            {
                 Some(activity) => activity.quiet_seconds = quiet_seconds,
-                None => diagnostics.exporters.push(ExporterActivity { exporter, quiet_seconds, ..<_>::default() }),
+                None => diagnostics.exporters.push(ExporterActivity {
+                    exporter,
+                    quiet_seconds,
+                    ..<_>::default()
+                }),
             }
         }
         diagnostics

@@ -34,10 +34,27 @@ pub struct SpoolWriter {
 
 impl SpoolWriter {
     pub(super) fn begin_run(intake: Arc<Intake>) -> Result<Self> {
-        let Intake { options, clock, run_id, started_ms, .. } = &*intake;
+        let Intake {
+            options,
+            clock,
+            run_id,
+            started_ms,
+            ..
+        } = &*intake;
         let (collector, mappings) = (options.to_collector_settings(), options.decode.link.mappings().to_vec());
-        let entry = SpoolEntry::Start(RunSettings { collector, mappings, started_ms: *started_ms });
-        let (clock, segment, mut frame) = (*clock, SpoolSegmentId { run_id: *run_id, index: 0 }, Vec::new());
+        let entry = SpoolEntry::Start(RunSettings {
+            collector,
+            mappings,
+            started_ms: *started_ms,
+        });
+        let (clock, segment, mut frame) = (
+            *clock,
+            SpoolSegmentId {
+                run_id: *run_id,
+                index: 0,
+            },
+            Vec::new(),
+        );
         append_frame(&mut frame, *run_id, &entry, &[]);
         let mut writer = Self {
             intake,
@@ -54,7 +71,13 @@ impl SpoolWriter {
 
     /// Buffers one IPFIX or NetFlow message that arrives now.
     pub fn append_message(&self, exporter: Exporter, message: &[u8]) {
-        self.intake.append_entry(&SpoolEntry::Message { exporter, received_ms: self.clock.get_time_ms() }, message);
+        self.intake.append_entry(
+            &SpoolEntry::Message {
+                exporter,
+                received_ms: self.clock.get_time_ms(),
+            },
+            message,
+        );
     }
 
     /// Buffers the records of a whole binary trace.
@@ -129,10 +152,17 @@ impl SpoolWriter {
 
     /// A tap that is stopping may exceed the limits, so that it loses nothing that it has received.
     fn check_space(&self) -> Result<()> {
-        let Intake { options, directory, synced, .. } = &*self.intake;
+        let Intake {
+            options,
+            directory,
+            synced,
+            ..
+        } = &*self.intake;
         if !self.intake.is_stopping() {
-            let (used_bytes, max_bytes) =
-                (synced.lock().segment_lengths.values().sum::<u64>(), options.max_spool_bytes);
+            let (used_bytes, max_bytes) = (
+                synced.lock().segment_lengths.values().sum::<u64>(),
+                options.max_spool_bytes,
+            );
             ensure!(used_bytes < max_bytes, "it has reached its limit of {max_bytes} bytes");
             let reserved_bytes = RESERVED_DISK_BYTES.min(max_bytes);
             ensure!(
@@ -149,14 +179,24 @@ impl SpoolWriter {
         if self.unsynced_frames.is_empty() {
             return Ok(());
         }
-        let Intake { directory, synced, synced_changed, .. } = &*self.intake;
+        let Intake {
+            directory,
+            synced,
+            synced_changed,
+            ..
+        } = &*self.intake;
         (directory.write_frames(self.segment, self.length, &self.unsynced_frames))
             .with_context(|| format!("cannot write to the spool {}", directory.path.display()))?;
-        let start = SpoolOffset { segment: self.segment, offset: self.length };
+        let start = SpoolOffset {
+            segment: self.segment,
+            offset: self.length,
+        };
         self.length += self.unsynced_frames.len() as u64;
         let mut synced = synced.lock();
         synced.segment_lengths.insert(self.segment, self.length);
-        synced.recent_groups.push_front((start, std::mem::take(&mut self.unsynced_frames)));
+        synced
+            .recent_groups
+            .push_front((start, std::mem::take(&mut self.unsynced_frames)));
         synced.recent_groups.truncate(RECENT_GROUP_COUNT);
         synced_changed.notify_all();
         Ok(())

@@ -35,11 +35,18 @@ pub(super) fn accept_connections(receiver: &Receiver, listener: TcpListener) -> 
     let connection_counter = Arc::new(());
     while receiver.wait_for_input(&listener)? != Readiness::Stopped {
         // A failure concerns one connection, which its exporter opens again.
-        let Ok((connection, peer)) = listener.accept() else { continue };
+        let Ok((connection, peer)) = listener.accept() else {
+            continue;
+        };
         if receiver.set.is_allowed(peer) && Arc::strong_count(&connection_counter) <= MAX_CONNECTION_COUNT {
-            receiver.set.spawn_receiver((connection, peer, connection_counter.clone()), receive_connection);
+            receiver
+                .set
+                .spawn_receiver((connection, peer, connection_counter.clone()), receive_connection);
         } else {
-            receiver.intake.append_defects(SourceQuality { socket_drops: 1, ..SourceQuality::default() });
+            receiver.intake.append_defects(SourceQuality {
+                socket_drops: 1,
+                ..SourceQuality::default()
+            });
         }
     }
     Ok(())
@@ -53,7 +60,11 @@ fn receive_connection(
     set_tcp_keepidle(&connection, KEEPALIVE_IDLE_TIME)?;
     // A fixed size ends the kernel's own tuning, so it is set only if the kernel grants all of it.
     let max_buffer_bytes = std::fs::read_to_string("/proc/sys/net/core/rmem_max").unwrap_or_default();
-    if max_buffer_bytes.trim().parse().is_ok_and(|size_bytes: usize| size_bytes >= TCP_BUFFER_BYTES) {
+    if max_buffer_bytes
+        .trim()
+        .parse()
+        .is_ok_and(|size_bytes: usize| size_bytes >= TCP_BUFFER_BYTES)
+    {
         set_socket_recv_buffer_size(&connection, TCP_BUFFER_BYTES)?;
     }
     if let Err(error) = InputStream::new(receiver, connection, Exporter::Tcp(peer)).spool_messages() {
@@ -73,10 +84,18 @@ pub(super) fn receive_local_stream(receiver: &Receiver, input: File) -> Result<(
     };
     while !has_leading_bytes(&stream.unread) && stream.read_more()? {}
     ensure!(
-        !matches!(stream.unread[..], [0x1f, 0x8b, ..] | [0x28, 0xb5, 0x2f, 0xfd, ..] | [0xfe | 0xff, 0xfe | 0xff, ..]),
+        !matches!(
+            stream.unread[..],
+            [0x1f, 0x8b, ..] | [0x28, 0xb5, 0x2f, 0xfd, ..] | [0xfe | 0xff, 0xfe | 0xff, ..]
+        ),
         "standard input is compressed or UTF-16; pipe it through zcat, zstdcat or iconv"
     );
-    if is_ipfix(&stream.unread) { stream.spool_messages() } else { stream.spool_records() }.context("standard input")
+    if is_ipfix(&stream.unread) {
+        stream.spool_messages()
+    } else {
+        stream.spool_records()
+    }
+    .context("standard input")
 }
 
 struct InputStream<'a, R> {
@@ -92,7 +111,14 @@ struct InputStream<'a, R> {
 
 impl<'a, R: AsFd> InputStream<'a, R> {
     fn new(receiver: &'a Receiver, input: R, exporter: Exporter) -> Self {
-        Self { receiver, input, exporter, drained_ms: None, unread: Vec::new(), is_at_end: false }
+        Self {
+            receiver,
+            input,
+            exporter,
+            drained_ms: None,
+            unread: Vec::new(),
+            is_at_end: false,
+        }
     }
 
     /// Extends `unread`. Returns false at the end of the input or after a stop.
@@ -150,11 +176,13 @@ impl<'a, R: AsFd> InputStream<'a, R> {
         let mut decoder = create_format_decoder(&self.unread, &self.receiver.intake.options.decode);
         let mut has_more = true;
         while has_more {
-            self.unread.drain(..spool_units(&self.receiver.intake, decoder.as_mut(), &self.unread, false)?);
+            self.unread
+                .drain(..spool_units(&self.receiver.intake, decoder.as_mut(), &self.unread, false)?);
             has_more = self.read_more()?;
         }
         if self.is_at_end {
-            self.unread.drain(..spool_units(&self.receiver.intake, decoder.as_mut(), &self.unread, true)?);
+            self.unread
+                .drain(..spool_units(&self.receiver.intake, decoder.as_mut(), &self.unread, true)?);
         }
         self.reject_unread(None);
         Ok(())
@@ -162,8 +190,10 @@ impl<'a, R: AsFd> InputStream<'a, R> {
 
     fn reject_unread(&self, error: Option<&anyhow::Error>) {
         if !self.unread.is_empty() {
-            let cause =
-                error.map_or_else(|| "the stream ended inside a message or row".to_owned(), anyhow::Error::to_string);
+            let cause = error.map_or_else(
+                || "the stream ended inside a message or row".to_owned(),
+                anyhow::Error::to_string,
+            );
             let (intake, mut defects) = (&self.receiver.intake, Defects::default());
             defects.add_defect(&self.exporter, &Defect::from_undecodable(&cause, &self.unread));
             intake.append_defects(intake.reject_file.record_defects(defects));
@@ -186,13 +216,19 @@ impl RecordOutput for TraceOutput {
             self.observations.extend_from_slice(observations);
         }
         self.record_count += records.len();
-        records.iter().for_each(|record| self.writer.write_record(record).expect("a Vec accepts all writes"));
+        records
+            .iter()
+            .for_each(|record| self.writer.write_record(record).expect("a Vec accepts all writes"));
     }
 }
 
 /// Spools the complete units of `input`, and returns their length.
 fn spool_units(intake: &Intake, decoder: &mut dyn Decoder, input: &[u8], is_last: bool) -> Result<usize> {
-    let mut output = TraceOutput { writer: TraceWriter::new(Vec::new())?, record_count: 0, observations: Vec::new() };
+    let mut output = TraceOutput {
+        writer: TraceWriter::new(Vec::new())?,
+        record_count: 0,
+        observations: Vec::new(),
+    };
     let (mut defects, mut rest) = (Defects::default(), input);
     loop {
         let result = decoder.decode_unit(rest, is_last, &mut output);
@@ -214,16 +250,30 @@ fn spool_units(intake: &Intake, decoder: &mut dyn Decoder, input: &[u8], is_last
         }
         rest = rest.get(length..).unwrap_or_default();
     }
-    let TraceOutput { writer, record_count, observations } = output;
+    let TraceOutput {
+        writer,
+        record_count,
+        observations,
+    } = output;
     if record_count > 0 {
-        intake.options.decode.link.check_fields(&observations.first().copied().unwrap_or_default())?;
-        let entry =
-            if observations.is_empty() { SpoolEntry::Records } else { SpoolEntry::ObservedRecords(observations) };
+        intake
+            .options
+            .decode
+            .link
+            .check_fields(&observations.first().copied().unwrap_or_default())?;
+        let entry = if observations.is_empty() {
+            SpoolEntry::Records
+        } else {
+            SpoolEntry::ObservedRecords(observations)
+        };
         intake.append_entry(&entry, &writer.finish()?);
     }
     for mut defects in [defects, decoder.take_defects()] {
         if !defects.dated_quality.is_empty() {
-            intake.append_entry(&SpoolEntry::DatedDefects(std::mem::take(&mut defects.dated_quality)), &[]);
+            intake.append_entry(
+                &SpoolEntry::DatedDefects(std::mem::take(&mut defects.dated_quality)),
+                &[],
+            );
         }
         intake.append_defects(intake.reject_file.record_defects(defects));
     }

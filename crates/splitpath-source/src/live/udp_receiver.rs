@@ -41,7 +41,10 @@ pub(super) fn receive_datagrams(receiver: &Receiver, (socket, is_inherited): (Ud
             match socket.recv_from(&mut datagram) {
                 Ok((length, sender)) if receiver.set.is_allowed(sender) => {
                     intake.append_entry(
-                        &SpoolEntry::Message { exporter: Exporter::Udp(sender), received_ms },
+                        &SpoolEntry::Message {
+                            exporter: Exporter::Udp(sender),
+                            received_ms,
+                        },
                         &datagram[..length],
                     );
                 }
@@ -56,7 +59,10 @@ pub(super) fn receive_datagrams(receiver: &Receiver, (socket, is_inherited): (Ud
         if received_ms >= checked_ms + DROP_CHECK_INTERVAL_MS || readiness == Readiness::Stopped {
             let drop_count = read_drop_count(&socket).context("cannot read the UDP socket's drop counter")?;
             let socket_drops = u64::from(drop_count.wrapping_sub(reported_drop_count)) + refused_count;
-            intake.append_defects(SourceQuality { socket_drops, ..SourceQuality::default() });
+            intake.append_defects(SourceQuality {
+                socket_drops,
+                ..SourceQuality::default()
+            });
             (checked_ms, reported_drop_count, refused_count) = (received_ms, drop_count, 0);
         }
         match readiness {
@@ -72,11 +78,17 @@ fn read_drop_count(socket: &UdpSocket) -> Result<u32> {
     const INODE_COLUMN: usize = 9;
     /// A read can miss a row while other sockets are closed.
     const MAX_ATTEMPT_COUNT: usize = 10;
-    let path = if socket.local_addr()?.is_ipv4() { "/proc/self/net/udp" } else { "/proc/self/net/udp6" };
+    let path = if socket.local_addr()?.is_ipv4() {
+        "/proc/self/net/udp"
+    } else {
+        "/proc/self/net/udp6"
+    };
     let inode = rustix::fs::fstat(socket)?.st_ino.to_string();
     for _ in 0..MAX_ATTEMPT_COUNT {
         let table = std::fs::read_to_string(path).context(path)?;
-        let row = table.lines().find(|row| row.split_whitespace().nth(INODE_COLUMN) == Some(&inode));
+        let row = table
+            .lines()
+            .find(|row| row.split_whitespace().nth(INODE_COLUMN) == Some(&inode));
         if let Some(drop_count) = row.and_then(|row| row.split_whitespace().last()) {
             return Ok(drop_count.parse()?);
         }

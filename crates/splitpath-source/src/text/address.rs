@@ -14,7 +14,13 @@ pub(super) fn parse_address(field: TextField) -> Option<Address> {
 
 #[cold]
 fn parse_general_address(field: TextField) -> Option<Address> {
-    Some(str::from_utf8(field.trim_whitespace()).ok()?.parse::<IpAddr>().ok()?.into())
+    Some(
+        str::from_utf8(field.trim_whitespace())
+            .ok()?
+            .parse::<IpAddr>()
+            .ok()?
+            .into(),
+    )
 }
 
 /// Returns the `length` (1 to 4) bytes at `offset` in the high bytes of a little-endian word.

@@ -106,27 +106,47 @@ impl Dialect {
     pub const ALL: [Self; 2] = [Self::Standard, Self::Nfdump];
 
     fn list_names(self) -> impl Iterator<Item = (&'static str, Column)> {
-        let table = if self == Self::Standard { &STANDARD_NAMES[..] } else { NFDUMP_NAMES };
-        table.iter().flat_map(|&(names, column)| names.split(' ').map(move |name| (name, column)))
+        let table = if self == Self::Standard {
+            &STANDARD_NAMES[..]
+        } else {
+            NFDUMP_NAMES
+        };
+        table
+            .iter()
+            .flat_map(|&(names, column)| names.split(' ').map(move |name| (name, column)))
     }
 
     /// Finds a column by name. Letter case is ignored, and a space or hyphen equals an underscore.
     pub fn find_column(self, name: &[u8]) -> Option<Column> {
         let name = name.trim_ascii();
-        let normalize = |byte: &u8| if matches!(byte, b' ' | b'-') { b'_' } else { byte.to_ascii_lowercase() };
+        let normalize = |byte: &u8| {
+            if matches!(byte, b' ' | b'-') {
+                b'_'
+            } else {
+                byte.to_ascii_lowercase()
+            }
+        };
         let is_match = |known: &str| known.len() == name.len() && name.iter().map(normalize).eq(known.bytes());
-        self.list_names().find(|(known, _)| is_match(known)).map(|(_, column)| column)
+        self.list_names()
+            .find(|(known, _)| is_match(known))
+            .map(|(_, column)| column)
     }
 
     /// Returns the names of `column`, for an error message.
     pub fn format_name(self, column: Column) -> String {
-        self.list_names().filter(|&(_, named)| named == column).map(|(name, _)| name).collect::<Vec<_>>().join("/")
+        self.list_names()
+            .filter(|&(_, named)| named == column)
+            .map(|(name, _)| name)
+            .collect::<Vec<_>>()
+            .join("/")
     }
 }
 
 impl Column {
     pub fn list_required() -> impl Iterator<Item = Self> {
-        STANDARD_NAMES[..REQUIRED_COLUMN_COUNT].iter().map(|&(_, column)| column)
+        STANDARD_NAMES[..REQUIRED_COLUMN_COUNT]
+            .iter()
+            .map(|&(_, column)| column)
     }
 
     pub fn is_evidence(self) -> bool {

@@ -64,7 +64,9 @@ impl CsvDecoder {
     }
 
     fn set_header(&mut self, header: Header) {
-        let RowSplitter { delimiter, terminator, .. } = self.splitter;
+        let RowSplitter {
+            delimiter, terminator, ..
+        } = self.splitter;
         self.vector_reader = VectorReader::for_csv(delimiter, terminator, header.field_count, &header.field_indexes)
             .filter(|_| header.dialect == Dialect::Standard);
         self.splitter.evidence_indexes =
@@ -88,7 +90,9 @@ impl CsvDecoder {
         is_last: bool,
         parse_row: impl FnOnce(&mut RecordParser, &mut NfdumpReader, &RowFields) -> Result<(), FieldError>,
     ) -> DecodeResult {
-        let Some(header) = &self.header else { return self.find_header(input, is_last) };
+        let Some(header) = &self.header else {
+            return self.find_header(input, is_last);
+        };
         let mut field_error = None;
         if let Ok(Some(row)) = self.splitter.split_row(input, is_last)
             && (row.field_count() == header.field_count
@@ -146,10 +150,21 @@ impl CsvDecoder {
                 error.describe_record(&RowFields { row, header }, location, length)
             }
             None => {
-                let location = format!("line {line_number}, column {}", row.field_count().min(header.field_count) + 1);
-                let cause =
-                    format!("expected {} fields as in the header, got {}", header.field_count, row.field_count());
-                Box::new(InvalidRecord { location, cause, length, byte_count: None })
+                let location = format!(
+                    "line {line_number}, column {}",
+                    row.field_count().min(header.field_count) + 1
+                );
+                let cause = format!(
+                    "expected {} fields as in the header, got {}",
+                    header.field_count,
+                    row.field_count()
+                );
+                Box::new(InvalidRecord {
+                    location,
+                    cause,
+                    length,
+                    byte_count: None,
+                })
             }
         })
     }
@@ -159,7 +174,12 @@ impl CsvDecoder {
         let location = format!("line {}, column {}", self.line_number, error.field_index + 1);
         let length = memchr(self.splitter.terminator, input).map_or(input.len(), |end| end + 1);
         self.line_number += 1;
-        Box::new(InvalidRecord { location, cause: error.cause.to_owned(), length, byte_count: None })
+        Box::new(InvalidRecord {
+            location,
+            cause: error.cause.to_owned(),
+            length,
+            byte_count: None,
+        })
     }
 
     /// Reads one line before the first record, and tries it as the header with each delimiter.
@@ -188,10 +208,16 @@ impl CsvDecoder {
             None => (b'\n', input.len()),
         };
         let line_number = self.line_number;
-        self.line_number += if self.splitter.terminator == b'\r' { carriage_return_count } else { 1 };
+        self.line_number += if self.splitter.terminator == b'\r' {
+            carriage_return_count
+        } else {
+            1
+        };
         for delimiter in DELIMITERS {
             self.splitter.delimiter = delimiter;
-            let Ok(Some(row)) = self.splitter.split_row(&input[..end], true) else { continue };
+            let Ok(Some(row)) = self.splitter.split_row(&input[..end], true) else {
+                continue;
+            };
             if let Some(header) = Header::parse(row) {
                 self.set_header(header.map_err(|cause| build_line_error(line_number, cause, length))?);
                 break;
@@ -208,7 +234,12 @@ impl CsvDecoder {
 }
 
 fn build_line_error(line_number: usize, cause: String, length: usize) -> Box<InvalidRecord> {
-    Box::new(InvalidRecord { location: format!("line {line_number}"), cause, length, byte_count: None })
+    Box::new(InvalidRecord {
+        location: format!("line {line_number}"),
+        cause,
+        length,
+        byte_count: None,
+    })
 }
 
 impl TextDecoder for CsvDecoder {
@@ -229,7 +260,9 @@ impl Decoder for CsvDecoder {
     }
 
     fn decode_run(&mut self, input: &[u8], sink: &mut RecordSink) -> usize {
-        let Some(reader) = &mut self.vector_reader else { return 0 };
+        let Some(reader) = &mut self.vector_reader else {
+            return 0;
+        };
         let (length, row_count) = reader.decode_run(input, &mut self.parser, sink);
         self.line_number += row_count;
         length
@@ -250,8 +283,9 @@ impl Decoder for CsvDecoder {
             return Ok(length);
         }
         if let Some(header) = &self.header
-            && let Some((field, length)) =
-                self.splitter.find_unquoted_field(input, header.get_field_index(Column::Start))
+            && let Some((field, length)) = self
+                .splitter
+                .find_unquoted_field(input, header.get_field_index(Column::Start))
             && let Ok(start_ms) = self.parser.times.parse_field(field)
         {
             *min_start_ms = start_ms.min(*min_start_ms);

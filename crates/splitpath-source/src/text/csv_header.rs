@@ -35,7 +35,10 @@ impl Header {
         let mut field_indexes = [ABSENT_FIELD_INDEX; COLUMN_COUNT];
         for (column, index) in columns {
             if std::mem::replace(&mut field_indexes[column as usize], index) != ABSENT_FIELD_INDEX {
-                return Some(Err(format!("the header has the column {} twice", dialect.format_name(column))));
+                return Some(Err(format!(
+                    "the header has the column {} twice",
+                    dialect.format_name(column)
+                )));
             }
         }
         let has_column = |column: Column| field_indexes[column as usize] != ABSENT_FIELD_INDEX;
@@ -45,7 +48,11 @@ impl Header {
             return Some(Err(format!("the header lacks required columns: {missing}")));
         }
         let last_index = (0..row.field_count()).rfind(|&index| !row.get_field(index).trim_whitespace().is_empty())?;
-        Some(Ok(Self { dialect, field_indexes, field_count: last_index + 1 }))
+        Some(Ok(Self {
+            dialect,
+            field_indexes,
+            field_count: last_index + 1,
+        }))
     }
 
     /// Returns an index beyond every row if the column is absent.
@@ -56,5 +63,8 @@ impl Header {
 }
 
 pub(super) fn join_names(dialect: Dialect, columns: impl Iterator<Item = Column>) -> String {
-    columns.map(|column| dialect.format_name(column)).collect::<Vec<_>>().join(", ")
+    columns
+        .map(|column| dialect.format_name(column))
+        .collect::<Vec<_>>()
+        .join(", ")
 }

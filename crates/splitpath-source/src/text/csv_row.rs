@@ -38,9 +38,10 @@ impl<'a> CsvRow<'a> {
     #[inline(always)]
     pub fn get_field(&self, index: usize) -> TextField<'a> {
         match self.field_offsets.get(index..index + 2) {
-            Some(&[start, next]) => {
-                TextField { tail: &self.text[start as usize..], length: (next - start - 1) as usize }
-            }
+            Some(&[start, next]) => TextField {
+                tail: &self.text[start as usize..],
+                length: (next - start - 1) as usize,
+            },
             _ => TextField::EMPTY,
         }
     }
@@ -51,7 +52,9 @@ impl<'a> CsvRow<'a> {
 
     /// Returns whether all fields from `first_index` on are blank.
     pub fn is_blank_from(&self, first_index: usize) -> bool {
-        self.iter_fields().skip(first_index).all(|field| field.trim_whitespace().is_empty())
+        self.iter_fields()
+            .skip(first_index)
+            .all(|field| field.trim_whitespace().is_empty())
     }
 }
 
@@ -102,7 +105,13 @@ impl RowSplitter {
         let end = memchr2(self.terminator, b'"', input).filter(|&end| input[end] == self.terminator)?;
         let mut delimiters = memchr_iter(self.delimiter, &input[..end]);
         let start = if index == 0 { 0 } else { delimiters.nth(index - 1)? + 1 };
-        Some((TextField { tail: &input[start..], length: delimiters.next().unwrap_or(end) - start }, end + 1))
+        Some((
+            TextField {
+                tail: &input[start..],
+                length: delimiters.next().unwrap_or(end) - start,
+            },
+            end + 1,
+        ))
     }
 
     /// The fast path for a row without quotes that ends within whole chunks. Returns its field count and length.
@@ -164,7 +173,10 @@ impl RowSplitter {
                 None => return Ok(None),
             };
             let is_row_end = rest.get(end) != Some(&self.delimiter);
-            let value = rest[..end].strip_suffix(b"\r").filter(|_| is_row_end).unwrap_or(&rest[..end]);
+            let value = rest[..end]
+                .strip_suffix(b"\r")
+                .filter(|_| is_row_end)
+                .unwrap_or(&rest[..end]);
             self.unquoted_text.extend_from_slice(value);
             self.unquoted_text.push(self.delimiter);
             self.field_offsets[field_index + 1] = self.unquoted_text.len() as u32;
@@ -173,10 +185,18 @@ impl RowSplitter {
                 let line_count = 1 + memchr_iter(self.terminator, &self.unquoted_text).count();
                 self.unquoted_text.extend_from_slice(TextField::EMPTY.tail);
                 let (field_offsets, length) = (&self.field_offsets[..field_index + 2], input.len() - rest.len());
-                return Ok(Some(CsvRow { text: &self.unquoted_text, field_offsets, length, line_count }));
+                return Ok(Some(CsvRow {
+                    text: &self.unquoted_text,
+                    field_offsets,
+                    length,
+                    line_count,
+                }));
             }
         }
-        Err(RowError { field_index: MAX_FIELD_COUNT, cause: "the row has too many fields" })
+        Err(RowError {
+            field_index: MAX_FIELD_COUNT,
+            cause: "the row has too many fields",
+        })
     }
 
     /// Moves the quoted value at the front of `input` to `unquoted_text`. Returns false if it needs more input.
@@ -192,7 +212,10 @@ impl RowSplitter {
         if self.spans_records(&input[..input.len() - rest.len()]) {
             return Err("the opening quote has no closing quote");
         }
-        if !rest[..memchr2(self.delimiter, self.terminator, rest).unwrap_or(rest.len())].trim_ascii().is_empty() {
+        if !rest[..memchr2(self.delimiter, self.terminator, rest).unwrap_or(rest.len())]
+            .trim_ascii()
+            .is_empty()
+        {
             return Err("text follows the closing quote");
         }
         *input = rest;
@@ -204,7 +227,10 @@ impl RowSplitter {
         let fields = text.split(|&byte| byte == self.delimiter || byte == self.terminator);
         text.contains(&self.terminator)
             && fields.clone().nth(MIN_RECORD_FIELD_COUNT).is_some()
-            && fields.filter(|field| parse_address(TextField::from_value(field)).is_some()).nth(1).is_some()
+            && fields
+                .filter(|field| parse_address(TextField::from_value(field)).is_some())
+                .nth(1)
+                .is_some()
     }
 }
 

@@ -11,10 +11,16 @@ pub(super) struct TextField<'a> {
 }
 
 impl<'a> TextField<'a> {
-    pub const EMPTY: Self = Self { tail: &[0; 64], length: 0 };
+    pub const EMPTY: Self = Self {
+        tail: &[0; 64],
+        length: 0,
+    };
 
     pub fn from_value(value: &'a [u8]) -> Self {
-        Self { tail: value, length: value.len() }
+        Self {
+            tail: value,
+            length: value.len(),
+        }
     }
 
     #[inline(always)]
@@ -72,7 +78,9 @@ pub(super) fn match_byte<const WIDTH: usize>(window: &[u8; WIDTH], byte: u8) -> 
 /// Returns a bit for each byte of `window` in `low..=high`.
 #[inline(always)]
 pub(super) fn match_range<const WIDTH: usize>(window: &[u8; WIDTH], low: u8, high: u8) -> u64 {
-    match_lanes(window, |lanes| lanes.max(u8x16::splat(low)).min(u8x16::splat(high)).simd_eq(lanes))
+    match_lanes(window, |lanes| {
+        lanes.max(u8x16::splat(low)).min(u8x16::splat(high)).simd_eq(lanes)
+    })
 }
 
 #[inline(always)]
@@ -91,10 +99,18 @@ pub(super) mod testing {
 
     /// Calls `parse` with `value` followed by other bytes, as in the middle of a file.
     pub fn parse_padded<T>(value: &str, parse: impl FnOnce(TextField) -> T) -> T {
-        parse(TextField { tail: format!("{value}{}", "1.:a".repeat(16)).as_bytes(), length: value.len() })
+        parse(TextField {
+            tail: format!("{value}{}", "1.:a".repeat(16)).as_bytes(),
+            length: value.len(),
+        })
     }
 
     pub fn build_config() -> Config {
-        Config { cases: 20_000, rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..Config::default() }
+        Config {
+            cases: 20_000,
+            rng_seed: RngSeed::Fixed(1),
+            failure_persistence: None,
+            ..Config::default()
+        }
     }
 }

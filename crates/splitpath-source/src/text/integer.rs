@@ -40,7 +40,9 @@ pub(super) fn parse_long_digits(field: TextField) -> Option<u64> {
 /// Parses an integer of at most `max_value`. An empty field gives 0.
 #[inline(always)]
 pub(super) fn parse_integer(field: TextField, max_value: u64) -> Option<u64> {
-    parse_short_digits(field).or_else(|| parse_general_integer(field)).filter(|&value| value <= max_value)
+    parse_short_digits(field)
+        .or_else(|| parse_general_integer(field))
+        .filter(|&value| value <= max_value)
 }
 
 /// Also accepts surrounding whitespace, and the `.0` that data frame libraries append in columns with empty values.
@@ -48,7 +50,10 @@ pub(super) fn parse_integer(field: TextField, max_value: u64) -> Option<u64> {
 fn parse_general_integer(field: TextField) -> Option<u64> {
     match field.trim_whitespace() {
         [] => Some(0),
-        text => str::from_utf8(text.strip_suffix(b".0").unwrap_or(text)).ok()?.parse().ok(),
+        text => str::from_utf8(text.strip_suffix(b".0").unwrap_or(text))
+            .ok()?
+            .parse()
+            .ok(),
     }
 }
 

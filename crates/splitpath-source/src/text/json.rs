@@ -61,16 +61,21 @@ impl JsonDecoder {
         let terminator_length = usize::from(input.get(object.length) == Some(&b'\n'));
         let (line_number, length) = (self.line_number, object.length + terminator_length);
         self.line_number += object.newline_count + terminator_length;
-        parse_object(&mut self.parser, &mut self.nfdump, &object).map(|()| length).map_err(|error| {
-            if let Some(cause) = self.nfdump.rejection_cause.take() {
-                return describe_row(&object, line_number, cause, length);
-            }
-            error.describe_record(
-                &object,
-                format!("line {line_number}, column {}", object.dialect().format_name(error.column)),
-                length,
-            )
-        })
+        parse_object(&mut self.parser, &mut self.nfdump, &object)
+            .map(|()| length)
+            .map_err(|error| {
+                if let Some(cause) = self.nfdump.rejection_cause.take() {
+                    return describe_row(&object, line_number, cause, length);
+                }
+                error.describe_record(
+                    &object,
+                    format!(
+                        "line {line_number}, column {}",
+                        object.dialect().format_name(error.column)
+                    ),
+                    length,
+                )
+            })
     }
 
     /// Adopts the first dialect in which the object at the front of `input` has a source address.
@@ -143,7 +148,9 @@ impl Decoder for JsonDecoder {
     }
 
     fn decode_run(&mut self, input: &[u8], sink: &mut RecordSink) -> usize {
-        let Some(reader) = &mut self.vector_reader else { return 0 };
+        let Some(reader) = &mut self.vector_reader else {
+            return 0;
+        };
         let (length, row_count) = reader.decode_run(input, &mut self.parser, sink);
         self.line_number += row_count;
         length

@@ -68,9 +68,10 @@ impl<'a> Fields<'a> for Object<'a> {
     fn get_field(&self, column: Column) -> TextField<'a> {
         match self.splitter.values[column as usize] {
             ValueLocation::Absent => TextField::EMPTY,
-            ValueLocation::InInput { offset, length } => {
-                TextField { tail: &self.input[offset as usize..], length: length as usize }
-            }
+            ValueLocation::InInput { offset, length } => TextField {
+                tail: &self.input[offset as usize..],
+                length: length as usize,
+            },
             ValueLocation::Unescaped => TextField::from_value(&self.splitter.unescaped_values[column as usize]),
         }
     }
@@ -84,7 +85,10 @@ impl Object<'_> {
 
 impl ObjectSplitter {
     pub fn new(dialect: Dialect) -> Self {
-        Self { dialect, ..Self::default() }
+        Self {
+            dialect,
+            ..Self::default()
+        }
     }
 
     /// Splits the object at the front of `input`. With `NEEDS_ONLY_START`, the members after `start` are skipped if the
@@ -106,7 +110,12 @@ impl ObjectSplitter {
                 (None, [b'}', after_object @ ..]) if member_index > 0 => {
                     let length = input.len() - after_object.len();
                     newline_count += input[offset..length].iter().filter(|&&byte| byte == b'\n').count();
-                    return Ok(Object { input, splitter: self, length, newline_count });
+                    return Ok(Object {
+                        input,
+                        splitter: self,
+                        length,
+                        newline_count,
+                    });
                 }
                 (None, _) => self.parse_prefix(input, offset, member_index)?,
             };
@@ -118,20 +127,40 @@ impl ObjectSplitter {
                 && let Some(end) = memchr2(b'\n', b'{', &input[offset..])
                 && let [.., b'}', b'\n'] | [.., b'}', b'\r', b'\n'] = input[offset..=offset + end]
             {
-                return Ok(Object { input, splitter: self, length: offset + end, newline_count });
+                return Ok(Object {
+                    input,
+                    splitter: self,
+                    length: offset + end,
+                    newline_count,
+                });
             }
         }
-        Err(ObjectError::Syntax { offset, expected: "fewer than 1024 keys" })
+        Err(ObjectError::Syntax {
+            offset,
+            expected: "fewer than 1024 keys",
+        })
     }
 
     #[cold]
     fn parse_prefix(&mut self, input: &[u8], start: usize, member_index: usize) -> Result<&MemberPrefix, ObjectError> {
-        let (opening, expected) = if member_index == 0 { (b'{', "'{'") } else { (b',', "',' or '}'") };
-        let key_offset = skip_token(input, skip_token(input, start, opening, expected)?, b'"', "a quoted key")? - 1;
+        let (opening, expected) = if member_index == 0 {
+            (b'{', "'{'")
+        } else {
+            (b',', "',' or '}'")
+        };
+        let key_offset = skip_token(
+            input,
+            skip_token(input, start, opening, expected)?,
+            b'"',
+            "a quoted key",
+        )? - 1;
         let (key, key_end) = deserialize_value::<Bytes>(input, key_offset)?;
         let end = skip_whitespace(input, skip_token(input, key_end, b':', "':'")?);
         if end - start > MAX_PREFIX_BYTES {
-            return Err(ObjectError::Syntax { offset: key_offset, expected: "a key of less than 1024 bytes" });
+            return Err(ObjectError::Syntax {
+                offset: key_offset,
+                expected: "a key of less than 1024 bytes",
+            });
         }
         if member_index == self.prefixes.len() {
             self.prefixes.push(Vec::new());
@@ -140,7 +169,11 @@ impl ObjectSplitter {
         variants.truncate(MAX_PREFIX_VARIANT_COUNT - 1);
         variants.insert(
             0,
-            MemberPrefix { newline_count: count_newlines(&text), text, column: self.dialect.find_column(&key) },
+            MemberPrefix {
+                newline_count: count_newlines(&text),
+                text,
+                column: self.dialect.find_column(&key),
+            },
         );
         Ok(&variants[0])
     }
@@ -158,7 +191,10 @@ impl ObjectSplitter {
             [b'"', text @ ..] => match find_string_end(text) {
                 Some(length) if text[length] == b'"' => (offset + 1, length, offset + length + 2),
                 Some(length) if text[length] == b'\n' => {
-                    return Err(ObjectError::Syntax { offset: offset + 1 + length, expected: "a closing quote" });
+                    return Err(ObjectError::Syntax {
+                        offset: offset + 1 + length,
+                        expected: "a closing quote",
+                    });
                 }
                 Some(_) => return self.read_escaped_string(input, offset, column),
                 None => return Err(ObjectError::Incomplete),
@@ -171,7 +207,10 @@ impl ObjectSplitter {
             _ => return self.read_general_value(input, offset, column, newline_count),
         };
         if let Some(column) = column {
-            self.values[column as usize] = ValueLocation::InInput { offset: start as u32, length: length as u32 };
+            self.values[column as usize] = ValueLocation::InInput {
+                offset: start as u32,
+                length: length as u32,
+            };
         }
         Ok(end)
     }
@@ -185,7 +224,10 @@ impl ObjectSplitter {
     ) -> Result<usize, ObjectError> {
         let (value, end) = deserialize_value(input, offset)?;
         if count_newlines(&input[offset..end]) > 0 {
-            return Err(ObjectError::Syntax { offset, expected: "a closing quote" });
+            return Err(ObjectError::Syntax {
+                offset,
+                expected: "a closing quote",
+            });
         }
         if let Some(column) = column {
             self.unescaped_values[column as usize] = value;
@@ -211,8 +253,10 @@ impl ObjectSplitter {
         let (IgnoredAny, end) = deserialize_value(input, offset)?;
         *newline_count += count_newlines(&input[offset..end]);
         if let Some(column) = column.filter(|column| !column.is_evidence()) {
-            self.values[column as usize] =
-                ValueLocation::InInput { offset: offset as u32, length: (end - offset) as u32 };
+            self.values[column as usize] = ValueLocation::InInput {
+                offset: offset as u32,
+                length: (end - offset) as u32,
+            };
         }
         Ok(end)
     }
@@ -261,7 +305,10 @@ fn deserialize_value<T: DeserializeOwned>(input: &[u8], offset: usize) -> Result
     let mut values = serde_json::Deserializer::from_slice(&input[offset..]).into_iter();
     match values.next() {
         Some(Ok(value)) => Ok((value, offset + values.byte_offset())),
-        Some(Err(error)) if !error.is_eof() => Err(ObjectError::Syntax { offset, expected: "a JSON value" }),
+        Some(Err(error)) if !error.is_eof() => Err(ObjectError::Syntax {
+            offset,
+            expected: "a JSON value",
+        }),
         _ => Err(ObjectError::Incomplete),
     }
 }

@@ -81,7 +81,9 @@ impl<'a, F: Fields<'a>> Fields<'a> for StandardFields<'_, F> {
             Column::TcpFlags => TextField::EMPTY,
             Column::Protocol => {
                 let name = field.trim_whitespace();
-                let known = PROTOCOL_NUMBERS.iter().find(|(known, _)| name.eq_ignore_ascii_case(known.as_bytes()));
+                let known = PROTOCOL_NUMBERS
+                    .iter()
+                    .find(|(known, _)| name.eq_ignore_ascii_case(known.as_bytes()));
                 known.map_or(field, |(_, number)| TextField::from_value(number.as_bytes()))
             }
             _ => field,
@@ -100,7 +102,11 @@ pub(super) struct NfdumpReader {
 
 impl NfdumpReader {
     pub fn new(options: &ExporterOptions) -> Self {
-        let ids = ADDRESS_ELEMENTS.iter().chain(&OPTIONAL_ELEMENTS).map(|&(_, id)| id).chain(COMMON_ELEMENTS);
+        let ids = ADDRESS_ELEMENTS
+            .iter()
+            .chain(&OPTIONAL_ELEMENTS)
+            .map(|&(_, id)| id)
+            .chain(COMMON_ELEMENTS);
         Self {
             collector: Box::new(Collector::new(CollectorSettings {
                 options: options.clone(),
@@ -123,15 +129,26 @@ impl NfdumpReader {
     ) -> Result<(), FieldError> {
         self.rejection_cause = None;
         fill_row(&mut self.row, parser, fields)?;
-        let output = &mut CollectorOutput { records, defects: &mut self.defects, source: &"nfdump" };
+        let output = &mut CollectorOutput {
+            records,
+            defects: &mut self.defects,
+            source: &"nfdump",
+        };
         self.rejection_cause = match self.unusable_mapping {
-            Some(mapping) => {
-                Some(format!("--field {mapping} cannot take effect, because nfdump's rows lack that element"))
-            }
-            None => self.collector.decode_row(&mut self.row, output).err().map(|error| error.to_string()),
+            Some(mapping) => Some(format!(
+                "--field {mapping} cannot take effect, because nfdump's rows lack that element"
+            )),
+            None => self
+                .collector
+                .decode_row(&mut self.row, output)
+                .err()
+                .map(|error| error.to_string()),
         };
         match self.rejection_cause {
-            Some(_) => Err(FieldError { column: Column::Start, expected: "a valid record" }),
+            Some(_) => Err(FieldError {
+                column: Column::Start,
+                expected: "a valid record",
+            }),
             None => Ok(()),
         }
     }
@@ -153,10 +170,20 @@ fn fill_row<'a>(row: &mut CollectedRow, parser: &mut RecordParser, fields: &impl
     row.exporter = parse_address(fields.get_field(Column::Exporter));
     row.is_scaled = get_text(Column::Sampled) == b"1";
     row.end_ms = parse_end(parser, fields)?;
-    let tcp_flags = parse_flag_letters(fields.get_field(Column::TcpFlags))
-        .ok_or(FieldError { column: Column::TcpFlags, expected: "TCP flags such as ...AP.SF" })?;
+    let tcp_flags = parse_flag_letters(fields.get_field(Column::TcpFlags)).ok_or(FieldError {
+        column: Column::TcpFlags,
+        expected: "TCP flags such as ...AP.SF",
+    })?;
     parser.parse_standard_record(&StandardFields(fields), |record| {
-        let Record { start_ms, byte_count, packet_count, protocol, source, destination, .. } = *record;
+        let Record {
+            start_ms,
+            byte_count,
+            packet_count,
+            protocol,
+            source,
+            destination,
+            ..
+        } = *record;
         let values = [
             start_ms,
             row.end_ms,
@@ -167,7 +194,10 @@ fn fill_row<'a>(row: &mut CollectedRow, parser: &mut RecordParser, fields: &impl
             source.port.into(),
             destination.port.into(),
         ];
-        COMMON_ELEMENTS.into_iter().zip(values).for_each(|(id, value)| row.push_integer(restore_id(id), value));
+        COMMON_ELEMENTS
+            .into_iter()
+            .zip(values)
+            .for_each(|(id, value)| row.push_integer(restore_id(id), value));
     })?;
     for (column, id) in ADDRESS_ELEMENTS {
         if let Some(address) = parse_address(fields.get_field(column)) {
@@ -190,19 +220,27 @@ fn fill_row<'a>(row: &mut CollectedRow, parser: &mut RecordParser, fields: &impl
 fn parse_end<'a>(parser: &mut RecordParser, fields: &impl Fields<'a>) -> Result<u64, FieldError> {
     let get_text = |column| fields.get_field(column).trim_whitespace();
     let start_ms = parser.parse_time(fields, Column::Start)?;
-    if ABSENT_TIME_PREFIXES.iter().any(|prefix| get_text(Column::End).starts_with(prefix)) {
+    if ABSENT_TIME_PREFIXES
+        .iter()
+        .any(|prefix| get_text(Column::End).starts_with(prefix))
+    {
         let expected = "an end time (for firewall events, which have none, use nfdump -o json)";
-        return parse_event_time(parser, get_text(Column::EventTime))
-            .ok_or(FieldError { column: Column::End, expected });
+        return parse_event_time(parser, get_text(Column::EventTime)).ok_or(FieldError {
+            column: Column::End,
+            expected,
+        });
     }
     match get_text(Column::Duration) {
-        b"" if get_text(Column::End).is_empty() && !fields.is_missing(Column::Duration) => {
-            Err(FieldError { column: Column::Duration, expected: "a duration in seconds" })
-        }
+        b"" if get_text(Column::End).is_empty() && !fields.is_missing(Column::Duration) => Err(FieldError {
+            column: Column::Duration,
+            expected: "a duration in seconds",
+        }),
         b"" => parser.parse_time(fields, Column::End),
         text => Ok(start_ms
-            + parse_duration(text)
-                .ok_or(FieldError { column: Column::Duration, expected: "a duration in seconds" })?),
+            + parse_duration(text).ok_or(FieldError {
+                column: Column::Duration,
+                expected: "a duration in seconds",
+            })?),
     }
 }
 
@@ -215,7 +253,9 @@ fn parse_event_time(parser: &mut RecordParser, text: &[u8]) -> Option<u64> {
 /// Parses decimal seconds, optionally after `HH:MM:`, as milliseconds.
 fn parse_duration(text: &[u8]) -> Option<u64> {
     let (whole, fraction) = text.split_at(text.iter().take_while(|byte| matches!(byte, b'0'..=b':')).count());
-    let (fraction_ms, []) = split_fraction(fraction) else { return None };
+    let (fraction_ms, []) = split_fraction(fraction) else {
+        return None;
+    };
     let add_part = |sum: u64, part| Some(sum * 60 + parse_integer(TextField::from_value(part), u32::MAX.into())?);
     Some(whole.splitn(3, |&byte| byte == b':').try_fold(0, add_part)? * 1000 + fraction_ms)
 }
@@ -223,6 +263,11 @@ fn parse_duration(text: &[u8]) -> Option<u64> {
 fn parse_flag_letters(field: TextField) -> Option<u8> {
     let mut letters = field.trim_whitespace().iter().filter(|&&letter| letter != b'.');
     letters.try_fold(0, |flags, letter| {
-        Some(flags | 1 << FLAG_LETTERS.iter().position(|known| known.eq_ignore_ascii_case(letter))?)
+        Some(
+            flags
+                | 1 << FLAG_LETTERS
+                    .iter()
+                    .position(|known| known.eq_ignore_ascii_case(letter))?,
+        )
     })
 }

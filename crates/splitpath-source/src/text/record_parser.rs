@@ -85,7 +85,10 @@ pub(super) struct RecordParser {
 
 impl RecordParser {
     pub fn new(time_zone: Option<TimeZone>) -> Self {
-        Self { times: TimeParser::new(time_zone), evidence_buffers: Default::default() }
+        Self {
+            times: TimeParser::new(time_zone),
+            evidence_buffers: Default::default(),
+        }
     }
 
     #[inline(always)]
@@ -97,14 +100,24 @@ impl RecordParser {
         let start_ms = self.parse_time(fields, Column::Start)?;
         let end_ms = self.parse_time(fields, Column::End)?;
         if end_ms.wrapping_sub(start_ms) > MAX_RECORD_DURATION_MS {
-            return Err(FieldError { column: Column::End, expected: "a time from start to 31 days after start" });
+            return Err(FieldError {
+                column: Column::End,
+                expected: "a time from start to 31 days after start",
+            });
         }
         let [app_protocol_buffer, server_name_buffer, content_type_buffer] = &mut self.evidence_buffers;
-        let Attributes { protocol, direction, tcp_flags, role, is_bypassed, app_protocol, content_type } =
-            match fields.get_parsed_attributes() {
-                Some(attributes) => attributes,
-                None => parse_attributes(fields, app_protocol_buffer, content_type_buffer)?,
-            };
+        let Attributes {
+            protocol,
+            direction,
+            tcp_flags,
+            role,
+            is_bypassed,
+            app_protocol,
+            content_type,
+        } = match fields.get_parsed_attributes() {
+            Some(attributes) => attributes,
+            None => parse_attributes(fields, app_protocol_buffer, content_type_buffer)?,
+        };
         let has_ports = protocol::has_ports(protocol);
         let mut record = Record {
             start_ms,
@@ -118,7 +131,13 @@ impl RecordParser {
             content_type,
             ..Record::default()
         };
-        parse_endpoint(fields, Column::SourceAddress, Column::SourcePort, has_ports, &mut record.source)?;
+        parse_endpoint(
+            fields,
+            Column::SourceAddress,
+            Column::SourcePort,
+            has_ports,
+            &mut record.source,
+        )?;
         parse_endpoint(
             fields,
             Column::DestinationAddress,
@@ -157,8 +176,10 @@ fn parse_attributes<'a: 'b, 'b>(
     app_protocol_buffer: &'b mut Vec<u8>,
     content_type_buffer: &'b mut Vec<u8>,
 ) -> Result<Attributes<'b>, FieldError> {
-    let protocol = parse_protocol(fields.get_field(Column::Protocol))
-        .ok_or(FieldError { column: Column::Protocol, expected: "an IP protocol number or name" })?;
+    let protocol = parse_protocol(fields.get_field(Column::Protocol)).ok_or(FieldError {
+        column: Column::Protocol,
+        expected: "an IP protocol number or name",
+    })?;
     Ok(Attributes {
         protocol,
         direction: parse_keyword(fields, Column::Direction, "in, out or unknown", &DIRECTIONS)?,
@@ -198,12 +219,18 @@ fn parse_endpoint<'a>(
     match fields.get_parsed_address(column) {
         Some(address) => endpoint.address = *address,
         None => {
-            let error = FieldError { column, expected: "an IPv4 or IPv6 address" };
+            let error = FieldError {
+                column,
+                expected: "an IPv4 or IPv6 address",
+            };
             endpoint.address = parse_address(fields.get_field(column)).ok_or(error)?;
         }
     }
     if fields.is_missing(port_column) && has_ports {
-        return Err(FieldError { column: port_column, expected: "this key, because the protocol has ports" });
+        return Err(FieldError {
+            column: port_column,
+            expected: "this key, because the protocol has ports",
+        });
     }
     endpoint.port = parse_u16_if(has_ports, fields, port_column)?;
     Ok(())
@@ -213,23 +240,29 @@ fn parse_endpoint<'a>(
 #[inline(always)]
 fn parse_u16_if<'a>(is_used: bool, fields: &impl Fields<'a>, column: Column) -> Result<u16, FieldError> {
     let value = read_integer(fields, column, u64::MAX).unwrap_or(u64::MAX);
-    u16::try_from(select_unpredictable(is_used, value, 0))
-        .map_err(|_| FieldError { column, expected: "an integer from 0 to 65535" })
+    u16::try_from(select_unpredictable(is_used, value, 0)).map_err(|_| FieldError {
+        column,
+        expected: "an integer from 0 to 65535",
+    })
 }
 
 const EXPECTED_COUNTER: &str = "an integer from 0 to 2^63 - 1, in digits only";
 
 #[inline(always)]
 pub(super) fn parse_counter<'a>(fields: &impl Fields<'a>, column: Column) -> Result<u64, FieldError> {
-    read_integer(fields, column, MAX_COUNTER).ok_or(FieldError { column, expected: EXPECTED_COUNTER })
+    read_integer(fields, column, MAX_COUNTER).ok_or(FieldError {
+        column,
+        expected: EXPECTED_COUNTER,
+    })
 }
 
 #[inline(always)]
 fn parse_byte_count<'a>(fields: &impl Fields<'a>) -> Result<u64, FieldError> {
     match parse_counter(fields, Column::Bytes)? {
-        0 if fields.get_field(Column::Bytes).trim_whitespace().is_empty() => {
-            Err(FieldError { column: Column::Bytes, expected: EXPECTED_COUNTER })
-        }
+        0 if fields.get_field(Column::Bytes).trim_whitespace().is_empty() => Err(FieldError {
+            column: Column::Bytes,
+            expected: EXPECTED_COUNTER,
+        }),
         byte_count => Ok(byte_count),
     }
 }
@@ -248,7 +281,9 @@ fn parse_keyword<'a, T: Copy, const COUNT: usize>(
     {
         return Ok(value);
     }
-    pack_lowercase(field).and_then(|word| find_keyword(word, keywords)).ok_or(FieldError { column, expected })
+    pack_lowercase(field)
+        .and_then(|word| find_keyword(word, keywords))
+        .ok_or(FieldError { column, expected })
 }
 
 #[inline(always)]

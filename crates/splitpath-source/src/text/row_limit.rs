@@ -17,7 +17,10 @@ pub(crate) struct RowLimiter<D> {
 
 impl<D: TextDecoder> RowLimiter<D> {
     pub fn new(decoder: D) -> Self {
-        Self { decoder, is_skipping: false }
+        Self {
+            decoder,
+            is_skipping: false,
+        }
     }
 
     /// Returns the length of the first line. Its terminator is left to the decoder, which counts lines.
@@ -52,7 +55,11 @@ impl<D: TextDecoder> Decoder for RowLimiter<D> {
     }
 
     fn decode_run(&mut self, input: &[u8], sink: &mut RecordSink) -> usize {
-        if self.is_skipping { 0 } else { self.decoder.decode_run(input, sink) }
+        if self.is_skipping {
+            0
+        } else {
+            self.decoder.decode_run(input, sink)
+        }
     }
 
     fn scan_unit(&mut self, input: &[u8], is_last: bool, min_start_ms: &mut u64) -> DecodeResult {

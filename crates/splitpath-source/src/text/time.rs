@@ -34,7 +34,10 @@ pub(super) struct TimeParser {
 
 impl TimeParser {
     pub fn new(time_zone: Option<TimeZone>) -> Self {
-        Self { time_zone, minutes: Box::new([CachedMinute::default(); _]) }
+        Self {
+            time_zone,
+            minutes: Box::new([CachedMinute::default(); _]),
+        }
     }
 
     #[inline(always)]
@@ -62,7 +65,11 @@ impl TimeParser {
             (usize::from(text[12]) * 60 + usize::from(text[14]) * 10 + usize::from(text[15])) % CACHED_MINUTE_COUNT;
         if self.minutes[slot].text != *minute_text || self.minutes[slot].offset_keyword != offset_keyword {
             let start_ms = self.parse_general_time(&[minute_text, offset_text].concat())?;
-            self.minutes[slot] = CachedMinute { text: *minute_text, offset_keyword, start_ms };
+            self.minutes[slot] = CachedMinute {
+                text: *minute_text,
+                offset_keyword,
+                start_ms,
+            };
         }
         Ok(self.minutes[slot].start_ms + elapsed_ms)
     }
@@ -73,11 +80,17 @@ impl TimeParser {
             let value = parse_long_digits(TextField::from_value(&text[..digit_count])).ok_or(EXPECTED_RANGE)?;
             return convert_unix_time(value, fraction_ms);
         }
-        let text = str::from_utf8(text).ok().filter(|text| text.contains(':')).ok_or(EXPECTED_TIME)?;
+        let text = str::from_utf8(text)
+            .ok()
+            .filter(|text| text.contains(':'))
+            .ok_or(EXPECTED_TIME)?;
         let timestamp = text.parse::<Timestamp>().or_else(|_| {
             let local_time = text.parse::<DateTime>().map_err(|_| EXPECTED_TIME)?;
             let time_zone = self.time_zone.as_ref().ok_or(EXPECTED_ZONE)?;
-            time_zone.to_ambiguous_timestamp(local_time).unambiguous().map_err(|_| EXPECTED_UNAMBIGUOUS)
+            time_zone
+                .to_ambiguous_timestamp(local_time)
+                .unambiguous()
+                .map_err(|_| EXPECTED_UNAMBIGUOUS)
         })?;
         check_range(timestamp.as_millisecond() as u64)
     }
@@ -86,10 +99,19 @@ impl TimeParser {
 /// Splits a leading decimal fraction from `text`, and returns it truncated to thousandths.
 #[inline(always)]
 pub(super) fn split_fraction(text: &[u8]) -> (u64, &[u8]) {
-    let [b'.', b'0'..=b'9', ..] = text else { return (0, text) };
+    let [b'.', b'0'..=b'9', ..] = text else {
+        return (0, text);
+    };
     let digit_count = text[1..].iter().take_while(|byte| byte.is_ascii_digit()).count();
     let (digits, rest) = text[1..].split_at(digit_count);
-    (digits.iter().zip([100, 10, 1]).map(|(digit, weight)| u64::from(digit - b'0') * weight).sum(), rest)
+    (
+        digits
+            .iter()
+            .zip([100, 10, 1])
+            .map(|(digit, weight)| u64::from(digit - b'0') * weight)
+            .sum(),
+        rest,
+    )
 }
 
 /// Infers the unit of `value` from its size. `fraction_ms` applies if the unit is seconds.
@@ -108,15 +130,25 @@ pub(super) fn convert_unix_time(value: u64, fraction_ms: u64) -> TimeResult {
 
 #[inline(always)]
 fn check_range(time_ms: u64) -> TimeResult {
-    if (MIN_TIME_MS..MAX_TIME_MS).contains(&time_ms) { Ok(time_ms) } else { Err(EXPECTED_RANGE) }
+    if (MIN_TIME_MS..MAX_TIME_MS).contains(&time_ms) {
+        Ok(time_ms)
+    } else {
+        Err(EXPECTED_RANGE)
+    }
 }
 
 /// Parses a time as in a record's `start` column, and returns it in milliseconds since the Unix epoch.
 pub fn parse_time(text: &str) -> anyhow::Result<u64> {
-    TimeParser::new(None).parse_field(TextField::from_value(text.as_bytes())).map_err(|expected| {
-        let expected = if expected == EXPECTED_ZONE { "a time with Z or a UTC offset" } else { expected };
-        anyhow!("expected {expected}, got {text:?}")
-    })
+    TimeParser::new(None)
+        .parse_field(TextField::from_value(text.as_bytes()))
+        .map_err(|expected| {
+            let expected = if expected == EXPECTED_ZONE {
+                "a time with Z or a UTC offset"
+            } else {
+                expected
+            };
+            anyhow!("expected {expected}, got {text:?}")
+        })
 }
 
 #[cfg(test)]
@@ -143,14 +175,26 @@ mod tests {
 
     #[test]
     fn times_out_of_range_or_rounded_by_a_spreadsheet_are_refused() {
-        for text in ["", "0", "-1", "946684799", "4102444800", "1.79941E+12", "1999-12-31T23:59:59Z", "2027-01-08"] {
+        for text in [
+            "",
+            "0",
+            "-1",
+            "946684799",
+            "4102444800",
+            "1.79941E+12",
+            "1999-12-31T23:59:59Z",
+            "2027-01-08",
+        ] {
             assert!(parse_time(text).is_err(), "{text}");
         }
     }
 
     #[test]
     fn a_local_time_needs_a_zone_and_must_be_unambiguous() {
-        assert_eq!(TimeParser::new(None).parse_text(b"2027-01-08 11:55:00"), Err(EXPECTED_ZONE));
+        assert_eq!(
+            TimeParser::new(None).parse_text(b"2027-01-08 11:55:00"),
+            Err(EXPECTED_ZONE)
+        );
         let mut parser = TimeParser::new(TimeZone::get("Europe/Berlin").ok());
         assert_eq!(parser.parse_text(b"2027-01-08 11:55:00"), Ok(1_799_405_700_000));
         assert_eq!(parser.parse_text(b"2026-10-25 02:30:00"), Err(EXPECTED_UNAMBIGUOUS));

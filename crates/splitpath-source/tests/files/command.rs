@@ -11,12 +11,17 @@ use splitpath_source::{FileOptions, FileSource, read_file_records};
 fn the_watermark_is_the_earliest_unread_start_and_finally_the_latest_start() {
     let mut fixture = FileFixture::new(1);
     let paths = [("a.csv", [5, 1, 9]), ("b.csv", [HOUR_MS, 3, 8])].map(|(name, offsets)| {
-        fixture
-            .write_file(name, HEADER.to_owned() + &offsets.map(|offset| format_row(HOUR_START_MS + offset, 1)).concat())
+        fixture.write_file(
+            name,
+            HEADER.to_owned() + &offsets.map(|offset| format_row(HOUR_START_MS + offset, 1)).concat(),
+        )
     });
     fixture.run_command(&paths);
     fixture.watermarks.dedup();
-    assert_eq!(fixture.watermarks, [1, 3, 8, HOUR_MS].map(|offset| HOUR_START_MS + offset));
+    assert_eq!(
+        fixture.watermarks,
+        [1, 3, 8, HOUR_MS].map(|offset| HOUR_START_MS + offset)
+    );
 }
 
 #[test]
@@ -42,10 +47,15 @@ fn until_limits_and_sets_the_final_watermark() {
 
 #[test]
 fn a_large_unordered_file_has_an_advancing_watermark_in_every_compression() {
-    let rows: String = (0..30_000).map(|id| format_row(HOUR_START_MS + id * 10 + id * 7919 % 5000, id)).collect();
+    let rows: String = (0..30_000)
+        .map(|id| format_row(HOUR_START_MS + id * 10 + id * 7919 % 5000, id))
+        .collect();
     let text = (HEADER.to_owned() + &rows).into_bytes();
     let gzip_members = text.chunks(1_000_003).flat_map(compress_gzip).collect();
-    let zstd_frames = text.chunks(1_000_003).flat_map(|part| zstd::encode_all(part, 1).unwrap()).collect();
+    let zstd_frames = text
+        .chunks(1_000_003)
+        .flat_map(|part| zstd::encode_all(part, 1).unwrap())
+        .collect();
     let trace = convert_to_trace(&text);
     for content in [gzip_members, zstd_frames, text, compress_gzip(&trace), trace] {
         // A batch exceeds a trace frame, which is the unit of a trace's watermark.
@@ -83,7 +93,11 @@ fn later_commands_send_only_new_files_and_appended_rows() {
     let [first, second] =
         [("a.csv", 0..5), ("b.csv", 5..10)].map(|(name, ids)| fixture.write_file(name, format_file(ids)));
     fixture.run_command(std::slice::from_ref(&first));
-    fixture.run_command(&[fixture.write_file("empty.csv", ""), fixture.write_file("header.csv", HEADER), second]);
+    fixture.run_command(&[
+        fixture.write_file("empty.csv", ""),
+        fixture.write_file("header.csv", HEADER),
+        second,
+    ]);
     fixture.run_command(&[fixture.write_file("c.csv", format_file(10..15)), first]);
     fixture.run_command(&[fixture.write_file("c.csv", format_file(10..20))]);
     fixture.run_command(&[fixture.write_file("b.csv.gz", compress_gzip(format_file(5..10).as_bytes()))]);
@@ -134,7 +148,10 @@ fn a_repaired_file_loses_and_repeats_nothing() {
     let mut fixture = FileFixture::new(4);
     let repaired = format_file(1..10) + &format_row(HOUR_START_MS, 0);
     let damaged = repaired.replacen(&HOUR_START_MS.to_string(), "noon", 1);
-    fixture.assert_command_fails(&[fixture.write_file("a.csv", damaged)], "a.csv: line 11, column 1 (start): expected");
+    fixture.assert_command_fails(
+        &[fixture.write_file("a.csv", damaged)],
+        "a.csv: line 11, column 1 (start): expected",
+    );
     fixture.assert_saved_once_on_time(1..10);
     fixture.run_command(&[fixture.write_file("a.csv", repaired)]);
     fixture.assert_saved_once_on_time(0..10);
@@ -144,7 +161,10 @@ fn a_repaired_file_loses_and_repeats_nothing() {
 fn an_invalid_record_from_the_future_does_not_advance_the_watermark() {
     let mut fixture = FileFixture::new(1);
     let mistyped = format_row(HOUR_START_MS, 3).replacen("179", "279", 1);
-    fixture.assert_command_fails(&[fixture.write_file("a.csv", format_file(0..3) + &mistyped)], "line 5, column 2");
+    fixture.assert_command_fails(
+        &[fixture.write_file("a.csv", format_file(0..3) + &mistyped)],
+        "line 5, column 2",
+    );
     assert_eq!(fixture.watermarks.last(), Some(&(HOUR_START_MS + 2000)));
 }
 
@@ -167,10 +187,14 @@ fn a_truncated_archive_or_trace_is_an_error_until_it_is_complete() {
 fn a_file_whose_saved_part_changed_is_refused() {
     for batch_count in [1, 10] {
         let mut fixture = FileFixture::new(5);
-        fixture.run_batches(&[fixture.write_file("a.csv", format_file(0..10))], batch_count).unwrap();
-        let changed = format_file(0..10).replacen("udp", "tcp", 1);
         fixture
-            .assert_command_fails(&[fixture.write_file("a.csv", changed)], "saved records of that file have changed");
+            .run_batches(&[fixture.write_file("a.csv", format_file(0..10))], batch_count)
+            .unwrap();
+        let changed = format_file(0..10).replacen("udp", "tcp", 1);
+        fixture.assert_command_fails(
+            &[fixture.write_file("a.csv", changed)],
+            "saved records of that file have changed",
+        );
     }
 }
 
@@ -178,8 +202,10 @@ fn a_file_whose_saved_part_changed_is_refused() {
 fn a_saved_last_row_may_get_its_line_terminator_but_no_more_digits() {
     let (mut fixture, text) = (FileFixture::new(5), format_file(0..2));
     fixture.run_command(&[fixture.write_file("a.csv", text.trim_end())]);
-    fixture
-        .assert_command_fails(&[fixture.write_file("a.csv", format!("{}0\n", text.trim_end()))], "has been extended");
+    fixture.assert_command_fails(
+        &[fixture.write_file("a.csv", format!("{}0\n", text.trim_end()))],
+        "has been extended",
+    );
     fixture.run_command(&[fixture.write_file("a.csv", format_file(0..3))]);
     fixture.assert_saved_once_on_time(0..3);
 }
@@ -207,15 +233,29 @@ fn unusable_paths_and_oversized_rows_are_refused() {
 #[test]
 fn batches_hold_the_records_of_the_file_however_many_attributes_it_has() {
     let mut random = fastrand::Rng::with_seed(1);
-    let mut text = HEADER.replace('\n', ",direction,tcp_flags,role,inspected,app_protocol,server_name,content_type\n");
+    let mut text = HEADER.replace(
+        '\n',
+        ",direction,tcp_flags,role,inspected,app_protocol,server_name,content_type\n",
+    );
     for id in 0..30_000 {
         let mut choose = |values: &[&'static str]| values[random.usize(..values.len())];
-        let (protocol, direction, role) =
-            (choose(&["6", "udp", "1"]), choose(&["in", "out", ""]), choose(&["", "server"]));
-        let (inspected, app_protocol) =
-            (choose(&["true", "0"]), choose(&["", "t", "tls", "TLS", "tlls", "bittorrent-utp"]));
-        let (name, content_type) = (choose(&["", "a.example", "A.example.:1"]), choose(&["", "", "text/html"]));
-        let (start_ms, flags) = (HOUR_START_MS + random.u64(..400_000), random.u8(..if id < 15_000 { 2 } else { 255 }));
+        let (protocol, direction, role) = (
+            choose(&["6", "udp", "1"]),
+            choose(&["in", "out", ""]),
+            choose(&["", "server"]),
+        );
+        let (inspected, app_protocol) = (
+            choose(&["true", "0"]),
+            choose(&["", "t", "tls", "TLS", "tlls", "bittorrent-utp"]),
+        );
+        let (name, content_type) = (
+            choose(&["", "a.example", "A.example.:1"]),
+            choose(&["", "", "text/html"]),
+        );
+        let (start_ms, flags) = (
+            HOUR_START_MS + random.u64(..400_000),
+            random.u8(..if id < 15_000 { 2 } else { 255 }),
+        );
         text += &format!(
             "{start_ms},{},{protocol},192.0.2.1,192.0.2.2,1,2,{id},{direction},{flags},{role},{inspected},{app_protocol},{name},{content_type}\n",
             start_ms + 9000
@@ -229,9 +269,13 @@ fn batches_hold_the_records_of_the_file_however_many_attributes_it_has() {
             Ok(())
         })
         .unwrap();
-        let (mut source, mut builder) =
-            (FileSource::open([path], FileOptions::default()).unwrap(), BatchBuilder::new(0));
-        MemoryLedger::default().resume_source(&mut source, &Bytes::new(), 0).unwrap();
+        let (mut source, mut builder) = (
+            FileSource::open([path], FileOptions::default()).unwrap(),
+            BatchBuilder::new(0),
+        );
+        MemoryLedger::default()
+            .resume_source(&mut source, &Bytes::new(), 0)
+            .unwrap();
         while actual.len() < expected.len() {
             let progress = source.read_records(&mut builder, 7000).unwrap();
             assert!(progress.record_count > 0);

@@ -25,13 +25,19 @@ impl Deliveries {
 
     /// Returns new records, or an earlier file, or its beginning, its end, a subset or a single record.
     fn choose_part(&mut self, max_count: u64) -> Vec<u64> {
-        let Some(file) = self.random.choice(&self.files).cloned() else { return self.create_new_ids(max_count) };
+        let Some(file) = self.random.choice(&self.files).cloned() else {
+            return self.create_new_ids(max_count);
+        };
         let index = self.random.usize(..file.len());
         match self.random.u8(..8) {
             0 => file,
             1 => file[..=index].to_vec(),
             2 => file[index..].to_vec(),
-            3 => file.iter().copied().filter(|&id| id == file[index] || self.random.bool()).collect(),
+            3 => file
+                .iter()
+                .copied()
+                .filter(|&id| id == file[index] || self.random.bool())
+                .collect(),
             4 => vec![file[index]],
             _ => self.create_new_ids(max_count),
         }
@@ -40,14 +46,19 @@ impl Deliveries {
     fn create_file(&mut self, max_count: u64) -> (Vec<u64>, Vec<u8>) {
         let mut distinct_ids = BTreeSet::new();
         let parts = (0..self.random.u8(1..4)).flat_map(|_| self.choose_part(max_count));
-        let mut ids: Vec<u64> = parts.filter(|&id| distinct_ids.insert(id)).take(3 * max_count as usize).collect();
+        let mut ids: Vec<u64> = parts
+            .filter(|&id| distinct_ids.insert(id))
+            .take(3 * max_count as usize)
+            .collect();
         match self.random.u8(..5) {
             0 => ids.reverse(),
             1 => ids.sort_by_key(|&id| get_start_ms(id)),
             2 => self.random.shuffle(&mut ids),
             _ => {}
         }
-        let text = ids.iter().fold(HEADER.to_owned(), |text, &id| text + &format_row(get_start_ms(id), id));
+        let text = ids
+            .iter()
+            .fold(HEADER.to_owned(), |text, &id| text + &format_row(get_start_ms(id), id));
         self.files.push(ids.clone());
         let content = match self.random.u8(..5) {
             0 => compress_gzip(text.as_bytes()),
@@ -64,7 +75,11 @@ impl Deliveries {
 /// Files of small parts may be abandoned after a crash. Larger ones are resumed, since only a sample of their saved
 /// part is known until then.
 fn check_deliveries(seed: u64, max_part_count: u64) -> [usize; 2] {
-    let mut deliveries = Deliveries { random: Rng::with_seed(seed), next_id: 0, files: Vec::new() };
+    let mut deliveries = Deliveries {
+        random: Rng::with_seed(seed),
+        next_id: 0,
+        files: Vec::new(),
+    };
     let (mut fixture, mut outcome_counts) = (FileFixture::new(max_part_count as usize / 4), [0; 2]);
     for _ in 0..70 {
         let (ids, content) = deliveries.create_file(max_part_count);
@@ -72,7 +87,11 @@ fn check_deliveries(seed: u64, max_part_count: u64) -> [usize; 2] {
         let is_new = |id: &u64| fixture.saved_ids.binary_search(id).is_err();
         let (new_count, previous_count) = (ids.iter().filter(|id| is_new(id)).count(), fixture.saved_ids.len());
         let result = loop {
-            let max_batch_count = if random.u8(..3) == 0 { random.usize(1..8) } else { usize::MAX };
+            let max_batch_count = if random.u8(..3) == 0 {
+                random.usize(1..8)
+            } else {
+                usize::MAX
+            };
             let result = match random.u8(..12) {
                 0 => fixture.watch_file(&content, max_batch_count),
                 _ => fixture.run_batches(&[fixture.write_file("flows", &content)], max_batch_count),
@@ -82,12 +101,21 @@ fn check_deliveries(seed: u64, max_part_count: u64) -> [usize; 2] {
             }
         };
         fixture.saved_ids.sort();
-        assert!(fixture.saved_ids.is_sorted_by(u64::lt), "seed {seed}: a record counts twice");
+        assert!(
+            fixture.saved_ids.is_sorted_by(u64::lt),
+            "seed {seed}: a record counts twice"
+        );
         let added_count = fixture.saved_ids.len() - previous_count;
         match &result {
-            Ok(is_finished) => assert!(!is_finished || added_count == new_count, "seed {seed}: a record is missing"),
+            Ok(is_finished) => assert!(
+                !is_finished || added_count == new_count,
+                "seed {seed}: a record is missing"
+            ),
             Err(error) => {
-                assert!(format!("{error:#}").contains("splitpath records withdraw"), "seed {seed}: {error:#}");
+                assert!(
+                    format!("{error:#}").contains("splitpath records withdraw"),
+                    "seed {seed}: {error:#}"
+                );
                 assert!(new_count < ids.len(), "seed {seed}: new records are refused: {error:#}");
                 assert_eq!(added_count, 0, "seed {seed}: a refused file is partly saved");
             }
@@ -112,7 +140,10 @@ fn each_record_counts_once_or_its_file_is_refused() {
         let spawn_thread =
             |&seed: &u64| std::thread::spawn(move || check_deliveries(seed, [8, 60, 500, 2000][seed as usize % 4]));
         for thread in Vec::from_iter(seeds.iter().map(spawn_thread)) {
-            totals.iter_mut().zip(thread.join().unwrap()).for_each(|(total, count)| *total += count);
+            totals
+                .iter_mut()
+                .zip(thread.join().unwrap())
+                .for_each(|(total, count)| *total += count);
         }
     }
     let [accepted_count, refused_count] = totals;

@@ -21,7 +21,9 @@ pub fn format_row(start_ms: u64, id: u64) -> String {
 }
 
 pub fn format_file(ids: Range<u64>) -> String {
-    ids.fold(HEADER.to_owned(), |text, id| text + &format_row(HOUR_START_MS + id * 1000, id))
+    ids.fold(HEADER.to_owned(), |text, id| {
+        text + &format_row(HOUR_START_MS + id * 1000, id)
+    })
 }
 
 pub fn compress_gzip(content: &[u8]) -> Vec<u8> {
@@ -55,7 +57,10 @@ impl FileFixture {
     pub fn new(batch_record_count: usize) -> Self {
         Self {
             directory: TempDir::new().unwrap(),
-            options: FileOptions { tap_name: "link".to_owned(), ..FileOptions::default() },
+            options: FileOptions {
+                tap_name: "link".to_owned(),
+                ..FileOptions::default()
+            },
             batch_record_count,
             ledger: MemoryLedger::default(),
             position: Bytes::new(),

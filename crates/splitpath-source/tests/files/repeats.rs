@@ -7,7 +7,8 @@ use splitpath_record::time::{DAY_MS, HOUR_MS, INTERVAL_MS};
 
 /// Formats a file with a record in every millisecond.
 fn format_dense_file(ids: impl IntoIterator<Item = u64>) -> String {
-    ids.into_iter().fold(HEADER.to_owned(), |text, id| text + &format_row(HOUR_START_MS + id, id))
+    ids.into_iter()
+        .fold(HEADER.to_owned(), |text, id| text + &format_row(HOUR_START_MS + id, id))
 }
 
 #[test]
@@ -46,7 +47,10 @@ fn an_edited_file_is_refused_until_the_wrong_interval_is_withdrawn() {
 fn a_file_with_rescaled_counters_or_further_copies_is_refused() {
     let (mut fixture, text) = (FileFixture::new(100), format_file(1..50));
     fixture.send_file(&text);
-    fixture.assert_file_refused(HEADER.to_owned() + &text[HEADER.len()..].replace('\n', "000\n"), "have changed");
+    fixture.assert_file_refused(
+        HEADER.to_owned() + &text[HEADER.len()..].replace('\n', "000\n"),
+        "have changed",
+    );
     fixture.assert_file_refused(text.repeat(2), "further copies");
 }
 
@@ -75,7 +79,9 @@ fn the_ledger_stays_within_its_budget_and_still_identifies_every_file() {
     for index in (0..60).chain(0..60) {
         fixture.send_file(format_dense_file(index * 1000..(index + 1) * 1000));
         assert!(
-            fixture.ledger.access_ledger(|ledger| ledger.content.list_blobs().map(|blob| blob.length).sum::<u64>())
+            fixture
+                .ledger
+                .access_ledger(|ledger| ledger.content.list_blobs().map(|blob| blob.length).sum::<u64>())
                 <= 40_000
         );
     }
@@ -85,7 +91,10 @@ fn the_ledger_stays_within_its_budget_and_still_identifies_every_file() {
 #[test]
 fn only_the_withdrawn_pieces_of_a_long_record_are_sent_again() {
     let mut fixture = FileFixture::new(100);
-    let text = format!("{HEADER}{HOUR_START_MS},{},udp,192.0.2.1,192.0.2.2,1,2,900\n", HOUR_START_MS + 3 * INTERVAL_MS);
+    let text = format!(
+        "{HEADER}{HOUR_START_MS},{},udp,192.0.2.1,192.0.2.2,1,2,900\n",
+        HOUR_START_MS + 3 * INTERVAL_MS
+    );
     fixture.send_file(&text);
     fixture.withdraw_records(HOUR_START_MS + INTERVAL_MS..HOUR_START_MS + 2 * INTERVAL_MS);
     (0..2).for_each(|_| fixture.send_file(&text));
@@ -105,7 +114,9 @@ fn a_watched_file_that_was_cut_inside_a_row_is_completed() {
 fn the_times_of_a_lost_page_are_refused_until_they_are_withdrawn() {
     let mut fixture = FileFixture::new(100);
     fixture.send_file(format_file(0..10));
-    fixture.ledger.access_ledger(|ledger| ledger.content.pages[0].entries = None);
+    fixture
+        .ledger
+        .access_ledger(|ledger| ledger.content.pages[0].entries = None);
     fixture.assert_file_refused(format_file(0..10), "cannot identify");
     fixture.send_file(format_file(300..310));
     fixture.withdraw_records(HOUR_START_MS..HOUR_START_MS + INTERVAL_MS);
@@ -124,7 +135,10 @@ fn templates_outlast_their_file_and_a_run_resumes_inside_a_message() {
         ..<_>::default()
     };
     fixture.send_file(exporter.encode_record_templates());
-    let paths = [fixture.write_file("a.ipfix", exporter.encode_records(&Vec::from_iter((1..20).map(create_record))))];
+    let paths = [fixture.write_file(
+        "a.ipfix",
+        exporter.encode_records(&Vec::from_iter((1..20).map(create_record))),
+    )];
     assert!(!fixture.run_batches(&paths, 1).unwrap() && fixture.saved_ids.len() == 3);
     while !fixture.run_batches(&paths, 1).unwrap() {}
     fixture.run_command(&paths);
@@ -139,15 +153,24 @@ fn templates_outlast_their_file_and_a_run_resumes_inside_a_message() {
 #[test]
 fn records_over_an_hour_after_the_others_move_no_watermark_unless_they_exceed_a_fifth() {
     let latest_ms = HOUR_START_MS + 7000;
-    for (delay_ms, count, is_outlier) in
-        [(HOUR_MS + 1, 2, true), (20 * DAY_MS, 1, true), (HOUR_MS, 1, false), (DAY_MS, 3, false)]
-    {
+    for (delay_ms, count, is_outlier) in [
+        (HOUR_MS + 1, 2, true),
+        (20 * DAY_MS, 1, true),
+        (HOUR_MS, 1, false),
+        (DAY_MS, 3, false),
+    ] {
         let rows: String = (0..count).map(|id| format_row(latest_ms + delay_ms, 8 + id)).collect();
-        for text in [format_file(0..8) + &rows, format!("{HEADER}{rows}{}", format_file(0..8))] {
+        for text in [
+            format_file(0..8) + &rows,
+            format!("{HEADER}{rows}{}", format_file(0..8)),
+        ] {
             let mut fixture = FileFixture::new(1);
             fixture.send_file(text);
             fixture.assert_saved_once_on_time(0..8 + count);
-            assert_eq!(fixture.watermarks.last(), Some(&(latest_ms + if is_outlier { 0 } else { delay_ms })));
+            assert_eq!(
+                fixture.watermarks.last(),
+                Some(&(latest_ms + if is_outlier { 0 } else { delay_ms }))
+            );
         }
     }
 }

@@ -11,7 +11,11 @@ fn receive_rows(fixture: &mut LiveFixture, byte_counts: Range<u64>, is_crashing:
     let stream = fixture.open_stream(format!("{CSV_HEADER}{}", format_rows(byte_counts)));
     fixture.position = position;
     let mut source = fixture.resume_source(SharedPositionSource::new(SourceKind::Spool, stream));
-    if is_crashing { fixture.save_until(&mut source, |_| false) } else { fixture.save_all(source) }
+    if is_crashing {
+        fixture.save_until(&mut source, |_| false)
+    } else {
+        fixture.save_all(source)
+    }
 }
 
 fn send_file(fixture: &mut LiveFixture, byte_counts: Range<u64>) -> anyhow::Result<()> {
@@ -40,11 +44,19 @@ fn a_file_that_overlaps_sampled_live_records_is_refused_until_they_are_withdrawn
         receive_rows(&mut fixture, 6000..11_000, is_crashing);
         for overlapping in [4999..6000, 5000..6001, 1000..3000, 0..11_000] {
             let message = format!("{:#}", send_file(&mut fixture, overlapping).unwrap_err());
-            assert!(message.contains("socket") && message.contains("records withdraw"), "{message}");
+            assert!(
+                message.contains("socket") && message.contains("records withdraw"),
+                "{message}"
+            );
         }
         send_file(&mut fixture, 5000..6000).unwrap();
-        assert_eq!(std::mem::take(&mut fixture.saved_byte_counts), Vec::from_iter(0..11_000));
-        fixture.ledger.access_ledger(|ledger| ledger.withdrawals_ms.push(START_MS..START_MS + 300_000));
+        assert_eq!(
+            std::mem::take(&mut fixture.saved_byte_counts),
+            Vec::from_iter(0..11_000)
+        );
+        fixture
+            .ledger
+            .access_ledger(|ledger| ledger.withdrawals_ms.push(START_MS..START_MS + 300_000));
         (0..2).for_each(|_| send_file(&mut fixture, 0..11_000).unwrap());
         assert_eq!(fixture.saved_byte_counts, Vec::from_iter(0..11_000));
     }

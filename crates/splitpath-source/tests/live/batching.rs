@@ -9,8 +9,10 @@ use splitpath_runtime::memory::DiskFaults;
 use splitpath_runtime::{Limits, set_thread_limits};
 use splitpath_source::live::SpoolSource;
 
-const SENDER: Exporter =
-    Exporter::Udp(std::net::SocketAddr::new(std::net::IpAddr::V4(std::net::Ipv4Addr::LOCALHOST), 1));
+const SENDER: Exporter = Exporter::Udp(std::net::SocketAddr::new(
+    std::net::IpAddr::V4(std::net::Ipv4Addr::LOCALHOST),
+    1,
+));
 
 #[test]
 fn position_inside_a_frame_resumes_there_or_reports_the_remaining_records() {
@@ -30,7 +32,10 @@ fn position_inside_a_frame_resumes_there_or_reports_the_remaining_records() {
             fixture.save_batch(&mut source, usize::MAX);
             source.release_saved(&fixture.position).unwrap();
         }
-        assert_eq!(fixture.saved_byte_counts, Vec::from_iter(0..1000 - fixture.quality.lost_records));
+        assert_eq!(
+            fixture.saved_byte_counts,
+            Vec::from_iter(0..1000 - fixture.quality.lost_records)
+        );
         assert_eq!(fixture.quality.lost_records == 0, keeps_spool);
     }
 }
@@ -40,24 +45,35 @@ fn standbys_continue_inside_a_message() {
     set_thread_limits(Limits::DEFAULT.scale_down(Limits::MAX_DIVISOR));
     let mut fixture = LiveFixture::new();
     fixture.options.is_standby = true;
-    let messages =
-        [fixture.exporter.encode_record_templates(), fixture.encode_records(0..900), fixture.encode_records(900..1800)];
+    let messages = [
+        fixture.exporter.encode_record_templates(),
+        fixture.encode_records(0..900),
+        fixture.encode_records(900..1800),
+    ];
     let sources = [[0, 1, 2], [0, 2, 1]].map(|order| {
         let (source, mut writer) = ManualClockHost::new(order[1] as u64).open_spool(&fixture.options);
-        order.into_iter().for_each(|index| writer.append_message(SENDER, &messages[index]));
+        order
+            .into_iter()
+            .for_each(|index| writer.append_message(SENDER, &messages[index]));
         writer.sync_group().unwrap();
         source
     });
     for source in sources.iter().cycle().take(12) {
         fixture.save_batch(&mut fixture.resume_source(source.clone()), usize::MAX);
     }
-    assert_eq!((fixture.saved_byte_counts, fixture.quality), (Vec::from_iter(0..1800), SourceQuality::default()));
+    assert_eq!(
+        (fixture.saved_byte_counts, fixture.quality),
+        (Vec::from_iter(0..1800), SourceQuality::default())
+    );
 }
 
 #[test]
 fn links_of_one_spool_resume_separately_and_the_slowest_one_keeps_its_segments() {
-    let (mut random, host, mut exporter) =
-        (fastrand::Rng::with_seed(1), ManualClockHost::new(0), TestExporter::new(10, START_MS));
+    let (mut random, host, mut exporter) = (
+        fastrand::Rng::with_seed(1),
+        ManualClockHost::new(0),
+        TestExporter::new(10, START_MS),
+    );
     let (mut fixtures, mut expected) = ([(); 3].map(|()| LiveFixture::new()), [const { Vec::new() }; 3]);
     let mut options = fixtures[0].options.clone();
     options.max_spool_bytes = 256 << 10;
@@ -72,9 +88,15 @@ fn links_of_one_spool_resume_separately_and_the_slowest_one_keeps_its_segments()
         }
         for byte_count in run_index * 400..(run_index + 1) * 400 {
             let interfaces = [random.u32(..4), random.u32(..4)];
-            writer.append_message(SENDER, &exporter.encode_interface_record(&create_record(byte_count), interfaces));
+            writer.append_message(
+                SENDER,
+                &exporter.encode_interface_record(&create_record(byte_count), interfaces),
+            );
             assert!(writer.sync_group().unwrap());
-            for index in interfaces.into_iter().filter(|&index| (index as usize) < mappings.len()) {
+            for index in interfaces
+                .into_iter()
+                .filter(|&index| (index as usize) < mappings.len())
+            {
                 expected[index as usize].push(byte_count);
             }
         }
@@ -114,7 +136,10 @@ fn links_share_one_decoder_and_leave_it_when_they_stall_restart_or_overflow() {
             for _ in 0..if round % 100 == 50 { 300 } else { 3 } {
                 let (interfaces, byte_count) = ([random.u32(..4), random.u32(..4)], random.u64(1..1000));
                 totals[interfaces[0] as usize] += byte_count;
-                let record = Record { byte_count: totals[interfaces[0] as usize], ..create_record(0) };
+                let record = Record {
+                    byte_count: totals[interfaces[0] as usize],
+                    ..create_record(0)
+                };
                 let mut message = exporter.encode_interface_record(&record, interfaces);
                 // Padding fills several segments, so that links resume from the group's snapshots.
                 message.resize(4000, 0);
@@ -141,7 +166,10 @@ fn links_share_one_decoder_and_leave_it_when_they_stall_restart_or_overflow() {
         for ((mut fixture, source), mut expected) in fixtures.into_iter().zip(sources).zip(expected) {
             fixture.save_all(source);
             expected.sort();
-            assert!(fixture.saved_byte_counts == expected && !fixture.quality.has_loss(), "seed {seed}");
+            assert!(
+                fixture.saved_byte_counts == expected && !fixture.quality.has_loss(),
+                "seed {seed}"
+            );
         }
         assert!(host.get_segment_bytes() < 20 << 20);
     }
@@ -150,7 +178,10 @@ fn links_share_one_decoder_and_leave_it_when_they_stall_restart_or_overflow() {
 #[test]
 fn small_spool_continues_on_a_disk_that_another_spool_has_filled() {
     let (mut fixture, host) = (LiveFixture::new(), ManualClockHost::new(0));
-    host.disk.set_faults(DiskFaults { capacity_bytes: Some(3 << 19), ..DiskFaults::default() });
+    host.disk.set_faults(DiskFaults {
+        capacity_bytes: Some(3 << 19),
+        ..DiskFaults::default()
+    });
     let (_busy_source, mut busy_writer) = host.open_spool(&fixture.options);
     while host.sync_input(&mut busy_writer) {
         busy_writer.append_message(SENDER, &fixture.encode_records(0..100));

@@ -8,14 +8,21 @@ use std::io::Write;
 use std::time::{Duration, SystemTime};
 
 fn append_to_file(fixture: &LiveFixture, name: &str, content: impl AsRef<[u8]>) {
-    let mut file = File::options().create(true).append(true).open(fixture.directory.path().join(name)).unwrap();
+    let mut file = File::options()
+        .create(true)
+        .append(true)
+        .open(fixture.directory.path().join(name))
+        .unwrap();
     file.write_all(content.as_ref()).unwrap();
     file.set_modified(SystemTime::now() - Duration::from_secs(60)).unwrap();
 }
 
 fn open_directory(fixture: &mut LiveFixture) -> DirectorySource {
     fixture.options.until_ms = Some(START_MS + 1);
-    let options = splitpath_source::FileOptions { tap_name: fixture.options.tap_name.clone(), ..Default::default() };
+    let options = splitpath_source::FileOptions {
+        tap_name: fixture.options.tap_name.clone(),
+        ..Default::default()
+    };
     let sources = DirectorySource::open_links(fixture.directory.path(), vec![fixture.options.clone()], &options);
     fixture.resume_source(sources.unwrap().remove(0))
 }
@@ -55,7 +62,11 @@ fn files_are_sent_once_across_restarts_and_then_moved() {
     assert_eq!(fixture.saved_byte_counts, Vec::from_iter(0..710));
     assert_eq!(
         fixture.quality,
-        SourceQuality { rejected_records: 70, rejected_bytes: 350, ..SourceQuality::default() }
+        SourceQuality {
+            rejected_records: 70,
+            rejected_bytes: 350,
+            ..SourceQuality::default()
+        }
     );
     assert_eq!(fixture.directory.path().join("sent").read_dir().unwrap().count(), 71);
 }
@@ -68,10 +79,17 @@ fn extended_copied_and_unreadable_files_repeat_nothing() {
     while fixture.saved_byte_counts.len() < 5 {
         fixture.save_batch(&mut source, 100);
     }
-    append_to_file(&fixture, "copy.csv", fs::read(fixture.directory.path().join("a.csv")).unwrap());
+    append_to_file(
+        &fixture,
+        "copy.csv",
+        fs::read(fixture.directory.path().join("a.csv")).unwrap(),
+    );
     append_to_file(&fixture, "a.csv", format_rows(5..9));
     append_to_file(&fixture, "broken.csv.gz", b"\x1f\x8b broken");
     fixture.save_all(source);
-    assert_eq!((&fixture.saved_byte_counts, fixture.quality.undecodable_sets), (&Vec::from_iter(0..9), 1));
+    assert_eq!(
+        (&fixture.saved_byte_counts, fixture.quality.undecodable_sets),
+        (&Vec::from_iter(0..9), 1)
+    );
     assert!(fixture.read_reject_file().contains("broken.csv.gz"));
 }

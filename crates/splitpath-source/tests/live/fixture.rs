@@ -18,7 +18,10 @@ pub const CSV_HEADER: &str = "start,end,protocol,src_ip,dst_ip,src_port,dst_port
 
 /// Tests identify a record by its byte count.
 pub fn create_record(byte_count: u64) -> Record<'static> {
-    let endpoint = Endpoint { address: IpAddr::from([10, 0, 0, 1]).into(), port: byte_count as u16 };
+    let endpoint = Endpoint {
+        address: IpAddr::from([10, 0, 0, 1]).into(),
+        port: byte_count as u16,
+    };
     Record {
         start_ms: START_MS,
         end_ms: START_MS,
@@ -31,7 +34,10 @@ pub fn create_record(byte_count: u64) -> Record<'static> {
 }
 
 pub fn format_rows(byte_counts: impl IntoIterator<Item = u64>) -> String {
-    byte_counts.into_iter().map(|count| format!("{START_MS},{START_MS},udp,10.0.0.1,10.0.0.2,1,2,{count}\n")).collect()
+    byte_counts
+        .into_iter()
+        .map(|count| format!("{START_MS},{START_MS},udp,10.0.0.1,10.0.0.2,1,2,{count}\n"))
+        .collect()
 }
 
 pub struct LiveFixture {
@@ -75,7 +81,9 @@ impl LiveFixture {
     }
 
     pub fn resume_source<S: Source>(&self, mut source: S) -> S {
-        self.ledger.resume_source(&mut source, &self.position, self.watermark_ms).unwrap();
+        self.ledger
+            .resume_source(&mut source, &self.position, self.watermark_ms)
+            .unwrap();
         source
     }
 
@@ -87,13 +95,19 @@ impl LiveFixture {
     pub fn bind_udp(&self) -> LiveInputs {
         let socket = UdpSocket::bind(SocketAddr::from(([127, 0, 0, 1], 0))).unwrap();
         self.sender.connect(socket.local_addr().unwrap()).unwrap();
-        LiveInputs { udp_sockets: vec![socket], ..LiveInputs::default() }
+        LiveInputs {
+            udp_sockets: vec![socket],
+            ..LiveInputs::default()
+        }
     }
 
     pub fn open_stream(&self, content: impl Into<Vec<u8>>) -> SpoolSource {
         let ((reader, mut writer), content) = (std::io::pipe().unwrap(), content.into());
         std::thread::spawn(move || content.chunks(997).try_for_each(|chunk| writer.write_all(chunk)));
-        self.open_spool(LiveInputs { stream: Some(File::from(OwnedFd::from(reader))), ..LiveInputs::default() })
+        self.open_spool(LiveInputs {
+            stream: Some(File::from(OwnedFd::from(reader))),
+            ..LiveInputs::default()
+        })
     }
 
     pub fn send_templates(&mut self) {
@@ -101,7 +115,8 @@ impl LiveFixture {
     }
 
     pub fn encode_records(&mut self, byte_counts: impl IntoIterator<Item = u64>) -> Vec<u8> {
-        self.exporter.encode_records(&byte_counts.into_iter().map(create_record).collect::<Vec<_>>())
+        self.exporter
+            .encode_records(&byte_counts.into_iter().map(create_record).collect::<Vec<_>>())
     }
 
     pub fn send_records(&mut self, byte_counts: impl IntoIterator<Item = u64>) {
@@ -153,8 +168,15 @@ impl LiveFixture {
     }
 
     pub fn list_spool_files(&self, extension: &str) -> Vec<PathBuf> {
-        let paths = self.options.spool_directory.read_dir().unwrap().map(|entry| entry.unwrap().path());
-        let mut paths: Vec<_> = paths.filter(|path| path.to_str().unwrap().ends_with(extension)).collect();
+        let paths = self
+            .options
+            .spool_directory
+            .read_dir()
+            .unwrap()
+            .map(|entry| entry.unwrap().path());
+        let mut paths: Vec<_> = paths
+            .filter(|path| path.to_str().unwrap().ends_with(extension))
+            .collect();
         paths.sort();
         paths
     }

@@ -8,12 +8,21 @@ use std::fs;
 use std::path::PathBuf;
 
 fn copy_spool(fixture: &LiveFixture) -> Vec<(PathBuf, Vec<u8>)> {
-    fixture.list_spool_files("").into_iter().map(|path| (path.clone(), fs::read(path).unwrap())).collect()
+    fixture
+        .list_spool_files("")
+        .into_iter()
+        .map(|path| (path.clone(), fs::read(path).unwrap()))
+        .collect()
 }
 
 fn restore_spool(fixture: &LiveFixture, files: &[(PathBuf, Vec<u8>)]) {
-    fixture.list_spool_files("").iter().for_each(|path| fs::remove_file(path).unwrap());
-    files.iter().for_each(|(path, content)| fs::write(path, content).unwrap());
+    fixture
+        .list_spool_files("")
+        .iter()
+        .for_each(|path| fs::remove_file(path).unwrap());
+    files
+        .iter()
+        .for_each(|(path, content)| fs::write(path, content).unwrap());
 }
 
 #[test]
@@ -57,7 +66,10 @@ fn restarts_at_any_batch_repeat_nothing_and_lose_nothing_unless_the_disk_is_repl
             "seed {seed}: a record is repeated"
         );
         assert_eq!(
-            (fixture.saved_byte_counts.last(), fixture.list_spool_files(".spool").len()),
+            (
+                fixture.saved_byte_counts.last(),
+                fixture.list_spool_files(".spool").len()
+            ),
             (Some(&sent_count), 1)
         );
         if !replaces_disk {
@@ -140,7 +152,10 @@ fn stream_and_ipfix_file_alternate_under_one_name() {
         let files = FileSource::open([&path], FileOptions::default()).unwrap();
         fixture.save_all(fixture.resume_source(SharedPositionSource::new(SourceKind::Files, files)));
     }
-    assert_eq!((fixture.saved_byte_counts, fixture.quality.sequence_gaps), (vec![0, 1, 2, 3], 1));
+    assert_eq!(
+        (fixture.saved_byte_counts, fixture.quality.sequence_gaps),
+        (vec![0, 1, 2, 3], 1)
+    );
 }
 
 #[test]
@@ -156,15 +171,23 @@ fn final_watermark_marks_the_intervals_of_data_that_waits_in_the_spool() {
         fixture.save_all(fixture.resume_source(SharedPositionSource::new(SourceKind::Spool, source)));
         assert_eq!(fixture.quality, SourceQuality::default());
         for (advance_ms, expects_loss) in [(0, false), (1000, !has_template), (1000, false)] {
-            let options = FileOptions { until_ms: Some(fixture.watermark_ms + advance_ms), ..FileOptions::default() };
+            let options = FileOptions {
+                until_ms: Some(fixture.watermark_ms + advance_ms),
+                ..FileOptions::default()
+            };
             let files = FileSource::open(Vec::<PathBuf>::new(), options).unwrap();
             let mut source = fixture.resume_source(SharedPositionSource::new(SourceKind::Files, files));
             let mut builder = BatchBuilder::new(fixture.watermark_ms);
             let progress = source.read_records(&mut builder, 1).unwrap();
             let header = builder.finish(&progress).header;
-            let has_loss =
-                header.quality.iter().any(|dated| dated.quality.has_loss() && dated.time_ms.contains(&START_MS));
-            assert_eq!(has_loss, expects_loss, "has_template {has_template}, advance_ms {advance_ms}");
+            let has_loss = header
+                .quality
+                .iter()
+                .any(|dated| dated.quality.has_loss() && dated.time_ms.contains(&START_MS));
+            assert_eq!(
+                has_loss, expects_loss,
+                "has_template {has_template}, advance_ms {advance_ms}"
+            );
             (fixture.position, fixture.watermark_ms) = (header.source_position, header.watermark_ms);
         }
     }

@@ -17,7 +17,11 @@ pub struct ManualClockHost {
 
 impl ManualClockHost {
     pub fn new(seed: u64) -> Self {
-        Self { disk: MemoryDisk::new(seed), seed, started_at: Instant::now() }
+        Self {
+            disk: MemoryDisk::new(seed),
+            seed,
+            started_at: Instant::now(),
+        }
     }
 
     pub fn open_spool(&self, options: &LiveOptions) -> (SpoolSource, SpoolWriter) {
@@ -32,7 +36,10 @@ impl ManualClockHost {
 
     pub fn get_segment_bytes(&self) -> u64 {
         let files = self.disk.list_files().into_iter();
-        files.filter(|(path, _)| path.extension().is_some_and(|name| name == "spool")).map(|(_, length)| length).sum()
+        files
+            .filter(|(path, _)| path.extension().is_some_and(|name| name == "spool"))
+            .map(|(_, length)| length)
+            .sum()
     }
 }
 

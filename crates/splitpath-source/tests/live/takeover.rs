@@ -29,7 +29,11 @@ struct TapHost {
 impl TapHost {
     fn start(host: &ManualClockHost, fixture: &LiveFixture) -> Self {
         let (source, writer) = host.open_spool(&fixture.options);
-        Self { host: host.clone(), source, writer }
+        Self {
+            host: host.clone(),
+            source,
+            writer,
+        }
     }
 
     fn take_over(&mut self, fixture: &LiveFixture) {
@@ -50,8 +54,10 @@ async fn run_takeovers(fixture: &mut LiveFixture, seed: u64, loss_probability: f
     (fixture.options.is_standby, fixture.options.max_spool_bytes) = (true, 1 << 20);
     let mut taps = [0, 1].map(|index| TapHost::start(&ManualClockHost::new(index), fixture));
     // The sequence numbers wrap during the run.
-    let mut exporters = [9, 10, 10]
-        .map(|version| TestExporter { sequence: u32::MAX - random.u32(..900), ..TestExporter::new(version, 0) });
+    let mut exporters = [9, 10, 10].map(|version| TestExporter {
+        sequence: u32::MAX - random.u32(..900),
+        ..TestExporter::new(version, 0)
+    });
     let (mut active_index, mut takeover_step, mut record_count) = (0, 0, 0);
     let mut in_flight: [Vec<(usize, Vec<u8>)>; 2] = Default::default();
     for step in 0..700 {
@@ -66,8 +72,9 @@ async fn run_takeovers(fixture: &mut LiveFixture, seed: u64, loss_probability: f
                 messages.push(exporter.encode_records(&Vec::from_iter((first_count..record_count).map(create_record))));
             }
             for copy in &mut in_flight {
-                let delivered =
-                    messages.iter().filter(|_| !(2..590).contains(&step) || random.f64() >= loss_probability);
+                let delivered = messages
+                    .iter()
+                    .filter(|_| !(2..590).contains(&step) || random.f64() >= loss_probability);
                 copy.extend(delivered.map(|message| (exporter_index, message.clone())));
             }
         }
@@ -75,9 +82,13 @@ async fn run_takeovers(fixture: &mut LiveFixture, seed: u64, loss_probability: f
             let delayed_count = if step % 2 == 0 { random.usize(..=copy.len()) } else { 0 };
             random.shuffle(copy);
             for (exporter_index, message) in copy.drain(delayed_count..) {
-                tap.writer.append_message(create_sender(exporter_index, 9000 + tap_index as u16), &message);
+                tap.writer
+                    .append_message(create_sender(exporter_index, 9000 + tap_index as u16), &message);
             }
-            assert!(tap.host.sync_input(&mut tap.writer), "seed {seed}: the spool of tap {tap_index} is full");
+            assert!(
+                tap.host.sync_input(&mut tap.writer),
+                "seed {seed}: the spool of tap {tap_index} is full"
+            );
         }
         if step == takeover_step {
             taps[active_index].take_over(fixture);
@@ -92,7 +103,10 @@ async fn run_takeovers(fixture: &mut LiveFixture, seed: u64, loss_probability: f
             (active_index, takeover_step) = (active_index ^ usize::from(random.u8(..4) > 0), step + random.u32(1..20));
         } else {
             save_synced_input(fixture, &mut taps[active_index].source);
-            taps[1 - active_index].source.follow_position(&fixture.position).unwrap();
+            taps[1 - active_index]
+                .source
+                .follow_position(&fixture.position)
+                .unwrap();
         }
     }
     record_count
@@ -103,10 +117,23 @@ async fn takeovers_save_every_record_once_and_report_no_sequence_gap() {
     for seed in 0..40 {
         let mut fixture = LiveFixture::new();
         let record_count = run_takeovers(&mut fixture, seed, 0.0).await;
-        let first_wrong = (0..).zip(&fixture.saved_byte_counts).find(|(expected, saved)| expected != *saved);
-        assert_eq!((first_wrong, fixture.saved_byte_counts.len() as u64), (None, record_count), "seed {seed}");
+        let first_wrong = (0..)
+            .zip(&fixture.saved_byte_counts)
+            .find(|(expected, saved)| expected != *saved);
+        assert_eq!(
+            (first_wrong, fixture.saved_byte_counts.len() as u64),
+            (None, record_count),
+            "seed {seed}"
+        );
         // A restart after the exporters' last message cannot be proved harmless.
-        assert_eq!(SourceQuality { listening_gaps: 0, ..fixture.quality }, SourceQuality::default(), "seed {seed}");
+        assert_eq!(
+            SourceQuality {
+                listening_gaps: 0,
+                ..fixture.quality
+            },
+            SourceQuality::default(),
+            "seed {seed}"
+        );
     }
 }
 
@@ -115,18 +142,32 @@ async fn takeovers_between_incomplete_copies_repeat_nothing_and_report_every_los
     for seed in 0..40 {
         let mut fixture = LiveFixture::new();
         let lost_count = run_takeovers(&mut fixture, seed, 0.02).await - fixture.saved_byte_counts.len() as u64;
-        let repeated = fixture.saved_byte_counts.array_windows().find(|[left, right]| left == right);
+        let repeated = fixture
+            .saved_byte_counts
+            .array_windows()
+            .find(|[left, right]| left == right);
         assert_eq!(repeated, None, "seed {seed}");
-        let SourceQuality { lost_records, lost_messages, .. } = fixture.quality;
+        let SourceQuality {
+            lost_records,
+            lost_messages,
+            ..
+        } = fixture.quality;
         let reported_counts = lost_records + lost_messages..=lost_records + 3 * lost_messages;
-        assert!(reported_counts.contains(&lost_count), "seed {seed}: {lost_count} lost, {:?}", fixture.quality);
+        assert!(
+            reported_counts.contains(&lost_count),
+            "seed {seed}: {lost_count} lost, {:?}",
+            fixture.quality
+        );
     }
 }
 
 #[tokio::test(start_paused = true)]
 async fn running_totals_and_an_exporter_restart_continue_across_a_takeover() {
     let mut fixture = LiveFixture::new();
-    (fixture.options.is_standby, fixture.options.decode.exporter.has_running_totals) = (true, true);
+    (
+        fixture.options.is_standby,
+        fixture.options.decode.exporter.has_running_totals,
+    ) = (true, true);
     let mut taps = [0, 1].map(|index| TapHost::start(&ManualClockHost::new(index), &fixture));
     taps[0].take_over(&fixture);
     let mut exporter = TestExporter::new(10, START_MS);
@@ -140,11 +181,20 @@ async fn running_totals_and_an_exporter_restart_continue_across_a_takeover() {
             end_ms: START_MS + second * 1000,
             ..create_record(1)
         };
-        let record = if second < 32 { total } else { Record { byte_count: 100, ..create_record(second) } };
+        let record = if second < 32 {
+            total
+        } else {
+            Record {
+                byte_count: 100,
+                ..create_record(second)
+            }
+        };
         for message in [exporter.encode_record_templates(), exporter.encode_records(&[record])] {
-            taps.iter().for_each(|tap| tap.writer.append_message(create_sender(0, 9000), &message));
+            taps.iter()
+                .for_each(|tap| tap.writer.append_message(create_sender(0, 9000), &message));
         }
-        taps.iter_mut().for_each(|tap| assert!(tap.host.sync_input(&mut tap.writer)));
+        taps.iter_mut()
+            .for_each(|tap| assert!(tap.host.sync_input(&mut tap.writer)));
         if second <= 30 {
             save_synced_input(&mut fixture, &mut taps[0].source);
             taps[1].source.follow_position(&fixture.position).unwrap();
@@ -164,18 +214,32 @@ async fn paused_standby_repeats_nothing_of_routers_with_equal_templates() {
     let mut messages = Vec::new();
     for (index, byte_counts) in [0..20, 20..40].into_iter().enumerate() {
         let mut exporter = TestExporter::new(10, START_MS);
-        let encode_pair =
-            |count| [exporter.encode_record_templates(), exporter.encode_records(&[create_record(count)])];
-        messages.extend(byte_counts.flat_map(encode_pair).map(|message| (create_sender(index, 9000), message)));
+        let encode_pair = |count| {
+            [
+                exporter.encode_record_templates(),
+                exporter.encode_records(&[create_record(count)]),
+            ]
+        };
+        messages.extend(
+            byte_counts
+                .flat_map(encode_pair)
+                .map(|message| (create_sender(index, 9000), message)),
+        );
     }
-    messages.iter().for_each(|(sender, message)| active.writer.append_message(*sender, message));
+    messages
+        .iter()
+        .for_each(|(sender, message)| active.writer.append_message(*sender, message));
     active.save_after(&mut fixture, 1).await;
     let (early_messages, delayed_messages) = messages.split_at(36);
-    early_messages.iter().for_each(|(sender, message)| standby.writer.append_message(*sender, message));
+    early_messages
+        .iter()
+        .for_each(|(sender, message)| standby.writer.append_message(*sender, message));
     standby.writer.sync_group().unwrap();
     advance(Duration::from_secs(30)).await;
     standby.take_over(&fixture);
-    delayed_messages.iter().for_each(|(sender, message)| standby.writer.append_message(*sender, message));
+    delayed_messages
+        .iter()
+        .for_each(|(sender, message)| standby.writer.append_message(*sender, message));
     standby.save_after(&mut fixture, 1).await;
     assert_eq!(fixture.saved_byte_counts, Vec::from_iter(0..40));
 }
@@ -187,7 +251,9 @@ async fn messages_that_wait_in_a_socket_buffer_are_neither_repeated_nor_marked()
     let mut messages = vec![fixture.exporter.encode_record_templates()];
     messages.extend((0..40).map(|index| fixture.encode_records([index])));
     let receive_messages = |tap: &TapHost, indexes: std::ops::Range<usize>| {
-        messages[indexes].iter().for_each(|message| tap.writer.append_message(create_sender(0, 9000), message));
+        messages[indexes]
+            .iter()
+            .for_each(|message| tap.writer.append_message(create_sender(0, 9000), message));
     };
     let mut first = TapHost::start(&ManualClockHost::new(0), &fixture);
     first.take_over(&fixture);
@@ -216,7 +282,8 @@ async fn full_spool_is_freed_if_only_a_seal_has_saved_it() {
     let mut tap = TapHost::start(&ManualClockHost::new(0), &fixture);
     tap.take_over(&fixture);
     while tap.host.sync_input(&mut tap.writer) {
-        tap.writer.append_message(create_sender(0, 9000), &fixture.exporter.encode_record_templates());
+        tap.writer
+            .append_message(create_sender(0, 9000), &fixture.exporter.encode_record_templates());
     }
     fixture.save_batch(&mut tap.source, 1 << 20);
     assert!(!tap.host.sync_input(&mut tap.writer));
@@ -228,7 +295,12 @@ async fn full_spool_is_freed_if_only_a_seal_has_saved_it() {
 /// Sends the messages `0..5` to one process and `next_indexes` to the next one, and returns the resulting defects.
 async fn restart_tap(keeps_spool: bool, next_indexes: std::ops::Range<usize>) -> SourceQuality {
     let (mut fixture, hosts) = (LiveFixture::new(), [0, 1].map(ManualClockHost::new));
-    let encode_pair = |index| [fixture.exporter.encode_record_templates(), fixture.encode_records([index])];
+    let encode_pair = |index| {
+        [
+            fixture.exporter.encode_record_templates(),
+            fixture.encode_records([index]),
+        ]
+    };
     let messages = Vec::from_iter((0..10).map(encode_pair));
     let expected_count = 5 + next_indexes.len();
     for (host, indexes) in [(&hosts[0], 0..5), (&hosts[usize::from(!keeps_spool)], next_indexes)] {
@@ -250,8 +322,21 @@ async fn tap_that_stopped_listening_has_lost_input_unless_sequence_numbers_prove
     let none = SourceQuality::default();
     for keeps_spool in [true, false] {
         assert_eq!(restart_tap(keeps_spool, 5..10).await, none);
-        assert_eq!(restart_tap(keeps_spool, 8..10).await, SourceQuality { sequence_gaps: 1, lost_records: 3, ..none });
-        assert_eq!(restart_tap(keeps_spool, 0..0).await, SourceQuality { listening_gaps: 1, ..none });
+        assert_eq!(
+            restart_tap(keeps_spool, 8..10).await,
+            SourceQuality {
+                sequence_gaps: 1,
+                lost_records: 3,
+                ..none
+            }
+        );
+        assert_eq!(
+            restart_tap(keeps_spool, 0..0).await,
+            SourceQuality {
+                listening_gaps: 1,
+                ..none
+            }
+        );
     }
 }
 
@@ -266,8 +351,12 @@ async fn returning_host_sends_only_the_input_that_its_replacement_lacked() {
             taps[1].take_over(&fixture);
         }
         fixture.exporter.export_seconds += 60;
-        for message in [fixture.exporter.encode_record_templates(), fixture.encode_records([byte_count])] {
-            taps.iter().for_each(|tap| tap.writer.append_message(create_sender(0, 9000), &message));
+        for message in [
+            fixture.exporter.encode_record_templates(),
+            fixture.encode_records([byte_count]),
+        ] {
+            taps.iter()
+                .for_each(|tap| tap.writer.append_message(create_sender(0, 9000), &message));
         }
         assert!(hosts[0].sync_input(&mut taps[0].writer));
         // The first host is cut off from the cluster after the first record.
@@ -295,8 +384,17 @@ async fn standby_that_receives_nothing_raises_an_alarm_and_marks_its_takeover() 
     active.save_after(&mut fixture, 1).await;
     standby.source.follow_position(&fixture.position).unwrap();
     assert!(active.source.get_diagnostics().alarms.is_empty());
-    assert!(matches!(standby.source.get_diagnostics().alarms[..], [(AlarmKind::QuietStandby, _)]));
+    assert!(matches!(
+        standby.source.get_diagnostics().alarms[..],
+        [(AlarmKind::QuietStandby, _)]
+    ));
     standby.take_over(&fixture);
     standby.save_after(&mut fixture, 300).await;
-    assert_eq!(fixture.quality, SourceQuality { listening_gaps: 1, ..SourceQuality::default() });
+    assert_eq!(
+        fixture.quality,
+        SourceQuality {
+            listening_gaps: 1,
+            ..SourceQuality::default()
+        }
+    );
 }

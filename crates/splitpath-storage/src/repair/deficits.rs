@@ -7,8 +7,8 @@ use splitpath_control::{ClusterState, Member};
 use splitpath_record::{BlobRef, Digest, NodeId, SequenceSet, StreamId};
 use std::collections::{BTreeMap, BTreeSet};
 
-/// The data that had been saved before the inventories were requested. Nodes respond at different times, so newer data may seem to
-/// have too few copies.
+/// The data that had been saved before the inventories were requested. Nodes respond at different times, so newer data
+/// may seem to have too few copies.
 #[derive(Default)]
 pub(crate) struct SavedData {
     pub batch_counts: BTreeMap<StreamId, u64>,
@@ -22,15 +22,32 @@ impl SavedData {
         for (&stream_id, stream) in streams {
             batch_counts.insert(
                 stream_id,
-                stream.saved_prefix.batch_count.max(state.processing.get_planned_batch_count(stream_id)),
+                stream
+                    .saved_prefix
+                    .batch_count
+                    .max(state.processing.get_planned_batch_count(stream_id)),
             );
         }
-        for (stream_id, inventory) in earlier_inventories.values().flat_map(|inventory| &inventory.log.streams) {
-            if streams.get(stream_id).is_some_and(|stream| stream.status != StreamStatus::Sealed) {
-                batch_counts.entry(*stream_id).and_modify(|count| *count = inventory.saved_count.max(*count));
+        for (stream_id, inventory) in earlier_inventories
+            .values()
+            .flat_map(|inventory| &inventory.log.streams)
+        {
+            if streams
+                .get(stream_id)
+                .is_some_and(|stream| stream.status != StreamStatus::Sealed)
+            {
+                batch_counts
+                    .entry(*stream_id)
+                    .and_modify(|count| *count = inventory.saved_count.max(*count));
             }
         }
-        Self { batch_counts, blobs: state.list_blobs().map(|blob| (blob.digest, blob.holders.clone())).collect() }
+        Self {
+            batch_counts,
+            blobs: state
+                .list_blobs()
+                .map(|blob| (blob.digest, blob.holders.clone()))
+                .collect(),
+        }
     }
 }
 
@@ -50,8 +67,8 @@ pub(crate) struct Deficit {
     pub is_urgent: bool,
 }
 
-/// Returns the deficits of `saved`, urgent ones first. `state` must not be older than that of any inventoryed node, which
-/// may have deleted what has expired since.
+/// Returns the deficits of `saved`, urgent ones first. `state` must not be older than that of any inventoryed node,
+/// which may have deleted what has expired since.
 pub(crate) fn find_deficits(state: &ClusterState, saved: &SavedData, inventories: &NodeInventories) -> Vec<Deficit> {
     let mut deficits = find_blob_deficits(state, saved, inventories);
     let mut copies: BTreeMap<StreamId, Vec<(NodeId, &SequenceSet)>> = BTreeMap::new();
@@ -62,7 +79,10 @@ pub(crate) fn find_deficits(state: &ClusterState, saved: &SavedData, inventories
             .iter()
             .for_each(|(stream, inventory)| copies.entry(*stream).or_default().push((node, &inventory.held)));
     }
-    for (&stream, &batch_count) in saved.batch_counts.iter().filter(|entry| state.streams.streams.contains_key(entry.0))
+    for (&stream, &batch_count) in saved
+        .batch_counts
+        .iter()
+        .filter(|entry| state.streams.streams.contains_key(entry.0))
     {
         let retained = SequenceSet::from(0..batch_count).difference(&state.processing.get_expired_sequences(stream));
         let mut groups = vec![(retained, Vec::new())];
@@ -95,7 +115,10 @@ pub(crate) fn find_deficits(state: &ClusterState, saved: &SavedData, inventories
 fn find_blob_deficits(state: &ClusterState, saved: &SavedData, inventories: &NodeInventories) -> Vec<Deficit> {
     let mut additional_holders: BTreeMap<Digest, Vec<NodeId>> = BTreeMap::new();
     for (&node, inventory) in inventories {
-        inventory.additional_blobs.iter().for_each(|digest| additional_holders.entry(*digest).or_default().push(node));
+        inventory
+            .additional_blobs
+            .iter()
+            .for_each(|digest| additional_holders.entry(*digest).or_default().push(node));
     }
     let urgent: BTreeSet<_> = state.processing.list_recovery_blobs().map(|blob| blob.digest).collect();
     let mut visited = BTreeSet::new();
@@ -105,10 +128,15 @@ fn find_blob_deficits(state: &ClusterState, saved: &SavedData, inventories: &Nod
             continue;
         }
         let has_copy = |node: &&NodeId| {
-            inventories.get(node).is_some_and(|inventory| !inventory.missing_blobs.contains(&blob.digest))
+            inventories
+                .get(node)
+                .is_some_and(|inventory| !inventory.missing_blobs.contains(&blob.digest))
         };
-        let holders =
-            blob.holders.iter().filter(has_copy).chain(additional_holders.get(&blob.digest).into_iter().flatten());
+        let holders = blob
+            .holders
+            .iter()
+            .filter(has_copy)
+            .chain(additional_holders.get(&blob.digest).into_iter().flatten());
         let holders = Vec::from_iter(holders.copied().collect::<BTreeSet<_>>());
         if has_too_few_copies(state, &holders) {
             deficits.push(Deficit {
@@ -122,6 +150,10 @@ fn find_blob_deficits(state: &ClusterState, saved: &SavedData, inventories: &Nod
 }
 
 fn has_too_few_copies(state: &ClusterState, holders: &[NodeId]) -> bool {
-    holders.iter().filter(|node| state.membership.members.get(node).is_some_and(Member::is_active)).count() < COPY_COUNT
+    holders
+        .iter()
+        .filter(|node| state.membership.members.get(node).is_some_and(Member::is_active))
+        .count()
+        < COPY_COUNT
         || !state.membership.has_enough_zones(holders.iter().copied())
 }

@@ -35,11 +35,23 @@ pub(crate) type NodeInventories = BTreeMap<NodeId, NodeInventory>;
 
 pub(crate) async fn fetch_inventories(environment: &Environment, state: &ClusterState) -> NodeInventories {
     let fetch_inventory = async |node: NodeId, member: &Member| {
-        let request = ReadInventory { node, state_version: state.version };
-        Some((node, environment.call(&member.address, &request, INVENTORY_TIMEOUT).await.ok()?))
+        let request = ReadInventory {
+            node,
+            state_version: state.version,
+        };
+        Some((
+            node,
+            environment
+                .call(&member.address, &request, INVENTORY_TIMEOUT)
+                .await
+                .ok()?,
+        ))
     };
-    let requests: Vec<_> =
-        state.membership.list_up_members().map(|(node, member)| fetch_inventory(node, member)).collect();
+    let requests: Vec<_> = state
+        .membership
+        .list_up_members()
+        .map(|(node, member)| fetch_inventory(node, member))
+        .collect();
     join_all(requests).await.into_iter().flatten().collect()
 }
 
@@ -49,10 +61,16 @@ impl Storage {
         self.check_identity(node)?;
         let state = self.wait_for_state(|state| state.version >= state_version).await?;
         let is_readable = BTreeMap::from_iter(self.blob_store.list_blobs());
-        let mut inventory =
-            NodeInventory { log: self.get_inventory(), alarms: self.list_alarms(), ..NodeInventory::default() };
+        let mut inventory = NodeInventory {
+            log: self.get_inventory(),
+            alarms: self.list_alarms(),
+            ..NodeInventory::default()
+        };
         for blob in state.list_blobs() {
-            match (blob.holders.contains(&node), is_readable.get(&blob.digest) == Some(&true)) {
+            match (
+                blob.holders.contains(&node),
+                is_readable.get(&blob.digest) == Some(&true),
+            ) {
                 (true, false) => inventory.missing_blobs.insert(blob.digest),
                 (false, true) => inventory.additional_blobs.insert(blob.digest),
                 _ => continue,

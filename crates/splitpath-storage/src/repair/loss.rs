@@ -22,10 +22,17 @@ pub struct BlockingLoss {
 
 /// Returns the length, up to `max_count`, of the longest prefix of `stream` whose source position still exists.
 fn find_resumable_count(state: &ClusterState, inventories: &NodeInventories, stream: StreamId, max_count: u64) -> u64 {
-    let inventories = inventories.values().filter_map(|inventory| inventory.log.streams.get(&stream));
+    let inventories = inventories
+        .values()
+        .filter_map(|inventory| inventory.log.streams.get(&stream));
     inventories
         .map(|inventory| {
-            inventory.held.intersection(&(0..max_count).into()).get_bounds().end.max(inventory.saved_count)
+            inventory
+                .held
+                .intersection(&(0..max_count).into())
+                .get_bounds()
+                .end
+                .max(inventory.saved_count)
         })
         .fold(state.streams.streams[&stream].saved_prefix.batch_count, u64::max)
         .min(max_count)
@@ -42,8 +49,15 @@ fn describe_lost_blobs(
     let checkpoint = &processing.live.checkpoints[&start_ms];
     let (time, open_from_ms) = (format_time(start_ms), get_closed_until_ms(start_ms, settings));
     let mut notes = Vec::new();
-    let closed_hours = processing.live.closed_hours.iter().filter(|hours| hours.until_ms <= open_from_ms);
-    let sums = closed_hours.flat_map(|hours| &hours.sums).chain(&checkpoint.open_hours).chain(&processing.expired.sums);
+    let closed_hours = processing
+        .live
+        .closed_hours
+        .iter()
+        .filter(|hours| hours.until_ms <= open_from_ms);
+    let sums = closed_hours
+        .flat_map(|hours| &hours.sums)
+        .chain(&checkpoint.open_hours)
+        .chain(&processing.expired.sums);
     if lost.contains_any(sums) {
         let from_ms = match state.archive.published_until_ms {
             0 => first_record_ms.min(open_from_ms.saturating_sub(HOUR_MS)),
@@ -60,7 +74,11 @@ fn describe_lost_blobs(
             format!("the state of flows that were live at {time} is lost; they continue as new flows, with new labels");
         // The published hours are not recomputed.
         let time_ms = open_from_ms.max(state.archive.published_until_ms)..start_ms + settings.idle_timeout_ms;
-        notes.push(ReportedLoss { taps: Vec::new(), time_ms, text });
+        notes.push(ReportedLoss {
+            taps: Vec::new(),
+            time_ms,
+            text,
+        });
     }
     notes
 }
@@ -81,7 +99,10 @@ impl Storage {
         {
             return Ok(None);
         }
-        let no_loss = LostData { revision: state.processing.live.revision, ..LostData::default() };
+        let no_loss = LostData {
+            revision: state.processing.live.revision,
+            ..LostData::default()
+        };
         let mut lost = no_loss.clone();
         for deficit in deficits.iter().filter(|deficit| deficit.holders.is_empty()) {
             match &deficit.data {
@@ -112,11 +133,16 @@ impl Storage {
         inventories: &NodeInventories,
         lost: LostData,
     ) -> Result<Option<BlockingLoss>> {
-        let RecoveryPlan::Release { start_ms } = lost.plan_recovery(state) else { return Ok(None) };
+        let RecoveryPlan::Release { start_ms } = lost.plan_recovery(state) else {
+            return Ok(None);
+        };
         let mut notes = Vec::new();
         for (&stream, sequences) in &lost.batches {
             let is_frozen = lost.affects_published_hours(state, start_ms);
-            notes.extend(self.describe_lost_batches(state, inventories, stream, sequences, start_ms, is_frozen).await?);
+            notes.extend(
+                self.describe_lost_batches(state, inventories, stream, sequences, start_ms, is_frozen)
+                    .await?,
+            );
         }
         notes.extend(lost.stream_ends.keys().map(|stream| ReportedLoss {
             taps: Vec::new(),
@@ -126,10 +152,21 @@ impl Storage {
                 stream.epoch, state.streams.taps[&stream.tap].name
             ),
         }));
-        let times_ms =
-            state.streams.streams.keys().map(|&stream| find_saved_totals(state, inventories, stream).1.time_ms);
-        let first_record_ms = times_ms.filter(|time_ms| !time_ms.is_empty()).map(|time_ms| time_ms.start).min();
-        notes.extend(describe_lost_blobs(state, &lost, start_ms, first_record_ms.unwrap_or(start_ms)));
+        let times_ms = state
+            .streams
+            .streams
+            .keys()
+            .map(|&stream| find_saved_totals(state, inventories, stream).1.time_ms);
+        let first_record_ms = times_ms
+            .filter(|time_ms| !time_ms.is_empty())
+            .map(|time_ms| time_ms.start)
+            .min();
+        notes.extend(describe_lost_blobs(
+            state,
+            &lost,
+            start_ms,
+            first_record_ms.unwrap_or(start_ms),
+        ));
         Ok(Some(BlockingLoss { lost, start_ms, notes }))
     }
 }

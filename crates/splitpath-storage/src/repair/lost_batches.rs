@@ -35,10 +35,15 @@ define_rpc!(ReadBatchHeader => BatchHeader, method = 234, lane = Bulk, access = 
 pub(super) fn register_handlers(storage: &Storage, router: &Router) {
     let (count_storage, header_storage) = (storage.clone(), storage.clone());
     router.register_handler(move |request| count_storage.clone().serve_byte_count(request));
-    router.register_handler(move |Request { header: ReadBatchHeader { stream, sequence }, .. }| {
-        let storage = header_storage.clone();
-        async move { storage.read_header(stream, sequence).await }
-    });
+    router.register_handler(
+        move |Request {
+                  header: ReadBatchHeader { stream, sequence },
+                  ..
+              }| {
+            let storage = header_storage.clone();
+            async move { storage.read_header(stream, sequence).await }
+        },
+    );
 }
 
 /// Returns the longest known saved prefix of `stream`, as its batch count and totals.
@@ -48,7 +53,9 @@ pub(super) fn find_saved_totals(
     stream: StreamId,
 ) -> (u64, StreamTotals) {
     let committed = &state.streams.streams[&stream].saved_prefix;
-    let inventories = inventories.values().filter_map(|inventory| inventory.log.streams.get(&stream));
+    let inventories = inventories
+        .values()
+        .filter_map(|inventory| inventory.log.streams.get(&stream));
     let longest = inventories
         .filter(|inventory| inventory.saved_count > committed.batch_count)
         .max_by_key(|inventory| inventory.saved_count);
@@ -83,8 +90,13 @@ impl LostRange {
             return 0..0;
         }
         let on_time_ms = self.previous.watermark_ms.max(after.time_ms.start);
-        let late_ms = (after.late_block_count > before.late_block_count)
-            .then(|| before.time_ms.end.saturating_sub(after.max_lateness_ms).max(after.time_ms.start));
+        let late_ms = (after.late_block_count > before.late_block_count).then(|| {
+            before
+                .time_ms
+                .end
+                .saturating_sub(after.max_lateness_ms)
+                .max(after.time_ms.start)
+        });
         let start_ms = late_ms.map_or(on_time_ms, |late_ms| late_ms.min(on_time_ms));
         let is_counted =
             self.end_sequence <= counted.batch_count || late_ms.is_none() && on_time_ms >= counted.awaited_from_ms;
@@ -95,18 +107,36 @@ impl LostRange {
 /// `is_frozen`: the published hours stay as they are, instead of being recomputed from the checkpoint at `start_ms`.
 fn find_counted_input(state: &ClusterState, stream: StreamId, start_ms: u64, is_frozen: bool) -> CountedInput {
     let (processing, tap) = (&state.processing, &state.streams.taps[&stream.tap]);
-    let mut batch_count =
-        processing.live.checkpoints[&start_ms].position.get(&stream).map_or(0, |read| read.batch_count);
-    let frozen_until_ms =
-        if is_frozen { state.archive.published_until_ms } else { processing.released.frozen_until_ms };
+    let mut batch_count = processing.live.checkpoints[&start_ms]
+        .position
+        .get(&stream)
+        .map_or(0, |read| read.batch_count);
+    let frozen_until_ms = if is_frozen {
+        state.archive.published_until_ms
+    } else {
+        processing.released.frozen_until_ms
+    };
     if is_frozen {
         let read_count = processing.get_published_batch_count(stream);
-        batch_count = if frozen_until_ms >= start_ms { read_count } else { read_count.min(batch_count) };
+        batch_count = if frozen_until_ms >= start_ms {
+            read_count
+        } else {
+            read_count.min(batch_count)
+        };
     }
-    let batch_count = processing.get_uncounted_sequences(stream).iter().take(1).fold(batch_count, u64::min);
-    let awaited_from_ms =
-        tap.get_retirement_ms().map_or(tap.changes.last().map_or(0, |change| change.time_ms), |_| u64::MAX);
-    CountedInput { until_ms: start_ms.max(frozen_until_ms), batch_count, awaited_from_ms }
+    let batch_count = processing
+        .get_uncounted_sequences(stream)
+        .iter()
+        .take(1)
+        .fold(batch_count, u64::min);
+    let awaited_from_ms = tap
+        .get_retirement_ms()
+        .map_or(tap.changes.last().map_or(0, |change| change.time_ms), |_| u64::MAX);
+    CountedInput {
+        until_ms: start_ms.max(frozen_until_ms),
+        batch_count,
+        awaited_from_ms,
+    }
 }
 
 impl Storage {
@@ -126,27 +156,37 @@ impl Storage {
         if !lost.is_disjoint(&state.processing.get_uncounted_sequences(stream)) {
             counted.awaited_from_ms = u64::MAX;
         }
-        let uncounted = checkpoint.get_needed_sequences(stream).union(&(counted.batch_count..u64::MAX).into());
+        let uncounted = checkpoint
+            .get_needed_sequences(stream)
+            .union(&(counted.batch_count..u64::MAX).into());
         let mut needed = lost.intersection(&uncounted);
         if let Some(range) = needed.ranges().get(MAX_RANGE_COUNT) {
             needed.insert_range(range.start..needed.get_bounds().end);
         }
-        let ranges = needed.ranges().iter().map(|range| self.read_lost_range(state, inventories, stream, range));
+        let ranges = needed
+            .ranges()
+            .iter()
+            .map(|range| self.read_lost_range(state, inventories, stream, range));
         let ranges = try_join_all(ranges).await?;
         let times_ms: SequenceSet = ranges.iter().map(|range| range.get_missing_time_ms(&counted)).collect();
 
         let (batch_count, totals) = find_saved_totals(state, inventories, stream);
         let position = checkpoint.position.get(&stream).cloned().unwrap_or_default();
-        let byte_count = totals
-            .byte_count
-            .saturating_sub(self.count_kept_bytes(inventories, stream, position, batch_count, start_ms).await?);
+        let byte_count = totals.byte_count.saturating_sub(
+            self.count_kept_bytes(inventories, stream, position, batch_count, start_ms)
+                .await?,
+        );
         let mut text = format!(
             "{} of batches {:?} of tap {:?} (stream {}) are lost, with {}{byte_count} bytes",
             lost.len(),
             lost.get_bounds(),
             state.streams.taps[&stream.tap].name,
             stream.epoch,
-            if batch_count < lost.get_bounds().end { "at least " } else { "" },
+            if batch_count < lost.get_bounds().end {
+                "at least "
+            } else {
+                ""
+            },
         );
         if is_frozen && start_ms.max(totals.time_ms.start) < state.archive.published_until_ms {
             text += ", less what the published hours have counted";
@@ -163,7 +203,13 @@ impl Storage {
                 time_ms,
             }
         };
-        Ok(times_ms.ranges().iter().cloned().chain(times_ms.is_empty().then_some(0..0)).map(create_note).collect())
+        Ok(times_ms
+            .ranges()
+            .iter()
+            .cloned()
+            .chain(times_ms.is_empty().then_some(0..0))
+            .map(create_note)
+            .collect())
     }
 
     async fn read_lost_range(
@@ -174,21 +220,32 @@ impl Storage {
         sequences: &Range<u64>,
     ) -> Result<LostRange> {
         let previous = match sequences.start.checked_sub(1) {
-            Some(sequence) => self.fetch_header(inventories, stream, sequence).await?.unwrap_or_default(),
+            Some(sequence) => self
+                .fetch_header(inventories, stream, sequence)
+                .await?
+                .unwrap_or_default(),
             None => BatchHeader::default(),
         };
         let (batch_count, mut totals) = find_saved_totals(state, inventories, stream);
         if let Some(next) = self.fetch_header(inventories, stream, sequences.end).await? {
             totals = next.totals;
-            totals.byte_count -=
-                next.blocks.iter().map(|block| block.counters.bytes).sum::<u128>().min(totals.byte_count);
+            totals.byte_count -= next
+                .blocks
+                .iter()
+                .map(|block| block.counters.bytes)
+                .sum::<u128>()
+                .min(totals.byte_count);
             let late_block_count = next.blocks.iter().filter(|block| block.is_late).count() as u64;
             totals.late_block_count = totals.late_block_count.saturating_sub(late_block_count);
         } else if batch_count < sequences.end && state.streams.streams[&stream].kind == StreamKind::Live {
             // Nothing is known about the last batches. Those of files are sent again.
             (totals.byte_count, totals.time_ms.end) = (u128::MAX, self.environment.host.get_wall_time_ms());
         }
-        Ok(LostRange { end_sequence: sequences.end, previous, totals })
+        Ok(LostRange {
+            end_sequence: sequences.end,
+            previous,
+            totals,
+        })
     }
 
     /// Returns `None` if no node holds the batch.
@@ -199,10 +256,18 @@ impl Storage {
         sequence: u64,
     ) -> Result<Option<BatchHeader>> {
         let holder = inventories.iter().find(|(_, inventory)| {
-            inventory.log.streams.get(&stream).is_some_and(|inventory| inventory.held.contains(sequence))
+            inventory
+                .log
+                .streams
+                .get(&stream)
+                .is_some_and(|inventory| inventory.held.contains(sequence))
         });
         let Some((&node, _)) = holder else { return Ok(None) };
-        Ok(Some(self.call_node(node, &ReadBatchHeader { stream, sequence }, Vec::new()).await?.0))
+        Ok(Some(
+            self.call_node(node, &ReadBatchHeader { stream, sequence }, Vec::new())
+                .await?
+                .0,
+        ))
     }
 
     /// Returns the bytes of the first `batch_count` batches that are before `position` or still stored.
@@ -215,14 +280,25 @@ impl Storage {
         start_ms: u64,
     ) -> Result<u128> {
         let mut byte_count = position.consumed_bytes;
-        for (mut uncounted, from_ms) in
-            [(position.remaining, start_ms), ((position.batch_count..batch_count).into(), 0)]
-        {
+        for (mut uncounted, from_ms) in [
+            (position.remaining, start_ms),
+            ((position.batch_count..batch_count).into(), 0),
+        ] {
             for (&node, inventory) in inventories {
-                let held = inventory.log.streams.get(&stream).map(|inventory| inventory.held.intersection(&uncounted));
-                let Some(sequences) = held.filter(|sequences| !sequences.is_empty()) else { continue };
+                let held = inventory
+                    .log
+                    .streams
+                    .get(&stream)
+                    .map(|inventory| inventory.held.intersection(&uncounted));
+                let Some(sequences) = held.filter(|sequences| !sequences.is_empty()) else {
+                    continue;
+                };
                 uncounted = uncounted.difference(&sequences);
-                let request = CountBytes(BlockSelection { stream, sequences, time_ms: from_ms..u64::MAX });
+                let request = CountBytes(BlockSelection {
+                    stream,
+                    sequences,
+                    time_ms: from_ms..u64::MAX,
+                });
                 byte_count += self.call_node(node, &request, Vec::new()).await?.0;
             }
         }
@@ -230,7 +306,11 @@ impl Storage {
     }
 
     async fn serve_byte_count(self, request: Request<CountBytes>) -> Result<u128> {
-        let CountBytes(BlockSelection { stream, mut sequences, time_ms }) = request.header;
+        let CountBytes(BlockSelection {
+            stream,
+            mut sequences,
+            time_ms,
+        }) = request.header;
         let mut byte_count = 0;
         while !sequences.is_empty() {
             let window = sequences.take_before(sequences.get_bounds().start.saturating_add(WINDOW_BATCH_COUNT));
@@ -247,12 +327,34 @@ mod tests {
 
     #[test]
     fn missing_time_covers_only_what_the_lost_batches_can_hold() {
-        let before = StreamTotals { byte_count: 5, time_ms: 10..60, late_block_count: 1, max_lateness_ms: 40 };
-        let previous = BatchHeader { watermark_ms: 50, totals: before.clone(), ..BatchHeader::default() };
+        let before = StreamTotals {
+            byte_count: 5,
+            time_ms: 10..60,
+            late_block_count: 1,
+            max_lateness_ms: 40,
+        };
+        let previous = BatchHeader {
+            watermark_ms: 50,
+            totals: before.clone(),
+            ..BatchHeader::default()
+        };
         let get_time_ms = |byte_count, late_block_count, batch_count, awaited_from_ms| {
-            let totals = StreamTotals { byte_count, time_ms: 10..90, late_block_count, ..before };
-            let range = LostRange { end_sequence: 7, previous: previous.clone(), totals };
-            range.get_missing_time_ms(&CountedInput { until_ms: 70, batch_count, awaited_from_ms })
+            let totals = StreamTotals {
+                byte_count,
+                time_ms: 10..90,
+                late_block_count,
+                ..before
+            };
+            let range = LostRange {
+                end_sequence: 7,
+                previous: previous.clone(),
+                totals,
+            };
+            range.get_missing_time_ms(&CountedInput {
+                until_ms: 70,
+                batch_count,
+                awaited_from_ms,
+            })
         };
         assert_eq!(get_time_ms(5, 1, 0, 0), 0..0);
         assert_eq!(get_time_ms(9, 1, 0, 0), 70..90);

@@ -1,4 +1,5 @@
-//! Restores two copies of all retained batches and blobs. The Raft leader collects the inventories of the nodes and assigns the copies.
+//! Restores two copies of all retained batches and blobs. The Raft leader collects the inventories of the nodes and
+//! assigns the copies.
 //!
 //! Repair only adds copies and keeps no durable state, so two leaders can at worst make a third copy.
 
@@ -52,8 +53,16 @@ impl Storage {
             self.replication_status.lock().take();
             let mut repair = Repair::default();
             loop {
-                let result = repair.run_round(&self).await.inspect_err(|error| tracing::info!("repair: {error:#}"));
-                tokio::time::sleep(if matches!(result, Ok(true)) { BUSY_ROUND_INTERVAL } else { ROUND_INTERVAL }).await;
+                let result = repair
+                    .run_round(&self)
+                    .await
+                    .inspect_err(|error| tracing::info!("repair: {error:#}"));
+                tokio::time::sleep(if matches!(result, Ok(true)) {
+                    BUSY_ROUND_INTERVAL
+                } else {
+                    ROUND_INTERVAL
+                })
+                .await;
             }
         };
         self.control.run_while_leader(run_rounds).await;
@@ -71,14 +80,21 @@ impl Repair {
         let status = ReplicationStatus::new(&state, &self.inventories, &deficits);
         let has_every_inventory = status.unreachable_nodes.is_empty();
         *storage.replication_status.lock() = Some(status);
-        let lost = storage.find_lost_data(&state, &saved, &self.inventories, &deficits).await?;
+        let lost = storage
+            .find_lost_data(&state, &saved, &self.inventories, &deficits)
+            .await?;
         self.lost_since = lost.as_ref().map(|_| self.lost_since.unwrap_or_else(Instant::now));
         if let Some(lost) = lost
-            && self.lost_since.is_some_and(|since| since.elapsed() >= RECOMPUTATION_DELAY)
+            && self
+                .lost_since
+                .is_some_and(|since| since.elapsed() >= RECOMPUTATION_DELAY)
             && let plan @ RecoveryPlan::Recompute { .. } = lost.plan_recovery(&state)
         {
             tracing::warn!(?lost, ?plan, "continuing without lost data that can be recomputed");
-            storage.control.propose(Command::Processing(ProcessingCommand::RecomputeLostData(lost))).await?;
+            storage
+                .control
+                .propose(Command::Processing(ProcessingCommand::RecomputeLostData(lost)))
+                .await?;
             return Ok(true);
         }
         if deficits.is_empty() {
@@ -88,8 +104,12 @@ impl Repair {
         }
         let duration = self.under_replicated_since.get_or_insert_with(Instant::now).elapsed();
         let is_due = has_every_inventory || duration >= Duration::from_millis(storage.config.repair_delay_ms);
-        self.run_transfers(storage, &state, deficits.iter().filter(|deficit| is_due || deficit.is_urgent).collect())
-            .await
+        self.run_transfers(
+            storage,
+            &state,
+            deficits.iter().filter(|deficit| is_due || deficit.is_urgent).collect(),
+        )
+        .await
     }
 
     async fn run_transfers(
@@ -101,11 +121,19 @@ impl Repair {
         let get_usage = |node: &NodeId| self.inventories.get(node).map(|inventory| inventory.log.usage);
         let mut destinations: Vec<_> = state.membership.select_nodes(Member::is_active).collect();
         destinations.retain(|node| get_usage(node).is_some_and(|usage| !usage.is_full()));
-        destinations
-            .sort_by_key(|node| (self.failed_at.get(node), get_usage(node).map(|usage| usage.get_used_bytes())));
+        destinations.sort_by_key(|node| {
+            (
+                self.failed_at.get(node),
+                get_usage(node).map(|usage| usage.get_used_bytes()),
+            )
+        });
         let transfers = plan_transfers(deficits.into_iter(), &destinations, state);
-        let results =
-            join_all(transfers.iter().map(|transfer| storage.call_node(transfer.node, transfer, Vec::new()))).await;
+        let results = join_all(
+            transfers
+                .iter()
+                .map(|transfer| storage.call_node(transfer.node, transfer, Vec::new())),
+        )
+        .await;
         let mut outcome = Ok(!transfers.is_empty());
         for (transfer, result) in transfers.iter().zip(results) {
             if let Err(error) = result {

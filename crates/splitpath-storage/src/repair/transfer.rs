@@ -34,8 +34,14 @@ fn select_destinations(state: &ClusterState, holders: &[NodeId], candidates: &[N
     let membership = &state.membership;
     let (spreading, others): (Vec<_>, _) = (candidates.iter().filter(|node| !holders.contains(node)))
         .partition(|&&node| membership.has_enough_zones(holders.iter().copied().chain([node])));
-    let active_holders = holders.iter().filter(|node| membership.members.get(node).is_some_and(Member::is_active));
-    if spreading.is_empty() && active_holders.count() < COPY_COUNT { others } else { spreading }
+    let active_holders = holders
+        .iter()
+        .filter(|node| membership.members.get(node).is_some_and(Member::is_active));
+    if spreading.is_empty() && active_holders.count() < COPY_COUNT {
+        others
+    } else {
+        spreading
+    }
 }
 
 /// Plans one round, in which a node sends to at most one node and receives from at most one.
@@ -51,13 +57,22 @@ pub(super) fn plan_transfers<'a>(
         let is_suitable =
             |transfer: &&mut RepairCopies| holders.contains(&transfer.source) && destinations.contains(&transfer.node);
         if let Some(transfer) = transfers.iter_mut().find(is_suitable) {
-            transfer.items.extend((transfer.items.len() < MAX_ITEM_COUNT).then(|| data.clone()));
-        } else if let Some(&source) =
-            holders.iter().find(|&&node| transfers.iter().all(|transfer| transfer.source != node))
-            && let Some(&node) =
-                destinations.iter().find(|&node| transfers.iter().all(|transfer| transfer.node != *node))
+            transfer
+                .items
+                .extend((transfer.items.len() < MAX_ITEM_COUNT).then(|| data.clone()));
+        } else if let Some(&source) = holders
+            .iter()
+            .find(|&&node| transfers.iter().all(|transfer| transfer.source != node))
+            && let Some(&node) = destinations
+                .iter()
+                .find(|&node| transfers.iter().all(|transfer| transfer.node != *node))
         {
-            transfers.push(RepairCopies { node, source, state_version: state.version, items: vec![data.clone()] });
+            transfers.push(RepairCopies {
+                node,
+                source,
+                state_version: state.version,
+                items: vec![data.clone()],
+            });
         }
     }
     transfers
@@ -66,7 +81,12 @@ pub(super) fn plan_transfers<'a>(
 impl Storage {
     /// A failed item does not stop the others. Its error is returned at the end.
     pub(super) async fn serve_repair(self, request: Request<RepairCopies>) -> Result<()> {
-        let RepairCopies { node, source, state_version, items } = request.header;
+        let RepairCopies {
+            node,
+            source,
+            state_version,
+            items,
+        } = request.header;
         self.check_identity(node)?;
         self.wait_for_state(|state| state.version >= state_version).await?;
         let deadline = Instant::now() + ROUND_DURATION;
@@ -81,15 +101,17 @@ impl Storage {
         match item {
             StoredData::Batches { stream, sequences } => {
                 while Instant::now() < deadline
-                    && let Some(size_bytes) =
-                        self.copy_next_batches(source, *stream, sequences, WritePriority::Ordinary).await?
+                    && let Some(size_bytes) = self
+                        .copy_next_batches(source, *stream, sequences, WritePriority::Ordinary)
+                        .await?
                 {
                     self.count_repaired_bytes(size_bytes).await;
                 }
             }
             StoredData::Blob(blob) => {
                 let content = self.read_copy(source, blob.digest).await?;
-                self.write_local_blob(blob.digest, content, WritePriority::Ordinary).await?;
+                self.write_local_blob(blob.digest, content, WritePriority::Ordinary)
+                    .await?;
                 self.count_repaired_bytes(blob.length).await;
             }
         }
@@ -110,7 +132,10 @@ mod tests {
 
     #[test]
     fn second_copy_goes_to_another_zone_unless_that_has_no_space() {
-        let state = ClusterState { membership: MembershipState::from_zone_letters("aaabb"), ..ClusterState::default() };
+        let state = ClusterState {
+            membership: MembershipState::from_zone_letters("aaabb"),
+            ..ClusterState::default()
+        };
         assert_eq!(select_destinations(&state, &[0], &[1, 2, 3, 4]), [3, 4]);
         assert_eq!(select_destinations(&state, &[0, 1], &[2, 4]), [4]);
         assert_eq!(select_destinations(&state, &[0], &[0, 2]), [2]);
@@ -120,14 +145,19 @@ mod tests {
     #[test]
     fn each_node_sends_once_and_receives_once_and_only_what_it_lacks() {
         let create_deficit = |(tap, holders): (u16, &[NodeId])| Deficit {
-            data: StoredData::Batches { stream: StreamId { tap, epoch: 0 }, sequences: (0..1).into() },
+            data: StoredData::Batches {
+                stream: StreamId { tap, epoch: 0 },
+                sequences: (0..1).into(),
+            },
             holders: holders.into(),
             is_urgent: true,
         };
         let deficits = [(0, &[][..]), (1, &[1]), (2, &[1]), (3, &[1, 2]), (4, &[3]), (5, &[4])].map(create_deficit);
         let transfers = plan_transfers(deficits.iter(), &[1, 2, 3], &ClusterState::default());
-        let routes: Vec<_> =
-            transfers.iter().map(|transfer| (transfer.source, transfer.node, transfer.items.len())).collect();
+        let routes: Vec<_> = transfers
+            .iter()
+            .map(|transfer| (transfer.source, transfer.node, transfer.items.len()))
+            .collect();
         assert_eq!(routes, [(1, 2, 2), (2, 3, 1), (3, 1, 1)]);
     }
 }

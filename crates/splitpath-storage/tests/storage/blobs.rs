@@ -6,13 +6,19 @@ use splitpath_control::state::processing::BlobPurpose;
 use splitpath_runtime::memory::DiskFaults;
 use splitpath_storage::StorageConfig;
 
-const PURPOSE: BlobPurpose = BlobPurpose { revision: 0, time_ms: 1 };
+const PURPOSE: BlobPurpose = BlobPurpose {
+    revision: 0,
+    time_ms: 1,
+};
 const CONTENT: Bytes = Bytes::from_static(b"live flows");
 
 #[tokio::test]
 async fn blob_needs_two_working_disks_and_one_intact_copy() {
     let [failing, first, second] = start_cluster(StorageConfig::default()).await;
-    let faults = DiskFaults { sync_error_probability: 1.0, ..DiskFaults::default() };
+    let faults = DiskFaults {
+        sync_error_probability: 1.0,
+        ..DiskFaults::default()
+    };
     failing.disk.set_faults(faults);
     let blob = failing.storage.put_blob(CONTENT, PURPOSE).await.unwrap();
     assert!(blob.holders.contains(&first.id) && blob.holders.contains(&second.id));

@@ -34,7 +34,12 @@ pub struct StorageNode {
 pub async fn start_cluster<const N: usize>(config: StorageConfig) -> [StorageNode; N] {
     let endpoints = join_all([(); N].map(|()| start_endpoint())).await;
     let seeds = Vec::from_iter(endpoints.iter().map(|endpoint| endpoint.2.clone()));
-    let nodes = join_all(endpoints.into_iter().map(|endpoint| start_node(endpoint, &seeds, &config))).await;
+    let nodes = join_all(
+        endpoints
+            .into_iter()
+            .map(|endpoint| start_node(endpoint, &seeds, &config)),
+    )
+    .await;
     let eligible = nodes.iter().map(|node| node.id).collect();
     nodes[0]
         .change_streams(StreamsCommand::Open {
@@ -56,28 +61,61 @@ async fn start_node(endpoint: (Environment, Router, String), seeds: &[String], c
         directory: directory.path().into(),
         seeds: seeds.to_vec(),
         profile: Default::default(),
-        bootstrap: Some(BootstrapConfig { taps: vec!["east".into(), "west".into()], ..Default::default() }),
+        bootstrap: Some(BootstrapConfig {
+            taps: vec!["east".into(), "west".into()],
+            ..Default::default()
+        }),
     };
-    let control = Control::start(environment.clone(), control_config, &router).await.unwrap();
+    let control = Control::start(environment.clone(), control_config, &router)
+        .await
+        .unwrap();
     control.wait_until_ready().await;
     let disk = MemoryDisk::new(0);
-    let environment = Environment { disk: Arc::new(disk.clone()), ..environment };
-    let storage =
-        Storage::start(environment.clone(), "/".into(), config.clone(), control.clone(), &router).await.unwrap();
-    StorageNode { id: control.node_id(), storage, control, router, disk, environment, address, _directory: directory }
+    let environment = Environment {
+        disk: Arc::new(disk.clone()),
+        ..environment
+    };
+    let storage = Storage::start(
+        environment.clone(),
+        "/".into(),
+        config.clone(),
+        control.clone(),
+        &router,
+    )
+    .await
+    .unwrap();
+    StorageNode {
+        id: control.node_id(),
+        storage,
+        control,
+        router,
+        disk,
+        environment,
+        address,
+        _directory: directory,
+    }
 }
 
 /// Returns batch `sequence` of [`STREAM`], which has one record of 1000 bytes.
 pub fn create_batch(sequence: u64) -> Batch {
     let start_ms = MIN_TIME_MS + sequence * 1000;
     let mut builder = BatchBuilder::new(0);
-    builder.push(&Record { start_ms, end_ms: start_ms, byte_count: 1000, ..Record::default() });
-    builder.finish(&SourceProgress { watermark_ms: start_ms, ..SourceProgress::default() })
+    builder.push(&Record {
+        start_ms,
+        end_ms: start_ms,
+        byte_count: 1000,
+        ..Record::default()
+    });
+    builder.finish(&SourceProgress {
+        watermark_ms: start_ms,
+        ..SourceProgress::default()
+    })
 }
 
 pub fn create_prefix(batch_count: u64) -> SavedPrefix {
     let last = batch_count.checked_sub(1);
-    last.map(|last| SavedPrefix::from_last_batch(last, &create_batch(last).header)).unwrap_or_default()
+    last.map(|last| SavedPrefix::from_last_batch(last, &create_batch(last).header))
+        .unwrap_or_default()
 }
 
 impl StorageNode {
@@ -91,7 +129,11 @@ impl StorageNode {
 
     /// Appends `sequences` with a saved prefix of `saved_count`. Returns `synced_until`, or `None` if fenced.
     pub async fn append_batches(&self, saved_count: u64, sequences: Range<u64>) -> Result<Option<u64>, RpcError> {
-        let (headers, body) = sequences.clone().map(create_batch).map(|batch| (batch.header, batch.payload)).unzip();
+        let (headers, body) = sequences
+            .clone()
+            .map(create_batch)
+            .map(|batch| (batch.header, batch.payload))
+            .unzip();
         let request = AppendBatches {
             crosses_zones: false,
             node: self.id,
@@ -101,13 +143,25 @@ impl StorageNode {
             first_sequence: sequences.start,
             headers,
         };
-        Ok(match self.environment.call_with_body(&self.address, &request, body, TIMEOUT).await?.0 {
-            AppendResponse::Acknowledged { synced_until, .. } => Some(synced_until),
-            AppendResponse::Fenced => None,
-        })
+        Ok(
+            match self
+                .environment
+                .call_with_body(&self.address, &request, body, TIMEOUT)
+                .await?
+                .0
+            {
+                AppendResponse::Acknowledged { synced_until, .. } => Some(synced_until),
+                AppendResponse::Fenced => None,
+            },
+        )
     }
 
     pub fn get_held(&self) -> SequenceSet {
-        self.storage.get_inventory().streams.remove(&STREAM).unwrap_or_default().held
+        self.storage
+            .get_inventory()
+            .streams
+            .remove(&STREAM)
+            .unwrap_or_default()
+            .held
     }
 }

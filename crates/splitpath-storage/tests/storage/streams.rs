@@ -14,7 +14,10 @@ async fn node_acknowledges_no_batch_behind_a_hole_or_after_a_failed_sync() {
     assert_eq!(node.append_batches(1, 3..4).await, Ok(Some(2)));
     assert_eq!(node.get_held(), (0..2).into());
 
-    node.disk.set_faults(DiskFaults { sync_error_probability: 1.0, ..DiskFaults::default() });
+    node.disk.set_faults(DiskFaults {
+        sync_error_probability: 1.0,
+        ..DiskFaults::default()
+    });
     assert!(node.append_batches(1, 2..4).await.is_err());
     node.disk.set_faults(DiskFaults::default());
     assert_eq!(node.append_batches(1, 4..4).await, Ok(Some(2)));
@@ -23,11 +26,27 @@ async fn node_acknowledges_no_batch_behind_a_hole_or_after_a_failed_sync() {
 
 #[tokio::test]
 async fn full_node_accepts_only_the_batches_that_processing_waits_for() {
-    let [node, _peer] = start_cluster(StorageConfig { disk_budget_bytes: Some(1 << 15), ..Default::default() }).await;
+    let [node, _peer] = start_cluster(StorageConfig {
+        disk_budget_bytes: Some(1 << 15),
+        ..Default::default()
+    })
+    .await;
     assert_eq!(node.append_batches(0, 0..500).await, Ok(Some(500)));
-    assert!(node.append_batches(0, 500..501).await.unwrap_err().to_string().contains("the disk is full"));
+    assert!(
+        node.append_batches(0, 500..501)
+            .await
+            .unwrap_err()
+            .to_string()
+            .contains("the disk is full")
+    );
     assert_eq!(node.append_batches(0, 0..501).await, Ok(Some(501)));
-    assert!(node.append_batches(501, 501..502).await.unwrap_err().to_string().contains("the disk is full"));
+    assert!(
+        node.append_batches(501, 501..502)
+            .await
+            .unwrap_err()
+            .to_string()
+            .contains("the disk is full")
+    );
 }
 
 #[tokio::test]
@@ -37,25 +56,61 @@ async fn fenced_stream_refuses_appends_but_its_tail_can_be_read_and_copied() {
     source.change_streams(StreamsCommand::Fence { stream: STREAM }).await;
     assert_eq!(source.append_batches(0, 2..3).await, Ok(None));
 
-    let copy = CopyBatches { node: destination.id, stream: STREAM, sequences: 0..2, source: source.id };
+    let copy = CopyBatches {
+        node: destination.id,
+        stream: STREAM,
+        sequences: 0..2,
+        source: source.id,
+    };
     destination.send_request(&copy).await.unwrap();
-    assert!(destination.send_request(&CopyBatches { sequences: 0..3, ..copy }).await.is_err());
-    let expected =
-        StreamTail { saved_prefix: create_prefix(0), held: [1, 2].map(create_prefix).into(), is_authoritative: true };
+    assert!(
+        destination
+            .send_request(&CopyBatches {
+                sequences: 0..3,
+                ..copy
+            })
+            .await
+            .is_err()
+    );
+    let expected = StreamTail {
+        saved_prefix: create_prefix(0),
+        held: [1, 2].map(create_prefix).into(),
+        is_authoritative: true,
+    };
     for node in [&source, &destination] {
-        assert_eq!(node.send_request(&ReadStreamTail { node: node.id, stream: STREAM }).await.unwrap(), expected);
+        assert_eq!(
+            node.send_request(&ReadStreamTail {
+                node: node.id,
+                stream: STREAM
+            })
+            .await
+            .unwrap(),
+            expected
+        );
     }
 }
 
 #[tokio::test]
 async fn request_for_another_node_or_from_another_tap_is_refused() {
     let [node, peer] = start_cluster(StorageConfig::default()).await;
-    let copy = CopyBatches { node: node.id, stream: STREAM, sequences: 0..0, source: peer.id };
+    let copy = CopyBatches {
+        node: node.id,
+        stream: STREAM,
+        sequences: 0..0,
+        source: peer.id,
+    };
     let send_as_tap = |name: &str| {
         let message = Message::encode_value(&copy, Vec::new()).unwrap();
-        node.router.dispatch_request(Peer::Tap(name.into()), CopyBatches::METHOD, message)
+        node.router
+            .dispatch_request(Peer::Tap(name.into()), CopyBatches::METHOD, message)
     };
     assert!(send_as_tap("east").await.is_ok());
     assert!(matches!(send_as_tap("west").await, Err(RpcError::Denied(_))));
-    assert!(peer.send_request(&copy).await.unwrap_err().to_string().contains("but this is node"));
+    assert!(
+        peer.send_request(&copy)
+            .await
+            .unwrap_err()
+            .to_string()
+            .contains("but this is node")
+    );
 }

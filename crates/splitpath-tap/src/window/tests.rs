@@ -5,7 +5,12 @@ const INCARNATION: u64 = 7;
 fn list_destinations(nodes: &[NodeId]) -> Vec<Destination> {
     nodes
         .iter()
-        .map(|&node| Destination { node, address: format!("node-{node}"), zone: None, is_remote: false })
+        .map(|&node| Destination {
+            node,
+            address: format!("node-{node}"),
+            zone: None,
+            is_remote: false,
+        })
         .collect()
 }
 
@@ -31,12 +36,20 @@ fn create_window_with(destinations: &[Destination], now: Instant) -> SendWindow 
 fn send_batch(window: &mut SendWindow, watermark_ms: u64, now: Instant) -> Vec<OutgoingRequest> {
     let mut batch = Batch::default();
     batch.header.watermark_ms = watermark_ms;
-    window.push_batch(PendingBatch { batch, record_count: 0, completed_fraction: None, scheduled_at: now });
+    window.push_batch(PendingBatch {
+        batch,
+        record_count: 0,
+        completed_fraction: None,
+        scheduled_at: now,
+    });
     window.take_requests(now)
 }
 
 fn count_batches_by_node(requests: &[OutgoingRequest]) -> Vec<(NodeId, usize)> {
-    requests.iter().map(|request| (request.header.node, request.header.headers.len())).collect()
+    requests
+        .iter()
+        .map(|request| (request.header.node, request.header.headers.len()))
+        .collect()
 }
 
 #[test]
@@ -49,7 +62,10 @@ fn saves_after_two_acknowledgements_and_announces_a_completed_slice() {
     assert!(window.pop_saved_batch().is_none());
     window.record_acknowledgement(requests[1].request_id, INCARNATION, 1, now);
     assert!(window.pop_saved_batch().is_some());
-    assert_eq!(count_batches_by_node(&window.take_requests(now)), [(1, 0), (2, 0), (3, 0)]);
+    assert_eq!(
+        count_batches_by_node(&window.take_requests(now)),
+        [(1, 0), (2, 0), (3, 0)]
+    );
 }
 
 #[test]
@@ -60,7 +76,10 @@ fn hedges_to_the_third_node_after_the_delay() {
     window.record_acknowledgement(requests[1].request_id, INCARNATION, 1, now);
     assert_eq!(window.get_next_deadline(now), now + HEDGE_DELAY);
     assert!(window.take_requests(now + HEDGE_DELAY / 2).is_empty());
-    assert_eq!(count_batches_by_node(&window.take_requests(now + HEDGE_DELAY)), [(3, 1)]);
+    assert_eq!(
+        count_batches_by_node(&window.take_requests(now + HEDGE_DELAY)),
+        [(3, 1)]
+    );
 }
 
 #[test]
@@ -69,14 +88,22 @@ fn hedges_twice_within_half_a_second() {
     let mut window = create_window_with(&list_destinations(&[1, 2, 3, 4]), now);
     let requests = send_batch(&mut window, 0, now);
     window.record_acknowledgement(requests[0].request_id, INCARNATION, 1, now);
-    assert_eq!(count_batches_by_node(&window.take_requests(now + HEDGE_DELAY)), [(3, 1)]);
-    assert_eq!(count_batches_by_node(&window.take_requests(now + Duration::from_millis(300))), [(4, 1)]);
+    assert_eq!(
+        count_batches_by_node(&window.take_requests(now + HEDGE_DELAY)),
+        [(3, 1)]
+    );
+    assert_eq!(
+        count_batches_by_node(&window.take_requests(now + Duration::from_millis(300))),
+        [(4, 1)]
+    );
 }
 
 #[test]
 fn hedge_keeps_the_copies_in_two_zones() {
     let (now, mut destinations) = (Instant::now(), list_destinations(&[1, 2, 3, 4]));
-    destinations.iter_mut().for_each(|destination| destination.zone = Some((destination.node % 2).to_string()));
+    destinations
+        .iter_mut()
+        .for_each(|destination| destination.zone = Some((destination.node % 2).to_string()));
     let mut window = create_window_with(&destinations, now);
     let (requests, later) = (send_batch(&mut window, 0, now), now + HEDGE_DELAY);
     let hedges = window.take_requests(later);
@@ -86,7 +113,10 @@ fn hedge_keeps_the_copies_in_two_zones() {
     }
     assert!(window.pop_saved_batch().is_none() && window.take_requests(later).is_empty());
     assert_eq!(window.find_only_reachable_zone(now + ZONE_TIMEOUT), None);
-    assert_eq!(window.find_only_reachable_zone(later + ZONE_TIMEOUT).as_deref(), Some("1"));
+    assert_eq!(
+        window.find_only_reachable_zone(later + ZONE_TIMEOUT).as_deref(),
+        Some("1")
+    );
     window.record_acknowledgement(hedges[1].request_id, INCARNATION, 1, later);
     assert!(window.pop_saved_batch().is_some());
 }
@@ -106,12 +136,23 @@ fn only_a_node_that_alone_stays_silent_is_failing() {
 fn hedges_a_large_request_later_but_within_half_a_second() {
     let now = Instant::now();
     let mut window = create_window(now);
-    let batch = Batch { payload: vec![0; get_limits().target_transfer_bytes].into(), ..Batch::default() };
-    window.push_batch(PendingBatch { batch, record_count: 0, completed_fraction: None, scheduled_at: now });
+    let batch = Batch {
+        payload: vec![0; get_limits().target_transfer_bytes].into(),
+        ..Batch::default()
+    };
+    window.push_batch(PendingBatch {
+        batch,
+        record_count: 0,
+        completed_fraction: None,
+        scheduled_at: now,
+    });
     let requests = window.take_requests(now);
     window.record_acknowledgement(requests[1].request_id, INCARNATION, 1, now);
     assert!(window.take_requests(now + 2 * HEDGE_DELAY).is_empty());
-    assert_eq!(count_batches_by_node(&window.take_requests(now + Duration::from_millis(450))), [(3, 1)]);
+    assert_eq!(
+        count_batches_by_node(&window.take_requests(now + Duration::from_millis(450))),
+        [(3, 1)]
+    );
 }
 
 #[test]
@@ -130,7 +171,11 @@ fn discards_the_acknowledgements_of_an_earlier_incarnation() {
     let requests = send_batch(&mut window, 0, now);
     window.record_acknowledgement(requests[0].request_id, INCARNATION, 1, now);
     let later = now + HEARTBEAT_INTERVAL;
-    let heartbeat = window.take_requests(later).into_iter().find(|request| request.header.node == 1).unwrap();
+    let heartbeat = window
+        .take_requests(later)
+        .into_iter()
+        .find(|request| request.header.node == 1)
+        .unwrap();
     window.record_acknowledgement(heartbeat.request_id, INCARNATION + 1, 0, later);
     window.record_acknowledgement(requests[1].request_id, INCARNATION, 1, later);
     assert!(window.pop_saved_batch().is_none());
@@ -163,9 +208,16 @@ fn is_full_at_the_batch_limit() {
 fn capacity_grows_with_the_saved_bytes() {
     let now = Instant::now();
     let mut window = create_window(now);
-    let batch = Batch { payload: vec![0; MIN_WINDOW_BYTES].into(), ..Batch::default() };
-    let create_batch =
-        || PendingBatch { batch: batch.clone(), record_count: 0, completed_fraction: None, scheduled_at: now };
+    let batch = Batch {
+        payload: vec![0; MIN_WINDOW_BYTES].into(),
+        ..Batch::default()
+    };
+    let create_batch = || PendingBatch {
+        batch: batch.clone(),
+        record_count: 0,
+        completed_fraction: None,
+        scheduled_at: now,
+    };
     window.push_batch(create_batch());
     assert!(window.is_full());
     for request in window.take_requests(now) {
@@ -182,10 +234,15 @@ fn an_accepted_heartbeat_does_not_end_a_series_of_failures() {
     let mut window = create_window(now);
     let request_id = send_batch(&mut window, 0, now)[0].request_id;
     window.record_failure(request_id, "the disk is full".into(), now);
-    for (time, expected_count) in
-        [(now + RetryPolicy::URGENT.get_delay(Duration::ZERO), 1), (now + DEMOTION_DURATION, 0)]
-    {
-        let request = window.take_requests(time).into_iter().find(|request| request.header.node == 1).unwrap();
+    for (time, expected_count) in [
+        (now + RetryPolicy::URGENT.get_delay(Duration::ZERO), 1),
+        (now + DEMOTION_DURATION, 0),
+    ] {
+        let request = window
+            .take_requests(time)
+            .into_iter()
+            .find(|request| request.header.node == 1)
+            .unwrap();
         window.record_acknowledgement(request.request_id, INCARNATION, 0, time);
         assert_eq!(window.list_failures().count(), expected_count);
     }

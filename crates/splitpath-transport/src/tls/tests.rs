@@ -12,7 +12,10 @@ fn create_credential(pem: &str, versions: &[u8]) -> Credential {
     let mut endpoints = credential.current.write();
     let mut client = ClientConfig::clone(endpoints.connector.config());
     let mut server = ServerConfig::clone(endpoints.acceptor.config());
-    client.alpn_protocols = versions.iter().map(|version| format!("splitpath/{version}").into_bytes()).collect();
+    client.alpn_protocols = versions
+        .iter()
+        .map(|version| format!("splitpath/{version}").into_bytes())
+        .collect();
     server.alpn_protocols = client.alpn_protocols.clone();
     (endpoints.connector, endpoints.acceptor) = (Arc::new(client).into(), Arc::new(server).into());
     credential.clone()
@@ -20,14 +23,27 @@ fn create_credential(pem: &str, versions: &[u8]) -> Credential {
 
 #[tokio::test]
 async fn only_a_client_that_supports_the_cluster_version_reaches_the_router() {
-    let pem = Authority::generate().unwrap().issue_credential(&Peer::Node("test".into()), &[], 1).unwrap();
+    let pem = Authority::generate()
+        .unwrap()
+        .issue_credential(&Peer::Node("test".into()), &[], 1)
+        .unwrap();
     let cases: [(&[u8], &[u8], u8, &str); 7] = [
         (&[2], &[3, 2], 2, ACCEPTED),
         (&[3, 2], &[2], 2, ACCEPTED),
         (&[3, 2], &[3, 2], 3, ACCEPTED),
-        (&[2], &[3, 2], 3, "needs cluster version 3, but this program supports at most 2"),
+        (
+            &[2],
+            &[3, 2],
+            3,
+            "needs cluster version 3, but this program supports at most 2",
+        ),
         // This client would itself refuse a connection without a name, so here both ends name version 1.
-        (&[1], &[2, 1], 0, "needs cluster version 2, but this program supports at most 1"),
+        (
+            &[1],
+            &[2, 1],
+            0,
+            "needs cluster version 2, but this program supports at most 1",
+        ),
         (&[2], &[], 1, INCOMPATIBLE),
         (&[2], &[4, 3], 3, INCOMPATIBLE),
     ];
@@ -37,7 +53,13 @@ async fn only_a_client_that_supports_the_cluster_version_reaches_the_router() {
         router.get_version_gate().set_cluster_version(cluster_version);
         tokio::spawn(serve_requests(listener, create_credential(&pem, node_versions), router));
         let network = TcpNetwork::new(create_credential(&pem, client_versions));
-        let error = network.send_request(&address, Lane::Control, 0, Message::default()).await.unwrap_err();
-        assert!(error.to_string().contains(expected) && !error.is_permanent(), "{client_versions:?}: {error}");
+        let error = network
+            .send_request(&address, Lane::Control, 0, Message::default())
+            .await
+            .unwrap_err();
+        assert!(
+            error.to_string().contains(expected) && !error.is_permanent(),
+            "{client_versions:?}: {error}"
+        );
     }
 }

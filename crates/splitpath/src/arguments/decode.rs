@@ -41,9 +41,16 @@ impl DecodeArguments {
     /// Returns the command line arguments that give a child process the same options.
     pub fn format_arguments(&self) -> anyhow::Result<Vec<String>> {
         let mut arguments = self.exporter.to_arguments();
-        arguments.extend(self.subscriber_prefixes.iter().map(|prefix| format!("--subscriber-prefix={prefix}")));
+        arguments.extend(
+            self.subscriber_prefixes
+                .iter()
+                .map(|prefix| format!("--subscriber-prefix={prefix}")),
+        );
         if let Some(time_zone) = &self.time_zone {
-            arguments.push(format!("--time-zone={}", DateTimePrinter::new().time_zone_to_string(time_zone)?));
+            arguments.push(format!(
+                "--time-zone={}",
+                DateTimePrinter::new().time_zone_to_string(time_zone)?
+            ));
         }
         Ok(arguments)
     }

@@ -52,7 +52,11 @@ pub struct LiveArguments {
 /// An open live source.
 pub enum LiveInput {
     /// Sockets and standard input, which are already being spooled.
-    Spool { source: Box<SpoolSource>, has_udp_socket: bool, is_standby: bool },
+    Spool {
+        source: Box<SpoolSource>,
+        has_udp_socket: bool,
+        is_standby: bool,
+    },
     /// One source for each link.
     Directory(Vec<DirectorySource>),
 }
@@ -79,28 +83,56 @@ impl LiveArguments {
             decode: file_options.decode.clone(),
         };
         if let Some(directory) = &self.watch {
-            let select_link =
-                |link| LiveOptions { decode: DecodeOptions { link, ..options.decode.clone() }, ..options.clone() };
-            let links = options.decode.link.split_by_link().into_iter().map(select_link).collect();
-            return Ok(LiveInput::Directory(DirectorySource::open_links(directory, links, file_options)?));
+            let select_link = |link| LiveOptions {
+                decode: DecodeOptions {
+                    link,
+                    ..options.decode.clone()
+                },
+                ..options.clone()
+            };
+            let links = options
+                .decode
+                .link
+                .split_by_link()
+                .into_iter()
+                .map(select_link)
+                .collect();
+            return Ok(LiveInput::Directory(DirectorySource::open_links(
+                directory,
+                links,
+                file_options,
+            )?));
         }
         let inputs = LiveInputs {
-            stream: self.stdin.then(|| std::io::stdin().as_fd().try_clone_to_owned()).transpose()?.map(Into::into),
+            stream: self
+                .stdin
+                .then(|| std::io::stdin().as_fd().try_clone_to_owned())
+                .transpose()?
+                .map(Into::into),
             allowed_exporters: self.allowed_exporters.clone(),
             sync_interval: config.batch_interval,
             ..open_sockets(&self.listen_udp, &self.listen_tcp)?
         };
         let source = Box::new(SpoolSource::open(options, inputs)?);
-        Ok(LiveInput::Spool { source, has_udp_socket: !self.listen_udp.is_empty(), is_standby: self.is_standby })
+        Ok(LiveInput::Spool {
+            source,
+            has_udp_socket: !self.listen_udp.is_empty(),
+            is_standby: self.is_standby,
+        })
     }
 
     /// Fails if an option cannot take effect for the input.
     pub fn check_options(&self, mappings: &[InterfaceMapping]) -> Result<()> {
         let has_socket = !self.listen_udp.is_empty() || !self.listen_tcp.is_empty();
-        ensure!(has_socket || !self.is_standby, "--standby needs --listen-udp or --listen-tcp");
+        ensure!(
+            has_socket || !self.is_standby,
+            "--standby needs --listen-udp or --listen-tcp"
+        );
         for mapping in mappings.iter().filter(|_| has_socket && !self.stdin) {
             ensure!(
-                mapping.exporter().is_none_or(|address| is_exporter_allowed(&self.allowed_exporters, address)),
+                mapping
+                    .exporter()
+                    .is_none_or(|address| is_exporter_allowed(&self.allowed_exporters, address)),
                 "--interface {mapping} cannot take effect, because no --allow-exporter admits that exporter"
             );
         }

@@ -13,7 +13,10 @@ pub fn open_sockets(udp_addresses: &[SocketAddr], tcp_addresses: &[SocketAddr]) 
     for index in 0..descriptors.len() {
         if let Ok(Some(socket)) = descriptors.take_udp_socket(index) {
             udp_sockets.insert(socket.local_addr()?, socket);
-        } else if let Some(listener) = descriptors.take_tcp_listener(index).context("expected a UDP or TCP socket")? {
+        } else if let Some(listener) = descriptors
+            .take_tcp_listener(index)
+            .context("expected a UDP or TCP socket")?
+        {
             tcp_listeners.insert(listener.local_addr()?, listener);
         }
     }
@@ -25,8 +28,12 @@ pub fn open_sockets(udp_addresses: &[SocketAddr], tcp_addresses: &[SocketAddr]) 
         }
     }
     for address in tcp_addresses {
-        let listener = tcp_listeners.remove(address).map_or_else(|| TcpListener::bind(address), Ok);
-        inputs.tcp_listeners.push(listener.with_context(|| format!("cannot listen on TCP {address}"))?);
+        let listener = tcp_listeners
+            .remove(address)
+            .map_or_else(|| TcpListener::bind(address), Ok);
+        inputs
+            .tcp_listeners
+            .push(listener.with_context(|| format!("cannot listen on TCP {address}"))?);
     }
     if let Some(address) = udp_sockets.keys().chain(tcp_listeners.keys()).next() {
         bail!("socket activation has passed a socket on {address}, which no --listen-udp or --listen-tcp names");

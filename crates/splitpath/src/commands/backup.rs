@@ -34,7 +34,9 @@ pub struct RestoreArguments {
 
 pub async fn write_backup(BackupArguments { cluster, file }: BackupArguments) -> Result<()> {
     let (client, path) = (cluster.connect()?, std::path::absolute(&file)?);
-    let (directory, describe_failure) = (path.parent().unwrap_or(&path), || format!("cannot write {}", file.display()));
+    let (directory, describe_failure) = (path.parent().unwrap_or(&path), || {
+        format!("cannot write {}", file.display())
+    });
     let temporary_file = NamedTempFile::new_in(directory).with_context(describe_failure)?;
     let mut archive = tar::Builder::new(GzEncoder::new(temporary_file, Compression::fast()));
     let mut header = tar::Header::new_gnu();
@@ -42,7 +44,9 @@ pub async fn write_backup(BackupArguments { cluster, file }: BackupArguments) ->
     header.set_mtime(client.environment().host.get_wall_time_ms() / 1000);
     let append_file = |path: &Path, content: &[u8]| {
         header.set_size(content.len() as u64);
-        archive.append_data(&mut header.clone(), path, content).with_context(describe_failure)
+        archive
+            .append_data(&mut header.clone(), path, content)
+            .with_context(describe_failure)
     };
     copy_backup_files(&client, append_file).await?;
     let persist_archive = || {
@@ -52,13 +56,20 @@ pub async fn write_backup(BackupArguments { cluster, file }: BackupArguments) ->
         OsDisk.sync_directory(directory)
     };
     persist_archive().with_context(describe_failure)?;
-    eprintln!("Wrote {}. It holds the cluster's hash seed, so keep it private.", file.display());
+    eprintln!(
+        "Wrote {}. It holds the cluster's hash seed, so keep it private.",
+        file.display()
+    );
     Ok(())
 }
 
 pub fn restore_backup(RestoreArguments { config, file }: RestoreArguments) -> Result<()> {
     let node: NodeFile = read_config(&config)?;
-    anyhow::ensure!(!node.vote_only, "node {:?} only votes and serves no reports; restore on another node", node.name);
+    anyhow::ensure!(
+        !node.vote_only,
+        "node {:?} only votes and serves no reports; restore on another node",
+        node.name
+    );
     let directory = config.with_file_name(&node.data_directory);
     let _lock = lock_directory(&directory)?;
     unpack_archive(&file, &directory).with_context(|| format!("cannot restore {}", file.display()))?;
@@ -73,8 +84,9 @@ fn unpack_archive(path: &Path, directory: &Path) -> Result<()> {
     // The checksum is at the end of the file, and a damaged archive must leave no node behind.
     io::copy(&mut GzDecoder::new(File::open(path)?), &mut io::sink())?;
     let mut archive = tar::Archive::new(GzDecoder::new(File::open(path)?));
-    let entries =
-        archive.entries()?.filter(|entry| !entry.as_ref().is_ok_and(|entry| entry.header().entry_type().is_dir()));
+    let entries = archive
+        .entries()?
+        .filter(|entry| !entry.as_ref().is_ok_and(|entry| entry.header().entry_type().is_dir()));
     let files = entries.map(|entry| {
         let (mut entry, mut content) = (entry?, Vec::new());
         entry.read_to_end(&mut content)?;

@@ -83,9 +83,10 @@ pub async fn run_contract_command(command: ContractCommand) -> Result<()> {
         ContractCommand::List(ListArguments { cluster, query, output }) => {
             return output.write_report(&fetch_result(&cluster.connect()?, query).await?);
         }
-        ContractCommand::Set { contract: ContractArguments { link, cluster, dates }, change } => {
-            (cluster, BillingAction::SetContract { link, dates, change })
-        }
+        ContractCommand::Set {
+            contract: ContractArguments { link, cluster, dates },
+            change,
+        } => (cluster, BillingAction::SetContract { link, dates, change }),
         ContractCommand::End(ContractArguments { link, cluster, dates }) => {
             (cluster, BillingAction::EndContract { link, dates })
         }
@@ -95,7 +96,16 @@ pub async fn run_contract_command(command: ContractCommand) -> Result<()> {
 }
 
 pub async fn run_bill_command(command: BillCommand) -> Result<()> {
-    let (BillArguments { link, month, cluster, output }, mut options, issue_options) = match command {
+    let (
+        BillArguments {
+            link,
+            month,
+            cluster,
+            output,
+        },
+        mut options,
+        issue_options,
+    ) = match command {
         BillCommand::List(ListArguments { cluster, query, output }) => {
             return output.write_report(&fetch_result(&cluster.connect()?, BillListQuery(query)).await?);
         }
@@ -104,7 +114,11 @@ pub async fn run_bill_command(command: BillCommand) -> Result<()> {
     };
     let client = cluster.connect()?;
     if let Some(options) = issue_options {
-        let action = BillingAction::IssueBill { link: link.clone(), month: month.clone(), options };
+        let action = BillingAction::IssueBill {
+            link: link.clone(),
+            month: month.clone(),
+            options,
+        };
         eprintln!("{}", action.send_to(&client).await?);
     }
     options.samples |= output.needs_all_tables();

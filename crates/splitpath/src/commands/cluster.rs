@@ -49,7 +49,15 @@ enum Action {
 
 pub async fn run_command(arguments: Arguments) -> Result<()> {
     match arguments.action {
-        Action::Up { nodes, taps, data_dir, base_port, rules, zones, vote_only } => {
+        Action::Up {
+            nodes,
+            taps,
+            data_dir,
+            base_port,
+            rules,
+            zones,
+            vote_only,
+        } => {
             let rules_text = rules.map(|path| read_rules(Some(&path))).transpose()?;
             start_cluster(
                 &Layout::new(&data_dir)?,
@@ -80,7 +88,11 @@ async fn start_cluster(layout: &Layout, plan: &ClusterPlan) -> Result<()> {
         try_join_all(children.iter_mut().map(|(_, child)| child.kill())).await?;
         return Err(error);
     }
-    eprintln!("{} nodes are ready. Use --cluster {}", plan.node_count, layout.get_client_path().display());
+    eprintln!(
+        "{} nodes are ready. Use --cluster {}",
+        plan.node_count,
+        layout.get_client_path().display()
+    );
     if let Ok(url) = layout.read_dashboard_url() {
         eprintln!("Dashboard: {url}");
     }

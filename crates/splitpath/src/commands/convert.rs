@@ -25,7 +25,11 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
 }
 
 fn convert_files(arguments: &Arguments) -> Result<()> {
-    let Arguments { output_directory, files, .. } = arguments;
+    let Arguments {
+        output_directory,
+        files,
+        ..
+    } = arguments;
     let build_output_path = |path: &Path| {
         output_directory.join(Path::new(path.file_prefix().unwrap_or_default()).with_added_extension("trace"))
     };
@@ -46,22 +50,29 @@ fn convert_files(arguments: &Arguments) -> Result<()> {
         record_count += convert_file(arguments, path, &build_output_path(path))?;
     }
     drop(progress);
-    println!("Wrote {record_count} records of {} files to {}", files.len(), output_directory.display());
+    println!(
+        "Wrote {record_count} records of {} files to {}",
+        files.len(),
+        output_directory.display()
+    );
     Ok(())
 }
 
 /// Returns the number of records. `output_path` appears only when it is complete.
 fn convert_file(arguments: &Arguments, input_path: &Path, output_path: &Path) -> Result<u64> {
     let describe_failure = || format!("cannot write {}", output_path.display());
-    let mut writer =
-        NamedTempFile::new_in(&arguments.output_directory).and_then(TraceWriter::new).with_context(describe_failure)?;
+    let mut writer = NamedTempFile::new_in(&arguments.output_directory)
+        .and_then(TraceWriter::new)
+        .with_context(describe_failure)?;
     let mut record_count = 0;
     read_file_records(input_path, &arguments.decode.to_options(), |record| {
         record_count += 1;
         writer.write_record(record).with_context(describe_failure)
     })?;
-    let file =
-        writer.finish().and_then(|file| file.as_file().sync_data().map(|()| file)).with_context(describe_failure)?;
+    let file = writer
+        .finish()
+        .and_then(|file| file.as_file().sync_data().map(|()| file))
+        .with_context(describe_failure)?;
     file.persist_noclobber(output_path).with_context(describe_failure)?;
     Ok(record_count)
 }

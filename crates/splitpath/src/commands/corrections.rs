@@ -22,8 +22,19 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     let Action::Cancel(cluster) = arguments.action;
     let client = cluster.connect()?;
     let processing = &client.fetch_state().await?.processing;
-    let correction = processing.corrections.iter().find(|correction| processing.is_cancellable(correction));
+    let correction = processing
+        .corrections
+        .iter()
+        .find(|correction| processing.is_cancellable(correction));
     let correction = correction.context("no correction that an operator started is running")?;
-    client.propose(Command::Processing(ProcessingCommand::CancelCorrection { id: correction.id })).await?;
-    Ok(writeln!(io::stdout(), "cancelled the correction ({}), and undid its command", correction.reason)?)
+    client
+        .propose(Command::Processing(ProcessingCommand::CancelCorrection {
+            id: correction.id,
+        }))
+        .await?;
+    Ok(writeln!(
+        io::stdout(),
+        "cancelled the correction ({}), and undid its command",
+        correction.reason
+    )?)
 }

@@ -89,7 +89,9 @@ struct CredentialEntry {
 
 impl RegistryArguments {
     fn get_authority_path(&self) -> PathBuf {
-        self.authority.clone().unwrap_or_else(|| self.cluster.cluster.with_file_name(AUTHORITY_DIRECTORY_NAME))
+        self.authority
+            .clone()
+            .unwrap_or_else(|| self.cluster.cluster.with_file_name(AUTHORITY_DIRECTORY_NAME))
     }
 
     async fn list_entries(&self) -> Result<Vec<CredentialEntry>> {
@@ -100,14 +102,20 @@ impl RegistryArguments {
             expiry_ms,
             is_revoked: credentials.revoked_ids.contains(&id),
         };
-        let mut entries: Vec<_> =
-            credentials.tokens.iter().map(|(&id, holder)| create_entry(id, holder.clone(), None)).collect();
+        let mut entries: Vec<_> = credentials
+            .tokens
+            .iter()
+            .map(|(&id, holder)| create_entry(id, holder.clone(), None))
+            .collect();
         let path = self.get_authority_path();
         if self.authority.is_some() || path.exists() {
             let certificates = AuthorityDirectory::open(&path)?.list_certificates()?.into_iter();
             entries.extend(certificates.map(|issued| create_entry(issued.id, issued.peer, Some(issued.expiry_ms))));
         } else {
-            eprintln!("{} does not exist: pass --authority to include certificates", path.display());
+            eprintln!(
+                "{} does not exist: pass --authority to include certificates",
+                path.display()
+            );
         }
         entries.sort_by_cached_key(|entry| (entry.holder.to_string(), entry.expiry_ms));
         Ok(entries)
@@ -120,7 +128,15 @@ fn format_short_id(id: Digest) -> String {
 
 pub async fn run_command(arguments: Arguments) -> Result<()> {
     match arguments.action {
-        Action::Issue { registry, role, name, extra_links, hosts, valid_days, output } => {
+        Action::Issue {
+            registry,
+            role,
+            name,
+            extra_links,
+            hosts,
+            valid_days,
+            output,
+        } => {
             let peer = match Peer::from_role_and_name(&role, &name)? {
                 Peer::Tap(name) => Peer::from_tap_links(&name, &extra_links)?,
                 peer if extra_links.is_empty() => peer,
@@ -132,30 +148,63 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         }
         Action::Token { cluster, role, name } => {
             let client = cluster.connect()?;
-            let token: String =
-                (0..4).map(|_| format!("{:016x}", client.environment().host.generate_random())).collect();
-            let (id, holder) = (Digest::from_content(token.as_bytes()), Peer::from_role_and_name(&role, &name)?);
-            client.propose(Command::Credentials(CredentialsCommand::AddToken { id, holder })).await?;
+            let token: String = (0..4)
+                .map(|_| format!("{:016x}", client.environment().host.generate_random()))
+                .collect();
+            let (id, holder) = (
+                Digest::from_content(token.as_bytes()),
+                Peer::from_role_and_name(&role, &name)?,
+            );
+            client
+                .propose(Command::Credentials(CredentialsCommand::AddToken { id, holder }))
+                .await?;
             println!("{token}");
-            eprintln!("This token has the id {}, and cannot be shown again.", format_short_id(id));
+            eprintln!(
+                "This token has the id {}, and cannot be shown again.",
+                format_short_id(id)
+            );
         }
         Action::List { registry } => {
             let rows = registry.list_entries().await?.into_iter().map(|entry| {
                 let (role, name) = entry.holder.to_role_and_name();
-                let kind = if entry.expiry_ms.is_some() { "certificate" } else { "token" };
+                let kind = if entry.expiry_ms.is_some() {
+                    "certificate"
+                } else {
+                    "token"
+                };
                 let expiry = entry.expiry_ms.map_or_else(|| "never".to_owned(), format_time);
                 let expiry = if entry.is_revoked { "revoked" } else { &expiry };
-                vec![format_short_id(entry.id).into(), kind.into(), role.into(), name.into(), expiry.into()]
+                vec![
+                    format_short_id(entry.id).into(),
+                    kind.into(),
+                    role.into(),
+                    name.into(),
+                    expiry.into(),
+                ]
             });
-            print!("{}", Sheet::new("credentials", &["id", "kind", "role", "name", "expires"], rows).to_text());
+            print!(
+                "{}",
+                Sheet::new("credentials", &["id", "kind", "role", "name", "expires"], rows).to_text()
+            );
         }
         Action::Revoke { registry, id } => {
-            let entry = registry.list_entries().await?.into_iter().find(|entry| format_short_id(entry.id) == id);
+            let entry = registry
+                .list_entries()
+                .await?
+                .into_iter()
+                .find(|entry| format_short_id(entry.id) == id);
             let CredentialEntry { id, holder, .. } =
                 entry.with_context(|| format!("no credential has the id {id:?}"))?;
             let own_id = registry.cluster.read_credential()?.certificate.id;
-            ensure!(id != own_id, "this command uses that credential; issue another admin credential, and use it");
-            registry.cluster.connect()?.propose(Command::Credentials(CredentialsCommand::Revoke { id })).await?;
+            ensure!(
+                id != own_id,
+                "this command uses that credential; issue another admin credential, and use it"
+            );
+            registry
+                .cluster
+                .connect()?
+                .propose(Command::Credentials(CredentialsCommand::Revoke { id }))
+                .await?;
             eprintln!("Revoked the credential of {holder}.");
         }
     }

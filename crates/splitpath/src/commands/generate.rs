@@ -23,7 +23,9 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     let directory = arguments.output_directory.clone();
     let write_files = move || {
         let progress = Progress::new("generating");
-        write_trace_files(&trace, &directory, arguments.format, |fraction| progress.set_fraction(fraction))
+        write_trace_files(&trace, &directory, arguments.format, |fraction| {
+            progress.set_fraction(fraction)
+        })
     };
     let files = tokio::task::spawn_blocking(write_files).await??;
     let total = files.truth.compute_total();

@@ -75,25 +75,48 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
             let settings = client.fetch_state().await?.links.get_current();
             return output.write_report(&LinkOverview::new(&settings, client.fetch_clock().await?.get_time_ms()));
         }
-        Action::SetCapacity { capacity, target: LinkArguments { links, change } } => {
-            (LinkChange::SetCapacity { links: links.into_iter().collect(), bits_per_second: capacity }, change)
-        }
-        Action::SetGroup { name, target: LinkArguments { links, change } } => {
-            (LinkChange::SetGroup { name, links: links.into_iter().collect() }, change)
-        }
+        Action::SetCapacity {
+            capacity,
+            target: LinkArguments { links, change },
+        } => (
+            LinkChange::SetCapacity {
+                links: links.into_iter().collect(),
+                bits_per_second: capacity,
+            },
+            change,
+        ),
+        Action::SetGroup {
+            name,
+            target: LinkArguments { links, change },
+        } => (
+            LinkChange::SetGroup {
+                name,
+                links: links.into_iter().collect(),
+            },
+            change,
+        ),
         Action::RemoveGroup { name, change } => (LinkChange::RemoveGroup { name }, change),
-        Action::DeclareOutage(LinkArguments { links, change }) => {
-            (LinkChange::DeclareOutage { links: links.into_iter().collect() }, change)
-        }
-        Action::CancelOutage(LinkArguments { links, change }) => {
-            (LinkChange::CancelOutage { links: links.into_iter().collect() }, change)
-        }
+        Action::DeclareOutage(LinkArguments { links, change }) => (
+            LinkChange::DeclareOutage {
+                links: links.into_iter().collect(),
+            },
+            change,
+        ),
+        Action::CancelOutage(LinkArguments { links, change }) => (
+            LinkChange::CancelOutage {
+                links: links.into_iter().collect(),
+            },
+            change,
+        ),
     };
     let client = cluster.connect()?;
     let dates = dates.resolve_dates(client.fetch_clock().await?.get_time_ms())?;
     let current = client.fetch_state().await?.links.get_current();
     let version = current.version + 1;
-    let mut settings = LinkSettings { version, ..LinkSettings::clone(&current) };
+    let mut settings = LinkSettings {
+        version,
+        ..LinkSettings::clone(&current)
+    };
     let periods = settings.apply_change(&change, dates)?;
     client.propose(Command::SetLinks(settings)).await?;
     for (name, time_ms) in periods {

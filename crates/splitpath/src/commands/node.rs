@@ -60,7 +60,10 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     router.register_handler(async |_: Request<GetResourceUsage>| measure_usage());
     register_expiry_handler(credential.clone(), &router);
     register_revocation_handler(credential.clone(), &router);
-    tokio::spawn(follow_credential_file(path.with_file_name(&file.credential), credential.clone()));
+    tokio::spawn(follow_credential_file(
+        path.with_file_name(&file.credential),
+        credential.clone(),
+    ));
     let network = TcpNetwork::new(credential.clone()).with_local_router(file.address.clone(), router.clone());
     let mut environment = create_environment(Arc::new(network));
     if let Some(thread_count) = file.compute_threads {
@@ -72,8 +75,15 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     tokio::spawn(follow_revocations(directory, credential, node.control.clone()));
     if let Some((listener, acceptor)) = http_listener {
         let (control, audit_sink) = (node.control.clone(), router.get_audit_sink());
-        let policy = AccessPolicy { control, audit_sink, allows_local_reads: acceptor.is_none() };
-        let routes = build_router(HttpState { node: node.clone(), client });
+        let policy = AccessPolicy {
+            control,
+            audit_sink,
+            allows_local_reads: acceptor.is_none(),
+        };
+        let routes = build_router(HttpState {
+            node: node.clone(),
+            client,
+        });
         tokio::spawn(serve_http(listener, acceptor, policy.protect_routes(routes)));
     }
     tracing::info!(name = file.name, address = file.address, "node started");
@@ -108,10 +118,22 @@ async fn bind_http_listener(
 fn build_config(path: &Path, file: &NodeFile) -> Result<NodeConfig> {
     let bootstrap = file.bootstrap.clone().map(|section| {
         section.join.check_limits()?;
-        let rules_text = read_rules(section.rules_file.map(|rules_file| path.with_file_name(rules_file)).as_deref())?;
-        anyhow::Ok(BootstrapConfig { taps: section.taps, rules_text, join: section.join })
+        let rules_text = read_rules(
+            section
+                .rules_file
+                .map(|rules_file| path.with_file_name(rules_file))
+                .as_deref(),
+        )?;
+        anyhow::Ok(BootstrapConfig {
+            taps: section.taps,
+            rules_text,
+            join: section.join,
+        })
     });
-    let core_count = file.compute_threads.map_or_else(std::thread::available_parallelism, Ok)?.get();
+    let core_count = file
+        .compute_threads
+        .map_or_else(std::thread::available_parallelism, Ok)?
+        .get();
     Ok(NodeConfig {
         name: file.name.clone(),
         address: file.address.clone(),

@@ -82,12 +82,26 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     match arguments.action {
         Action::Drain { selection, wait } => {
             let (client, nodes) = resolve_selection(selection).await?;
-            propose_change(&client, MembershipCommand::SetDraining { nodes: nodes.clone(), is_draining: true }).await?;
+            propose_change(
+                &client,
+                MembershipCommand::SetDraining {
+                    nodes: nodes.clone(),
+                    is_draining: true,
+                },
+            )
+            .await?;
             wait_until_drained(&client, &nodes, &wait).await
         }
         Action::Undrain(selection) => {
             let (client, nodes) = resolve_selection(selection).await?;
-            propose_change(&client, MembershipCommand::SetDraining { nodes, is_draining: false }).await
+            propose_change(
+                &client,
+                MembershipCommand::SetDraining {
+                    nodes,
+                    is_draining: false,
+                },
+            )
+            .await
         }
         Action::Remove { selection, wait, force } => {
             let (client, nodes) = resolve_selection(selection).await?;
@@ -98,23 +112,40 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
             propose_change(&client, MembershipCommand::Remove(nodes.clone())).await?;
             wait_until_unblocked(&wait, async || {
                 let voters = client.fetch_voters().await?.voters;
-                Ok(nodes.iter().any(|node| voters.contains(node)).then(|| "the voters have not changed yet".into()))
+                Ok(nodes
+                    .iter()
+                    .any(|node| voters.contains(node))
+                    .then(|| "the voters have not changed yet".into()))
             })
             .await
         }
-        Action::ReplaceVoter { cluster, voter, successor, wait } => {
-            let (client, nodes) =
-                resolve_selection(Selection { cluster, names: vec![voter.clone(), successor.clone()] }).await?;
+        Action::ReplaceVoter {
+            cluster,
+            voter,
+            successor,
+            wait,
+        } => {
+            let (client, nodes) = resolve_selection(Selection {
+                cluster,
+                names: vec![voter.clone(), successor.clone()],
+            })
+            .await?;
             let voters = client.fetch_voters().await?.voters;
             ensure!(voters.contains(&nodes[0]), "node {voter:?} is not a voter");
             ensure!(!voters.contains(&nodes[1]), "node {successor:?} is already a voter");
             replace_voter(&client, nodes[0], nodes[1], &wait).await
         }
         Action::FinishUpgrade(cluster) => {
-            eprintln!("The cluster is at cluster version {}.", finish_upgrade(&cluster.connect()?).await?);
+            eprintln!(
+                "The cluster is at cluster version {}.",
+                finish_upgrade(&cluster.connect()?).await?
+            );
             Ok(())
         }
-        Action::ForceQuorum { cluster, accept_data_loss } => {
+        Action::ForceQuorum {
+            cluster,
+            accept_data_loss,
+        } => {
             let client = cluster.connect()?;
             let diagnosis = QuorumDiagnosis::fetch(&client).await;
             ensure!(
@@ -123,7 +154,10 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
                  they must never start again with their data directories. To proceed, add --accept-data-loss"
             );
             diagnosis.force_voters(&client).await?;
-            eprintln!("the cluster has a leader again, and {} voters", client.fetch_voters().await?.voters.len());
+            eprintln!(
+                "the cluster has a leader again, and {} voters",
+                client.fetch_voters().await?.voters.len()
+            );
             Ok(())
         }
     }
@@ -151,8 +185,10 @@ async fn wait_until_drained(client: &ControlClient, nodes: &[NodeId], wait: &Wai
 }
 
 async fn replace_voter(client: &ControlClient, former: NodeId, successor: NodeId, wait: &WaitOptions) -> Result<()> {
-    let (command, mut state) =
-        (MembershipCommand::ReplaceVoter { former, successor }, (*client.fetch_state().await?).clone());
+    let (command, mut state) = (
+        MembershipCommand::ReplaceVoter { former, successor },
+        (*client.fetch_state().await?).clone(),
+    );
     state.apply_command(Command::Membership(command.clone()))?;
     let voters = splitpath_control::choose_voters(&state.membership, &client.fetch_voters().await?.voters, |_| false);
     ensure!(
@@ -162,7 +198,10 @@ async fn replace_voter(client: &ControlClient, former: NodeId, successor: NodeId
     propose_change(client, command).await?;
     wait_until_unblocked(wait, async || {
         let voters = client.fetch_voters().await?.voters;
-        Ok((voters.contains(&former) || !voters.contains(&successor)).then(|| "the voters have not changed yet".into()))
+        Ok(
+            (voters.contains(&former) || !voters.contains(&successor))
+                .then(|| "the voters have not changed yet".into()),
+        )
     })
     .await
 }
@@ -174,7 +213,10 @@ async fn wait_until_unblocked(
 ) -> Result<()> {
     let (start, mut previous) = (Instant::now(), String::new());
     while let Some(blocker) = find_blocker().await.unwrap_or_else(|error| Some(format!("{error:#}"))) {
-        ensure!(start.elapsed() < Duration::from_millis(wait.timeout_ms), "timed out: {blocker}");
+        ensure!(
+            start.elapsed() < Duration::from_millis(wait.timeout_ms),
+            "timed out: {blocker}"
+        );
         if blocker != previous {
             eprintln!("waiting: {blocker}");
             previous = blocker;

@@ -51,12 +51,25 @@ struct HostAddress {
 }
 
 fn parse_host(text: &str) -> Result<HostAddress> {
-    let (text, zone) = text.split_once('@').map_or((text, None), |(host, zone)| (host, Some(zone.to_owned())));
+    let (text, zone) = text
+        .split_once('@')
+        .map_or((text, None), |(host, zone)| (host, Some(zone.to_owned())));
     ensure!(zone.as_deref() != Some(""), "the zone after @ is empty");
     let authority: http::uri::Authority = text.parse()?;
-    let port = if text == authority.host() { Some(DEFAULT_PORT) } else { authority.port_u16() };
-    let port = port.filter(|port| (1..u16::MAX).contains(port)).context("the port must be from 1 to 65534")?;
-    Ok(HostAddress { name: text.to_owned(), authority, port, zone })
+    let port = if text == authority.host() {
+        Some(DEFAULT_PORT)
+    } else {
+        authority.port_u16()
+    };
+    let port = port
+        .filter(|port| (1..u16::MAX).contains(port))
+        .context("the port must be from 1 to 65534")?;
+    Ok(HostAddress {
+        name: text.to_owned(),
+        authority,
+        port,
+        zone,
+    })
 }
 
 fn parse_assignment(text: &str) -> Result<(String, String)> {
@@ -66,16 +79,27 @@ fn parse_assignment(text: &str) -> Result<(String, String)> {
 
 impl Arguments {
     fn check_zones(&self) -> Result<()> {
-        if let Some(name) = self.vote_only.iter().find(|name| self.hosts.iter().all(|host| host.name != **name)) {
+        if let Some(name) = self
+            .vote_only
+            .iter()
+            .find(|name| self.hosts.iter().all(|host| host.name != **name))
+        {
             bail!("host {name:?} of --vote-only is not in --hosts");
         }
-        let storage_host_count = self.hosts.iter().filter(|host| !self.vote_only.contains(&host.name)).count();
+        let storage_host_count = self
+            .hosts
+            .iter()
+            .filter(|host| !self.vote_only.contains(&host.name))
+            .count();
         ensure!(
             storage_host_count >= 2,
             "every batch is saved on two nodes, but --vote-only leaves {storage_host_count}"
         );
         let zones = BTreeSet::from_iter(self.hosts.iter().map(|host| &host.zone));
-        ensure!(zones.len() == 1 || !zones.contains(&None), "either all of --hosts or none must have a zone");
+        ensure!(
+            zones.len() == 1 || !zones.contains(&None),
+            "either all of --hosts or none must have a zone"
+        );
         if zones.len() == 2 {
             eprintln!("Reports stop if the zone with most voters fails. Add a host in a third zone, with --vote-only.");
         }
@@ -83,11 +107,17 @@ impl Arguments {
     }
 
     fn list_extra_links(&self, tap_name: &str) -> Vec<String> {
-        self.extra_links.iter().filter(|(_, tap)| tap == tap_name).map(|(link, _)| link.clone()).collect()
+        self.extra_links
+            .iter()
+            .filter(|(_, tap)| tap == tap_name)
+            .map(|(link, _)| link.clone())
+            .collect()
     }
 
     fn has_standby(&self, tap_name: &str, host: &HostAddress) -> bool {
-        self.standbys.iter().any(|(tap, host_name)| tap == tap_name && *host_name == host.name)
+        self.standbys
+            .iter()
+            .any(|(tap, host_name)| tap == tap_name && *host_name == host.name)
     }
 }
 
@@ -114,8 +144,14 @@ impl HostAddress {
 pub async fn run_command(arguments: Arguments) -> Result<()> {
     let Arguments { hosts, output_dir, .. } = &arguments;
     let addresses: Vec<String> = hosts.iter().map(HostAddress::format_address).collect();
-    ensure!(hosts.len() >= 2, "--hosts names 1 host, but every batch is saved on two nodes: at least 2 are needed");
-    ensure!(BTreeSet::from_iter(&addresses).len() == hosts.len(), "--hosts names a host twice");
+    ensure!(
+        hosts.len() >= 2,
+        "--hosts names 1 host, but every batch is saved on two nodes: at least 2 are needed"
+    );
+    ensure!(
+        BTreeSet::from_iter(&addresses).len() == hosts.len(),
+        "--hosts names a host twice"
+    );
     arguments.check_zones()?;
     let get_directory = |host: &HostAddress| output_dir.join("hosts").join(&host.name);
     let get_tap_path = |name: &str, host: &HostAddress| get_directory(host).join(format!("tap-{name}.toml"));
@@ -125,7 +161,10 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     let standbys = assign_standbys(&arguments.standbys, &taps, hosts)?;
     let mut link_names: Vec<String> = taps.iter().map(|(name, _)| name.to_string()).collect();
     for (link, tap) in &arguments.extra_links {
-        ensure!(taps.iter().any(|(name, _)| name == tap), "tap {tap:?} of --extra-links is not in --taps");
+        ensure!(
+            taps.iter().any(|(name, _)| name == tap),
+            "tap {tap:?} of --extra-links is not in --taps"
+        );
         link_names.push(link.clone());
     }
     let bootstrap = BootstrapSection::from_taps(link_names)?;
@@ -134,11 +173,20 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     let client_path = output_dir.join(CLIENT_FILE_NAME);
     let is_new = !client_path.exists();
     let authority = AuthorityDirectory::open_or_create(&output_dir.join(AUTHORITY_DIRECTORY_NAME))?;
-    for host in hosts.iter().filter(|host| !is_new && host.zone.is_some() && get_directory(host).exists()) {
+    for host in hosts
+        .iter()
+        .filter(|host| !is_new && host.zone.is_some() && get_directory(host).exists())
+    {
         let path = get_directory(host).join("node.toml");
         let node: NodeFile = config::read_config(&path)?;
         if node.zone != host.zone {
-            config::write_config(&path, &NodeFile { zone: host.zone.clone(), ..node })?;
+            config::write_config(
+                &path,
+                &NodeFile {
+                    zone: host.zone.clone(),
+                    ..node
+                },
+            )?;
             println!("{}", path.display());
         }
     }
@@ -164,10 +212,17 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         println!("{}", directory.join("node.toml").display());
     }
     for (name, host) in [taps, standbys].concat() {
-        let (path, peer) = (get_tap_path(name, host), Peer::from_tap_links(name, &arguments.list_extra_links(name))?);
+        let (path, peer) = (
+            get_tap_path(name, host),
+            Peer::from_tap_links(name, &arguments.list_extra_links(name))?,
+        );
         let credential_path = path.with_extension("pem");
         if !path.exists() {
-            let client = ClientFile { nodes: addresses.clone(), home_node: Some(host.name.clone()), ..<_>::default() };
+            let client = ClientFile {
+                nodes: addresses.clone(),
+                home_node: Some(host.name.clone()),
+                ..<_>::default()
+            };
             authority.write_client_files(&path, client, &peer)?;
             println!("{}", path.display());
         } else if matches!(peer, Peer::Taps(_)) && read_credential(&credential_path)?.certificate.peer != peer {
@@ -193,9 +248,15 @@ fn assign_taps<'a>(
     let assign_tap = |(tap, next_host): (&'a String, &'a HostAddress)| {
         let default_host = hosts.iter().find(|host| is_provisioned(tap, host)).unwrap_or(next_host);
         let (name, host_name) = tap.split_once('@').unwrap_or((tap, &default_host.name));
-        ensure!(!name.contains('/'), "tap name {name:?} is part of a file name, and must not contain a slash");
+        ensure!(
+            !name.contains('/'),
+            "tap name {name:?} is part of a file name, and must not contain a slash"
+        );
         let host = hosts.iter().find(|host| host.name == host_name);
-        Ok((name, host.with_context(|| format!("the host of tap {tap:?} is not in --hosts"))?))
+        Ok((
+            name,
+            host.with_context(|| format!("the host of tap {tap:?} is not in --hosts"))?,
+        ))
     };
     taps.iter().zip(hosts.iter().cycle()).map(assign_tap).collect()
 }
@@ -208,9 +269,15 @@ fn assign_standbys<'a>(
     let assign_standby = |(tap, host_name): &'a (String, String)| {
         let assignment = taps.iter().find(|(name, _)| name == tap);
         let (_, first_host) = assignment.with_context(|| format!("tap {tap:?} of --standbys is not in --taps"))?;
-        ensure!(first_host.name != *host_name, "tap {tap:?} and its standby are both on host {host_name:?}");
+        ensure!(
+            first_host.name != *host_name,
+            "tap {tap:?} and its standby are both on host {host_name:?}"
+        );
         let host = hosts.iter().find(|host| host.name == *host_name);
-        Ok((tap.as_str(), host.with_context(|| format!("host {host_name:?} of --standbys is not in --hosts"))?))
+        Ok((
+            tap.as_str(),
+            host.with_context(|| format!("host {host_name:?} of --standbys is not in --hosts"))?,
+        ))
     };
     standbys.iter().map(assign_standby).collect()
 }

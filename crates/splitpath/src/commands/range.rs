@@ -43,33 +43,80 @@ pub struct SampleFileArguments {
     import: ImportOptions,
 }
 
-pub async fn print_traffic(Arguments { cluster, output, range, options }: TrafficArguments) -> Result<()> {
+pub async fn print_traffic(
+    Arguments {
+        cluster,
+        output,
+        range,
+        options,
+    }: TrafficArguments,
+) -> Result<()> {
     output.write_report(&fetch_result(&cluster.connect()?, TrafficQuery { range, options }).await?)
 }
 
-pub async fn print_statement(Arguments { cluster, output, range, mut options }: StatementArguments) -> Result<()> {
+pub async fn print_statement(
+    Arguments {
+        cluster,
+        output,
+        range,
+        mut options,
+    }: StatementArguments,
+) -> Result<()> {
     options.samples |= output.needs_all_tables();
     output.write_report(&fetch_result(&cluster.connect()?, StatementQuery { range, options }).await?)
 }
 
-pub async fn print_capacity(Arguments { cluster, output, range, options }: CapacityArguments) -> Result<()> {
+pub async fn print_capacity(
+    Arguments {
+        cluster,
+        output,
+        range,
+        options,
+    }: CapacityArguments,
+) -> Result<()> {
     output.write_report(&fetch_result(&cluster.connect()?, CapacityQuery { range, options }).await?)
 }
 
-pub async fn print_comparison(Arguments { cluster, output, range, options }: ComparisonArguments) -> Result<()> {
+pub async fn print_comparison(
+    Arguments {
+        cluster,
+        output,
+        range,
+        options,
+    }: ComparisonArguments,
+) -> Result<()> {
     output.write_report(&fetch_result(&cluster.connect()?, ComparisonQuery { range, options }).await?)
 }
 
-pub async fn print_dispute(Arguments { cluster, output, range, options }: DisputeArguments) -> Result<()> {
+pub async fn print_dispute(
+    Arguments {
+        cluster,
+        output,
+        range,
+        options,
+    }: DisputeArguments,
+) -> Result<()> {
     let (SampleFileArguments { options, file, import }, mut content) = (options, Vec::new());
     // One byte above the limit is enough for the node to refuse the file.
     File::open(&file)
         .and_then(|file| file.take(MAX_SAMPLE_FILE_BYTES as u64 + 1).read_to_end(&mut content))
         .with_context(|| format!("cannot read {}", file.display()))?;
-    let query = DisputeQuery { range, options, import, content: content.into() };
+    let query = DisputeQuery {
+        range,
+        options,
+        import,
+        content: content.into(),
+    };
     output.write_report(&fetch_result(&cluster.connect()?, query).await?)
 }
 
-pub async fn print_breakdown(Arguments { cluster, output, range, options }: BreakdownArguments) -> Result<()> {
+pub async fn print_breakdown(
+    Arguments {
+        cluster,
+        output,
+        range,
+        options,
+    }: BreakdownArguments,
+) -> Result<()> {
     output.write_report(&BreakdownQuery { range, options }.send_to(&cluster.connect()?).await?)
 }

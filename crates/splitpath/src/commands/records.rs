@@ -40,7 +40,15 @@ enum Action {
 }
 
 pub async fn run_command(arguments: Arguments) -> Result<()> {
-    let Action::Withdraw { cluster, tap, from, to, reason, confirm, format } = arguments.action;
+    let Action::Withdraw {
+        cluster,
+        tap,
+        from,
+        to,
+        reason,
+        confirm,
+        format,
+    } = arguments.action;
     let summary = withdraw_records(&cluster.connect()?, tap, from..to, reason, confirm).await?;
     match format {
         SummaryFormat::Table => Ok(print_summary(&summary)?),
@@ -51,15 +59,32 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
 fn print_summary(summary: &WithdrawalSummary) -> io::Result<()> {
     let (mut output, total_bytes) = (io::stdout().lock(), summary.total_bytes);
     for hour in &summary.hours {
-        let effect = if hour.is_published { "gets a higher version" } else { "not published yet" };
-        writeln!(output, "{}  {} bytes, {} packets ({effect})", hour.hour, hour.bytes, hour.packets)?;
+        let effect = if hour.is_published {
+            "gets a higher version"
+        } else {
+            "not published yet"
+        };
+        writeln!(
+            output,
+            "{}  {} bytes, {} packets ({effect})",
+            hour.hour, hour.bytes, hour.packets
+        )?;
     }
     if let Some(time) = &summary.retained_from {
-        writeln!(output, "The log before {time} is deleted, so other links keep their labels up to that time.")?;
+        writeln!(
+            output,
+            "The log before {time} is deleted, so other links keep their labels up to that time."
+        )?;
     }
     if summary.is_withdrawn {
-        writeln!(output, "Withdrew {total_bytes} bytes. `splitpath status` shows the progress of the correction.")
+        writeln!(
+            output,
+            "Withdrew {total_bytes} bytes. `splitpath status` shows the progress of the correction."
+        )
     } else {
-        writeln!(output, "{total_bytes} bytes would be withdrawn. Nothing was changed; add --confirm to withdraw them.")
+        writeln!(
+            output,
+            "{total_bytes} bytes would be withdrawn. Nothing was changed; add --confirm to withdraw them."
+        )
     }
 }

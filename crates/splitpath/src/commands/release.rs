@@ -25,10 +25,27 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         status.unreachable_nodes
     );
     let Some(BlockingLoss { lost, start_ms, notes }) = loss else {
-        return Ok(writeln!(io::stdout(), "Nothing to release: no report waits for lost data.")?);
+        return Ok(writeln!(
+            io::stdout(),
+            "Nothing to release: no report waits for lost data."
+        )?);
     };
-    notes.iter().try_for_each(|note| writeln!(io::stdout(), "{}", note.text))?;
-    ensure!(arguments.confirm, "nothing was released; add --confirm to publish reports without this data");
-    client.propose(Command::Processing(ProcessingCommand::ReleaseLostData { lost, start_ms, notes })).await?;
-    Ok(writeln!(io::stdout(), "Released. The reports of the affected hours record the loss.")?)
+    notes
+        .iter()
+        .try_for_each(|note| writeln!(io::stdout(), "{}", note.text))?;
+    ensure!(
+        arguments.confirm,
+        "nothing was released; add --confirm to publish reports without this data"
+    );
+    client
+        .propose(Command::Processing(ProcessingCommand::ReleaseLostData {
+            lost,
+            start_ms,
+            notes,
+        }))
+        .await?;
+    Ok(writeln!(
+        io::stdout(),
+        "Released. The reports of the affected hours record the loss."
+    )?)
 }

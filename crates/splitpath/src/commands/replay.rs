@@ -41,15 +41,23 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     let mut taps: BTreeMap<String, Vec<OsString>> = BTreeMap::new();
     let mut common_arguments = vec![OsString::from(FINAL_WATERMARK), "--allow-future".into()];
     common_arguments.extend(arguments.decode.format_arguments()?.into_iter().map(OsString::from));
-    let get_length =
-        |path: &PathBuf| Ok(path.metadata().with_context(|| format!("cannot read {}", path.display()))?.len());
+    let get_length = |path: &PathBuf| {
+        Ok(path
+            .metadata()
+            .with_context(|| format!("cannot read {}", path.display()))?
+            .len())
+    };
     if arguments.files.iter().map(get_length).sum::<Result<u64>>()? <= MAX_SINGLE_PASS_BYTES {
         common_arguments.push("--single-pass".into());
     }
     for path in &arguments.files {
-        let name = path.file_prefix().with_context(|| format!("{} has no file name", path.display()))?;
+        let name = path
+            .file_prefix()
+            .with_context(|| format!("{} has no file name", path.display()))?;
         let tap_arguments = taps.entry(name.to_string_lossy().into_owned());
-        tap_arguments.or_insert_with(|| common_arguments.clone()).push(std::path::absolute(path)?.into());
+        tap_arguments
+            .or_insert_with(|| common_arguments.clone())
+            .push(std::path::absolute(path)?.into());
     }
     let plan = ClusterPlan {
         node_count: arguments.nodes,

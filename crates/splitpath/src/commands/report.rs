@@ -21,5 +21,7 @@ pub struct Arguments {
 
 pub async fn run_command(arguments: Arguments) -> Result<()> {
     let query = arguments.hours.build_query(arguments.version.into());
-    arguments.output.write_report(&fetch_reports(&arguments.cluster.connect()?, query).await?[..])
+    arguments
+        .output
+        .write_report(&fetch_reports(&arguments.cluster.connect()?, query).await?[..])
 }

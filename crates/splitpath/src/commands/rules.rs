@@ -79,7 +79,10 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     match arguments.action {
         Action::Check { file } => {
             let text = read_rules(Some(&file))?;
-            let (rule_count, digest) = (RuleSet::parse(&text)?.rule_count(), Digest::from_content(text.as_bytes()));
+            let (rule_count, digest) = (
+                RuleSet::parse(&text)?.rule_count(),
+                Digest::from_content(text.as_bytes()),
+            );
             println!("{} is valid: {rule_count} rules, digest {digest}", file.display());
         }
         Action::Export { cluster } => {
@@ -92,11 +95,26 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         Action::Activate { target, from } => {
             println!("{}", change_rules(&target, RuleChangeMode::Activate, from, None).await?);
         }
-        Action::Reclassify { target, from, until, dry_run: false, .. } => {
-            println!("{}", change_rules(&target, RuleChangeMode::Reclassify, from, until).await?);
+        Action::Reclassify {
+            target,
+            from,
+            until,
+            dry_run: false,
+            ..
+        } => {
+            println!(
+                "{}",
+                change_rules(&target, RuleChangeMode::Reclassify, from, until).await?
+            );
             println!("a correction publishes the hours that change; `splitpath status` shows its progress");
         }
-        Action::Reclassify { target, from, until, dry_run: true, output } => {
+        Action::Reclassify {
+            target,
+            from,
+            until,
+            dry_run: true,
+            output,
+        } => {
             let client = target.cluster.connect()?;
             let id = client.environment().host.generate_random();
             let diffs = run_interruptible(async {
@@ -107,7 +125,9 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
                 eprintln!("{} published hours would change; nothing was changed", diffs.len());
                 output.write_report(&diffs[..])
             });
-            let discard = client.propose(Command::Processing(ProcessingCommand::DiscardDryRun { id })).await;
+            let discard = client
+                .propose(Command::Processing(ProcessingCommand::DiscardDryRun { id }))
+                .await;
             result.and(discard.map_err(Into::into))?;
         }
     }
@@ -121,10 +141,27 @@ async fn change_rules(
     from_ms: Option<u64>,
     until_ms: Option<u64>,
 ) -> Result<String> {
-    let request = ChangeRules { text: read_rules(Some(&target.file))?.into(), mode, from_ms, until_ms };
-    let from_ms = target.cluster.connect()?.call_any(&request, REQUEST_TIMEOUT).await?.map_err(anyhow::Error::msg)?;
-    let from = if from_ms == 0 { "the first record".to_owned() } else { format_time(from_ms) };
-    let until = until_ms.map_or_else(|| "on".to_owned(), |until_ms| format!("until {}", format_time(until_ms)));
+    let request = ChangeRules {
+        text: read_rules(Some(&target.file))?.into(),
+        mode,
+        from_ms,
+        until_ms,
+    };
+    let from_ms = target
+        .cluster
+        .connect()?
+        .call_any(&request, REQUEST_TIMEOUT)
+        .await?
+        .map_err(anyhow::Error::msg)?;
+    let from = if from_ms == 0 {
+        "the first record".to_owned()
+    } else {
+        format_time(from_ms)
+    };
+    let until = until_ms.map_or_else(
+        || "on".to_owned(),
+        |until_ms| format!("until {}", format_time(until_ms)),
+    );
     Ok(format!(
         "rules {} label the flows that start from {from} {until}",
         Digest::from_content(request.text.as_bytes())

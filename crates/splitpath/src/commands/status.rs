@@ -26,27 +26,56 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
 }
 
 fn format_usage(usage: &DiskUsage) -> String {
-    format!("{} of {}", format_bytes(usage.get_used_bytes().into()), format_bytes(usage.capacity_bytes.into()))
+    format!(
+        "{} of {}",
+        format_bytes(usage.get_used_bytes().into()),
+        format_bytes(usage.capacity_bytes.into())
+    )
 }
 
 /// One row for each exporter, followed by one for each of its interfaces.
 fn build_exporter_sheet(status: &ClusterStatus) -> Sheet {
     let mut rows = Vec::new();
-    for (tap, exporter) in status.taps.iter().flat_map(|tap| tap.exporters.iter().map(move |exporter| (tap, exporter)))
+    for (tap, exporter) in status
+        .taps
+        .iter()
+        .flat_map(|tap| tap.exporters.iter().map(move |exporter| (tap, exporter)))
     {
         let names = [&tap.name, &exporter.exporter].map(Value::from);
-        let quiet = exporter.quiet_seconds.map_or(Value::Empty, |seconds| format!("{seconds} s").into());
+        let quiet = exporter
+            .quiet_seconds
+            .map_or(Value::Empty, |seconds| format!("{seconds} s").into());
         rows.push(
-            [&names[..], &[const { Value::Empty }; 4], &[Value::Bytes(exporter.bytes.cast_signed()), quiet]].concat(),
+            [
+                &names[..],
+                &[const { Value::Empty }; 4],
+                &[Value::Bytes(exporter.bytes.cast_signed()), quiet],
+            ]
+            .concat(),
         );
         rows.extend(exporter.interfaces.iter().map(|interface| {
-            let mapping =
-                [Value::from(&interface.interface), interface.link.as_ref().map_or(Value::Empty, Value::from)];
+            let mapping = [
+                Value::from(&interface.interface),
+                interface.link.as_ref().map_or(Value::Empty, Value::from),
+            ];
             let bytes = [interface.in_bytes, interface.out_bytes].map(|bytes| Value::Bytes(bytes.cast_signed()));
             [&names[..], &mapping, &bytes, &[const { Value::Empty }; 2]].concat()
         }));
     }
-    Sheet::new("exporters", &["tap", "exporter", "interface", "link", "in", "out", "total", "quiet_for"], rows)
+    Sheet::new(
+        "exporters",
+        &[
+            "tap",
+            "exporter",
+            "interface",
+            "link",
+            "in",
+            "out",
+            "total",
+            "quiet_for",
+        ],
+        rows,
+    )
 }
 
 fn write_status(output: &mut impl Write, status: &ClusterStatus) -> io::Result<()> {
@@ -59,21 +88,38 @@ fn write_status(output: &mut impl Write, status: &ClusterStatus) -> io::Result<(
             node.state.into(),
             node.role.into(),
             Value::Count(node.partitions as i128),
-            status.replication.disks.get(&node.name).map(format_usage).unwrap_or_default().into(),
+            status
+                .replication
+                .disks
+                .get(&node.name)
+                .map(format_usage)
+                .unwrap_or_default()
+                .into(),
         ]
     });
     writeln!(
         output,
         "{}",
-        Sheet::new("nodes", &["node", "address", "zone", "state", "role", "partitions", "disk"], nodes).to_text()
+        Sheet::new(
+            "nodes",
+            &["node", "address", "zone", "state", "role", "partitions", "disk"],
+            nodes
+        )
+        .to_text()
     )?;
     let taps = status.taps.iter().map(|tap| {
-        let unchanged = tap.unchanged_seconds.map(|seconds| format!("{seconds} s")).unwrap_or_default();
+        let unchanged = tap
+            .unchanged_seconds
+            .map(|seconds| format!("{seconds} s"))
+            .unwrap_or_default();
         vec![
             (&tap.name).into(),
             format_time(&tap.watermark).into(),
             unchanged.into(),
-            tap.clock_offset_ms.map(|offset_ms| format!("{offset_ms:+} ms")).unwrap_or_default().into(),
+            tap.clock_offset_ms
+                .map(|offset_ms| format!("{offset_ms:+} ms"))
+                .unwrap_or_default()
+                .into(),
             Value::Count(tap.standby_count as i128),
             tap.last_change.clone().unwrap_or_default().into(),
         ]
@@ -81,8 +127,19 @@ fn write_status(output: &mut impl Write, status: &ClusterStatus) -> io::Result<(
     writeln!(
         output,
         "{}",
-        Sheet::new("taps", &["tap", "watermark", "unchanged_for", "clock_offset", "standbys", "last_change"], taps)
-            .to_text()
+        Sheet::new(
+            "taps",
+            &[
+                "tap",
+                "watermark",
+                "unchanged_for",
+                "clock_offset",
+                "standbys",
+                "last_change"
+            ],
+            taps
+        )
+        .to_text()
     )?;
     let exporters = build_exporter_sheet(status);
     if !exporters.rows.is_empty() {
@@ -99,26 +156,50 @@ fn write_status(output: &mut impl Write, status: &ClusterStatus) -> io::Result<(
     }
     writeln!(output, "Processed until: {}", format_time(&status.processed_until))?;
     writeln!(output, "Published until: {}", format_time(&status.published_until))?;
-    writeln!(output, "Log retained from: {}", status.retained_from.as_deref().unwrap_or("the first record"))?;
+    writeln!(
+        output,
+        "Log retained from: {}",
+        status.retained_from.as_deref().unwrap_or("the first record")
+    )?;
     for period in &status.rules {
         writeln!(
             output,
             "Rules: {:.12}{}",
             period.digest,
-            period.from.as_ref().map(|from| format!(" from {from}")).unwrap_or_default()
+            period
+                .from
+                .as_ref()
+                .map(|from| format!(" from {from}"))
+                .unwrap_or_default()
         )?;
     }
     if let Some(correction) = &status.correction {
-        write!(output, "Correction ({}): {:.0}% done", correction.reason, correction.completed_fraction * 100.0)?;
+        write!(
+            output,
+            "Correction ({}): {:.0}% done",
+            correction.reason,
+            correction.completed_fraction * 100.0
+        )?;
         if let Some(remaining_ms) = correction.estimated_remaining_ms {
-            write!(output, ", about {:#} left", jiff::SignedDuration::from_secs(remaining_ms.div_ceil(1000) as i64))?;
+            write!(
+                output,
+                ", about {:#} left",
+                jiff::SignedDuration::from_secs(remaining_ms.div_ceil(1000) as i64)
+            )?;
         }
         writeln!(
             output,
             "{}",
-            if correction.is_cancellable { "; `splitpath corrections cancel` undoes it" } else { "" }
+            if correction.is_cancellable {
+                "; `splitpath corrections cancel` undoes it"
+            } else {
+                ""
+            }
         )?;
     }
     writeln!(output, "The next report waits for: {}", status.waiting_for)?;
-    status.alarms.iter().try_for_each(|alarm| write!(output, "Alarm: {}", format_line(alarm)))
+    status
+        .alarms
+        .iter()
+        .try_for_each(|alarm| write!(output, "Alarm: {}", format_line(alarm)))
 }

@@ -42,8 +42,8 @@ pub struct Arguments {
     /// Read each file once instead of twice. Saves CPU, but no hour is processed until all files are sent
     #[arg(long, requires = "files")]
     single_pass: bool,
-    /// Traffic that enters the router by this interface is `in` on LINK, and traffic that leaves by it is `out`. Records
-    /// on no such interface are not saved [default LINK: --name]
+    /// Traffic that enters the router by this interface is `in` on LINK, and traffic that leaves by it is `out`.
+    /// Records on no such interface are not saved [default LINK: --name]
     #[arg(long = "interface", value_name = "[EXPORTER/]INDEX[.VLAN][=LINK]")]
     interfaces: Vec<InterfaceMapping>,
     #[command(flatten)]
@@ -57,7 +57,10 @@ pub struct Arguments {
 
 pub async fn run_command(arguments: Arguments) -> Result<()> {
     let client = arguments.sender.cluster.connect()?;
-    let mut config = TapConfig { records_per_second: arguments.rate, ..arguments.sender.build_config()? };
+    let mut config = TapConfig {
+        records_per_second: arguments.rate,
+        ..arguments.sender.build_config()?
+    };
     if arguments.single_pass {
         config.max_batch_records = SINGLE_PASS_BATCH_RECORD_COUNT;
     }
@@ -78,18 +81,32 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     options.decode.link = arguments.build_link_options(&options.decode)?;
     let links = list_links(&config, &options.decode.link);
     let holder = arguments.sender.cluster.read_credential()?.certificate.peer;
-    links.iter().try_for_each(|link| holder.authorize_tap(&link.config.name))?;
+    links
+        .iter()
+        .try_for_each(|link| holder.authorize_tap(&link.config.name))?;
     if !config.is_live {
         return send_files(&client, &links, &arguments, options).await;
     }
     // The handlers come first, so that a signal never discards what a socket has accepted.
     let termination = wait_for_termination()?;
     let input = arguments.live.open_input(&config, &options)?;
-    match run_live_tap(&client, &links, input, arguments.sender.create_save_observer(), termination).await? {
-        Some(summaries) => {
-            links.iter().zip(&summaries).for_each(|(link, summary)| log_summary(&link.config.name, summary))
-        }
-        None => tracing::warn!("tap {:?} stopped with unsaved input on its disk; the next start sends it", config.name),
+    match run_live_tap(
+        &client,
+        &links,
+        input,
+        arguments.sender.create_save_observer(),
+        termination,
+    )
+    .await?
+    {
+        Some(summaries) => links
+            .iter()
+            .zip(&summaries)
+            .for_each(|(link, summary)| log_summary(&link.config.name, summary)),
+        None => tracing::warn!(
+            "tap {:?} stopped with unsaved input on its disk; the next start sends it",
+            config.name
+        ),
     }
     Ok(())
 }
@@ -109,7 +126,10 @@ impl Arguments {
 fn list_links(config: &TapConfig, options: &LinkOptions) -> Vec<TapLink> {
     let create_link = |options: LinkOptions| {
         let name = options.extra_link_name().unwrap_or(&config.name).to_owned();
-        TapLink { config: TapConfig { name, ..config.clone() }, options }
+        TapLink {
+            config: TapConfig { name, ..config.clone() },
+            options,
+        }
     };
     options.split_by_link().into_iter().map(create_link).collect()
 }
@@ -131,19 +151,31 @@ async fn send_files(
         let (environment, files, mut options) =
             (client.environment().clone(), arguments.files.clone(), options.clone());
         options.decode.link = link.clone();
-        let source = environment.run_blocking(WorkClass::Io, move || FileSource::open(&files, options)).await?;
+        let source = environment
+            .run_blocking(WorkClass::Io, move || FileSource::open(&files, options))
+            .await?;
         let source = Box::new(SharedPositionSource::new(SourceKind::Files, source));
-        let observer: TapObserver =
-            if link.extra_link_name().is_none() { arguments.sender.create_observer() } else { Arc::new(|_| {}) };
+        let observer: TapObserver = if link.extra_link_name().is_none() {
+            arguments.sender.create_observer()
+        } else {
+            Arc::new(|_| {})
+        };
         let summary = run_tap(environment, client.clone(), config.clone(), source, observer).await?;
         log_summary(&config.name, &summary);
         anyhow::Ok(summary)
     };
     // A link that fails does not interrupt the others, which then seal their streams.
-    let send_all = async { join_all(links.iter().map(&send_link_records)).await.into_iter().collect() };
+    let send_all = async {
+        join_all(links.iter().map(&send_link_records))
+            .await
+            .into_iter()
+            .collect()
+    };
     let summaries: Vec<TapSummary> = run_interruptible(send_all).await?;
-    let open_watermarks_ms =
-        summaries.iter().filter(|summary| summary.late_record_count == 0).map(|summary| summary.watermark_ms);
+    let open_watermarks_ms = summaries
+        .iter()
+        .filter(|summary| summary.late_record_count == 0)
+        .map(|summary| summary.watermark_ms);
     if let (None, Some(watermark_ms @ 1..)) = (arguments.until, open_watermarks_ms.max()) {
         let closing_time = format_time(align_down(watermark_ms, HOUR_MS) + HOUR_MS + settings[0].join_window_ms);
         tracing::info!("the last hour stays open for more files; to close it, run again with --until {closing_time}");

@@ -69,7 +69,11 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
 /// Seals the tap's stream if its watermark has reached `retirement_ms`, and otherwise says what remains to be done.
 async fn complete_retirement(client: &ControlClient, name: &str, retirement_ms: u64) -> Result<()> {
     let status = splitpath_engine::fetch_status(client).await?;
-    if status.taps.iter().any(|tap| tap.name == name && tap.watermark_ms >= retirement_ms) {
+    if status
+        .taps
+        .iter()
+        .any(|tap| tap.name == name && tap.watermark_ms >= retirement_ms)
+    {
         retire_tap_now(client, name).await?;
     } else {
         println!("reports wait for its records before that time; if it is killed, repeat this command without --at");

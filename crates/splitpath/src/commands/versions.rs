@@ -70,8 +70,18 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         Action::Feed { cluster, since, output } => {
             output.write_report(&fetch_result(&cluster.connect()?, FeedQuery { since }).await?)
         }
-        Action::Diff { cluster, hour, old_version, new_version, output } => {
-            let query = DiffQuery { time_ms: hour, old_version, new_version };
+        Action::Diff {
+            cluster,
+            hour,
+            old_version,
+            new_version,
+            output,
+        } => {
+            let query = DiffQuery {
+                time_ms: hour,
+                old_version,
+                new_version,
+            };
             output.write_report(&fetch_result(&cluster.connect()?, query).await?)
         }
         Action::Verify(cluster) => verify_nodes(&cluster.connect()?).await,
@@ -82,9 +92,16 @@ async fn verify_nodes(client: &ControlClient) -> Result<()> {
     let state = client.fetch_state().await?;
     let mut members: Vec<_> = state.membership.members.values().collect();
     members.sort_by_key(|member| (member.name.len(), &member.name));
-    let results = join_all(members.iter().map(async |member| match member.is_up() {
-        true => Some(client.environment().call(&member.address, &VerifyArchive, VERIFICATION_TIMEOUT).await),
-        false => None,
+    let results = join_all(members.iter().map(async |member| {
+        match member.is_up() {
+            true => Some(
+                client
+                    .environment()
+                    .call(&member.address, &VerifyArchive, VERIFICATION_TIMEOUT)
+                    .await,
+            ),
+            false => None,
+        }
     }));
     let mut failure_count = 0;
     for (member, result) in members.iter().zip(results.await) {

@@ -35,12 +35,22 @@ fn load_sample_disk() -> MemoryDisk {
 }
 
 fn start_node(disk: &MemoryDisk) -> anyhow::Result<()> {
-    let environment = Environment { disk: Arc::new(disk.clone()), ..os::create_environment(Arc::new(SilentNetwork)) };
+    let environment = Environment {
+        disk: Arc::new(disk.clone()),
+        ..os::create_environment(Arc::new(SilentNetwork))
+    };
     let (name, address) = ("node-1".to_owned(), "node-1.invalid:1".to_owned());
-    let config =
-        NodeConfig { name, seeds: vec![address.clone()], address, directory: "/node".into(), ..Default::default() };
+    let config = NodeConfig {
+        name,
+        seeds: vec![address.clone()],
+        address,
+        directory: "/node".into(),
+        ..Default::default()
+    };
     let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build()?;
-    runtime.block_on(Node::start(environment, config, &Router::default())).map(drop)
+    runtime
+        .block_on(Node::start(environment, config, &Router::default()))
+        .map(drop)
 }
 
 /// Returns the digest of each file after a complete start.
@@ -48,7 +58,10 @@ fn convert_files(disk: MemoryDisk) -> BTreeMap<PathBuf, splitpath_record::Digest
     disk.set_faults(DiskFaults::default());
     start_node(&disk).unwrap();
     let compute_digest = |path: &Path| splitpath_record::Digest::from_content(&disk.read_file(path).unwrap());
-    disk.list_files().into_iter().map(|(path, _)| (path.clone(), compute_digest(&path))).collect()
+    disk.list_files()
+        .into_iter()
+        .map(|(path, _)| (path.clone(), compute_digest(&path)))
+        .collect()
 }
 
 #[test]
@@ -57,15 +70,30 @@ fn kill_or_power_loss_at_any_disk_operation_gives_the_same_files() {
     let expected = convert_files(original.take_snapshot());
     for operation_count in 0.. {
         let disk = original.take_snapshot();
-        disk.set_faults(DiskFaults { remaining_operation_count: Some(operation_count), ..DiskFaults::default() });
+        disk.set_faults(DiskFaults {
+            remaining_operation_count: Some(operation_count),
+            ..DiskFaults::default()
+        });
         let result = start_node(&disk);
-        assert_eq!(convert_files(disk.take_snapshot()), expected, "kill at {operation_count}");
+        assert_eq!(
+            convert_files(disk.take_snapshot()),
+            expected,
+            "kill at {operation_count}"
+        );
         // An index is never synced. The first read that fails its checksum rebuilds it from its segment.
         let mut files = convert_files(disk.take_power_loss_snapshot());
-        files.extend(expected.clone().into_iter().filter(|(path, _)| path.extension() == Some("index".as_ref())));
+        files.extend(
+            expected
+                .clone()
+                .into_iter()
+                .filter(|(path, _)| path.extension() == Some("index".as_ref())),
+        );
         assert_eq!(files, expected, "power loss at {operation_count}");
         if !disk.has_stopped() {
-            assert!(result.is_ok() && operation_count > 10, "{result:?} after {operation_count} operations");
+            assert!(
+                result.is_ok() && operation_count > 10,
+                "{result:?} after {operation_count} operations"
+            );
             break;
         }
     }
@@ -75,8 +103,11 @@ fn kill_or_power_loss_at_any_disk_operation_gives_the_same_files() {
 fn converted_index_equals_one_that_is_rebuilt_from_its_segment() {
     let disk = load_sample_disk();
     let expected = convert_files(disk.take_snapshot());
-    let (path, _) =
-        disk.list_files().into_iter().find(|(path, _)| path.to_string_lossy().ends_with(".v1.index")).unwrap();
+    let (path, _) = disk
+        .list_files()
+        .into_iter()
+        .find(|(path, _)| path.to_string_lossy().ends_with(".v1.index"))
+        .unwrap();
     assert!(!expected.contains_key(&path));
 
     // A conversion does not read the segment, so damage there shows which of the two ways was used.

@@ -6,10 +6,18 @@ use crate::support::*;
 fn check_fault(inject_fault: impl FnOnce(&TestCluster, &TestTrace, &mut Vec<Process>)) {
     let trace = TestTrace::generate("--taps 2 --rate 5 --duration 3h");
     let cluster = TestCluster::start(3, &trace.taps, &trace.get_rules_path());
-    let mut taps: Vec<_> = trace.taps.iter().map(|tap| cluster.start_tap(&trace, tap, "--rate 6000")).collect();
+    let mut taps: Vec<_> = trace
+        .taps
+        .iter()
+        .map(|tap| cluster.start_tap(&trace, tap, "--rate 6000"))
+        .collect();
     wait_until(|| {
         let status = cluster.fetch_status();
-        let has_started = status["taps"].as_array().unwrap().iter().all(|tap| tap["watermark"].is_string());
+        let has_started = status["taps"]
+            .as_array()
+            .unwrap()
+            .iter()
+            .all(|tap| tap["watermark"].is_string());
         has_started.then_some(()).ok_or(status.to_string())
     });
     assert!(taps[0].is_running());
@@ -47,8 +55,16 @@ fn block_file_opens(directory: &std::path::Path) -> Process {
                   print 'leased'; close STDOUT; sleep";
     let paths = std::fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
     let mut command = std::process::Command::new("perl");
-    let mut process = Process::spawn(command.args(["-e", script]).args(paths).stdout(std::process::Stdio::piped()));
-    assert_eq!(std::io::read_to_string(process.0.stdout.take().unwrap()).unwrap(), "leased");
+    let mut process = Process::spawn(
+        command
+            .args(["-e", script])
+            .args(paths)
+            .stdout(std::process::Stdio::piped()),
+    );
+    assert_eq!(
+        std::io::read_to_string(process.0.stdout.take().unwrap()).unwrap(),
+        "leased"
+    );
     process
 }
 
@@ -58,7 +74,9 @@ fn reads_from_a_hung_disk_are_hedged() {
     let cluster = TestCluster::start(3, &trace.taps, &trace.get_rules_path());
     // Nothing is read before the last tap has a watermark.
     let (last_tap, other_taps) = trace.taps.split_last().unwrap();
-    other_taps.iter().for_each(|tap| cluster.start_tap(&trace, tap, "").wait_for_success());
+    other_taps
+        .iter()
+        .for_each(|tap| cluster.start_tap(&trace, tap, "").wait_for_success());
     // The restart closes the active segment.
     cluster.stop_nodes();
     expect_success(&mut cluster.build_up_command(3));

@@ -39,7 +39,12 @@ fn close_all_hours(trace: &TestTrace, cluster: &TestCluster) {
 fn damage_files(cluster: &TestCluster, directory: &str, damage_file: impl Fn(&Path)) {
     cluster.stop_nodes();
     for number in 1..=CLUSTER_SIZE {
-        let entries = fs::read_dir(cluster.directory.path().join(format!("node-{number}/storage/{directory}")));
+        let entries = fs::read_dir(
+            cluster
+                .directory
+                .path()
+                .join(format!("node-{number}/storage/{directory}")),
+        );
         entries.unwrap().for_each(|entry| damage_file(&entry.unwrap().path()));
     }
     expect_success(&mut cluster.build_up_command(CLUSTER_SIZE));
@@ -50,7 +55,9 @@ fn release_loss(cluster: &TestCluster) -> Vec<Value> {
     expect_success(&mut cluster.build_command("release-lost-data --confirm"));
     wait_until(|| {
         let hours: Vec<Value> = serde_json::from_str(&cluster.fetch_report()).unwrap();
-        (hours.len() >= 3).then(|| hours[..3].to_vec()).ok_or_else(|| cluster.fetch_status().to_string())
+        (hours.len() >= 3)
+            .then(|| hours[..3].to_vec())
+            .ok_or_else(|| cluster.fetch_status().to_string())
     })
 }
 
@@ -77,7 +84,9 @@ fn lost_checkpoints_and_totals_are_recomputed_from_the_log() {
 #[test]
 fn lost_batches_block_their_hours_and_are_named_with_their_bytes_until_released() {
     let (trace, cluster) = start_cluster("");
-    cluster.start_tap(&trace, &trace.taps[0], "--rate 20000").wait_for_success();
+    cluster
+        .start_tap(&trace, &trace.taps[0], "--rate 20000")
+        .wait_for_success();
     damage_files(&cluster, "log", |path| {
         let mut content = fs::read(path).unwrap();
         let length = content.len();
@@ -87,11 +96,18 @@ fn lost_batches_block_their_hours_and_are_named_with_their_bytes_until_released(
     cluster.start_tap(&trace, &trace.taps[1], "").wait_for_success();
     let alarms = wait_until(|| {
         let alarms = cluster.fetch_status()["alarms"].to_string();
-        if alarms.contains("release-lost-data") { Ok(alarms) } else { Err(alarms) }
+        if alarms.contains("release-lost-data") {
+            Ok(alarms)
+        } else {
+            Err(alarms)
+        }
     });
     expect_failure(&mut cluster.build_command("release-lost-data"), &["--confirm"]);
     cluster.kill_node(CLUSTER_SIZE);
-    expect_failure(&mut cluster.build_command("release-lost-data --confirm"), &["node-3", "may still have the data"]);
+    expect_failure(
+        &mut cluster.build_command("release-lost-data --confirm"),
+        &["node-3", "may still have the data"],
+    );
     expect_success(&mut cluster.build_up_command(CLUSTER_SIZE));
     assert!(!cluster.fetch_report().contains("T11:00"));
 
@@ -111,7 +127,9 @@ fn release_of_live_flows_that_cannot_be_recomputed_keeps_every_byte_and_publishe
     send_without_final_watermark(&trace, &cluster);
     wait_until(|| {
         let status = cluster.fetch_status();
-        (status["retained_from"].as_str() > Some("2027-01-08T12")).then_some(()).ok_or(status.to_string())
+        (status["retained_from"].as_str() > Some("2027-01-08T12"))
+            .then_some(())
+            .ok_or(status.to_string())
     });
     let published: Vec<Value> = serde_json::from_str(&cluster.fetch_report()).unwrap();
     damage_files(&cluster, "blobs", |path| {
@@ -125,7 +143,11 @@ fn release_of_live_flows_that_cannot_be_recomputed_keeps_every_byte_and_publishe
     let hours = release_loss(&cluster);
     assert_eq!(hours[..2], published);
     assert_eq!(sum_bytes(&hours), get_true_bytes(&trace));
-    assert!(hours[2]["notes"].to_string().contains("continue as new flows"), "{}", hours[2]);
+    assert!(
+        hours[2]["notes"].to_string().contains("continue as new flows"),
+        "{}",
+        hours[2]
+    );
 }
 
 #[test]

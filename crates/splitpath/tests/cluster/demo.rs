@@ -9,9 +9,18 @@ use std::process::Stdio;
 #[test]
 fn demo_prints_a_corrected_day_and_serves_the_dashboard_until_interrupted() {
     let directory = tempfile::TempDir::new().unwrap();
-    let mut demo = Process::spawn(build_command("demo").env("TMPDIR", directory.path()).stdout(Stdio::piped()));
-    let lines = BufReader::new(demo.0.stdout.take().unwrap()).lines().map(Result::unwrap);
-    let output = lines.take_while(|line| !line.contains("Ctrl-C")).collect::<Vec<_>>().join("\n");
+    let mut demo = Process::spawn(
+        build_command("demo")
+            .env("TMPDIR", directory.path())
+            .stdout(Stdio::piped()),
+    );
+    let lines = BufReader::new(demo.0.stdout.take().unwrap())
+        .lines()
+        .map(Result::unwrap);
+    let output = lines
+        .take_while(|line| !line.contains("Ctrl-C"))
+        .collect::<Vec<_>>()
+        .join("\n");
     for expected in [
         "video-streaming",
         "all 24 hours equals the generator's ground truth",
@@ -28,9 +37,19 @@ fn demo_prints_a_corrected_day_and_serves_the_dashboard_until_interrupted() {
     }
     let address = output.split("http://").nth(1).unwrap().split('/').next().unwrap();
     let mut connection = TcpStream::connect(address).unwrap();
-    write!(connection, "GET / HTTP/1.1\r\nHost: {address}\r\nConnection: close\r\n\r\n").unwrap();
+    write!(
+        connection,
+        "GET / HTTP/1.1\r\nHost: {address}\r\nConnection: close\r\n\r\n"
+    )
+    .unwrap();
     assert!(read_to_string(connection).unwrap().contains("<title>splitpath</title>"));
     demo.send_signal(Signal::INT);
     demo.wait_for_success();
-    assert_eq!((count_processes(directory.path()), directory.path().read_dir().unwrap().count()), (0, 0));
+    assert_eq!(
+        (
+            count_processes(directory.path()),
+            directory.path().read_dir().unwrap().count()
+        ),
+        (0, 0)
+    );
 }

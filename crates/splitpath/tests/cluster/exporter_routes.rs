@@ -22,7 +22,12 @@ enum InputRoute {
     RotatedFiles,
 }
 
-const INPUT_ROUTES: [InputRoute; 4] = [InputRoute::Udp, InputRoute::Tcp, InputRoute::OneFile, InputRoute::RotatedFiles];
+const INPUT_ROUTES: [InputRoute; 4] = [
+    InputRoute::Udp,
+    InputRoute::Tcp,
+    InputRoute::OneFile,
+    InputRoute::RotatedFiles,
+];
 
 fn get_link_names(style: ExporterStyle, route: InputRoute) -> [String; 2] {
     LINK_INTERFACES.map(|interface| format!("{style:?}-{route:?}-{interface}").to_lowercase())
@@ -37,14 +42,25 @@ fn send_connections(
     random: &mut fastrand::Rng,
 ) {
     let ([link, other_link], [interface, other_interface]) = (get_link_names(style, route), LINK_INTERFACES);
-    let vendor_option = if style == ExporterStyle::JuniperSrx { "--running-totals" } else { "" };
+    let vendor_option = if style == ExporterStyle::JuniperSrx {
+        "--running-totals"
+    } else {
+        ""
+    };
     let options = format!("--interface {interface} --interface {other_interface}={other_link} {vendor_option}");
     // NetFlow v9 has no reverse elements.
-    let version = if route == InputRoute::Udp && style != ExporterStyle::Yaf && random.bool() { 9 } else { 10 };
+    let version = if route == InputRoute::Udp && style != ExporterStyle::Yaf && random.bool() {
+        9
+    } else {
+        10
+    };
     let (mut exporter, periods) = (SimulatedExporter::new(style, version), list_periods(connections));
     let sockets = [(); 2].map(|()| UdpSocket::bind("127.0.0.1:0").unwrap());
-    let part_length =
-        if route == InputRoute::OneFile { periods.len() } else { periods.len() / 3 + random.usize(1..20) };
+    let part_length = if route == InputRoute::OneFile {
+        periods.len()
+    } else {
+        periods.len() / 3 + random.usize(1..20)
+    };
     for (index, periods) in periods.chunks(part_length).enumerate() {
         // A new connection always begins its numbering, templates and options again. A new file may.
         if route == InputRoute::Tcp || route == InputRoute::RotatedFiles && random.bool() {
@@ -61,17 +77,26 @@ fn send_connections(
         let (mut process, address) = start_listening_tap(cluster, &link, &transport, &options);
         if route == InputRoute::Udp {
             let socket = &sockets[random.usize(..2)];
-            messages.iter().for_each(|message| _ = socket.send_to(message, &address).unwrap());
+            messages
+                .iter()
+                .for_each(|message| _ = socket.send_to(message, &address).unwrap());
         } else {
             let mut stream = TcpStream::connect(&address).unwrap();
-            stream.write_all(&messages.concat()).and_then(|()| stream.shutdown(Shutdown::Write)).unwrap();
+            stream
+                .write_all(&messages.concat())
+                .and_then(|()| stream.shutdown(Shutdown::Write))
+                .unwrap();
             assert_eq!(stream.read(&mut [0]).unwrap(), 0);
         }
         process.send_signal(Signal::TERM);
         process.wait_for_success();
     }
     // A stopped tap may have left input in its spool, which the run with standard input sends.
-    let input = if matches!(route, InputRoute::Udp | InputRoute::Tcp) { "--stdin" } else { "" };
+    let input = if matches!(route, InputRoute::Udp | InputRoute::Tcp) {
+        "--stdin"
+    } else {
+        ""
+    };
     let until_seconds = HOUR_BOUNDARY_SECONDS + 7200;
     expect_success(&mut cluster.build_tap_command(&link, &format!("{options} {input} --until {until_seconds}")));
 }
@@ -80,7 +105,10 @@ fn send_connections(
 fn fetch_link_bytes(cluster: &TestCluster) -> BTreeMap<(String, String, u64), u64> {
     let mut totals = BTreeMap::new();
     for hour in HOURS_SECONDS {
-        let arguments = format!("traffic --from {hour} --to {} --group-by link,direction --format json", hour + 3600);
+        let arguments = format!(
+            "traffic --from {hour} --to {} --group-by link,direction --format json",
+            hour + 3600
+        );
         let traffic: Value = serde_json::from_str(&expect_success(&mut cluster.build_command(&arguments))).unwrap();
         for row in traffic["rows"].as_array().unwrap() {
             let [link, direction] = ["link", "direction"].map(|column| row[column].as_str().unwrap().to_owned());
@@ -96,7 +124,9 @@ fn every_style_and_route_gives_the_ground_truth() {
     let seed = std::env::var("SPLITPATH_EXPORTER_SEED").map_or(0, |seed| seed.parse().unwrap());
     let mut random = fastrand::Rng::with_seed(seed);
     let connections = &generate_connections(&mut random);
-    let links = EXPORTER_STYLES.map(|style| INPUT_ROUTES.map(|route| get_link_names(style, route))).concat();
+    let links = EXPORTER_STYLES
+        .map(|style| INPUT_ROUTES.map(|route| get_link_names(style, route)))
+        .concat();
     let rules = tempfile::NamedTempFile::new().unwrap();
     std::fs::write(&rules, "[[rule]]\nlabel = 'web'").unwrap();
     let cluster = &TestCluster::start(3, links.as_flattened(), rules.path());

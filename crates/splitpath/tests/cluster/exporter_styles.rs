@@ -33,8 +33,9 @@ pub enum ExporterStyle {
 
 use ExporterStyle::*;
 
-pub const EXPORTER_STYLES: [ExporterStyle; 11] =
-    [Softflowd, IosXr, IosXe, Asa, JuniperMx, JuniperSrx, Huawei, MikroTik, FortiGate, Nprobe, Yaf];
+pub const EXPORTER_STYLES: [ExporterStyle; 11] = [
+    Softflowd, IosXr, IosXe, Asa, JuniperMx, JuniperSrx, Huawei, MikroTik, FortiGate, Nprobe, Yaf,
+];
 
 pub struct SimulatedConnection {
     /// The address and the port.
@@ -66,7 +67,9 @@ pub fn compute_link_bytes(connections: &[SimulatedConnection]) -> BTreeMap<(usiz
     for connection in connections {
         for seconds in connection.start_seconds..connection.end_seconds {
             for (direction, rate) in ["out", "in"].into_iter().zip(connection.rates) {
-                *totals.entry((connection.link_index, direction, seconds / 3600 * 3600)).or_default() += rate;
+                *totals
+                    .entry((connection.link_index, direction, seconds / 3600 * 3600))
+                    .or_default() += rate;
             }
         }
     }
@@ -94,7 +97,11 @@ pub fn list_periods(connections: &[SimulatedConnection]) -> Vec<ConnectionPeriod
         for start_seconds in (connection.start_seconds..connection.end_seconds).step_by(ACTIVE_TIMEOUT_SECONDS as usize)
         {
             let end_seconds = connection.end_seconds.min(start_seconds + ACTIVE_TIMEOUT_SECONDS);
-            periods.push(ConnectionPeriod { connection, start_seconds, end_seconds });
+            periods.push(ConnectionPeriod {
+                connection,
+                start_seconds,
+                end_seconds,
+            });
         }
     }
     periods.sort_by_key(|period| period.end_seconds);
@@ -104,12 +111,20 @@ pub fn list_periods(connections: &[SimulatedConnection]) -> Vec<ConnectionPeriod
 impl ConnectionPeriod<'_> {
     /// Returns the records for the client's (`half` 0) or the server's packets. A two-way record belongs to half 0.
     fn build_records(&self, style: ExporterStyle, half: usize) -> Vec<ExportedRecord> {
-        let SimulatedConnection { client, link_index, start_seconds: first_seconds, end_seconds, rates } =
-            *self.connection;
+        let SimulatedConnection {
+            client,
+            link_index,
+            start_seconds: first_seconds,
+            end_seconds,
+            rates,
+        } = *self.connection;
         let deltas = rates.map(|rate| rate * (self.end_seconds - self.start_seconds));
         let totals = rates.map(|rate| rate * (self.end_seconds - first_seconds));
-        let (delta, sampled, is_last) =
-            (deltas[half], deltas[half] / SAMPLING_INTERVAL, self.end_seconds == end_seconds);
+        let (delta, sampled, is_last) = (
+            deltas[half],
+            deltas[half] / SAMPLING_INTERVAL,
+            self.end_seconds == end_seconds,
+        );
         let interfaces = [INSIDE_INTERFACE, LINK_INTERFACES[link_index]];
         let build_key = |client: [u64; 2]| {
             let [source, destination] = [half, 1 - half].map(|side| [client, SERVER][side]);
@@ -124,11 +139,22 @@ impl ConnectionPeriod<'_> {
             ]
         };
         let key = build_key(client);
-        let uptimes = [(22, self.start_seconds * 1000 - BOOT_MS), (21, self.end_seconds * 1000 - BOOT_MS)];
-        let lifetime = [(152, first_seconds * 1000), (153, self.end_seconds * 1000), (136, 2 + u64::from(is_last))];
+        let uptimes = [
+            (22, self.start_seconds * 1000 - BOOT_MS),
+            (21, self.end_seconds * 1000 - BOOT_MS),
+        ];
+        let lifetime = [
+            (152, first_seconds * 1000),
+            (153, self.end_seconds * 1000),
+            (136, 2 + u64::from(is_last)),
+        ];
         let build_event = |event, counters: [u64; 2]| {
             let times = [(152, first_seconds * 1000), (323, self.end_seconds * 1000)];
-            build_record(&[&key, &times, &[(148, client[1]), (233, event), (231, counters[0]), (232, counters[1])]])
+            build_record(&[
+                &key,
+                &times,
+                &[(148, client[1]), (233, event), (231, counters[0]), (232, counters[1])],
+            ])
         };
         let record = match style {
             Asa | Nprobe | Yaf if half == 1 => return Vec::new(),
@@ -145,11 +171,16 @@ impl ConnectionPeriod<'_> {
             JuniperSrx => build_record(&[&key, &lifetime, &[(1, totals[half])]]),
             Huawei => build_record(&[&key, &uptimes, &[(1, sampled), (232, 1), (61, 0)]]),
             FortiGate => build_record(&[&key, &uptimes, &[(1, delta), (23, delta)]]),
-            Nprobe => {
-                [build_record(&[&key, &uptimes, &[(1, delta), (23, deltas[1])]]), vec![(35632, 118, 91)]].concat()
-            }
-            Yaf => [build_record(&[&key, &lifetime, &[(85, totals[0])]]), vec![(REVERSE_ENTERPRISE, 85, totals[1])]]
-                .concat(),
+            Nprobe => [
+                build_record(&[&key, &uptimes, &[(1, delta), (23, deltas[1])]]),
+                vec![(35632, 118, 91)],
+            ]
+            .concat(),
+            Yaf => [
+                build_record(&[&key, &lifetime, &[(85, totals[0])]]),
+                vec![(REVERSE_ENTERPRISE, 85, totals[1])],
+            ]
+            .concat(),
             MikroTik => {
                 let [arriving, leaving] =
                     [half, 1 - half].map(|side| [key, build_key([NAT_ADDRESS, client[1] + 999])][side]);
@@ -171,7 +202,12 @@ pub struct SimulatedExporter {
 
 impl SimulatedExporter {
     pub fn new(style: ExporterStyle, version: u16) -> Self {
-        Self { style, version, domains: BTreeMap::new(), sent_templates: BTreeSet::new() }
+        Self {
+            style,
+            version,
+            domains: BTreeMap::new(),
+            sent_templates: BTreeSet::new(),
+        }
     }
 
     /// Returns the messages of `periods`. Templates and options are sent only once in the exporter's life.
@@ -193,34 +229,62 @@ impl SimulatedExporter {
     /// Returns the domain and the records of each options template.
     fn list_options(&self) -> Vec<(u32, Vec<ExportedRecord>)> {
         let build_interface_rate = |interface| {
-            build_record(&[&[(if self.version == 9 { 2 } else { 10 }, interface), (34, SAMPLING_INTERVAL)]])
+            build_record(&[&[
+                (if self.version == 9 { 2 } else { 10 }, interface),
+                (34, SAMPLING_INTERVAL),
+            ]])
         };
         let system_scope = (if self.version == 9 { 1 } else { 144 }, 1);
         let build_options = |fields: &[(u16, u64)]| vec![build_record(&[&[system_scope], fields])];
         let sampling = match self.style {
             IosXr => Some((
                 0,
-                build_options(&[(302, 1), (305, SAMPLING_INTERVAL), (304, 3), (309, 1), (310, SAMPLING_INTERVAL)]),
+                build_options(&[
+                    (302, 1),
+                    (305, SAMPLING_INTERVAL),
+                    (304, 3),
+                    (309, 1),
+                    (310, SAMPLING_INTERVAL),
+                ]),
             )),
             IosXe => Some((6, build_options(&[(48, 4), (50, SAMPLING_INTERVAL)]))),
-            JuniperMx => Some((0, build_options(&[(34, SAMPLING_INTERVAL), (36, ACTIVE_TIMEOUT_SECONDS)]))),
-            Huawei => {
-                Some((0, LINK_INTERFACES.into_iter().chain([INSIDE_INTERFACE]).map(build_interface_rate).collect()))
-            }
+            JuniperMx => Some((
+                0,
+                build_options(&[(34, SAMPLING_INTERVAL), (36, ACTIVE_TIMEOUT_SECONDS)]),
+            )),
+            Huawei => Some((
+                0,
+                LINK_INTERFACES
+                    .into_iter()
+                    .chain([INSIDE_INTERFACE])
+                    .map(build_interface_rate)
+                    .collect(),
+            )),
             _ => None,
         };
-        sampling.into_iter().chain((self.style != MikroTik).then(|| (0, build_options(&[(160, BOOT_MS)])))).collect()
+        sampling
+            .into_iter()
+            .chain((self.style != MikroTik).then(|| (0, build_options(&[(160, BOOT_MS)]))))
+            .collect()
     }
 
     fn encode_records(&mut self, domain: u32, id: u16, records: &[ExportedRecord], export_seconds: u64) -> Vec<u8> {
-        let get_length = |id| if matches!(id, 8 | 12 | 21 | 22 | 225 | 226) { 4 } else { 8 };
+        let get_length = |id| {
+            if matches!(id, 8 | 12 | 21 | 22 | 225 | 226) {
+                4
+            } else {
+                8
+            }
+        };
         let create_specifier = |&(enterprise, id, _): &(u32, u16, u64)| match (self.version, enterprise) {
             (9, 35632) => (0, 57472 + id, get_length(id)),
             _ => (enterprise, id, get_length(id)),
         };
         let specifiers: Vec<FieldSpecifier> = records[0].iter().map(create_specifier).collect();
-        let exporter =
-            self.domains.entry(domain).or_insert(TestExporter { domain, ..TestExporter::new(self.version, 0) });
+        let exporter = self.domains.entry(domain).or_insert(TestExporter {
+            domain,
+            ..TestExporter::new(self.version, 0)
+        });
         (exporter.export_seconds, exporter.uptime_ms) =
             (export_seconds as u32, (export_seconds * 1000 - BOOT_MS) as u32);
         let mut body = Vec::new();
@@ -229,7 +293,10 @@ impl SimulatedExporter {
         }
         let encode_value =
             |&(_, id, value): &(u32, u16, u64)| value.to_be_bytes().into_iter().skip(8 - usize::from(get_length(id)));
-        body.extend(encode_set(id, &Vec::from_iter(records.iter().flatten().flat_map(encode_value))));
+        body.extend(encode_set(
+            id,
+            &Vec::from_iter(records.iter().flatten().flat_map(encode_value)),
+        ));
         exporter.encode_message(&body, records.len())
     }
 }

@@ -14,7 +14,11 @@ const UNTIL_OPTION: &str = "--until 2020-01-01T02:00:00Z";
 
 pub fn start_cluster(taps: &str) -> TestCluster {
     let trace = TestTrace::generate("--taps 1 --rate 1 --duration 1m");
-    TestCluster::start(3, &Vec::from_iter(taps.split(',').map(String::from)), &trace.get_rules_path())
+    TestCluster::start(
+        3,
+        &Vec::from_iter(taps.split(',').map(String::from)),
+        &trace.get_rules_path(),
+    )
 }
 
 /// Returns a router's export. Interfaces 11 and 12 are links, and 1 and 2 are internal.
@@ -22,7 +26,10 @@ fn encode_router_messages() -> Vec<Vec<u8>> {
     let mut exporter = TestExporter::new(10, START_MS);
     let mut messages = vec![exporter.encode_interface_template()];
     for (byte_count, interfaces) in [(900_000, [11, 1]), (80_000, [1, 12]), (7000, [12, 11]), (600, [1, 2])] {
-        let source = Endpoint { address: IpAddr::from([10, 0, 0, 1]).into(), port: byte_count as u16 };
+        let source = Endpoint {
+            address: IpAddr::from([10, 0, 0, 1]).into(),
+            port: byte_count as u16,
+        };
         let record = Record {
             start_ms: START_MS,
             end_ms: START_MS,
@@ -40,10 +47,17 @@ fn encode_router_messages() -> Vec<Vec<u8>> {
 /// Waits until the bytes of each "LINK DIRECTION" are `expected`.
 pub fn wait_for_link_bytes(cluster: &TestCluster, expected: &Value) {
     wait_until(|| {
-        let output = cluster.build_command("traffic --group-by link,direction --format json").output().unwrap();
+        let output = cluster
+            .build_command("traffic --group-by link,direction --format json")
+            .output()
+            .unwrap();
         let traffic: Value = serde_json::from_slice(&output.stdout).map_err(|error| error.to_string())?;
         let format_key = |row: &Value| ["link", "direction"].map(|key| row[key].as_str().unwrap()).join(" ");
-        let rows = traffic["rows"].as_array().unwrap().iter().filter(|row| row["bytes"] != 0);
+        let rows = traffic["rows"]
+            .as_array()
+            .unwrap()
+            .iter()
+            .filter(|row| row["bytes"] != 0);
         let actual = Value::from_iter(rows.map(|row| (format_key(row), row["bytes"].clone())));
         (actual == *expected).then_some(()).ok_or(actual.to_string())
     });
@@ -66,14 +80,22 @@ fn one_process_feeds_two_links_by_every_route() {
             _ => {
                 let (_, address) = &*_listener.insert(start_listening_tap(&cluster, "a", route, options));
                 if route == "tcp" {
-                    TcpStream::connect(address).unwrap().write_all(&messages.concat()).unwrap();
+                    TcpStream::connect(address)
+                        .unwrap()
+                        .write_all(&messages.concat())
+                        .unwrap();
                 } else {
                     let sender = UdpSocket::bind("127.0.0.1:0").unwrap();
-                    messages.iter().for_each(|message| _ = sender.send_to(message, address).unwrap());
+                    messages
+                        .iter()
+                        .for_each(|message| _ = sender.send_to(message, address).unwrap());
                 }
             }
         }
-        wait_for_link_bytes(&cluster, &json!({"a in": 900_000, "a out": 7000, "b in": 7000, "b out": 80_000}));
+        wait_for_link_bytes(
+            &cluster,
+            &json!({"a in": 900_000, "a out": 7000, "b in": 7000, "b out": 80_000}),
+        );
         let expected_interface = json!({"interface": "12", "link": "b", "in_bytes": 7000, "out_bytes": 80_000});
         wait_until(|| {
             let taps = &cluster.fetch_status()["taps"];
@@ -90,31 +112,48 @@ fn link_without_records_gets_the_watermark_of_the_file() {
     let cluster = start_cluster("a,b");
     let path = cluster.directory.path().join("router.ipfix");
     fs::write(&path, encode_router_messages().concat()).unwrap();
-    expect_success(cluster.build_tap_command("a", "--interface 11 --interface 99=b").arg(path));
+    expect_success(
+        cluster
+            .build_tap_command("a", "--interface 11 --interface 99=b")
+            .arg(path),
+    );
     wait_until(|| {
         let tap = &cluster.fetch_status()["taps"][1];
-        (tap["watermark"] == "2020-01-01T00:00:00Z").then_some(()).ok_or(tap.to_string())
+        (tap["watermark"] == "2020-01-01T00:00:00Z")
+            .then_some(())
+            .ok_or(tap.to_string())
     });
 }
 
 #[test]
 fn subscriber_prefix_applies_to_text_and_inapplicable_options_are_errors() {
     let cluster = start_cluster("a,b");
-    let (csv_path, ipfix_path) = (cluster.directory.path().join("a.csv"), cluster.directory.path().join("a.ipfix"));
+    let (csv_path, ipfix_path) = (
+        cluster.directory.path().join("a.csv"),
+        cluster.directory.path().join("a.ipfix"),
+    );
     let format_rows = |port| {
         format!(
             "{START_MS},{START_MS},udp,192.0.2.1,10.0.0.1,53,{port},30\n{START_MS},{START_MS},udp,10.0.0.1,192.0.2.1,{port},53,2\n"
         )
     };
     let rows: String = (2000..3000).map(format_rows).collect();
-    fs::write(&csv_path, format!("start,end,protocol,src_ip,dst_ip,src_port,dst_port,bytes\n{rows}")).unwrap();
+    fs::write(
+        &csv_path,
+        format!("start,end,protocol,src_ip,dst_ip,src_port,dst_port,bytes\n{rows}"),
+    )
+    .unwrap();
     fs::write(&ipfix_path, encode_router_messages().concat()).unwrap();
     for (options, path, expected) in [
         ("--interface 11", &csv_path, "--interface"),
         ("--interface 11.100", &ipfix_path, "no VLAN field"),
         ("--interface 192.0.2.9/11", &ipfix_path, "exporter's address"),
         ("--interface 11 --interface 12=c", &ipfix_path, "unknown tap"),
-        ("--interface 11 --subscriber-prefix 10.0.0.0/8", &ipfix_path, "--subscriber-prefix"),
+        (
+            "--interface 11 --subscriber-prefix 10.0.0.0/8",
+            &ipfix_path,
+            "--subscriber-prefix",
+        ),
         ("--interface 11 --field direction=61", &ipfix_path, "--field"),
         ("--standby", &ipfix_path, "--listen-udp"),
     ] {
@@ -132,9 +171,14 @@ fn subscriber_prefix_applies_to_text_and_inapplicable_options_are_errors() {
     );
     expect_success(&mut build_stdin_command("--subscriber-prefix 192.0.2.1"));
     expect_success(
-        cluster.build_tap_command("a", &format!("--subscriber-prefix 10.0.0.0/8 {UNTIL_OPTION}")).arg(&csv_path),
+        cluster
+            .build_tap_command("a", &format!("--subscriber-prefix 10.0.0.0/8 {UNTIL_OPTION}"))
+            .arg(&csv_path),
     );
-    wait_for_link_bytes(&cluster, &json!({"a in": 30_000, "a out": 2000, "b in": 2000, "b out": 30_000}));
+    wait_for_link_bytes(
+        &cluster,
+        &json!({"a in": 30_000, "a out": 2000, "b in": 2000, "b out": 30_000}),
+    );
 }
 
 #[test]
@@ -146,15 +190,21 @@ fn credential_must_cover_every_link_before_anything_is_saved() {
     expect_success(command.current_dir(directory));
     let config = fs::read_to_string(directory.join("client.toml")).unwrap();
     fs::write(directory.join("a.toml"), config.replace("client.pem", "a.pem")).unwrap();
-    let build_tap_command =
-        |options: &str| build_command(&format!("tap --cluster a.toml --name a {options} {UNTIL_OPTION} router.ipfix"));
+    let build_tap_command = |options: &str| {
+        build_command(&format!(
+            "tap --cluster a.toml --name a {options} {UNTIL_OPTION} router.ipfix"
+        ))
+    };
     expect_failure(
         build_tap_command("--interface 1 --interface 12=c").current_dir(directory),
         &["access denied", "\"c\""],
     );
     expect_success(build_tap_command("--interface 11 --interface 12=b").current_dir(directory));
     expect_success(&mut cluster.build_tap_command("c", UNTIL_OPTION));
-    wait_for_link_bytes(&cluster, &json!({"a in": 900_000, "a out": 7000, "b in": 7000, "b out": 80_000}));
+    wait_for_link_bytes(
+        &cluster,
+        &json!({"a in": 900_000, "a out": 7000, "b in": 7000, "b out": 80_000}),
+    );
 }
 
 #[test]

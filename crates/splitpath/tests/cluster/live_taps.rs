@@ -42,9 +42,18 @@ pub fn wait_until_saved(cluster: &TestCluster, tap: &str, max_delay_ms: u64) {
     let expected_ms = get_time_ms() - max_delay_ms;
     wait_until(|| {
         let status = cluster.fetch_status();
-        let status = status["taps"].as_array().unwrap().iter().find(|status| status["name"] == tap).unwrap();
-        let watermark_ms = status["watermark"].as_str().map(|text| splitpath_source::parse_time(text).unwrap());
-        (watermark_ms > Some(expected_ms)).then_some(()).ok_or(status.to_string())
+        let status = status["taps"]
+            .as_array()
+            .unwrap()
+            .iter()
+            .find(|status| status["name"] == tap)
+            .unwrap();
+        let watermark_ms = status["watermark"]
+            .as_str()
+            .map(|text| splitpath_source::parse_time(text).unwrap());
+        (watermark_ms > Some(expected_ms))
+            .then_some(())
+            .ok_or(status.to_string())
     });
 }
 
@@ -71,7 +80,14 @@ fn encode_messages(trace: &TestTrace, tap: &str) -> (Vec<u8>, Vec<Vec<u8>>) {
 fn generate_capture(connection_count: u16, start_seconds: u32) -> (Vec<u8>, [u64; 2]) {
     let mut capture = TestCapture::new();
     // The sender, TCP flags and payload length of each packet.
-    let packets = [(0, 0x02, 0), (1, 0x12, 0), (0, 0x18, 200), (1, 0x18, 1000), (0, 0x11, 0), (1, 0x11, 0)];
+    let packets = [
+        (0, 0x02, 0),
+        (1, 0x12, 0),
+        (0, 0x18, 200),
+        (1, 0x18, 1000),
+        (0, 0x11, 0),
+        (1, 0x11, 0),
+    ];
     for ((half, flags, payload_length), seconds) in packets.into_iter().zip(u64::from(start_seconds)..) {
         for index in 0..connection_count {
             let length: u16 = 40 + if payload_length > 0 { payload_length + index } else { 0 };
@@ -84,10 +100,17 @@ fn generate_capture(connection_count: u16, start_seconds: u32) -> (Vec<u8>, [u64
 #[test]
 fn softflowd_directions_on_two_taps_are_joined() {
     let directory = tempfile::tempdir().unwrap();
-    let (capture_path, rules_path) = (directory.path().join("capture.pcap"), directory.path().join("rules.toml"));
+    let (capture_path, rules_path) = (
+        directory.path().join("capture.pcap"),
+        directory.path().join("rules.toml"),
+    );
     let (capture, byte_counts) = generate_capture(200, SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() as u32 - 10);
     fs::write(&capture_path, capture).unwrap();
-    fs::write(&rules_path, "[[rule]]\nlabel = 'web'\nserver_port = 443\nmin_download_percent = 60").unwrap();
+    fs::write(
+        &rules_path,
+        "[[rule]]\nlabel = 'web'\nserver_port = 443\nmin_download_percent = 60",
+    )
+    .unwrap();
     let taps = ["outbound", "inbound"].map(String::from);
     for exports in [[("udp", "9"), ("tcp", "10")], [("udp", "5"), ("udp", "10")]] {
         let cluster = TestCluster::start(3, &taps, &rules_path);
@@ -95,11 +118,19 @@ fn softflowd_directions_on_two_taps_are_joined() {
             let (process, address) = start_listening_tap(&cluster, &taps[half], transport, "");
             let mut softflowd = Command::new("softflowd");
             softflowd
-                .args(["-d", "-a", "-c", "none", "-v", version, "-P", transport, "-n", &address, "-r"])
+                .args([
+                    "-d", "-a", "-c", "none", "-v", version, "-P", transport, "-n", &address, "-r",
+                ])
                 .arg(&capture_path);
             let statistics = expect_success(softflowd.arg(["dst port 443", "src port 443"][half]));
-            let exported_bytes = statistics.split_once("tcp (6):").and_then(|(_, row)| row.split_whitespace().next());
-            assert_eq!(exported_bytes, Some(byte_counts[half].to_string().as_str()), "{statistics}");
+            let exported_bytes = statistics
+                .split_once("tcp (6):")
+                .and_then(|(_, row)| row.split_whitespace().next());
+            assert_eq!(
+                exported_bytes,
+                Some(byte_counts[half].to_string().as_str()),
+                "{statistics}"
+            );
             stop_and_close_hours(&cluster, &taps[half], process);
         }
         wait_until(|| {
@@ -108,7 +139,9 @@ fn softflowd_directions_on_two_taps_are_joined() {
             assert!(rows.iter().all(|row| row["label"] == "web"), "{rows:?}");
             let totals =
                 ["bytes", "flows"].map(|field| rows.iter().map(|row| row[field].as_u64().unwrap()).sum::<u64>());
-            (totals == [byte_counts[0] + byte_counts[1], 200]).then_some(()).ok_or(format!("{totals:?}"))
+            (totals == [byte_counts[0] + byte_counts[1], 200])
+                .then_some(())
+                .ok_or(format!("{totals:?}"))
         });
         assert!(!expect_success(&mut cluster.build_command("status")).contains("Input of tap"));
     }
@@ -118,7 +151,10 @@ fn softflowd_directions_on_two_taps_are_joined() {
 #[test]
 fn tap_killed_during_an_outage_loses_nothing_that_it_spooled() {
     let outage = Duration::from_secs(std::env::var("SPLITPATH_OUTAGE_SECONDS").map_or(3, |text| text.parse().unwrap()));
-    let trace = TestTrace::generate(&format!("--taps 1 --rate 200 --duration 60s --start {}", jiff::Timestamp::now()));
+    let trace = TestTrace::generate(&format!(
+        "--taps 1 --rate 200 --duration 60s --start {}",
+        jiff::Timestamp::now()
+    ));
     let cluster = TestCluster::start(3, &trace.taps, &trace.get_rules_path());
     let (tap, spool_directory) = ("link01", cluster.directory.path().join("spool-link01"));
     let (templates, messages) = encode_messages(&trace, tap);
@@ -126,21 +162,32 @@ fn tap_killed_during_an_outage_loses_nothing_that_it_spooled() {
         let (_killed_on_drop, address) =
             start_listening_tap(&cluster, tap, "tcp", &format!("--field {INSPECTED_MAPPING}"));
         let (mut connection, (early_part, late_part)) = (TcpStream::connect(address).unwrap(), part.split_at(100));
-        connection.write_all(&[templates.clone(), early_part.concat()].concat()).unwrap();
+        connection
+            .write_all(&[templates.clone(), early_part.concat()].concat())
+            .unwrap();
         if run_index == 0 {
             wait_until(|| {
-                cluster.fetch_status()["taps"][0]["watermark"].as_str().map(drop).ok_or("no watermark".to_owned())
+                cluster.fetch_status()["taps"][0]["watermark"]
+                    .as_str()
+                    .map(drop)
+                    .ok_or("no watermark".to_owned())
             });
             (1..=3).for_each(|number| cluster.signal_node(number, Signal::STOP));
         }
-        connection.write_all(&late_part.concat()).and_then(|()| connection.shutdown(Shutdown::Write)).unwrap();
+        connection
+            .write_all(&late_part.concat())
+            .and_then(|()| connection.shutdown(Shutdown::Write))
+            .unwrap();
         let last_message = &late_part[late_part.len() - 1][..];
         wait_until(|| {
-            let mut contents =
-                fs::read_dir(&spool_directory).unwrap().filter_map(|entry| fs::read(entry.ok()?.path()).ok());
+            let mut contents = fs::read_dir(&spool_directory)
+                .unwrap()
+                .filter_map(|entry| fs::read(entry.ok()?.path()).ok());
             let is_spooled =
                 contents.any(|content| content.windows(last_message.len()).any(|window| window == last_message));
-            is_spooled.then_some(()).ok_or("the last message is not spooled".to_owned())
+            is_spooled
+                .then_some(())
+                .ok_or("the last message is not spooled".to_owned())
         });
         std::thread::sleep(outage / 3);
     }
@@ -160,8 +207,14 @@ fn standard_input_and_a_watched_directory_give_the_ground_truth() {
     expect_success(build_command("link02", "").arg("--watch").arg(watched_directory.path()));
     assert_eq!(cluster.wait_for_truth(&trace), [1, 1]);
     assert!(watched_directory.path().join("sent/flows.csv").exists());
-    expect_failure(&mut cluster.build_command("tap --name link01 --stdin"), &["--spool-dir"]);
-    expect_failure(&mut build_command("link01", "--listen-udp 0.0.0.0:0"), &["--allow-exporter"]);
+    expect_failure(
+        &mut cluster.build_command("tap --name link01 --stdin"),
+        &["--spool-dir"],
+    );
+    expect_failure(
+        &mut build_command("link01", "--listen-udp 0.0.0.0:0"),
+        &["--allow-exporter"],
+    );
 }
 
 #[test]
@@ -172,12 +225,24 @@ fn run_with_only_invalid_input_shows_in_status_on_every_route() {
     let path = directory.path().join("flows.csv");
     let content = "start,end,protocol,src_ip,dst_ip,src_port,dst_port,bytes\nx,x,6,10.0.0.1,10.0.0.2,1,2,70\n";
     fs::write(&path, content).unwrap();
-    expect_success(cluster.build_tap_command("link01", "--stdin").stdin(fs::File::open(&path).unwrap()));
-    let _watcher = Process::spawn(cluster.build_tap_command("link02", "").arg("--watch").arg(directory.path()));
+    expect_success(
+        cluster
+            .build_tap_command("link01", "--stdin")
+            .stdin(fs::File::open(&path).unwrap()),
+    );
+    let _watcher = Process::spawn(
+        cluster
+            .build_tap_command("link02", "")
+            .arg("--watch")
+            .arg(directory.path()),
+    );
     // An IPFIX message of 20 bytes whose only set claims 200.
     let message = [&[0, 10, 0, 20][..], &[0; 12], &[1, 0, 0, 200]].concat();
     let (_udp_tap, address) = start_listening_tap(&cluster, "link03", "udp", "");
-    std::net::UdpSocket::bind("127.0.0.1:0").unwrap().send_to(&message, address).unwrap();
+    std::net::UdpSocket::bind("127.0.0.1:0")
+        .unwrap()
+        .send_to(&message, address)
+        .unwrap();
     let (_tcp_tap, address) = start_listening_tap(&cluster, "link04", "tcp", "");
     TcpStream::connect(address).unwrap().write_all(&message).unwrap();
     wait_until(|| {
@@ -185,7 +250,9 @@ fn run_with_only_invalid_input_shows_in_status_on_every_route() {
         let alarms = status["alarms"].to_string();
         let is_rejected = |index: usize| status["taps"][index]["source_quality"]["rejected_records"] == 1;
         let has_alarm_for_each_tap = status["conditions"].to_string().matches("lost_input").count() == 4;
-        (is_rejected(0) && is_rejected(1) && has_alarm_for_each_tap).then_some(()).ok_or(alarms)
+        (is_rejected(0) && is_rejected(1) && has_alarm_for_each_tap)
+            .then_some(())
+            .ok_or(alarms)
     });
 }
 
@@ -193,20 +260,31 @@ fn run_with_only_invalid_input_shows_in_status_on_every_route() {
 fn sampling_marks_every_hour_and_defects_reach_status_and_report() {
     let trace = TestTrace::generate("--taps 1 --rate 0.1 --duration 3h");
     let cluster = TestCluster::start(2, &trace.taps, &trace.get_rules_path());
-    let (path, (templates, mut messages)) =
-        (trace.directory.path().join("link01.ipfix"), encode_messages(&trace, "link01"));
+    let (path, (templates, mut messages)) = (
+        trace.directory.path().join("link01.ipfix"),
+        encode_messages(&trace, "link01"),
+    );
     messages.drain(5..10);
     fs::write(&path, [templates, messages.concat()].concat()).unwrap();
     expect_success(
-        cluster.build_tap_command("link01", &format!("--sampling-interval 10 --until {FINAL_WATERMARK}")).arg(path),
+        cluster
+            .build_tap_command("link01", &format!("--sampling-interval 10 --until {FINAL_WATERMARK}"))
+            .arg(path),
     );
     let hours: [Value; 3] =
         wait_until(|| serde_json::from_str(&cluster.fetch_report()).map_err(|error| error.to_string()));
-    let sum_counter =
-        |name: &str| hours.iter().map(|hour| hour["taps"][0]["source_quality"][name].as_u64().unwrap()).sum::<u64>();
+    let sum_counter = |name: &str| {
+        hours
+            .iter()
+            .map(|hour| hour["taps"][0]["source_quality"][name].as_u64().unwrap())
+            .sum::<u64>()
+    };
     for hour in &hours {
         assert_eq!(hour["is_estimate"], true);
-        assert_eq!(hour["taps"][0]["source_quality"]["estimated_bytes"], hour["total_bytes"]);
+        assert_eq!(
+            hour["taps"][0]["source_quality"]["estimated_bytes"],
+            hour["total_bytes"]
+        );
     }
     assert_eq!(sum_counter("sequence_gaps"), 1);
     wait_until(|| {

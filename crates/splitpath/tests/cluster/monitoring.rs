@@ -10,15 +10,22 @@ use std::process::{Command, Stdio};
 const RULES_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/prometheus");
 
 fn get_http_address(cluster: &TestCluster, number: usize) -> String {
-    read_setting(&cluster.directory.path().join(format!("node-{number}.toml")), "http_address")
+    read_setting(
+        &cluster.directory.path().join(format!("node-{number}.toml")),
+        "http_address",
+    )
 }
 
 /// Waits until the response to `GET http://{target}`, followed by its status code, contains `expected_text`.
 fn wait_for_response(target: &str, expected_text: &str) {
     wait_until(|| {
-        let output = build_curl_command(&format!("--write-out %{{http_code}} http://{target}")).output().unwrap();
+        let output = build_curl_command(&format!("--write-out %{{http_code}} http://{target}"))
+            .output()
+            .unwrap();
         let text = String::from_utf8_lossy(&output.stdout);
-        text.contains(expected_text).then_some(()).ok_or(format!("{target} returned {text}"))
+        text.contains(expected_text)
+            .then_some(())
+            .ok_or(format!("{target} returned {text}"))
     });
 }
 
@@ -32,8 +39,13 @@ fn node_without_a_quorum_is_alive_but_not_ready() {
     wait_for_response(&format!("{address}/readyz"), "503");
     wait_for_response(&format!("{address}/healthz"), "200");
     wait_for_response(&format!("{address}/metrics"), "splitpath_ready 0");
-    let error = expect_success(&mut build_curl_command(&format!("--no-fail http://{address}/api/v1/statement")));
-    assert!(error.contains("no answer from node-2, node-3") && error.contains("force-quorum"), "{error}");
+    let error = expect_success(&mut build_curl_command(&format!(
+        "--no-fail http://{address}/api/v1/statement"
+    )));
+    assert!(
+        error.contains("no answer from node-2, node-3") && error.contains("force-quorum"),
+        "{error}"
+    );
 }
 
 #[test]
@@ -42,7 +54,11 @@ fn prometheus_scrapes_every_metric_that_the_alert_rules_use() {
     let tap_names = [r#"east"\"#, "west"].map(String::from);
     let cluster = TestCluster::start(3, &tap_names, &trace.get_rules_path());
     for (name, tap) in tap_names.iter().zip(&trace.taps) {
-        expect_success(cluster.build_tap_command(name, "--until 2027-01-08T11:30:00Z").arg(trace.get_tap_path(tap)));
+        expect_success(
+            cluster
+                .build_tap_command(name, "--until 2027-01-08T11:30:00Z")
+                .arg(trace.get_tap_path(tap)),
+        );
     }
     let addresses = [1, 2, 3].map(|number| get_http_address(&cluster, number));
     let rules = fs::read_to_string(format!("{RULES_DIRECTORY}/alerts.yml")).unwrap();
@@ -74,17 +90,28 @@ fn prometheus_scrapes_every_metric_that_the_alert_rules_use() {
     fs::write(directory.join("prometheus.yml"), config.to_string()).unwrap();
     let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
     // Debian's build defaults to the system's configuration and data directory.
-    let options =
-        ["--config.file=prometheus.yml", "--storage.tsdb.path=tsdb", &format!("--web.listen-address={address}")];
-    let _prometheus =
-        Process::spawn(Command::new("prometheus").args(options).current_dir(directory).stderr(Stdio::null()));
+    let options = [
+        "--config.file=prometheus.yml",
+        "--storage.tsdb.path=tsdb",
+        &format!("--web.listen-address={address}"),
+    ];
+    let _prometheus = Process::spawn(
+        Command::new("prometheus")
+            .args(options)
+            .current_dir(directory)
+            .stderr(Stdio::null()),
+    );
     let query = format!("{address}/api/v1/query?query=splitpath_tap_watermark_timestamp_seconds");
     wait_for_response(&query, &serde_json::to_string(&tap_names[0]).unwrap());
 }
 
 #[test]
 fn alert_rules_pass_their_unit_tests() {
-    expect_success(Command::new("promtool").args(["test", "rules", "alerts.test.yml"]).current_dir(RULES_DIRECTORY));
+    expect_success(
+        Command::new("promtool")
+            .args(["test", "rules", "alerts.test.yml"])
+            .current_dir(RULES_DIRECTORY),
+    );
 }
 
 #[test]
@@ -92,8 +119,14 @@ fn every_alarm_kind_has_an_alert_rule_of_its_severity() {
     let rules = fs::read_to_string(format!("{RULES_DIRECTORY}/alerts.yml")).unwrap();
     for kind in AlarmKind::ALL {
         let selector = format!("splitpath_alarm{{kind={:?}}}", format_variant(kind));
-        let rule = rules.split("- alert:").find(|rule| rule.contains(&selector)).expect(&selector);
-        assert!(rule.contains(&format!("severity: {}", format_variant(&kind.get_severity()))), "{rule}");
+        let rule = rules
+            .split("- alert:")
+            .find(|rule| rule.contains(&selector))
+            .expect(&selector);
+        assert!(
+            rule.contains(&format!("severity: {}", format_variant(&kind.get_severity()))),
+            "{rule}"
+        );
     }
 }
 
@@ -115,8 +148,13 @@ pub fn wait_for_conditions(cluster: &TestCluster, expected: &[&str]) {
         let is_exported = |[kind, node, tap]: &[&str; 3]| {
             metrics.contains(&format!("splitpath_alarm{{kind={kind:?},node={node:?},tap={tap:?}}} 1"))
         };
-        let actual: Vec<_> = labels.iter().map(|[kind, node, tap]| format!("{kind} {node}{tap}")).collect();
-        (actual == expected && labels.iter().all(is_exported)).then_some(()).ok_or(status["conditions"].to_string())
+        let actual: Vec<_> = labels
+            .iter()
+            .map(|[kind, node, tap]| format!("{kind} {node}{tap}"))
+            .collect();
+        (actual == expected && labels.iter().all(is_exported))
+            .then_some(())
+            .ok_or(status["conditions"].to_string())
     });
 }
 
@@ -127,17 +165,28 @@ fn status_and_metrics_list_the_same_conditions_until_each_is_resolved() {
     wait_for_conditions(&cluster, &[]);
     let path = cluster.directory.path().join("exabyte.csv");
     let record = "2026-01-05T10:07:00Z,2026-01-05T10:07:00Z,udp,10.0.0.1,1,10.0.0.2,2,1000000000000000000,1,in";
-    fs::write(&path, format!("start,end,protocol,src_ip,src_port,dst_ip,dst_port,bytes,packets,direction\n{record}\n"))
-        .unwrap();
+    fs::write(
+        &path,
+        format!("start,end,protocol,src_ip,src_port,dst_ip,dst_port,bytes,packets,direction\n{record}\n"),
+    )
+    .unwrap();
     expect_success(&mut cluster.build_command("links set-capacity 100G east"));
-    expect_success(cluster.build_tap_command("east", "--until 2026-01-05T12:00:00Z").arg(path));
+    expect_success(
+        cluster
+            .build_tap_command("east", "--until 2026-01-05T12:00:00Z")
+            .arg(path),
+    );
     wait_for_conditions(&cluster, &["stalled_tap west"]);
 
     expect_success(&mut cluster.build_command("taps retire west"));
     wait_for_conditions(&cluster, &["impossible_record east", "above_capacity east"]);
     let withdrawal = "records withdraw --tap east --from 2026-01-05T10:05:00Z --to 2026-01-05T10:10:00Z --reason TEXT";
     let statement = expect_success(&mut cluster.build_command("statement"));
-    for text in [cluster.fetch_status()["alarms"].to_string(), cluster.fetch_report(), statement] {
+    for text in [
+        cluster.fetch_status()["alarms"].to_string(),
+        cluster.fetch_report(),
+        statement,
+    ] {
         assert_eq!(text.matches(withdrawal).count(), 2, "{text}");
     }
     assert!(cluster.fetch_report().contains("\"total_bytes\": 1000000000000000000"));
@@ -158,9 +207,19 @@ fn rejected_record_and_refused_file_raise_alarms() {
     let directory = cluster.directory.path().join("watched");
     let path = directory.join("records.csv");
     fs::create_dir(&directory).unwrap();
-    fs::write(&path, format!("{RECORD_HEADER}\n{INVALID_RECORD}\n{}\n", INVALID_RECORD.replace("invalid", "10.0.0.1")))
-        .unwrap();
-    expect_success(cluster.build_tap_command("link01", "--stdin").stdin(File::open(&path).unwrap()));
+    fs::write(
+        &path,
+        format!(
+            "{RECORD_HEADER}\n{INVALID_RECORD}\n{}\n",
+            INVALID_RECORD.replace("invalid", "10.0.0.1")
+        ),
+    )
+    .unwrap();
+    expect_success(
+        cluster
+            .build_tap_command("link01", "--stdin")
+            .stdin(File::open(&path).unwrap()),
+    );
     wait_for_conditions(&cluster, &["lost_input link01"]);
 
     let write_records = |byte_count: u32| {
@@ -196,14 +255,23 @@ fn second_fence_of_a_running_tap_raises_an_alarm() {
     for index in 0..3 {
         wait_for_conditions(&cluster, &[]);
         let mut command = cluster.build_command("tap --name link01 --listen-tcp 127.0.0.1:0");
-        let tap =
-            Process::spawn(command.arg("--spool-dir").arg(cluster.directory.path().join(format!("spool-{index}"))));
+        let tap = Process::spawn(
+            command
+                .arg("--spool-dir")
+                .arg(cluster.directory.path().join(format!("spool-{index}"))),
+        );
         if let Some(mut fenced_tap) = previous_tap.replace(tap) {
-            wait_until(|| (!fenced_tap.is_running()).then_some(()).ok_or("the tap is not fenced".into()));
+            wait_until(|| {
+                (!fenced_tap.is_running())
+                    .then_some(())
+                    .ok_or("the tap is not fenced".into())
+            });
         }
         let watermark = cluster.fetch_status()["taps"][0]["watermark"].clone();
         wait_until(|| {
-            (cluster.fetch_status()["taps"][0]["watermark"] != watermark).then_some(()).ok_or("no batch".into())
+            (cluster.fetch_status()["taps"][0]["watermark"] != watermark)
+                .then_some(())
+                .ok_or("no batch".into())
         });
     }
     wait_for_alarm(&cluster, "fencing_taps");
@@ -220,9 +288,15 @@ fn loss_of_a_holder_that_no_node_can_replace_raises_an_alarm_about_missing_copie
     fs::write(path, config.to_string()).unwrap();
     expect_success(&mut cluster.build_up_command(3));
     wait_until(|| {
-        (cluster.fetch_status()["nodes"][1]["is_vote_only"] == true).then_some(()).ok_or("node-2 holds data".into())
+        (cluster.fetch_status()["nodes"][1]["is_vote_only"] == true)
+            .then_some(())
+            .ok_or("node-2 holds data".into())
     });
-    expect_success(cluster.build_tap_command("link01", "").arg(trace.get_tap_path("link01")));
+    expect_success(
+        cluster
+            .build_tap_command("link01", "")
+            .arg(trace.get_tap_path("link01")),
+    );
     wait_for_conditions(&cluster, &[]);
     cluster.kill_node(3);
     wait_for_alarm(&cluster, "missing_copies");

@@ -22,11 +22,16 @@ fn format_record(time_ms: Range<u64>, direction: &str, port: u16, megabit_rate: 
         time_ms.start,
         time_ms.end,
         bytes / packet_bytes
-    ) + &format!("{},{},udp,10.0.0.1,4000,192.0.2.1,{port},0,0,{direction}\n", time_ms.start, time_ms.start)
+    ) + &format!(
+        "{},{},udp,10.0.0.1,4000,192.0.2.1,{port},0,0,{direction}\n",
+        time_ms.start, time_ms.start
+    )
 }
 
 fn iter_periods(time_ms: Range<u64>, duration_ms: u64) -> impl Iterator<Item = Range<u64>> + Clone {
-    time_ms.step_by(duration_ms as usize).map(move |start_ms| start_ms..start_ms + duration_ms)
+    time_ms
+        .step_by(duration_ms as usize)
+        .map(move |start_ms| start_ms..start_ms + duration_ms)
 }
 
 /// From 0.4 at midnight to 1 at noon.
@@ -35,7 +40,12 @@ fn get_daily_factor(time_ms: u64) -> f64 {
 }
 
 fn list_fields(values: &Value, name: &str) -> Value {
-    values.as_array().unwrap().iter().map(|value| value[name].clone()).collect()
+    values
+        .as_array()
+        .unwrap()
+        .iter()
+        .map(|value| value[name].clone())
+        .collect()
 }
 
 impl PlanningCluster {
@@ -54,9 +64,17 @@ impl PlanningCluster {
                 format!("start,end,protocol,src_ip,src_port,dst_ip,dst_port,bytes,packets,direction\n{records}"),
             )
             .unwrap();
-            expect_success(self.0.build_tap_command(tap, &format!("--until {}", end_ms + 30_000)).arg(path));
+            expect_success(
+                self.0
+                    .build_tap_command(tap, &format!("--until {}", end_ms + 30_000))
+                    .arg(path),
+            );
         }
-        wait_until(|| (self.0.fetch_status()["is_caught_up"] == true).then_some(()).ok_or("not caught up".to_owned()));
+        wait_until(|| {
+            (self.0.fetch_status()["is_caught_up"] == true)
+                .then_some(())
+                .ok_or("not caught up".to_owned())
+        });
     }
 
     fn run_command(&self, arguments: &str) -> String {
@@ -98,7 +116,9 @@ fn bill_with_a_mid_month_upgrade_is_frozen_and_adjusted() {
                 1000,
             )
         };
-        iter_periods(APRIL_MS..MAY_MS, INTERVAL_MS).map(format_interval).collect::<String>()
+        iter_periods(APRIL_MS..MAY_MS, INTERVAL_MS)
+            .map(format_interval)
+            .collect::<String>()
             + &format_record(APRIL_MS..MAY_MS, "out", 2, 2000.0, 1000)
     });
     cluster.send_records(records, MAY_MS);
@@ -111,7 +131,10 @@ fn bill_with_a_mid_month_upgrade_is_frozen_and_adjusted() {
         {"above_bits_per_second": 22_000_000_000u64, "price": "0.55"},
     ]});
     let put_upgrade = |options: &str| {
-        cluster.request_json(&format!("-X PUT --json {upgrade} {options}"), "contracts/transit?from=2026-04-11")
+        cluster.request_json(
+            &format!("-X PUT --json {upgrade} {options}"),
+            "contracts/transit?from=2026-04-11",
+        )
     };
     assert!(put_upgrade("")["error"].as_str().unwrap().contains("Admin"));
     let token = cluster.run_command("credential token --role admin --name planner");
@@ -131,36 +154,70 @@ fn bill_with_a_mid_month_upgrade_is_frozen_and_adjusted() {
     );
     assert_eq!(draft["charges"], issued["charges"]);
     let segments = &issued["charges"]["segments"];
-    assert_eq!(list_fields(segments, "billable_bits_per_second"), json!([13_700_000_000u64, 24_660_000_000u64]));
-    assert_eq!(list_fields(&segments[0]["lines"], "amount"), json!(["1666.67", "533.33", "340.00"]));
-    assert_eq!(list_fields(&segments[1]["lines"], "amount"), json!(["5333.33", "933.33", "975.33"]));
     assert_eq!(
-        [list_fields(segments, "ratio"), list_fields(segments, "exceeds_max_ratio")],
+        list_fields(segments, "billable_bits_per_second"),
+        json!([13_700_000_000u64, 24_660_000_000u64])
+    );
+    assert_eq!(
+        list_fields(&segments[0]["lines"], "amount"),
+        json!(["1666.67", "533.33", "340.00"])
+    );
+    assert_eq!(
+        list_fields(&segments[1]["lines"], "amount"),
+        json!(["5333.33", "933.33", "975.33"])
+    );
+    assert_eq!(
+        [
+            list_fields(segments, "ratio"),
+            list_fields(segments, "exceeds_max_ratio")
+        ],
         [json!(["1.806", "3.251"]), json!([false, true])]
     );
 
-    cluster.send_records([format_record(APRIL_MS + 10 * DAY_MS..MAY_MS, "in", 3, 1000.0, 1000), String::new()], MAY_MS);
+    cluster.send_records(
+        [
+            format_record(APRIL_MS + 10 * DAY_MS..MAY_MS, "in", 3, 1000.0, 1000),
+            String::new(),
+        ],
+        MAY_MS,
+    );
     let corrected = cluster.request_json("", "bills/transit/2026-04?samples=true");
-    assert!(["charges", "samples", "range", "adjusted_total"].iter().all(|name| corrected[name] == issued[name]));
-    assert_eq!(cluster.query_json("bills list")["bills"][0]["pending_adjustment"], "366.67");
+    assert!(
+        ["charges", "samples", "range", "adjusted_total"]
+            .iter()
+            .all(|name| corrected[name] == issued[name])
+    );
+    assert_eq!(
+        cluster.query_json("bills list")["bills"][0]["pending_adjustment"],
+        "366.67"
+    );
     let feed = cluster.request_json("", &format!("feed?since={}", issued["charges"]["as_of"]));
     assert_eq!(
         [&feed["versions"][0]["hour"], &feed["versions"][0]["version"]],
         [&json!("2026-04-11T00:00:00Z"), &json!(2)]
     );
-    assert_eq!(cluster.query_json(&format!("versions feed --since {}", feed["next_since"]))["versions"], json!([]));
+    assert_eq!(
+        cluster.query_json(&format!("versions feed --since {}", feed["next_since"]))["versions"],
+        json!([])
+    );
 
     for _ in 0..2 {
         let adjusted = cluster.query_json("bills issue transit --month 2026-04");
         assert_eq!(list_fields(&adjusted["adjustments"], "amount"), json!(["366.67"]));
-        assert_eq!([&adjusted["charges"], &adjusted["adjusted_total"]], [&issued["charges"], &json!("10148.66")]);
+        assert_eq!(
+            [&adjusted["charges"], &adjusted["adjusted_total"]],
+            [&issued["charges"], &json!("10148.66")]
+        );
     }
     expect_failure(
         &mut cluster.0.build_command("bills issue transit --month 2026-05"),
         &["incomplete", "--allow-incomplete"],
     );
     let text = cluster.run_command("bills issue transit --month 2026-05 --allow-incomplete");
-    assert!(text.starts_with("Bill 2") && text.contains("8000.00 USD, from an INCOMPLETE period"), "{text}");
+    assert!(
+        text.starts_with("Bill 2") && text.contains("8000.00 USD, from an INCOMPLETE period"),
+        "{text}"
+    );
 
     cluster.run_command("links remove-group transit --from 2000-01-01");
     cluster.0.stop_nodes();
@@ -176,7 +233,12 @@ fn billing_day_zone_percentile_and_framing_apply() {
     let rates = [9000.0, 100.0, 200.0, 300.0, 400.0];
     let intervals = iter_periods(period_start_ms - INTERVAL_MS..MAY_MS, INTERVAL_MS).zip(rates);
     cluster.send_records(
-        [intervals.map(|(time_ms, rate)| format_record(time_ms, "out", 1, rate, 500)).collect(), String::new()],
+        [
+            intervals
+                .map(|(time_ms, rate)| format_record(time_ms, "out", 1, rate, 500))
+                .collect(),
+            String::new(),
+        ],
         MAY_MS,
     );
     cluster.run_command("contracts set east --currency JPY --price 10.5 --billing-day 31 --billing-zone Asia/Tokyo --percentile 75 --framing-bytes 38");
@@ -190,7 +252,10 @@ fn billing_day_zone_percentile_and_framing_apply() {
     for (arguments, cause) in [
         ("contracts set west --price 1", "needs a currency"),
         ("contracts set east --currency dollars", "ISO 4217"),
-        ("contracts set north --currency USD --price 1", "neither a link nor a group"),
+        (
+            "contracts set north --currency USD --price 1",
+            "neither a link nor a group",
+        ),
         ("bills show west --month 2026-04", "no contract"),
     ] {
         expect_failure(&mut cluster.0.build_command(arguments), &[cause]);
@@ -201,10 +266,18 @@ fn billing_day_zone_percentile_and_framing_apply() {
 fn dispute_names_framing_a_time_shift_and_a_missing_day() {
     let (cluster, mut random) = (PlanningCluster::start(), fastrand::Rng::with_seed(1));
     let mut draw_load = |time_ms: u64, rate: f64| {
-        (rate * get_daily_factor(time_ms) * (0.9 + 0.2 * random.f64()), random.u64(600..1300))
+        (
+            rate * get_daily_factor(time_ms) * (0.9 + 0.2 * random.f64()),
+            random.u64(600..1300),
+        )
     };
     let loads: Vec<_> = iter_periods(APRIL_MS - DAY_MS..MAY_MS, INTERVAL_MS)
-        .map(|time_ms| (time_ms.clone(), [40_000.0, 9000.0].map(|rate| draw_load(time_ms.start, rate))))
+        .map(|time_ms| {
+            (
+                time_ms.clone(),
+                [40_000.0, 9000.0].map(|rate| draw_load(time_ms.start, rate)),
+            )
+        })
         .collect();
     let records = loads.iter().flat_map(|(time_ms, loads)| {
         ["in", "out"]
@@ -230,27 +303,42 @@ fn dispute_names_framing_a_time_shift_and_a_missing_day() {
         .unwrap();
     };
 
-    write_invoice(HOUR_MS, APRIL_MS + 16 * DAY_MS..APRIL_MS + 17 * DAY_MS, |rate, packet_bytes| {
-        rate * (1.0 + 38.0 / packet_bytes as f64)
-    });
+    write_invoice(
+        HOUR_MS,
+        APRIL_MS + 16 * DAY_MS..APRIL_MS + 17 * DAY_MS,
+        |rate, packet_bytes| rate * (1.0 + 38.0 / packet_bytes as f64),
+    );
     let dispute = cluster.query_json("dispute --link east invoice.csv");
     assert!(dispute == cluster.request_json("--data-binary @invoice.csv", "dispute?link=east"));
-    assert_eq!(list_fields(&dispute["causes"], "cause"), json!(["framing", "time_shift", "missing_intervals"]));
     assert_eq!(
-        [&dispute["peer_framing_bytes"], &dispute["time_shift_minutes"], &dispute["is_swapped"]],
+        list_fields(&dispute["causes"], "cause"),
+        json!(["framing", "time_shift", "missing_intervals"])
+    );
+    assert_eq!(
+        [
+            &dispute["peer_framing_bytes"],
+            &dispute["time_shift_minutes"],
+            &dispute["is_swapped"]
+        ],
         [&json!(38), &json!(60), &json!(true)]
     );
     let expected = json!([{"from": "2026-04-17T00:00:00Z", "to": "2026-04-18T00:00:00Z", "agreement": "peer_missing", "interval_count": 288}]);
     assert_eq!(dispute["differing_ranges"], expected);
     let [difference, unexplained] =
         ["difference_percent", "unexplained_percent"].map(|name| dispute[name].as_f64().unwrap());
-    assert!(difference > 3.0 && unexplained.abs() < 0.1, "{difference} {unexplained}");
+    assert!(
+        difference > 3.0 && unexplained.abs() < 0.1,
+        "{difference} {unexplained}"
+    );
 
     write_invoice(0, 0..0, |rate, _| rate);
     let sum_rate = &cluster.query_json("statement --link east --month 2026-04 --direction-rule sum")["usage"][0]["billable_bits_per_second"];
     let dispute = cluster.query_json(&format!("dispute --link east invoice.csv --invoiced-rate {sum_rate}"));
     assert_eq!(
-        [list_fields(&dispute["causes"], "cause"), dispute["peer_direction_rule"].clone()],
+        [
+            list_fields(&dispute["causes"], "cause"),
+            dispute["peer_direction_rule"].clone()
+        ],
         [json!(["direction_rule"]), json!("sum")]
     );
 
@@ -301,12 +389,18 @@ fn year_of_growth_gives_the_upgrade_date_and_ranks_a_planted_jump_first() {
         );
     }
     let text = cluster.run_command("capacity --month 2026-04 --link east");
-    assert!(text.contains("too little history for a trend: 3 complete weeks"), "{text}");
+    assert!(
+        text.contains("too little history for a trend: 3 complete weeks"),
+        "{text}"
+    );
 
     let comparison = cluster.query_json("compare --month 2026-04");
     assert!(comparison == cluster.request_json("", "comparison?month=2026-04&baseline=2026-03"));
     assert_eq!(
-        [list_fields(&comparison["applications"], "name"), list_fields(&comparison["links"], "name")],
+        [
+            list_fields(&comparison["applications"], "name"),
+            list_fields(&comparison["links"], "name")
+        ],
         [json!(["games", "video"]), json!(["west", "east"])]
     );
     assert_eq!(comparison["links"][0]["change_bits_per_second"], 3_000_000_000u64);

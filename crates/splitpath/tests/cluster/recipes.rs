@@ -36,14 +36,25 @@ fn generate_capture(start_ms: u64) -> TestCapture {
 fn recipes_of_softflowd_and_pmacct_bill_the_higher_direction() {
     let (cluster, directory) = (start_cluster("softflowd,pmacctd"), tempfile::tempdir().unwrap());
     let start_ms = align_down(get_time_ms(), HOUR_MS) - 2 * HOUR_MS;
-    fs::write(directory.path().join("capture.pcap"), generate_capture(start_ms).content).unwrap();
+    fs::write(
+        directory.path().join("capture.pcap"),
+        generate_capture(start_ms).content,
+    )
+    .unwrap();
     // softflowd stays in the foreground, takes its clock from the file, and opens no control socket.
-    for (probe, file_options) in [("softflowd", "-d -a -c none -r capture.pcap"), ("pmacctd", "-I capture.pcap")] {
+    for (probe, file_options) in [
+        ("softflowd", "-d -a -c none -r capture.pcap"),
+        ("pmacctd", "-I capture.pcap"),
+    ] {
         let tap_options = find_recipe_text(&format!("$tap --listen-udp {MANUAL_ADDRESS}"), "\n");
         let (mut tap, address) = start_listening_tap(&cluster, probe, "udp", &format!("{tap_options} --max-delay 4h"));
         let config = find_recipe_text("```text\n", "```").replace(MANUAL_ADDRESS, &address);
         // The hour arrives within seconds, so the queue to the plugin must hold all of it.
-        fs::write(directory.path().join("pmacctd.conf"), config + "plugin_pipe_size: 134217728\n").unwrap();
+        fs::write(
+            directory.path().join("pmacctd.conf"),
+            config + "plugin_pipe_size: 134217728\n",
+        )
+        .unwrap();
         let options = find_recipe_text(&format!("\n{probe} -i eth1"), "\n").replace(MANUAL_ADDRESS, &address);
         // pmacctd's exit status depends on which of its processes ends first, so only the totals are checked.
         Command::new(probe)
@@ -58,13 +69,30 @@ fn recipes_of_softflowd_and_pmacct_bill_the_higher_direction() {
         expect_success(&mut cluster.build_tap_command(probe, &format!("--until {until}")));
     }
     let expected = json!({"softflowd in": 108_000_000, "softflowd out": 72_000_000, "pmacctd in": 108_000_000, "pmacctd out": 72_000_000});
-    wait_until(|| (cluster.fetch_status()["is_caught_up"] == true).then_some(()).ok_or("no report".to_owned()));
+    wait_until(|| {
+        (cluster.fetch_status()["is_caught_up"] == true)
+            .then_some(())
+            .ok_or("no report".to_owned())
+    });
     wait_for_link_bytes(&cluster, &expected);
     let arguments = format!("statement --from {start_ms} --to {} --format json", start_ms + HOUR_MS);
     let statement: Value = serde_json::from_str(&expect_success(&mut cluster.build_command(&arguments))).unwrap();
     for probe in ["softflowd", "pmacctd"] {
-        let usage = statement["usage"].as_array().unwrap().iter().find(|usage| usage["name"] == probe).unwrap();
-        assert_eq!((usage["billable_bits_per_second"].as_f64().unwrap() / 1000.0).round(), 240.0, "{usage}");
+        let usage = statement["usage"]
+            .as_array()
+            .unwrap()
+            .iter()
+            .find(|usage| usage["name"] == probe)
+            .unwrap();
+        assert_eq!(
+            (usage["billable_bits_per_second"].as_f64().unwrap() / 1000.0).round(),
+            240.0,
+            "{usage}"
+        );
     }
-    assert_eq!([&statement["range"]["is_complete"], &statement["range"]["is_estimate"]], [true, false], "{statement}");
+    assert_eq!(
+        [&statement["range"]["is_complete"], &statement["range"]["is_estimate"]],
+        [true, false],
+        "{statement}"
+    );
 }

@@ -20,8 +20,12 @@ fn start_cluster(node_count: usize) -> TestCluster {
 
 /// Returns one record of `byte_count` bytes at each of `offsets` from `START`.
 fn encode_records(offsets: impl IntoIterator<Item = u64>, byte_count: u64) -> String {
-    let encode_record =
-        |offset| format!("{0},{0},udp,10.0.0.1,{offset},192.0.2.1,443,in,{byte_count}\n", START + offset);
+    let encode_record = |offset| {
+        format!(
+            "{0},{0},udp,10.0.0.1,{offset},192.0.2.1,443,in,{byte_count}\n",
+            START + offset
+        )
+    };
     let header = "start,end,protocol,src_ip,src_port,dst_ip,dst_port,direction,bytes\n".to_owned();
     header + &offsets.into_iter().map(encode_record).collect::<String>()
 }
@@ -41,7 +45,9 @@ fn start_live_tap(cluster: &TestCluster, records: &str, watermark_offset: u64, o
     let mut tap = Process::spawn(command.stdin(Stdio::piped()));
     tap.0.stdin.as_mut().unwrap().write_all(records.as_bytes()).unwrap();
     let expected = splitpath_record::time::format_time((START + watermark_offset + 3) * 1000);
-    wait_for_status(cluster, |status| status["taps"][1]["watermark"].as_str() > Some(&expected));
+    wait_for_status(cluster, |status| {
+        status["taps"][1]["watermark"].as_str() > Some(&expected)
+    });
     tap
 }
 
@@ -61,7 +67,9 @@ fn retry_command(cluster: &TestCluster, arguments: &str) {
 }
 
 fn destroy_nodes(cluster: &TestCluster, numbers: &[usize]) {
-    numbers.iter().for_each(|&number| cluster.signal_node(number, Signal::STOP));
+    numbers
+        .iter()
+        .for_each(|&number| cluster.signal_node(number, Signal::STOP));
     for &number in numbers {
         cluster.kill_node(number);
         fs::remove_dir_all(cluster.directory.path().join(format!("node-{number}"))).unwrap();
@@ -79,7 +87,9 @@ fn wait_for_hour(cluster: &TestCluster, hour_index: u64, expected_bytes: u64) ->
     let hour = splitpath_record::time::format_time((START + hour_index * HOUR) * 1000);
     wait_until(|| {
         let reports: Vec<Value> = serde_json::from_str(&cluster.fetch_report()).unwrap();
-        let report = reports.iter().find(|report| report["hour"] == hour && report["total_bytes"] == expected_bytes);
+        let report = reports
+            .iter()
+            .find(|report| report["hour"] == hour && report["total_bytes"] == expected_bytes);
         report.cloned().ok_or_else(|| format!("{reports:?}"))
     })
 }
@@ -95,7 +105,13 @@ fn release_keeps_published_bytes_and_the_late_records_of_published_hours() {
     send_file(&cluster, "west", &encode_records([700], 2000), 1, "--home-node node-5");
     wait_for_hour(&cluster, 0, 2100);
     destroy_site(&cluster);
-    send_file(&cluster, "east", &encode_records([800], 30_000), 1, "--home-node node-1");
+    send_file(
+        &cluster,
+        "east",
+        &encode_records([800], 30_000),
+        1,
+        "--home-node node-1",
+    );
     retry_command(&cluster, "release-lost-data --confirm");
     assert!(!has_loss_note(&wait_for_hour(&cluster, 0, 32_100)));
 }
@@ -103,8 +119,19 @@ fn release_keeps_published_bytes_and_the_late_records_of_published_hours() {
 #[test]
 fn live_tap_that_is_lost_with_its_nodes_continues_under_its_name() {
     let cluster = start_cluster(7);
-    send_file(&cluster, "east", &encode_records([1, HOUR + 1], 100), 2, "--home-node node-1");
-    let tap = start_live_tap(&cluster, &encode_records([2, HOUR + 1200], 2000), HOUR + 600, "--home-node node-5");
+    send_file(
+        &cluster,
+        "east",
+        &encode_records([1, HOUR + 1], 100),
+        2,
+        "--home-node node-1",
+    );
+    let tap = start_live_tap(
+        &cluster,
+        &encode_records([2, HOUR + 1200], 2000),
+        HOUR + 600,
+        "--home-node node-5",
+    );
     wait_for_hour(&cluster, 0, 2100);
     drop(tap);
     fs::remove_dir_all(cluster.directory.path().join("spool-west")).unwrap();
@@ -118,7 +145,13 @@ fn live_tap_that_is_lost_with_its_nodes_continues_under_its_name() {
 #[test]
 fn spool_that_outlives_its_nodes_repeats_no_counted_record() {
     let cluster = start_cluster(7);
-    send_file(&cluster, "east", &encode_records([1, HOUR + 1], 100), 2, "--home-node node-1");
+    send_file(
+        &cluster,
+        "east",
+        &encode_records([1, HOUR + 1], 100),
+        2,
+        "--home-node node-1",
+    );
     let tap = start_live_tap(&cluster, &encode_records([2], 2000), HOUR + 600, "--home-node node-5");
     wait_for_hour(&cluster, 0, 2100);
     drop(tap);
@@ -175,7 +208,14 @@ fn backup_that_is_unpacked_by_hand_needs_a_forced_quorum() {
     check_restore(|cluster, path| {
         let directory = cluster.directory.path().join("node-1");
         fs::create_dir(&directory).unwrap();
-        expect_success(Command::new("tar").arg("-xzf").arg(path).arg("-C").arg(directory).args(["control", "reports"]));
+        expect_success(
+            Command::new("tar")
+                .arg("-xzf")
+                .arg(path)
+                .arg("-C")
+                .arg(directory)
+                .args(["control", "reports"]),
+        );
         let mut startup = Process::spawn(&mut cluster.build_up_command(3));
         retry_command(cluster, "nodes force-quorum --accept-data-loss");
         startup.wait_for_success();
@@ -184,9 +224,15 @@ fn backup_that_is_unpacked_by_hand_needs_a_forced_quorum() {
 
 fn sum_metric(cluster: &TestCluster, node_count: usize, name: &str) -> f64 {
     let fetch_value = |number| {
-        let address = read_setting(&cluster.directory.path().join(format!("node-{number}.toml")), "http_address");
+        let address = read_setting(
+            &cluster.directory.path().join(format!("node-{number}.toml")),
+            "http_address",
+        );
         let metrics = expect_success(&mut build_curl_command(&format!("http://{address}/metrics")));
-        metrics.lines().find_map(|line| line.strip_prefix(name)?.trim().parse::<f64>().ok()).expect(name)
+        metrics
+            .lines()
+            .find_map(|line| line.strip_prefix(name)?.trim().parse::<f64>().ok())
+            .expect(name)
     };
     (1..=node_count).map(fetch_value).sum()
 }
@@ -196,16 +242,34 @@ fn either_of_two_sites_is_destroyed_without_loss_or_operator() {
     let trace = TestTrace::generate("--taps 2 --duration 20m --rate 100");
     let count_crossed_bytes = |cluster: &TestCluster| sum_metric(cluster, 4, "splitpath_cross_zone_append_bytes_total");
     for (tap_index, site) in [[1, 2], [3, 4]].iter().enumerate() {
-        let cluster =
-            TestCluster::start_with_options(5, &trace.taps, &trace.get_rules_path(), "--zones a,a,b,b,c --vote-only 5");
+        let cluster = TestCluster::start_with_options(
+            5,
+            &trace.taps,
+            &trace.get_rules_path(),
+            "--zones a,a,b,b,c --vote-only 5",
+        );
         wait_for_status(&cluster, |status| status["zones"]["survives_zone_loss"] == true);
         let mut taps = [(0, 1), (1, 3)].map(|(index, number)| {
-            cluster.start_tap(&trace, &trace.taps[index], &format!("--rate 10000 --home-node node-{number}"))
+            cluster.start_tap(
+                &trace,
+                &trace.taps[index],
+                &format!("--rate 10000 --home-node node-{number}"),
+            )
         });
-        wait_until(|| (count_crossed_bytes(&cluster) > 500_000.0).then_some(()).ok_or("few bytes have crossed".into()));
+        wait_until(|| {
+            (count_crossed_bytes(&cluster) > 500_000.0)
+                .then_some(())
+                .ok_or("few bytes have crossed".into())
+        });
         taps[tap_index].send_signal(Signal::KILL);
         destroy_nodes(&cluster, site);
-        fs::remove_dir_all(cluster.directory.path().join(format!("spool-{}", trace.taps[tap_index]))).ok();
+        fs::remove_dir_all(
+            cluster
+                .directory
+                .path()
+                .join(format!("spool-{}", trace.taps[tap_index])),
+        )
+        .ok();
         taps[tap_index] = cluster.start_tap(&trace, &trace.taps[tap_index], "");
         taps.iter_mut().for_each(Process::wait_for_success);
         assert_eq!(cluster.wait_for_truth(&trace), [1]);

@@ -43,10 +43,17 @@ fn a_command_beside_a_watching_tap_shares_its_ledger_across_crashes() {
     wait_for_file(&watched.join("refused/doubled.csv"));
     wait_until(|| {
         let alarms = cluster.fetch_status()["alarms"].to_string();
-        if alarms.contains("doubled.csv") { Ok(()) } else { Err(alarms) }
+        if alarms.contains("doubled.csv") {
+            Ok(())
+        } else {
+            Err(alarms)
+        }
     });
     assert!(watcher.is_running());
-    trace.taps.iter().for_each(|tap| cluster.start_tap(&trace, tap, "").wait_for_success());
+    trace
+        .taps
+        .iter()
+        .for_each(|tap| cluster.start_tap(&trace, tap, "").wait_for_success());
     cluster.wait_for_truth(&trace);
 }
 
@@ -69,7 +76,11 @@ fn a_file_that_overlaps_a_running_live_tap_is_refused_until_the_overlap_is_withd
     let (tap, path) = (&trace.taps[0], trace.get_tap_path(&trace.taps[0]));
     let mut command = cluster.build_tap_command(tap, "--stdin");
     let mut live = Process::spawn(command.stdin(Stdio::piped()).stdout(Stdio::null()));
-    let rows: String = fs::read_to_string(&path).unwrap().split_inclusive('\n').take(500).collect();
+    let rows: String = fs::read_to_string(&path)
+        .unwrap()
+        .split_inclusive('\n')
+        .take(500)
+        .collect();
     std::io::Write::write_all(live.0.stdin.as_mut().unwrap(), rows.as_bytes()).unwrap();
     let withdrawal =
         "records withdraw --tap link01 --from 2020-01-01T00:00:00Z --to 2020-01-01T03:00:00Z --reason test";
@@ -77,11 +88,19 @@ fn a_file_that_overlaps_a_running_live_tap_is_refused_until_the_overlap_is_withd
     wait_until(|| {
         let report: serde_json::Value = serde_json::from_str(&cluster.fetch_report()).unwrap();
         let counters = &report[0]["taps"][0];
-        (counters["tap"] == "link01" && counters["bytes"].as_u64() > Some(0)).then_some(()).ok_or(report.to_string())
+        (counters["tap"] == "link01" && counters["bytes"].as_u64() > Some(0))
+            .then_some(())
+            .ok_or(report.to_string())
     });
-    expect_failure(cluster.build_tap_command(tap, "").arg(&path), &["socket or standard input", "records withdraw"]);
+    expect_failure(
+        cluster.build_tap_command(tap, "").arg(&path),
+        &["socket or standard input", "records withdraw"],
+    );
     live.send_signal(Signal::KILL);
-    expect_failure(cluster.build_tap_command(tap, "").arg(&path), &["socket or standard input"]);
+    expect_failure(
+        cluster.build_tap_command(tap, "").arg(&path),
+        &["socket or standard input"],
+    );
     expect_success(cluster.build_command(withdrawal).arg("--confirm"));
     expect_success(cluster.build_tap_command(tap, "").arg(&path));
     cluster.wait_for_truth(&trace);

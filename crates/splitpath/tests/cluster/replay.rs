@@ -8,7 +8,9 @@ fn check_replay(node_count: usize, trace_options: &str) {
     let trace = TestTrace::generate(trace_options);
     let directory = TempDir::new().unwrap();
     let mut command = trace.build_replay_command(&format!("--nodes {node_count}"));
-    trace.check_report(&expect_success(command.env("TMPDIR", directory.path()))).unwrap();
+    trace
+        .check_report(&expect_success(command.env("TMPDIR", directory.path())))
+        .unwrap();
     assert_eq!(count_processes(directory.path()), 0);
     assert_eq!(directory.path().read_dir().unwrap().count(), 0);
 }
@@ -28,7 +30,10 @@ fn fully_split_skewed_traffic_on_seven_nodes() {
 
 #[test]
 fn hot_keys_port_reuse_and_long_export_timeouts() {
-    check_replay(3, "--seed 3 --rate 10 --duration 2h --hot-key-share 0.2 --port-reuse-share 0.8 --export-timeout 30m");
+    check_replay(
+        3,
+        "--seed 3 --rate 10 --duration 2h --hot-key-share 0.2 --port-reuse-share 0.8 --export-timeout 30m",
+    );
 }
 
 #[test]
@@ -42,8 +47,16 @@ fn interrupted_or_killed_replay_leaves_no_process() {
     for signal in [Signal::INT, Signal::KILL] {
         let directory = TempDir::new().unwrap();
         let replay = Process::spawn(trace.build_replay_command("").env("TMPDIR", directory.path()));
-        wait_until(|| (count_processes(directory.path()) >= 3).then_some(()).ok_or("no node started".to_owned()));
+        wait_until(|| {
+            (count_processes(directory.path()) >= 3)
+                .then_some(())
+                .ok_or("no node started".to_owned())
+        });
         replay.send_signal(signal);
-        wait_until(|| (count_processes(directory.path()) == 0).then_some(()).ok_or("processes remain".to_owned()));
+        wait_until(|| {
+            (count_processes(directory.path()) == 0)
+                .then_some(())
+                .ok_or("processes remain".to_owned())
+        });
     }
 }

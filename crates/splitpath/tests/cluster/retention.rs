@@ -24,7 +24,9 @@ fn late_tap_is_named_and_admitted_after_the_other_taps_have_filled_the_disks() {
     wait_until(|| {
         let status = cluster.fetch_status();
         let is_full = status["alarms"].to_string().contains("the disk is full");
-        (is_full && status["waiting_for"].to_string().contains(&trace.taps[0])).then_some(()).ok_or(status.to_string())
+        (is_full && status["waiting_for"].to_string().contains(&trace.taps[0]))
+            .then_some(())
+            .ok_or(status.to_string())
     });
     assert_eq!(cluster.fetch_report().trim(), "[]");
     processes.extend(start_taps(&cluster, &trace, &trace.taps[..1]));
@@ -37,7 +39,9 @@ fn log_shrinks_to_the_budget_and_all_reports_remain() {
     const BUDGET_BYTES: u64 = 4 << 20;
     let trace = TestTrace::generate("--taps 2 --rate 5 --duration 1d");
     let cluster = start_cluster(&trace, BUDGET_BYTES);
-    start_taps(&cluster, &trace, &trace.taps).iter_mut().for_each(Process::wait_for_success);
+    start_taps(&cluster, &trace, &trace.taps)
+        .iter_mut()
+        .for_each(Process::wait_for_success);
     assert_eq!(cluster.wait_for_truth(&trace), [1; 24]);
     wait_until_within_budget(&cluster, &["log_bytes", "blob_bytes"], BUDGET_BYTES);
 }
@@ -48,7 +52,9 @@ fn wait_until_within_budget(cluster: &TestCluster, fields: &[&str], budget_bytes
         let disks = status["replication"]["disks"].as_object().unwrap().values();
         let used_bytes = disks.map(|disk| fields.iter().map(|field| disk[field].as_u64().unwrap()).sum::<u64>());
         let is_within_budget = used_bytes.max().is_some_and(|size_bytes| size_bytes < budget_bytes);
-        (is_within_budget && status["retained_from"].is_string()).then_some(()).ok_or(status.to_string())
+        (is_within_budget && status["retained_from"].is_string())
+            .then_some(())
+            .ok_or(status.to_string())
     });
 }
 
@@ -61,11 +67,22 @@ fn late_records_larger_than_the_budget_are_counted_and_deleted() {
     expect_success(&mut cluster.build_tap_command(&trace.taps[0], &format!("--until {FINAL_WATERMARK}")));
     let mut rows = UnsentRows::send_other_taps(&cluster, &trace);
     for hour_count in 1..=9 {
-        rows.send_rows(&cluster, FINAL_WATERMARK, |start_ms| start_ms < START_MS + hour_count * HOUR_MS);
+        rows.send_rows(&cluster, FINAL_WATERMARK, |start_ms| {
+            start_ms < START_MS + hour_count * HOUR_MS
+        });
     }
-    let sum_bytes = |hours: Vec<Value>| hours.iter().map(|hour| hour["total_bytes"].as_u64().unwrap()).sum::<u64>();
+    let sum_bytes = |hours: Vec<Value>| {
+        hours
+            .iter()
+            .map(|hour| hour["total_bytes"].as_u64().unwrap())
+            .sum::<u64>()
+    };
     let expected = std::fs::read(trace.directory.path().join("expected.json")).unwrap();
     let expected = sum_bytes(serde_json::from_slice(&expected).unwrap());
-    wait_until(|| (sum_bytes(fetch_hours(&cluster)) == expected).then_some(()).ok_or("bytes are missing".to_owned()));
+    wait_until(|| {
+        (sum_bytes(fetch_hours(&cluster)) == expected)
+            .then_some(())
+            .ok_or("bytes are missing".to_owned())
+    });
     wait_until_within_budget(&cluster, &["log_bytes"], BUDGET_BYTES);
 }

@@ -26,25 +26,42 @@ fn wait_for_tap_progress(cluster: &TestCluster) {
 fn rolling_upgrade_changes_no_counter_and_then_refuses_the_old_build() {
     let trace = TestTrace::generate("--taps 2 --rate 10 --duration 12h");
     let cluster = TestCluster::start(3, &trace.taps, &trace.get_rules_path());
-    let mut taps: Vec<_> = trace.taps.iter().map(|tap| cluster.start_tap(&trace, tap, "--rate 3000")).collect();
+    let mut taps: Vec<_> = trace
+        .taps
+        .iter()
+        .map(|tap| cluster.start_tap(&trace, tap, "--rate 3000"))
+        .collect();
     let mut restart_taps = |options: &str| {
         for tap in &trace.taps {
             taps.remove(0);
             let command = cluster.build_tap_command(tap, &format!("--until {FINAL_WATERMARK} {options}"));
-            taps.push(Process::spawn(switch_to_next_build(&command).arg(trace.get_tap_path(tap))));
+            taps.push(Process::spawn(
+                switch_to_next_build(&command).arg(trace.get_tap_path(tap)),
+            ));
         }
     };
     let mut finish_upgrade = switch_to_next_build(&cluster.build_command("nodes finish-upgrade"));
     let read_hours = |json: String| serde_json::from_str::<Vec<serde_json::Value>>(&json).unwrap();
-    let first_hour = wait_until(|| read_hours(cluster.fetch_report()).into_iter().next().ok_or("no hour".to_owned()));
+    let first_hour = wait_until(|| {
+        read_hours(cluster.fetch_report())
+            .into_iter()
+            .next()
+            .ok_or("no hour".to_owned())
+    });
 
     // Until the cluster version is raised, a node can return to the old build.
-    for mut up_command in [switch_to_next_build(&cluster.build_up_command(3)), cluster.build_up_command(3)] {
+    for mut up_command in [
+        switch_to_next_build(&cluster.build_up_command(3)),
+        cluster.build_up_command(3),
+    ] {
         cluster.kill_node(1);
         expect_success(&mut up_command);
     }
     for number in 1..=3 {
-        expect_failure(&mut finish_upgrade, &[&format!("node \"node-{number}\""), "Nothing was changed"]);
+        expect_failure(
+            &mut finish_upgrade,
+            &[&format!("node \"node-{number}\""), "Nothing was changed"],
+        );
         cluster.kill_node(number);
         expect_success(&mut switch_to_next_build(&cluster.build_up_command(3)));
         wait_for_tap_progress(&cluster);

@@ -17,11 +17,19 @@ const STATEMENT_ARGUMENTS: &str = "statement --from 2027-01-04 --to 2027-01-04T0
 const RECORDED_ADDRESSES: [&str; 3] = ["127.0.0.1:21980", "127.0.0.1:21984", "127.0.0.1:21988"];
 
 fn get_sample_path(name: &str) -> PathBuf {
-    Path::new(env!("CARGO_MANIFEST_DIR")).join("../../samples/a523f5e").join(name)
+    Path::new(env!("CARGO_MANIFEST_DIR"))
+        .join("../../samples/a523f5e")
+        .join(name)
 }
 
 pub fn unpack_sample(name: &str, directory: &Path) {
-    expect_success(Command::new("tar").arg("-xzf").arg(get_sample_path(name)).arg("-C").arg(directory));
+    expect_success(
+        Command::new("tar")
+            .arg("-xzf")
+            .arg(get_sample_path(name))
+            .arg("-C")
+            .arg(directory),
+    );
 }
 
 fn read_expected(name: &str) -> Value {
@@ -31,9 +39,9 @@ fn read_expected(name: &str) -> Value {
 /// Fails unless `actual` equals `expected`, apart from the object keys that later releases have added.
 fn check_subset(expected: &Value, actual: &Value, path: &str) -> Result<(), String> {
     match (expected, actual) {
-        (Value::Object(fields), _) => {
-            fields.iter().try_for_each(|(key, value)| check_subset(value, &actual[key], &format!("{path}.{key}")))
-        }
+        (Value::Object(fields), _) => fields
+            .iter()
+            .try_for_each(|(key, value)| check_subset(value, &actual[key], &format!("{path}.{key}"))),
         (Value::Array(items), Value::Array(others)) if items.len() == others.len() => (0..items.len())
             .try_for_each(|index| check_subset(&items[index], &others[index], &format!("{path}[{index}]"))),
         _ if expected == actual => Ok(()),
@@ -51,7 +59,11 @@ impl SampleSite {
     fn create() -> Self {
         let tap_directory = TempDir::new().unwrap();
         unpack_sample("taps.tar.gz", tap_directory.path());
-        let cluster = TestCluster::start(3, &["link01".to_owned()], &tap_directory.path().join("input/rules.toml"));
+        let cluster = TestCluster::start(
+            3,
+            &["link01".to_owned()],
+            &tap_directory.path().join("input/rules.toml"),
+        );
         cluster.stop_nodes();
         let site = Self { cluster, tap_directory };
         (1..=3).for_each(|number| fs::remove_dir_all(site.get_node_path(number, "")).unwrap());
@@ -70,8 +82,15 @@ impl SampleSite {
     }
 
     fn get_raft_path(&self, number: usize) -> PathBuf {
-        let mut entries = self.get_node_path(number, "/control").read_dir().unwrap().map(Result::unwrap);
-        entries.find(|entry| entry.file_name().to_string_lossy().starts_with("raft-")).unwrap().path()
+        let mut entries = self
+            .get_node_path(number, "/control")
+            .read_dir()
+            .unwrap()
+            .map(Result::unwrap);
+        entries
+            .find(|entry| entry.file_name().to_string_lossy().starts_with("raft-"))
+            .unwrap()
+            .path()
     }
 
     /// Gives a Raft file this cluster's addresses, which have the length of the recorded ones.
@@ -93,7 +112,11 @@ impl SampleSite {
     }
 
     fn spawn_node(&self, number: usize) -> Process {
-        Process::spawn(build_command("node --config").arg(self.get_node_path(number, ".toml")).stderr(Stdio::null()))
+        Process::spawn(
+            build_command("node --config")
+                .arg(self.get_node_path(number, ".toml"))
+                .stderr(Stdio::null()),
+        )
     }
 
     fn build_tap_command(&self, options: &str) -> Command {
@@ -113,7 +136,11 @@ impl SampleSite {
         links["version"] = 3.into();
         let mut statement = read_expected("statement.json");
         // That release also called a statement complete if a link had intervals without records, as link03 has.
-        statement["range"].as_object_mut().unwrap().remove("is_complete").unwrap();
+        statement["range"]
+            .as_object_mut()
+            .unwrap()
+            .remove("is_complete")
+            .unwrap();
         for (arguments, expected) in [
             ("report", read_expected("report.json")),
             ("report --version 1", read_expected("report-version-1.json")),
@@ -145,16 +172,24 @@ impl SampleSite {
             expect_success(&mut self.build_tap_command(&format!("{options} --until {CLOSE_TIME}")));
         }
         wait_until(|| {
-            self.cluster.fetch_report().contains("T02:00:00Z").then_some(()).ok_or("the hour is open".into())
+            self.cluster
+                .fetch_report()
+                .contains("T02:00:00Z")
+                .then_some(())
+                .ok_or("the hour is open".into())
         });
-        self.check_output("report --hour 2027-01-04T02:00", &Value::from(vec![hours[2].clone()])).unwrap();
+        self.check_output("report --hour 2027-01-04T02:00", &Value::from(vec![hours[2].clone()]))
+            .unwrap();
 
         expect_success(
             &mut self.build_tap_command(&format!("--name link01 input/link01-late.csv --until {CLOSE_TIME}")),
         );
         wait_until(|| self.check_output("report --hour 2027-01-04T01:00", &serde_json::json!([{"version": 2}])));
         // The stored sums date the sequence gap only by its hour. A correction can narrow that in a further version.
-        hours[2].as_object_mut().unwrap().retain(|key, _| !["version", "previous_digest", "reason"].contains(&&**key));
+        hours[2]
+            .as_object_mut()
+            .unwrap()
+            .retain(|key, _| !["version", "previous_digest", "reason"].contains(&&**key));
         self.check_output("report", &hours).unwrap();
         expect_success(&mut self.cluster.build_command("versions verify"));
     }
@@ -167,8 +202,15 @@ fn cluster_keeps_its_digests_and_continues_exactly() {
     site.assert_published_data();
 
     let directory = site.tap_directory.path();
-    fs::copy(directory.join("input/link02-sent.csv"), directory.join("watched/again.csv")).unwrap();
-    for options in ["--name link01 input/link01-sent.csv", "--name link02 --spool-dir watch-spool --watch watched"] {
+    fs::copy(
+        directory.join("input/link02-sent.csv"),
+        directory.join("watched/again.csv"),
+    )
+    .unwrap();
+    for options in [
+        "--name link01 input/link01-sent.csv",
+        "--name link02 --spool-dir watch-spool --watch watched",
+    ] {
         expect_success(&mut site.build_tap_command(&format!("{options} --until {UPGRADE_TIME}")));
     }
     assert!(!directory.join("watched/again.csv").exists());
@@ -203,10 +245,15 @@ fn kills_during_the_conversion_lose_nothing() {
 fn backup_is_restored() {
     let site = SampleSite::create();
     let mut restore = build_command("restore --config");
-    expect_success(restore.arg(site.get_node_path(3, ".toml")).arg(get_sample_path("backup.tar.gz")));
+    expect_success(
+        restore
+            .arg(site.get_node_path(3, ".toml"))
+            .arg(get_sample_path("backup.tar.gz")),
+    );
     site.replace_addresses(3);
     expect_success(&mut site.cluster.build_up_command(3));
-    site.check_output("report --to 2027-01-04T02:00", &read_expected("backup-report.json")).unwrap();
+    site.check_output("report --to 2027-01-04T02:00", &read_expected("backup-report.json"))
+        .unwrap();
     expect_success(&mut site.cluster.build_command("versions verify"));
 }
 
@@ -217,5 +264,8 @@ fn binary_trace_gives_the_same_rows() {
     let mut replay = build_command("replay --format json --rules input/rules.toml");
     let report = expect_success(replay.arg(get_sample_path("link01.trace")).current_dir(&directory));
     let expected = read_expected("trace-report.json").to_string();
-    assert_eq!(splitpath_generator::compare_reports(&expected, &report).unwrap(), [""; 0]);
+    assert_eq!(
+        splitpath_generator::compare_reports(&expected, &report).unwrap(),
+        [""; 0]
+    );
 }

@@ -37,29 +37,49 @@ fn rpc_needs_a_valid_certificate_with_the_right_role() {
 
     let (tap_id, tap) = issue_client(&cluster, "tap", "link01");
     let mut impersonation = build_client_command(&tap, "tap --name link02");
-    expect_failure(impersonation.arg(trace.get_tap_path("link02")), &["access denied", "link01"]);
+    expect_failure(
+        impersonation.arg(trace.get_tap_path("link02")),
+        &["access denied", "link01"],
+    );
 
     let (_, reader) = issue_client(&cluster, "reader", "planner");
     expect_success(&mut build_client_command(&reader, "report"));
     for config in [&reader, &tap] {
-        expect_failure(&mut build_client_command(config, "credential token --name x"), &["access denied"]);
+        expect_failure(
+            &mut build_client_command(config, "credential token --name x"),
+            &["access denied"],
+        );
     }
 
     // Revocation ends a tap that is already connected.
     let mut command = build_client_command(&tap, "tap --name link01 --rate 1");
     std::thread::scope(|scope| {
         scope.spawn(|| expect_failure(command.arg(trace.get_tap_path("link01")), &["revoked"]));
-        wait_until(|| cluster.fetch_status()["taps"][0]["watermark"].as_str().map(drop).ok_or("no batch".to_owned()));
+        wait_until(|| {
+            cluster.fetch_status()["taps"][0]["watermark"]
+                .as_str()
+                .map(drop)
+                .ok_or("no batch".to_owned())
+        });
         expect_success(&mut cluster.build_command(&format!("credential revoke {tap_id}")));
     });
     expect_failure(&mut build_client_command(&tap, "status"), &["revoked"]);
 
     let rules_path = trace.get_rules_path();
-    expect_success(cluster.build_command("rules activate --from 2028-01-01T00:00:00Z").arg(&rules_path));
+    expect_success(
+        cluster
+            .build_command("rules activate --from 2028-01-01T00:00:00Z")
+            .arg(&rules_path),
+    );
     let rules_digest = splitpath_record::Digest::from_content(&fs::read(rules_path).unwrap()).to_string();
     let read_audit_log = |number| fs::read_to_string(directory.join(format!("node-{number}/audit.jsonl")));
     let audit_log: String = (1..=2).flat_map(read_audit_log).collect();
-    assert!([&tap_id, &rules_digest, r#""role":"admin""#].iter().all(|text| audit_log.contains(text)), "{audit_log}");
+    assert!(
+        [&tap_id, &rules_digest, r#""role":"admin""#]
+            .iter()
+            .all(|text| audit_log.contains(text)),
+        "{audit_log}"
+    );
 }
 
 #[test]
@@ -76,13 +96,30 @@ fn files_are_private_and_no_output_has_an_address_or_server_name() {
 ";
     fs::write(trace.get_tap_path("link01"), records).unwrap();
     let mut command = cluster.build_tap_command("link01", "--stdin --until 2020-01-01T02:00:00Z --log splitpath=trace");
-    let tap = command.stdin(fs::File::open(trace.get_tap_path("link01")).unwrap()).output().unwrap();
+    let tap = command
+        .stdin(fs::File::open(trace.get_tap_path("link01")).unwrap())
+        .output()
+        .unwrap();
     let mut outputs = vec![String::from_utf8(tap.stderr).unwrap()];
     assert!(tap.status.success(), "{outputs:?}");
-    wait_until(|| cluster.fetch_report().contains(r#""total_bytes": 1011"#).then_some(()).ok_or("no report".into()));
+    wait_until(|| {
+        cluster
+            .fetch_report()
+            .contains(r#""total_bytes": 1011"#)
+            .then_some(())
+            .ok_or("no report".into())
+    });
 
-    for arguments in ["report", "status", "statement", "traffic --group-by application,link", "versions list"] {
-        outputs.push(expect_success(&mut cluster.build_command(&format!("{arguments} --format json"))));
+    for arguments in [
+        "report",
+        "status",
+        "statement",
+        "traffic --group-by application,link",
+        "versions list",
+    ] {
+        outputs.push(expect_success(
+            &mut cluster.build_command(&format!("{arguments} --format json")),
+        ));
     }
     for number in 1..=2 {
         let path = cluster.directory.path().join(format!("node-{number}.toml"));
@@ -98,7 +135,14 @@ fn files_are_private_and_no_output_has_an_address_or_server_name() {
     let reject_file = fs::read_to_string(cluster.directory.path().join("spool-link01/rejected.jsonl")).unwrap();
     assert!(reject_file.contains(SECRETS[0]), "{reject_file}");
     let mut command = Command::new("find");
-    assert_eq!(expect_success(command.arg(cluster.directory.path()).args(["-mindepth", "1", "-perm", "/077"])), "");
+    assert_eq!(
+        expect_success(
+            command
+                .arg(cluster.directory.path())
+                .args(["-mindepth", "1", "-perm", "/077"])
+        ),
+        ""
+    );
 }
 
 #[test]
@@ -121,7 +165,9 @@ fn http_tokens_have_roles_and_can_be_revoked() {
         let options = format!("{options} --output /dev/null --write-out %{{http_code}} http://{address}/api/v1/status");
         wait_until(|| {
             let code = String::from_utf8(build_curl_command(&options).output().unwrap().stdout).unwrap();
-            (code == expected_code).then_some(()).ok_or(format!("{options}: {code}"))
+            (code == expected_code)
+                .then_some(())
+                .ok_or(format!("{options}: {code}"))
         });
     };
     let [reader, admin] = ["reader", "admin"]
@@ -142,15 +188,27 @@ fn provisioned_hosts_form_a_cluster_that_serves_https() {
     let trace = TestTrace::generate("--taps 2 --rate 5");
     // A stopped local cluster provides free ports.
     let other_cluster = TestCluster::start(2, &trace.taps, &trace.get_rules_path());
-    let hosts = [1, 2]
-        .map(|number| read_setting(&other_cluster.directory.path().join(format!("node-{number}.toml")), "address"));
+    let hosts = [1, 2].map(|number| {
+        read_setting(
+            &other_cluster.directory.path().join(format!("node-{number}.toml")),
+            "address",
+        )
+    });
     let hosts = hosts.map(|address| address.replace("127.0.0.1", "localhost"));
     drop(other_cluster);
 
     let directory = TempDir::new().unwrap();
-    let mut command =
-        build_command(&format!("provision --hosts {} --taps link01,link02 --data-dir data", hosts.join(",")));
-    expect_success(command.arg("--rules").arg(trace.get_rules_path()).arg("--output-dir").arg(directory.path()));
+    let mut command = build_command(&format!(
+        "provision --hosts {} --taps link01,link02 --data-dir data",
+        hosts.join(",")
+    ));
+    expect_success(
+        command
+            .arg("--rules")
+            .arg(trace.get_rules_path())
+            .arg("--output-dir")
+            .arg(directory.path()),
+    );
     let get_path = |index: usize, name: &str| directory.path().join("hosts").join(&hosts[index]).join(name);
     let _nodes = [0, 1].map(|index| Process::spawn(build_command("node --config").arg(get_path(index, "node.toml"))));
     for (index, tap) in trace.taps.iter().enumerate() {
@@ -159,23 +217,42 @@ fn provisioned_hosts_form_a_cluster_that_serves_https() {
         expect_success(build_client_command(&config, &arguments).arg(trace.get_tap_path(tap)));
     }
     let admin = directory.path().join("client.toml");
-    wait_until(|| trace.check_report(&expect_success(&mut build_client_command(&admin, "report --format json"))));
+    wait_until(|| {
+        trace.check_report(&expect_success(&mut build_client_command(
+            &admin,
+            "report --format json",
+        )))
+    });
 
     let address = read_setting(&get_path(0, "node.toml"), "http_address").replace("0.0.0.0", "localhost");
-    let request = format!("--cacert {}/authority/ca.pem https://{address}/api/v1/status", directory.path().display());
+    let request = format!(
+        "--cacert {}/authority/ca.pem https://{address}/api/v1/status",
+        directory.path().display()
+    );
     expect_failure(&mut build_curl_command(&request), &["401"]);
     let token = expect_success(&mut build_client_command(&admin, "credential token --name planner"));
-    expect_failure(&mut build_curl_command(&format!("--oauth2-bearer {token} http://{address}/api/v1/status")), &[]);
+    expect_failure(
+        &mut build_curl_command(&format!("--oauth2-bearer {token} http://{address}/api/v1/status")),
+        &[],
+    );
     let options = format!("--retry 5 --retry-all-errors --oauth2-bearer {token} {request}");
     assert!(expect_success(&mut build_curl_command(&options)).contains("link01"));
 
     let (renewed_path, config) = (directory.path().join("renewed.pem"), get_path(0, "node.toml"));
-    let arguments =
-        format!("credential issue --role node --name {} --hosts renewed.test", read_setting(&config, "name"));
-    expect_success(build_client_command(&admin, &arguments).arg("--output").arg(&renewed_path));
+    let arguments = format!(
+        "credential issue --role node --name {} --hosts renewed.test",
+        read_setting(&config, "name")
+    );
+    expect_success(
+        build_client_command(&admin, &arguments)
+            .arg("--output")
+            .arg(&renewed_path),
+    );
     fs::rename(renewed_path, config.with_file_name(read_setting(&config, "credential"))).unwrap();
-    let options =
-        format!("--connect-to ::{address} --oauth2-bearer {token} {}", request.replace("localhost", "renewed.test"));
+    let options = format!(
+        "--connect-to ::{address} --oauth2-bearer {token} {}",
+        request.replace("localhost", "renewed.test")
+    );
     wait_until(|| {
         let output = build_curl_command(&options).output().unwrap();
         output.status.success().then_some(()).ok_or(format!("{output:?}"))
@@ -204,17 +281,25 @@ fn expiring_certificates_raise_alarms_until_they_are_renewed_without_a_restart()
         ("--role node --name node-1", get_node_credential_path(&cluster)),
         ("--role tap --name link01", config.with_extension("pem")),
     ];
-    let replace_all =
-        |valid_days| holders.each_ref().map(|(holder, path)| replace_credential(&cluster, holder, valid_days, path));
+    let replace_all = |valid_days| {
+        holders
+            .each_ref()
+            .map(|(holder, path)| replace_credential(&cluster, holder, valid_days, path))
+    };
     let old_ids = replace_all(89);
     let mut tap =
         Process::spawn(build_client_command(&config, "tap --name link01 --rate 200").arg(trace.get_tap_path("link01")));
-    wait_for_conditions(&cluster, &["expiring_certificate node-1", "expiring_certificate link01"]);
+    wait_for_conditions(
+        &cluster,
+        &["expiring_certificate node-1", "expiring_certificate link01"],
+    );
 
     replace_credential(&cluster, "--role admin --name node-1", 365, &holders[0].1);
     wait_until(|| {
         let log = fs::read_to_string(cluster.directory.path().join("node-1.log")).unwrap();
-        log.contains("keeping the previous certificate").then_some(()).ok_or(log)
+        log.contains("keeping the previous certificate")
+            .then_some(())
+            .ok_or(log)
     });
     replace_all(91);
     wait_for_conditions(&cluster, &[]);
@@ -224,7 +309,9 @@ fn expiring_certificates_raise_alarms_until_they_are_renewed_without_a_restart()
     for _ in 0..2 {
         let watermark = cluster.fetch_status()["taps"][0]["watermark"].clone();
         wait_until(|| {
-            (cluster.fetch_status()["taps"][0]["watermark"] != watermark).then_some(()).ok_or("no batch".into())
+            (cluster.fetch_status()["taps"][0]["watermark"] != watermark)
+                .then_some(())
+                .ok_or("no batch".into())
         });
     }
     assert!(tap.is_running());
@@ -235,11 +322,19 @@ fn expiring_certificates_raise_alarms_until_they_are_renewed_without_a_restart()
 fn client_refuses_a_node_whose_certificate_another_node_lists_as_revoked() {
     let trace = TestTrace::generate("--taps 1 --rate 1 --duration 1m");
     let cluster = TestCluster::start(3, &trace.taps, &trace.get_rules_path());
-    let id = replace_credential(&cluster, "--role node --name node-1", 1, &get_node_credential_path(&cluster));
+    let id = replace_credential(
+        &cluster,
+        "--role node --name node-1",
+        1,
+        &get_node_credential_path(&cluster),
+    );
     wait_for_conditions(&cluster, &["expiring_certificate node-1"]);
     cluster.signal_node(1, Signal::STOP);
     wait_until(|| {
-        let output = cluster.build_command(&format!("credential revoke {id}")).output().unwrap();
+        let output = cluster
+            .build_command(&format!("credential revoke {id}"))
+            .output()
+            .unwrap();
         output.status.success().then_some(()).ok_or(format!("{output:?}"))
     });
     wait_until(|| {

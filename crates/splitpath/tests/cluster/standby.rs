@@ -23,7 +23,12 @@ struct ExportSender {
 impl ExportSender {
     fn new(destinations: Vec<String>) -> Self {
         let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
-        Self { exporter: TestExporter::new(10, 0), socket, destinations, flow_count: 0 }
+        Self {
+            exporter: TestExporter::new(10, 0),
+            socket,
+            destinations,
+            flow_count: 0,
+        }
     }
 
     /// Sends few enough datagrams for the smallest default receive buffer.
@@ -33,7 +38,10 @@ impl ExportSender {
         let mut messages = Vec::from_iter((self.flow_count == 0).then(|| self.exporter.encode_record_templates()));
         for _ in 0..40 {
             self.flow_count += 1;
-            let source = Endpoint { address: IpAddr::from([10, 0, 0, 1]).into(), port: self.flow_count };
+            let source = Endpoint {
+                address: IpAddr::from([10, 0, 0, 1]).into(),
+                port: self.flow_count,
+            };
             let record = Record {
                 start_ms: now_ms,
                 end_ms: now_ms,
@@ -46,7 +54,9 @@ impl ExportSender {
             messages.push(self.exporter.encode_records(&[record]));
         }
         for destination in &self.destinations {
-            messages.iter().for_each(|message| _ = self.socket.send_to(message, destination).unwrap());
+            messages
+                .iter()
+                .for_each(|message| _ = self.socket.send_to(message, destination).unwrap());
         }
     }
 
@@ -58,12 +68,19 @@ impl ExportSender {
 
     fn assert_all_counted_once(&self, cluster: &TestCluster) {
         expect_success(&mut cluster.build_tap_command("a", "--until 2099-01-01T00:00:00Z"));
-        wait_until(|| (cluster.fetch_status()["is_caught_up"] == true).then_some(()).ok_or("no report".into()));
+        wait_until(|| {
+            (cluster.fetch_status()["is_caught_up"] == true)
+                .then_some(())
+                .ok_or("no report".into())
+        });
         let hours: Vec<Value> = serde_json::from_str(&cluster.fetch_report()).unwrap();
         let total_bytes: u64 = hours.iter().map(|hour| hour["total_bytes"].as_u64().unwrap()).sum();
         assert_eq!(total_bytes, 1000 * u64::from(self.flow_count));
         let quality = &cluster.fetch_status()["taps"][0]["source_quality"];
-        assert!(quality.as_object().unwrap().values().all(|counter| counter == 0), "{quality}");
+        assert!(
+            quality.as_object().unwrap().values().all(|counter| counter == 0),
+            "{quality}"
+        );
     }
 }
 
@@ -72,15 +89,26 @@ fn standby_takes_over_from_a_paused_tap_and_from_a_killed_one() {
     let cluster = start_cluster("a");
     let start_standby = |index| {
         let mut command = cluster.build_command("tap --name a --listen-udp 127.0.0.1:0 --standby --max-delay 1h");
-        command.arg("--spool-dir").arg(cluster.directory.path().join(format!("spool-{index}")));
+        command
+            .arg("--spool-dir")
+            .arg(cluster.directory.path().join(format!("spool-{index}")));
         spawn_listener(command)
     };
     let (first, first_address) = start_standby(0);
-    wait_until(|| cluster.fetch_status()["taps"][0]["watermark"].as_str().map(drop).ok_or("no watermark".into()));
+    wait_until(|| {
+        cluster.fetch_status()["taps"][0]["watermark"]
+            .as_str()
+            .map(drop)
+            .ok_or("no watermark".into())
+    });
     let (second, second_address) = start_standby(1);
     let mut sender = ExportSender::new(vec![first_address, second_address]);
     sender.send_and_wait_until_saved(&cluster);
-    wait_until(|| (cluster.fetch_status()["taps"][0]["standby_count"] == 1).then_some(()).ok_or("no standby".into()));
+    wait_until(|| {
+        (cluster.fetch_status()["taps"][0]["standby_count"] == 1)
+            .then_some(())
+            .ok_or("no standby".into())
+    });
     sender.send_flows();
     first.send_signal(Signal::STOP);
     sender.send_and_wait_until_saved(&cluster);
@@ -102,7 +130,11 @@ fn inherited_socket_keeps_the_datagrams_between_two_processes() {
     for _ in 0..2 {
         sender.send_flows();
         let mut command = Command::new("sh");
-        command.args(["-c", r#"export LISTEN_PID=$$ LISTEN_FDS=1; exec "$@" 3<&0 </dev/null"#, "sh"]);
+        command.args([
+            "-c",
+            r#"export LISTEN_PID=$$ LISTEN_FDS=1; exec "$@" 3<&0 </dev/null"#,
+            "sh",
+        ]);
         command.arg(tap_command.get_program()).args(tap_command.get_args());
         let mut tap = Process::spawn(command.stdin(OwnedFd::from(socket.try_clone().unwrap())));
         sender.send_and_wait_until_saved(&cluster);

@@ -16,24 +16,36 @@ const TIMEOUT: Duration = Duration::from_secs(240);
 /// Returns a command that runs the binary with the space-separated `arguments`.
 pub fn build_command(arguments: &str) -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_splitpath"));
-    command.args(arguments.split_whitespace()).env_remove("SPLITPATH_CLUSTER").stdin(Stdio::null());
+    command
+        .args(arguments.split_whitespace())
+        .env_remove("SPLITPATH_CLUSTER")
+        .stdin(Stdio::null());
     command
 }
 
 pub fn read_setting(path: &Path, key: &str) -> String {
-    fs::read_to_string(path).unwrap().parse::<toml::Table>().unwrap()[key].as_str().unwrap().to_owned()
+    fs::read_to_string(path).unwrap().parse::<toml::Table>().unwrap()[key]
+        .as_str()
+        .unwrap()
+        .to_owned()
 }
 
 pub fn build_curl_command(options: &str) -> Command {
     let mut command = Command::new("curl");
-    command.args(["--silent", "--show-error", "--fail", "--noproxy", "*"]).args(options.split_whitespace());
+    command
+        .args(["--silent", "--show-error", "--fail", "--noproxy", "*"])
+        .args(options.split_whitespace());
     command
 }
 
 /// Runs `command`, which must succeed, and returns its standard output.
 pub fn expect_success(command: &mut Command) -> String {
     let output = command.output().unwrap();
-    assert!(output.status.success(), "{command:?} failed: {}", String::from_utf8_lossy(&output.stderr));
+    assert!(
+        output.status.success(),
+        "{command:?} failed: {}",
+        String::from_utf8_lossy(&output.stderr)
+    );
     String::from_utf8(output.stdout).unwrap()
 }
 
@@ -42,7 +54,10 @@ pub fn expect_failure(command: &mut Command, expected_texts: &[&str]) {
     let output = command.output().unwrap();
     let message = String::from_utf8_lossy(&output.stderr);
     assert!(!output.status.success(), "{command:?} succeeded");
-    assert!(expected_texts.iter().all(|text| message.contains(text)), "expected {expected_texts:?} in: {message}");
+    assert!(
+        expected_texts.iter().all(|text| message.contains(text)),
+        "expected {expected_texts:?} in: {message}"
+    );
 }
 
 /// Calls `check` until it succeeds. Panics with its last error at the timeout.
@@ -61,7 +76,9 @@ pub fn wait_until<T>(mut check: impl FnMut() -> Result<T, String>) -> T {
 pub fn count_processes(directory: &Path) -> usize {
     let entries = fs::read_dir("/proc").unwrap();
     let command_lines = entries.filter_map(|entry| fs::read_to_string(entry.ok()?.path().join("cmdline")).ok());
-    command_lines.filter(|command_line| command_line.contains(directory.to_str().unwrap())).count()
+    command_lines
+        .filter(|command_line| command_line.contains(directory.to_str().unwrap()))
+        .count()
 }
 
 /// A child process that is killed when dropped.
@@ -101,8 +118,12 @@ impl TestTrace {
     pub fn generate(options: &str) -> Self {
         let directory = TempDir::new().unwrap();
         expect_success(build_command(&format!("generate {options} --output-dir")).arg(directory.path()));
-        let names = fs::read_dir(&directory).unwrap().map(|entry| entry.unwrap().file_name());
-        let mut taps: Vec<_> = names.filter_map(|name| Some(name.to_str()?.strip_suffix(".csv")?.to_owned())).collect();
+        let names = fs::read_dir(&directory)
+            .unwrap()
+            .map(|entry| entry.unwrap().file_name());
+        let mut taps: Vec<_> = names
+            .filter_map(|name| Some(name.to_str()?.strip_suffix(".csv")?.to_owned()))
+            .collect();
         taps.sort();
         Self { directory, taps }
     }
@@ -117,7 +138,9 @@ impl TestTrace {
 
     pub fn build_replay_command(&self, options: &str) -> Command {
         let mut command = build_command(&format!("replay --format json {options} --rules"));
-        command.arg(self.get_rules_path()).args(self.taps.iter().map(|tap| self.get_tap_path(tap)));
+        command
+            .arg(self.get_rules_path())
+            .args(self.taps.iter().map(|tap| self.get_tap_path(tap)));
         command
     }
 
@@ -125,7 +148,11 @@ impl TestTrace {
     pub fn check_report(&self, report_json: &str) -> Result<(), String> {
         let expected = fs::read_to_string(self.directory.path().join("expected.json")).unwrap();
         let differences = compare_reports(&expected, report_json).unwrap();
-        if differences.is_empty() { Ok(()) } else { Err(differences.join("\n")) }
+        if differences.is_empty() {
+            Ok(())
+        } else {
+            Err(differences.join("\n"))
+        }
     }
 }
 
@@ -142,16 +169,26 @@ impl TestCluster {
 
     /// `options` are further space-separated arguments of `cluster up`.
     pub fn start_with_options(node_count: usize, taps: &[String], rules_path: &Path, options: &str) -> Self {
-        let cluster = Self { directory: TempDir::new().unwrap(), taps: taps.join(",") };
+        let cluster = Self {
+            directory: TempDir::new().unwrap(),
+            taps: taps.join(","),
+        };
         expect_success(
-            cluster.build_up_command(node_count).arg("--rules").arg(rules_path).args(options.split_whitespace()),
+            cluster
+                .build_up_command(node_count)
+                .arg("--rules")
+                .arg(rules_path)
+                .args(options.split_whitespace()),
         );
         cluster
     }
 
     /// Returns the command that starts those of the first `node_count` nodes that are not running.
     pub fn build_up_command(&self, node_count: usize) -> Command {
-        let mut command = build_command(&format!("cluster up --nodes {node_count} --taps {} --data-dir", self.taps));
+        let mut command = build_command(&format!(
+            "cluster up --nodes {node_count} --taps {} --data-dir",
+            self.taps
+        ));
         command.arg(self.directory.path());
         command
     }
@@ -165,7 +202,9 @@ impl TestCluster {
 
     pub fn build_tap_command(&self, tap: &str, options: &str) -> Command {
         let mut command = self.build_command(&format!("tap --name {tap} --allow-future {options}"));
-        command.arg("--spool-dir").arg(self.directory.path().join(format!("spool-{tap}")));
+        command
+            .arg("--spool-dir")
+            .arg(self.directory.path().join(format!("spool-{tap}")));
         command
     }
 
@@ -183,7 +222,10 @@ impl TestCluster {
     /// Sends SIGKILL to a node, and waits until its process has released the data directory.
     pub fn kill_node(&self, number: usize) {
         self.signal_node(number, Signal::KILL);
-        fs::File::open(self.directory.path().join(format!("node-{number}/lock"))).unwrap().lock_shared().unwrap();
+        fs::File::open(self.directory.path().join(format!("node-{number}/lock")))
+            .unwrap()
+            .lock_shared()
+            .unwrap();
     }
 
     pub fn fetch_report(&self) -> String {
@@ -207,7 +249,11 @@ impl TestCluster {
         for number in 1..=node_count {
             let path = self.directory.path().join(format!("node-{number}.toml"));
             let mut config: toml::Table = fs::read_to_string(&path).unwrap().parse().unwrap();
-            let table = config.entry(section).or_insert(toml::Table::new().into()).as_table_mut().unwrap();
+            let table = config
+                .entry(section)
+                .or_insert(toml::Table::new().into())
+                .as_table_mut()
+                .unwrap();
             table.extend(settings.parse::<toml::Table>().unwrap());
             fs::write(path, config.to_string()).unwrap();
         }
@@ -222,7 +268,9 @@ impl TestCluster {
 impl Drop for TestCluster {
     fn drop(&mut self) {
         if std::thread::panicking() {
-            let paths = fs::read_dir(&self.directory).unwrap().map(|entry| entry.unwrap().path());
+            let paths = fs::read_dir(&self.directory)
+                .unwrap()
+                .map(|entry| entry.unwrap().path());
             for path in paths.filter(|path| path.extension().is_some_and(|extension| extension == "log")) {
                 eprintln!("{}:\n{}", path.display(), fs::read_to_string(&path).unwrap());
             }

@@ -7,13 +7,21 @@ const TRACE_OPTIONS: &str = "--taps 2 --rate 10 --duration 10m --split-share 0.5
 fn wait_for_report_text(cluster: &TestCluster, expected_text: &str) {
     wait_until(|| {
         let report = cluster.fetch_report();
-        if report.contains(expected_text) { Ok(()) } else { Err(format!("expected {expected_text:?} in {report}")) }
+        if report.contains(expected_text) {
+            Ok(())
+        } else {
+            Err(format!("expected {expected_text:?} in {report}"))
+        }
     });
 }
 
 fn wait_for_watermark(cluster: &TestCluster, tap_index: usize) {
     let has_watermark = || cluster.fetch_status()["taps"][tap_index]["watermark"].is_string();
-    wait_until(|| has_watermark().then_some(()).ok_or(format!("tap {tap_index} has no watermark")));
+    wait_until(|| {
+        has_watermark()
+            .then_some(())
+            .ok_or(format!("tap {tap_index} has no watermark"))
+    });
 }
 
 #[test]
@@ -22,7 +30,10 @@ fn second_process_under_one_name_stops_the_first() {
     let cluster = TestCluster::start(3, &trace.taps, &trace.get_rules_path());
     let mut first = cluster.start_tap(&trace, &trace.taps[0], "--rate 10");
     wait_for_watermark(&cluster, 0);
-    trace.taps.iter().for_each(|tap| cluster.start_tap(&trace, tap, "").wait_for_success());
+    trace
+        .taps
+        .iter()
+        .for_each(|tap| cluster.start_tap(&trace, tap, "").wait_for_success());
     assert!(!first.0.wait().unwrap().success());
     assert_eq!(cluster.wait_for_truth(&trace), [1]);
 }
@@ -52,7 +63,10 @@ fn reports_wait_for_an_added_tap() {
     let trace = TestTrace::generate(TRACE_OPTIONS);
     let cluster = TestCluster::start(2, &trace.taps[..1], &trace.get_rules_path());
     let new_tap = &trace.taps[1];
-    expect_failure(&mut cluster.build_tap_command(new_tap, &format!("--until {FINAL_WATERMARK}")), &["unknown tap"]);
+    expect_failure(
+        &mut cluster.build_tap_command(new_tap, &format!("--until {FINAL_WATERMARK}")),
+        &["unknown tap"],
+    );
     expect_success(&mut cluster.build_command(&format!("taps add {new_tap} --from 2027-01-04T00:00:00Z")));
     cluster.start_tap(&trace, &trace.taps[0], "").wait_for_success();
     wait_until(|| {
@@ -72,7 +86,11 @@ fn status_counts_the_time_since_the_last_short_run_of_a_tap() {
         |time| expect_success(&mut cluster.build_tap_command(&trace.taps[0], &format!("--until 2027-01-04T{time}Z")));
     let fetch_seconds = || cluster.fetch_status()["taps"][0]["unchanged_seconds"].as_u64();
     send_watermark("00:00:01");
-    wait_until(|| fetch_seconds().filter(|&seconds| seconds >= 2).ok_or("the watermark is recent".to_owned()));
+    wait_until(|| {
+        fetch_seconds()
+            .filter(|&seconds| seconds >= 2)
+            .ok_or("the watermark is recent".to_owned())
+    });
     let started_at = std::time::Instant::now();
     send_watermark("00:00:02");
     assert!(fetch_seconds().unwrap() <= started_at.elapsed().as_secs());
@@ -82,7 +100,10 @@ fn status_counts_the_time_since_the_last_short_run_of_a_tap() {
 fn status_warns_of_a_clock_offset() {
     let trace = TestTrace::generate("--taps 2 --rate 50 --duration 2m --split-share 0.5 --clock-skew 12s");
     let cluster = TestCluster::start(2, &trace.taps, &trace.get_rules_path());
-    trace.taps.iter().for_each(|tap| cluster.start_tap(&trace, tap, "").wait_for_success());
+    trace
+        .taps
+        .iter()
+        .for_each(|tap| cluster.start_tap(&trace, tap, "").wait_for_success());
     cluster.wait_for_truth(&trace);
     let status = cluster.fetch_status();
     let [first_ms, second_ms] = [0, 1].map(|index| status["taps"][index]["clock_offset_ms"].as_i64().unwrap());
@@ -97,7 +118,10 @@ fn statement_follows_a_links_life_and_outages_and_stays_reproducible() {
     let link = &trace.taps[1];
     let run_command = |arguments: &str| expect_success(&mut cluster.build_command(arguments));
     run_command(&format!("taps add {link} --from 2027-01-04T00:00:00Z"));
-    trace.taps.iter().for_each(|tap| cluster.start_tap(&trace, tap, "").wait_for_success());
+    trace
+        .taps
+        .iter()
+        .for_each(|tap| cluster.start_tap(&trace, tap, "").wait_for_success());
     cluster.wait_for_truth(&trace);
     let fetch_range = |options: &str| {
         let statement = run_command(&format!("statement --format json --link {link} {options}"));
@@ -106,7 +130,9 @@ fn statement_follows_a_links_life_and_outages_and_stays_reproducible() {
     };
     assert_eq!(fetch_range("--from 2027-01-03 --to 2027-01-04T00:10"), [2, 0, 1]);
     assert_eq!(fetch_range("--day 2027-01-06"), [0, 288, 1]);
-    run_command(&format!("links declare-outage {link} --from 2027-01-06 --to 2027-01-06T01:00"));
+    run_command(&format!(
+        "links declare-outage {link} --from 2027-01-06 --to 2027-01-06T01:00"
+    ));
     run_command("taps add late --from 2027-01-06T00:00:00Z");
     assert_eq!(fetch_range("--day 2027-01-06"), [12, 276, 3]);
     assert_eq!(fetch_range("--day 2027-01-06 --links-version 1"), [0, 288, 1]);

@@ -12,7 +12,9 @@ use std::process::Command;
 
 fn build_withdrawal(cluster: &TestCluster, tap: &str, offsets_ms: Range<u64>, options: &str) -> Command {
     let [from, to] = [offsets_ms.start, offsets_ms.end].map(|offset_ms| format_time(START_MS + offset_ms));
-    cluster.build_command(&format!("records withdraw --tap {tap} --from {from} --to {to} --reason ticket-1 {options}"))
+    cluster.build_command(&format!(
+        "records withdraw --tap {tap} --from {from} --to {to} --reason ticket-1 {options}"
+    ))
 }
 
 fn wait_for_final_hours(cluster: &TestCluster) -> Vec<Value> {
@@ -34,10 +36,15 @@ fn rows_after_a_withdrawal_equal_those_without_the_records_which_can_be_sent_aga
     let cluster = TestCluster::start(3, &trace.taps, &trace.get_rules_path());
     send_files(&cluster, &trace);
     let (original, tap) = (wait_for_final_hours(&cluster), trace.taps[0].clone());
-    for (tap, offsets_ms, expected) in
-        [("missing", 0..HOUR_MS, "unknown tap"), (&tap, 1000..HOUR_MS, "5-minute"), (&tap, 0..0, "is not after")]
-    {
-        expect_failure(&mut build_withdrawal(&cluster, tap, offsets_ms, "--confirm"), &[expected]);
+    for (tap, offsets_ms, expected) in [
+        ("missing", 0..HOUR_MS, "unknown tap"),
+        (&tap, 1000..HOUR_MS, "5-minute"),
+        (&tap, 0..0, "is not after"),
+    ] {
+        expect_failure(
+            &mut build_withdrawal(&cluster, tap, offsets_ms, "--confirm"),
+            &[expected],
+        );
     }
     let preview = expect_success(&mut build_withdrawal(&cluster, &tap, 0..2 * HOUR_MS, "--format json"));
     let preview: Value = serde_json::from_str(&preview).unwrap();
@@ -50,10 +57,17 @@ fn rows_after_a_withdrawal_equal_those_without_the_records_which_can_be_sent_aga
     for ((hour, original), expected) in wait_for_final_hours(&cluster).iter().zip(&original).zip(&expected) {
         assert_eq!(hour["rows"], expected["rows"]);
         assert_eq!(hour["taps"][0]["withdrawn_bytes"], original["taps"][0]["bytes"]);
-        assert!(hour["version"] == 2 && hour["reason"] == "records withdrawn: ticket-1", "{hour}");
+        assert!(
+            hour["version"] == 2 && hour["reason"] == "records withdrawn: ticket-1",
+            "{hour}"
+        );
     }
     let paths = (1..=3).map(|number| cluster.directory.path().join(format!("node-{number}/audit.jsonl")));
-    assert!(paths.filter_map(|path| fs::read_to_string(path).ok()).any(|log| log.contains("ticket-1")));
+    assert!(
+        paths
+            .filter_map(|path| fs::read_to_string(path).ok())
+            .any(|log| log.contains("ticket-1"))
+    );
 
     cluster.start_tap(&trace, &tap, "").wait_for_success();
     assert_eq!(cluster.wait_for_truth(&trace), [3, 3]);
@@ -68,7 +82,10 @@ fn past_retention_other_links_keep_their_labels_and_resent_records_join_each_oth
     send_files(&cluster, &trace);
     let (original, tap) = (wait_for_final_hours(&cluster), &trace.taps[0]);
     wait_until(|| {
-        let floor = cluster.fetch_status()["retained_from"].as_str().unwrap_or_default().to_owned();
+        let floor = cluster.fetch_status()["retained_from"]
+            .as_str()
+            .unwrap_or_default()
+            .to_owned();
         (floor > format_time(START_MS + 3 * HOUR_MS)).then_some(()).ok_or(floor)
     });
 
@@ -99,11 +116,16 @@ fn cancelled_withdrawal_and_reclassification_leave_no_change() {
     // With a step for each slice, a correction takes many seconds.
     cluster.reconfigure_nodes(3, "engine", "step_bytes = 1");
     expect_failure(&mut cluster.build_command("corrections cancel"), &["no correction"]);
-    let (rules_path, mut reclassification) =
-        (cluster.directory.path().join("new.toml"), cluster.build_command("rules reclassify"));
+    let (rules_path, mut reclassification) = (
+        cluster.directory.path().join("new.toml"),
+        cluster.build_command("rules reclassify"),
+    );
     fs::write(&rules_path, "[[rule]]\nlabel = \"wrong\"\nprotocol = [\"tcp\"]\n").unwrap();
     reclassification.arg(rules_path);
-    for mut command in [build_withdrawal(&cluster, &trace.taps[0], 0..48 * HOUR_MS, "--confirm"), reclassification] {
+    for mut command in [
+        build_withdrawal(&cluster, &trace.taps[0], 0..48 * HOUR_MS, "--confirm"),
+        reclassification,
+    ] {
         expect_success(&mut command);
         wait_until(|| {
             let output = cluster.build_command("corrections cancel").output().unwrap();

@@ -6,8 +6,20 @@ use crate::state::membership::{Member, MemberStatus, MembershipState, VoterPrior
 
 impl From<MembershipStateV1> for MembershipState {
     fn from(old: MembershipStateV1) -> Self {
-        let MembershipStateV1 { members, assignment, home_assignment, moved_partition_count, removed_nodes } = old;
-        Self { members: convert_values(members), assignment, home_assignment, moved_partition_count, removed_nodes }
+        let MembershipStateV1 {
+            members,
+            assignment,
+            home_assignment,
+            moved_partition_count,
+            removed_nodes,
+        } = old;
+        Self {
+            members: convert_values(members),
+            assignment,
+            home_assignment,
+            moved_partition_count,
+            removed_nodes,
+        }
     }
 }
 
@@ -17,7 +29,11 @@ impl From<MemberV1> for Member {
             name: old.name,
             address: old.address,
             profile: Default::default(),
-            status: if old.is_down { MemberStatus::Down } else { MemberStatus::Up },
+            status: if old.is_down {
+                MemberStatus::Down
+            } else {
+                MemberStatus::Up
+            },
             is_draining: old.is_draining,
             recent_failure_count: old.recent_failure_count,
             is_suppressed: old.is_suppressed,

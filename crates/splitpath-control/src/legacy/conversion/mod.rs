@@ -18,7 +18,11 @@ impl From<ClusterStateV1> for ClusterState {
             version: old.version,
             history_checksum: old.history_checksum,
             cluster_version: *SUPPORTED_CLUSTER_VERSIONS.start(),
-            settings: ClusterSettings { cluster_id: old.cluster_id, hash_seed: old.hash_seed, join: old.join },
+            settings: ClusterSettings {
+                cluster_id: old.cluster_id,
+                hash_seed: old.hash_seed,
+                join: old.join,
+            },
             membership: old.membership.into(),
             streams: old.streams.into(),
             processing: processing::convert_processing(old.processing, &old.join, archive.published_until_ms),

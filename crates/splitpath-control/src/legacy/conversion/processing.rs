@@ -14,8 +14,9 @@ use crate::state::processing::{
 use splitpath_record::JoinSettings;
 use std::sync::Arc;
 
-/// The old state does not say which blocks and rules its stale results have, so no difference from them can be computed.
-/// The live track repeats that time once, with all saved blocks and the current rules, and replaces its hours.
+/// The old state does not say which blocks and rules its stale results have, so no difference from them can be
+/// computed. The live track repeats that time once, with all saved blocks and the current rules, and replaces its
+/// hours.
 pub(super) fn convert_processing(
     old: ProcessingStateV1,
     settings: &JoinSettings,
@@ -23,13 +24,25 @@ pub(super) fn convert_processing(
 ) -> ProcessingState {
     let stale_from_ms = find_stale_from_ms(&old);
     let mut republished_from_ms = old.live.republication.as_ref().map_or(u64::MAX, |hours| hours.from_ms);
-    let RulesStateV1 { change_count, schedule, texts } = old.rules;
+    let RulesStateV1 {
+        change_count,
+        schedule,
+        texts,
+    } = old.rules;
     let applied = PolicySchedule::from_rules(&schedule, settings).drop_from(old.live.planned_until_ms);
     let UnjoinedV1 { pending, sums, version } = old.unjoined;
-    let convert_pending = |BlockSelectionV1 { stream, sequences, time_ms }| LateBlocks {
+    let convert_pending = |BlockSelectionV1 {
+                               stream,
+                               sequences,
+                               time_ms,
+                           }| LateBlocks {
         withheld_hour_ms: (time_ms.end > published_until_ms).then_some(published_until_ms),
         slices_ms: time_ms.clone(),
-        blocks: BlockSelection { stream, sequences, time_ms },
+        blocks: BlockSelection {
+            stream,
+            sequences,
+            time_ms,
+        },
         is_expired: true,
         queued_at_ms: 0..=0,
     };
@@ -38,8 +51,17 @@ pub(super) fn convert_processing(
         live: old.live.into(),
         late_blocks: Arc::new(pending.into_iter().map(convert_pending).collect()),
         corrections: Vec::new(),
-        rules: RulesState { change_count, schedule, applied, replaced_schedule: None, texts },
-        expired: ExpiredCounts { sums, consumed: Default::default() },
+        rules: RulesState {
+            change_count,
+            schedule,
+            applied,
+            replaced_schedule: None,
+            texts,
+        },
+        expired: ExpiredCounts {
+            sums,
+            consumed: Default::default(),
+        },
         losses: (&old.released).into(),
         released: old.released.into(),
         withdrawals: Default::default(),
@@ -66,7 +88,9 @@ fn find_stale_from_ms(old: &ProcessingStateV1) -> Option<u64> {
     let has_unseen_batches = old.planned_batch_counts.iter().any(|(stream, &batch_count)| {
         tracks().all(|track| track.position.get(stream).map_or(0, |position| position.batch_count) < batch_count)
     });
-    let stale_starts_ms = tracks().flat_map(|track| track.stale_times_ms.values()).map(|times_ms| *times_ms.start());
+    let stale_starts_ms = tracks()
+        .flat_map(|track| track.stale_times_ms.values())
+        .map(|times_ms| *times_ms.start());
     stale_starts_ms
         .chain(old.correction.iter().map(|correction| correction.start_ms))
         .chain(has_unseen_batches.then_some(0))
@@ -87,7 +111,11 @@ impl From<TrackV1> for Track {
             steps: old.steps.into_iter().map(|step| Arc::new(step.into())).collect(),
             prefetch: None,
             spans: old.spans.into_iter().map(|span| Arc::new(span.into())).collect(),
-            checkpoints: old.checkpoints.into_iter().map(|(time_ms, old)| (time_ms, Arc::new(old.into()))).collect(),
+            checkpoints: old
+                .checkpoints
+                .into_iter()
+                .map(|(time_ms, old)| (time_ms, Arc::new(old.into())))
+                .collect(),
             open_hours: old.open_hours,
             closed_hours: old.closed_hours.into_iter().map(convert_hours).collect(),
             patches: Vec::new(),
@@ -100,14 +128,37 @@ fn convert_position(old: LogPositionV1) -> Arc<LogPosition> {
 }
 
 impl From<StreamPositionV1> for StreamPosition {
-    fn from(StreamPositionV1 { batch_count, remaining, consumed_bytes }: StreamPositionV1) -> Self {
-        Self { batch_count, remaining, consumed_bytes }
+    fn from(
+        StreamPositionV1 {
+            batch_count,
+            remaining,
+            consumed_bytes,
+        }: StreamPositionV1,
+    ) -> Self {
+        Self {
+            batch_count,
+            remaining,
+            consumed_bytes,
+        }
     }
 }
 
 impl From<StepV1> for PlanStep {
-    fn from(StepV1 { time_ms, reads, size_bytes, rules, is_shed, boundary }: StepV1) -> Self {
-        let convert_read = |StreamReadV1 { stream, sequences, holder }| StreamRead {
+    fn from(
+        StepV1 {
+            time_ms,
+            reads,
+            size_bytes,
+            rules,
+            is_shed,
+            boundary,
+        }: StepV1,
+    ) -> Self {
+        let convert_read = |StreamReadV1 {
+                                stream,
+                                sequences,
+                                holder,
+                            }| StreamRead {
             stream,
             sequences,
             holder,
@@ -131,30 +182,73 @@ impl From<StepV1> for PlanStep {
 }
 
 impl From<SpanV1> for Span {
-    fn from(SpanV1 { time_ms, is_ended, size_bytes, counters, position, totals }: SpanV1) -> Self {
+    fn from(
+        SpanV1 {
+            time_ms,
+            is_ended,
+            size_bytes,
+            counters,
+            position,
+            totals,
+        }: SpanV1,
+    ) -> Self {
         let (counters, position, totals) = (counters.into(), convert_position(position), totals.into());
-        Self { time_ms, is_ended, size_bytes, counters, position, totals }
+        Self {
+            time_ms,
+            is_ended,
+            size_bytes,
+            counters,
+            position,
+            totals,
+        }
     }
 }
 
 impl From<InputCountersV1> for InputCounters {
     fn from(old: InputCountersV1) -> Self {
-        let mut counters = Self { traffic: old.traffic, quality: convert_values(old.quality), ..Self::default() };
-        counters.quality.values_mut().for_each(|quality| quality.loss_marks = quality.has_loss().into());
+        let mut counters = Self {
+            traffic: old.traffic,
+            quality: convert_values(old.quality),
+            ..Self::default()
+        };
+        counters
+            .quality
+            .values_mut()
+            .for_each(|quality| quality.loss_marks = quality.has_loss().into());
         counters
     }
 }
 
 impl From<CheckpointV1> for Checkpoint {
     fn from(old: CheckpointV1) -> Self {
-        let CheckpointV1 { position, wall_time_ms, planned_bytes, live_flows, open_hours, .. } = old;
+        let CheckpointV1 {
+            position,
+            wall_time_ms,
+            planned_bytes,
+            live_flows,
+            open_hours,
+            ..
+        } = old;
         let (position, live_flows) = (convert_position(position), live_flows.into());
-        Self { position, wall_time_ms, planned_bytes, live_flows, patches: Vec::new(), open_hours }
+        Self {
+            position,
+            wall_time_ms,
+            planned_bytes,
+            live_flows,
+            patches: Vec::new(),
+            open_hours,
+        }
     }
 }
 
 impl From<CoverageV1> for PartitionCommits {
     fn from(CoverageV1 { pending, parts }: CoverageV1) -> Self {
-        Self { pending, parts: parts.into_iter().map(|(partitions, blob)| Part { partitions, blob }).collect() }
+        Self {
+            pending,
+            parts: parts
+                .into_iter()
+                .map(|(partitions, blob)| Part { partitions, blob })
+                .collect(),
+        }
     }
 }

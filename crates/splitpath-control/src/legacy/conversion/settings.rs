@@ -12,14 +12,23 @@ use std::sync::Arc;
 
 pub fn convert_links(history: VecDeque<Arc<LinkSettingsV1>>) -> LinksState {
     let convert_settings = |old| {
-        let LinkSettingsV1 { version, capacities, groups } = Arc::unwrap_or_clone(old);
+        let LinkSettingsV1 {
+            version,
+            capacities,
+            groups,
+        } = Arc::unwrap_or_clone(old);
         Arc::new(LinkSettings::from_undated(version, capacities, groups))
     };
-    LinksState { history: Arc::new(history.into_iter().map(convert_settings).collect()) }
+    LinksState {
+        history: Arc::new(history.into_iter().map(convert_settings).collect()),
+    }
 }
 
 pub fn convert_credentials(revoked_ids: BTreeSet<Digest>, tokens: BTreeMap<Digest, PeerV1>) -> CredentialsState {
-    CredentialsState { revoked_ids: revoked_ids.into(), tokens: Arc::new(convert_values(tokens)) }
+    CredentialsState {
+        revoked_ids: revoked_ids.into(),
+        tokens: Arc::new(convert_values(tokens)),
+    }
 }
 
 impl From<PeerV1> for Peer {
@@ -34,7 +43,13 @@ impl From<PeerV1> for Peer {
 }
 
 impl From<ArchiveStateV1> for ArchiveState {
-    fn from(ArchiveStateV1 { latest_id, holders, published_until_ms }: ArchiveStateV1) -> Self {
+    fn from(
+        ArchiveStateV1 {
+            latest_id,
+            holders,
+            published_until_ms,
+        }: ArchiveStateV1,
+    ) -> Self {
         Self {
             latest_id: latest_id.map(|(sequence, digest)| PublicationId { sequence, digest }),
             holders,

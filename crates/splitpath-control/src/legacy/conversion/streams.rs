@@ -7,13 +7,29 @@ use crate::state::tap_changes::{TapChange, TapChangeKind};
 
 impl From<StreamsStateV1> for StreamsState {
     fn from(old: StreamsStateV1) -> Self {
-        Self { taps: convert_values(old.taps), streams: convert_values(old.streams) }
+        Self {
+            taps: convert_values(old.taps),
+            streams: convert_values(old.streams),
+        }
     }
 }
 
 impl From<TapV1> for Tap {
-    fn from(TapV1 { name, next_epoch, last_seal, changes }: TapV1) -> Self {
-        Self { name, next_epoch, last_seal: last_seal.into(), changes: convert_items(changes), ..Self::default() }
+    fn from(
+        TapV1 {
+            name,
+            next_epoch,
+            last_seal,
+            changes,
+        }: TapV1,
+    ) -> Self {
+        Self {
+            name,
+            next_epoch,
+            last_seal: last_seal.into(),
+            changes: convert_items(changes),
+            ..Self::default()
+        }
     }
 }
 
@@ -24,12 +40,23 @@ impl From<TapChangeV1> for TapChange {
             TapChangeKindV1::Retired => TapChangeKind::Retired,
             TapChangeKindV1::Restored => TapChangeKind::Restored,
         };
-        Self { kind, time_ms: old.time_ms }
+        Self {
+            kind,
+            time_ms: old.time_ms,
+        }
     }
 }
 
 impl From<StreamV1> for Stream {
-    fn from(StreamV1 { status, writer_id, eligible, eligible_version, saved_prefix }: StreamV1) -> Self {
+    fn from(
+        StreamV1 {
+            status,
+            writer_id,
+            eligible,
+            eligible_version,
+            saved_prefix,
+        }: StreamV1,
+    ) -> Self {
         let status = match status {
             StreamStatusV1::Open => StreamStatus::Open,
             StreamStatusV1::Fenced => StreamStatus::Fenced,

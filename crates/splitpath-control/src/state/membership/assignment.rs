@@ -21,7 +21,10 @@ pub(super) fn assign_partitions(
     let mut claim_partition = |partition: &u16| std::mem::take(&mut unassigned[usize::from(*partition)]);
 
     let (spare_count, total_weight) = (PARTITION_COUNT as usize - owners.len(), owners.values().sum::<usize>());
-    let mut ranked: Vec<_> = owners.iter().map(|(&id, weight)| (id, 1 + spare_count * weight / total_weight)).collect();
+    let mut ranked: Vec<_> = owners
+        .iter()
+        .map(|(&id, weight)| (id, 1 + spare_count * weight / total_weight))
+        .collect();
     let remainder = PARTITION_COUNT as usize - ranked.iter().map(|(_, quota)| quota).sum::<usize>();
     // The remainder of the division goes to the owners that are already furthest above their quota.
     ranked.sort_by_cached_key(|(id, quota)| {
@@ -34,13 +37,28 @@ pub(super) fn assign_partitions(
         for (id, quota, share) in &mut shares {
             let mut ranges = source.get(id).unwrap_or(&empty).ranges().to_vec();
             ranges.sort_by_key(|range| Reverse(range.len()));
-            share.extend(ranges.into_iter().flatten().filter(&mut claim_partition).take(*quota - share.len()));
+            share.extend(
+                ranges
+                    .into_iter()
+                    .flatten()
+                    .filter(&mut claim_partition)
+                    .take(*quota - share.len()),
+            );
         }
     }
     for (id, quota, share) in &mut shares {
         for range in previous.get(id).unwrap_or(&empty).ranges() {
-            share.extend((range.end..PARTITION_COUNT).take_while(&mut claim_partition).take(*quota - share.len()));
-            share.extend((0..range.start).rev().take_while(&mut claim_partition).take(*quota - share.len()));
+            share.extend(
+                (range.end..PARTITION_COUNT)
+                    .take_while(&mut claim_partition)
+                    .take(*quota - share.len()),
+            );
+            share.extend(
+                (0..range.start)
+                    .rev()
+                    .take_while(&mut claim_partition)
+                    .take(*quota - share.len()),
+            );
         }
     }
     let mut rest = (0..PARTITION_COUNT).filter(claim_partition);
@@ -50,7 +68,9 @@ pub(super) fn assign_partitions(
 }
 
 pub(super) fn count_moved_partitions(previous: &Assignment, next: &Assignment) -> usize {
-    next.iter().map(|(id, share)| previous.get(id).map_or(share.len(), |old| share.difference(old).len())).sum()
+    next.iter()
+        .map(|(id, share)| previous.get(id).map_or(share.len(), |old| share.difference(old).len()))
+        .sum()
 }
 
 #[cfg(test)]
@@ -66,13 +86,22 @@ mod tests {
     fn shares_follow_the_weights() {
         let owners = [(1, 2), (2, 2), (3, 4), (4, 8)].into();
         let assignment = super::assign_partitions(&Assignment::new(), &owners, &Assignment::new());
-        assert_eq!(Vec::from_iter(assignment.values().map(PartitionSet::len)), [513, 512, 1024, 2047]);
+        assert_eq!(
+            Vec::from_iter(assignment.values().map(PartitionSet::len)),
+            [513, 512, 1024, 2047]
+        );
         assert_eq!(super::assign_partitions(&assignment, &owners, &assignment), assignment);
     }
 
     fn assert_even_cover(assignment: &Assignment, owners: &BTreeSet<NodeId>) {
         assert!(assignment.keys().eq(owners));
-        assert!(assignment.values().flat_map(PartitionSet::iter).collect::<PartitionSet>().is_all());
+        assert!(
+            assignment
+                .values()
+                .flat_map(PartitionSet::iter)
+                .collect::<PartitionSet>()
+                .is_all()
+        );
         assert_eq!(assignment.values().map(PartitionSet::len).sum::<usize>(), 4096);
         assert!(assignment.values().all(|share| share.len() - 4096 / owners.len() <= 1));
     }

@@ -117,15 +117,26 @@ impl MembershipState {
         let mut state = Self::default();
         nodes.into_iter().try_for_each(|node| state.register_node(node))?;
         state.update_assignment()?;
-        Ok(Self { moved_partition_count: 0, ..state })
+        Ok(Self {
+            moved_partition_count: 0,
+            ..state
+        })
     }
 
     /// For tests: returns the state in which node `i`, named `node-i`, is in the zone that letter `i` of `zones` names.
     #[doc(hidden)]
     pub fn from_zone_letters(zones: &str) -> Self {
         let describe_node = |(zone, id): (char, NodeId)| {
-            let profile = NodeProfile { zone: zone.into(), ..NodeProfile::default() };
-            NodeDescriptor { id, name: format!("node-{id}"), address: format!("host-{id}:1"), profile }
+            let profile = NodeProfile {
+                zone: zone.into(),
+                ..NodeProfile::default()
+            };
+            NodeDescriptor {
+                id,
+                name: format!("node-{id}"),
+                address: format!("host-{id}:1"),
+                profile,
+            }
         };
         Self::from_nodes(zones.chars().zip(0..).map(describe_node).collect()).expect("the names are valid")
     }
@@ -144,12 +155,18 @@ impl MembershipState {
 
     /// Returns the members that are up, in the order of their ids.
     pub fn list_up_members(&self) -> impl Iterator<Item = (NodeId, &Member)> {
-        self.members.iter().filter(|(_, member)| member.is_up()).map(|(&id, member)| (id, member))
+        self.members
+            .iter()
+            .filter(|(_, member)| member.is_up())
+            .map(|(&id, member)| (id, member))
     }
 
     /// Returns the ids of the members that satisfy `predicate`, in ascending order.
     pub fn select_nodes(&self, predicate: impl Fn(&Member) -> bool) -> impl Iterator<Item = NodeId> {
-        self.members.iter().filter(move |(_, member)| predicate(member)).map(|(&id, _)| id)
+        self.members
+            .iter()
+            .filter(move |(_, member)| predicate(member))
+            .map(|(&id, _)| id)
     }
 
     pub fn get_zone(&self, node: NodeId) -> Option<&str> {
@@ -159,14 +176,21 @@ impl MembershipState {
     /// Returns the zones of the members that store data, whether they are up or not.
     pub fn list_storage_zones(&self) -> BTreeSet<&str> {
         let profiles = self.members.values().map(|member| &member.profile);
-        profiles.filter(|profile| !profile.is_vote_only).map(|profile| profile.zone.as_str()).collect()
+        profiles
+            .filter(|profile| !profile.is_vote_only)
+            .map(|profile| profile.zone.as_str())
+            .collect()
     }
 
     /// Whether the active ones of `nodes` are in at least two zones.
     pub fn spans_zones(&self, nodes: impl IntoIterator<Item = NodeId>) -> bool {
-        let mut members =
-            nodes.into_iter().filter_map(|node| self.members.get(&node)).filter(|member| member.is_active());
-        members.next().is_some_and(|first| members.any(|member| member.profile.zone != first.profile.zone))
+        let mut members = nodes
+            .into_iter()
+            .filter_map(|node| self.members.get(&node))
+            .filter(|member| member.is_active());
+        members
+            .next()
+            .is_some_and(|first| members.any(|member| member.profile.zone != first.profile.zone))
     }
 
     /// Whether new data can be stored in two zones.
@@ -181,11 +205,18 @@ impl MembershipState {
 
     /// Fails if `node` may not join.
     pub(crate) fn check_registration(&self, node: &NodeDescriptor) -> Result<(), Rejection> {
-        if [&node.name, &node.address].iter().any(|text| !(1..=MAX_NAME_BYTES).contains(&text.len())) {
-            return Err(Rejection::Invalid(format!("a node's name and address must have 1 to {MAX_NAME_BYTES} bytes")));
+        if [&node.name, &node.address]
+            .iter()
+            .any(|text| !(1..=MAX_NAME_BYTES).contains(&text.len()))
+        {
+            return Err(Rejection::Invalid(format!(
+                "a node's name and address must have 1 to {MAX_NAME_BYTES} bytes"
+            )));
         }
         if node.profile.zone.len() > MAX_NAME_BYTES {
-            return Err(Rejection::Invalid(format!("a node's zone must have at most {MAX_NAME_BYTES} bytes")));
+            return Err(Rejection::Invalid(format!(
+                "a node's zone must have at most {MAX_NAME_BYTES} bytes"
+            )));
         }
         if self.removed_nodes.contains(&node.id) {
             return Err(Rejection::Invalid(
@@ -193,34 +224,60 @@ impl MembershipState {
             ));
         }
         match self.members.iter().find(|(_, member)| member.name == node.name) {
-            Some((_, member)) if member.is_up() && member.address != node.address => {
-                Err(Rejection::Invalid(format!("node name {:?} is in use at {}", node.name, member.address)))
-            }
+            Some((_, member)) if member.is_up() && member.address != node.address => Err(Rejection::Invalid(format!(
+                "node name {:?} is in use at {}",
+                node.name, member.address
+            ))),
             None if self.is_up(node.id) => Err(Rejection::Invalid(format!(
                 "the data directory of node {:?} is a copy of that of the running node {:?}",
                 node.name, self.members[&node.id].name
             ))),
-            None if self.members.len() >= MAX_MEMBER_COUNT => {
-                Err(Rejection::Invalid(format!("the cluster already has the maximum of {MAX_MEMBER_COUNT} nodes")))
-            }
+            None if self.members.len() >= MAX_MEMBER_COUNT => Err(Rejection::Invalid(format!(
+                "the cluster already has the maximum of {MAX_MEMBER_COUNT} nodes"
+            ))),
             _ => Ok(()),
         }
     }
 
     fn register_node(&mut self, node: NodeDescriptor) -> Result<(), Rejection> {
         self.check_registration(&node)?;
-        let NodeDescriptor { id, name, address, profile } = node;
-        let former = self.members.values().find(|member| member.name == name).cloned().unwrap_or_default();
-        if let Some(partitions) = self.find_node(&name).and_then(|former_id| self.home_assignment.remove(&former_id)) {
+        let NodeDescriptor {
+            id,
+            name,
+            address,
+            profile,
+        } = node;
+        let former = self
+            .members
+            .values()
+            .find(|member| member.name == name)
+            .cloned()
+            .unwrap_or_default();
+        if let Some(partitions) = self
+            .find_node(&name)
+            .and_then(|former_id| self.home_assignment.remove(&former_id))
+        {
             self.home_assignment.insert(id, partitions);
         }
-        self.members.retain(|_, member| member.name != name && member.address != address);
-        self.members.insert(id, Member { name, address, profile, status: MemberStatus::Up, ..former });
+        self.members
+            .retain(|_, member| member.name != name && member.address != address);
+        self.members.insert(
+            id,
+            Member {
+                name,
+                address,
+                profile,
+                status: MemberStatus::Up,
+                ..former
+            },
+        );
         Ok(())
     }
 
     fn get_member_mut(&mut self, node: NodeId) -> Result<&mut Member, Rejection> {
-        self.members.get_mut(&node).ok_or_else(|| Rejection::Invalid(format!("node {node} is not a member")))
+        self.members
+            .get_mut(&node)
+            .ok_or_else(|| Rejection::Invalid(format!("node {node} is not a member")))
     }
 
     fn set_draining(&mut self, nodes: Vec<NodeId>, is_draining: bool) -> Result<(), Rejection> {
@@ -242,7 +299,10 @@ impl MembershipState {
 
     fn remove_node(&mut self, node: NodeId) -> Result<(), Rejection> {
         if let Some(member) = self.members.remove(&node).filter(Member::is_active) {
-            return Err(Rejection::Invalid(format!("node {:?} is up, and must be drained first", member.name)));
+            return Err(Rejection::Invalid(format!(
+                "node {:?} is up, and must be drained first",
+                member.name
+            )));
         }
         self.removed_nodes.insert(node);
         Ok(())
@@ -251,7 +311,13 @@ impl MembershipState {
     /// All owners have equal weights until every member has stated its cores.
     fn weigh_owners(&self, owners: impl IntoIterator<Item = NodeId>) -> BTreeMap<NodeId, usize> {
         let is_known = self.members.values().all(|member| member.profile.core_count > 0);
-        let get_weight = |node| if is_known { self.members[&node].profile.core_count.into() } else { 1 };
+        let get_weight = |node| {
+            if is_known {
+                self.members[&node].profile.core_count.into()
+            } else {
+                1
+            }
+        };
         owners.into_iter().map(|node| (node, get_weight(node))).collect()
     }
 
@@ -317,7 +383,10 @@ pub(crate) fn apply_command(state: &mut ClusterState, command: MembershipCommand
             membership.get_member_mut(former)?.voter_priority = VoterPriority::Avoided;
             let member = membership.get_member_mut(successor)?;
             if !member.is_up() || member.is_draining || member.is_suppressed {
-                return Err(Rejection::Invalid(format!("node {:?} is down, draining or flapping", member.name)));
+                return Err(Rejection::Invalid(format!(
+                    "node {:?} is down, draining or flapping",
+                    member.name
+                )));
             }
             member.voter_priority = VoterPriority::Preferred;
         }

@@ -11,7 +11,10 @@ const MIN_ZONE_COUNT: usize = 3;
 type Candidate<'a> = (NodeId, &'a Member);
 
 fn count_in_zone(voters: &[Candidate], member: &Member) -> usize {
-    voters.iter().filter(|(_, voter)| voter.profile.zone == member.profile.zone).count()
+    voters
+        .iter()
+        .filter(|(_, voter)| voter.profile.zone == member.profile.zone)
+        .count()
 }
 
 /// Returns the voters that should follow `current`.
@@ -24,22 +27,39 @@ pub fn choose_voters(
     current: &BTreeSet<NodeId>,
     has_failed: impl Fn(NodeId) -> bool,
 ) -> BTreeSet<NodeId> {
-    let mut candidates: Vec<Candidate> = membership.members.iter().map(|(&node, member)| (node, member)).collect();
+    let mut candidates: Vec<Candidate> = membership
+        .members
+        .iter()
+        .map(|(&node, member)| (node, member))
+        .collect();
     candidates.retain(|(node, member)| {
         member.voter_priority != VoterPriority::Excluded && (member.is_up() || current.contains(node))
     });
     let mut voters = Vec::new();
     while voters.len() < MAX_VOTER_COUNT && !candidates.is_empty() {
         candidates.sort_by_cached_key(|&(node, member)| {
-            let preference =
-                (member.is_draining, member.is_suppressed, !member.profile.is_vote_only, member.voter_priority);
-            (has_failed(node), count_in_zone(&voters, member), preference, !current.contains(&node), node)
+            let preference = (
+                member.is_draining,
+                member.is_suppressed,
+                !member.profile.is_vote_only,
+                member.voter_priority,
+            );
+            (
+                has_failed(node),
+                count_in_zone(&voters, member),
+                preference,
+                !current.contains(&node),
+                node,
+            )
         });
         voters.push(candidates.remove(0));
     }
     // An even number of voters survives no more failures than one fewer. Two failed voters survive fewer than none.
     while let Some(index) = voters.iter().rposition(|(_, member)| member.is_draining) {
-        let failed_count = voters.iter().filter(|(node, member)| member.is_draining && has_failed(*node)).count();
+        let failed_count = voters
+            .iter()
+            .filter(|(node, member)| member.is_draining && has_failed(*node))
+            .count();
         let is_needed_in_zone = count_in_zone(&voters, voters[index].1) == 1 && !has_failed(voters[index].0);
         if is_needed_in_zone || voters.len() % 2 == 1 && failed_count < 2 {
             break;
@@ -47,8 +67,16 @@ pub fn choose_voters(
         voters.remove(index);
     }
     let working_voters = voters.iter().filter(|(node, _)| !has_failed(*node));
-    if working_voters.map(|(_, member)| &member.profile.zone).collect::<BTreeSet<_>>().len() >= MIN_ZONE_COUNT {
-        while voters.iter().any(|(_, member)| 2 * count_in_zone(&voters, member) >= voters.len()) {
+    if working_voters
+        .map(|(_, member)| &member.profile.zone)
+        .collect::<BTreeSet<_>>()
+        .len()
+        >= MIN_ZONE_COUNT
+    {
+        while voters
+            .iter()
+            .any(|(_, member)| 2 * count_in_zone(&voters, member) >= voters.len())
+        {
             voters.pop();
         }
     }

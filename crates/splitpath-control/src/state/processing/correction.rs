@@ -1,8 +1,8 @@
 //! A correction: the difference between the counted results and those after one change of their input or rules.
 //!
-//! The coordinator divides the affected event time into [`CorrectionStage`]s. For each, nodes join the changed
-//! keys with and without the change, and store the difference of the totals and a [`Patch`] of the keys whose state
-//! still differs. One entry then adds the differences to the hours, and the patches to the checkpoints and the live flows.
+//! The coordinator divides the affected event time into [`CorrectionStage`]s. For each, nodes join the changed keys
+//! with and without the change, and store the difference of the totals and a [`Patch`] of the keys whose state still
+//! differs. One entry then adds the differences to the hours, and the patches to the checkpoints and the live flows.
 
 use super::coverage::{PartitionCommits, Patch};
 use super::late_blocks::LateBlocks;
@@ -105,7 +105,11 @@ impl Correction {
     }
 
     pub fn get_dry_run_id(&self) -> Option<u64> {
-        if let CorrectionKind::DryRun { id, .. } = *self.kind { Some(id) } else { None }
+        if let CorrectionKind::DryRun { id, .. } = *self.kind {
+            Some(id)
+        } else {
+            None
+        }
     }
 
     /// Returns what `applied` becomes through this correction, if it changes policies.
@@ -119,7 +123,11 @@ impl Correction {
     }
 
     pub fn get_stage(&self) -> Option<&CorrectionStage> {
-        if let CorrectionPhase::Joining(stage) = &self.phase { Some(stage) } else { None }
+        if let CorrectionPhase::Joining(stage) = &self.phase {
+            Some(stage)
+        } else {
+            None
+        }
     }
 
     /// Returns the end of the last complete stage, or else the start of the changes.
@@ -142,13 +150,21 @@ impl Correction {
 
     /// Whether it has late records that version 1 of an hour before `closed_until_ms` waits for.
     pub fn delays_publication(&self, closed_until_ms: u64) -> bool {
-        self.get_late_blocks().iter().any(|late| late.withheld_hour_ms.is_some_and(|hour_ms| hour_ms < closed_until_ms))
+        self.get_late_blocks()
+            .iter()
+            .any(|late| late.withheld_hour_ms.is_some_and(|hour_ms| hour_ms < closed_until_ms))
     }
 
     pub(super) fn list_blobs(&self) -> impl Iterator<Item = &BlobRef> {
         let patches = self.results.iter().filter_map(|result| result.patch.as_deref());
-        let pending =
-            self.get_stage().into_iter().flat_map(|stage| stage.totals.list_blobs().chain(stage.patch.list_blobs()));
-        self.results.iter().flat_map(|result| &result.totals).chain(patches.flat_map(Patch::list_blobs)).chain(pending)
+        let pending = self
+            .get_stage()
+            .into_iter()
+            .flat_map(|stage| stage.totals.list_blobs().chain(stage.patch.list_blobs()));
+        self.results
+            .iter()
+            .flat_map(|result| &result.totals)
+            .chain(patches.flat_map(Patch::list_blobs))
+            .chain(pending)
     }
 }

@@ -60,8 +60,14 @@ pub enum SumsLocation {
 
 /// Whether every checkpoint that `correction` changes has its sums, and the live track has summed the published hours.
 pub fn is_correction_publishable(state: &ClusterState, correction: &Correction) -> bool {
-    let (live, end_ms) = (&state.processing.live, correction.get_joined_until_ms().max(correction.time_ms.end));
-    let is_summed = live.spans.front().is_none_or(|span| !span.is_ended || span.time_ms.start >= end_ms)
+    let (live, end_ms) = (
+        &state.processing.live,
+        correction.get_joined_until_ms().max(correction.time_ms.end),
+    );
+    let is_summed = live
+        .spans
+        .front()
+        .is_none_or(|span| !span.is_ended || span.time_ms.start >= end_ms)
         && get_closed_until_ms(live.summed_until_ms, &state.settings.join) >= state.archive.published_until_ms;
     matches!(correction.phase, CorrectionPhase::Publishing)
         && correction.get_dry_run_id().is_none()
@@ -73,7 +79,9 @@ impl ProcessingState {
     pub(super) fn drop_unused_patches(&mut self) {
         for correction in &mut self.corrections {
             for result in Arc::make_mut(correction).results.iter_mut().rev().skip(1) {
-                result.patch.take_if(|patch| !patch.is_empty() && !self.live.checkpoints.contains_key(&result.end_ms));
+                result
+                    .patch
+                    .take_if(|patch| !patch.is_empty() && !self.live.checkpoints.contains_key(&result.end_ms));
             }
         }
     }
@@ -82,8 +90,9 @@ impl ProcessingState {
     fn truncate_corrections(&mut self, time_ms: u64) {
         for index in 0..self.corrections.len() {
             let correction = &self.corrections[index];
-            let end_ms =
-                correction.get_stage().map_or(correction.get_joined_until_ms(), |stage| stage.plan.time_ms.end);
+            let end_ms = correction
+                .get_stage()
+                .map_or(correction.get_joined_until_ms(), |stage| stage.plan.time_ms.end);
             if correction.is_expired()
                 || (end_ms <= time_ms && !matches!(correction.phase, CorrectionPhase::Publishing))
             {
@@ -91,7 +100,11 @@ impl ProcessingState {
             }
             let revision = self.allocate_revision();
             let correction = Arc::make_mut(&mut self.corrections[index]);
-            while correction.results.pop_if(|result| result.end_ms > time_ms || result.patch.is_none()).is_some() {}
+            while correction
+                .results
+                .pop_if(|result| result.end_ms > time_ms || result.patch.is_none())
+                .is_some()
+            {}
             (correction.revision, correction.phase) = (revision, CorrectionPhase::Planning { is_final: false });
         }
     }
@@ -100,12 +113,15 @@ impl ProcessingState {
         let live = &mut self.live;
         let target = match location {
             SumsLocation::OpenHours => Some(&mut live.open_hours),
-            SumsLocation::ClosedHours { until_ms } => {
-                live.closed_hours.iter_mut().find(|hours| hours.until_ms == until_ms).map(|hours| &mut hours.sums)
-            }
-            SumsLocation::Checkpoint { time_ms } => {
-                live.checkpoints.get_mut(&time_ms).map(|checkpoint| &mut Arc::make_mut(checkpoint).open_hours)
-            }
+            SumsLocation::ClosedHours { until_ms } => live
+                .closed_hours
+                .iter_mut()
+                .find(|hours| hours.until_ms == until_ms)
+                .map(|hours| &mut hours.sums),
+            SumsLocation::Checkpoint { time_ms } => live
+                .checkpoints
+                .get_mut(&time_ms)
+                .map(|checkpoint| &mut Arc::make_mut(checkpoint).open_hours),
             SumsLocation::ExpiredRecords => Some(&mut self.expired.sums),
         };
         if let Some(target) = target {
@@ -117,7 +133,9 @@ impl ProcessingState {
         let live = &mut self.live;
         for StageResult { end_ms, patch, .. } in &correction.results {
             if let Some(checkpoint) = live.checkpoints.get_mut(end_ms) {
-                Arc::make_mut(checkpoint).patches.extend(patch.clone().filter(|patch| !patch.is_empty()));
+                Arc::make_mut(checkpoint)
+                    .patches
+                    .extend(patch.clone().filter(|patch| !patch.is_empty()));
             }
         }
         live.patches.extend(correction.get_last_patch().cloned());
@@ -132,28 +150,49 @@ pub(super) fn change_correction(
     revision: Revision,
     change: CorrectionChange,
 ) -> Result<(), Rejection> {
-    let index = state.processing.corrections.iter().position(|correction| correction.revision == revision);
+    let index = state
+        .processing
+        .corrections
+        .iter()
+        .position(|correction| correction.revision == revision);
     let index = index.ok_or(Conflict::Revision)?;
     let correction = Arc::make_mut(&mut state.processing.corrections[index]);
     match (change, &mut correction.phase) {
         (
-            CorrectionChange::PlanStage { sums_version, result_count, wall_time_ms, plan },
+            CorrectionChange::PlanStage {
+                sums_version,
+                result_count,
+                wall_time_ms,
+                plan,
+            },
             CorrectionPhase::Planning { .. },
         ) if (sums_version, result_count) == (state.processing.sums_version, correction.results.len()) => {
             correction.started_at_ms.get_or_insert(wall_time_ms);
             let phase = create_next_phase(state, &state.processing.corrections[index], plan)?;
             Arc::make_mut(&mut state.processing.corrections[index]).phase = phase;
         }
-        (CorrectionChange::CommitStage { end_ms, owner, totals, patch }, CorrectionPhase::Joining(stage))
-            if end_ms == stage.plan.time_ms.end =>
-        {
+        (
+            CorrectionChange::CommitStage {
+                end_ms,
+                owner,
+                totals,
+                patch,
+            },
+            CorrectionPhase::Joining(stage),
+        ) if end_ms == stage.plan.time_ms.end => {
             stage.totals.add_parts(owner, totals)?;
             stage.patch.keys.extend(patch.keys);
             stage.patch.flows.extend(patch.flows);
             if stage.totals.is_complete() {
                 let (totals, patch) = (stage.totals.list_blobs().cloned().collect(), stage.patch.clone());
-                correction.results.push(StageResult { end_ms, totals, patch: Some(Arc::new(patch)) });
-                correction.phase = CorrectionPhase::Planning { is_final: stage.plan.is_final };
+                correction.results.push(StageResult {
+                    end_ms,
+                    totals,
+                    patch: Some(Arc::new(patch)),
+                });
+                correction.phase = CorrectionPhase::Planning {
+                    is_final: stage.plan.is_final,
+                };
                 state.processing.drop_unused_patches();
             }
         }
@@ -177,17 +216,33 @@ fn create_next_phase(
         return is_complete.then_some(CorrectionPhase::Publishing).ok_or(Conflict::Plan);
     };
     let Range { start, end } = plan.time_ms;
-    let is_contiguous = if has_patch { start == joined_until_ms } else { start >= joined_until_ms };
-    let limit_ms = live.checkpoints.range(start + 1..).next().map_or(live.planned_until_ms, |(&time_ms, _)| time_ms);
+    let is_contiguous = if has_patch {
+        start == joined_until_ms
+    } else {
+        start >= joined_until_ms
+    };
+    let limit_ms = live
+        .checkpoints
+        .range(start + 1..)
+        .next()
+        .map_or(live.planned_until_ms, |(&time_ms, _)| time_ms);
     if !is_contiguous || end <= start || (end > limit_ms && !correction.is_expired()) {
         return Err(Conflict::Plan);
     }
     // The same node gets every stage, and so keeps the differing flows in memory.
-    let node = assignment.keys().nth(correction.id as usize % assignment.len().max(1)).ok_or(Conflict::Partitions)?;
+    let node = assignment
+        .keys()
+        .nth(correction.id as usize % assignment.len().max(1))
+        .ok_or(Conflict::Partitions)?;
     let single_node = BTreeMap::from([(*node, PartitionSet::all())]);
     let totals = PartitionCommits::new(if plan.is_distributed { assignment } else { &single_node });
     let batch_counts = state.processing.planned_batch_counts.clone();
-    Ok(CorrectionPhase::Joining(Box::new(CorrectionStage { plan, batch_counts, totals, patch: Patch::default() })))
+    Ok(CorrectionPhase::Joining(Box::new(CorrectionStage {
+        plan,
+        batch_counts,
+        totals,
+        patch: Patch::default(),
+    })))
 }
 
 fn publish_correction(state: &mut ClusterState, index: usize, sums: CorrectedSums) -> Result<(), Rejection> {
@@ -199,14 +254,23 @@ fn publish_correction(state: &mut ClusterState, index: usize, sums: CorrectedSum
     super::check_archive(state, &sums.publication)?;
     let processing = &mut state.processing;
     processing.sums_version += 1;
-    processing.published_batch_counts.clone_from(&processing.planned_batch_counts);
-    sums.replacements.into_iter().for_each(|(location, sums)| processing.replace_sums(location, sums));
+    processing
+        .published_batch_counts
+        .clone_from(&processing.planned_batch_counts);
+    sums.replacements
+        .into_iter()
+        .for_each(|(location, sums)| processing.replace_sums(location, sums));
     if let Some(span) = processing.live.spans.front_mut() {
         let counters = &mut Arc::make_mut(span).counters;
         counters.merge(&sums.added_counters);
         counters.subtract(&sums.removed_counters);
     }
-    for entry in processing.withdrawals.entries.iter_mut().filter(|entry| entry.index < correction.withdrawal_count) {
+    for entry in processing
+        .withdrawals
+        .entries
+        .iter_mut()
+        .filter(|entry| entry.index < correction.withdrawal_count)
+    {
         match *correction.kind {
             CorrectionKind::Withdrawals => entry.pending_ms = 0..0,
             CorrectionKind::ExpiredRecords(_) => entry.is_mask_pending = false,

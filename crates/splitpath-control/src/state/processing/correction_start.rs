@@ -30,22 +30,32 @@ pub enum CorrectionScope {
 pub fn list_stale_policies(state: &ClusterState) -> Vec<(Range<u64>, bool)> {
     let (processing, rules) = (&state.processing, &state.processing.rules);
     let expected = PolicySchedule::from_rules(&rules.schedule, &state.settings.join);
-    rules.applied.list_differences(&expected, processing.live.get_floor().0..processing.counted_until_ms)
+    rules
+        .applied
+        .list_differences(&expected, processing.live.get_floor().0..processing.counted_until_ms)
 }
 
 fn get_bounds(ranges: impl Iterator<Item = Range<u64>>) -> Option<Range<u64>> {
-    ranges.filter(|range| !range.is_empty()).reduce(|left, right| left.start.min(right.start)..left.end.max(right.end))
+    ranges
+        .filter(|range| !range.is_empty())
+        .reduce(|left, right| left.start.min(right.start)..left.end.max(right.end))
 }
 
 impl ProcessingState {
     fn take_late_blocks(&mut self, is_taken: impl Fn(&LateBlocks) -> bool) -> (Option<Range<u64>>, Vec<LateBlocks>) {
-        let taken: Vec<_> = Arc::make_mut(&mut self.late_blocks).extract_if(.., |late| is_taken(late)).collect();
+        let taken: Vec<_> = Arc::make_mut(&mut self.late_blocks)
+            .extract_if(.., |late| is_taken(late))
+            .collect();
         (get_bounds(taken.iter().map(|late| late.slices_ms.clone())), taken)
     }
 
     fn add_correction(&mut self, kind: CorrectionKind, time_ms: Range<u64>, reason: String) {
         let (revision, withdrawal_count) = (self.allocate_revision(), self.withdrawals.total_count);
-        let (kind, results, phase) = (Arc::new(kind), Vec::new(), CorrectionPhase::Planning { is_final: false });
+        let (kind, results, phase) = (
+            Arc::new(kind),
+            Vec::new(),
+            CorrectionPhase::Planning { is_final: false },
+        );
         let correction = Correction {
             id: revision,
             revision,
@@ -63,7 +73,10 @@ impl ProcessingState {
     /// Ends the corrections that `is_dropped` selects, without any effect. Their changes are pending again.
     pub(super) fn drop_corrections(&mut self, is_dropped: impl Fn(&Correction) -> bool) {
         for correction in Vec::from_iter(self.corrections.extract_if(.., |correction| is_dropped(correction))) {
-            correction.get_late_blocks().iter().for_each(|late| self.push_late_blocks(late.clone()));
+            correction
+                .get_late_blocks()
+                .iter()
+                .for_each(|late| self.push_late_blocks(late.clone()));
         }
     }
 
@@ -86,30 +99,62 @@ pub(super) fn start_correction(state: &mut ClusterState, scope: CorrectionScope)
         CorrectionScope::LateRecords(starts_ms) => {
             let (time_ms, late) =
                 processing.take_late_blocks(|late| !late.is_expired && starts_ms.contains(&late.blocks.time_ms.start));
-            (CorrectionKind::LateRecords(late), time_ms, vec!["late records".to_owned()])
+            (
+                CorrectionKind::LateRecords(late),
+                time_ms,
+                vec!["late records".to_owned()],
+            )
         }
         CorrectionScope::ExpiredRecords => {
             let (time_ms, late) = processing.take_late_blocks(|late| late.is_expired);
             let mut reasons = list_reasons(&processing.withdrawals.entries, |entry| entry.is_mask_pending);
-            reasons.extend(time_ms.as_ref().map(|_| "late records past retention, not joined".to_owned()));
-            (CorrectionKind::ExpiredRecords(late), reasons.first().map(|_| time_ms.unwrap_or_default()), reasons)
+            reasons.extend(
+                time_ms
+                    .as_ref()
+                    .map(|_| "late records past retention, not joined".to_owned()),
+            );
+            (
+                CorrectionKind::ExpiredRecords(late),
+                reasons.first().map(|_| time_ms.unwrap_or_default()),
+                reasons,
+            )
         }
         CorrectionScope::Withdrawals => {
             let entries = &processing.withdrawals.entries;
             let time_ms = get_bounds(entries.iter().map(|entry| entry.pending_ms.clone()));
-            (CorrectionKind::Withdrawals, time_ms, list_reasons(entries, |entry| !entry.pending_ms.is_empty()))
+            (
+                CorrectionKind::Withdrawals,
+                time_ms,
+                list_reasons(entries, |entry| !entry.pending_ms.is_empty()),
+            )
         }
         CorrectionScope::Policies => {
-            let is_shed = stale.iter().any(|(time_ms, _)| processing.rules.applied.get_policy(time_ms.start).is_shed);
+            let is_shed = stale
+                .iter()
+                .any(|(time_ms, _)| processing.rules.applied.get_policy(time_ms.start).is_shed);
             let has_other_rules = stale.iter().any(|(_, has_other_rules)| *has_other_rules);
-            let reasons = [has_other_rules.then_some("reclassification"), is_shed.then_some("shed labels restored")];
+            let reasons = [
+                has_other_rules.then_some("reclassification"),
+                is_shed.then_some("shed labels restored"),
+            ];
             let policies = PolicySchedule::from_rules(&processing.rules.schedule, &state.settings.join);
             let time_ms = get_bounds(stale.into_iter().map(|(time_ms, _)| time_ms));
-            (CorrectionKind::Policies(policies), time_ms, reasons.into_iter().flatten().map(str::to_owned).collect())
+            (
+                CorrectionKind::Policies(policies),
+                time_ms,
+                reasons.into_iter().flatten().map(str::to_owned).collect(),
+            )
         }
     };
-    let max_count = if matches!(kind, CorrectionKind::LateRecords(_)) { MAX_LATE_CORRECTION_COUNT } else { 1 };
-    let running = processing.corrections.iter().filter(|running| discriminant(&*running.kind) == discriminant(&kind));
+    let max_count = if matches!(kind, CorrectionKind::LateRecords(_)) {
+        MAX_LATE_CORRECTION_COUNT
+    } else {
+        1
+    };
+    let running = processing
+        .corrections
+        .iter()
+        .filter(|running| discriminant(&*running.kind) == discriminant(&kind));
     let is_allowed = running.count() < max_count && processing.get_track_state() != TrackState::Replaying;
     let time_ms = time_ms.filter(|_| is_allowed).ok_or(Conflict::Correction)?;
     processing.add_correction(kind, time_ms, reasons.join(", "));
@@ -123,15 +168,23 @@ pub(super) fn start_dry_run(state: &mut ClusterState, id: u64, policies: PolicyS
         return Ok(());
     }
     processing.drop_corrections(|correction| correction.get_dry_run_id().is_some());
-    let has_long_correction = processing.corrections.iter().any(|correction| correction.get_late_blocks().is_empty());
+    let has_long_correction = processing
+        .corrections
+        .iter()
+        .any(|correction| correction.get_late_blocks().is_empty());
     if has_long_correction || processing.get_track_state() == TrackState::Replaying {
-        return Err(Rejection::Invalid("a correction is running; `splitpath status` shows its progress".into()));
+        return Err(Rejection::Invalid(
+            "a correction is running; `splitpath status` shows its progress".into(),
+        ));
     }
     let (floor_ms, _) = processing.live.get_floor();
-    let until_ms =
-        processing.counted_until_ms.min(state.archive.published_until_ms + state.settings.join.get_lookahead_ms());
+    let until_ms = processing
+        .counted_until_ms
+        .min(state.archive.published_until_ms + state.settings.join.get_lookahead_ms());
     let differences = processing.rules.applied.list_differences(&policies, floor_ms..until_ms);
-    let from_ms = differences.first().map_or(until_ms.max(floor_ms), |(time_ms, _)| time_ms.start);
+    let from_ms = differences
+        .first()
+        .map_or(until_ms.max(floor_ms), |(time_ms, _)| time_ms.start);
     let kind = CorrectionKind::DryRun { id, policies };
     processing.add_correction(kind, from_ms..until_ms.max(from_ms), "dry run".to_owned());
     Ok(())
@@ -140,10 +193,13 @@ pub(super) fn start_dry_run(state: &mut ClusterState, id: u64, policies: PolicyS
 /// Ends the correction `id`, and undoes the operator's command that caused it.
 pub(super) fn cancel_correction(state: &mut ClusterState, id: Revision) -> Result<(), Rejection> {
     let processing = &mut state.processing;
-    let correction =
-        processing.corrections.iter().find(|correction| correction.id == id && processing.is_cancellable(correction));
-    let correction =
-        correction.cloned().ok_or_else(|| Rejection::Invalid("the correction has already ended".into()))?;
+    let correction = processing
+        .corrections
+        .iter()
+        .find(|correction| correction.id == id && processing.is_cancellable(correction));
+    let correction = correction
+        .cloned()
+        .ok_or_else(|| Rejection::Invalid("the correction has already ended".into()))?;
     processing.drop_corrections(|correction| correction.id == id);
     match *correction.kind {
         CorrectionKind::Withdrawals => cancel_withdrawals(state)?,

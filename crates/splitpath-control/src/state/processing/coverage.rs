@@ -42,7 +42,10 @@ impl PartitionCommits {
     pub(super) fn new(assignment: &Assignment) -> Self {
         let mut pending = assignment.clone();
         pending.retain(|_, partitions| !partitions.is_empty());
-        Self { pending, parts: Vec::new() }
+        Self {
+            pending,
+            parts: Vec::new(),
+        }
     }
 
     pub fn is_complete(&self) -> bool {
@@ -56,7 +59,10 @@ impl PartitionCommits {
     /// Adds all of `parts`, or none unless each of their partitions is pending with `owner`. The parts may overlap.
     pub(super) fn add_parts(&mut self, owner: NodeId, parts: Vec<Part>) -> Result<(), Conflict> {
         let mut pending = self.pending.get(&owner).cloned().unwrap_or_default();
-        if parts.iter().any(|part| part.partitions.is_empty() || !part.partitions.is_subset(&pending)) {
+        if parts
+            .iter()
+            .any(|part| part.partitions.is_empty() || !part.partitions.is_subset(&pending))
+        {
             return Err(Conflict::Partitions);
         }
         for part in &parts {
@@ -78,7 +84,9 @@ impl PartitionCommits {
         let orphaned = self
             .pending
             .extract_if(.., |owner, _| !assignment.contains_key(owner))
-            .fold(PartitionSet::default(), |orphaned, (_, partitions)| orphaned.union(&partitions));
+            .fold(PartitionSet::default(), |orphaned, (_, partitions)| {
+                orphaned.union(&partitions)
+            });
         for (owner, assigned) in assignment {
             let inherited = assigned.intersection(&orphaned);
             if !inherited.is_empty() {

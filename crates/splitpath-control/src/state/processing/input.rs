@@ -33,7 +33,11 @@ impl<'a> BlockStatuses<'a> {
         let select_blocks = |late: &'a LateBlocks| {
             Some(&late.blocks).filter(|blocks| blocks.stream == stream && !blocks.sequences.is_disjoint(&sequences))
         };
-        let added = correction.into_iter().flat_map(Correction::get_late_blocks).filter_map(select_blocks).collect();
+        let added = correction
+            .into_iter()
+            .flat_map(Correction::get_late_blocks)
+            .filter_map(select_blocks)
+            .collect();
         let uncounted = processing.list_uncounted_blocks().filter(|late| !late.is_expired);
         Self {
             processing,
@@ -47,28 +51,56 @@ impl<'a> BlockStatuses<'a> {
 
     /// Divides the batches into sets, in each of which all blocks of a slice have the same statuses.
     pub fn divide_sequences(&self) -> Vec<SequenceSet> {
-        let late_ranges = self.added.iter().chain(&self.uncounted).flat_map(|blocks| blocks.sequences.ranges());
+        let late_ranges = self
+            .added
+            .iter()
+            .chain(&self.uncounted)
+            .flat_map(|blocks| blocks.sequences.ranges());
         let mut bounds: BTreeSet<_> = late_ranges.flat_map(|range| [range.start, range.end]).collect();
-        bounds.extend(self.processing.withdrawals.entries.iter().map(|entry| entry.get_batch_count(self.stream)));
+        bounds.extend(
+            self.processing
+                .withdrawals
+                .entries
+                .iter()
+                .map(|entry| entry.get_batch_count(self.stream)),
+        );
         bounds.extend([self.processing.get_planned_batch_count(self.stream), u64::MAX]);
         let mut rest = self.sequences.clone();
-        bounds.into_iter().map(|end| rest.take_before(end)).filter(|part| !part.is_empty()).collect()
+        bounds
+            .into_iter()
+            .map(|end| rest.take_before(end))
+            .filter(|part| !part.is_empty())
+            .collect()
     }
 
-    /// Returns the status before and after the correction, for `part` of `divide_sequences` and the slice at `slice_ms`.
+    /// Returns the status before and after the correction, for `part` of `divide_sequences` and the slice at
+    /// `slice_ms`.
     pub fn get_statuses(&self, part: &SequenceSet, slice_ms: u64) -> [BlockStatus; 2] {
         let (Self { processing, stream, .. }, sequence) = (self, part.get_bounds().start);
         let has_block =
             |blocks: &&BlockSelection| blocks.time_ms.contains(&slice_ms) && blocks.sequences.contains(sequence);
         let is_added = self.added.iter().any(has_block);
-        let precedes_correction =
-            |entry: &Withdrawal| self.correction.is_some_and(|correction| entry.index < correction.withdrawal_count);
+        let precedes_correction = |entry: &Withdrawal| {
+            self.correction
+                .is_some_and(|correction| entry.index < correction.withdrawal_count)
+        };
         let kind = self.correction.map(|correction| &*correction.kind);
         if let Some(CorrectionKind::ExpiredRecords(_)) = kind {
-            let mut withdrawals = processing.withdrawals.entries.iter().filter(|entry| precedes_correction(entry));
+            let mut withdrawals = processing
+                .withdrawals
+                .entries
+                .iter()
+                .filter(|entry| precedes_correction(entry));
             let is_withdrawn = withdrawals.any(|entry| entry.has_block(*stream, sequence, slice_ms));
-            let status = if is_withdrawn { BlockStatus::Withdrawn } else { BlockStatus::Joined };
-            return [BlockStatus::Skipped, if is_added { status } else { BlockStatus::Skipped }];
+            let status = if is_withdrawn {
+                BlockStatus::Withdrawn
+            } else {
+                BlockStatus::Joined
+            };
+            return [
+                BlockStatus::Skipped,
+                if is_added { status } else { BlockStatus::Skipped },
+            ];
         }
         let is_unplanned =
             sequence >= processing.get_planned_batch_count(*stream) && slice_ms < processing.counted_until_ms;
@@ -80,7 +112,9 @@ impl<'a> BlockStatuses<'a> {
             };
             match is_uncounted && !(is_after && is_added) {
                 true => BlockStatus::Skipped,
-                false => processing.withdrawals.get_block_status(*stream, sequence, slice_ms, is_applied),
+                false => processing
+                    .withdrawals
+                    .get_block_status(*stream, sequence, slice_ms, is_applied),
             }
         })
     }
@@ -103,15 +137,34 @@ impl ProcessingState {
     /// Returns disjoint selections that include every block whose status `correction` changes.
     pub fn list_changed_blocks(&self, correction: &Correction) -> Vec<BlockSelection> {
         if !matches!(*correction.kind, CorrectionKind::Withdrawals) {
-            let select_slices =
-                |late: &LateBlocks| BlockSelection { time_ms: late.slices_ms.clone(), ..late.blocks.clone() };
+            let select_slices = |late: &LateBlocks| BlockSelection {
+                time_ms: late.slices_ms.clone(),
+                ..late.blocks.clone()
+            };
             return correction.get_late_blocks().iter().map(select_slices).collect();
         }
         let selections = self.planned_batch_counts.iter().map(|(&stream, &planned_count)| {
-            let pending = self.withdrawals.entries.iter().filter(|entry| !entry.pending_ms.is_empty());
-            let batch_count = pending.map(|entry| entry.get_batch_count(stream)).max().unwrap_or(0).min(planned_count);
-            let sequences = self.live.get_floor().1.get_needed_sequences(stream).take_before(batch_count);
-            BlockSelection { stream, sequences, time_ms: correction.time_ms.clone() }
+            let pending = self
+                .withdrawals
+                .entries
+                .iter()
+                .filter(|entry| !entry.pending_ms.is_empty());
+            let batch_count = pending
+                .map(|entry| entry.get_batch_count(stream))
+                .max()
+                .unwrap_or(0)
+                .min(planned_count);
+            let sequences = self
+                .live
+                .get_floor()
+                .1
+                .get_needed_sequences(stream)
+                .take_before(batch_count);
+            BlockSelection {
+                stream,
+                sequences,
+                time_ms: correction.time_ms.clone(),
+            }
         });
         selections.collect()
     }
@@ -119,10 +172,20 @@ impl ProcessingState {
     /// Returns the first time after `time_ms` at which the status of a batch's blocks can change.
     pub fn get_status_end_ms(&self, time_ms: u64) -> u64 {
         let late_ms = self.list_uncounted_blocks().map(|late| late.blocks.time_ms.clone());
-        let list_ranges =
-            |entry: &Withdrawal| [entry.request.time_ms.clone(), entry.get_mask_ms(), entry.pending_ms.clone()];
+        let list_ranges = |entry: &Withdrawal| {
+            [
+                entry.request.time_ms.clone(),
+                entry.get_mask_ms(),
+                entry.pending_ms.clone(),
+            ]
+        };
         let ranges = late_ms.chain(self.withdrawals.entries.iter().flat_map(list_ranges));
-        let bounds_ms = ranges.flat_map(|range| [range.start, range.end]).chain([self.counted_until_ms]);
-        bounds_ms.filter(|&bound_ms| bound_ms > time_ms).min().unwrap_or(u64::MAX)
+        let bounds_ms = ranges
+            .flat_map(|range| [range.start, range.end])
+            .chain([self.counted_until_ms]);
+        bounds_ms
+            .filter(|&bound_ms| bound_ms > time_ms)
+            .min()
+            .unwrap_or(u64::MAX)
     }
 }

@@ -1,4 +1,5 @@
-//! The blocks that were saved after their event time had been planned. Each is queued once, until a correction counts it.
+//! The blocks that were saved after their event time had been planned. Each is queued once, until a correction counts
+//! it.
 
 use super::ProcessingState;
 use super::plan::BlockSelection;
@@ -27,15 +28,28 @@ impl LateBlocks {
     /// Returns the part in `time_ms`, unless it has no blocks.
     fn select_time(&self, time_ms: Range<u64>) -> Option<Self> {
         let intersect = |range: &Range<u64>| range.start.max(time_ms.start)..range.end.min(time_ms.end);
-        let blocks = BlockSelection { time_ms: intersect(&self.blocks.time_ms), ..self.blocks.clone() };
-        Some(Self { blocks, slices_ms: intersect(&self.slices_ms), ..self.clone() })
-            .filter(|part| !part.slices_ms.is_empty())
+        let blocks = BlockSelection {
+            time_ms: intersect(&self.blocks.time_ms),
+            ..self.blocks.clone()
+        };
+        Some(Self {
+            blocks,
+            slices_ms: intersect(&self.slices_ms),
+            ..self.clone()
+        })
+        .filter(|part| !part.slices_ms.is_empty())
     }
 
     /// Adds `other` if it differs only in its batches, and returns whether it does.
     fn try_merge(&mut self, other: &Self) -> bool {
-        let get_key =
-            |late: &Self| (late.blocks.stream, late.blocks.time_ms.clone(), late.is_expired, late.withheld_hour_ms);
+        let get_key = |late: &Self| {
+            (
+                late.blocks.stream,
+                late.blocks.time_ms.clone(),
+                late.is_expired,
+                late.withheld_hour_ms,
+            )
+        };
         if get_key(self) != get_key(other) {
             return false;
         }
@@ -49,12 +63,18 @@ impl LateBlocks {
 impl ProcessingState {
     /// Returns the late blocks that wait for a correction, and those of the running corrections.
     pub fn list_uncounted_blocks(&self) -> impl Iterator<Item = &LateBlocks> {
-        self.late_blocks.iter().chain(self.corrections.iter().flat_map(|correction| correction.get_late_blocks()))
+        self.late_blocks.iter().chain(
+            self.corrections
+                .iter()
+                .flat_map(|correction| correction.get_late_blocks()),
+        )
     }
 
     /// Returns the first hour whose version 1 waits for late blocks.
     pub fn find_withheld_hour(&self) -> Option<u64> {
-        self.list_uncounted_blocks().filter_map(|late| late.withheld_hour_ms).min()
+        self.list_uncounted_blocks()
+            .filter_map(|late| late.withheld_hour_ms)
+            .min()
     }
 
     /// Returns the time before which late records are not joined with the log.
@@ -73,7 +93,9 @@ impl ProcessingState {
     ) {
         let (floor_ms, joinable_from_ms) = (self.live.get_floor().0, self.get_joinable_from_ms());
         for part in self.withdrawals.divide_sequences(stream, sequences) {
-            let expired_until_ms = self.withdrawals.extend_to_mask_end(stream, part.start, joinable_from_ms);
+            let expired_until_ms = self
+                .withdrawals
+                .extend_to_mask_end(stream, part.start, joinable_from_ms);
             let end_ms = self.counted_until_ms.max(expired_until_ms);
             let bounds = [
                 0,
@@ -93,7 +115,11 @@ impl ProcessingState {
                 let kinds = [is_expired.then_some(true), is_retained.then_some(false)];
                 for is_expired in kinds.into_iter().flatten().filter(|_| !slices_ms.is_empty()) {
                     self.push_late_blocks(LateBlocks {
-                        blocks: BlockSelection { stream, sequences: part.clone().into(), time_ms: time_ms.clone() },
+                        blocks: BlockSelection {
+                            stream,
+                            sequences: part.clone().into(),
+                            time_ms: time_ms.clone(),
+                        },
                         slices_ms: slices_ms.clone(),
                         is_expired,
                         withheld_hour_ms: (time_ms.start >= open_hour_ms).then_some(open_hour_ms),
@@ -119,7 +145,13 @@ impl ProcessingState {
                 return [Some(late.clone()), None];
             }
             let expired = late.select_time(previous_joinable_from_ms..joinable_from_ms);
-            [expired.map(|late| LateBlocks { is_expired: true, ..late }), late.select_time(floor_ms..u64::MAX)]
+            [
+                expired.map(|late| LateBlocks {
+                    is_expired: true,
+                    ..late
+                }),
+                late.select_time(floor_ms..u64::MAX),
+            ]
         });
         self.late_blocks = Arc::new(parts.flatten().collect());
     }

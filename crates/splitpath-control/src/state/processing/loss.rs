@@ -34,7 +34,8 @@ pub struct ReleasedLosses {
     pub(crate) batches: BTreeMap<StreamId, SequenceSet>,
     /// Lost checkpoint parts held records of these times, which were counted but not yet labelled.
     pub unlabelled_times_ms: Vec<Range<u64>>,
-    /// The hours before this time were published before a release. The log lacks data of them, so no difference applies.
+    /// The hours before this time were published before a release. The log lacks data of them, so no difference
+    /// applies.
     pub frozen_until_ms: u64,
 }
 
@@ -66,7 +67,11 @@ impl LostData {
     /// Whether a replay from `checkpoint` would lack one of the first `get_read_count` batches of a stream.
     fn has_read_batches(&self, checkpoint: &Checkpoint, get_read_count: impl Fn(StreamId) -> u64) -> bool {
         self.batches.iter().any(|(&stream, lost)| {
-            !lost.is_disjoint(&checkpoint.get_needed_sequences(stream).take_before(get_read_count(stream)))
+            !lost.is_disjoint(
+                &checkpoint
+                    .get_needed_sequences(stream)
+                    .take_before(get_read_count(stream)),
+            )
         })
     }
 
@@ -74,7 +79,12 @@ impl LostData {
     pub fn affects_published_hours(&self, state: &ClusterState, checkpoint_ms: u64) -> bool {
         let (processing, published_until_ms) = (&state.processing, state.archive.published_until_ms);
         let checkpoint = &processing.live.checkpoints[&checkpoint_ms];
-        let sums = processing.live.closed_hours.iter().flat_map(|hours| &hours.sums).chain(&processing.expired.sums);
+        let sums = processing
+            .live
+            .closed_hours
+            .iter()
+            .flat_map(|hours| &hours.sums)
+            .chain(&processing.expired.sums);
         let get_read_count = |stream| processing.get_published_batch_count(stream);
         self.contains_any(sums)
             || get_closed_until_ms(checkpoint_ms, &state.settings.join) < published_until_ms
@@ -102,7 +112,10 @@ impl LostData {
 
     fn affects_late_records(&self, processing: &ProcessingState) -> bool {
         self.contains_any(&processing.expired.sums)
-            || self.batches.iter().any(|(&stream, lost)| !lost.is_disjoint(&processing.get_uncounted_sequences(stream)))
+            || self
+                .batches
+                .iter()
+                .any(|(&stream, lost)| !lost.is_disjoint(&processing.get_uncounted_sequences(stream)))
     }
 
     pub fn plan_recovery(&self, state: &ClusterState) -> RecoveryPlan {
@@ -112,7 +125,9 @@ impl LostData {
             lost_hours.is_none_or(|hours| get_closed_until_ms(time_ms, &state.settings.join) < hours.until_ms)
         };
         let list_floors = || list_floors(processing).filter(|&(time_ms, _)| recomputes_lost_hours(time_ms));
-        let mut starts = live.list_usable_checkpoints().filter(|&(time_ms, _)| recomputes_lost_hours(time_ms));
+        let mut starts = live
+            .list_usable_checkpoints()
+            .filter(|&(time_ms, _)| recomputes_lost_hours(time_ms));
         if !self.affects_late_records(processing)
             && self.stream_ends.is_empty()
             && let Some((floor_ms, _)) = list_floors().find(|(_, checkpoint)| self.is_intact(checkpoint))
@@ -121,23 +136,34 @@ impl LostData {
             return RecoveryPlan::Recompute { floor_ms, start_ms };
         }
         let start = list_floors().rfind(|(_, checkpoint)| !self.contains_any(&checkpoint.open_hours));
-        RecoveryPlan::Release { start_ms: start.unwrap_or(live.get_floor()).0 }
+        RecoveryPlan::Release {
+            start_ms: start.unwrap_or(live.get_floor()).0,
+        }
     }
 }
 
 /// Returns the floor, and the checkpoints that can replace it once the running corrections are dropped.
 fn list_floors(processing: &ProcessingState) -> impl DoubleEndedIterator<Item = (u64, &Arc<Checkpoint>)> {
     let limit_ms = processing.withdrawals.find_pending_from_ms().unwrap_or(u64::MAX);
-    processing.live.list_usable_checkpoints().filter(move |&(time_ms, _)| time_ms <= limit_ms)
+    processing
+        .live
+        .list_usable_checkpoints()
+        .filter(move |&(time_ms, _)| time_ms <= limit_ms)
 }
 
 /// Drops the corrections, which start again by themselves, and makes the checkpoint at `floor_ms` the oldest one.
 fn discard_history(state: &mut ClusterState, lost: &LostData, floor_ms: u64) -> Result<(), Rejection> {
     if lost.revision != state.processing.live.revision {
-        return Err(Rejection::Invalid("processing has restarted since the loss was found".into()));
+        return Err(Rejection::Invalid(
+            "processing has restarted since the loss was found".into(),
+        ));
     }
     state.processing.drop_corrections(|_| true);
-    state.streams.taps.values_mut().for_each(|tap| tap.ledger.remove_lost_blobs(&lost.blobs));
+    state
+        .streams
+        .taps
+        .values_mut()
+        .for_each(|tap| tap.ledger.remove_lost_blobs(&lost.blobs));
     report_unfinished_reclassification(state, floor_ms.max(state.processing.released.frozen_until_ms));
     if floor_ms > state.processing.live.get_floor().0 {
         advance_floor(state, floor_ms)?;
@@ -148,11 +174,21 @@ fn discard_history(state: &mut ClusterState, lost: &LostData, floor_ms: u64) -> 
 /// Gives a note to the hours that an accepted reclassification cannot reach once the log starts at `joinable_from_ms`.
 fn report_unfinished_reclassification(state: &mut ClusterState, joinable_from_ms: u64) {
     let lookahead_ms = state.settings.join.get_lookahead_ms();
-    for (input_ms, _) in list_stale_policies(state).into_iter().filter(|(_, has_other_rules)| *has_other_rules) {
+    for (input_ms, _) in list_stale_policies(state)
+        .into_iter()
+        .filter(|(_, has_other_rules)| *has_other_rules)
+    {
         let [start_ms, end_ms] =
             [input_ms.start, input_ms.end.min(joinable_from_ms)].map(|time_ms| time_ms.saturating_sub(lookahead_ms));
         let text = "flows of this hour could not be reclassified, and keep their earlier labels".to_owned();
-        report_loss(state, ReportedLoss { taps: Vec::new(), time_ms: start_ms..end_ms, text });
+        report_loss(
+            state,
+            ReportedLoss {
+                taps: Vec::new(),
+                time_ms: start_ms..end_ms,
+                text,
+            },
+        );
     }
 }
 
@@ -165,7 +201,11 @@ pub(super) fn recompute_lost_data(state: &mut ClusterState, lost: &LostData) -> 
     if lost.contains_any(state.processing.list_recovery_blobs()) {
         state.processing.restart_live_track(start_ms, &state.settings.join);
     }
-    state.processing.live.checkpoints.retain(|_, checkpoint| lost.is_intact(checkpoint));
+    state
+        .processing
+        .live
+        .checkpoints
+        .retain(|_, checkpoint| lost.is_intact(checkpoint));
     Ok(())
 }
 
@@ -177,34 +217,58 @@ pub(super) fn release_lost_data(
     notes: Vec<ReportedLoss>,
 ) -> Result<(), Rejection> {
     if lost.plan_recovery(state) != (RecoveryPlan::Release { start_ms }) {
-        return Err(Rejection::Invalid("the effect of the loss has changed since it was described".into()));
+        return Err(Rejection::Invalid(
+            "the effect of the loss has changed since it was described".into(),
+        ));
     }
     let floor_ms = lost.find_floor_ms(state, start_ms);
     if lost.affects_published_hours(state, floor_ms) {
         freeze_published_hours(state);
     }
     discard_history(state, lost, floor_ms)?;
-    let ProcessingState { live, expired, released, sums_version, .. } = &mut state.processing;
+    let ProcessingState {
+        live,
+        expired,
+        released,
+        sums_version,
+        ..
+    } = &mut state.processing;
     let checkpoint = Arc::make_mut(live.checkpoints.get_mut(&start_ms).expect("the floor is a checkpoint"));
     if lost.contains_any(checkpoint.list_blobs()) {
-        released.unlabelled_times_ms.push(start_ms.saturating_sub(state.settings.join.get_lookahead_ms())..start_ms);
+        released
+            .unlabelled_times_ms
+            .push(start_ms.saturating_sub(state.settings.join.get_lookahead_ms())..start_ms);
     }
     // A late join moves bytes between the sums of open hours, so no live flow can outlast those sums or a patch.
-    if lost.contains_any(checkpoint.patches.iter().flat_map(|patch| patch.list_blobs()).chain(&checkpoint.open_hours)) {
+    if lost.contains_any(
+        checkpoint
+            .patches
+            .iter()
+            .flat_map(|patch| patch.list_blobs())
+            .chain(&checkpoint.open_hours),
+    ) {
         (checkpoint.live_flows, checkpoint.patches) = Default::default();
     }
-    checkpoint.live_flows.parts.retain(|part| !lost.contains_any([&part.blob]));
+    checkpoint
+        .live_flows
+        .parts
+        .retain(|part| !lost.contains_any([&part.blob]));
     let all_sums = live
         .closed_hours
         .iter_mut()
         .map(|hours| &mut hours.sums)
         .chain([&mut expired.sums, &mut checkpoint.open_hours]);
-    all_sums.filter(|sums| lost.contains_any(sums.iter())).for_each(Vec::clear);
+    all_sums
+        .filter(|sums| lost.contains_any(sums.iter()))
+        .for_each(Vec::clear);
     *sums_version += 1;
     for (&stream, sequences) in &lost.batches {
-        released.batches.insert(stream, released.get_sequences(stream).union(sequences));
+        released
+            .batches
+            .insert(stream, released.get_sequences(stream).union(sequences));
     }
-    live.checkpoints.retain(|_, checkpoint| !lost.contains_any(checkpoint.list_blobs()));
+    live.checkpoints
+        .retain(|_, checkpoint| !lost.contains_any(checkpoint.list_blobs()));
     for (&stream, prefix) in &lost.stream_ends {
         state.streams.extend_saved_prefix(stream, prefix)?;
     }

@@ -1,8 +1,8 @@
 //! The progress from saved batches to published hours.
 //!
-//! The coordinator plans [`PlanStep`]s, owners commit the totals of [`Span`]s and the live flows of [`Checkpoint`]s, and
-//! the coordinator sums the commits and publishes closed hours. All of this happens within the live [`Track`]. Whatever
-//! changes event time that is already planned goes through a [`Correction`].
+//! The coordinator plans [`PlanStep`]s, owners commit the totals of [`Span`]s and the live flows of [`Checkpoint`]s,
+//! and the coordinator sums the commits and publishes closed hours. All of this happens within the live [`Track`].
+//! Whatever changes event time that is already planned goes through a [`Correction`].
 
 mod correction;
 mod correction_progress;
@@ -163,11 +163,15 @@ impl ProcessingState {
     }
 
     pub fn find_correction(&self, revision: Revision) -> Option<&Arc<Correction>> {
-        self.corrections.iter().find(|correction| correction.revision == revision)
+        self.corrections
+            .iter()
+            .find(|correction| correction.revision == revision)
     }
 
     pub fn find_dry_run(&self, id: u64) -> Option<&Arc<Correction>> {
-        self.corrections.iter().find(|correction| correction.get_dry_run_id() == Some(id))
+        self.corrections
+            .iter()
+            .find(|correction| correction.get_dry_run_id() == Some(id))
     }
 
     pub fn get_track_state(&self) -> TrackState {
@@ -201,12 +205,18 @@ impl ProcessingState {
     pub(crate) fn remove_work_details(&mut self) {
         self.rules.texts.clear();
         self.late_blocks = Arc::default();
-        self.corrections.retain(|correction| correction.get_late_blocks().is_empty());
-        self.corrections.iter_mut().for_each(|correction| Arc::make_mut(correction).results.clear());
+        self.corrections
+            .retain(|correction| correction.get_late_blocks().is_empty());
+        self.corrections
+            .iter_mut()
+            .for_each(|correction| Arc::make_mut(correction).results.clear());
         self.live.steps.clear();
         self.live.prefetch = None;
         self.live.spans.clear();
-        self.live.checkpoints.values_mut().for_each(|checkpoint| *checkpoint = Arc::default());
+        self.live
+            .checkpoints
+            .values_mut()
+            .for_each(|checkpoint| *checkpoint = Arc::default());
     }
 
     /// Makes the live track repeat its work from the newest usable checkpoint at or before `from_ms`.
@@ -241,7 +251,9 @@ fn record_position(state: &mut ClusterState, plan: &Plan) -> Result<(), Rejectio
             stream.status != StreamStatus::Sealed || batch_count <= stream.saved_prefix.batch_count
         });
         if !is_readable {
-            return Err(Rejection::Invalid(format!("stream {stream_id} does not have {batch_count} batches")));
+            return Err(Rejection::Invalid(format!(
+                "stream {stream_id} does not have {batch_count} batches"
+            )));
         }
         let planned_count = processing.get_planned_batch_count(stream_id);
         if let Some(slices_ms) = plan.late_slices_ms.get(&stream_id) {
@@ -252,7 +264,9 @@ fn record_position(state: &mut ClusterState, plan: &Plan) -> Result<(), Rejectio
                 plan.wall_time_ms,
             );
         }
-        processing.planned_batch_counts.insert(stream_id, batch_count.max(planned_count));
+        processing
+            .planned_batch_counts
+            .insert(stream_id, batch_count.max(planned_count));
     }
     Ok(())
 }
@@ -272,18 +286,28 @@ fn extend_plan(state: &mut ClusterState, mut plan: Plan) -> Result<(), Rejection
     let live = &mut processing.live;
     live.plan_count += 1;
     live.position = plan.position;
-    let prefetch = plan.prefetch.map(|change| Arc::new(change.apply_to(live.prefetch.as_deref())));
+    let prefetch = plan
+        .prefetch
+        .map(|change| Arc::new(change.apply_to(live.prefetch.as_deref())));
     live.prefetch = prefetch.or(live.prefetch.take()).filter(|_| plan.step.is_none());
     live.ready_until_ms = live.ready_until_ms.max(plan.ready_until_ms);
     if plan.adds_checkpoint {
         live.add_checkpoint(plan.wall_time_ms, PartitionCommits::new(&state.membership.assignment));
     }
-    let Some((step, counters)) = plan.step else { return Ok(()) };
+    let Some((step, counters)) = plan.step else {
+        return Ok(());
+    };
     if track_state == TrackState::Paused || step.rules != policy.rules || step.time_ms.end > policy_end_ms {
         return Err(Conflict::Plan.into());
     }
     if step.time_ms.end > processing.counted_until_ms {
-        processing.rules.applied.append_policy(step.time_ms.start, LabelPolicy { is_shed: step.is_shed, ..policy });
+        processing.rules.applied.append_policy(
+            step.time_ms.start,
+            LabelPolicy {
+                is_shed: step.is_shed,
+                ..policy
+            },
+        );
         processing.counted_until_ms = step.time_ms.end;
     }
     live.append_step(step, &counters, plan.wall_time_ms, &state.membership.assignment)
@@ -299,7 +323,11 @@ fn change_track(state: &mut ClusterState, revision: Revision, change: TrackChang
         }
         TrackChange::Plan(plan) => extend_plan(state, *plan)?,
         TrackChange::Commit { owner, output, parts } => {
-            state.processing.live.get_coverage_mut(output)?.add_parts(owner, parts)?;
+            state
+                .processing
+                .live
+                .get_coverage_mut(output)?
+                .add_parts(owner, parts)?;
             state.processing.live.drop_checkpointed_steps();
         }
         TrackChange::Sum { sum, .. } => state.processing.live.record_sum(sum, &state.settings.join)?,
@@ -317,13 +345,19 @@ fn change_track(state: &mut ClusterState, revision: Revision, change: TrackChang
         TrackChange::DropSpareCheckpoints => state.processing.drop_spare_checkpoints(),
     }
     let unpublished_from_ms = get_unpublished_from_ms(state);
-    state.processing.live.closed_hours.retain(|hours| hours.until_ms > unpublished_from_ms);
+    state
+        .processing
+        .live
+        .closed_hours
+        .retain(|hours| hours.until_ms > unpublished_from_ms);
     Ok(())
 }
 
 /// Fails unless `publication` was prepared from the current archive.
 fn check_archive(state: &ClusterState, publication: &ArchiveCommand) -> Result<(), Conflict> {
-    (publication.expected == state.archive).then_some(()).ok_or(Conflict::Archive)
+    (publication.expected == state.archive)
+        .then_some(())
+        .ok_or(Conflict::Archive)
 }
 
 fn publish_hours(state: &mut ClusterState, publication: ArchiveCommand) -> Result<(), Rejection> {
@@ -331,14 +365,20 @@ fn publish_hours(state: &mut ClusterState, publication: ArchiveCommand) -> Resul
     if find_publishable_hours(state).is_none_or(|hours_ms| publication.next.published_until_ms > hours_ms.end) {
         return Err(Conflict::Sums.into());
     }
-    state.processing.published_batch_counts.clone_from(&state.processing.planned_batch_counts);
+    state
+        .processing
+        .published_batch_counts
+        .clone_from(&state.processing.planned_batch_counts);
     state.processing.republished_from_ms = None;
     archive::apply_command(state, publication)
 }
 
 /// Returns the first hour that the live track has still to publish.
 fn get_unpublished_from_ms(state: &ClusterState) -> u64 {
-    state.processing.republished_from_ms.unwrap_or(state.archive.published_until_ms)
+    state
+        .processing
+        .republished_from_ms
+        .unwrap_or(state.archive.published_until_ms)
 }
 
 /// Returns the hours that the live track has summed and may publish now.
@@ -362,7 +402,9 @@ pub(crate) fn apply_command(state: &mut ClusterState, command: ProcessingCommand
         ProcessingCommand::CancelCorrection { id } => correction_start::cancel_correction(state, id)?,
         ProcessingCommand::ChangeRules(change) => rules::change_rules(state, change)?,
         ProcessingCommand::DiscardDryRun { id } => {
-            state.processing.drop_corrections(|correction| correction.get_dry_run_id() == Some(id));
+            state
+                .processing
+                .drop_corrections(|correction| correction.get_dry_run_id() == Some(id));
             state.processing.drop_unused_rules();
         }
         ProcessingCommand::Withdraw(command) => withdrawal::withdraw_records(state, command)?,
@@ -371,9 +413,10 @@ pub(crate) fn apply_command(state: &mut ClusterState, command: ProcessingCommand
             loss::release_lost_data(state, &lost, start_ms, notes)?
         }
         ProcessingCommand::RecordRestore { wall_time_ms } => reported_losses::record_restore(state, wall_time_ms),
-        ProcessingCommand::PublishLosses { entry_count, publication } => {
-            reported_losses::publish_notes(state, entry_count, publication)?
-        }
+        ProcessingCommand::PublishLosses {
+            entry_count,
+            publication,
+        } => reported_losses::publish_notes(state, entry_count, publication)?,
     }
     Ok(())
 }

@@ -73,14 +73,26 @@ pub struct PrefetchChange {
 impl PrefetchChange {
     pub fn new(previous: Option<&Prefetch>, mut next: Prefetch) -> Self {
         let previous_reads = previous.into_iter().flat_map(|prefetch| &prefetch.reads);
-        let kept_read_count = previous_reads.zip(&next.reads).take_while(|(left, right)| left == right).count();
+        let kept_read_count = previous_reads
+            .zip(&next.reads)
+            .take_while(|(left, right)| left == right)
+            .count();
         next.reads.drain(..kept_read_count);
-        Self { kept_read_count, added: next }
+        Self {
+            kept_read_count,
+            added: next,
+        }
     }
 
     pub fn apply_to(self, previous: Option<&Prefetch>) -> Prefetch {
-        let kept_reads = previous.into_iter().flat_map(|prefetch| &prefetch.reads).take(self.kept_read_count);
-        Prefetch { reads: kept_reads.cloned().chain(self.added.reads).collect(), ..self.added }
+        let kept_reads = previous
+            .into_iter()
+            .flat_map(|prefetch| &prefetch.reads)
+            .take(self.kept_read_count);
+        Prefetch {
+            reads: kept_reads.cloned().chain(self.added.reads).collect(),
+            ..self.added
+        }
     }
 }
 

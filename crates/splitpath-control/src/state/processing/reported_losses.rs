@@ -11,7 +11,8 @@ use std::ops::Range;
 
 /// More streams than a tap opens between two backups. A restore skips their names, which nodes may still have on disk.
 const RESTORE_EPOCH_STEP: u32 = 1 << 20;
-/// A loss gives versions to hours without records only this far back from its end. One wrong date can extend it by decades.
+/// A loss gives versions to hours without records only this far back from its end. One wrong date can extend it by
+/// decades.
 const MAX_EMPTY_HOURS_MS: u64 = 366 * DAY_MS;
 /// How long before the creation of the cluster the on-time records of a live tap can start.
 const MAX_EXPORT_DELAY_MS: u64 = DAY_MS;
@@ -29,8 +30,15 @@ pub struct ReportedLoss {
 impl ReportedLoss {
     /// Returns the start of each hour in `hours_ms` that needs a version for this note, even if it has no records.
     pub fn list_noted_hours(&self, hours_ms: &Range<u64>) -> impl Iterator<Item = u64> + use<> {
-        let start_ms = self.time_ms.start.max(self.time_ms.end.saturating_sub(MAX_EMPTY_HOURS_MS));
-        let end_ms = if self.time_ms.is_empty() || self.time_ms.start == 0 { 0 } else { self.time_ms.end };
+        let start_ms = self
+            .time_ms
+            .start
+            .max(self.time_ms.end.saturating_sub(MAX_EMPTY_HOURS_MS));
+        let end_ms = if self.time_ms.is_empty() || self.time_ms.start == 0 {
+            0
+        } else {
+            self.time_ms.end
+        };
         (align_down(start_ms, HOUR_MS).max(hours_ms.start)..end_ms.min(hours_ms.end)).step_by(HOUR_MS as usize)
     }
 }
@@ -49,7 +57,10 @@ impl ReportedLosses {
 
     /// Returns the hours in `hours_ms` that need a version for a note, even if they have no records.
     pub fn list_noted_hours(&self, hours_ms: &Range<u64>) -> BTreeSet<u64> {
-        self.entries.iter().flat_map(|loss| loss.list_noted_hours(hours_ms)).collect()
+        self.entries
+            .iter()
+            .flat_map(|loss| loss.list_noted_hours(hours_ms))
+            .collect()
     }
 }
 
@@ -65,19 +76,39 @@ pub(super) fn report_loss(state: &mut ClusterState, loss: ReportedLoss) {
 /// Returns the event time before which `tap` has no on-time record beyond the batches that the control state knows.
 pub fn get_known_watermark_ms(state: &ClusterState, tap: TapId) -> u64 {
     let registration = &state.streams.taps[&tap];
-    let watermarks_ms = state.streams.list_streams(tap).map(|(_, stream)| stream.saved_prefix.watermark_ms);
+    let watermarks_ms = state
+        .streams
+        .list_streams(tap)
+        .map(|(_, stream)| stream.saved_prefix.watermark_ms);
     let watermark_ms = watermarks_ms.fold(registration.last_seal.watermark_ms, u64::max);
-    let ready_until_ms = state.processing.live.ready_until_ms.min(registration.get_retirement_ms().unwrap_or(u64::MAX));
-    registration.get_awaited_from_ms(watermark_ms).map_or(watermark_ms, |time_ms| time_ms.max(ready_until_ms))
+    let ready_until_ms = state
+        .processing
+        .live
+        .ready_until_ms
+        .min(registration.get_retirement_ms().unwrap_or(u64::MAX));
+    registration
+        .get_awaited_from_ms(watermark_ms)
+        .map_or(watermark_ms, |time_ms| time_ms.max(ready_until_ms))
 }
 
 /// Reports that `tap` may have saved records up to `end_ms` in batches that the control state does not know.
 fn report_unknown_batches(state: &mut ClusterState, tap: TapId, end_ms: u64, text: &str) {
-    let create_loss = |time_ms| ReportedLoss { taps: vec![tap], time_ms, text: text.to_owned() };
+    let create_loss = |time_ms| ReportedLoss {
+        taps: vec![tap],
+        time_ms,
+        text: text.to_owned(),
+    };
     let mut start_ms = get_known_watermark_ms(state, tap);
     if start_ms == 0 {
         // Without a watermark nothing is processed, so the floor has the time of the cluster's creation.
-        start_ms = state.processing.live.get_floor().1.wall_time_ms.saturating_sub(MAX_EXPORT_DELAY_MS).min(end_ms);
+        start_ms = state
+            .processing
+            .live
+            .get_floor()
+            .1
+            .wall_time_ms
+            .saturating_sub(MAX_EXPORT_DELAY_MS)
+            .min(end_ms);
         report_loss(state, create_loss(0..start_ms));
     }
     report_loss(state, create_loss(start_ms..end_ms));
@@ -109,7 +140,12 @@ pub(super) fn record_restore(state: &mut ClusterState, wall_time_ms: u64) {
         tap.next_epoch = tap.next_epoch.saturating_add(RESTORE_EPOCH_STEP);
     }
     // A tap that is still running restarts, and sends again whatever its source still has.
-    for stream in state.streams.streams.values_mut().filter(|stream| stream.status == StreamStatus::Open) {
+    for stream in state
+        .streams
+        .streams
+        .values_mut()
+        .filter(|stream| stream.status == StreamStatus::Open)
+    {
         stream.status = StreamStatus::Fenced;
     }
 }

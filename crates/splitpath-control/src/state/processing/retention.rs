@@ -60,24 +60,35 @@ impl ProcessingState {
     /// Returns the first time that a running correction or a withdrawal must still read.
     fn find_pinned_from_ms(&self) -> Option<u64> {
         let corrections = self.corrections.iter().filter(|correction| !correction.is_expired());
-        corrections.map(|correction| correction.time_ms.start).chain(self.withdrawals.find_pending_from_ms()).min()
+        corrections
+            .map(|correction| correction.time_ms.start)
+            .chain(self.withdrawals.find_pending_from_ms())
+            .min()
     }
 
     /// Returns the checkpoints that can become the floor now, oldest first.
     pub fn list_floor_candidates(&self) -> impl DoubleEndedIterator<Item = (u64, &Arc<Checkpoint>)> {
         let times_ms = self.live.get_floor().0 + 1..=self.find_pinned_from_ms().unwrap_or(u64::MAX);
-        self.live.list_usable_checkpoints().filter(move |(time_ms, _)| times_ms.contains(time_ms))
+        self.live
+            .list_usable_checkpoints()
+            .filter(move |(time_ms, _)| times_ms.contains(time_ms))
     }
 
     /// Returns the checkpoints that a correction keeps the floor from releasing, but does not need.
     pub fn list_spare_checkpoints(&self) -> Vec<u64> {
-        let Some(pinned_from_ms) = self.find_pinned_from_ms() else { return Vec::new() };
+        let Some(pinned_from_ms) = self.find_pinned_from_ms() else {
+            return Vec::new();
+        };
         let is_needed = |time_ms| {
             self.corrections
                 .iter()
                 .any(|correction| self.live.find_checkpoint(correction.get_joined_until_ms()).0 == time_ms)
         };
-        let times_ms = self.live.checkpoints.range(..self.live.get_recovery_checkpoint().0).skip(1);
+        let times_ms = self
+            .live
+            .checkpoints
+            .range(..self.live.get_recovery_checkpoint().0)
+            .skip(1);
         times_ms
             .map(|(&time_ms, _)| time_ms)
             .filter(|&time_ms| time_ms > pinned_from_ms && !is_needed(time_ms))
@@ -100,7 +111,10 @@ pub(super) fn get_recomputable_from_ms(state: &ClusterState) -> u64 {
 
 pub(super) fn advance_floor(state: &mut ClusterState, floor_ms: u64) -> Result<(), Conflict> {
     let processing = &mut state.processing;
-    processing.list_floor_candidates().find(|&(time_ms, _)| time_ms == floor_ms).ok_or(Conflict::Floor)?;
+    processing
+        .list_floor_candidates()
+        .find(|&(time_ms, _)| time_ms == floor_ms)
+        .ok_or(Conflict::Floor)?;
     let joinable_from_ms = processing.get_joinable_from_ms();
     processing.live.checkpoints = processing.live.checkpoints.split_off(&floor_ms);
     processing.expire_late_blocks(joinable_from_ms);
@@ -129,7 +143,9 @@ fn remove_expired_streams(state: &mut ClusterState) {
         stream.status != StreamStatus::Sealed
             || processing.get_expired_sequences(stream_id).find_first_missing(0) < stream.saved_prefix.batch_count
     });
-    processing.planned_batch_counts.retain(|stream, _| streams.contains_key(stream));
+    processing
+        .planned_batch_counts
+        .retain(|stream, _| streams.contains_key(stream));
     let (_, floor) = processing.live.get_floor();
     processing.expired.consumed.retain(|stream, sequences| {
         *sequences = sequences.intersection(&floor.get_needed_sequences(*stream));

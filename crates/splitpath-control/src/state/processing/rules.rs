@@ -51,21 +51,40 @@ pub struct RuleChange {
 impl RulesState {
     pub(crate) fn new(text: &str) -> Self {
         let digest = Digest::from_content(text.as_bytes());
-        Self { schedule: [(0, digest)].into(), texts: [(digest, text.into())].into(), ..Self::default() }
+        Self {
+            schedule: [(0, digest)].into(),
+            texts: [(digest, text.into())].into(),
+            ..Self::default()
+        }
     }
 }
 
 /// Returns the rules that `schedule` has in force at `time_ms`.
 pub fn get_rules_at(schedule: &RuleSchedule, time_ms: u64) -> Digest {
-    *schedule.range(..=time_ms).next_back().expect("a schedule starts at time 0").1
+    *schedule
+        .range(..=time_ms)
+        .next_back()
+        .expect("a schedule starts at time 0")
+        .1
 }
 
 /// Returns the policy of the live track's next step, and the time by which that step must end. New time may be shed.
 pub fn get_next_step_policy(state: &ClusterState) -> (LabelPolicy, u64) {
-    let (ProcessingState { live, rules, counted_until_ms, .. }, settings) = (&state.processing, &state.settings.join);
+    let (
+        ProcessingState {
+            live,
+            rules,
+            counted_until_ms,
+            ..
+        },
+        settings,
+    ) = (&state.processing, &state.settings.join);
     let start_ms = live.planned_until_ms;
     if start_ms < *counted_until_ms {
-        return (rules.applied.get_policy(start_ms), rules.applied.get_period_end_ms(start_ms).min(*counted_until_ms));
+        return (
+            rules.applied.get_policy(start_ms),
+            rules.applied.get_period_end_ms(start_ms).min(*counted_until_ms),
+        );
     }
     let policies = PolicySchedule::from_rules(&rules.schedule, settings);
     (policies.get_policy(start_ms), policies.get_period_end_ms(start_ms))
@@ -74,23 +93,32 @@ pub fn get_next_step_policy(state: &ClusterState) -> (LabelPolicy, u64) {
 /// Returns the first interval whose flows can still be reclassified.
 pub fn get_reclassifiable_from_ms(state: &ClusterState) -> u64 {
     let (floor_ms, _) = state.processing.live.get_floor();
-    floor_ms.saturating_sub(state.settings.join.get_lookahead_ms()).next_multiple_of(INTERVAL_MS)
+    floor_ms
+        .saturating_sub(state.settings.join.get_lookahead_ms())
+        .next_multiple_of(INTERVAL_MS)
 }
 
 impl ProcessingState {
     /// Removes the rules that ended an hour before the retention floor, and the texts that nothing refers to.
     pub(super) fn drop_unused_rules(&mut self) {
-        let (schedule, oldest_ms) = (&mut self.rules.schedule, self.live.get_floor().0.saturating_sub(HOUR_MS));
+        let (schedule, oldest_ms) = (
+            &mut self.rules.schedule,
+            self.live.get_floor().0.saturating_sub(HOUR_MS),
+        );
         let oldest_rules = get_rules_at(schedule, oldest_ms);
         *schedule = schedule.split_off(&(oldest_ms + 1));
         schedule.insert(0, oldest_rules);
         self.rules.applied.drop_before(oldest_ms);
         let schedules = self.rules.replaced_schedule.iter().chain([&self.rules.schedule]);
         let mut used: BTreeSet<_> = schedules.flat_map(RuleSchedule::values).copied().collect();
-        let corrected =
-            self.corrections.iter().filter_map(|correction| correction.get_new_policies(&self.rules.applied));
+        let corrected = self
+            .corrections
+            .iter()
+            .filter_map(|correction| correction.get_new_policies(&self.rules.applied));
         used.extend(
-            corrected.chain([self.rules.applied.clone()]).flat_map(|policies| policies.list_rules(0..u64::MAX)),
+            corrected
+                .chain([self.rules.applied.clone()])
+                .flat_map(|policies| policies.list_rules(0..u64::MAX)),
         );
         used.extend(self.live.steps.iter().map(|step| step.rules));
         self.rules.texts.retain(|digest, _| used.contains(digest));
@@ -107,7 +135,10 @@ impl RuleChange {
                 format_time(time_ms)
             )))
         } else if let Some(until_ms) = self.until_ms.filter(|&until_ms| until_ms <= self.from_ms) {
-            Err(Rejection::Invalid(format!("the end {} is not after the start {from}", format_time(until_ms))))
+            Err(Rejection::Invalid(format!(
+                "the end {} is not after the start {from}",
+                format_time(until_ms)
+            )))
         } else if self.from_ms < retained_from_ms {
             Err(Rejection::Invalid(format!(
                 "{from} is past retention: the log starts at {}",
@@ -122,7 +153,10 @@ impl RuleChange {
         let mut schedule = original.clone();
         schedule.retain(|time_ms, _| !(self.from_ms..self.until_ms.unwrap_or(u64::MAX)).contains(time_ms));
         schedule.insert(self.from_ms, digest);
-        schedule.extend(self.until_ms.map(|until_ms| (until_ms, get_rules_at(original, until_ms))));
+        schedule.extend(
+            self.until_ms
+                .map(|until_ms| (until_ms, get_rules_at(original, until_ms))),
+        );
         let mut previous = None;
         schedule.retain(|_, digest| previous.replace(*digest) != Some(*digest));
         schedule
@@ -131,7 +165,10 @@ impl RuleChange {
 
 pub(super) fn change_rules(state: &mut ClusterState, change: RuleChange) -> Result<(), Rejection> {
     change.check_times(state)?;
-    let (digest, rules) = (Digest::from_content(change.text.as_bytes()), &mut state.processing.rules);
+    let (digest, rules) = (
+        Digest::from_content(change.text.as_bytes()),
+        &mut state.processing.rules,
+    );
     let schedule = change.apply_to_schedule(&rules.schedule, digest);
     rules.texts.insert(digest, change.text.clone());
     if let RuleChangeMode::DryRun { id } = change.mode {
@@ -179,7 +216,9 @@ fn replace_schedule(state: &mut ClusterState, change: &RuleChange, digest: Diges
     rules.schedule = change.apply_to_schedule(&rules.schedule, digest);
     // A running correction would publish labels that are already out of date.
     processing.drop_corrections(|correction| is_retroactive && matches!(*correction.kind, CorrectionKind::Policies(_)));
-    let needs_correction = list_stale_policies(state).iter().any(|(_, has_other_rules)| *has_other_rules);
+    let needs_correction = list_stale_policies(state)
+        .iter()
+        .any(|(_, has_other_rules)| *has_other_rules);
     state.processing.rules.replaced_schedule = replaced_schedule.filter(|_| needs_correction);
     Ok(())
 }

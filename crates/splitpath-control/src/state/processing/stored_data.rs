@@ -45,7 +45,8 @@ impl Track {
 
 impl ProcessingState {
     pub(crate) fn list_blobs(&self) -> impl Iterator<Item = &BlobRef> {
-        self.list_blobs_from(0).chain(self.corrections.iter().flat_map(|correction| correction.list_blobs()))
+        self.list_blobs_from(0)
+            .chain(self.corrections.iter().flat_map(|correction| correction.list_blobs()))
     }
 
     /// Returns the blobs that the next report or the recovery of an owner needs.
@@ -55,8 +56,15 @@ impl ProcessingState {
 
     /// Returns the live track's blobs, except those of its checkpoints before `start_ms`.
     fn list_blobs_from(&self, start_ms: u64) -> impl Iterator<Item = &BlobRef> {
-        let checkpoints = self.live.checkpoints.range(start_ms..).flat_map(|(_, checkpoint)| checkpoint.list_blobs());
-        self.live.list_result_blobs().chain(checkpoints).chain(&self.expired.sums)
+        let checkpoints = self
+            .live
+            .checkpoints
+            .range(start_ms..)
+            .flat_map(|(_, checkpoint)| checkpoint.list_blobs());
+        self.live
+            .list_result_blobs()
+            .chain(checkpoints)
+            .chain(&self.expired.sums)
     }
 
     /// Returns false once no later state can gain a reference to a blob that was written for `purpose`.
@@ -64,20 +72,34 @@ impl ProcessingState {
         if let Some(correction) = self.find_correction(purpose.revision) {
             return purpose.time_ms > correction.get_joined_until_ms();
         }
-        let Some(track) = self.find_track(purpose.revision) else { return purpose.revision > self.last_revision };
+        let Some(track) = self.find_track(purpose.revision) else {
+            return purpose.revision > self.last_revision;
+        };
         purpose.time_ms > track.summed_until_ms
-            || track.checkpoints.range(..=purpose.time_ms).any(|(_, checkpoint)| !checkpoint.live_flows.is_complete())
+            || track
+                .checkpoints
+                .range(..=purpose.time_ms)
+                .any(|(_, checkpoint)| !checkpoint.live_flows.is_complete())
     }
 
     pub(crate) fn list_open_purposes(&self) -> Vec<BlobPurpose> {
-        let corrections = self.corrections.iter().map(|correction| (correction.revision, u64::MAX));
+        let corrections = self
+            .corrections
+            .iter()
+            .map(|correction| (correction.revision, u64::MAX));
         let purposes = corrections.chain([(self.live.revision, self.live.planned_until_ms)]);
-        purposes.map(|(revision, time_ms)| BlobPurpose { revision, time_ms }).collect()
+        purposes
+            .map(|(revision, time_ms)| BlobPurpose { revision, time_ms })
+            .collect()
     }
 
     /// Returns the batches of `stream` that the next report or the recovery of an owner needs.
     pub fn get_unprocessed_sequences(&self, stream: StreamId) -> SequenceSet {
-        self.live.get_recovery_checkpoint().1.get_needed_sequences(stream).union(&self.get_uncounted_sequences(stream))
+        self.live
+            .get_recovery_checkpoint()
+            .1
+            .get_needed_sequences(stream)
+            .union(&self.get_uncounted_sequences(stream))
     }
 
     /// Returns the batches of `stream` with late blocks that no correction has counted yet.
@@ -96,6 +118,11 @@ impl ProcessingState {
 
     /// Returns the batches of `stream` that a plan may still name, although they are gone.
     pub fn get_skipped_sequences(&self, stream: StreamId) -> SequenceSet {
-        self.expired.consumed.get(&stream).cloned().unwrap_or_default().union(&self.released.get_sequences(stream))
+        self.expired
+            .consumed
+            .get(&stream)
+            .cloned()
+            .unwrap_or_default()
+            .union(&self.released.get_sequences(stream))
     }
 }

@@ -1,4 +1,5 @@
-//! Drives the processing state without a cluster, for unit tests of the state machine and of the coordinator's decisions.
+//! Drives the processing state without a cluster, for unit tests of the state machine and of the coordinator's
+//! decisions.
 
 use super::*;
 use crate::state::archive::ArchiveState;
@@ -18,7 +19,14 @@ pub fn get_close_ms(hour_index: u64) -> u64 {
 }
 
 fn create_part(partitions: PartitionSet, length: u64) -> Part {
-    Part { partitions, blob: BlobRef { digest: Digest::default(), length, holders: Vec::new() } }
+    Part {
+        partitions,
+        blob: BlobRef {
+            digest: Digest::default(),
+            length,
+            holders: Vec::new(),
+        },
+    }
 }
 
 /// The state of a cluster with the nodes 1, 2 and 3, and the open stream [`STREAM`].
@@ -29,11 +37,23 @@ pub struct StateFixture {
 
 impl Default for StateFixture {
     fn default() -> Self {
-        let describe_node =
-            |id: u64| NodeDescriptor { id, name: id.to_string(), address: id.to_string(), profile: Default::default() };
-        let mut fixture = Self { state: ClusterState::default(), wall_time_ms: 0 };
+        let describe_node = |id: u64| NodeDescriptor {
+            id,
+            name: id.to_string(),
+            address: id.to_string(),
+            profile: Default::default(),
+        };
+        let mut fixture = Self {
+            state: ClusterState::default(),
+            wall_time_ms: 0,
+        };
         let nodes = (1..=3).map(describe_node).collect();
-        fixture.apply_command(Command::Initialize(Initialization { nodes, ..Initialization::default() })).unwrap();
+        fixture
+            .apply_command(Command::Initialize(Initialization {
+                nodes,
+                ..Initialization::default()
+            }))
+            .unwrap();
         fixture.state.streams.register_tap("link").unwrap();
         let open = StreamsCommand::Open {
             stream: STREAM,
@@ -66,21 +86,46 @@ impl StateFixture {
     }
 
     pub fn change_track(&mut self, change: TrackChange) -> Result<(), Rejection> {
-        self.apply_processing(ProcessingCommand::Track { revision: self.state.processing.live.revision, change })
+        self.apply_processing(ProcessingCommand::Track {
+            revision: self.state.processing.live.revision,
+            change,
+        })
     }
 
     fn extend_plan(&mut self, plan: Plan) -> Result<(), Rejection> {
         let batch_count = self.state.processing.get_planned_batch_count(STREAM) + 1;
-        let position = Arc::new([(STREAM, StreamPosition { batch_count, ..StreamPosition::default() })].into());
+        let position = Arc::new(
+            [(
+                STREAM,
+                StreamPosition {
+                    batch_count,
+                    ..StreamPosition::default()
+                },
+            )]
+            .into(),
+        );
         let (plan_index, wall_time_ms) = (self.state.processing.live.plan_count, self.wall_time_ms);
-        self.change_track(TrackChange::Plan(Box::new(Plan { plan_index, wall_time_ms, position, ..plan })))
+        self.change_track(TrackChange::Plan(Box::new(Plan {
+            plan_index,
+            wall_time_ms,
+            position,
+            ..plan
+        })))
     }
 
     /// Plans a step, with one more batch.
     pub fn plan_step(&mut self, end_ms: u64, boundary: StepBoundary) -> Result<(), Rejection> {
-        let (time_ms, (policy, _)) =
-            (self.state.processing.live.planned_until_ms..end_ms, get_next_step_policy(&self.state));
-        let step = PlanStep { time_ms, boundary, rules: policy.rules, size_bytes: STEP_BYTES, ..PlanStep::default() };
+        let (time_ms, (policy, _)) = (
+            self.state.processing.live.planned_until_ms..end_ms,
+            get_next_step_policy(&self.state),
+        );
+        let step = PlanStep {
+            time_ms,
+            boundary,
+            rules: policy.rules,
+            size_bytes: STEP_BYTES,
+            ..PlanStep::default()
+        };
         self.extend_plan(Plan {
             ready_until_ms: end_ms,
             step: Some((step, InputCounters::default())),
@@ -91,7 +136,11 @@ impl StateFixture {
     /// Adds a batch with a late block of the slice at `slice_ms`.
     pub fn add_late_slice(&mut self, slice_ms: u64) {
         let late_slices_ms = [(STREAM, (slice_ms..slice_ms + SLICE_MS).into())].into();
-        self.extend_plan(Plan { late_slices_ms, ..Plan::default() }).unwrap();
+        self.extend_plan(Plan {
+            late_slices_ms,
+            ..Plan::default()
+        })
+        .unwrap();
     }
 
     pub fn commit_part(
@@ -100,7 +149,11 @@ impl StateFixture {
         output: OwnerOutput,
         partitions: PartitionSet,
     ) -> Result<(), Rejection> {
-        self.change_track(TrackChange::Commit { owner, output, parts: vec![create_part(partitions, 0)] })
+        self.change_track(TrackChange::Commit {
+            owner,
+            output,
+            parts: vec![create_part(partitions, 0)],
+        })
     }
 
     /// Plans, commits, checkpoints and sums one span.
@@ -108,21 +161,39 @@ impl StateFixture {
         self.plan_step(end_ms, StepBoundary::Checkpoint).unwrap();
         for (owner, partitions) in self.state.membership.assignment.clone() {
             for kind in [OutputKind::Totals, OutputKind::LiveFlows] {
-                self.commit_part(owner, OwnerOutput { time_ms: end_ms, kind }, partitions.clone()).unwrap();
+                self.commit_part(owner, OwnerOutput { time_ms: end_ms, kind }, partitions.clone())
+                    .unwrap();
             }
         }
-        let sum = SpanSum { end_ms, open_hours: Vec::new(), closed_hours: Vec::new() };
-        self.change_track(TrackChange::Sum { sum, sums_version: self.state.processing.sums_version }).unwrap();
+        let sum = SpanSum {
+            end_ms,
+            open_hours: Vec::new(),
+            closed_hours: Vec::new(),
+        };
+        self.change_track(TrackChange::Sum {
+            sum,
+            sums_version: self.state.processing.sums_version,
+        })
+        .unwrap();
     }
 
     fn create_publication(&self, published_until_ms: u64) -> ArchiveCommand {
         let expected = self.state.archive.clone();
-        ArchiveCommand { next: ArchiveState { published_until_ms, ..expected.clone() }, expected }
+        ArchiveCommand {
+            next: ArchiveState {
+                published_until_ms,
+                ..expected.clone()
+            },
+            expected,
+        }
     }
 
     pub fn publish_until(&mut self, hour_index: u64) -> Result<(), Rejection> {
         let publication = self.create_publication(hour_index * HOUR_MS);
-        self.change_track(TrackChange::Publish { publication, sums_version: self.state.processing.sums_version })
+        self.change_track(TrackChange::Publish {
+            publication,
+            sums_version: self.state.processing.sums_version,
+        })
     }
 
     pub fn reclassify_flows(&mut self, starts_ms: Range<u64>) {
@@ -138,46 +209,109 @@ impl StateFixture {
 
     pub fn withdraw_records(&mut self, time_ms: Range<u64>) {
         let withdrawal_index = self.state.processing.withdrawals.total_count;
-        let request = WithdrawalRequest { id: withdrawal_index, tap: STREAM.tap, time_ms, reason: "test".into() };
-        let command = WithdrawalCommand { request, withdrawal_index, ledger_version: 0, batch_counts: BTreeMap::new() };
+        let request = WithdrawalRequest {
+            id: withdrawal_index,
+            tap: STREAM.tap,
+            time_ms,
+            reason: "test".into(),
+        };
+        let command = WithdrawalCommand {
+            request,
+            withdrawal_index,
+            ledger_version: 0,
+            batch_counts: BTreeMap::new(),
+        };
         self.apply_processing(ProcessingCommand::Withdraw(command)).unwrap();
     }
 
     /// Returns the identifier of the new correction.
     pub fn start_correction(&mut self, scope: CorrectionScope) -> Revision {
-        self.apply_processing(ProcessingCommand::StartCorrection(scope)).unwrap();
+        self.apply_processing(ProcessingCommand::StartCorrection(scope))
+            .unwrap();
         self.state.processing.last_revision
     }
 
     pub fn start_late_correction(&mut self) -> Revision {
-        let starts_ms = self.state.processing.late_blocks.iter().map(|late| late.blocks.time_ms.start).collect();
+        let starts_ms = self
+            .state
+            .processing
+            .late_blocks
+            .iter()
+            .map(|late| late.blocks.time_ms.start)
+            .collect();
         self.start_correction(CorrectionScope::LateRecords(starts_ms))
     }
 
     pub fn get_correction(&self, id: Revision) -> &Correction {
-        self.state.processing.corrections.iter().find(|correction| correction.id == id).unwrap()
+        self.state
+            .processing
+            .corrections
+            .iter()
+            .find(|correction| correction.id == id)
+            .unwrap()
     }
 
     fn change_correction(&mut self, id: Revision, change: CorrectionChange) -> Result<(), Rejection> {
-        self.apply_processing(ProcessingCommand::Correction { revision: self.get_correction(id).revision, change })
+        self.apply_processing(ProcessingCommand::Correction {
+            revision: self.get_correction(id).revision,
+            change,
+        })
     }
 
     pub fn plan_stage(&mut self, id: Revision, plan: Option<StagePlan>) -> Result<(), Rejection> {
-        let (sums_version, result_count) = (self.state.processing.sums_version, self.get_correction(id).results.len());
+        let (sums_version, result_count) = (
+            self.state.processing.sums_version,
+            self.get_correction(id).results.len(),
+        );
         self.change_correction(
             id,
-            CorrectionChange::PlanStage { sums_version, result_count, wall_time_ms: self.wall_time_ms, plan },
+            CorrectionChange::PlanStage {
+                sums_version,
+                result_count,
+                wall_time_ms: self.wall_time_ms,
+                plan,
+            },
         )
     }
 
     /// Plans a stage for one node, and commits it with a key list of `key_bytes` in its patch.
     pub fn join_stage(&mut self, id: Revision, time_ms: Range<u64>, key_bytes: u64) {
         let end_ms = time_ms.end;
-        self.plan_stage(id, Some(StagePlan { time_ms, ..StagePlan::default() })).unwrap();
-        let owner = *self.get_correction(id).get_stage().unwrap().totals.pending.keys().next().unwrap();
+        self.plan_stage(
+            id,
+            Some(StagePlan {
+                time_ms,
+                ..StagePlan::default()
+            }),
+        )
+        .unwrap();
+        let owner = *self
+            .get_correction(id)
+            .get_stage()
+            .unwrap()
+            .totals
+            .pending
+            .keys()
+            .next()
+            .unwrap();
         let keys = Vec::from_iter((key_bytes > 0).then(|| create_part(PartitionSet::all(), key_bytes)));
-        let (totals, patch) = (vec![create_part(PartitionSet::all(), 0)], Patch { keys, flows: Vec::new() });
-        self.change_correction(id, CorrectionChange::CommitStage { end_ms, owner, totals, patch }).unwrap();
+        let (totals, patch) = (
+            vec![create_part(PartitionSet::all(), 0)],
+            Patch {
+                keys,
+                flows: Vec::new(),
+            },
+        );
+        self.change_correction(
+            id,
+            CorrectionChange::CommitStage {
+                end_ms,
+                owner,
+                totals,
+                patch,
+            },
+        )
+        .unwrap();
     }
 
     pub fn publish_correction(&mut self, id: Revision) -> Result<(), Rejection> {

@@ -114,28 +114,38 @@ impl Track {
     /// Returns a track that continues from the checkpoint for `from_ms`, with the unpublished hours before it.
     pub(super) fn restart_at(&self, revision: Revision, from_ms: u64, settings: &JoinSettings) -> Self {
         let (start_ms, _) = self.find_checkpoint(from_ms);
-        let checkpoints = self.list_usable_checkpoints().filter(|&(time_ms, _)| time_ms <= start_ms);
+        let checkpoints = self
+            .list_usable_checkpoints()
+            .filter(|&(time_ms, _)| time_ms <= start_ms);
         let mut track =
             Self::from_checkpoints(revision, checkpoints.map(|(key, value)| (key, value.clone())).collect());
         (track.ready_until_ms, track.closed_hours) = (self.ready_until_ms, self.closed_hours.clone());
-        track.closed_hours.retain(|hours| hours.until_ms <= get_closed_until_ms(start_ms, settings));
+        track
+            .closed_hours
+            .retain(|hours| hours.until_ms <= get_closed_until_ms(start_ms, settings));
         track
     }
 
     /// Returns the newest usable checkpoint at or before `time_ms`, or else the oldest.
     pub fn find_checkpoint(&self, time_ms: u64) -> (u64, &Arc<Checkpoint>) {
-        self.list_usable_checkpoints().rfind(|&(checkpoint_ms, _)| checkpoint_ms <= time_ms).unwrap_or(self.get_floor())
+        self.list_usable_checkpoints()
+            .rfind(|&(checkpoint_ms, _)| checkpoint_ms <= time_ms)
+            .unwrap_or(self.get_floor())
     }
 
     /// Returns the checkpoints that are completely stored, oldest first.
     pub fn list_usable_checkpoints(&self) -> impl DoubleEndedIterator<Item = (u64, &Arc<Checkpoint>)> {
         let summed = self.checkpoints.range(..=self.summed_until_ms);
-        summed.filter(|(_, checkpoint)| checkpoint.live_flows.is_complete()).map(|(&time_ms, value)| (time_ms, value))
+        summed
+            .filter(|(_, checkpoint)| checkpoint.live_flows.is_complete())
+            .map(|(&time_ms, value)| (time_ms, value))
     }
 
     /// Returns the usable checkpoint at which `steps` begin.
     pub fn get_recovery_checkpoint(&self) -> (u64, &Arc<Checkpoint>) {
-        self.list_usable_checkpoints().next_back().expect("a track has a usable checkpoint")
+        self.list_usable_checkpoints()
+            .next_back()
+            .expect("a track has a usable checkpoint")
     }
 
     /// Returns how many batches of `stream` the plan has taken into account.
@@ -144,7 +154,10 @@ impl Track {
     }
 
     pub fn find_step(&self, start_ms: u64) -> Option<&Arc<PlanStep>> {
-        self.steps.binary_search_by_key(&start_ms, |step| step.time_ms.start).ok().map(|index| &self.steps[index])
+        self.steps
+            .binary_search_by_key(&start_ms, |step| step.time_ms.start)
+            .ok()
+            .map(|index| &self.steps[index])
     }
 
     pub(super) fn append_step(
@@ -157,11 +170,17 @@ impl Track {
         let Range { start, end } = step.time_ms;
         if start != self.planned_until_ms || end <= start || end > self.ready_until_ms {
             let (planned_ms, ready_ms) = (self.planned_until_ms, self.ready_until_ms);
-            return Err(Rejection::Invalid(format!("step {start}..{end} is not a prefix of {planned_ms}..{ready_ms}")));
+            return Err(Rejection::Invalid(format!(
+                "step {start}..{end} is not a prefix of {planned_ms}..{ready_ms}"
+            )));
         }
         if self.spans.back().is_none_or(|span| span.is_ended) {
             let totals = PartitionCommits::new(assignment);
-            self.spans.push_back(Arc::new(Span { time_ms: start..start, totals, ..Span::default() }));
+            self.spans.push_back(Arc::new(Span {
+                time_ms: start..start,
+                totals,
+                ..Span::default()
+            }));
         }
         let span = Arc::make_mut(self.spans.back_mut().expect("a span is open"));
         span.time_ms.end = end;
@@ -172,7 +191,10 @@ impl Track {
         self.planned_bytes += step.size_bytes;
         let live_flows = (step.boundary == StepBoundary::Checkpoint).then(|| span.totals.clone());
         self.planned_until_ms = end;
-        self.steps.push_back(Arc::new(PlanStep { patches: std::mem::take(&mut self.patches), ..step }));
+        self.steps.push_back(Arc::new(PlanStep {
+            patches: std::mem::take(&mut self.patches),
+            ..step
+        }));
         if let Some(live_flows) = live_flows {
             self.add_checkpoint(wall_time_ms, live_flows);
         }
@@ -187,7 +209,11 @@ impl Track {
             planned_bytes: self.planned_bytes,
             patches: self.patches.clone(),
             live_flows,
-            open_hours: if self.spans.is_empty() { self.open_hours.clone() } else { Vec::new() },
+            open_hours: if self.spans.is_empty() {
+                self.open_hours.clone()
+            } else {
+                Vec::new()
+            },
         };
         self.checkpoints.insert(self.planned_until_ms, Arc::new(checkpoint));
     }
@@ -195,12 +221,16 @@ impl Track {
     pub(super) fn get_coverage_mut(&mut self, output: OwnerOutput) -> Result<&mut PartitionCommits, Conflict> {
         let coverage = match output.kind {
             OutputKind::Totals => {
-                let span = self.spans.iter_mut().find(|span| span.is_ended && span.time_ms.end == output.time_ms);
+                let span = self
+                    .spans
+                    .iter_mut()
+                    .find(|span| span.is_ended && span.time_ms.end == output.time_ms);
                 span.map(|span| &mut Arc::make_mut(span).totals)
             }
-            OutputKind::LiveFlows => {
-                self.checkpoints.get_mut(&output.time_ms).map(|checkpoint| &mut Arc::make_mut(checkpoint).live_flows)
-            }
+            OutputKind::LiveFlows => self
+                .checkpoints
+                .get_mut(&output.time_ms)
+                .map(|checkpoint| &mut Arc::make_mut(checkpoint).live_flows),
         };
         coverage.ok_or(Conflict::Partitions)
     }
@@ -209,19 +239,30 @@ impl Track {
         for span in &mut self.spans {
             Arc::make_mut(span).totals.reassign_pending(assignment);
         }
-        for checkpoint in self.checkpoints.values_mut().filter(|checkpoint| !checkpoint.live_flows.is_complete()) {
+        for checkpoint in self
+            .checkpoints
+            .values_mut()
+            .filter(|checkpoint| !checkpoint.live_flows.is_complete())
+        {
             Arc::make_mut(checkpoint).live_flows.reassign_pending(assignment);
         }
     }
 
     pub(super) fn record_sum(&mut self, sum: SpanSum, settings: &JoinSettings) -> Result<(), Conflict> {
-        let SpanSum { end_ms, open_hours, closed_hours } = sum;
+        let SpanSum {
+            end_ms,
+            open_hours,
+            closed_hours,
+        } = sum;
         self.spans
             .pop_front_if(|span| span.time_ms.end == end_ms && span.totals.is_complete())
             .ok_or(Conflict::Sums)?;
         let until_ms = get_closed_until_ms(end_ms, settings);
         if until_ms > get_closed_until_ms(self.summed_until_ms, settings) {
-            self.closed_hours.push_back(ClosedHours { until_ms, sums: closed_hours });
+            self.closed_hours.push_back(ClosedHours {
+                until_ms,
+                sums: closed_hours,
+            });
         }
         if let Some(checkpoint) = self.checkpoints.get_mut(&end_ms) {
             Arc::make_mut(checkpoint).open_hours.clone_from(&open_hours);
@@ -236,7 +277,8 @@ impl Track {
     pub(super) fn drop_checkpointed_steps(&mut self) {
         let (recovery_ms, _) = self.get_recovery_checkpoint();
         self.steps.retain(|step| step.time_ms.start >= recovery_ms);
-        self.checkpoints.retain(|&time_ms, checkpoint| time_ms > recovery_ms || checkpoint.live_flows.is_complete());
+        self.checkpoints
+            .retain(|&time_ms, checkpoint| time_ms > recovery_ms || checkpoint.live_flows.is_complete());
         self.thin_checkpoints();
     }
 }

@@ -1,8 +1,9 @@
 //! Records that an operator has taken back.
 //!
-//! Within retention, a correction joins their keys without them. Before the floor that is impossible, so the tap's cells of
-//! those intervals are *masked*: removed from whatever the live track has summed or will sum. The mask covers whole intervals,
-//! so it can end after the floor. Later records of the tap for a masked interval are counted like those past retention.
+//! Within retention, a correction joins their keys without them. Before the floor that is impossible, so the tap's
+//! cells of those intervals are *masked*: removed from whatever the live track has summed or will sum. The mask covers
+//! whole intervals, so it can end after the floor. Later records of the tap for a masked interval are counted like
+//! those past retention.
 
 use super::ProcessingState;
 use super::retention::get_recomputable_from_ms;
@@ -75,12 +76,23 @@ pub enum BlockStatus {
 
 impl WithdrawalRequest {
     pub fn check_fields(&self) -> Result<(), Rejection> {
-        let Self { time_ms: Range { start, end }, reason, .. } = self;
+        let Self {
+            time_ms: Range { start, end },
+            reason,
+            ..
+        } = self;
         let is_invalid = |time_ms: &u64| !time_ms.is_multiple_of(INTERVAL_MS) || *time_ms > MAX_TIME_MS;
         let cause = if let Some(time_ms) = [*start, *end].into_iter().find(is_invalid) {
-            format!("{} is not the start of a 5-minute interval before 2100", format_time(time_ms))
+            format!(
+                "{} is not the start of a 5-minute interval before 2100",
+                format_time(time_ms)
+            )
         } else if end <= start {
-            format!("the end {} is not after the start {}", format_time(*end), format_time(*start))
+            format!(
+                "the end {} is not after the start {}",
+                format_time(*end),
+                format_time(*start)
+            )
         } else if reason.trim().is_empty() || reason.len() > MAX_REASON_BYTES || reason.contains(char::is_control) {
             format!("the reason must have 1 to {MAX_REASON_BYTES} bytes and no control character")
         } else {
@@ -117,12 +129,18 @@ impl Withdrawal {
 
 impl Withdrawals {
     pub fn list_for_tap(&self, tap: TapId) -> impl Iterator<Item = &Withdrawal> {
-        self.entries.iter().filter(move |withdrawal| withdrawal.request.tap == tap)
+        self.entries
+            .iter()
+            .filter(move |withdrawal| withdrawal.request.tap == tap)
     }
 
     /// Returns the first time from which a correction has still to remove records.
     pub fn find_pending_from_ms(&self) -> Option<u64> {
-        self.entries.iter().filter(|entry| !entry.pending_ms.is_empty()).map(|entry| entry.pending_ms.start).min()
+        self.entries
+            .iter()
+            .filter(|entry| !entry.pending_ms.is_empty())
+            .map(|entry| entry.pending_ms.start)
+            .min()
     }
 
     /// Returns the status of a block that is not late. A withdrawal removes it only if it `is_applied`.
@@ -138,7 +156,10 @@ impl Withdrawals {
             if withdrawal.has_block(stream, sequence, slice_ms) {
                 is_applied(withdrawal).then_some(BlockStatus::Withdrawn)
             } else {
-                withdrawal.get_mask_ms().contains(&slice_ms).then_some(BlockStatus::Skipped)
+                withdrawal
+                    .get_mask_ms()
+                    .contains(&slice_ms)
+                    .then_some(BlockStatus::Skipped)
             }
         });
         status.unwrap_or(BlockStatus::Joined)
@@ -147,7 +168,10 @@ impl Withdrawals {
     /// Divides `sequences` of `stream` at the end of the batches of each withdrawal.
     pub(super) fn divide_sequences(&self, stream: StreamId, sequences: Range<u64>) -> Vec<Range<u64>> {
         let ends = self.entries.iter().map(|withdrawal| withdrawal.get_batch_count(stream));
-        let mut bounds: Vec<_> = ends.chain([sequences.start]).filter(|bound| sequences.contains(bound)).collect();
+        let mut bounds: Vec<_> = ends
+            .chain([sequences.start])
+            .filter(|bound| sequences.contains(bound))
+            .collect();
         bounds.push(sequences.end);
         bounds.sort_unstable();
         bounds.dedup();
@@ -156,8 +180,12 @@ impl Withdrawals {
 
     /// Returns the end of the mask that contains `floor_ms` and applies to the batch `sequence`, or else `floor_ms`.
     pub(super) fn extend_to_mask_end(&self, stream: StreamId, sequence: u64, floor_ms: u64) -> u64 {
-        let earlier = self.list_for_tap(stream.tap).filter(|withdrawal| withdrawal.get_batch_count(stream) <= sequence);
-        let masks_ms = earlier.map(Withdrawal::get_mask_ms).filter(|mask_ms| mask_ms.start < floor_ms);
+        let earlier = self
+            .list_for_tap(stream.tap)
+            .filter(|withdrawal| withdrawal.get_batch_count(stream) <= sequence);
+        let masks_ms = earlier
+            .map(Withdrawal::get_mask_ms)
+            .filter(|mask_ms| mask_ms.start < floor_ms);
         masks_ms.fold(floor_ms, |end_ms, mask_ms| end_ms.max(mask_ms.end))
     }
 }
@@ -166,7 +194,12 @@ impl ProcessingState {
     /// Masks what a correction can no longer remove, because a release of lost data has frozen its hours.
     pub(super) fn extend_masks(&mut self) {
         let floor_ms = self.get_joinable_from_ms();
-        for withdrawal in self.withdrawals.entries.iter_mut().filter(|withdrawal| !withdrawal.pending_ms.is_empty()) {
+        for withdrawal in self
+            .withdrawals
+            .entries
+            .iter_mut()
+            .filter(|withdrawal| !withdrawal.pending_ms.is_empty())
+        {
             if floor_ms > withdrawal.floor_ms.max(withdrawal.request.time_ms.start) {
                 (withdrawal.floor_ms, withdrawal.is_mask_pending) = (floor_ms, true);
             }
@@ -179,24 +212,45 @@ fn remove_expired_withdrawals(state: &mut ClusterState) {
     let recomputable_from_ms = get_recomputable_from_ms(state);
     let mut entries = std::mem::take(&mut state.processing.withdrawals.entries);
     entries.retain(|withdrawal| {
-        let has_uncounted_batches = state.streams.list_streams(withdrawal.request.tap).any(|(stream_id, stream)| {
-            let end = if stream.status == StreamStatus::Sealed { stream.saved_prefix.batch_count } else { u64::MAX };
-            state.processing.get_planned_batch_count(stream_id) < withdrawal.get_batch_count(stream_id).min(end)
-                || state.processing.list_uncounted_blocks().any(|late| late.blocks.stream == stream_id)
-        });
+        let has_uncounted_batches = state
+            .streams
+            .list_streams(withdrawal.request.tap)
+            .any(|(stream_id, stream)| {
+                let end = if stream.status == StreamStatus::Sealed {
+                    stream.saved_prefix.batch_count
+                } else {
+                    u64::MAX
+                };
+                state.processing.get_planned_batch_count(stream_id) < withdrawal.get_batch_count(stream_id).min(end)
+                    || state
+                        .processing
+                        .list_uncounted_blocks()
+                        .any(|late| late.blocks.stream == stream_id)
+            });
         withdrawal.is_mask_pending || withdrawal.request.time_ms.end > recomputable_from_ms || has_uncounted_batches
     });
     state.processing.withdrawals.entries = entries;
 }
 
 pub(super) fn withdraw_records(state: &mut ClusterState, command: WithdrawalCommand) -> Result<(), Rejection> {
-    let WithdrawalCommand { request, withdrawal_index, ledger_version, batch_counts } = command;
+    let WithdrawalCommand {
+        request,
+        withdrawal_index,
+        ledger_version,
+        batch_counts,
+    } = command;
     request.check_fields()?;
     let withdrawals = &state.processing.withdrawals;
-    if withdrawals.entries.iter().any(|withdrawal| withdrawal.request == request) {
+    if withdrawals
+        .entries
+        .iter()
+        .any(|withdrawal| withdrawal.request == request)
+    {
         return Ok(());
     } else if withdrawal_index != withdrawals.total_count {
-        return Err(Rejection::Invalid("records were withdrawn concurrently; repeat the command".into()));
+        return Err(Rejection::Invalid(
+            "records were withdrawn concurrently; repeat the command".into(),
+        ));
     }
     remove_expired_withdrawals(state);
     if state.processing.withdrawals.entries.len() >= MAX_WITHDRAWAL_COUNT {
@@ -207,10 +261,21 @@ pub(super) fn withdraw_records(state: &mut ClusterState, command: WithdrawalComm
     let tap = state.streams.get_tap_mut(request.tap)?;
     tap.ledger.record_withdrawal(ledger_version, request.time_ms.clone())?;
     let (next_epoch, processing) = (tap.next_epoch, &mut state.processing);
-    let unsealed = state.streams.list_streams(request.tap).filter(|(_, stream)| stream.status != StreamStatus::Sealed);
+    let unsealed = state
+        .streams
+        .list_streams(request.tap)
+        .filter(|(_, stream)| stream.status != StreamStatus::Sealed);
     let batch_counts = unsealed.map(|(stream_id, stream)| {
-        let saved_count = stream.saved_prefix.batch_count.max(processing.get_planned_batch_count(stream_id));
-        (stream_id, batch_counts.get(&stream_id).map_or(saved_count, |&held_count| held_count.max(saved_count)))
+        let saved_count = stream
+            .saved_prefix
+            .batch_count
+            .max(processing.get_planned_batch_count(stream_id));
+        (
+            stream_id,
+            batch_counts
+                .get(&stream_id)
+                .map_or(saved_count, |&held_count| held_count.max(saved_count)),
+        )
     });
     let (Range { start, end }, floor_ms) = (request.time_ms.clone(), processing.get_joinable_from_ms());
     let withdrawal = Withdrawal {
@@ -234,13 +299,22 @@ pub(super) fn withdraw_records(state: &mut ClusterState, command: WithdrawalComm
 /// Undoes the withdrawals that await their correction. Fails if one of them has had any effect.
 pub(super) fn cancel_withdrawals(state: &mut ClusterState) -> Result<(), Rejection> {
     let processing = &mut state.processing;
-    let cancelled = Vec::from_iter(processing.withdrawals.entries.extract_if(.., |entry| !entry.pending_ms.is_empty()));
+    let cancelled = Vec::from_iter(
+        processing
+            .withdrawals
+            .entries
+            .extract_if(.., |entry| !entry.pending_ms.is_empty()),
+    );
     for withdrawal in cancelled.iter().rev() {
         let WithdrawalRequest { tap, time_ms, .. } = &withdrawal.request;
         let is_unapplied = withdrawal.get_mask_ms().is_empty()
             && withdrawal.pending_ms.end == time_ms.end.min(processing.counted_until_ms);
         if !is_unapplied
-            || !state.streams.get_tap_mut(*tap)?.ledger.cancel_withdrawal(withdrawal.ledger_version, time_ms)
+            || !state
+                .streams
+                .get_tap_mut(*tap)?
+                .ledger
+                .cancel_withdrawal(withdrawal.ledger_version, time_ms)
         {
             return Err(Rejection::Invalid(
                 "a part of the withdrawal is in effect, or files were sent since; send the records again instead"
@@ -263,7 +337,12 @@ mod tests {
 
     fn create_withdrawal(batch_count: u64, floor_ms: u64) -> Withdrawal {
         Withdrawal {
-            request: WithdrawalRequest { id: 0, tap: 0, time_ms: INTERVAL_MS..3 * INTERVAL_MS, reason: "test".into() },
+            request: WithdrawalRequest {
+                id: 0,
+                tap: 0,
+                time_ms: INTERVAL_MS..3 * INTERVAL_MS,
+                reason: "test".into(),
+            },
             index: 0,
             ledger_version: 0,
             next_epoch: 2,
@@ -276,7 +355,10 @@ mod tests {
 
     #[test]
     fn withdrawal_covers_only_earlier_batches_of_its_tap_and_time() {
-        let withdrawals = Withdrawals { total_count: 1, entries: vec![create_withdrawal(5, 0)] };
+        let withdrawals = Withdrawals {
+            total_count: 1,
+            entries: vec![create_withdrawal(5, 0)],
+        };
         for (tap, epoch, sequence, interval, expected) in [
             (0, 0, 99, 1, Withdrawn),
             (0, 1, 4, 2, Withdrawn),
@@ -288,14 +370,22 @@ mod tests {
         ] {
             let actual =
                 withdrawals.get_block_status(StreamId { tap, epoch }, sequence, interval * INTERVAL_MS, |_| true);
-            assert_eq!(actual, expected, "tap {tap}, epoch {epoch}, sequence {sequence}, interval {interval}");
+            assert_eq!(
+                actual, expected,
+                "tap {tap}, epoch {epoch}, sequence {sequence}, interval {interval}"
+            );
         }
     }
 
     #[test]
     fn later_batches_stay_masked_to_the_end_of_the_interval_of_the_floor() {
-        let entries = [5, 9].map(|batch_count| create_withdrawal(batch_count, INTERVAL_MS + SLICE_MS)).into();
-        let withdrawals = Withdrawals { total_count: 2, entries };
+        let entries = [5, 9]
+            .map(|batch_count| create_withdrawal(batch_count, INTERVAL_MS + SLICE_MS))
+            .into();
+        let withdrawals = Withdrawals {
+            total_count: 2,
+            entries,
+        };
         let list_statuses =
             |slice_ms| [4, 5, 9].map(|index| withdrawals.get_block_status(STREAM, index, slice_ms, |_| true));
         assert_eq!(list_statuses(2 * INTERVAL_MS - SLICE_MS), [Withdrawn, Skipped, Skipped]);

@@ -28,9 +28,15 @@ pub(super) struct ChangedInput {
 impl Coordinator {
     pub(super) async fn fetch_changed_input(&self, state: &ClusterState, correction: &Correction) -> ChangedInput {
         let processing = &state.processing;
-        let mut changes = ChangedInput { sums_version: processing.sums_version, ..ChangedInput::default() };
+        let mut changes = ChangedInput {
+            sums_version: processing.sums_version,
+            ..ChangedInput::default()
+        };
         let indexes = stream::iter(processing.list_changed_blocks(correction)).map(|selection| async move {
-            (self.fetch_divided_index(state, selection.clone(), u64::MAX).await, selection)
+            (
+                self.fetch_divided_index(state, selection.clone(), u64::MAX).await,
+                selection,
+            )
         });
         let mut indexes = indexes.buffered(CONCURRENT_INDEX_READ_COUNT);
         while let Some((parts, selection)) = indexes.next().await {
@@ -40,18 +46,41 @@ impl Coordinator {
             );
             for (part, index) in parts {
                 for (slice_ms, extent) in index {
-                    let is_masked =
-                        processing.withdrawals.list_for_tap(tap).any(|entry| entry.get_mask_ms().contains(&slice_ms));
-                    changes.add_extent((slice_ms, tap), extent, statuses.get_statuses(&part, slice_ms), is_masked);
+                    let is_masked = processing
+                        .withdrawals
+                        .list_for_tap(tap)
+                        .any(|entry| entry.get_mask_ms().contains(&slice_ms));
+                    changes.add_extent(
+                        (slice_ms, tap),
+                        extent,
+                        statuses.get_statuses(&part, slice_ms),
+                        is_masked,
+                    );
                 }
             }
         }
-        for late in correction.get_late_blocks().iter().filter(|late| late.is_expired).collect::<Vec<_>>() {
-            let retained = BlockSelection { time_ms: processing.live.get_floor().0..u64::MAX, ..late.blocks.clone() };
-            let (parts, mut later) =
-                (self.fetch_divided_index(state, retained, BUCKET_MS).await, SliceExtent::default());
-            parts.into_iter().flat_map(|(_, index)| index.into_values()).for_each(|extent| later.merge(extent));
-            changes.consumed.push((late.blocks.stream, late.blocks.sequences.difference(&later.sequences.into())));
+        for late in correction
+            .get_late_blocks()
+            .iter()
+            .filter(|late| late.is_expired)
+            .collect::<Vec<_>>()
+        {
+            let retained = BlockSelection {
+                time_ms: processing.live.get_floor().0..u64::MAX,
+                ..late.blocks.clone()
+            };
+            let (parts, mut later) = (
+                self.fetch_divided_index(state, retained, BUCKET_MS).await,
+                SliceExtent::default(),
+            );
+            parts
+                .into_iter()
+                .flat_map(|(_, index)| index.into_values())
+                .for_each(|extent| later.merge(extent));
+            changes.consumed.push((
+                late.blocks.stream,
+                late.blocks.sequences.difference(&later.sequences.into()),
+            ));
         }
         changes
     }

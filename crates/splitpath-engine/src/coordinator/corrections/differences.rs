@@ -57,21 +57,37 @@ impl<'a> DifferenceReader<'a> {
         changes: &'a ChangedInput,
         summed_until_ms: u64,
     ) -> Self {
-        Self { services, correction, changes, summed_until_ms, time_ms: 0, differences: HourDifferences::default() }
+        Self {
+            services,
+            correction,
+            changes,
+            summed_until_ms,
+            time_ms: 0,
+            differences: HourDifferences::default(),
+        }
     }
 
     /// Adds the differences up to `until_ms`, which is inside no stage.
     pub async fn advance_to(&mut self, until_ms: u64) -> Result<()> {
         let from_ms = std::mem::replace(&mut self.time_ms, until_ms);
         let summed_ms = from_ms..until_ms.min(self.summed_until_ms);
-        self.differences.added.add_counters(&sum_counters(&self.changes.added, summed_ms.clone()));
-        self.differences.removed.add_counters(&sum_counters(&self.changes.removed, summed_ms));
-        let results =
-            self.correction.results.iter().filter(|result| from_ms < result.end_ms && result.end_ms <= until_ms);
+        self.differences
+            .added
+            .add_counters(&sum_counters(&self.changes.added, summed_ms.clone()));
+        self.differences
+            .removed
+            .add_counters(&sum_counters(&self.changes.removed, summed_ms));
+        let results = self
+            .correction
+            .results
+            .iter()
+            .filter(|result| from_ms < result.end_ms && result.end_ms <= until_ms);
         let blobs: Vec<_> = results.flat_map(|result| result.totals.clone()).collect();
         if !blobs.is_empty() {
-            let (totals, mut added) =
-                (sum_totals(self.services, blobs).await?, std::mem::take(&mut self.differences.added));
+            let (totals, mut added) = (
+                sum_totals(self.services, blobs).await?,
+                std::mem::take(&mut self.differences.added),
+            );
             let add_totals = move || {
                 added.add_totals(&totals);
                 added

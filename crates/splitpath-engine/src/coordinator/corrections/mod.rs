@@ -20,9 +20,17 @@ use std::sync::Arc;
 
 impl Coordinator {
     pub(super) async fn drive_corrections(self: &Arc<Self>) {
-        let list_revisions =
-            |state: &ClusterState| state.processing.corrections.iter().map(|correction| correction.revision).collect();
-        self.services.run_for_each_key(list_revisions, |revision| self.clone().drive_correction(revision)).await;
+        let list_revisions = |state: &ClusterState| {
+            state
+                .processing
+                .corrections
+                .iter()
+                .map(|correction| correction.revision)
+                .collect()
+        };
+        self.services
+            .run_for_each_key(list_revisions, |revision| self.clone().drive_correction(revision))
+            .await;
     }
 
     async fn drive_correction(self: Arc<Self>, revision: Revision) {
@@ -30,8 +38,10 @@ impl Coordinator {
         let mut retry = Retry::new(&self.services, format!("coordinating correction {revision}"));
         loop {
             states.mark_unchanged();
-            let is_successful =
-                retry.check_result(self.advance_correction(revision, &mut changes).await).await.is_some();
+            let is_successful = retry
+                .check_result(self.advance_correction(revision, &mut changes).await)
+                .await
+                .is_some();
             if is_successful && states.changed().await.is_err() {
                 return;
             }
@@ -41,7 +51,10 @@ impl Coordinator {
     /// Proposes the next stage or the publication, if one is possible. `cached` keeps the changed input between calls.
     async fn advance_correction(&self, revision: Revision, cached: &mut Option<ChangedInput>) -> Result<()> {
         let state = self.services.control.get_state();
-        let correction = state.processing.find_correction(revision).context("the correction has ended")?;
+        let correction = state
+            .processing
+            .find_correction(revision)
+            .context("the correction has ended")?;
         let is_planning = matches!(correction.phase, CorrectionPhase::Planning { .. });
         if !is_planning && !is_correction_publishable(&state, correction) {
             return Ok(());

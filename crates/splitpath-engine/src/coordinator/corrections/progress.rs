@@ -36,12 +36,17 @@ pub(super) fn get_completed_fraction(state: &ClusterState, correction: &Correcti
         CorrectionPhase::Planning { .. } => (joined_until_ms..joined_until_ms, 0.0),
         CorrectionPhase::Joining(stage) => {
             let remaining = stage.totals.pending.iter().map(|(node, partitions)| {
-                let progress =
-                    inventories.reports.get(node).and_then(|report| report.stage_progress.get(&correction.revision));
+                let progress = inventories
+                    .reports
+                    .get(node)
+                    .and_then(|report| report.stage_progress.get(&correction.revision));
                 let progress = progress.filter(|(end_ms, _)| *end_ms == stage.plan.time_ms.end);
                 partitions.len() as f64 * (1.0 - progress.map_or(0.0, |(_, fraction)| *fraction))
             });
-            (stage.plan.time_ms.clone(), 1.0 - remaining.sum::<f64>() / f64::from(PARTITION_COUNT))
+            (
+                stage.plan.time_ms.clone(),
+                1.0 - remaining.sum::<f64>() / f64::from(PARTITION_COUNT),
+            )
         }
     };
     let [total, stage] = [&correction.time_ms, &stage_ms].map(|time_ms| get_enclosing_bytes(live, time_ms));
@@ -65,7 +70,12 @@ mod tests {
         fixture.reclassify_flows(0..4 * HOUR_MS);
         let id = fixture.start_correction(CorrectionScope::Policies);
         let get_estimate = |fixture: &StateFixture| {
-            let status = describe_correction(&fixture.state, fixture.get_correction(id), &Inventories::default(), 1000);
+            let status = describe_correction(
+                &fixture.state,
+                fixture.get_correction(id),
+                &Inventories::default(),
+                1000,
+            );
             (status.completed_fraction, status.estimated_remaining_ms)
         };
         assert_eq!(get_estimate(&fixture), (0.0, None));

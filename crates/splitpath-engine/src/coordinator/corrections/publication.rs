@@ -38,11 +38,24 @@ impl Coordinator {
     pub(super) async fn publish_correction(&self, revision: u64, changes: &ChangedInput) -> Result<()> {
         let _publication_guard = self.publication_lock.lock().await;
         let (services, state, started_at) = (&*self.services, &self.services.control.get_state(), Instant::now());
-        let correction = state.processing.find_correction(revision).context("the correction has ended")?;
+        let correction = state
+            .processing
+            .find_correction(revision)
+            .context("the correction has ended")?;
         let draft = services.archive.begin_publication(state, &correction.reason, 0).await?;
-        let mut editor = SumsEditor { services, state, correction, draft, replacements: Vec::new() };
+        let mut editor = SumsEditor {
+            services,
+            state,
+            correction,
+            draft,
+            replacements: Vec::new(),
+        };
         let summed_until_ms = state.processing.live.summed_until_ms;
-        let span_from_ms = if correction.is_expired() { u64::MAX } else { summed_until_ms };
+        let span_from_ms = if correction.is_expired() {
+            u64::MAX
+        } else {
+            summed_until_ms
+        };
         let reader = DifferenceReader::new(services, correction, changes, span_from_ms);
         if correction.is_expired() {
             editor.add_expired_records(reader).await
@@ -58,7 +71,9 @@ impl Coordinator {
             consumed: changes.consumed.clone(),
             publication: editor.draft.finish().await?,
         };
-        services.change_correction(revision, CorrectionChange::Publish(Box::new(sums))).await??;
+        services
+            .change_correction(revision, CorrectionChange::Publish(Box::new(sums)))
+            .await??;
         let (reason, stage_count) = (&correction.reason, correction.results.len());
         tracing::info!(reason, stage_count, elapsed = ?started_at.elapsed(), "published a correction");
         Ok(())
@@ -66,20 +81,35 @@ impl Coordinator {
 
     pub(in crate::coordinator) async fn get_dry_run(self: Arc<Self>, id: u64) -> Result<DryRunResult> {
         let (services, state) = (&*self.services, self.services.control.fetch_state().await?);
-        let Some(dry_run) = state.processing.find_dry_run(id) else { return Ok(DryRunResult::Discarded) };
+        let Some(dry_run) = state.processing.find_dry_run(id) else {
+            return Ok(DryRunResult::Discarded);
+        };
         if !matches!(dry_run.phase, CorrectionPhase::Publishing) {
-            return Ok(DryRunResult::Running(get_completed_fraction(&state, dry_run, &self.inventories.borrow())));
+            return Ok(DryRunResult::Running(get_completed_fraction(
+                &state,
+                dry_run,
+                &self.inventories.borrow(),
+            )));
         }
         let (changes, mut diffs) = (ChangedInput::default(), Vec::new());
         let mut reader = DifferenceReader::new(services, dry_run, &changes, 0);
-        for time_ms in
-            BTreeSet::from_iter(dry_run.results.iter().map(|result| result.end_ms).chain([dry_run.time_ms.end]))
-        {
+        for time_ms in BTreeSet::from_iter(
+            dry_run
+                .results
+                .iter()
+                .map(|result| result.end_ms)
+                .chain([dry_run.time_ms.end]),
+        ) {
             reader.advance_to(time_ms).await?;
             let differences = take_published_hours(&state, &mut reader.differences, time_ms);
             for &hour_start_ms in differences.added.0.keys() {
                 let query = VersionListQuery(HourQuery::for_hour(hour_start_ms, VersionSelection::Latest));
-                let version = services.archive.run_query(query).await?.last().map_or(1, |info| info.version);
+                let version = services
+                    .archive
+                    .run_query(query)
+                    .await?
+                    .last()
+                    .map_or(1, |info| info.version);
                 let old = read_published_hour(services, hour_start_ms).await?;
                 let mut new = old.clone();
                 differences.apply_to(&mut new, hour_start_ms..hour_start_ms + 1);
@@ -95,7 +125,13 @@ impl Coordinator {
 
 async fn read_published_hour(services: &Services, hour_start_ms: u64) -> Result<HourSums> {
     let content = services.archive.read_latest_content(hour_start_ms).await?;
-    Ok(HourSums([(hour_start_ms, content.unwrap_or_else(|| HourContent::new(hour_start_ms)))].into()))
+    Ok(HourSums(
+        [(
+            hour_start_ms,
+            content.unwrap_or_else(|| HourContent::new(hour_start_ms)),
+        )]
+        .into(),
+    ))
 }
 
 /// Removes the published hours that no input from `time_ms` on changes, and returns what their versions take of them.
@@ -111,26 +147,52 @@ impl SumsEditor<'_> {
     /// Each checkpoint gets the differences of the input before it, so that a replay from it gives the corrected hours.
     async fn add_differences(&mut self, mut reader: DifferenceReader<'_>) -> Result<()> {
         let (state, live, settings) = (self.state, &self.state.processing.live, &self.state.settings.join);
-        let mut times_ms: BTreeSet<_> =
-            live.checkpoints.range(self.correction.time_ms.start + 1..).map(|(&time_ms, _)| time_ms).collect();
-        times_ms.extend(self.correction.results.iter().map(|result| result.end_ms).chain([u64::MAX]));
+        let mut times_ms: BTreeSet<_> = live
+            .checkpoints
+            .range(self.correction.time_ms.start + 1..)
+            .map(|(&time_ms, _)| time_ms)
+            .collect();
+        times_ms.extend(
+            self.correction
+                .results
+                .iter()
+                .map(|result| result.end_ms)
+                .chain([u64::MAX]),
+        );
         for time_ms in times_ms {
             reader.advance_to(time_ms).await?;
             let published = take_published_hours(state, &mut reader.differences, time_ms);
             for &hour_start_ms in published.added.0.keys() {
                 self.correct_published_hour(hour_start_ms, &[], &published).await?;
             }
-            if let Some(checkpoint) = live.checkpoints.get(&time_ms).filter(|_| time_ms <= live.summed_until_ms) {
-                let (location, hours_ms) =
-                    (SumsLocation::Checkpoint { time_ms }, get_closed_until_ms(time_ms, settings)..u64::MAX);
-                self.correct_sums((location, &checkpoint.open_hours), &reader.differences, hours_ms, time_ms).await?;
+            if let Some(checkpoint) = live
+                .checkpoints
+                .get(&time_ms)
+                .filter(|_| time_ms <= live.summed_until_ms)
+            {
+                let (location, hours_ms) = (
+                    SumsLocation::Checkpoint { time_ms },
+                    get_closed_until_ms(time_ms, settings)..u64::MAX,
+                );
+                self.correct_sums(
+                    (location, &checkpoint.open_hours),
+                    &reader.differences,
+                    hours_ms,
+                    time_ms,
+                )
+                .await?;
             }
         }
         let mut from_ms = state.archive.published_until_ms;
         for hours in &live.closed_hours {
-            let (location, hours_ms) =
-                (SumsLocation::ClosedHours { until_ms: hours.until_ms }, from_ms..hours.until_ms);
-            self.correct_sums((location, &hours.sums), &reader.differences, hours_ms, u64::MAX).await?;
+            let (location, hours_ms) = (
+                SumsLocation::ClosedHours {
+                    until_ms: hours.until_ms,
+                },
+                from_ms..hours.until_ms,
+            );
+            self.correct_sums((location, &hours.sums), &reader.differences, hours_ms, u64::MAX)
+                .await?;
             from_ms = hours.until_ms;
         }
         self.correct_sums(
@@ -144,11 +206,19 @@ impl SumsEditor<'_> {
 
     /// The masks come first, because the added records were saved after them.
     async fn add_expired_records(&mut self, mut reader: DifferenceReader<'_>) -> Result<()> {
-        let (services, processing, published_until_ms) =
-            (self.services, &self.state.processing, self.state.archive.published_until_ms);
+        let (services, processing, published_until_ms) = (
+            self.services,
+            &self.state.processing,
+            self.state.archive.published_until_ms,
+        );
         reader.advance_to(u64::MAX).await?;
         let mut differences = reader.differences;
-        for hour in differences.added.0.values_mut().filter(|hour| !hour.tap_counters.is_empty()) {
+        for hour in differences
+            .added
+            .0
+            .values_mut()
+            .filter(|hour| !hour.tap_counters.is_empty())
+        {
             push_unique(&mut hour.notes, &EXPIRED_NOTE.to_owned());
         }
         let is_due = |entry: &&Withdrawal| entry.is_mask_pending && entry.index < self.correction.withdrawal_count;
@@ -156,13 +226,22 @@ impl SumsEditor<'_> {
         let mut hours_ms: BTreeSet<_> = differences.added.0.keys().copied().collect();
         for mask in &masks {
             let mask_ms = mask.get_mask_ms();
-            hours_ms.extend(services.archive.list_stored_hours(align_down(mask_ms.start, HOUR_MS)..mask_ms.end).await?);
+            hours_ms.extend(
+                services
+                    .archive
+                    .list_stored_hours(align_down(mask_ms.start, HOUR_MS)..mask_ms.end)
+                    .await?,
+            );
         }
         for &hour_start_ms in hours_ms.range(..published_until_ms) {
             self.correct_published_hour(hour_start_ms, &masks, &differences).await?;
         }
-        let mut sums =
-            HourSums(HourSums::load_blobs(services, &processing.expired.sums).await?.0.split_off(&published_until_ms));
+        let mut sums = HourSums(
+            HourSums::load_blobs(services, &processing.expired.sums)
+                .await?
+                .0
+                .split_off(&published_until_ms),
+        );
         sums.apply_masks(&masks);
         self.apply_differences(&mut sums, &differences, published_until_ms..u64::MAX, u64::MAX);
         self.store_sums(SumsLocation::ExpiredRecords, sums).await
@@ -177,7 +256,10 @@ impl SumsEditor<'_> {
         let mut sums = read_published_hour(self.services, hour_start_ms).await?;
         sums.apply_masks(masks);
         self.apply_differences(&mut sums, differences, hour_start_ms..hour_start_ms + 1, u64::MAX);
-        let hours = sums.0.into_values().map(|hour| describe_hour(self.state, self.correction.get_late_blocks(), hour));
+        let hours = sums
+            .0
+            .into_values()
+            .map(|hour| describe_hour(self.state, self.correction.get_late_blocks(), hour));
         self.draft.add_hours(hours.collect()).await
     }
 
@@ -189,7 +271,10 @@ impl SumsEditor<'_> {
         hours_ms: Range<u64>,
         until_ms: u64,
     ) -> Result<()> {
-        let has_new_rules = self.correction.get_new_policies(&self.state.processing.rules.applied).is_some()
+        let has_new_rules = self
+            .correction
+            .get_new_policies(&self.state.processing.rules.applied)
+            .is_some()
             && hours_ms.start < self.correction.time_ms.end;
         if differences.added.0.range(hours_ms.clone()).next().is_none() && !has_new_rules {
             return Ok(());
@@ -200,8 +285,12 @@ impl SumsEditor<'_> {
     }
 
     async fn store_sums(&mut self, location: SumsLocation, sums: HourSums) -> Result<()> {
-        let purpose = BlobPurpose { revision: self.correction.revision, time_ms: u64::MAX };
-        self.replacements.push((location, sums.store_blobs(self.services, purpose).await?));
+        let purpose = BlobPurpose {
+            revision: self.correction.revision,
+            time_ms: u64::MAX,
+        };
+        self.replacements
+            .push((location, sums.store_blobs(self.services, purpose).await?));
         Ok(())
     }
 
@@ -220,9 +309,16 @@ impl SumsEditor<'_> {
             .iter()
             .for_each(|(&stream, &batch_count)| sums.add_batches(stream, batch_count));
         let new_policies = self.correction.get_new_policies(&processing.rules.applied);
-        for hour in sums.0.values_mut().filter(|hour| new_policies.is_some() || hour.rules_digests.is_empty()) {
+        for hour in sums
+            .0
+            .values_mut()
+            .filter(|hour| new_policies.is_some() || hour.rules_digests.is_empty())
+        {
             let input_ms = hour.hour_start_ms + lookahead_ms..until_ms.min(hour.hour_start_ms + lookahead_ms + HOUR_MS);
-            hour.rules_digests = new_policies.as_ref().unwrap_or(&processing.rules.applied).list_rules(input_ms);
+            hour.rules_digests = new_policies
+                .as_ref()
+                .unwrap_or(&processing.rules.applied)
+                .list_rules(input_ms);
         }
     }
 }

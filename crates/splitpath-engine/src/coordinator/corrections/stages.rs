@@ -52,12 +52,28 @@ pub(super) fn plan_stage(
     if correction.is_expired() {
         let time_ms = changes.first()?.0.start..changes.last()?.0.end + settings.get_lookahead_ms();
         let is_distributed = record_counts.values().sum::<u64>() > max_key_count;
-        return Some(StagePlan { changes_until_ms: time_ms.end, time_ms, is_distributed, ..StagePlan::default() });
+        return Some(StagePlan {
+            changes_until_ms: time_ms.end,
+            time_ms,
+            is_distributed,
+            ..StagePlan::default()
+        });
     }
-    let start_ms = if patch.is_some() { joined_until_ms } else { changes.first()?.0.start };
-    let last_ms = if correction.get_dry_run_id().is_some() { correction.time_ms.end } else { live.planned_until_ms };
-    let mut end_ms =
-        live.checkpoints.range(start_ms + 1..).next().map_or(last_ms, |(&time_ms, _)| time_ms.min(last_ms));
+    let start_ms = if patch.is_some() {
+        joined_until_ms
+    } else {
+        changes.first()?.0.start
+    };
+    let last_ms = if correction.get_dry_run_id().is_some() {
+        correction.time_ms.end
+    } else {
+        live.planned_until_ms
+    };
+    let mut end_ms = live
+        .checkpoints
+        .range(start_ms + 1..)
+        .next()
+        .map_or(last_ms, |(&time_ms, _)| time_ms.min(last_ms));
     if start_ms >= end_ms {
         return None;
     }
@@ -66,7 +82,11 @@ pub(super) fn plan_stage(
         correction.results.len() < MAX_SHORTENED_STAGE_COUNT && log_bytes.end - log_bytes.start > config.step_bytes;
     // Most flows that a change affects have ended after this long.
     let expiry_ms = settings.idle_timeout_ms.next_multiple_of(SLICE_MS) + 2 * INTERVAL_MS;
-    let key_bytes: u64 = patch.iter().flat_map(|patch| &patch.keys).map(|part| part.blob.length).sum();
+    let key_bytes: u64 = patch
+        .iter()
+        .flat_map(|patch| &patch.keys)
+        .map(|part| part.blob.length)
+        .sum();
     let (mut key_count, mut changes_until_ms) = (key_bytes / ENCODED_KEY_BYTES as u64, start_ms);
     for (time_ms, record_count) in changes {
         let is_distant = time_ms.start > changes_until_ms + expiry_ms;
@@ -89,7 +109,14 @@ pub(super) fn plan_stage(
     let is_final = matches!(correction.phase, CorrectionPhase::Planning { is_final: true })
         || (end_ms == live.planned_until_ms && !has_changes && is_short && correction.get_dry_run_id().is_none());
     let (time_ms, holders) = (start_ms..end_ms, BTreeMap::new());
-    Some(StagePlan { time_ms, changes_until_ms, is_filtered, is_distributed: !is_filtered, is_final, holders })
+    Some(StagePlan {
+        time_ms,
+        changes_until_ms,
+        is_filtered,
+        is_distributed: !is_filtered,
+        is_final,
+        holders,
+    })
 }
 
 /// Returns the times with changes that no stage has joined yet, each with its number of changed records.
@@ -106,7 +133,10 @@ fn list_changes(
             .collect();
     };
     let differences = applied.list_differences(&policies, from_ms..correction.time_ms.end);
-    differences.into_iter().map(|(time_ms, _)| (time_ms, u64::MAX)).collect()
+    differences
+        .into_iter()
+        .map(|(time_ms, _)| (time_ms, u64::MAX))
+        .collect()
 }
 
 /// Spreads the streams over the nodes that hold their batches from `start_ms` on.
@@ -116,12 +146,16 @@ pub(super) fn choose_holders(
     inventories: &Inventories,
 ) -> BTreeMap<StreamId, NodeId> {
     let (mut loads, (_, checkpoint)) = (BTreeMap::new(), state.processing.live.find_checkpoint(start_ms));
-    let holders = state.processing.planned_batch_counts.iter().map(|(&stream, &batch_count)| {
-        let sequences = checkpoint.get_needed_sequences(stream).take_before(batch_count);
-        let holder = inventories.choose_holder(state, stream, &sequences, &loads);
-        *loads.entry(holder).or_default() += sequences.len();
-        (stream, holder)
-    });
+    let holders = state
+        .processing
+        .planned_batch_counts
+        .iter()
+        .map(|(&stream, &batch_count)| {
+            let sequences = checkpoint.get_needed_sequences(stream).take_before(batch_count);
+            let holder = inventories.choose_holder(state, stream, &sequences, &loads);
+            *loads.entry(holder).or_default() += sequences.len();
+            (stream, holder)
+        });
     holders.collect()
 }
 
@@ -136,12 +170,22 @@ mod tests {
 
     /// Runs the only correction of `fixture`. Its stages leave the key lists of `key_bytes`, and then none.
     fn list_stages(mut fixture: StateFixture, record_counts: &[(u64, u64)], key_bytes: &[u64]) -> Vec<StagePlan> {
-        let (id, record_counts) = (fixture.state.processing.corrections[0].id, record_counts.iter().copied().collect());
+        let (id, record_counts) = (
+            fixture.state.processing.corrections[0].id,
+            record_counts.iter().copied().collect(),
+        );
         let mut plans = Vec::new();
-        while let Some(plan) =
-            plan_stage(&fixture.state, fixture.get_correction(id), &record_counts, &EngineConfig::default())
-        {
-            fixture.join_stage(id, plan.time_ms.clone(), key_bytes.get(plans.len()).copied().unwrap_or(0));
+        while let Some(plan) = plan_stage(
+            &fixture.state,
+            fixture.get_correction(id),
+            &record_counts,
+            &EngineConfig::default(),
+        ) {
+            fixture.join_stage(
+                id,
+                plan.time_ms.clone(),
+                key_bytes.get(plans.len()).copied().unwrap_or(0),
+            );
             plans.push(plan);
         }
         fixture.plan_stage(id, None).unwrap();
@@ -157,7 +201,11 @@ mod tests {
 
     #[test]
     fn time_between_distant_late_records_is_skipped() {
-        let plans = list_stages(create_late_fixture(), &[(0, 1), (5 * MINUTE_MS, 1), (50 * MINUTE_MS, 1)], &[]);
+        let plans = list_stages(
+            create_late_fixture(),
+            &[(0, 1), (5 * MINUTE_MS, 1), (50 * MINUTE_MS, 1)],
+            &[],
+        );
         assert!(plans.iter().all(|plan| plan.is_filtered && !plan.is_final));
         assert!(
             plans
@@ -179,7 +227,10 @@ mod tests {
     fn many_records_end_a_filtered_stage_or_need_all_owners() {
         let plans = list_stages(create_late_fixture(), &[(0, 1), (10 * MINUTE_MS, 1 << 30)], &[]);
         assert!(
-            plans.iter().map(|plan| (plan.time_ms.start, plan.is_distributed)).eq([(0, false), (10 * MINUTE_MS, true)])
+            plans
+                .iter()
+                .map(|plan| (plan.time_ms.start, plan.is_distributed))
+                .eq([(0, false), (10 * MINUTE_MS, true)])
         );
     }
 
@@ -189,8 +240,17 @@ mod tests {
         fixture.reclassify_flows(HOUR_MS..2 * HOUR_MS);
         fixture.start_correction(CorrectionScope::Policies);
         let plans = list_stages(fixture, &[], &[1 << 30, 7]);
-        let expected = [(get_close_ms(2), false), (get_close_ms(2) + 20 * MINUTE_MS, false), (get_close_ms(3), true)];
-        assert!(plans.iter().map(|plan| (plan.time_ms.end, plan.is_filtered)).eq(expected));
+        let expected = [
+            (get_close_ms(2), false),
+            (get_close_ms(2) + 20 * MINUTE_MS, false),
+            (get_close_ms(3), true),
+        ];
+        assert!(
+            plans
+                .iter()
+                .map(|plan| (plan.time_ms.end, plan.is_filtered))
+                .eq(expected)
+        );
     }
 }
 

@@ -53,12 +53,21 @@ pub(super) struct Scheduler {
 }
 
 fn list_queued(state: &ClusterState, is_expired: bool) -> impl Iterator<Item = &LateBlocks> {
-    state.processing.late_blocks.iter().filter(move |late| late.is_expired == is_expired)
+    state
+        .processing
+        .late_blocks
+        .iter()
+        .filter(move |late| late.is_expired == is_expired)
 }
 
 /// Returns the running corrections of the retained log.
 fn list_running(state: &ClusterState) -> impl Iterator<Item = &Correction> {
-    state.processing.corrections.iter().map(|correction| &**correction).filter(|correction| !correction.is_expired())
+    state
+        .processing
+        .corrections
+        .iter()
+        .map(|correction| &**correction)
+        .filter(|correction| !correction.is_expired())
 }
 
 /// Returns the scope of the queued blocks within retention that `is_selected`, if there are any.
@@ -70,9 +79,14 @@ fn select_late_blocks(state: &ClusterState, is_selected: impl Fn(&LateBlocks) ->
 
 /// Returns the first time that an operator's command has made stale, and the correction that it needs.
 fn find_requested_change(state: &ClusterState) -> Option<(u64, CorrectionScope)> {
-    let withdrawn =
-        state.processing.withdrawals.find_pending_from_ms().map(|from_ms| (from_ms, CorrectionScope::Withdrawals));
-    let reclassified = list_stale_policies(state).into_iter().find(|(_, has_other_rules)| *has_other_rules);
+    let withdrawn = state
+        .processing
+        .withdrawals
+        .find_pending_from_ms()
+        .map(|from_ms| (from_ms, CorrectionScope::Withdrawals));
+    let reclassified = list_stale_policies(state)
+        .into_iter()
+        .find(|(_, has_other_rules)| *has_other_rules);
     let from_ms = reclassified.map(|(time_ms, _)| time_ms.start);
     match withdrawn {
         Some((withdrawn_ms, scope)) => Some((withdrawn_ms.min(from_ms.unwrap_or(u64::MAX)), scope)),
@@ -102,22 +116,31 @@ impl Scheduler {
         if let Some(id) = self.find_abandoned_dry_run(state, conditions.now) {
             return Some(ProcessingCommand::DiscardDryRun { id });
         }
-        let target_ms = self.find_expired_until_ms(state, conditions).max(self.find_excess_until_ms(state, conditions));
+        let target_ms = self
+            .find_expired_until_ms(state, conditions)
+            .max(self.find_excess_until_ms(state, conditions));
         // Retired taps close their last hour early, so only a watermark is known to be behind the cluster's clock.
         let target_ms = target_ms.min(conditions.max_watermark_ms);
         if let Some(floor_ms) = self.choose_floor(state, conditions.now, target_ms) {
-            return Some(ProcessingCommand::Track { revision, change: TrackChange::AdvanceFloor { floor_ms } });
+            return Some(ProcessingCommand::Track {
+                revision,
+                change: TrackChange::AdvanceFloor { floor_ms },
+            });
         }
         if processing.get_track_state() != TrackState::Replaying
-            && let Some(scope) =
-                self.choose_correction(state, conditions, target_ms).or_else(|| self.choose_expired(state, conditions))
+            && let Some(scope) = self
+                .choose_correction(state, conditions, target_ms)
+                .or_else(|| self.choose_expired(state, conditions))
         {
             return Some(ProcessingCommand::StartCorrection(scope));
         }
         // A correction holds the floor back, so the checkpoints after it must free space for the log.
         let needs_space =
             conditions.has_full_disk && conditions.excess_bytes > 0 && !processing.list_spare_checkpoints().is_empty();
-        needs_space.then_some(ProcessingCommand::Track { revision, change: TrackChange::DropSpareCheckpoints })
+        needs_space.then_some(ProcessingCommand::Track {
+            revision,
+            change: TrackChange::DropSpareCheckpoints,
+        })
     }
 
     /// Returns a dry run that has timed out, or that keeps an operator's correction from starting.
@@ -140,12 +163,21 @@ impl Scheduler {
     }
 
     fn choose_floor(&mut self, state: &ClusterState, now: Instant, target_ms: u64) -> Option<u64> {
-        let late_from_ms =
-            list_queued(state, false).map(|late| late.slices_ms.start).min().filter(|_| !self.has_floor_waited);
+        let late_from_ms = list_queued(state, false)
+            .map(|late| late.slices_ms.start)
+            .min()
+            .filter(|_| !self.has_floor_waited);
         let requested_from_ms = find_requested_change(state).map(|(from_ms, _)| from_ms);
-        let limits_ms = [late_from_ms, requested_from_ms, self.find_restorable_from_ms(state, now)];
+        let limits_ms = [
+            late_from_ms,
+            requested_from_ms,
+            self.find_restorable_from_ms(state, now),
+        ];
         let limit_ms = limits_ms.into_iter().flatten().fold(target_ms, u64::min);
-        let (floor_ms, _) = state.processing.list_floor_candidates().rfind(|&(time_ms, _)| time_ms <= limit_ms)?;
+        let (floor_ms, _) = state
+            .processing
+            .list_floor_candidates()
+            .rfind(|&(time_ms, _)| time_ms <= limit_ms)?;
         self.last_advance = Some((now, state.processing.live.get_recovery_checkpoint().0));
         self.has_floor_waited = false;
         Some(floor_ms)
@@ -160,11 +192,14 @@ impl Scheduler {
     ) -> Option<CorrectionScope> {
         let ready_until_ms = state.processing.live.ready_until_ms;
         let closed_until_ms = get_closed_until_ms(ready_until_ms, &state.settings.join);
-        let running_late: Vec<_> =
-            list_running(state).filter(|running| matches!(*running.kind, CorrectionKind::LateRecords(_))).collect();
+        let running_late: Vec<_> = list_running(state)
+            .filter(|running| matches!(*running.kind, CorrectionKind::LateRecords(_)))
+            .collect();
         // These records may interrupt other corrections, which then repeat their work for the same time.
         let is_urgent = |late: &LateBlocks| {
-            let Some(hour_ms) = late.withheld_hour_ms else { return false };
+            let Some(hour_ms) = late.withheld_hour_ms else {
+                return false;
+            };
             hour_ms < closed_until_ms
                 || (late.blocks.time_ms.end + 1..=state.processing.live.planned_until_ms)
                     .contains(&(hour_ms + HOUR_MS - CLOSING_LEAD_MS))
@@ -176,14 +211,19 @@ impl Scheduler {
         {
             return Some(scope);
         }
-        let (is_idle, requested) =
-            (list_running(state).next().is_none(), find_requested_change(state).map(|(_, scope)| scope));
+        let (is_idle, requested) = (
+            list_running(state).next().is_none(),
+            find_requested_change(state).map(|(_, scope)| scope),
+        );
         // Records that replace withdrawn ones follow the withdrawal, so that no version has both.
         if requested == Some(CorrectionScope::Withdrawals) {
             return requested.filter(|_| is_idle);
         }
-        let read_until_ms = list_running(state)
-            .map(|running| running.get_stage().map_or(running.get_joined_until_ms(), |stage| stage.plan.time_ms.end));
+        let read_until_ms = list_running(state).map(|running| {
+            running
+                .get_stage()
+                .map_or(running.get_joined_until_ms(), |stage| stage.plan.time_ms.end)
+        });
         if running_late.is_empty()
             && conditions.now >= self.late_throttle.get_deadline()
             && let Some(scope) =
@@ -195,13 +235,14 @@ impl Scheduler {
         if !is_idle || requested.is_some() {
             return requested.filter(|_| is_idle);
         }
-        if let Some(scope) =
-            select_late_blocks(state, |late| late.slices_ms.start < floor_target_ms || conditions.has_full_disk)
-        {
+        if let Some(scope) = select_late_blocks(state, |late| {
+            late.slices_ms.start < floor_target_ms || conditions.has_full_disk
+        }) {
             self.has_floor_waited = floor_target_ms > state.processing.live.get_floor().0;
             return Some(scope);
         }
-        self.find_restorable_from_ms(state, conditions.now).map(|_| CorrectionScope::Policies)
+        self.find_restorable_from_ms(state, conditions.now)
+            .map(|_| CorrectionScope::Policies)
     }
 
     /// Selects the hours from `from_ms` on whose late records have stopped arriving, or have waited long enough.
@@ -228,13 +269,18 @@ impl Scheduler {
 
     fn choose_expired(&mut self, state: &ClusterState, conditions: &Conditions) -> Option<CorrectionScope> {
         let (processing, queued) = (&state.processing, Vec::from_iter(list_queued(state, true)));
-        let has_masks = processing.withdrawals.entries.iter().any(|withdrawal| withdrawal.is_mask_pending);
+        let has_masks = processing
+            .withdrawals
+            .entries
+            .iter()
+            .any(|withdrawal| withdrawal.is_mask_pending);
         if processing.corrections.iter().any(|running| running.is_expired()) || (queued.is_empty() && !has_masks) {
             return None;
         }
         let closed_until_ms = get_closed_until_ms(processing.live.ready_until_ms, &state.settings.join);
-        let delays_publication =
-            queued.iter().any(|late| late.withheld_hour_ms.is_some_and(|hour_ms| hour_ms < closed_until_ms));
+        let delays_publication = queued
+            .iter()
+            .any(|late| late.withheld_hour_ms.is_some_and(|hour_ms| hour_ms < closed_until_ms));
         if has_masks || delays_publication || conditions.has_full_disk {
             return Some(CorrectionScope::ExpiredRecords);
         }
@@ -244,7 +290,9 @@ impl Scheduler {
         });
         let is_due = (is_complete || queued.iter().any(|late| self.is_overdue(late, conditions.wall_time_ms)))
             && conditions.now >= self.expired_throttle.get_deadline();
-        is_due.then(|| self.expired_throttle.record_event(conditions.now)).map(|()| CorrectionScope::ExpiredRecords)
+        is_due
+            .then(|| self.expired_throttle.record_event(conditions.now))
+            .map(|()| CorrectionScope::ExpiredRecords)
     }
 
     /// Returns the newest checkpoint that is older than the retention period in both wall time and event time.
@@ -272,8 +320,9 @@ impl Scheduler {
         let released_bytes =
             (conditions.excess_bytes * state.membership.assignment.len() as u64).div_ceil(COPY_COUNT as u64);
         let required_bytes = live.get_floor().1.planned_bytes + released_bytes;
-        let sufficient =
-            live.list_usable_checkpoints().find(|(_, checkpoint)| checkpoint.planned_bytes >= required_bytes);
+        let sufficient = live
+            .list_usable_checkpoints()
+            .find(|(_, checkpoint)| checkpoint.planned_bytes >= required_bytes);
         sufficient.map_or(recovery_ms, |(time_ms, _)| time_ms)
     }
 }

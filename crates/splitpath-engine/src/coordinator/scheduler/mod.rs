@@ -27,7 +27,10 @@ impl Coordinator {
             drop(state);
             if let Some(command) = command {
                 match &command {
-                    ProcessingCommand::Track { change: TrackChange::AdvanceFloor { floor_ms }, .. } => {
+                    ProcessingCommand::Track {
+                        change: TrackChange::AdvanceFloor { floor_ms },
+                        ..
+                    } => {
                         tracing::info!(
                             floor = format_time(*floor_ms),
                             conditions.excess_bytes,
@@ -37,7 +40,14 @@ impl Coordinator {
                     ProcessingCommand::StartCorrection(scope) => tracing::info!(?scope, "starting a correction"),
                     _ => {}
                 }
-                retry.check_result(self.services.propose_command(command).await.and_then(|outcome| Ok(outcome?))).await;
+                retry
+                    .check_result(
+                        self.services
+                            .propose_command(command)
+                            .await
+                            .and_then(|outcome| Ok(outcome?)),
+                    )
+                    .await;
             } else {
                 retry.check_result(Ok(())).await;
             }
@@ -54,7 +64,12 @@ impl Coordinator {
             wall_time_ms: self.services.environment.host.get_wall_time_ms(),
             excess_bytes: inventories.get_sustained_excess_bytes(),
             has_full_disk: inventories.has_full_disk(),
-            max_watermark_ms: inventories.get_saved_input(state).watermarks_ms.into_values().max().unwrap_or(0),
+            max_watermark_ms: inventories
+                .get_saved_input(state)
+                .watermarks_ms
+                .into_values()
+                .max()
+                .unwrap_or(0),
         }
     }
 }

@@ -14,8 +14,13 @@ struct SchedulerFixture {
 impl SchedulerFixture {
     fn new() -> Self {
         let now = Instant::now();
-        let conditions =
-            Conditions { now, wall_time_ms: 0, excess_bytes: 0, has_full_disk: false, max_watermark_ms: u64::MAX };
+        let conditions = Conditions {
+            now,
+            wall_time_ms: 0,
+            excess_bytes: 0,
+            has_full_disk: false,
+            max_watermark_ms: u64::MAX,
+        };
         Self {
             cluster: StateFixture::with_hours(3),
             scheduler: Scheduler::new(EngineConfig::default(), now),
@@ -30,7 +35,11 @@ impl SchedulerFixture {
         self.conditions.now += Duration::from_secs(seconds);
         let command = self.scheduler.choose_command(&self.cluster.state, &self.conditions)?;
         self.cluster.apply_processing(command.clone()).unwrap();
-        if let ProcessingCommand::StartCorrection(scope) = command { Some(scope) } else { None }
+        if let ProcessingCommand::StartCorrection(scope) = command {
+            Some(scope)
+        } else {
+            None
+        }
     }
 
     fn finish_last_correction(&mut self) {
@@ -56,7 +65,10 @@ fn continual_late_records_of_one_hour_do_not_delay_those_of_another() {
             fixture.finish_last_correction();
         }
     }
-    assert_eq!(starts, [(6, LateRecords([0].into())), (2000, LateRecords([2 * HOUR_MS].into()))]);
+    assert_eq!(
+        starts,
+        [(6, LateRecords([0].into())), (2000, LateRecords([2 * HOUR_MS].into()))]
+    );
 }
 
 #[test]
@@ -64,11 +76,17 @@ fn open_hour_is_corrected_before_and_at_its_close_beside_a_reclassification() {
     let mut fixture = SchedulerFixture::new();
     fixture.cluster.reclassify_flows(0..HOUR_MS);
     assert_eq!(fixture.apply_next_command(0), Some(Policies));
-    let ends_ms = [120_000, 60_000, 30_000].map(|lead_ms| 4 * HOUR_MS - lead_ms).into_iter().chain([get_close_ms(4)]);
+    let ends_ms = [120_000, 60_000, 30_000]
+        .map(|lead_ms| 4 * HOUR_MS - lead_ms)
+        .into_iter()
+        .chain([get_close_ms(4)]);
     let has_started = ends_ms.map(|end_ms| {
         fixture.cluster.add_late_slice(3 * HOUR_MS);
         fixture.cluster.process_until(end_ms);
-        fixture.apply_next_command(0).map(|_| fixture.finish_last_correction()).is_some()
+        fixture
+            .apply_next_command(0)
+            .map(|_| fixture.finish_last_correction())
+            .is_some()
     });
     assert_eq!(has_started.collect::<Vec<_>>(), [false, true, false, true]);
 }
@@ -78,7 +96,10 @@ fn resent_records_wait_for_the_withdrawal() {
     let mut fixture = SchedulerFixture::new();
     fixture.cluster.withdraw_records(0..INTERVAL_MS);
     fixture.cluster.add_late_slice(SLICE_MS);
-    assert_eq!([60, 60].map(|seconds| fixture.apply_next_command(seconds)), [Some(Withdrawals), None]);
+    assert_eq!(
+        [60, 60].map(|seconds| fixture.apply_next_command(seconds)),
+        [Some(Withdrawals), None]
+    );
     fixture.finish_last_correction();
     assert_eq!(fixture.apply_next_command(0), Some(LateRecords([0].into())));
 }
@@ -88,13 +109,22 @@ fn floor_waits_for_one_correction_of_late_records_but_not_for_two() {
     let mut fixture = SchedulerFixture::new();
     fixture.conditions.excess_bytes = STEP_BYTES;
     fixture.cluster.add_late_slice(SLICE_MS);
-    assert_eq!([0, 0].map(|seconds| fixture.apply_next_command(seconds)), [Some(LateRecords([0].into())), None]);
+    assert_eq!(
+        [0, 0].map(|seconds| fixture.apply_next_command(seconds)),
+        [Some(LateRecords([0].into())), None]
+    );
     assert_eq!(fixture.get_floor_ms(), 0);
     fixture.cluster.add_late_slice(SLICE_MS);
     fixture.finish_last_correction();
-    assert_eq!((fixture.apply_next_command(0), fixture.get_floor_ms()), (None, get_close_ms(2)));
+    assert_eq!(
+        (fixture.apply_next_command(0), fixture.get_floor_ms()),
+        (None, get_close_ms(2))
+    );
     fixture.conditions.excess_bytes = 0;
-    assert_eq!([9, 1].map(|seconds| fixture.apply_next_command(seconds)), [None, Some(ExpiredRecords)]);
+    assert_eq!(
+        [9, 1].map(|seconds| fixture.apply_next_command(seconds)),
+        [None, Some(ExpiredRecords)]
+    );
 }
 
 #[test]
@@ -102,6 +132,18 @@ fn full_disk_drops_the_checkpoints_that_a_correction_does_not_need() {
     let mut fixture = SchedulerFixture::new();
     fixture.cluster.reclassify_flows(0..HOUR_MS);
     (fixture.conditions.excess_bytes, fixture.conditions.has_full_disk) = (STEP_BYTES, true);
-    assert_eq!([0, 0].map(|seconds| fixture.apply_next_command(seconds)), [Some(Policies), None]);
-    assert!(fixture.cluster.state.processing.live.checkpoints.keys().eq(&[0, get_close_ms(3)]));
+    assert_eq!(
+        [0, 0].map(|seconds| fixture.apply_next_command(seconds)),
+        [Some(Policies), None]
+    );
+    assert!(
+        fixture
+            .cluster
+            .state
+            .processing
+            .live
+            .checkpoints
+            .keys()
+            .eq(&[0, get_close_ms(3)])
+    );
 }

@@ -26,14 +26,22 @@ pub(super) struct WatchedDirectory {
 impl WatchedDirectory {
     pub fn open(path: &Path, options: &LiveOptions, link_count: usize) -> Result<Self> {
         let spool = SpoolDirectory::open(&options.spool_directory, &options.tap_name)?;
-        (path.read_dir().and_then(|_| fs::create_dir_all(path.join(SENT_DIRECTORY))))
-            .with_context(|| format!("cannot watch {}", path.display()))?;
+        (path
+            .read_dir()
+            .and_then(|_| fs::create_dir_all(path.join(SENT_DIRECTORY))))
+        .with_context(|| format!("cannot watch {}", path.display()))?;
         ensure!(
             path.canonicalize()? != options.spool_directory.canonicalize()?,
             "the spool directory cannot be the watched directory"
         );
         let reject_file = RejectFile::new(&spool);
-        Ok(Self { path: path.to_owned(), reject_file, _spool_lock: spool, link_count, outcomes: Mutex::default() })
+        Ok(Self {
+            path: path.to_owned(),
+            reject_file,
+            _spool_lock: spool,
+            link_count,
+            outcomes: Mutex::default(),
+        })
     }
 
     /// Returns the files that the link has not finished, oldest first.
@@ -42,8 +50,11 @@ impl WatchedDirectory {
         for entry in self.path.read_dir()? {
             let entry = entry?;
             let name = entry.file_name().to_string_lossy().into_owned();
-            let is_temporary =
-                name.starts_with('.') || name.split('.').skip(1).any(|part| ["tmp", "part", "current"].contains(&part));
+            let is_temporary = name.starts_with('.')
+                || name
+                    .split('.')
+                    .skip(1)
+                    .any(|part| ["tmp", "part", "current"].contains(&part));
             if !is_temporary && entry.file_type().is_ok_and(|file_type| file_type.is_file()) {
                 files.extend(FileVersion::read_metadata(&entry.path()));
             }
@@ -62,7 +73,11 @@ impl WatchedDirectory {
         if links.len() < self.link_count {
             return Ok(());
         }
-        let destination = if links.values().any(|&is_refused| is_refused) { REFUSED_DIRECTORY } else { SENT_DIRECTORY };
+        let destination = if links.values().any(|&is_refused| is_refused) {
+            REFUSED_DIRECTORY
+        } else {
+            SENT_DIRECTORY
+        };
         outcomes.remove(file);
         self.move_file(file, &self.path.join(destination))
             .with_context(|| format!("cannot move {} to {destination}/", file.path.display()))

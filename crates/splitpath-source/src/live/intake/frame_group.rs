@@ -18,7 +18,9 @@ const MIN_PADDING_BYTES: usize = 13;
 #[inline]
 pub(super) fn prefetch_destination<Byte>(destination: &[Byte], length: usize) {
     const CACHE_LINE_BYTES: usize = 64;
-    (0..length).step_by(CACHE_LINE_BYTES).for_each(|index| splitpath_record::prefetch_element(destination, index));
+    (0..length)
+        .step_by(CACHE_LINE_BYTES)
+        .for_each(|index| splitpath_record::prefetch_element(destination, index));
 }
 
 pub(in crate::live) struct FrameGroup {
@@ -53,11 +55,22 @@ impl FrameGroup {
     /// Returns what to write at `offset` of a segment. The run has `frame_count` frames up to the end of this group.
     pub fn into_bytes(mut self, run_id: u64, frame_count: u64, offset: u64) -> Bytes {
         let mut header = Vec::with_capacity(HEADER_BYTES);
-        append_frame(&mut header, run_id, &SpoolEntry::Group { frame_count: frame_count.to_le_bytes() }, &[]);
+        append_frame(
+            &mut header,
+            run_id,
+            &SpoolEntry::Group {
+                frame_count: frame_count.to_le_bytes(),
+            },
+            &[],
+        );
         self.content[self.start..][..HEADER_BYTES].copy_from_slice(&header);
         if self.get_size_bytes() >= MIN_ALIGNED_BYTES {
             let end = offset as usize + self.content.len() - self.start + MIN_PADDING_BYTES;
-            self.append_frame(run_id, &SpoolEntry::Padding, &[0; ALIGNMENT][..end.next_multiple_of(ALIGNMENT) - end]);
+            self.append_frame(
+                run_id,
+                &SpoolEntry::Padding,
+                &[0; ALIGNMENT][..end.next_multiple_of(ALIGNMENT) - end],
+            );
         }
         Bytes::from(self.content).slice(self.start..)
     }

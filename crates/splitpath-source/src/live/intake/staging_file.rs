@@ -23,7 +23,10 @@ fn get_path(directory: &SpoolDirectory) -> PathBuf {
 
 /// Turns the number of `frame` into its tag, and back. The tag of another frame gives a number that is out of range.
 fn toggle_tag(value: u64, frame: &[u8]) -> u64 {
-    value ^ frame[FRAME_MARKER.len()..].first_chunk().map_or(0, |prefix| u64::from_le_bytes(*prefix))
+    value
+        ^ frame[FRAME_MARKER.len()..]
+            .first_chunk()
+            .map_or(0, |prefix| u64::from_le_bytes(*prefix))
 }
 
 pub(in crate::live) struct StagingFile {
@@ -35,8 +38,13 @@ impl StagingFile {
     /// `directory` must be locked, and its earlier staging file recovered.
     pub fn create(directory: &SpoolDirectory, max_spool_bytes: u64) -> io::Result<Self> {
         let mut options = std::fs::File::options();
-        let mut file =
-            options.read(true).write(true).create(true).truncate(true).mode(0o600).open(get_path(directory))?;
+        let mut file = options
+            .read(true)
+            .write(true)
+            .create(true)
+            .truncate(true)
+            .mode(0o600)
+            .open(get_path(directory))?;
         // A write allocates the blocks, so that a full disk is an error here instead of a signal later.
         file.write_all(&vec![0; MAX_FILE_BYTES.min(max_spool_bytes as usize / 2)])?;
         // SAFETY: the directory's lock excludes other taps, so nothing else changes or truncates the file.
@@ -48,7 +56,11 @@ impl StagingFile {
     #[inline]
     pub fn append_frame(&mut self, number: u64, frame: &[u8]) {
         let length = TAG_BYTES + frame.len();
-        let start = if self.offset + length <= self.content.len() { self.offset } else { 0 };
+        let start = if self.offset + length <= self.content.len() {
+            self.offset
+        } else {
+            0
+        };
         if let Some(destination) = self.content.get_mut(start..start + length) {
             destination[..TAG_BYTES].copy_from_slice(&toggle_tag(number, frame).to_le_bytes());
             destination[TAG_BYTES..].copy_from_slice(frame);
@@ -72,10 +84,17 @@ pub(in crate::live) fn recover_staged_frames(
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
         result => result?,
     };
-    let Some((&segment, &length)) = segment_lengths.last_key_value() else { return Ok(()) };
-    let Some(written_count) = count_written_frames(directory, segment.run_id, segment_lengths)? else { return Ok(()) };
+    let Some((&segment, &length)) = segment_lengths.last_key_value() else {
+        return Ok(());
+    };
+    let Some(written_count) = count_written_frames(directory, segment.run_id, segment_lengths)? else {
+        return Ok(());
+    };
     let (mut frames, mut offset) = (BTreeMap::new(), TAG_BYTES);
-    while let Some(distance) = content.get(offset..).and_then(|rest| memchr::memmem::find(rest, FRAME_MARKER)) {
+    while let Some(distance) = content
+        .get(offset..)
+        .and_then(|rest| memchr::memmem::find(rest, FRAME_MARKER))
+    {
         let (preceding, frame) = content.split_at(offset + distance);
         offset += distance + 1;
         if let Some((tag, parsed)) = preceding.last_chunk().zip(parse_frame(frame, segment.run_id)) {
@@ -117,5 +136,7 @@ fn count_written_frames(
             return Ok(frame_count);
         }
     }
-    Ok(segment_lengths.contains_key(&SpoolSegmentId { run_id, index: 0 }).then_some(0))
+    Ok(segment_lengths
+        .contains_key(&SpoolSegmentId { run_id, index: 0 })
+        .then_some(0))
 }

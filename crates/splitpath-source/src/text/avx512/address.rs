@@ -32,8 +32,12 @@ pub(super) fn parse_addresses(texts: [__m512i; 2], lengths: [usize; 2]) -> Optio
     let prefixes = build_vector!(|index| if matches!(index % 16, 10 | 11) { 0xff } else { 0 });
     let octet_offsets = build_vector!(|index| index / 16 * 16 + index % 4 * 4);
     let [prefixes, octet_offsets] = [prefixes, octet_offsets].map(|vector| _mm512_castsi512_si256(vector));
-    let mapped: [[u8; 16]; 2] =
-        bytemuck::must_cast(_mm256_mask_permutexvar_epi8(prefixes, 0xf000_f000, octet_offsets, octets));
+    let mapped: [[u8; 16]; 2] = bytemuck::must_cast(_mm256_mask_permutexvar_epi8(
+        prefixes,
+        0xf000_f000,
+        octet_offsets,
+        octets,
+    ));
     is_valid.then_some([Address(mapped[0]), Address(mapped[1])])
 }
 
@@ -61,9 +65,16 @@ fn parse_ipv6(text: __m512i, length: usize) -> Option<Address> {
     }
     let leading_count = (starts & gap.wrapping_sub(1)).count_ones();
     let used_groups = 0xff ^ build_mask(8 - group_count as usize) << leading_count;
-    let nibbles = _mm512_mask_sub_epi8(_mm512_sub_epi8(text, splat_byte(b'0')), letters, text, splat_byte(b'a' - 10));
-    let octets =
-        _mm256_maddubs_epi16(gather_groups(nibbles, starts, ends, Some(used_groups)), _mm256_set1_epi16(1 << 8 | 16));
+    let nibbles = _mm512_mask_sub_epi8(
+        _mm512_sub_epi8(text, splat_byte(b'0')),
+        letters,
+        text,
+        splat_byte(b'a' - 10),
+    );
+    let octets = _mm256_maddubs_epi16(
+        gather_groups(nibbles, starts, ends, Some(used_groups)),
+        _mm256_set1_epi16(1 << 8 | 16),
+    );
     Some(Address(bytemuck::must_cast(_mm256_cvtepi16_epi8(octets))))
 }
 
@@ -73,8 +84,8 @@ fn has_run(mask: u64, length: u32) -> bool {
     (1..length).fold(mask, |run, shift| run & mask >> shift) != 0
 }
 
-/// Moves each run of `values` from a bit of `starts` to before a bit of `ends` into the next of `used_groups` (by default all), which
-/// have 4 bytes each. It is aligned to the right, and all other bytes are 0.
+/// Moves each run of `values` from a bit of `starts` to before a bit of `ends` into the next of `used_groups` (by
+/// default all), which have 4 bytes each. It is aligned to the right, and all other bytes are 0.
 #[inline]
 #[target_feature(enable = "avx512vbmi,avx512vbmi2")]
 fn gather_groups(values: __m512i, starts: u64, ends: u64, used_groups: Option<u64>) -> __m256i {

@@ -9,7 +9,15 @@ use std::arch::x86_64::*;
 /// The columns, and the bytes that each takes in a vector.
 const LANES: [(Column, usize); 7] = {
     use Column::*;
-    [(Protocol, 4), (Direction, 7), (TcpFlags, 3), (Role, 7), (Inspected, 5), (AppProtocol, 10), (ContentType, 28)]
+    [
+        (Protocol, 4),
+        (Direction, 7),
+        (TcpFlags, 3),
+        (Role, 7),
+        (Inspected, 5),
+        (AppProtocol, 10),
+        (ContentType, 28),
+    ]
 };
 const MAX_ENTRY_COUNT: usize = 2048;
 /// No field of a split row has this byte.
@@ -36,12 +44,17 @@ impl RawAttributes {
     #[inline]
     #[target_feature(enable = "avx512vbmi")]
     pub fn gather(text: &RowText, starts: __m512i, lengths: __m512i) -> (Self, bool) {
-        let (columns, offsets) =
-            (build_vector!(|index| locate_byte(index).0), build_vector!(|index| locate_byte(index).2));
+        let (columns, offsets) = (
+            build_vector!(|index| locate_byte(index).0),
+            build_vector!(|index| locate_byte(index).2),
+        );
         let lengths = _mm512_permutexvar_epi8(columns, lengths);
         let bytes = text.gather_bytes(_mm512_add_epi8(_mm512_permutexvar_epi8(columns, starts), offsets));
         let padded = _mm512_mask_mov_epi8(splat_byte(PADDING), _mm512_cmplt_epu8_mask(offsets, lengths), bytes);
-        (Self(padded), _mm512_cmpgt_epu8_mask(lengths, build_vector!(|index| locate_byte(index).1)) == 0)
+        (
+            Self(padded),
+            _mm512_cmpgt_epu8_mask(lengths, build_vector!(|index| locate_byte(index).1)) == 0,
+        )
     }
 
     #[inline]
@@ -70,7 +83,11 @@ pub(super) struct AttributeEntry {
 impl AttributeEntry {
     #[inline(always)]
     pub fn get_attributes(&self) -> Attributes<'_> {
-        Attributes { app_protocol: &self.app_protocol, content_type: &self.content_type, ..self.scalars }
+        Attributes {
+            app_protocol: &self.app_protocol,
+            content_type: &self.content_type,
+            ..self.scalars
+        }
     }
 }
 
@@ -80,7 +97,9 @@ pub(super) struct AttributesCache(HashTable<AttributeEntry>);
 impl AttributesCache {
     #[inline(always)]
     pub fn find_entry(&self, raw_attributes: &RawAttributes, hash: u64) -> Option<&AttributeEntry> {
-        self.0.find(hash, |entry| bytemuck::bytes_of(&entry.raw_attributes.0) == bytemuck::bytes_of(&raw_attributes.0))
+        self.0.find(hash, |entry| {
+            bytemuck::bytes_of(&entry.raw_attributes.0) == bytemuck::bytes_of(&raw_attributes.0)
+        })
     }
 
     /// `record` is that of a row with `spelling`, which the cache lacks.

@@ -22,7 +22,13 @@ impl VectorReader<CsvSplitter> {
     /// `field_indexes` is in the order of `Column`, and has an index of `field_count` or more for an absent one.
     pub fn for_csv(delimiter: u8, terminator: u8, field_count: usize, field_indexes: &[u16]) -> Option<Box<Self>> {
         let layout = FieldLayout::new(field_count, field_indexes)?;
-        Self::new(CsvSplitter { delimiter, terminator, layout, separator_offsets: [0; _], terminator_offsets: [0; _] })
+        Self::new(CsvSplitter {
+            delimiter,
+            terminator,
+            layout,
+            separator_offsets: [0; _],
+            terminator_offsets: [0; _],
+        })
     }
 }
 
@@ -39,14 +45,17 @@ impl GroupSplitter for CsvSplitter {
         let mut row_start = 0;
         for (index, (row, &terminator_offset)) in rows.iter_mut().zip(&self.terminator_offsets[..row_count]).enumerate()
         {
-            let offsets =
-                self.separator_offsets[index * self.layout.field_count..].first_chunk().expect("it has spare bytes");
+            let offsets = self.separator_offsets[index * self.layout.field_count..]
+                .first_chunk()
+                .expect("it has spare bytes");
             let ends = _mm512_sub_epi8(load_vector(offsets), splat_byte(row_start as u8));
             let (window, row_end) = (
                 input[row_start..].first_chunk().expect("a window follows the group"),
                 usize::from(terminator_offset) - row_start,
             );
-            let Some(bounds) = self.split_row(window, row_end, ends, has_quotes) else { return index };
+            let Some(bounds) = self.split_row(window, row_end, ends, has_quotes) else {
+                return index;
+            };
             (*row, row_start) = (bounds, row_start + bounds.length);
         }
         row_count
@@ -64,8 +73,10 @@ impl CsvSplitter {
             let chunk = load_vector(chunk);
             let mut terminators = match_byte(chunk, terminator);
             let separators = match_byte(chunk, delimiter) | terminators;
-            let offsets =
-                _mm512_maskz_compress_epi8(separators, _mm512_add_epi8(BYTE_INDEXES, splat_byte(chunk_offset as u8)));
+            let offsets = _mm512_maskz_compress_epi8(
+                separators,
+                _mm512_add_epi8(BYTE_INDEXES, splat_byte(chunk_offset as u8)),
+            );
             self.separator_offsets[separator_count..][..VECTOR_BYTES].copy_from_slice(bytemuck::bytes_of(&offsets));
             separator_count += separators.count_ones() as usize;
             quotes |= match_byte(chunk, b'"');
@@ -95,7 +106,9 @@ impl CsvSplitter {
             ends = _mm512_mask_sub_epi8(ends, 1 << last_index, ends, splat_byte(1));
         }
         if has_quotes {
-            (starts, ends) = self.layout.remove_quotes(&RowText::load(window), row_end, starts, ends)?;
+            (starts, ends) = self
+                .layout
+                .remove_quotes(&RowText::load(window), row_end, starts, ends)?;
         }
         Some(self.layout.order_by_column(starts, ends, row_end + 1))
     }

@@ -13,7 +13,11 @@ const COLUMNS: [Column; 8] = {
 
 /// Returns the bytes of the lanes of the column that has byte `index`.
 const fn get_width(index: usize) -> usize {
-    if matches!(COLUMNS[index / LANE_BYTES], Column::Start | Column::End) { 2 * LANE_BYTES } else { LANE_BYTES }
+    if matches!(COLUMNS[index / LANE_BYTES], Column::Start | Column::End) {
+        2 * LANE_BYTES
+    } else {
+        LANE_BYTES
+    }
 }
 
 #[derive(Clone, Copy, Default)]

@@ -1,7 +1,7 @@
 //! Finds the values of flat JSON objects that take one line each and have no escapes.
 //!
-//! A line is separated into its values, which then form a row as in CSV, and its *line pattern*: the keys and punctuation.
-//! Each distinct line pattern is parsed once.
+//! A line is separated into its values, which then form a row as in CSV, and its *line pattern*: the keys and
+//! punctuation. Each distinct line pattern is parsed once.
 
 use super::VectorReader;
 use super::layout::{FieldLayout, GroupSplitter, MAX_GROUP_ROW_COUNT, RowBounds, compute_starts};
@@ -37,7 +37,12 @@ struct LineLengths {
 
 impl VectorReader<JsonSplitter> {
     pub fn for_json() -> Option<Box<Self>> {
-        Self::new(JsonSplitter { values: [0; _], value_ends: [0; _], line_pattern: [0; _], layouts: Vec::new() })
+        Self::new(JsonSplitter {
+            values: [0; _],
+            value_ends: [0; _],
+            line_pattern: [0; _],
+            layouts: Vec::new(),
+        })
     }
 }
 
@@ -50,7 +55,9 @@ impl GroupSplitter for JsonSplitter {
     #[target_feature(enable = "avx512vbmi,avx512vbmi2,avx512vl,bmi1,bmi2,popcnt,pclmulqdq")]
     unsafe fn split_rows(&mut self, mut input: &[u8], rows: &mut [RowBounds; MAX_GROUP_ROW_COUNT]) -> usize {
         for (index, row) in rows[..GROUP_LINE_COUNT].iter_mut().enumerate() {
-            let Some(bounds) = self.split_line(input, index) else { return index };
+            let Some(bounds) = self.split_line(input, index) else {
+                return index;
+            };
             (*row, input) = (bounds, &input[bounds.length..]);
         }
         GROUP_LINE_COUNT
@@ -84,13 +91,20 @@ impl JsonSplitter {
         (is_valid & all_fields == all_fields).then(|| layout.order_by_column(starts, ends, lengths.line))
     }
 
-    /// Fills `values`, `value_ends` and `line_pattern`. A value runs from a colon outside strings, and one optional space,
-    /// to the next comma or closing brace outside strings.
+    /// Fills `values`, `value_ends` and `line_pattern`. A value runs from a colon outside strings, and one optional
+    /// space, to the next comma or closing brace outside strings.
     #[inline]
     #[target_feature(enable = "avx512vbmi,avx512vbmi2,avx512vl,bmi1,bmi2,popcnt,pclmulqdq")]
     fn separate_line(&mut self, input: &[u8], row_index: usize) -> Option<LineLengths> {
         let values = &mut self.values[row_index * MAX_ROW_BYTES..];
-        let (mut lengths, mut value_count) = (LineLengths { line: 0, values: 0, line_pattern: 0 }, 0);
+        let (mut lengths, mut value_count) = (
+            LineLengths {
+                line: 0,
+                values: 0,
+                line_pattern: 0,
+            },
+            0,
+        );
         let (mut strings, mut members, mut colons, mut refused) = (0, 0, 0, 0);
         for chunk in input.as_chunks().0.iter().take(MAX_LINE_BYTES / VECTOR_BYTES) {
             let chunk = load_vector(chunk);
@@ -108,7 +122,12 @@ impl JsonSplitter {
 
             let (kept, line_pattern) = (value_bytes | separators, !(value_bytes | spaces) & line);
             let offsets = _mm512_add_epi8(BYTE_INDEXES, splat_byte(lengths.values as u8));
-            append_bytes(&mut self.value_ends, &mut value_count, offsets, _pext_u64(separators, kept));
+            append_bytes(
+                &mut self.value_ends,
+                &mut value_count,
+                offsets,
+                _pext_u64(separators, kept),
+            );
             append_bytes(values, &mut lengths.values, chunk, kept);
             append_bytes(&mut self.line_pattern, &mut lengths.line_pattern, chunk, line_pattern);
             lengths.line += line.count_ones() as usize;
@@ -129,7 +148,9 @@ impl JsonSplitter {
             return layout;
         }
         self.layouts.truncate(MAX_LINE_PATTERN_COUNT - 1);
-        self.layouts.push_mut((line_pattern.to_vec(), parse_line_pattern(line_pattern))).1
+        self.layouts
+            .push_mut((line_pattern.to_vec(), parse_line_pattern(line_pattern)))
+            .1
     }
 }
 
@@ -157,7 +178,11 @@ fn parse_line_pattern(line_pattern: &[u8]) -> Option<FieldLayout> {
     let members = members.strip_suffix(b"}\n").or(members.strip_suffix(b"}\r\n"))?;
     let (mut field_indexes, mut field_count) = ([u16::MAX; STANDARD_COLUMN_COUNT], 0);
     for member in members.split(|&byte| byte == b',') {
-        let key = member.strip_prefix(b" ").unwrap_or(member).strip_prefix(b"\"")?.strip_suffix(b"\":")?;
+        let key = member
+            .strip_prefix(b" ")
+            .unwrap_or(member)
+            .strip_prefix(b"\"")?
+            .strip_suffix(b"\":")?;
         if key.contains(&b'"') {
             return None;
         }
@@ -166,7 +191,8 @@ fn parse_line_pattern(line_pattern: &[u8]) -> Option<FieldLayout> {
         }
         field_count += 1;
     }
-    let has_ports =
-        [Column::SourcePort, Column::DestinationPort].iter().all(|&port| field_indexes[port as usize] < field_count);
+    let has_ports = [Column::SourcePort, Column::DestinationPort]
+        .iter()
+        .all(|&port| field_indexes[port as usize] < field_count);
     FieldLayout::new(field_count.into(), &field_indexes).filter(|_| has_ports)
 }

@@ -32,8 +32,14 @@ pub(in crate::text) struct RowBounds {
 impl RowBounds {
     #[inline(always)]
     pub fn get_field<'a>(&self, window: &'a RowWindow, column: Column) -> TextField<'a> {
-        let (start, length) = (usize::from(self.starts[column as usize]), self.lengths[column as usize].into());
-        TextField { tail: &window[start..start + MAX_ROW_BYTES], length }
+        let (start, length) = (
+            usize::from(self.starts[column as usize]),
+            self.lengths[column as usize].into(),
+        );
+        TextField {
+            tail: &window[start..start + MAX_ROW_BYTES],
+            length,
+        }
     }
 }
 
@@ -62,7 +68,11 @@ impl FieldLayout {
             indexes[column] = field_index as u8;
             present_columns |= u64::from(usize::from(field_index) < field_count) << column;
         }
-        let layout = Self { field_count, field_indexes: load_vector(&indexes), present_columns };
+        let layout = Self {
+            field_count,
+            field_indexes: load_vector(&indexes),
+            present_columns,
+        };
         (1..=VECTOR_BYTES).contains(&field_count).then_some(layout)
     }
 
@@ -73,7 +83,11 @@ impl FieldLayout {
             let ordered = _mm512_maskz_permutexvar_epi8(self.present_columns, self.field_indexes, values);
             bytemuck::must_cast(_mm512_castsi512_si128(ordered))
         };
-        RowBounds { starts: reorder(starts), lengths: reorder(_mm512_sub_epi8(ends, starts)), length }
+        RowBounds {
+            starts: reorder(starts),
+            lengths: reorder(_mm512_sub_epi8(ends, starts)),
+            length,
+        }
     }
 
     /// Returns the bounds inside the quotes, unless the row has a quote that is not at one end of a quoted field.
@@ -96,7 +110,10 @@ impl FieldLayout {
             & match_byte(text.gather_bytes(starts), b'"')
             & match_byte(text.gather_bytes(_mm512_sub_epi8(ends, one)), b'"');
         (quote_count == 2 * is_quoted.count_ones()).then(|| {
-            (_mm512_mask_add_epi8(starts, is_quoted, starts, one), _mm512_mask_sub_epi8(ends, is_quoted, ends, one))
+            (
+                _mm512_mask_add_epi8(starts, is_quoted, starts, one),
+                _mm512_mask_sub_epi8(ends, is_quoted, ends, one),
+            )
         })
     }
 }

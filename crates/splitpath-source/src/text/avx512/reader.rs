@@ -1,7 +1,7 @@
 //! Parses a group of rows ahead, and emits them one at a time.
 //!
-//! One row is a long chain of dependent vector instructions. In a loop over a group, the chains of several rows overlap,
-//! and no mispredicted branch waits for one.
+//! One row is a long chain of dependent vector instructions. In a loop over a group, the chains of several rows
+//! overlap, and no mispredicted branch waits for one.
 
 use super::address::parse_addresses;
 use super::attributes::{AttributesCache, RawAttributes};
@@ -66,8 +66,8 @@ impl<S: GroupSplitter> VectorReader<S> {
         })
     }
 
-    /// Emits the record of the first row and returns its length, after which the next `input` must begin. Returns `None`
-    /// if the row needs the portable path.
+    /// Emits the record of the first row and returns its length, after which the next `input` must begin. Returns
+    /// `None` if the row needs the portable path.
     pub fn decode_row(
         &mut self,
         input: &[u8],
@@ -117,7 +117,12 @@ impl<S: GroupSplitter> VectorReader<S> {
             .filter(|_| values.has_raw_attributes);
         let is_valid = match (self.splitter.get_window(input, index), entry) {
             (Some(window), Some(entry)) => {
-                let row = ParsedRow { window, bounds, values, attributes: Some(entry.get_attributes()) };
+                let row = ParsedRow {
+                    window,
+                    bounds,
+                    values,
+                    attributes: Some(entry.get_attributes()),
+                };
                 parser
                     .parse_standard_record(
                         &row,
@@ -127,7 +132,12 @@ impl<S: GroupSplitter> VectorReader<S> {
                     .is_ok()
             }
             (Some(window), None) => emit_new_raw_attributes(
-                &ParsedRow { window, bounds, values, attributes: None },
+                &ParsedRow {
+                    window,
+                    bounds,
+                    values,
+                    attributes: None,
+                },
                 &mut self.attributes,
                 parser,
                 emit_record,
@@ -145,9 +155,13 @@ impl<S: GroupSplitter> VectorReader<S> {
         let row_count = self.split_group(input);
         let mut offset = 0;
         for (index, bounds) in self.bounds[..row_count].iter().enumerate() {
-            let Some(window) = self.splitter.get_window(&input[offset..], index) else { break };
+            let Some(window) = self.splitter.get_window(&input[offset..], index) else {
+                break;
+            };
             let field = bounds.get_field(window, Column::Start);
-            let Ok(start_ms) = parser.times.parse_field(field) else { break };
+            let Ok(start_ms) = parser.times.parse_field(field) else {
+                break;
+            };
             *min_start_ms = start_ms.min(*min_start_ms);
             offset += bounds.length;
         }
@@ -173,7 +187,10 @@ impl<S: GroupSplitter> VectorReader<S> {
         self.unread_rows = 0..self.split_group(input);
         let (mut windows, mut unread) = ([&[0; _]; MAX_GROUP_ROW_COUNT], input);
         for index in self.unread_rows.clone() {
-            windows[index] = self.splitter.get_window(unread, index).expect("a split row has a window");
+            windows[index] = self
+                .splitter
+                .get_window(unread, index)
+                .expect("a split row has a window");
             unread = &unread[self.bounds[index].length..];
         }
         // SAFETY: `new` has checked the processor's features.
@@ -186,7 +203,10 @@ fn parse_rows(windows: &[&RowWindow], bounds: &[RowBounds], values: &mut [RowVal
     for ((&window, bounds), values) in windows.iter().zip(bounds).zip(values) {
         let load_field = |column: Column| {
             let field = bounds.get_field(window, column);
-            (load_vector(field.tail.first_chunk().expect("a vector follows each offset")), field.length)
+            (
+                load_vector(field.tail.first_chunk().expect("a vector follows each offset")),
+                field.length,
+            )
         };
         let [starts, lengths] =
             [bounds.starts, bounds.lengths].map(|bytes| _mm512_castsi128_si512(bytemuck::must_cast(bytes)));
@@ -200,7 +220,10 @@ fn parse_rows(windows: &[&RowWindow], bounds: &[RowBounds], values: &mut [RowVal
             | match_byte(name, b':')
             | match_byte(name, b'.') & !(build_mask(length) >> 1);
         values.is_name_normalized = changed_bytes.trailing_zeros() as usize >= length;
-        let (source, destination) = (load_field(Column::SourceAddress), load_field(Column::DestinationAddress));
+        let (source, destination) = (
+            load_field(Column::SourceAddress),
+            load_field(Column::DestinationAddress),
+        );
         let addresses = parse_addresses([source.0, destination.0], [source.1, destination.1]);
         (values.addresses, values.has_addresses) = (addresses.unwrap_or_default(), addresses.is_some());
     }
@@ -244,7 +267,9 @@ impl<'a> Fields<'a> for ParsedRow<'a> {
 
     #[inline(always)]
     fn get_parsed_address(&self, column: Column) -> Option<&Address> {
-        self.values.has_addresses.then(|| &self.values.addresses[usize::from(column == Column::DestinationAddress)])
+        self.values
+            .has_addresses
+            .then(|| &self.values.addresses[usize::from(column == Column::DestinationAddress)])
     }
 
     #[inline(always)]

@@ -23,8 +23,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 /// The group and the capacity in Gbit/s of each link.
-const LINKS: [(&str, u64); 4] =
-    [("transit-east", 300), ("transit-east", 300), ("transit-west", 100), ("transit-west", 300)];
+const LINKS: [(&str, u64); 4] = [
+    ("transit-east", 300),
+    ("transit-east", 300),
+    ("transit-west", 100),
+    ("transit-west", 300),
+];
 /// Each synthetic flow carries the bytes of this many.
 const FLOW_WEIGHT: u16 = 10_000;
 /// The hour of the day whose report is printed.
@@ -71,7 +75,11 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         print_summary(cluster, &trace, &truth).await?;
         print_breakdown(cluster).await?;
         planning::print_planning_summary(cluster).await?;
-        if arguments.no_dashboard { Ok(()) } else { serve_dashboard(cluster, &trace).await }
+        if arguments.no_dashboard {
+            Ok(())
+        } else {
+            serve_dashboard(cluster, &trace).await
+        }
     })
     .await
 }
@@ -82,7 +90,10 @@ async fn configure_links(cluster: &LocalCluster<'_>, trace: &Trace) -> Result<()
         capacities.insert(link.clone(), capacity_gbit * 1_000_000_000);
         groups.entry(group.to_owned()).or_default().insert(link.clone());
     }
-    Ok(cluster.client.propose(Command::SetLinks(LinkSettings::from_undated(1, capacities, groups))).await?)
+    Ok(cluster
+        .client
+        .propose(Command::SetLinks(LinkSettings::from_undated(1, capacities, groups)))
+        .await?)
 }
 
 /// Sends the on-time records, issues the bills, and then sends the late records, which correct reports and one bill.
@@ -90,8 +101,9 @@ async fn send_traffic(cluster: &mut LocalCluster<'_>, trace: &Arc<Trace>) -> Res
     let (directory, written_trace) = (cluster.layout.directory.join("trace"), trace.clone());
     let write_files = move || {
         let progress = Progress::new("generating a day of traffic");
-        let files =
-            write_trace_files(&written_trace, &directory, FileFormat::Csv, |fraction| progress.set_fraction(fraction))?;
+        let files = write_trace_files(&written_trace, &directory, FileFormat::Csv, |fraction| {
+            progress.set_fraction(fraction)
+        })?;
         let late_period_ms =
             [LATE_PERIOD_MS.start, LATE_PERIOD_MS.end].map(|offset_ms| written_trace.settings().start_ms + offset_ms);
         let late_path = extract_records(&files.tap_paths[LATE_TAP_INDEX], late_period_ms[0]..late_period_ms[1])?;
@@ -117,7 +129,12 @@ async fn send_files(
         planning::write_history(&history_path, index, is_late)?;
         taps.push((
             trace.tap_names()[index].clone(),
-            vec![until.clone().into(), "--allow-future".into(), history_path.into(), path.into()],
+            vec![
+                until.clone().into(),
+                "--allow-future".into(),
+                history_path.into(),
+                path.into(),
+            ],
         ));
     }
     cluster.run_taps(&taps).await?;
@@ -130,7 +147,10 @@ fn extract_records(path: &Path, period_ms: Range<u64>) -> Result<PathBuf> {
     let mut outputs = [File::create(&kept_path)?, File::create(&extracted_path)?].map(BufWriter::new);
     let mut lines = BufReader::new(File::open(path)?).lines();
     let header = lines.next().context("the generated file is empty")??;
-    let start_index = header.split(',').position(|column| column == "start").context("no start column")?;
+    let start_index = header
+        .split(',')
+        .position(|column| column == "start")
+        .context("no start column")?;
     outputs.iter_mut().try_for_each(|output| writeln!(output, "{header}"))?;
     for line in lines {
         let line = line?;
@@ -143,14 +163,26 @@ fn extract_records(path: &Path, period_ms: Range<u64>) -> Result<PathBuf> {
 }
 
 async fn print_summary(cluster: &LocalCluster<'_>, trace: &Trace, truth: &GroundTruth) -> Result<()> {
-    let reports =
-        fetch_reports(&cluster.client, HourQuery { from_ms: trace.settings().start_ms, ..HourQuery::default() })
-            .await?;
+    let reports = fetch_reports(
+        &cluster.client,
+        HourQuery {
+            from_ms: trace.settings().start_ms,
+            ..HourQuery::default()
+        },
+    )
+    .await?;
     let differences = truth.find_differences(str::from_utf8(&render_report(&reports[..], Format::Json)?)?)?;
-    ensure!(differences.is_empty(), "the report differs from the ground truth: {}", differences.join("; "));
+    ensure!(
+        differences.is_empty(),
+        "the report differs from the ground truth: {}",
+        differences.join("; ")
+    );
     print_report(&reports[PEAK_HOUR], Format::Table)?;
     println!("\nThis is the peak hour of a synthetic day, in which each flow stands for {FLOW_WEIGHT} connections.");
-    println!("Every counter of all {} hours equals the generator's ground truth.", reports.len());
+    println!(
+        "Every counter of all {} hours equals the generator's ground truth.",
+        reports.len()
+    );
     println!("{}.", truth.describe_one_half_error());
 
     let overloaded = &reports[OVERLOAD_HOURS.start as usize];
@@ -162,8 +194,19 @@ async fn print_summary(cluster: &LocalCluster<'_>, trace: &Trace, truth: &Ground
     );
 
     let time_ms = trace.settings().start_ms + LATE_PERIOD_MS.start;
-    let diff = fetch_result(&cluster.client, DiffQuery { time_ms, old_version: Some(1), new_version: None }).await?;
-    let (late_bytes, late_tap) = (format_bytes(diff.total.change.bytes), &trace.tap_names()[LATE_TAP_INDEX]);
+    let diff = fetch_result(
+        &cluster.client,
+        DiffQuery {
+            time_ms,
+            old_version: Some(1),
+            new_version: None,
+        },
+    )
+    .await?;
+    let (late_bytes, late_tap) = (
+        format_bytes(diff.total.change.bytes),
+        &trace.tap_names()[LATE_TAP_INDEX],
+    );
     println!(
         "Correction: {late_tap} sent {late_bytes} late, which made version {} of hour {}.",
         diff.new_version, diff.hour
@@ -177,11 +220,20 @@ async fn print_summary(cluster: &LocalCluster<'_>, trace: &Trace, truth: &Ground
 
 async fn print_breakdown(cluster: &LocalCluster<'_>) -> Result<()> {
     let servers = BreakdownQuery::default().send_to(&cluster.client).await?.servers;
-    let largest =
-        [&servers.domains, &servers.prefixes, &servers.ports].into_iter().filter_map(|entries| entries.first());
-    let shares =
-        largest.map(|entry| format!("{} ({:.1}%)", entry.name, compute_percent(entry.bytes, servers.examined_bytes)));
-    println!("Top servers of `other` in the last hour: {}.\n  splitpath breakdown", Vec::from_iter(shares).join(", "));
+    let largest = [&servers.domains, &servers.prefixes, &servers.ports]
+        .into_iter()
+        .filter_map(|entries| entries.first());
+    let shares = largest.map(|entry| {
+        format!(
+            "{} ({:.1}%)",
+            entry.name,
+            compute_percent(entry.bytes, servers.examined_bytes)
+        )
+    });
+    println!(
+        "Top servers of `other` in the last hour: {}.\n  splitpath breakdown",
+        Vec::from_iter(shares).join(", ")
+    );
     Ok(())
 }
 
@@ -193,7 +245,9 @@ async fn advance_watermarks(cluster: &mut LocalCluster<'_>, trace: &Trace) -> Re
         watermark_ms += 1000;
         let arguments = vec![format!("--until={watermark_ms}").into(), "--allow-future".into()];
         cluster
-            .run_taps(&Vec::from_iter(trace.tap_names().iter().map(|name| (name.clone(), arguments.clone()))))
+            .run_taps(&Vec::from_iter(
+                trace.tap_names().iter().map(|name| (name.clone(), arguments.clone())),
+            ))
             .await?;
     }
 }
@@ -201,7 +255,10 @@ async fn advance_watermarks(cluster: &mut LocalCluster<'_>, trace: &Trace) -> Re
 async fn serve_dashboard(cluster: &mut LocalCluster<'_>, trace: &Trace) -> Result<()> {
     let termination = wait_for_termination()?;
     println!("\nDashboard: {}", cluster.layout.read_dashboard_url()?);
-    println!("For the commands: export SPLITPATH_CLUSTER={}", cluster.layout.get_client_path().display());
+    println!(
+        "For the commands: export SPLITPATH_CLUSTER={}",
+        cluster.layout.get_client_path().display()
+    );
     println!("Press Ctrl-C to stop the cluster and delete its data.");
     tokio::select! {
         biased;

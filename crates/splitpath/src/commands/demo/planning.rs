@@ -50,8 +50,11 @@ fn compute_traffic(link_index: usize, shares: [f64; 2], start_ms: u64) -> [(u64,
         * factor
         * shares[usize::from(start_ms >= BILLED_MONTH_MS.start)]
         * (125_000 * HOUR_MS) as f64;
-    [(bytes, 800.0 + 400.0 * draw_fraction(HOUR_MS)), (bytes * OUTBOUND_SHARE, 200.0)]
-        .map(|(bytes, packet_bytes)| (bytes as u64, (bytes / packet_bytes) as u64))
+    [
+        (bytes, 800.0 + 400.0 * draw_fraction(HOUR_MS)),
+        (bytes * OUTBOUND_SHARE, 200.0),
+    ]
+    .map(|(bytes, packet_bytes)| (bytes as u64, (bytes / packet_bytes) as u64))
 }
 
 /// Writes one link's records to `path`: one connection per hour and application. `is_late` selects either the late
@@ -63,8 +66,11 @@ pub fn write_history(path: &Path, link_index: usize, is_late: bool) -> Result<()
         for (index, (server_name, shares)) in APPLICATIONS.into_iter().enumerate() {
             if is_late == ((link_index, index) == (1, 0) && LATE_DAYS_MS.contains(&start_ms)) {
                 let [(in_bytes, in_packets), (out_bytes, out_packets)] = compute_traffic(link_index, shares, start_ms);
-                let (end_ms, client, server) =
-                    (start_ms + HOUR_MS, format!("192.0.2.{link_index},5000{index}"), "192.0.2.200,443");
+                let (end_ms, client, server) = (
+                    start_ms + HOUR_MS,
+                    format!("192.0.2.{link_index},5000{index}"),
+                    "192.0.2.200,443",
+                );
                 content +=
                     &format!("{start_ms},{end_ms},udp,{client},{server},{out_bytes},{out_packets},out,{server_name}\n");
                 content += &format!("{start_ms},{end_ms},udp,{server},{client},{in_bytes},{in_packets},in,\n");
@@ -83,22 +89,50 @@ pub async fn issue_bills(client: &ControlClient) -> Result<()> {
     ] {
         let commit = commit_gigabits * 1_000_000_000;
         let create_tier = |above_bits_per_second, price: &str| {
-            price.parse().map(|price| PriceTier { above_bits_per_second, price }).ok()
+            price
+                .parse()
+                .map(|price| PriceTier {
+                    above_bits_per_second,
+                    price,
+                })
+                .ok()
         };
         let change = ContractChange {
             currency: Some("USD".to_owned()),
             commit_bits_per_second: Some(commit),
             price: price.parse().ok(),
-            tiers: [create_tier(commit, first_price), create_tier(commit * 6 / 5, second_price)].into_iter().collect(),
+            tiers: [
+                create_tier(commit, first_price),
+                create_tier(commit * 6 / 5, second_price),
+            ]
+            .into_iter()
+            .collect(),
             ..ContractChange::default()
         };
-        let dates = DateParameters { from: from.map(str::to_owned), ..DateParameters::default() };
-        BillingAction::SetContract { link: link.to_owned(), dates, change: change.into() }.send_to(client).await?;
+        let dates = DateParameters {
+            from: from.map(str::to_owned),
+            ..DateParameters::default()
+        };
+        BillingAction::SetContract {
+            link: link.to_owned(),
+            dates,
+            change: change.into(),
+        }
+        .send_to(client)
+        .await?;
     }
-    for (link, month) in [(BILLED_GROUP, "2026-11"), ("transit-west", "2026-11"), (BILLED_GROUP, BILLED_MONTH)] {
-        BillingAction::IssueBill { link: link.to_owned(), month: month.to_owned(), options: Default::default() }
-            .send_to(client)
-            .await?;
+    for (link, month) in [
+        (BILLED_GROUP, "2026-11"),
+        ("transit-west", "2026-11"),
+        (BILLED_GROUP, BILLED_MONTH),
+    ] {
+        BillingAction::IssueBill {
+            link: link.to_owned(),
+            month: month.to_owned(),
+            options: Default::default(),
+        }
+        .send_to(client)
+        .await?;
     }
     Ok(())
 }
@@ -106,13 +140,18 @@ pub async fn issue_bills(client: &ControlClient) -> Result<()> {
 /// Writes the peer's samples of the billed month: from its side of the links, with framing, and an hour late.
 fn write_peer_samples(cluster: &LocalCluster<'_>) -> Result<PathBuf> {
     let mut content = "Time,In (Mbit/s),Out (Mbit/s)\n".to_owned();
-    for time_ms in BILLED_MONTH_MS.step_by(INTERVAL_MS as usize).filter(|time_ms| !UNPOLLED_DAY_MS.contains(time_ms)) {
+    for time_ms in BILLED_MONTH_MS
+        .step_by(INTERVAL_MS as usize)
+        .filter(|time_ms| !UNPOLLED_DAY_MS.contains(time_ms))
+    {
         let hour_start_ms = time_ms - time_ms % HOUR_MS - HOUR_MS;
         let traffic = (0..2)
             .flat_map(|link_index| APPLICATIONS.map(|(_, shares)| compute_traffic(link_index, shares, hour_start_ms)));
         let [sent, received] = [0, 1].map(|direction| {
-            let bytes: u64 =
-                traffic.clone().map(|traffic| traffic[direction].0 + PEER_FRAMING_BYTES * traffic[direction].1).sum();
+            let bytes: u64 = traffic
+                .clone()
+                .map(|traffic| traffic[direction].0 + PEER_FRAMING_BYTES * traffic[direction].1)
+                .sum();
             bytes as f64 / (125 * HOUR_MS) as f64
         });
         content += &format!("{},{received:.1},{sent:.1}\n", format_time(time_ms));
@@ -131,23 +170,43 @@ pub async fn print_planning_summary(cluster: &LocalCluster<'_>) -> Result<()> {
     let (client, link, path) = (&cluster.client, BILLED_GROUP.to_owned(), write_peer_samples(cluster)?);
     let bill = fetch_result(
         client,
-        BillQuery { link: link.clone(), month: BILLED_MONTH.to_owned(), options: Default::default() },
+        BillQuery {
+            link: link.clone(),
+            month: BILLED_MONTH.to_owned(),
+            options: Default::default(),
+        },
     )
     .await?;
-    let adjustment = bill.adjustments.first().context("the late records made no adjustment")?;
+    let adjustment = bill
+        .adjustments
+        .first()
+        .context("the late records made no adjustment")?;
     println!(
         "Bill: {} USD was issued, and late records add adjustment 1 of {} USD.",
         bill.charges.total, adjustment.amount
     );
     println!("  splitpath bills show {link} --month {BILLED_MONTH}");
 
-    let options = DisputeOptions { link, ..DisputeOptions::default() };
-    let dispute =
-        fetch_result(client, DisputeQuery { options, content: fs::read(&path)?.into(), ..Default::default() }).await?;
-    let causes = dispute
-        .causes
-        .iter()
-        .map(|cause| format!("{} {:+.2}%, ", format_variant(&cause.cause).replace('_', " "), cause.percent));
+    let options = DisputeOptions {
+        link,
+        ..DisputeOptions::default()
+    };
+    let dispute = fetch_result(
+        client,
+        DisputeQuery {
+            options,
+            content: fs::read(&path)?.into(),
+            ..Default::default()
+        },
+    )
+    .await?;
+    let causes = dispute.causes.iter().map(|cause| {
+        format!(
+            "{} {:+.2}%, ",
+            format_variant(&cause.cause).replace('_', " "),
+            cause.percent
+        )
+    });
     println!(
         "Dispute: the peer bills {:+.2}%: {}unexplained {:.2}%.",
         dispute.difference_percent,
@@ -160,16 +219,32 @@ pub async fn print_planning_summary(cluster: &LocalCluster<'_>) -> Result<()> {
 
 async fn print_forecasts(client: &ControlClient) -> Result<()> {
     let plan = fetch_result(client, CapacityQuery::default()).await?;
-    let upgrades = plan.outlooks.iter().filter_map(|outlook| Some((outlook.upgrade.expected.as_ref()?, &outlook.name)));
+    let upgrades = plan
+        .outlooks
+        .iter()
+        .filter_map(|outlook| Some((outlook.upgrade.expected.as_ref()?, &outlook.name)));
     let (date, link) = upgrades.min().context("no link has an upgrade date")?;
     println!(
         "Capacity: {link} is the first to reach {}%, around {date}.\n  splitpath capacity",
         plan.threshold_percent
     );
 
-    let range = RangeParameters { month: Some(BILLED_MONTH.to_owned()), ..RangeParameters::default() };
-    let comparison = fetch_result(client, ComparisonQuery { range, ..Default::default() }).await?;
-    let change = comparison.applications.first().context("the comparison has no application")?;
+    let range = RangeParameters {
+        month: Some(BILLED_MONTH.to_owned()),
+        ..RangeParameters::default()
+    };
+    let comparison = fetch_result(
+        client,
+        ComparisonQuery {
+            range,
+            ..Default::default()
+        },
+    )
+    .await?;
+    let change = comparison
+        .applications
+        .first()
+        .context("the comparison has no application")?;
     println!(
         "Changes: {} moved most in {BILLED_MONTH}, by {}.",
         change.name,
