@@ -6,7 +6,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
-pub(crate) const POSITION_TAG: &[u8] = b"S\x01";
+pub(crate) const POSITION_TAG: &[u8] = b"S\x02";
+/// Version 1 has the same layout, without `SourceKind::LiveSample`.
+const VERSION_1_TAG: &[u8] = b"S\x01";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum SourceKind {
@@ -17,12 +19,41 @@ pub enum SourceKind {
     LiveSample,
 }
 
+fn find_tag(position: &[u8]) -> Option<&'static [u8]> {
+    [POSITION_TAG, VERSION_1_TAG]
+        .into_iter()
+        .find(|tag| position.starts_with(tag))
+}
+
+pub(crate) fn decode_shared_position(position: &[u8]) -> Result<BTreeMap<SourceKind, Bytes>> {
+    decode_position(find_tag(position).unwrap_or(POSITION_TAG), position)
+}
+
 /// Returns the position of each kind of source in a tap's `position`.
 pub(crate) fn split_position(position: &Bytes) -> Result<Vec<Bytes>> {
-    if !position.starts_with(POSITION_TAG) {
+    if find_tag(position).is_none() {
         return Ok(vec![position.clone()]);
     }
-    Ok(decode_position::<BTreeMap<SourceKind, Bytes>>(POSITION_TAG, position)?
-        .into_values()
-        .collect())
+    Ok(decode_shared_position(position)?.into_values().collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn version_1_is_decoded_and_a_later_version_is_refused() {
+        let expected = [
+            (SourceKind::Files, "f"),
+            (SourceKind::Spool, "s"),
+            (SourceKind::Directory, "d"),
+        ];
+        let position = Bytes::from_static(b"S\x01\x03\x00\x01f\x01\x01s\x02\x01d");
+        assert_eq!(
+            decode_shared_position(&position).unwrap(),
+            expected.map(|(kind, part)| (kind, Bytes::from(part))).into()
+        );
+        assert_eq!(split_position(&position).unwrap(), ["f", "s", "d"]);
+        assert!(decode_shared_position(b"S\x03\x00").is_err());
+    }
 }

@@ -2,8 +2,8 @@
 
 use crate::files::LiveSampler;
 use crate::live::take_pending_times;
-use crate::position_encoding::{decode_position, encode_position};
-use crate::shared_position::{POSITION_TAG, SourceKind};
+use crate::position_encoding::encode_position;
+use crate::shared_position::{POSITION_TAG, SourceKind, decode_shared_position};
 use anyhow::Result;
 use bytes::Bytes;
 use splitpath_record::{BatchBuilder, LedgerStore, Source, SourceProgress, SourceQuality, TapDiagnostics};
@@ -71,7 +71,7 @@ impl Source for SharedPositionSource {
     }
 
     fn resume_from(&mut self, position: &[u8], watermark_ms: u64) -> Result<()> {
-        self.positions = decode_position(POSITION_TAG, position)?;
+        self.positions = decode_shared_position(position)?;
         self.resumed_watermark_ms = watermark_ms;
         if let Some(sampler) = &mut self.sampler {
             sampler.resume_from(self.positions.entry(SourceKind::LiveSample).or_default(), watermark_ms)?;
@@ -97,13 +97,13 @@ impl Source for SharedPositionSource {
     }
 
     fn follow_position(&mut self, position: &[u8]) -> Result<()> {
-        self.positions = decode_position(POSITION_TAG, position)?;
+        self.positions = decode_shared_position(position)?;
         self.source
             .follow_position(self.positions.entry(self.kind).or_default())
     }
 
     fn release_saved(&mut self, position: &[u8]) -> Result<()> {
-        let positions: BTreeMap<SourceKind, Bytes> = decode_position(POSITION_TAG, position)?;
+        let positions = decode_shared_position(position)?;
         if let Some((sampler, position)) = self.sampler.as_mut().zip(positions.get(&SourceKind::LiveSample)) {
             sampler.release_saved(position)?;
         }
