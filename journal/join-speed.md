@@ -104,6 +104,18 @@ changes and shedding stay the owner's business. Instead:
 That is 0.74 to 0.79 in all, as much as rows would gain. The three serial changes were made together, and their gains alone
 were not recorded. The trace has its halves adjacent; an exporter's order has more entries per flow.
 
+The same method on other traffic, at a load average of 35 to 40 on 32 cores, with equal totals:
+
+| ns per flow | Join, before | Join, after | All stages, before | All stages, after |
+|---|---|---|---|---|
+| 3,500 rules, `--export-timeout 15s --port-reuse-share 0.25 --unique-name-share 0.1` | 279, 258, 257 | 193, 184, 180 | 402, 380, 373 | 322, 307, 299 |
+| Peer trace, 8M flows in 240 s | 233, 221, 204 | 183, 201, 170 | 365, 355, 321 | 316, 328, 281 |
+| Sparse: `--taps 24 --rate 77 --duration 3h`, one slice per step | 855, 969, 1,070 | 1,158, 1,160, 793 | 1,461, 1,608, 1,758 | 1,808, 1,819, 1,322 |
+
+On the peer trace the ratio is 0.87 to 0.92, so there the prototype's rows (0.76) remain ahead. The holder's scatter and
+extraction, about 120 ns, did not get faster. Sparse slices gain nothing, and may lose. The peer trace's checkpoints shrank from
+21.1 to 18.9 bytes per flow.
+
 ## Next step
 
 The closing slice is still joined only after its last watermark. Its unshared entries could be labelled while the lookahead
