@@ -80,6 +80,9 @@ with standbys then found more than the 10,000 general ones: 16 failures against 
 | Owners fell back to different holders, and each reserved its chunks for all owners: 5 s per step. | Reserve only at the planned holder, unless it is down |
 | An isolated zone stored both copies of a checkpoint part, and its commit arrived just before the zone was destroyed. | Use one zone only while the leader is reachable |
 | With fewer than two nodes up, a tap made the nodes of a destroyed zone eligible, and its next seal waited for them. | Choose only nodes that are up |
+| A standby that was behind replaced the saved sequence numbers by its own. The next takeover reported a false gap, and could repeat records. | Update them only after a new frame |
+| A new leader read the batches of an older plan, which then expired, and never planned again. | Abandon the read when the plan changes |
+| One hot key reduced a correction to three partitions per pass, for all its 200 passes. | Grow by a quarter after each pass that fits |
 
 ## Losing every copy
 

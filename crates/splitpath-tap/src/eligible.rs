@@ -49,7 +49,8 @@ impl CommittedSet<'_> {
                 .all(|(node, zone)| self.zones.get(node).is_none_or(|known| known == zone));
             let mut all_zones = self.zones.clone();
             all_zones.extend(zones.clone());
-            all_zones.retain(|_, _| has_same_zones && !self.zones.is_empty());
+            // Nodes that could save within one zone still can. Two added nodes of one zone never do.
+            all_zones.retain(|node, _| has_same_zones && (!self.zones.is_empty() || !self.nodes.contains(node)));
             self.commit_set(&self.nodes | &nodes, all_zones).await?;
         }
         self.set_destinations(destinations);

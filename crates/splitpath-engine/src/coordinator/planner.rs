@@ -47,18 +47,21 @@ impl Coordinator {
     /// Builds a catalog and plans from it, until the track's plan differs from the expected one.
     async fn plan_until_conflict(&self, revision: Revision) -> Result<()> {
         let (mut states, mut inventories) = (self.services.control.subscribe(), self.inventories.subscribe());
-        let mut planner = self.load_planner(revision).await?;
+        let plan_count = self.services.control.get_state().processing.live.plan_count;
+        let Some(planner) = self.run_until_replanned(plan_count, self.load_planner(revision)).await else {
+            return Ok(());
+        };
+        let mut planner = planner?;
         loop {
             states.mark_unchanged();
             inventories.mark_unchanged();
             let started_at = Instant::now();
-            self.add_new_batches(&mut planner).await;
-            // The first input must be known by slice if it is ready, or is the next to be.
-            while let Some(selections) = planner
-                .catalog
-                .take_first_bucket(planner.steps.get_ready_until_ms() + SLICE_MS)
+            if self
+                .run_until_replanned(planner.plan_count, self.extend_catalog(&mut planner))
+                .await
+                .is_none()
             {
-                self.add_remaining_batches(&mut planner.catalog, selections).await;
+                return Ok(());
             }
             let state = self.services.control.get_state();
             if state
@@ -103,6 +106,27 @@ impl Coordinator {
                 change = states.changed() => change?,
                 change = inventories.changed() => change?,
             }
+        }
+    }
+
+    /// Abandons `read` if a former leader's plan is committed meanwhile, because its batches can then expire.
+    async fn run_until_replanned<T>(&self, plan_count: u64, read: impl Future<Output = T>) -> Option<T> {
+        let mut states = self.services.control.subscribe();
+        tokio::select! {
+            biased;
+            output = read => Some(output),
+            Ok(_) = states.wait_for(|state| state.processing.live.plan_count != plan_count) => None,
+        }
+    }
+
+    async fn extend_catalog(&self, planner: &mut Planner) {
+        self.add_new_batches(planner).await;
+        // The first input must be known by slice if it is ready, or is the next to be.
+        while let Some(selections) = planner
+            .catalog
+            .take_first_bucket(planner.steps.get_ready_until_ms() + SLICE_MS)
+        {
+            self.add_remaining_batches(&mut planner.catalog, selections).await;
         }
     }
 

@@ -114,7 +114,13 @@ impl Corrector {
         };
         match result {
             Err(error) if error.is::<QuotaExceeded>() => self.max_partition_count = partition_count.div_ceil(2),
-            result => self.differing_flows = Some(result?),
+            result => {
+                self.differing_flows = Some(result?);
+                // One hot key must not keep the passes over all other partitions small.
+                self.max_partition_count = self
+                    .max_partition_count
+                    .max(partition_count + partition_count.div_ceil(4));
+            }
         }
         Ok(())
     }

@@ -212,6 +212,7 @@ impl SpoolCursor {
     pub fn read_records(&mut self, builder: &mut BatchBuilder, max_record_count: usize) -> Result<SourceProgress> {
         let piece_limit = builder.record_count().saturating_add(max_record_count);
         let (mut record_count, mut frame_count, mut defects) = (0, 0, Defects::default());
+        let start_offset = self.get_offset();
         while !builder.is_full(piece_limit) && frame_count < MAX_READ_FRAME_COUNT {
             if let Some(record) = self.overflow.pop_record() {
                 builder.push(&record);
@@ -227,7 +228,10 @@ impl SpoolCursor {
                 break;
             }
         }
-        self.position.progress.update_sequences(&self.decoder.collector);
+        // Before the first new frame, the collector's sequence numbers can be older than the saved ones.
+        if self.get_offset() != start_offset {
+            self.position.progress.update_sequences(&self.decoder.collector);
+        }
         self.finish_read(builder, record_count, defects)
     }
 

@@ -292,6 +292,25 @@ async fn full_spool_is_freed_if_only_a_seal_has_saved_it() {
     assert!(tap.host.sync_input(&mut tap.writer));
 }
 
+#[tokio::test(start_paused = true)]
+async fn spool_that_is_behind_keeps_the_saved_sequence_numbers() {
+    let mut fixture = LiveFixture::new();
+    fixture.options.is_standby = true;
+    let mut messages = vec![fixture.exporter.encode_record_templates()];
+    messages.extend((0..40).map(|index| fixture.encode_records([index])));
+    let mut taps = [0, 1].map(|index| TapHost::start(&ManualClockHost::new(index), &fixture));
+    for (tap_index, indexes) in [(0, 0..10), (1, 0..30), (0, 10..10), (0, 10..41)] {
+        let tap = &mut taps[tap_index];
+        messages[indexes]
+            .iter()
+            .for_each(|message| tap.writer.append_message(create_sender(0, 9000), message));
+        tap.writer.sync_group().unwrap();
+        tap.take_over(&fixture);
+        save_synced_input(&mut fixture, &mut tap.source);
+    }
+    assert_eq!(fixture.saved_byte_counts, Vec::from_iter(0..40));
+}
+
 /// Sends the messages `0..5` to one process and `next_indexes` to the next one, and returns the resulting defects.
 async fn restart_tap(keeps_spool: bool, next_indexes: std::ops::Range<usize>) -> SourceQuality {
     let (mut fixture, hosts) = (LiveFixture::new(), [0, 1].map(ManualClockHost::new));
