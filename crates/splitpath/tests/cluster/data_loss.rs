@@ -152,7 +152,7 @@ fn release_of_live_flows_that_cannot_be_recomputed_keeps_every_byte_and_publishe
 
 #[test]
 fn the_files_of_a_lost_ledger_page_are_refused() {
-    let (trace, cluster) = start_cluster("");
+    let (trace, cluster) = start_cluster(FREQUENT_CHECKPOINTS);
     send_without_final_watermark(&trace, &cluster);
     damage_files(&cluster, "blobs", |path| {
         if fs::read(path).unwrap().starts_with(b"P\x01") {
