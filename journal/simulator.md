@@ -83,6 +83,7 @@ with standbys then found more than the 10,000 general ones: 16 failures against 
 | A standby that was behind replaced the saved sequence numbers by its own. The next takeover reported a false gap, and could repeat records. | Update them only after a new frame |
 | A new leader read the batches of an older plan, which then expired, and never planned again. | Abandon the read when the plan changes |
 | One hot key reduced a correction to three partitions per pass, for all its 200 passes. | Grow by a quarter after each pass that fits |
+| Pages of reports had a fixed size instead of one from the table of limits, so a scaled limit refused them. | Use the table. The default size is the same |
 
 ## Losing every copy
 

@@ -7,12 +7,11 @@ use serde::{Deserialize, Serialize};
 use splitpath_control::{ArchiveState, ClusterState};
 use splitpath_record::time::{HOUR_MS, MAX_TIME_MS, align_down};
 use splitpath_report::{HourContent, HourReport, SectionKind, SectionReader};
+use splitpath_runtime::get_limits;
 
 use crate::Archive;
 use crate::catalog::ArchivedVersion;
 
-/// A page ends with the hour that takes its stored summaries past this size.
-const PAGE_BYTES: u64 = 4 << 20;
 /// Upper estimate of the encoded size of the fields that a report takes from its header.
 const HEADER_BYTES: u64 = 1024;
 
@@ -169,10 +168,11 @@ impl Archive {
 }
 
 /// The length of the prefix of `versions` that forms one page. It never ends inside an hour.
+/// A page ends with the hour that takes its stored summaries past half of `target_page_bytes`.
 fn count_page_versions(versions: &[Arc<ArchivedVersion>]) -> usize {
     let (mut page_bytes, mut previous_hour_ms) = (0, 0);
     for (index, header) in versions.iter().map(|version| version.get_header()).enumerate() {
-        if page_bytes >= PAGE_BYTES && header.hour_start_ms != previous_hour_ms {
+        if page_bytes >= get_limits().target_page_bytes as u64 / 2 && header.hour_start_ms != previous_hour_ms {
             return index;
         }
         page_bytes += HEADER_BYTES
