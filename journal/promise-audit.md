@@ -5,12 +5,101 @@ The simulator and the fault harness share one checker, and the same authors wrot
 their reading of a promise would pass both. This audit was made by a model reviewer that wrote none of that code, with
 its own checker ([audit/](../audit/README.md)).
 
-## Result
-The last audit, run 5 on `e353cb0`, found no violation of the five promises: all 12 versions that readers saw were
-exact, or differed only by the bytes that they declared shed. Run 4, in real time on the same commit, gave exact reports
-but lost part of its history, so it is not a complete audit. One way to count a file twice remains (finding 3).
+## The second audit: live IPFIX, standbys and zones
 
-## The five promises
+### Result
+On the release build of `acbcc7a`, six of seven scenarios had no violation, in 25 versions and 30,000 reads. The seventh
+found that one node's full disk made file taps refuse new files for good (finding 7). Later commits were not audited.
+
+Each scenario was a cluster of its own, on separate virtual machines with 2 or 3 cores, for six minutes across an hour's
+close. The input was the carrier preset as live IPFIX, with 10% of the records in four keys, at 62,500 flows/s per node:
+494M flows in all. Beside it ran the probes: files, a watched directory, standard input and four late deliveries.
+
+| scenario | records/s per tap | faults | result on `acbcc7a` |
+|---|---|---|---|
+| takeover, 3 nodes | 213,000, 213,000, 107,000 | A rolling restart of all nodes and taps. Then a machine with a node and two active taps was killed, paused, cut off, powered off at the close, and destroyed | exact |
+| zone 1, 4 nodes at two sites and a voter, all 80 ms apart | 89,000 to 266,000 | A rolling restart. The second site was destroyed after the close | exact |
+| zone 2 | the same | The first site was destroyed 2 s before the close | exact |
+| zone 3 | the same | Active taps' clocks stepped by +2 h and -2 h. The second site was cut off for 30 s, and destroyed 83 s before the close | exact |
+| corrections, 3 nodes, lag limit 1.5 s | as takeover | Clock steps, a slow disk, one and then all nodes' disks full, power loss of all nodes, a tap silent for 196 s, CPU saturation, a withdrawal, and a reclassification with a power loss during it | exact; two versions shed, and were restored |
+| upgrade, 3 nodes, no standbys | as takeover | An upgrade from `a523f5e` under load. A backup, the deletion of all data directories and spools, and a restore | Each tap's restart lost under 0.2 s. The restore lost what was unpublished. Every loss was marked, and no tap exceeded its input |
+| disks, 3 nodes at a third of the peak | 177,000 | The disk of the active tap and the leader was full for 40 s, and later limited to 20 operations and 2 MiB per second for 45 s | **violated**: no hour was published. The live tap reported no gap |
+
+*Exact* means that every version that was read, version 1 included, had the expected bytes, packets and flows in every row
+and tap, apart from declared shedding, and that no interval was partial.
+
+### What is promised, and how it was checked
+| promise | check |
+|---|---|
+| 1. Saved means on two nodes | A tap that reaches only its own node saves nothing. Totals stay exact after power losses and destroyed machines. Live taps do not record acknowledgements, so the first audit's checks of single batches did not run |
+| 2. Every saved byte is in one row | In every version, the rows equal the tap counters, and those equal what was sent |
+| 3. One label, counted once | Every row equals the ground truth, given the version's late records, withdrawals and rules |
+| 4. Watermarks first; versions, never edits | No version precedes its watermark. One content per version on all nodes, chained digests, and no stale response, also across the restore |
+| 5. Overload never skips counting | The overload row is the bypassed plus the shed bytes, flow counts are exact, and the last version has none shed |
+| A standby loses and repeats nothing, and takes over within 30 s | Exact totals, no partial interval, and the times below |
+| A zone's loss needs no operator | The same, without any command after the loss |
+| A fault alone gives no further version; a version states its reason | Each later version has a change that its reason names |
+| A withdrawal takes exactly what was saved, and the rows are as if it never came | The withdrawn server halves make other links' flows one-sided again |
+| A reclassification changes only labels | Two labels are renamed, and all counters must follow |
+| Missing data is not zero traffic | A tap that lacks bytes has an interval that is not measured |
+
+### Figures on `acbcc7a`
+One run each. The machines' network takes some of their CPU, and their processors differ by up to a factor of two.
+
+| the active tap's machine | stopped | killed | paused | cut off | powered off | destroyed | destroyed with its site |
+|---|---|---|---|---|---|---|---|
+| seconds to the next save | 2 to 5; 4 to 8 between sites | 8 to 9 | 14 to 16 | 8 to 10 | 11 to 15 | at most 10 | 13 to 15 |
+
+| loss of a site | before | during (30 s) | after |
+|---|---|---|---|
+| median save latency | 101 to 115 ms | 52 to 85 ms | 14 to 23 ms |
+| p99 | 189 to 399 ms | 3.6 to 4.5 s, at worst 5.4 s | 78 to 249 ms |
+| report after its watermark was due | 3.0 s | **33.0 s** | 3.3 s |
+
+The ranges cover the three zone scenarios. A power loss at the close delayed the report by **26.1 s**. Both miss the target
+of 15 s for a dead owner. Between the sites went 85 to 86 bytes per flow: 48 of batches and 37 of the nodes' requests.
+With the repair after a partition it was 103.
+
+### Findings
+Rounds 1 and 2 ran the same scenarios on development builds.
+
+| | round | finding | outcome |
+|---|---|---|---|
+| 1 | 1, 2 | An active tap on a slow disk lost 6.4M to 6.7M records beside a healthy standby. It still saved every 10 to 18 s, so the standby's limit of 20 s never applied | fixed in `0d58a3b`; three handovers without a gap. By the code, a second overrun within 5 minutes still loses input; not tested |
+| 2 | 1 | In the manual's order of upgrade, a tap of `a523f5e` could not reach the upgraded nodes, and spent 10 s exiting with its socket closed: 2M records | upgrade the taps first; retested |
+| 3 | 1 | With a client's first two addresses destroyed, `status` took 7.6 s | changed in `7aa1bb5`; not timed again |
+| 4 | 2 | The manual gave 7 s for a takeover, and 34 bytes per flow between sites | changed in `135efe2` |
+| 5 | all | A live tap exits while another program keeps its disk full | not fixed. Its standby took over within 3 s |
+| 6 | all | After a restore, a version with unchanged totals has the reason `late records past retention, not joined`. It seems only to add a loss mark | not fixed |
+| 7 | `acbcc7a` | The ledger's budget follows the capacity of the node that answers, which is 0 while its disk is full. Since `a994070`, the whole ledger then loses its identities, and every new file of that time is refused. One tap blocked the hour, and another refused 17 files | reported |
+| 8 | `acbcc7a` | Files that a watched directory refuses raise an alarm, but leave no loss mark. Once the blocked tap was retired, the hour was published with 35% of that link's bytes | not fixed |
+| 9 | 1 | A datagram that only the active tap misses is lost, although the standby has it | documented; sized and marked |
+
+### What went wrong in the method
+- **A wrong accusation.** Round 1 had sequence gaps soon after takeovers, and the interfaces counted no drops, so they were
+  reported as a fault of the standby. The hosts' UDP counters then showed that the network had dropped datagrams, 1,082 on
+  one host. Later rounds carried each copy between machines over TCP, and delivered it as UDP on the tap's host. A copy was
+  discarded while its host was down. The two copies therefore had the same order.
+- **Disks of 8 GiB** were too small for two nodes with the load of four. The floor advanced, and late records were not
+  joined, as the alarm and the version said. Later zone scenarios had 32 GiB.
+- **Rounds 1 and 2 shed nothing.** Saturated CPUs are not enough: it also takes a backlog, here from a silent tap.
+
+### Not checked
+- A rolling upgrade between two builds that can talk to each other. `a523f5e` cannot, and the rolling restarts kept one build.
+- Several exporters or links per tap, exporter restarts, sequence wrap, running totals, reordered copies, NetFlow v5 and v9.
+- Late records and withdrawals of the live links: only the probes had them. `rules activate`, and withdrawal past retention.
+- Labels in the upgrade scenario, whose hours lack input. A repeat there would be hidden by a larger loss of the same tap.
+- systemd, socket activation, certificate renewal, `force-quorum`, corrupt files, bills and the dashboard.
+- More than four nodes, the default lag limit in an overload, and runs longer than six minutes.
+
+## The first audit: generated taps and files
+
+### Result
+Its last run, run 5 on `e353cb0`, found no violation of the five promises: all 12 versions that readers saw were
+exact, or differed only by the bytes that they declared shed. Run 4, in real time on the same commit, gave exact reports
+but lost part of its history, so it is not a complete audit. One way to count a file twice remained (finding 3).
+
+### The five promises
 The results are those of run 5. Every check ran under all of its faults; "faults" names those aimed at the promise.
 
 | promise | check | faults | load | commit | result |
@@ -26,7 +115,7 @@ by 8 times, on the nodes' own machines. With the outages, run 5 averaged 482,000
 and 20% or 50% of two-way flows are split. Runs 2 and 5 compress event time to close five hours, so they have far fewer
 live flows than the runs in real time.
 
-## What else the README and the manual promise
+### What else the README and the manual promise
 | claim | check | result |
 |---|---|---|
 | Any node answers with everything published before the request, or fails | The read order check, on all nodes and `splitpath report` | held |
@@ -39,7 +128,7 @@ live flows than the runs in real time.
 | A version states its reason; `status` shows how long a watermark has stood | Read from the runs | **wrong**, see 5 and 6 |
 | Time lost to a fault does not count as lag | Run 2 | holds for waiting only, see 7 |
 
-## Runs
+### Runs
 Each used ten virtual machines with 2 cores and 8 GiB: eight founding nodes, one added node, and one machine for the
 readers. All settings were defaults except `max_classification_lag_ms`, since 10 minutes cannot be reached in such a run.
 
@@ -65,7 +154,7 @@ those taps, so the planned overload and the faults at the closes had no report t
 minutes later, and both hours were then exact as version 1. The checker still prints 26 violations for this run. All say that
 batches of those two taps are missing from the history, so promise 1 is shown for them only by their exact totals.
 
-### Latency under single faults
+#### Latency under single faults
 One sample each, on `e353cb0`. Save latencies are from run 4, and leave out the taps of a machine that failed as a whole.
 
 | fault | p99 save latency | worst |
@@ -79,7 +168,7 @@ last watermark, and restarted after 1 s, delayed the report to 2.7 s. A leader t
 delayed it to **22.6 s**, against a target of 15 s for a dead owner. Of that, the closing tap command waited 3.1 s for the
 election. Two owners then made no progress for about 10 s, probably until a request to the paused node timed out.
 
-## Findings
+### Findings
 | | found on | finding | outcome |
 |---|---|---|---|
 | 1 | `44f2864` | A file was counted twice if it was sent again after an extended copy of it | fixed in `dd46a27`, retested |
@@ -94,7 +183,7 @@ election. Two owners then made no progress for about 10 s, probably until a requ
 
 Findings 1 to 4 came from reading the file source, which the simulator does not run. The faults found no wrong counter.
 
-## Method, and what went wrong
+### Method, and what went wrong
 - **Expected values.** Bulk traffic uses the generator's ground truth, and the probes' totals follow from their
   construction. Both together equalled the independent implementation on two samples of about 550,000 records.
 - **Every version, not only the last.** Each late delivery has random 56-bit counters, so the late tap's counter tells
@@ -109,7 +198,7 @@ Findings 1 to 4 came from reading the file source, which the simulator does not 
   not final yet and failed. The reader's history from two minutes later, of the same run, passed.
 - The local scripts are not in the repository, because the independent implementation is not.
 
-## Not checked
+### Not checked
 - On `e353cb0`, shedding and corrections of published hours with the live flows of real time. Run 3 had both.
 - IPFIX and NetFlow input, rule changes, retiring taps and a full disk at peak load; clock steps and corrupt files.
 - `force-quorum`, `release-lost-data`, restoring a backup, and two disks lost at once.
