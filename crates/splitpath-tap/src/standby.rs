@@ -19,7 +19,7 @@ const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
 /// The same for a tap that still sends requests, such as one whose disk hangs.
 const STALL_TIMEOUT: Duration = Duration::from_secs(20);
-/// How long an overrun tap leaves the other process to notice its silence and take over.
+/// How long an overrun or restarted tap leaves the other process to take over.
 const HANDOVER_DELAY: Duration = SILENCE_TIMEOUT.saturating_mul(2);
 
 /// Like [`run_tap`], but first waits until no other live tap of that name is saving, and waits again whenever one takes
@@ -79,6 +79,7 @@ async fn follow_active_tap(
     let activity = format!("watch the active tap {:?}", config.name);
     // Only the time during which nodes report on the active tap counts, so an outage of the cluster causes no takeover.
     let (mut last_progress, mut unchanged_duration) = (None, Duration::ZERO);
+    let started_at = Instant::now();
     loop {
         let (state, tap) = retry_operation(&activity, None, || find_tap(client, &config.name)).await?;
         let (next_epoch, polled_at) = (state.streams.taps[&tap].next_epoch, Instant::now());
@@ -87,6 +88,11 @@ async fn follow_active_tap(
             .list_unsealed_streams(tap)
             .find(|(_, stream)| stream.kind == StreamKind::Live);
         let Some((stream, _)) = live_stream else {
+            // This process may be the active tap after a restart. Only a standby has the input of that downtime.
+            if last_progress.is_none() && next_epoch > 0 && started_at.elapsed() < HANDOVER_DELAY {
+                sleep(POLL_INTERVAL).await;
+                continue;
+            }
             return Ok(next_epoch);
         };
         let mut progress = last_progress.max(Some((stream, 0)));

@@ -122,6 +122,36 @@ fn standby_takes_over_from_a_paused_tap_and_from_a_killed_one() {
 }
 
 #[test]
+fn standby_saves_the_datagrams_that_a_restarted_tap_missed() {
+    let cluster = start_cluster("a");
+    let start_standby = |index, address: &str| {
+        let mut command =
+            cluster.build_command(&format!("tap --name a --listen-udp {address} --standby --max-delay 1h"));
+        command
+            .arg("--spool-dir")
+            .arg(cluster.directory.path().join(format!("spool-{index}")));
+        spawn_listener(command)
+    };
+    let (mut first, first_address) = start_standby(0, "127.0.0.1:0");
+    wait_until_saved(&cluster, "a", HOUR_MS);
+    let (second, second_address) = start_standby(1, "127.0.0.1:0");
+    let mut sender = ExportSender::new(vec![first_address.clone(), second_address]);
+    sender.send_and_wait_until_saved(&cluster);
+    wait_until(|| {
+        (cluster.fetch_status()["taps"][0]["standby_count"] == 1)
+            .then_some(())
+            .ok_or("no standby".into())
+    });
+    first.send_signal(Signal::TERM);
+    first.wait_for_success();
+    sender.send_flows();
+    let (restarted, _) = start_standby(0, &first_address);
+    sender.send_and_wait_until_saved(&cluster);
+    drop((restarted, second));
+    sender.assert_all_counted_once(&cluster);
+}
+
+#[test]
 fn inherited_socket_keeps_the_datagrams_between_two_processes() {
     let (cluster, socket) = (start_cluster("a"), UdpSocket::bind("127.0.0.1:0").unwrap());
     let address = socket.local_addr().unwrap().to_string();
