@@ -242,6 +242,23 @@ fn kills_during_the_conversion_lose_nothing() {
 }
 
 #[test]
+fn kills_of_taps_during_the_conversion_lose_and_repeat_nothing() {
+    let site = SampleSite::create_with_nodes();
+    expect_success(&mut site.cluster.build_up_command(3));
+    // The delay keeps the open hour from being closed by the clock.
+    let live_options =
+        "--name link03 --spool-dir spool --field direction=61 --listen-udp 127.0.0.1:0 --max-delay 10000d";
+    for round in 0..24 {
+        let _taps = [live_options, "--name link01 input/link01-sent.csv"]
+            .map(|options| Process::spawn(site.build_tap_command(options).stderr(Stdio::null())));
+        std::thread::sleep(Duration::from_millis(2).mul_f64(1.35f64.powi(round)));
+    }
+    let identity = fs::read_to_string(site.tap_directory.path().join("spool/identity")).unwrap();
+    assert!(!identity.starts_with("format 1 "), "{identity}");
+    site.assert_exact_continuation();
+}
+
+#[test]
 fn backup_is_restored() {
     let site = SampleSite::create();
     let mut restore = build_command("restore --config");
