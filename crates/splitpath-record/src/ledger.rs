@@ -1,9 +1,10 @@
 //! The interface to a tap's ledger, in which the cluster records the files that the tap has sent.
 
-use crate::{BlobRef, SequenceSet};
+use crate::{BlobRef, Digest, SequenceSet};
 use anyhow::Result;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -47,11 +48,16 @@ impl LedgerContent {
             .flatten()
     }
 
-    pub fn list_values_mut(&mut self) -> impl Iterator<Item = &mut LedgerValue> {
-        self.pages
-            .iter_mut()
-            .map(|page| &mut page.entries)
-            .chain([&mut self.exporter_state])
+    pub fn collect_digests(&self) -> BTreeSet<Digest> {
+        self.list_blobs().map(|blob| blob.digest).collect()
+    }
+
+    /// Drops each value that has a blob in `lost`.
+    pub fn remove_lost_blobs(&mut self, lost: &BTreeSet<Digest>) {
+        let entries = self.pages.iter_mut().map(|page| &mut page.entries);
+        for value in entries.chain([&mut self.exporter_state]) {
+            value.take_if(|blobs| blobs.iter().any(|blob| lost.contains(&blob.digest)));
+        }
     }
 }
 

@@ -79,13 +79,7 @@ pub async fn copy_ledger_blobs(
 ) -> Result<()> {
     for (&tap, registration) in &client.fetch_state().await?.streams.taps {
         let LedgerState { version, value, .. } = &registration.ledger;
-        for digest in &value
-            .content
-            .list_blobs()
-            .map(|blob| blob.digest)
-            .collect::<BTreeSet<_>>()
-            - copied
-        {
+        for digest in &value.content.collect_digests() - copied {
             match client
                 .call_any_with_body(
                     &ReadLedgerBlob {

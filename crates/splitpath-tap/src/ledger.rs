@@ -10,9 +10,10 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use splitpath_control::state::streams::{StreamStatus, StreamsCommand};
 use splitpath_control::{ClusterState, Command, ControlClient};
-use splitpath_record::{BlobRef, Ledger, LedgerContent, LedgerStore, SavedPrefix, StreamId, TapId};
+use splitpath_record::{BlobRef, Digest, Ledger, LedgerContent, LedgerStore, SavedPrefix, StreamId, TapId};
 use splitpath_runtime::get_limits;
 use splitpath_storage::protocol::{ReadLedgerBlob, WriteLedgerBlob};
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
@@ -77,6 +78,7 @@ pub(crate) struct ClusterLedgerStore {
     requests: mpsc::Sender<BoxFuture<'static, ()>>,
     initial_position: Bytes,
     locked_version: u64,
+    locked_digests: BTreeSet<Digest>,
     budget_bytes: u64,
 }
 
@@ -96,6 +98,7 @@ impl ClusterLedgerStore {
             requests,
             initial_position,
             locked_version: 0,
+            locked_digests: BTreeSet::new(),
             budget_bytes: u64::MAX,
         };
         (store, async move {
@@ -104,6 +107,13 @@ impl ClusterLedgerStore {
             }
             std::future::pending().await
         })
+    }
+
+    fn fetch_state(&self) -> Result<Arc<ClusterState>> {
+        self.run_request(
+            "read the ledger",
+            |client| async move { Ok(client.fetch_state().await?) },
+        )
     }
 
     fn run_request<T: Send + 'static, F: Future<Output = Result<T>> + Send>(
@@ -125,10 +135,7 @@ impl LedgerStore for ClusterLedgerStore {
     }
 
     fn fetch_status(&mut self) -> Result<(usize, bool)> {
-        let state = self.run_request(
-            "read the ledger",
-            |client| async move { Ok(client.fetch_state().await?) },
-        )?;
+        let state = self.fetch_state()?;
         let (ledger, withdrawals) = (
             &state.streams.taps[&self.stream.tap].ledger,
             &state.processing.withdrawals,
@@ -150,6 +157,7 @@ impl LedgerStore for ClusterLedgerStore {
         anyhow::ensure!(is_open(&state, stream), FencedError(stream));
         let ledger = &state.streams.taps[&stream.tap].ledger;
         self.locked_version = ledger.version;
+        self.locked_digests = ledger.value.content.collect_digests();
         Ok((ledger.version, ledger.value.clone()))
     }
 
@@ -188,7 +196,15 @@ impl LedgerStore for ClusterLedgerStore {
         self.budget_bytes
     }
 
-    fn commit_ledger(&mut self, content: LedgerContent) -> Result<()> {
+    fn commit_ledger(&mut self, mut content: LedgerContent) -> Result<()> {
+        // The nodes remove lost blobs even while the ledger is locked. Restoring those would fail the next run too.
+        let state = self.fetch_state()?;
+        let current_digests = state.streams.taps[&self.stream.tap]
+            .ledger
+            .value
+            .content
+            .collect_digests();
+        content.remove_lost_blobs(&(&self.locked_digests - &current_digests));
         let (stream, version, saved_prefix) = (self.stream, self.locked_version, self.saved_prefix.borrow().clone());
         let command = Command::Streams(StreamsCommand::CommitLedger {
             stream,

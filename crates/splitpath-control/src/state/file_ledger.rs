@@ -86,9 +86,7 @@ impl LedgerState {
 
     /// Drops the references to blobs that have no copy left.
     pub fn remove_lost_blobs(&mut self, lost: &BTreeSet<Digest>) {
-        for stored in Arc::make_mut(&mut self.value).content.list_values_mut() {
-            stored.take_if(|blobs| blobs.iter().any(|blob| lost.contains(&blob.digest)));
-        }
+        Arc::make_mut(&mut self.value).content.remove_lost_blobs(lost);
     }
 
     /// Returns the purpose of the blobs that the holder of the lock writes. Each tap has a revision that no track
