@@ -15,7 +15,7 @@ use std::time::Duration;
 
 const READ_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// Retention cannot free the ledgers, so together they get only this fraction of a node's capacity.
+/// Retention cannot free the ledgers, so together they get only this fraction of `disk_budget_bytes`.
 const LEDGER_CAPACITY_DIVISOR: u64 = 10;
 
 pub(crate) fn register_handlers(storage: &Storage, router: &Router) {
@@ -49,8 +49,9 @@ impl Storage {
             "version {version} of the ledger is not locked"
         );
         let state = self.control.get_state();
-        let tap_bytes =
-            self.get_disk_usage().capacity_bytes / LEDGER_CAPACITY_DIVISOR / state.streams.taps.len() as u64;
+        // A ledger shrinks irreversibly, so its budget must not follow the free space, which can be 0 for a moment.
+        let disk_budget_bytes = self.config.disk_budget_bytes.unwrap_or(u64::MAX);
+        let tap_bytes = disk_budget_bytes / LEDGER_CAPACITY_DIVISOR / state.streams.taps.len() as u64;
         let budget_bytes =
             tap_bytes.saturating_mul(state.membership.assignment.len().max(COPY_COUNT) as u64) / COPY_COUNT as u64;
         Ok((
