@@ -105,3 +105,21 @@ fn a_file_that_overlaps_a_running_live_tap_is_refused_until_the_overlap_is_withd
     expect_success(cluster.build_tap_command(tap, "").arg(&path));
     cluster.wait_for_truth(&trace);
 }
+
+#[test]
+fn a_node_without_free_space_leaves_the_ledger_whole() {
+    let (trace, cluster) = start_cluster();
+    // Only node 1, which taps call first, has a capacity of 0.
+    cluster.write_settings(1, "storage", "reserve_bytes = 1000000000000000");
+    cluster.stop_nodes();
+    expect_success(&mut cluster.build_up_command(3));
+    let tap = &trace.taps[0];
+    let text = fs::read_to_string(trace.get_tap_path(tap)).unwrap();
+    let path = trace.directory.path().join("even-rows.csv");
+    fs::write(&path, String::from_iter(text.split_inclusive('\n').step_by(2))).unwrap();
+    expect_success(cluster.build_tap_command(tap, "").arg(&path));
+    for tap in &trace.taps {
+        cluster.start_tap(&trace, tap, "").wait_for_success();
+    }
+    cluster.wait_for_truth(&trace);
+}

@@ -246,18 +246,20 @@ impl TestCluster {
     /// Restarts all `node_count` nodes with the TOML `settings` in the table `section` of their configuration.
     pub fn reconfigure_nodes(&self, node_count: usize, section: &str, settings: &str) {
         self.stop_nodes();
-        for number in 1..=node_count {
-            let path = self.directory.path().join(format!("node-{number}.toml"));
-            let mut config: toml::Table = fs::read_to_string(&path).unwrap().parse().unwrap();
-            let table = config
-                .entry(section)
-                .or_insert(toml::Table::new().into())
-                .as_table_mut()
-                .unwrap();
-            table.extend(settings.parse::<toml::Table>().unwrap());
-            fs::write(path, config.to_string()).unwrap();
-        }
+        (1..=node_count).for_each(|number| self.write_settings(number, section, settings));
         expect_success(&mut self.build_up_command(node_count));
+    }
+
+    pub fn write_settings(&self, number: usize, section: &str, settings: &str) {
+        let path = self.directory.path().join(format!("node-{number}.toml"));
+        let mut config: toml::Table = fs::read_to_string(&path).unwrap().parse().unwrap();
+        let table = config
+            .entry(section)
+            .or_insert(toml::Table::new().into())
+            .as_table_mut()
+            .unwrap();
+        table.extend(settings.parse::<toml::Table>().unwrap());
+        fs::write(path, config.to_string()).unwrap();
     }
 
     pub fn stop_nodes(&self) {
