@@ -53,6 +53,25 @@ record depending on its offset. The tests now feed every sample one byte at a ti
 The binary trace could have held finished blocks, which a tap would only forward. That would move cutting, pairing and
 encoding out of the timed run, so it holds plain records in their original order (57 bytes and 15 ns each).
 
+## A regression without AVX-512
+
+Without AVX-512, a CSV replay of 42.5M records rose from 29.6 CPU-seconds at a523f5e to 35.4, about 135 ns per record.
+Only the vector parser had a `decode_run`, so each portable row went through the link decoder and the row limiter twice
+(an empty run, then the unit), and its record through two dynamic outputs. The portable CSV parser now has its own loop.
+
+Parsing and pushing one of 24 files of a 2M-flow trace, in alternating runs (quick profile, AVX-512 disabled, busy machine):
+
+| run | 1 | 2 | 3 | 4 | 5 |
+|---|---|---|---|---|---|
+| one call per row | 390 | 432 | 407 | 400 | 389 |
+| **one call per run** | 339 | 353 | 347 | 344 | 331 |
+
+That recovers about 60 ns. The full replay was not timed again, and the rest is not attributed: the ledger's record
+digests are one new cost that remains. Portable JSON Lines was not changed.
+
+The single portable SIMD parser, which would replace both paths, is not written yet. The next step is to port the vector
+reader's row groups and attribute cache to `wide`, and to time them against this loop on a CPU without AVX-512.
+
 ## Ordinary files
 
 296 variants of five samples (CSV with both time forms, JSON Lines, nfdump's CSV and JSON) and 29 of a rule file were

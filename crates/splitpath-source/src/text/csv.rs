@@ -13,6 +13,7 @@ use crate::sink::RecordSink;
 use crate::{DecodeOptions, DecodeResult, Decoder, Defects, InvalidRecord, MAX_UNIT_BYTES};
 use memchr::{memchr, memchr2};
 use splitpath_netflow::{Collector, RecordOutput};
+use splitpath_record::AttributesKey;
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
 
@@ -80,6 +81,32 @@ impl CsvDecoder {
             Dialect::Standard => parser.parse_standard_record(fields, |record| output.emit_record(record)),
             Dialect::Nfdump => nfdump.decode_row(parser, fields, output),
         })
+    }
+
+    /// Decodes leading valid rows straight into `sink`, which avoids the dynamic calls that `decode_unit` costs per row.
+    #[inline(never)]
+    fn decode_portable_run(&mut self, input: &[u8], sink: &mut RecordSink) -> usize {
+        let Some(header) = self
+            .header
+            .as_ref()
+            .filter(|header| header.dialect == Dialect::Standard)
+        else {
+            return 0;
+        };
+        let mut length = 0;
+        while !sink.is_full()
+            && let Ok(Some(row)) = self.splitter.split_row(&input[length..], false)
+            && row.field_count() == header.field_count
+            && let Ok(()) = self.parser.parse_standard_record(
+                &RowFields { row, header },
+                #[inline(always)]
+                |record| sink.push_record(record, AttributesKey::pack_record(record)),
+            )
+        {
+            self.line_number += row.line_count;
+            length += row.length;
+        }
+        length
     }
 
     /// Passes the next row to `parse_row` if it has the header's fields.
@@ -261,7 +288,7 @@ impl Decoder for CsvDecoder {
 
     fn decode_run(&mut self, input: &[u8], sink: &mut RecordSink) -> usize {
         let Some(reader) = &mut self.vector_reader else {
-            return 0;
+            return self.decode_portable_run(input, sink);
         };
         let (length, row_count) = reader.decode_run(input, &mut self.parser, sink);
         self.line_number += row_count;
