@@ -68,6 +68,7 @@ fn broken_connection_is_counted_and_leaves_the_others_working() {
         ..LiveInputs::default()
     });
     for (byte_counts, tail) in [(0..10, &[0xff; 20][..]), (10..20, &[0, 10, 0]), (20..30, &[])] {
+        let record_count = byte_counts.end as usize;
         let content = [
             &fixture.exporter.encode_record_templates(),
             &fixture.encode_records(byte_counts),
@@ -79,6 +80,9 @@ fn broken_connection_is_counted_and_leaves_the_others_working() {
             .write_all(&content[..9])
             .and_then(|()| connection.write_all(&content[9..]))
             .unwrap();
+        drop(connection);
+        // Separate connections are read in any order.
+        fixture.save_until(&mut source, |fixture| fixture.saved_byte_counts.len() >= record_count);
     }
     fixture.save_until(&mut source, |fixture| {
         fixture.saved_byte_counts.len() >= 30 && fixture.quality.undecodable_sets >= 2
