@@ -56,7 +56,8 @@ One run of `bench --input ipfix` for 30 s gave 524,447 flows per CPU-second, wit
 Live taps take half the CPU, but nodes take 42% more, and a replay 20% more. These runs were not profiled. There are two leads:
 
 - **Threads.** These nodes had 8 compute threads, and `a523f5e` uses 2. The backlog costs 34% more with 8 than with 2. The guest
-  hides which vCPUs share a core, so a part of that may be the hardware. Single runs of the earlier `9a16f43`, on another guest of
+  hides which vCPUs share a core, so a part of that may be the hardware. Single runs of `9a16f43`, which precedes the
+  parallel join of `924bce9`, on another guest of
   the same type, took 20.8 CPU-seconds from the binary trace against 20.4 for `a523f5e`, and 493 ns per flow in the nodes for the
   default mix. Its live nodes already took 21.6 s, so threads may not explain the live figure.
 - **File taps.** In those runs CSV took 35.4 CPU-seconds against 29.6, while the binary trace tied. The check for repeated input
