@@ -38,7 +38,13 @@ class Version:
         self.totals = parse_totals(self.report)
         self.shed_bytes: int = sum(tap["outcomes"]["shed_bytes"] for tap in self.report["taps"])
         self.withdrawn_bytes: dict[str, int] = {tap["tap"]: tap["withdrawn_bytes"] for tap in self.report["taps"]}
-        self.is_reclassified = any(row["label"] in RENAMED_LABELS.values() for row in self.report["rows"])
+        self.has_new_labels = any(row["label"] in RENAMED_LABELS.values() for row in self.report["rows"])
+        self.is_reclassified = self.has_new_labels and len(self.report["rules_digests"]) == 1
+        if not self.is_reclassified:
+            # An hour that closes during a reclassification names both rules. Each label's two rows must then add up.
+            for old_label, new_label in RENAMED_LABELS.items():
+                for key in [key for key in self.totals if key.table == "rows" and key.name == new_label]:
+                    self.totals[key._replace(name=old_label)] += self.totals.pop(key)
 
 
 def find_resume_index(stream: Stream, successor: Stream) -> int | None:

@@ -228,7 +228,7 @@ def check_reclassification(audit: Audit) -> Iterator[str]:
     commands = audit.history.list_commands("rules", "reclassify")
     started_ms = min((command.started_ms for command in commands), default=math.inf)
     for version in audit.versions:
-        if version.is_reclassified and version.first_read_ms < started_ms:
+        if version.has_new_labels and version.first_read_ms < started_ms:
             yield f"{version.name} has the new labels before any reclassification"
         if commands and not version.is_reclassified and version is audit.latest_versions[version.hour_ms]:
             yield f"{version.name} is the last, and has the old labels"

@@ -157,6 +157,15 @@ def replace_reason(history: History) -> None:
     get_report(history)["reason"] = "late records"
 
 
+def keep_old_rules(history: History) -> None:
+    get_report(history)["rules_digests"].append("old digest")
+
+
+def keep_undeclared_old_label(history: History) -> None:
+    add_to_entry(get_report(history)["rows"], "renamed-probe", "bytes", -1)
+    get_report(history)["rows"].append({"label": "probe-web", "bytes": 1, "packets": 0, "flows": 0})
+
+
 def publish_unchanged_version(history: History) -> None:
     history.reports["unchanged"] = get_report(history) | {"version": get_report(history)["version"] + 1}
     history.reads.append(replace(history.reads[-1], report_hashes=["unchanged"]))
@@ -173,7 +182,8 @@ MUTATIONS: dict[Check, list[Callable[[History], None]]] = {
         withdraw_byte_of_live_tap,
         miscount_withdrawn_bytes,
     ],
-    checks.check_reclassification: [remove_administrator_commands, remove_corrections],
+    checks.check_reclassification: [remove_administrator_commands, remove_corrections, keep_old_rules],
+    checks.check_labels: [keep_undeclared_old_label],
     checks.check_watermarks: [delay_closing_command],
     checks.check_correction_causes: [replace_reason, publish_unchanged_version],
 }

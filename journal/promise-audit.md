@@ -8,22 +8,24 @@ its own checker ([audit/](../audit/README.md)).
 ## The second audit: live IPFIX, standbys and zones
 
 ### Result
-On the release build of `acbcc7a`, six of seven scenarios had no violation, in 25 versions and 30,000 reads. The seventh
-found that one node's full disk made file taps refuse new files for good (finding 7). Later commits were not audited.
+The last round, round 4, found no violation in 30 versions and 37,000 reads, after one correction of the checker (see
+"What went wrong"). It ran a `quick` build of `b3df791` without `495bbce`. That commit and later ones were not audited.
+Round 3 had the same seeds and faults, on the release build of `acbcc7a`. It passed six scenarios, and found in the seventh
+that one node's full disk made file taps refuse new files permanently (finding 7). Findings 5, 6, 8 and 9 remain.
 
 Each scenario was a cluster of its own, on separate virtual machines with 2 or 3 cores, for six minutes across an hour's
 close. The input was the carrier preset as live IPFIX, with 10% of the records in four keys, at 62,500 flows/s per node:
 494M flows in all. Beside it ran the probes: files, a watched directory, standard input and four late deliveries.
 
-| scenario | records/s per tap | faults | result on `acbcc7a` |
+| scenario | records/s per tap | faults | result of round 4 |
 |---|---|---|---|
 | takeover, 3 nodes | 213,000, 213,000, 107,000 | A rolling restart of all nodes and taps. Then a machine with a node and two active taps was killed, paused, cut off, powered off at the close, and destroyed | exact |
 | zone 1, 4 nodes at two sites and a voter, all 80 ms apart | 89,000 to 266,000 | A rolling restart. The second site was destroyed after the close | exact |
-| zone 2 | the same | The first site was destroyed 2 s before the close | exact |
-| zone 3 | the same | Active taps' clocks stepped by +2 h and -2 h. The second site was cut off for 30 s, and destroyed 83 s before the close | exact |
-| corrections, 3 nodes, lag limit 1.5 s | as takeover | Clock steps, a slow disk, one and then all nodes' disks full, power loss of all nodes, a tap silent for 196 s, CPU saturation, a withdrawal, and a reclassification with a power loss during it | exact; two versions shed, and were restored |
+| zone 2 | the same | The first site was destroyed 3 s before the close | exact |
+| zone 3 | the same | Active taps' clocks stepped by +2 h and -2 h. The second site was cut off for 30 s, and destroyed 84 s before the close | exact |
+| corrections, 3 nodes, lag limit 1.5 s | as takeover | Clock steps, a slow disk, one and then all nodes' disks full, power loss of all nodes, a tap silent for 196 s, CPU saturation, a withdrawal, and a reclassification with a power loss during it | exact; three versions shed, and were restored |
 | upgrade, 3 nodes, no standbys | as takeover | An upgrade from `a523f5e` under load. A backup, the deletion of all data directories and spools, and a restore | Each tap's restart lost under 0.2 s. The restore lost what was unpublished. Every loss was marked, and no tap exceeded its input |
-| disks, 3 nodes at a third of the peak | 177,000 | The disk of the active tap and the leader was full for 40 s, and later limited to 20 operations and 2 MiB per second for 45 s | **violated**: no hour was published. The live tap reported no gap |
+| disks, 3 nodes at a third of the peak | 177,000 | The disk of the active tap and the leader was full for 40 s, and later limited to 20 operations and 2 MiB per second for 45 s | exact |
 
 *Exact* means that every version that was read, version 1 included, had the expected bytes, packets and flows in every row
 and tap, apart from declared shedding, and that no interval was partial.
@@ -43,36 +45,38 @@ and tap, apart from declared shedding, and that no interval was partial.
 | A reclassification changes only labels | Two labels are renamed, and all counters must follow |
 | Missing data is not zero traffic | A tap that lacks bytes has an interval that is not measured |
 
-### Figures on `acbcc7a`
-One run each. The machines' network takes some of their CPU, and their processors differ by up to a factor of two.
+### Figures
+The ranges cover rounds 3 and 4. The machines' network takes some of their CPU, and their processors differ by up to a
+factor of two. Round 4 lacks the saves of the takeover scenario's destroyed machine.
 
 | the active tap's machine | stopped | killed | paused | cut off | powered off | destroyed | destroyed with its site |
 |---|---|---|---|---|---|---|---|
-| seconds to the next save | 2 to 5; 4 to 8 between sites | 8 to 9 | 14 to 16 | 8 to 10 | 11 to 15 | at most 10 | 13 to 15 |
+| seconds to the next save | 2 to 5; 4 to 8 between sites | 8 to 10 | 9 to 16 | 8 to 13 | 9 to 15 | at most 10 | 13 to 22 |
 
 | loss of a site | before | during (30 s) | after |
 |---|---|---|---|
-| median save latency | 101 to 115 ms | 52 to 85 ms | 14 to 23 ms |
-| p99 | 189 to 399 ms | 3.6 to 4.5 s, at worst 5.4 s | 78 to 249 ms |
-| report after its watermark was due | 3.0 s | **33.0 s** | 3.3 s |
+| median save latency | 101 to 115 ms | 39 to 85 ms | 14 to 29 ms |
+| p99 | 189 to 399 ms | 3.5 to 4.7 s, at worst 5.4 s | 78 to 284 ms |
+| report after its watermark was due, round 3 | 3.0 s | **33.0 s** | 3.3 s |
+| the same, round 4 | **23.7 s** | **41.1 s** | 6.8 s |
 
-The ranges cover the three zone scenarios. A power loss at the close delayed the report by **26.1 s**. Both miss the target
-of 15 s for a dead owner. Between the sites went 85 to 86 bytes per flow: 48 of batches and 37 of the nodes' requests.
-With the repair after a partition it was 103.
+A power loss at the close delayed the report by **26.1 s** and **44.4 s**. These delays miss the target of 15 s for a dead
+owner. The delay before the loss was 18.0 s and 4.3 s in rounds 1 and 2; why it varies is unknown. Between the sites went
+85 to 86 bytes per flow: about 49 of batches and 37 of the nodes' requests. With a partition's repair it was 98 to 103.
 
 ### Findings
 Rounds 1 and 2 ran the same scenarios on development builds.
 
 | | round | finding | outcome |
 |---|---|---|---|
-| 1 | 1, 2 | An active tap on a slow disk lost 6.4M to 6.7M records beside a healthy standby. It still saved every 10 to 18 s, so the standby's limit of 20 s never applied | fixed in `0d58a3b`; three handovers without a gap. By the code, a second overrun within 5 minutes still loses input; not tested |
+| 1 | 1, 2 | An active tap on a slow disk lost 6.4M to 6.7M records beside a healthy standby. It still saved every 10 to 18 s, so the standby's limit of 20 s never applied | fixed in `0d58a3b`; four handovers without a gap. By the code, a second overrun within 5 minutes still loses input; not tested |
 | 2 | 1 | In the manual's order of upgrade, a tap of `a523f5e` could not reach the upgraded nodes, and spent 10 s exiting with its socket closed: 2M records | upgrade the taps first; retested |
 | 3 | 1 | With a client's first two addresses destroyed, `status` took 7.6 s | changed in `7aa1bb5`; not timed again |
 | 4 | 2 | The manual gave 7 s for a takeover, and 34 bytes per flow between sites | changed in `135efe2` |
 | 5 | all | A live tap exits while another program keeps its disk full | not fixed. Its standby took over within 3 s |
 | 6 | all | After a restore, a version with unchanged totals has the reason `late records past retention, not joined`. It seems only to add a loss mark | not fixed |
-| 7 | `acbcc7a` | The ledger's budget follows the capacity of the node that answers, which is 0 while its disk is full. Since `a994070`, the whole ledger then loses its identities, and every new file of that time is refused. One tap blocked the hour, and another refused 17 files | reported |
-| 8 | `acbcc7a` | Files that a watched directory refuses raise an alarm, but leave no loss mark. Once the blocked tap was retired, the hour was published with 35% of that link's bytes | not fixed |
+| 7 | 3 | The ledger's budget follows the capacity of the node that answers, which is 0 while its disk is full. Since `a994070`, the whole ledger then loses its identities, and every new file of that time is refused. One tap blocked the hour, and another refused 17 files | fixed in `b3df791`, retested |
+| 8 | 3 | Files that a watched directory refuses raise an alarm, but leave no loss mark. Once the blocked tap was retired, the hour was published with 35% of that link's bytes | not fixed |
 | 9 | 1 | A datagram that only the active tap misses is lost, although the standby has it | documented; sized and marked |
 
 ### What went wrong in the method
@@ -83,6 +87,11 @@ Rounds 1 and 2 ran the same scenarios on development builds.
 - **Disks of 8 GiB** were too small for two nodes with the load of four. The floor advanced, and late records were not
   joined, as the alarm and the version said. Later zone scenarios had 32 GiB.
 - **Rounds 1 and 2 shed nothing.** Saturated CPUs are not enough: it also takes a backlog, here from a silent tap.
+- **The checker was corrected after round 4.** It expected a version to have only old or only new labels, and printed six
+  violations for an hour that closed during the reclassification. That version named both rules, and version 2 was exact.
+  For a version that names two rules, the checker now adds each label's old and new row. Such a version must not be the
+  last. The same histories then passed. No second reviewer has checked this change.
+- **Round 4's corrections were first collected too early**, while the reclassification ran. The later history passed.
 
 ### Not checked
 - A rolling upgrade between two builds that can talk to each other. `a523f5e` cannot, and the rolling restarts kept one build.
