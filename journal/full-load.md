@@ -3,7 +3,8 @@
 ## Problem
 
 Short local runs looked fine. The targets are for an hour on 24 small machines with a failure, and for ten times that load.
-`docs/performance.md` has the final figures. This entry has the runs before them, and what each one found. All were exact.
+`docs/performance.md` has the final figures. This entry has the runs before them, and what each one found. All that
+finished were exact.
 
 ## 1.5M flows/s on 24 machines of 2 cores
 
@@ -58,3 +59,41 @@ where it does not. We learnt that with an hour of tuning left, which took the CS
 guest. Much of that hour went into an AVX-512 parser that its processor cannot run. Next: an AVX2 parser, which could
 recover up to 6 of the 9.5 s between CSV and the binary trace there, and the redesign in `join-speed.md`. Time the peer on
 the quiet machine first.
+
+## Hot keys and late records at `acbcc7a`
+
+Each run took 15 minutes, with 3,000 rules, four keys with 10% of the records, and 1 record in 1,000 up to a minute late.
+The times are those of the hour's close, from the nodes' logs: the median owner, then the slowest.
+
+| machines | flows/s | fetch | join | commit | summed after | published after |
+|---|---|---|---|---|---|---|
+| 24 of 2 cores | 1.5M | 0.01; 0.01 s | 0.55; 1.7 s | 0.11; 0.41 s | 2.7 s | 9.1 s |
+| 5 of 4 cores, one killed | 1.5M | 0.5; 0.8 s | 1.3; 2.3 s | 0.04; 0.06 s | 3.5 s | 14.6 s |
+| 48 of 2 cores | 15M | 1.0; 1.2 s | 4.1; 15.2 s | 0.32; 1.6 s | 19.6 s | over 9 minutes |
+| 240 of 1 core | 15M | | | | never | never |
+
+**The correction of late records is now most of the delay.** Version 1 waits until the late records that were saved before
+the close are joined. That took 8.9 s and 14.4 s in the first two rows, beside the closing step. Starting corrections before
+the close took the first row from 14.2 s, in a trial with lighter traffic, to 6.5 s there.
+
+**At 15M flows/s corrections do not keep up.** The 48 machines kept up with the input, but the correction of the first nine minutes
+took 494 s, and the report then waited for a second one. The log cannot expire meanwhile, so the disks filled. The leader was 63%
+idle late in that correction; we took no profile. A trial on 24 machines of 4 cores had first shown that more than a million late keys
+fell back to a full replay. We raised that limit, which was not enough. Those machines used 15 GB of disk in 4.5 minutes, so the
+full run used 48.
+
+**The 240 machines lost their leader for good.** They ran for eight minutes under one leader. About 30 s into the first correction,
+owners hedged 3,742 reads within 20 s because disks counted as stalled, and the leader lost its majority. From then on a leader lasted
+about 5 s: 88 elections in eight minutes, also after the input had ended. The cause is not established. The voters also carried
+taps, on their only core.
+
+Unexplained: the slowest owner's 15 s on 48 machines, and the second row's save p99 of 897 ms.
+
+Not built: joining the closing slice before its last watermark, and removing the fetches, handshakes and commit rounds that
+grow with the square of the node count.
+
+Next, in this order:
+
+1. Reproduce the elections with a correction on 240 nodes, and log what delays a voter's acknowledgement.
+2. Profile that correction on 48 machines, and bound the reads that a holder serves at once.
+3. Join records that are less than a few slices late from the owner's memory, so that a close needs no scan of the log.
