@@ -73,8 +73,8 @@ The times are those of the hour's close, from the nodes' logs: the median owner,
 | 240 of 1 core | 15M | | | | never | never |
 
 **The correction of late records is now most of the delay.** Version 1 waits until the late records that were saved before
-the close are joined. That took 8.9 s and 14.4 s in the first two rows, beside the closing step. Starting corrections before
-the close took the first row from 14.2 s, in a trial with lighter traffic, to 6.5 s there.
+the close are joined. That took 8.9 s and 14.4 s in the first two rows, beside the closing step. Two shorter trials of the
+first row, on earlier builds, published after 14.2 s and 6.5 s.
 
 **At 15M flows/s corrections do not keep up.** The 48 machines kept up with the input, but the correction of the first nine minutes
 took 494 s, and the report then waited for a second one. The log cannot expire meanwhile, so the disks filled. The leader was 63%
