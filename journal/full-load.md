@@ -69,7 +69,7 @@ The times are those of the hour's close, from the nodes' logs: the median owner,
 |---|---|---|---|---|---|---|
 | 24 of 2 cores | 1.5M | 0.01; 0.01 s | 0.55; 1.7 s | 0.11; 0.41 s | 2.7 s | 9.1 s |
 | 5 of 4 cores, one killed | 1.5M | 0.5; 0.8 s | 1.3; 2.3 s | 0.04; 0.06 s | 3.5 s | 14.6 s |
-| 48 of 2 cores | 15M | 1.0; 1.2 s | 4.1; 15.2 s | 0.32; 1.6 s | 19.6 s | over 9 minutes |
+| 48 of 2 cores | 15M | 1.0; 1.2 s | 4.1; 15.2 s | 0.32; 1.6 s | 19.6 s | 591 s |
 | 240 of 1 core | 15M | | | | never | never |
 
 **The correction of late records is now most of the delay.** Version 1 waits until the late records that were saved before
@@ -77,7 +77,7 @@ the close are joined. That took 8.9 s and 14.4 s in the first two rows, beside t
 first row, on earlier builds, published after 14.2 s and 6.5 s.
 
 **At 15M flows/s corrections do not keep up.** The 48 machines kept up with the input, but the correction of the first nine minutes
-took 494 s, and the report then waited for a second one. The log cannot expire meanwhile, so the disks filled. The leader was 63%
+took 494 s, and the report then waited for a second one of 187 s. The log cannot expire meanwhile, so the disks filled. The leader was 63%
 idle late in that correction; we took no profile. A trial on 24 machines of 4 cores had first shown that more than a million late keys
 fell back to a full replay. We raised that limit, which was not enough. Those machines used 15 GB of disk in 4.5 minutes, so the
 full run used 48.
