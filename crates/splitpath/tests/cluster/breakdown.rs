@@ -82,3 +82,21 @@ fn examined_bytes_equal_the_report_and_a_pasted_rule_moves_the_bytes_of_its_entr
     cluster.kill_node(1);
     assert_eq!(check_label("domains")["report_bytes"], servers["domains"][0]["bytes"]);
 }
+
+#[test]
+fn a_stream_that_no_node_holds_whole_is_examined() {
+    let trace = TestTrace::generate("--taps 1 --rate 13 --duration 15m --start 2026-01-05T10:00:00Z");
+    let cluster = TestCluster::start(3, &trace.taps, &trace.get_rules_path());
+    let mut tap = cluster.start_tap(&trace, &trace.taps[0], "--rate 1500");
+    // Each node lacks the batches that are saved while it is down.
+    for number in (1..=3).rev() {
+        cluster.kill_node(number);
+        std::thread::sleep(std::time::Duration::from_secs(2));
+        expect_success(&mut cluster.build_up_command(3));
+    }
+    tap.wait_for_success();
+    cluster.wait_for_truth(&trace);
+    let breakdown = fetch_breakdown(&cluster, "--from 2026-01-05T10:05:00Z --to 2026-01-05T10:10:00Z");
+    assert_ne!(breakdown["report_bytes"], 0);
+    assert_eq!(breakdown["servers"]["examined_bytes"], breakdown["report_bytes"]);
+}
