@@ -99,7 +99,12 @@ impl Scanner {
             };
             content = environment.run_blocking(WorkClass::Background, scan).await?;
             selection.sequences.take_before(end_sequence);
-            if selection.sequences.is_empty() || is_full(&content) || started_at.elapsed() >= PAGE_DURATION {
+            // The next batch can be on other nodes, where the caller continues.
+            let has_next_batch = self
+                .holder
+                .find_held_prefix(selection.stream, &selection.sequences)
+                .is_ok();
+            if !has_next_batch || is_full(&content) || started_at.elapsed() >= PAGE_DURATION {
                 return Ok(HolderPage { end_sequence, content });
             }
         }
