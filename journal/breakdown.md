@@ -28,3 +28,11 @@ only hide an entry, never show one with fewer than 20.
 In the first interval, which has no older flows, two samples estimated `other` 1.0% and 0.06% below the report. From minute 30,
 three labels were 1.8% to 3.3% below it, which includes the flows that began over 20 minutes earlier. A longer scan would
 cover more of those, at a proportional cost.
+
+## On 24 machines
+
+At 1.5M flows/s, four attempts gave no result within 40 to 75 s. A scan failed at the first batch that its node lacked, and no
+node held a whole stream. The three-node test had missed that. A page now ends where the node's batches end.
+
+One interval then took 23 s on idle nodes, and 28 s with five minutes of log before it. The estimates were within 3% of the
+reports. The full 30 minutes, and a breakdown beside live input, are not measured.

@@ -68,3 +68,12 @@ to the tap between these commits, and single runs vary by 15%. One file pays for
 
 In 240 seeds of the property test, 10,648 overlapping files were accepted and 2,223 refused. No record counted twice.
 Its files have up to 6,000 records, so it does not test the sampling of large ones.
+
+## Live input, rounded times and the ledger's size
+
+- A backfill that overlapped what a live tap had saved counted twice. A live tap now commits a sample of up to 8,192 digests
+  every five minutes. Copies with times rounded to seconds or minutes are refused. The CPU cost of both is not measured.
+- The ledger's budget first followed the answering node's free space. One disk that was full for 40 s made that 0, and two taps
+  forgot their files for good, and refused 17 new ones. The budget now follows only `disk_budget_bytes`, below 128 MiB per tap.
+- A lock holder's commit restored references to lost blobs, so a tap that restarted at once failed again. The tap now removes
+  them, which costs one more read of the state per commit. Next: remove them in `commit_content`, which needs no read.

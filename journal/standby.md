@@ -43,3 +43,8 @@ timeout, while its socket dropped 18% of an interval. A shorter timeout would on
 fill a gap that later saved messages have passed. So the active tap decides: when a receiver has waited 250 ms for buffer space,
 it stops saving for 10 s, before anything behind the gap is saved. Without a healthy standby that pause is pure cost, so it
 happens at most once in five minutes.
+
+## A restart of the active tap
+
+A restarted process took over at once, so the datagrams of its downtime were lost although the standby had them: 40 of 120 flows
+in the test. It now leaves the standby `HANDOVER_DELAY` to take over, and the test loses none.
