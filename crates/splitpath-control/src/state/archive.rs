@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use splitpath_record::{Digest, NodeId};
 
-use super::{ClusterState, Rejection};
+use super::Rejection;
 
 /// Names one publication: the report versions that one entry published.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -30,6 +30,17 @@ impl ArchiveState {
     pub fn count_publications(&self) -> u64 {
         self.latest_id.map_or(0, |latest_id| latest_id.sequence + 1)
     }
+
+    pub(crate) fn apply_command(&mut self, command: ArchiveCommand) -> Result<(), Rejection> {
+        if *self != command.expected && *self != command.next {
+            return Err(Rejection::Invalid(format!(
+                "the publication was prepared for {:?}, but the archive is at {:?}",
+                command.expected, self
+            )));
+        }
+        *self = command.next;
+        Ok(())
+    }
 }
 
 /// Replaces the archive state with `next` if it equals `expected`.
@@ -37,15 +48,4 @@ impl ArchiveState {
 pub struct ArchiveCommand {
     pub expected: ArchiveState,
     pub next: ArchiveState,
-}
-
-pub(crate) fn apply_command(state: &mut ClusterState, command: ArchiveCommand) -> Result<(), Rejection> {
-    if state.archive != command.expected && state.archive != command.next {
-        return Err(Rejection::Invalid(format!(
-            "the publication was prepared for {:?}, but the archive is at {:?}",
-            command.expected, state.archive
-        )));
-    }
-    state.archive = command.next;
-    Ok(())
 }

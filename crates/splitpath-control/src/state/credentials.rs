@@ -1,6 +1,6 @@
 //! Revoked credentials, and the tokens of the HTTP API.
 
-use super::{ClusterState, Rejection};
+use super::Rejection;
 use serde::{Deserialize, Serialize};
 use splitpath_record::Digest;
 use splitpath_runtime::Peer;
@@ -23,24 +23,26 @@ pub enum CredentialsCommand {
     Revoke { id: Digest },
 }
 
-pub(crate) fn apply_command(state: &mut ClusterState, command: CredentialsCommand) -> Result<(), Rejection> {
-    let CredentialsState { revoked_ids, tokens } = &mut state.credentials;
-    match command {
-        CredentialsCommand::AddToken { id, .. } if revoked_ids.contains(&id) => {
-            return Err(Rejection::Invalid(format!("token {id} is revoked")));
+impl CredentialsState {
+    pub(crate) fn apply_command(&mut self, command: CredentialsCommand) -> Result<(), Rejection> {
+        let Self { revoked_ids, tokens } = self;
+        match command {
+            CredentialsCommand::AddToken { id, .. } if revoked_ids.contains(&id) => {
+                return Err(Rejection::Invalid(format!("token {id} is revoked")));
+            }
+            CredentialsCommand::AddToken { .. } if tokens.len() >= MAX_TOKEN_COUNT => {
+                return Err(Rejection::Invalid(format!(
+                    "the cluster has reached its limit of {MAX_TOKEN_COUNT} tokens"
+                )));
+            }
+            CredentialsCommand::AddToken { id, holder } => {
+                Arc::make_mut(tokens).insert(id, holder);
+            }
+            CredentialsCommand::Revoke { id } => {
+                Arc::make_mut(tokens).remove(&id);
+                Arc::make_mut(revoked_ids).insert(id);
+            }
         }
-        CredentialsCommand::AddToken { .. } if tokens.len() >= MAX_TOKEN_COUNT => {
-            return Err(Rejection::Invalid(format!(
-                "the cluster has reached its limit of {MAX_TOKEN_COUNT} tokens"
-            )));
-        }
-        CredentialsCommand::AddToken { id, holder } => {
-            Arc::make_mut(tokens).insert(id, holder);
-        }
-        CredentialsCommand::Revoke { id } => {
-            Arc::make_mut(tokens).remove(&id);
-            Arc::make_mut(revoked_ids).insert(id);
-        }
+        Ok(())
     }
-    Ok(())
 }

@@ -6,8 +6,9 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use splitpath_record::{LinkSettings, Timeline};
 
+use super::Rejection;
+use super::streams::StreamsState;
 use super::tap_changes::{TapChange, TapChangeKind};
-use super::{ClusterState, Rejection};
 
 const RETAINED_VERSION_COUNT: usize = 512;
 
@@ -34,45 +35,44 @@ impl LinksState {
             history.pop_front();
         }
     }
-}
 
-/// Makes `settings` current. Its version must follow the current one.
-pub(crate) fn apply_command(state: &mut ClusterState, settings: LinkSettings) -> Result<(), Rejection> {
-    if state
-        .links
-        .find_version(settings.version)
-        .is_some_and(|stored| *stored == settings)
-    {
-        return Ok(());
+    /// Makes `settings` current. Its version must follow the current one.
+    pub(crate) fn set_settings(&mut self, settings: LinkSettings, streams: &StreamsState) -> Result<(), Rejection> {
+        if self
+            .find_version(settings.version)
+            .is_some_and(|stored| *stored == settings)
+        {
+            return Ok(());
+        }
+        let next_version = self.get_current().version + 1;
+        if settings.version != next_version {
+            return Err(Rejection::Invalid(format!(
+                "the link settings have version {}, expected {next_version}",
+                settings.version
+            )));
+        }
+        let tap_names: BTreeSet<&str> = streams.taps.values().map(|tap| tap.name.as_str()).collect();
+        settings
+            .check_names(|name| tap_names.contains(name))
+            .map_err(|error| Rejection::Invalid(error.to_string()))?;
+        self.push_version(settings);
+        Ok(())
     }
-    let next_version = state.links.get_current().version + 1;
-    if settings.version != next_version {
-        return Err(Rejection::Invalid(format!(
-            "the link settings have version {}, expected {next_version}",
-            settings.version
-        )));
-    }
-    let tap_names: BTreeSet<&str> = state.streams.taps.values().map(|tap| tap.name.as_str()).collect();
-    settings
-        .check_names(|name| tap_names.contains(name))
-        .map_err(|error| Rejection::Invalid(error.to_string()))?;
-    state.links.push_version(settings);
-    Ok(())
-}
 
-/// Adds a version if the current one lacks a change of the tap registry.
-pub(crate) fn record_inactive_periods(state: &mut ClusterState) {
-    let changed_taps = state.streams.taps.values().filter(|tap| !tap.changes.is_empty());
-    let inactive_periods = changed_taps
-        .map(|tap| (tap.name.clone(), find_inactive_periods(&tap.changes)))
-        .collect();
-    let current = state.links.get_current();
-    if current.inactive_periods != inactive_periods {
-        state.links.push_version(LinkSettings {
-            version: current.version + 1,
-            inactive_periods,
-            ..LinkSettings::clone(&current)
-        });
+    /// Adds a version if the current one lacks a change of the tap registry.
+    pub(crate) fn record_inactive_periods(&mut self, streams: &StreamsState) {
+        let changed_taps = streams.taps.values().filter(|tap| !tap.changes.is_empty());
+        let inactive_periods = changed_taps
+            .map(|tap| (tap.name.clone(), find_inactive_periods(&tap.changes)))
+            .collect();
+        let current = self.get_current();
+        if current.inactive_periods != inactive_periods {
+            self.push_version(LinkSettings {
+                version: current.version + 1,
+                inactive_periods,
+                ..LinkSettings::clone(&current)
+            });
+        }
     }
 }
 

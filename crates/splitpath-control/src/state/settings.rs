@@ -1,8 +1,6 @@
 //! The settings that are fixed when a cluster is created, and the command that creates it.
 
 use super::membership::NodeDescriptor;
-use super::processing::Checkpoint;
-use super::{ClusterState, Rejection};
 use serde::{Deserialize, Serialize};
 use splitpath_record::JoinSettings;
 
@@ -31,36 +29,4 @@ pub struct Initialization {
     pub config: BootstrapConfig,
     pub nodes: Vec<NodeDescriptor>,
     pub wall_time_ms: u64,
-}
-
-pub(crate) fn apply_command(state: &mut ClusterState, initialization: Initialization) -> Result<(), Rejection> {
-    if state.is_initialized() {
-        return Err(Rejection::Invalid("the cluster is already initialized".into()));
-    }
-    let Initialization {
-        cluster_id,
-        hash_seed,
-        config,
-        nodes,
-        wall_time_ms,
-    } = initialization;
-    state.processing.live.checkpoints.insert(
-        0,
-        Checkpoint {
-            wall_time_ms,
-            ..Checkpoint::default()
-        }
-        .into(),
-    );
-    state.processing.rules = super::processing::RulesState::new(&config.rules_text);
-    state.settings = ClusterSettings {
-        cluster_id,
-        hash_seed,
-        join: config.join,
-    };
-    state.membership = super::membership::MembershipState::from_nodes(nodes)?;
-    for tap in &config.taps {
-        state.streams.register_tap(tap)?;
-    }
-    Ok(())
 }

@@ -1,55 +1,17 @@
 //! The tap registry and the life cycle of streams: open, fenced, sealed.
 
-use super::file_ledger::LedgerState;
-use super::tap_changes::{TapChange, change_tap};
-use super::{ClusterState, Rejection};
+use super::Rejection;
+pub use super::tap::Tap;
+use super::tap_changes::TapChange;
 use serde::{Deserialize, Serialize};
 pub use splitpath_record::SavedPrefix;
-use splitpath_record::{LedgerContent, NodeId, SourceQuality, StreamId, TapId};
+use splitpath_record::{LedgerContent, NodeId, StreamId, TapId};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// The number of nodes that must sync a batch before it is saved.
 pub const COPY_COUNT: usize = 2;
-const MAX_ELIGIBLE_COUNT: usize = 12;
 const MAX_TAP_NAME_BYTES: usize = 128;
 const MAX_POSITION_BYTES: usize = 1 << 20;
-const MAX_FENCE_COUNT: usize = 8;
-const RECENT_FENCE_MS: u64 = 600_000;
-
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Tap {
-    pub name: String,
-    /// The epoch of the tap's next stream.
-    pub next_epoch: u32,
-    /// The end of the tap's last sealed stream that was no supplement, with the highest watermark of all its seals.
-    pub last_seal: SavedPrefix,
-    /// Oldest first. Empty for a tap that has been active since the cluster was created.
-    pub changes: Vec<TapChange>,
-    pub ledger: LedgerState,
-    /// The sum over the sealed supplements, which `last_seal` leaves out.
-    pub supplement_quality: SourceQuality,
-    /// The cluster's clock when the latest running processes found their stream fenced, by epoch.
-    pub fence_times_ms: BTreeMap<u32, u64>,
-}
-
-impl Tap {
-    /// Returns the empty prefix with which the tap's next stream starts.
-    pub fn get_resume_point(&self) -> SavedPrefix {
-        SavedPrefix {
-            batch_count: 0,
-            totals: Default::default(),
-            ..self.last_seal.clone()
-        }
-    }
-
-    /// Counts the running processes that were fenced in the 10 minutes before `now_ms`.
-    pub fn count_recent_fences(&self, now_ms: u64) -> usize {
-        self.fence_times_ms
-            .values()
-            .filter(|time_ms| now_ms.abs_diff(**time_ms) < RECENT_FENCE_MS)
-            .count()
-    }
-}
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum StreamKind {
@@ -276,7 +238,7 @@ impl StreamsState {
     }
 
     /// Returns `None` if the stream is sealed.
-    fn get_unsealed_mut(&mut self, stream: StreamId) -> Result<Option<&mut Stream>, Rejection> {
+    pub(super) fn get_unsealed_mut(&mut self, stream: StreamId) -> Result<Option<&mut Stream>, Rejection> {
         self.get_status(stream)
             .ok_or_else(|| Rejection::Invalid(format!("stream {stream} has not been opened")))?;
         Ok(self
@@ -294,14 +256,14 @@ impl StreamsState {
         Ok(())
     }
 
-    fn get_open_mut(&mut self, stream: StreamId) -> Result<&mut Stream, Rejection> {
+    pub(super) fn get_open_mut(&mut self, stream: StreamId) -> Result<&mut Stream, Rejection> {
         let open = self
             .get_unsealed_mut(stream)?
             .filter(|stream| stream.status == StreamStatus::Open);
         open.ok_or_else(|| Rejection::Invalid(format!("stream {stream} is no longer open")))
     }
 
-    fn open_stream(
+    pub(super) fn open_stream(
         &mut self,
         stream: StreamId,
         kind: StreamKind,
@@ -345,145 +307,11 @@ impl StreamsState {
     }
 }
 
-fn check_eligible(eligible: &BTreeSet<NodeId>) -> Result<(), Rejection> {
-    if (COPY_COUNT..=MAX_ELIGIBLE_COUNT).contains(&eligible.len()) {
-        return Ok(());
-    }
-    let node_count = eligible.len();
-    Err(Rejection::Invalid(format!(
-        "a stream needs {COPY_COUNT} to {MAX_ELIGIBLE_COUNT} eligible nodes, not {node_count}"
-    )))
-}
-
-fn check_position(saved_prefix: &SavedPrefix) -> Result<(), Rejection> {
+pub(super) fn check_position(saved_prefix: &SavedPrefix) -> Result<(), Rejection> {
     match saved_prefix.source_position.len() {
         ..=MAX_POSITION_BYTES => Ok(()),
         length => Err(Rejection::Invalid(format!(
             "source position of {length} bytes exceeds {MAX_POSITION_BYTES} bytes"
         ))),
     }
-}
-
-fn seal_stream(state: &mut ClusterState, stream_id: StreamId, saved_prefix: SavedPrefix) -> Result<(), Rejection> {
-    check_position(&saved_prefix)?;
-    let planned_count = state.processing.get_planned_batch_count(stream_id);
-    let Some(stream) = state.streams.get_unsealed_mut(stream_id)? else {
-        return Ok(());
-    };
-    let known_count = planned_count.max(stream.saved_prefix.batch_count);
-    if saved_prefix.batch_count < known_count {
-        return Err(Rejection::Invalid(format!(
-            "stream {stream_id} cannot end after {} batches, because {known_count} are saved",
-            saved_prefix.batch_count
-        )));
-    }
-    stream.status = StreamStatus::Sealed;
-    stream.zones.clear();
-    stream.saved_prefix.extend_to(&saved_prefix);
-    let kind = stream.kind;
-    let tap = state.streams.get_tap_mut(stream_id.tap)?;
-    tap.ledger.release_sealed_holder(stream_id, &saved_prefix);
-    let watermark_ms = tap.last_seal.watermark_ms.max(saved_prefix.watermark_ms);
-    if saved_prefix.batch_count == 0 {
-        state.streams.streams.remove(&stream_id);
-    } else if kind == StreamKind::Supplement {
-        tap.supplement_quality += saved_prefix.cumulative_quality;
-        tap.last_seal.watermark_ms = watermark_ms;
-    } else {
-        tap.last_seal = SavedPrefix {
-            watermark_ms,
-            ..saved_prefix
-        };
-    }
-    Ok(())
-}
-
-pub(crate) fn apply_command(state: &mut ClusterState, command: StreamsCommand) -> Result<(), Rejection> {
-    match command {
-        StreamsCommand::Open {
-            stream,
-            kind,
-            writer_id,
-            eligible,
-            zones,
-        } => {
-            check_eligible(&eligible)?;
-            state.streams.open_stream(stream, kind, writer_id, eligible, zones)?;
-        }
-        StreamsCommand::SetEligible {
-            stream: stream_id,
-            eligible_version,
-            eligible,
-            zones,
-            saved_prefix,
-        } => {
-            check_eligible(&eligible)?;
-            check_position(&saved_prefix)?;
-            let stream = state.streams.get_open_mut(stream_id)?;
-            if eligible_version > stream.eligible_version {
-                stream.eligible_version = eligible_version;
-                (stream.eligible, stream.zones) = (eligible, zones);
-                stream.saved_prefix.extend_to(&saved_prefix);
-            }
-        }
-        StreamsCommand::Fence { stream } => {
-            if let Some(stream) = state.streams.get_unsealed_mut(stream)? {
-                stream.status = StreamStatus::Fenced;
-            }
-        }
-        StreamsCommand::Seal { stream, saved_prefix } => seal_stream(state, stream, saved_prefix)?,
-        StreamsCommand::SealAfterLoss {
-            stream,
-            saved_prefix,
-            wall_time_ms,
-        } => {
-            let kind = state.streams.get_unsealed_mut(stream)?.map(|stream| stream.kind);
-            seal_stream(state, stream, saved_prefix)?;
-            // Files are read again from the position of the seal.
-            if kind == Some(StreamKind::Live) {
-                state.report_lost_end(stream.tap, wall_time_ms);
-            }
-        }
-        StreamsCommand::ExtendSavedPrefixes(prefixes) => {
-            prefixes
-                .iter()
-                .try_for_each(|(&stream, prefix)| state.streams.extend_saved_prefix(stream, prefix))?;
-        }
-        StreamsCommand::ChangeTap {
-            name,
-            change_index,
-            change,
-        } => change_tap(&mut state.streams, &name, change_index, change)?,
-        StreamsCommand::LockLedger { stream, version } => {
-            state.streams.get_open_mut(stream)?;
-            let tap = state.streams.get_tap_mut(stream.tap)?;
-            tap.ledger.acquire_lock(stream, version, &tap.last_seal.source_position);
-        }
-        StreamsCommand::CommitLedger {
-            stream,
-            version,
-            content,
-            saved_prefix,
-        } => {
-            check_position(&saved_prefix)?;
-            state
-                .streams
-                .get_open_mut(stream)?
-                .saved_prefix
-                .extend_to(&saved_prefix);
-            state
-                .streams
-                .get_tap_mut(stream.tap)?
-                .ledger
-                .commit_content(stream, version, content);
-        }
-        StreamsCommand::ReportFence { stream, time_ms } => {
-            let times_ms = &mut state.streams.get_tap_mut(stream.tap)?.fence_times_ms;
-            times_ms.insert(stream.epoch, time_ms);
-            if times_ms.len() > MAX_FENCE_COUNT {
-                times_ms.pop_first();
-            }
-        }
-    }
-    Ok(())
 }

@@ -31,7 +31,7 @@ impl From<ClusterStateV1> for ClusterState {
             links: settings::convert_links(old.links),
             billing: Default::default(),
         };
-        crate::state::links::record_inactive_periods(&mut state);
+        state.links.record_inactive_periods(&state.streams);
         state
     }
 }

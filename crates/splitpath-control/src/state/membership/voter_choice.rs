@@ -1,6 +1,6 @@
 //! Which members should vote.
 
-use super::{Member, MembershipState, VoterPriority};
+use super::members::{Member, MembershipState, VoterPriority};
 use splitpath_record::NodeId;
 use std::collections::BTreeSet;
 

@@ -1,12 +1,12 @@
 //! The phases of a running correction, up to the entry that commits it.
 
-use super::ProcessingState;
 use super::correction::{Correction, CorrectionKind, CorrectionPhase, CorrectionStage, StagePlan, StageResult};
 use super::coverage::{Part, PartitionCommits, Patch};
 use super::plan::InputCounters;
 use super::retention::record_expired_counts;
+use super::state::ProcessingState;
 use super::track::{Revision, StoredSums, get_closed_until_ms};
-use crate::state::archive::{self, ArchiveCommand};
+use crate::state::archive::ArchiveCommand;
 use crate::{ClusterState, Conflict, Rejection};
 use serde::{Deserialize, Serialize};
 use splitpath_record::{NodeId, PartitionSet, SequenceSet, StreamId};
@@ -251,7 +251,7 @@ fn publish_correction(state: &mut ClusterState, index: usize, sums: CorrectedSum
     if (sums.sums_version, sums.summed_until_ms) != expected || correction.get_dry_run_id().is_some() {
         return Err(Conflict::Sums.into());
     }
-    super::check_archive(state, &sums.publication)?;
+    super::publishing::check_archive(state, &sums.publication)?;
     let processing = &mut state.processing;
     processing.sums_version += 1;
     processing
@@ -287,5 +287,5 @@ fn publish_correction(state: &mut ClusterState, index: usize, sums: CorrectedSum
         processing.attach_patches(&correction);
         processing.truncate_corrections(correction.time_ms.start);
     }
-    archive::apply_command(state, sums.publication)
+    state.archive.apply_command(sums.publication)
 }

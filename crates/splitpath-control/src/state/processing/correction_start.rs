@@ -3,9 +3,10 @@
 use super::correction::{Correction, CorrectionKind, CorrectionPhase};
 use super::late_blocks::LateBlocks;
 use super::policies::PolicySchedule;
+use super::state::{ProcessingState, TrackState};
 use super::track::Revision;
-use super::withdrawal::{Withdrawal, cancel_withdrawals};
-use super::{ProcessingState, TrackState};
+use super::withdrawal::Withdrawal;
+use super::withdrawal_changes::cancel_withdrawals;
 use crate::{ClusterState, Conflict, Rejection};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;

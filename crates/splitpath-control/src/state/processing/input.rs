@@ -3,10 +3,10 @@
 //! This follows from the control state alone, so a replay or a correction can read any past time again, long after its
 //! steps are gone, and get exactly what was counted.
 
-use super::ProcessingState;
 use super::correction::{Correction, CorrectionKind};
 use super::late_blocks::LateBlocks;
 use super::plan::BlockSelection;
+use super::state::ProcessingState;
 use super::withdrawal::{BlockStatus, Withdrawal};
 use splitpath_record::{SequenceSet, StreamId};
 use std::collections::BTreeSet;

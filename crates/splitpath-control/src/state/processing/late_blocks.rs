@@ -1,14 +1,9 @@
 //! The blocks that were saved after their event time had been planned. Each is queued once, until a correction counts
 //! it.
 
-use super::ProcessingState;
 use super::plan::BlockSelection;
 use serde::{Deserialize, Serialize};
-use splitpath_record::time::HOUR_MS;
-use splitpath_record::{SequenceSet, StreamId};
-use std::collections::BTreeSet;
 use std::ops::{Range, RangeInclusive};
-use std::sync::Arc;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LateBlocks {
@@ -26,7 +21,7 @@ pub struct LateBlocks {
 
 impl LateBlocks {
     /// Returns the part in `time_ms`, unless it has no blocks.
-    fn select_time(&self, time_ms: Range<u64>) -> Option<Self> {
+    pub(super) fn select_time(&self, time_ms: Range<u64>) -> Option<Self> {
         let intersect = |range: &Range<u64>| range.start.max(time_ms.start)..range.end.min(time_ms.end);
         let blocks = BlockSelection {
             time_ms: intersect(&self.blocks.time_ms),
@@ -41,7 +36,7 @@ impl LateBlocks {
     }
 
     /// Adds `other` if it differs only in its batches, and returns whether it does.
-    fn try_merge(&mut self, other: &Self) -> bool {
+    pub(super) fn try_merge(&mut self, other: &Self) -> bool {
         let get_key = |late: &Self| {
             (
                 late.blocks.stream,
@@ -57,102 +52,5 @@ impl LateBlocks {
         self.slices_ms = self.slices_ms.start.min(other.slices_ms.start)..self.slices_ms.end.max(other.slices_ms.end);
         self.queued_at_ms = *self.queued_at_ms.start()..=*other.queued_at_ms.end();
         true
-    }
-}
-
-impl ProcessingState {
-    /// Returns the late blocks that wait for a correction, and those of the running corrections.
-    pub fn list_uncounted_blocks(&self) -> impl Iterator<Item = &LateBlocks> {
-        self.late_blocks.iter().chain(
-            self.corrections
-                .iter()
-                .flat_map(|correction| correction.get_late_blocks()),
-        )
-    }
-
-    /// Returns the first hour whose version 1 waits for late blocks.
-    pub fn find_withheld_hour(&self) -> Option<u64> {
-        self.list_uncounted_blocks()
-            .filter_map(|late| late.withheld_hour_ms)
-            .min()
-    }
-
-    /// Returns the time before which late records are not joined with the log.
-    pub fn get_joinable_from_ms(&self) -> u64 {
-        self.live.get_floor().0.max(self.released.frozen_until_ms)
-    }
-
-    /// Queues the blocks in `slices_ms` of the new batches `sequences`. The first open hour and the one before it get
-    /// entries of their own, so that the records of each can be corrected at their own pace.
-    pub(super) fn queue_late_blocks(
-        &mut self,
-        (stream, sequences): (StreamId, Range<u64>),
-        slices_ms: &SequenceSet,
-        open_hour_ms: u64,
-        wall_time_ms: u64,
-    ) {
-        let (floor_ms, joinable_from_ms) = (self.live.get_floor().0, self.get_joinable_from_ms());
-        for part in self.withdrawals.divide_sequences(stream, sequences) {
-            let expired_until_ms = self
-                .withdrawals
-                .extend_to_mask_end(stream, part.start, joinable_from_ms);
-            let end_ms = self.counted_until_ms.max(expired_until_ms);
-            let bounds = [
-                0,
-                floor_ms,
-                joinable_from_ms,
-                expired_until_ms,
-                open_hour_ms.saturating_sub(HOUR_MS),
-                open_hour_ms,
-                end_ms,
-            ];
-            let bounds = Vec::from_iter(BTreeSet::from(bounds.map(|time_ms| time_ms.min(end_ms))));
-            for time_ms in bounds.windows(2).map(|pair| pair[0]..pair[1]) {
-                let slices_ms = slices_ms.intersection(&time_ms.clone().into()).get_bounds();
-                let is_expired = time_ms.end <= expired_until_ms;
-                // A frozen hour takes the blocks as expired ones. The retained log and live flows must have them too.
-                let is_retained = !is_expired || (floor_ms..joinable_from_ms).contains(&time_ms.start);
-                let kinds = [is_expired.then_some(true), is_retained.then_some(false)];
-                for is_expired in kinds.into_iter().flatten().filter(|_| !slices_ms.is_empty()) {
-                    self.push_late_blocks(LateBlocks {
-                        blocks: BlockSelection {
-                            stream,
-                            sequences: part.clone().into(),
-                            time_ms: time_ms.clone(),
-                        },
-                        slices_ms: slices_ms.clone(),
-                        is_expired,
-                        withheld_hour_ms: (time_ms.start >= open_hour_ms).then_some(open_hour_ms),
-                        queued_at_ms: wall_time_ms..=wall_time_ms,
-                    });
-                }
-            }
-        }
-    }
-
-    pub(super) fn push_late_blocks(&mut self, added: LateBlocks) {
-        let queue = Arc::make_mut(&mut self.late_blocks);
-        if !queue.iter_mut().rev().any(|known| known.try_merge(&added)) {
-            queue.push(added);
-        }
-    }
-
-    /// Updates the queue after the floor or the frozen hours have advanced from `previous_joinable_from_ms`.
-    pub(super) fn expire_late_blocks(&mut self, previous_joinable_from_ms: u64) {
-        let (floor_ms, joinable_from_ms) = (self.live.get_floor().0, self.get_joinable_from_ms());
-        let parts = self.late_blocks.iter().flat_map(|late| {
-            if late.is_expired {
-                return [Some(late.clone()), None];
-            }
-            let expired = late.select_time(previous_joinable_from_ms..joinable_from_ms);
-            [
-                expired.map(|late| LateBlocks {
-                    is_expired: true,
-                    ..late
-                }),
-                late.select_time(floor_ms..u64::MAX),
-            ]
-        });
-        self.late_blocks = Arc::new(parts.flatten().collect());
     }
 }

@@ -3,16 +3,16 @@
 //! While an intact checkpoint and all batches after it remain, the loss costs only time and retention. Otherwise the
 //! reports cannot be exact, and processing waits until the operator releases the loss.
 
-use super::ProcessingState;
 use super::correction_start::list_stale_policies;
-use super::reported_losses::{ReportedLoss, report_loss};
+use super::loss_reporting::report_loss;
+use super::reported_losses::ReportedLoss;
 use super::retention::advance_floor;
+use super::state::ProcessingState;
 use super::track::{Checkpoint, Revision, get_closed_until_ms};
 use crate::{ClusterState, Rejection};
 use serde::{Deserialize, Serialize};
 use splitpath_record::{BlobRef, Digest, SavedPrefix, SequenceSet, StreamId};
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
 use std::sync::Arc;
 
 /// The retained data that no member has.
@@ -25,24 +25,6 @@ pub struct LostData {
     /// For each unsealed stream whose last planned batches are lost, a prefix that includes them, with the source
     /// position before them. They are in no sum, so the tap can send their records again.
     pub stream_ends: BTreeMap<StreamId, SavedPrefix>,
-}
-
-/// The losses that the operator has released.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct ReleasedLosses {
-    /// Tracks skip these batches.
-    pub(crate) batches: BTreeMap<StreamId, SequenceSet>,
-    /// Lost checkpoint parts held records of these times, which were counted but not yet labelled.
-    pub unlabelled_times_ms: Vec<Range<u64>>,
-    /// The hours before this time were published before a release. The log lacks data of them, so no difference
-    /// applies.
-    pub frozen_until_ms: u64,
-}
-
-impl ReleasedLosses {
-    pub fn get_sequences(&self, stream: StreamId) -> SequenceSet {
-        self.batches.get(&stream).cloned().unwrap_or_default()
-    }
 }
 
 /// How processing can continue after a loss.

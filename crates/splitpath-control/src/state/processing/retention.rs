@@ -3,13 +3,11 @@
 //! The floor is the oldest checkpoint. Nothing can be joined before it, so a late block of an earlier slice never meets
 //! the log. Such blocks are joined only with each other.
 
-use super::ProcessingState;
-use super::track::{Checkpoint, StoredSums, Track, get_closed_until_ms};
+use super::state::ProcessingState;
+use super::track::{Checkpoint, Track, get_closed_until_ms};
 use crate::state::streams::StreamStatus;
 use crate::{ClusterState, Conflict};
-use serde::{Deserialize, Serialize};
 use splitpath_record::{SequenceSet, StreamId};
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 /// Bounds the Raft state and the disk space of checkpoints.
@@ -18,16 +16,6 @@ const MAX_CHECKPOINT_COUNT: usize = 32;
 const RECENT_CHECKPOINT_COUNT: usize = 8;
 /// Bounds the Raft state. Further consumed batches of a stream stay on disk until the floor passes them.
 const MAX_CONSUMED_RANGE_COUNT: usize = 64;
-
-/// The counted records that arrived after their event time had left retention.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct ExpiredCounts {
-    /// Their sums in the hours that are not published yet.
-    pub sums: StoredSums,
-    /// Their batches without a block after the floor. They are deleted at once, since the floor may not advance
-    /// while late records fill the disks. Readers skip them.
-    pub consumed: BTreeMap<StreamId, SequenceSet>,
-}
 
 impl Track {
     /// Returns the oldest checkpoint.
@@ -106,7 +94,7 @@ impl ProcessingState {
 /// Returns the first hour that the live track or a correction within retention can still change.
 pub(super) fn get_recomputable_from_ms(state: &ClusterState) -> u64 {
     let floor_hour_ms = get_closed_until_ms(state.processing.live.get_floor().0, &state.settings.join);
-    floor_hour_ms.min(super::get_unpublished_from_ms(state))
+    floor_hour_ms.min(super::publishing::get_unpublished_from_ms(state))
 }
 
 pub(super) fn advance_floor(state: &mut ClusterState, floor_ms: u64) -> Result<(), Conflict> {

@@ -1,6 +1,7 @@
 //! Which batches and blobs processing still needs. Nodes keep two copies of those, and delete the rest.
 
-use super::{Checkpoint, ProcessingState, Revision, Track};
+use super::state::ProcessingState;
+use super::track::{Checkpoint, Revision, Track};
 use serde::{Deserialize, Serialize};
 use splitpath_record::{BlobRef, SequenceSet, StreamId};
 

@@ -2,12 +2,17 @@
 //! decisions.
 
 use super::*;
+use crate::state::archive::ArchiveCommand;
 use crate::state::archive::ArchiveState;
 use crate::state::streams::{StreamKind, StreamsCommand};
+use crate::state::{ClusterState, Rejection};
 use crate::{Command, Initialization, NodeDescriptor};
 use splitpath_record::time::{HOUR_MS, SLICE_MS};
 use splitpath_record::{BlobRef, Digest, PartitionSet};
+use splitpath_record::{NodeId, StreamId};
+use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 
 pub const STREAM: StreamId = StreamId { tap: 0, epoch: 0 };
 /// The stored size of the input of each step.

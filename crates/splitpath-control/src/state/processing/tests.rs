@@ -1,6 +1,8 @@
 use super::testing::{STREAM, StateFixture, get_close_ms};
 use super::*;
+use crate::state::{Conflict, Rejection};
 use crate::{Command, MembershipCommand};
+use splitpath_record::JoinSettings;
 use splitpath_record::PartitionSet;
 use splitpath_record::time::{HOUR_MS, INTERVAL_MS, SLICE_MS};
 

@@ -5,18 +5,13 @@
 //! whole intervals, so it can end after the floor. Later records of the tap for a masked interval are counted like
 //! those past retention.
 
-use super::ProcessingState;
-use super::retention::get_recomputable_from_ms;
-use crate::state::streams::StreamStatus;
-use crate::{ClusterState, Rejection};
+use crate::state::Rejection;
 use serde::{Deserialize, Serialize};
 use splitpath_record::time::{INTERVAL_MS, MAX_TIME_MS, format_time};
 use splitpath_record::{StreamId, TapId};
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-/// Bounds the Raft state. A withdrawal leaves it once its time has left retention.
-const MAX_WITHDRAWAL_COUNT: usize = 1000;
 const MAX_REASON_BYTES: usize = 500;
 
 /// An operator's request.
@@ -44,11 +39,11 @@ pub struct Withdrawal {
     pub request: WithdrawalRequest,
     /// The number of withdrawals before it.
     pub index: u64,
-    ledger_version: u64,
+    pub(super) ledger_version: u64,
     /// The streams from this epoch on were opened after the withdrawal.
-    next_epoch: u32,
+    pub(super) next_epoch: u32,
     /// The withdrawn prefix of each stream that was unsealed. Other earlier streams are withdrawn whole.
-    batch_counts: BTreeMap<StreamId, u64>,
+    pub(super) batch_counts: BTreeMap<StreamId, u64>,
     /// The log before this time could not be joined again.
     pub floor_ms: u64,
     /// The published hours and the counts past retention may still have the masked cells.
@@ -188,143 +183,6 @@ impl Withdrawals {
             .filter(|mask_ms| mask_ms.start < floor_ms);
         masks_ms.fold(floor_ms, |end_ms, mask_ms| end_ms.max(mask_ms.end))
     }
-}
-
-impl ProcessingState {
-    /// Masks what a correction can no longer remove, because a release of lost data has frozen its hours.
-    pub(super) fn extend_masks(&mut self) {
-        let floor_ms = self.get_joinable_from_ms();
-        for withdrawal in self
-            .withdrawals
-            .entries
-            .iter_mut()
-            .filter(|withdrawal| !withdrawal.pending_ms.is_empty())
-        {
-            if floor_ms > withdrawal.floor_ms.max(withdrawal.request.time_ms.start) {
-                (withdrawal.floor_ms, withdrawal.is_mask_pending) = (floor_ms, true);
-            }
-        }
-    }
-}
-
-/// Removes the withdrawals that no track and no count past retention will need again.
-fn remove_expired_withdrawals(state: &mut ClusterState) {
-    let recomputable_from_ms = get_recomputable_from_ms(state);
-    let mut entries = std::mem::take(&mut state.processing.withdrawals.entries);
-    entries.retain(|withdrawal| {
-        let has_uncounted_batches = state
-            .streams
-            .list_streams(withdrawal.request.tap)
-            .any(|(stream_id, stream)| {
-                let end = if stream.status == StreamStatus::Sealed {
-                    stream.saved_prefix.batch_count
-                } else {
-                    u64::MAX
-                };
-                state.processing.get_planned_batch_count(stream_id) < withdrawal.get_batch_count(stream_id).min(end)
-                    || state
-                        .processing
-                        .list_uncounted_blocks()
-                        .any(|late| late.blocks.stream == stream_id)
-            });
-        withdrawal.is_mask_pending || withdrawal.request.time_ms.end > recomputable_from_ms || has_uncounted_batches
-    });
-    state.processing.withdrawals.entries = entries;
-}
-
-pub(super) fn withdraw_records(state: &mut ClusterState, command: WithdrawalCommand) -> Result<(), Rejection> {
-    let WithdrawalCommand {
-        request,
-        withdrawal_index,
-        ledger_version,
-        batch_counts,
-    } = command;
-    request.check_fields()?;
-    let withdrawals = &state.processing.withdrawals;
-    if withdrawals
-        .entries
-        .iter()
-        .any(|withdrawal| withdrawal.request == request)
-    {
-        return Ok(());
-    } else if withdrawal_index != withdrawals.total_count {
-        return Err(Rejection::Invalid(
-            "records were withdrawn concurrently; repeat the command".into(),
-        ));
-    }
-    remove_expired_withdrawals(state);
-    if state.processing.withdrawals.entries.len() >= MAX_WITHDRAWAL_COUNT {
-        return Err(Rejection::Invalid(format!(
-            "the retained log has reached the limit of {MAX_WITHDRAWAL_COUNT} withdrawals"
-        )));
-    }
-    let tap = state.streams.get_tap_mut(request.tap)?;
-    tap.ledger.record_withdrawal(ledger_version, request.time_ms.clone())?;
-    let (next_epoch, processing) = (tap.next_epoch, &mut state.processing);
-    let unsealed = state
-        .streams
-        .list_streams(request.tap)
-        .filter(|(_, stream)| stream.status != StreamStatus::Sealed);
-    let batch_counts = unsealed.map(|(stream_id, stream)| {
-        let saved_count = stream
-            .saved_prefix
-            .batch_count
-            .max(processing.get_planned_batch_count(stream_id));
-        (
-            stream_id,
-            batch_counts
-                .get(&stream_id)
-                .map_or(saved_count, |&held_count| held_count.max(saved_count)),
-        )
-    });
-    let (Range { start, end }, floor_ms) = (request.time_ms.clone(), processing.get_joinable_from_ms());
-    let withdrawal = Withdrawal {
-        request,
-        index: withdrawal_index,
-        ledger_version,
-        next_epoch,
-        batch_counts: batch_counts.collect(),
-        floor_ms,
-        is_mask_pending: start < floor_ms,
-        pending_ms: start.max(processing.live.get_floor().0)..end.min(processing.counted_until_ms),
-    };
-    // The planner sees a conflict, and reads the log's index again.
-    processing.live.plan_count += 1;
-    processing.sums_version += 1;
-    processing.withdrawals.total_count += 1;
-    processing.withdrawals.entries.push(withdrawal);
-    Ok(())
-}
-
-/// Undoes the withdrawals that await their correction. Fails if one of them has had any effect.
-pub(super) fn cancel_withdrawals(state: &mut ClusterState) -> Result<(), Rejection> {
-    let processing = &mut state.processing;
-    let cancelled = Vec::from_iter(
-        processing
-            .withdrawals
-            .entries
-            .extract_if(.., |entry| !entry.pending_ms.is_empty()),
-    );
-    for withdrawal in cancelled.iter().rev() {
-        let WithdrawalRequest { tap, time_ms, .. } = &withdrawal.request;
-        let is_unapplied = withdrawal.get_mask_ms().is_empty()
-            && withdrawal.pending_ms.end == time_ms.end.min(processing.counted_until_ms);
-        if !is_unapplied
-            || !state
-                .streams
-                .get_tap_mut(*tap)?
-                .ledger
-                .cancel_withdrawal(withdrawal.ledger_version, time_ms)
-        {
-            return Err(Rejection::Invalid(
-                "a part of the withdrawal is in effect, or files were sent since; send the records again instead"
-                    .into(),
-            ));
-        }
-    }
-    processing.live.plan_count += 1;
-    processing.sums_version += 1;
-    Ok(())
 }
 
 #[cfg(test)]

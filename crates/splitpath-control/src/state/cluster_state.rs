@@ -1,0 +1,76 @@
+//! The whole replicated state, and the blobs that it refers to.
+
+use super::processing::BlobPurpose;
+use super::{archive, billing, credentials, encoding, links, membership, processing, settings, streams};
+use serde::{Deserialize, Serialize};
+use splitpath_record::BlobRef;
+use splitpath_runtime::ClusterVersion;
+
+/// All replicated metadata. Every node holds a copy in memory.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct ClusterState {
+    /// The number of commands accepted so far. Equal versions have equal content on all nodes.
+    pub version: u64,
+    /// The CRC-32 of those commands, which detects a copy that has diverged. Clients see 0.
+    pub history_checksum: u32,
+    /// Decides which commands exist and what they do. It only rises.
+    pub cluster_version: ClusterVersion,
+    pub settings: settings::ClusterSettings,
+    pub membership: membership::MembershipState,
+    pub streams: streams::StreamsState,
+    pub processing: processing::ProcessingState,
+    pub archive: archive::ArchiveState,
+    pub credentials: credentials::CredentialsState,
+    pub links: links::LinksState,
+    pub billing: billing::BillingState,
+}
+
+impl ClusterState {
+    pub fn is_initialized(&self) -> bool {
+        self.version > 0
+    }
+
+    /// Returns every blob that this state refers to. A blob can occur more than once.
+    pub fn list_blobs(&self) -> impl Iterator<Item = &BlobRef> {
+        self.processing.list_blobs().chain(
+            self.streams
+                .taps
+                .values()
+                .flat_map(|tap| tap.ledger.value.content.list_blobs()),
+        )
+    }
+
+    fn list_ledger_purposes(&self) -> impl Iterator<Item = (BlobPurpose, bool)> {
+        self.streams
+            .taps
+            .iter()
+            .map(|(&id, tap)| (tap.ledger.get_blob_purpose(id), tap.ledger.lock_holder.is_some()))
+    }
+
+    /// Returns false once no later state can gain a reference to a blob that was written for `purpose`.
+    pub fn may_commit_blob(&self, purpose: BlobPurpose) -> bool {
+        match self
+            .list_ledger_purposes()
+            .find(|(current, _)| current.revision == purpose.revision)
+        {
+            Some((current, _)) => purpose >= current,
+            None => self.processing.may_commit_blob(purpose),
+        }
+    }
+
+    /// Returns purposes that stay open for as long as any purpose of a writer with this or an earlier state does.
+    pub fn list_open_purposes(&self) -> Vec<BlobPurpose> {
+        let locked = self
+            .list_ledger_purposes()
+            .filter_map(|(purpose, is_locked)| is_locked.then_some(purpose));
+        locked.chain(self.processing.list_open_purposes()).collect()
+    }
+
+    pub fn encode_snapshot(&self) -> bytes::Bytes {
+        encoding::encode_with_version(self.cluster_version, self)
+    }
+
+    pub fn decode_snapshot(snapshot: &[u8]) -> std::io::Result<Self> {
+        encoding::decode_with_version(snapshot)
+    }
+}

@@ -1,0 +1,111 @@
+//! Records the losses that reports must state, and publishes their notes.
+
+use super::reported_losses::ReportedLoss;
+use crate::state::archive::ArchiveCommand;
+use crate::state::streams::StreamStatus;
+use crate::state::{ClusterState, Rejection};
+use splitpath_record::TapId;
+use splitpath_record::time::{DAY_MS, format_time};
+
+/// More streams than a tap opens between two backups. A restore skips their names, which nodes may still have on disk.
+const RESTORE_EPOCH_STEP: u32 = 1 << 20;
+
+/// How long before the creation of the cluster the on-time records of a live tap can start.
+const MAX_EXPORT_DELAY_MS: u64 = DAY_MS;
+
+pub(super) fn report_loss(state: &mut ClusterState, loss: ReportedLoss) {
+    let processing = &mut state.processing;
+    if !loss.time_ms.is_empty() && !processing.losses.entries.contains(&loss) {
+        processing.losses.entries.push(loss);
+        // Rejects the publications that were prepared without the note.
+        processing.sums_version += 1;
+    }
+}
+
+/// Returns the event time before which `tap` has no on-time record beyond the batches that the control state knows.
+pub fn get_known_watermark_ms(state: &ClusterState, tap: TapId) -> u64 {
+    let registration = &state.streams.taps[&tap];
+    let watermarks_ms = state
+        .streams
+        .list_streams(tap)
+        .map(|(_, stream)| stream.saved_prefix.watermark_ms);
+    let watermark_ms = watermarks_ms.fold(registration.last_seal.watermark_ms, u64::max);
+    let ready_until_ms = state
+        .processing
+        .live
+        .ready_until_ms
+        .min(registration.get_retirement_ms().unwrap_or(u64::MAX));
+    registration
+        .get_awaited_from_ms(watermark_ms)
+        .map_or(watermark_ms, |time_ms| time_ms.max(ready_until_ms))
+}
+
+/// Reports that `tap` may have saved records up to `end_ms` in batches that the control state does not know.
+fn report_unknown_batches(state: &mut ClusterState, tap: TapId, end_ms: u64, text: &str) {
+    let create_loss = |time_ms| ReportedLoss {
+        taps: vec![tap],
+        time_ms,
+        text: text.to_owned(),
+    };
+    let mut start_ms = get_known_watermark_ms(state, tap);
+    if start_ms == 0 {
+        // Without a watermark nothing is processed, so the floor has the time of the cluster's creation.
+        start_ms = state
+            .processing
+            .live
+            .get_floor()
+            .1
+            .wall_time_ms
+            .saturating_sub(MAX_EXPORT_DELAY_MS)
+            .min(end_ms);
+        report_loss(state, create_loss(0..start_ms));
+    }
+    report_loss(state, create_loss(start_ms..end_ms));
+}
+
+impl ClusterState {
+    /// Reports that both copies of the last batches of a live stream of `tap` may be lost.
+    pub(crate) fn report_lost_end(&mut self, tap: TapId, wall_time_ms: u64) {
+        let name = &self.streams.taps[&tap].name;
+        let text = format!(
+            "the last batches that tap {name:?} saved before {} were lost with their nodes",
+            format_time(wall_time_ms)
+        );
+        report_unknown_batches(self, tap, wall_time_ms, &text);
+    }
+}
+
+/// Takes into account that the taps may have saved more, and opened more streams, than a restored state knows.
+pub(super) fn record_restore(state: &mut ClusterState, wall_time_ms: u64) {
+    for tap in Vec::from_iter(state.streams.taps.keys().copied()) {
+        let end_ms = wall_time_ms.min(state.streams.taps[&tap].get_retirement_ms().unwrap_or(u64::MAX));
+        let text = format!(
+            "the cluster was restored from a backup at {}, and what the taps had saved after that backup is lost",
+            format_time(wall_time_ms)
+        );
+        report_unknown_batches(state, tap, end_ms, &text);
+    }
+    for tap in state.streams.taps.values_mut() {
+        tap.next_epoch = tap.next_epoch.saturating_add(RESTORE_EPOCH_STEP);
+    }
+    // A tap that is still running restarts, and sends again whatever its source still has.
+    for stream in state
+        .streams
+        .streams
+        .values_mut()
+        .filter(|stream| stream.status == StreamStatus::Open)
+    {
+        stream.status = StreamStatus::Fenced;
+    }
+}
+
+pub(super) fn publish_notes(
+    state: &mut ClusterState,
+    entry_count: usize,
+    publication: ArchiveCommand,
+) -> Result<(), Rejection> {
+    super::publishing::check_archive(state, &publication)?;
+    let losses = &mut state.processing.losses;
+    losses.published_count = entry_count.clamp(losses.published_count, losses.entries.len());
+    state.archive.apply_command(publication)
+}

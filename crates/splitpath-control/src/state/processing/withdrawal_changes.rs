@@ -1,0 +1,148 @@
+//! Adds, cancels and expires withdrawals.
+
+use super::retention::get_recomputable_from_ms;
+use super::state::ProcessingState;
+use super::withdrawal::{Withdrawal, WithdrawalCommand, WithdrawalRequest};
+use crate::state::streams::StreamStatus;
+use crate::state::{ClusterState, Rejection};
+use std::ops::Range;
+
+/// Bounds the Raft state. A withdrawal leaves it once its time has left retention.
+const MAX_WITHDRAWAL_COUNT: usize = 1000;
+
+impl ProcessingState {
+    /// Masks what a correction can no longer remove, because a release of lost data has frozen its hours.
+    pub(super) fn extend_masks(&mut self) {
+        let floor_ms = self.get_joinable_from_ms();
+        for withdrawal in self
+            .withdrawals
+            .entries
+            .iter_mut()
+            .filter(|withdrawal| !withdrawal.pending_ms.is_empty())
+        {
+            if floor_ms > withdrawal.floor_ms.max(withdrawal.request.time_ms.start) {
+                (withdrawal.floor_ms, withdrawal.is_mask_pending) = (floor_ms, true);
+            }
+        }
+    }
+}
+
+/// Removes the withdrawals that no track and no count past retention will need again.
+fn remove_expired_withdrawals(state: &mut ClusterState) {
+    let recomputable_from_ms = get_recomputable_from_ms(state);
+    let mut entries = std::mem::take(&mut state.processing.withdrawals.entries);
+    entries.retain(|withdrawal| {
+        let has_uncounted_batches = state
+            .streams
+            .list_streams(withdrawal.request.tap)
+            .any(|(stream_id, stream)| {
+                let end = if stream.status == StreamStatus::Sealed {
+                    stream.saved_prefix.batch_count
+                } else {
+                    u64::MAX
+                };
+                state.processing.get_planned_batch_count(stream_id) < withdrawal.get_batch_count(stream_id).min(end)
+                    || state
+                        .processing
+                        .list_uncounted_blocks()
+                        .any(|late| late.blocks.stream == stream_id)
+            });
+        withdrawal.is_mask_pending || withdrawal.request.time_ms.end > recomputable_from_ms || has_uncounted_batches
+    });
+    state.processing.withdrawals.entries = entries;
+}
+
+pub(super) fn withdraw_records(state: &mut ClusterState, command: WithdrawalCommand) -> Result<(), Rejection> {
+    let WithdrawalCommand {
+        request,
+        withdrawal_index,
+        ledger_version,
+        batch_counts,
+    } = command;
+    request.check_fields()?;
+    let withdrawals = &state.processing.withdrawals;
+    if withdrawals
+        .entries
+        .iter()
+        .any(|withdrawal| withdrawal.request == request)
+    {
+        return Ok(());
+    } else if withdrawal_index != withdrawals.total_count {
+        return Err(Rejection::Invalid(
+            "records were withdrawn concurrently; repeat the command".into(),
+        ));
+    }
+    remove_expired_withdrawals(state);
+    if state.processing.withdrawals.entries.len() >= MAX_WITHDRAWAL_COUNT {
+        return Err(Rejection::Invalid(format!(
+            "the retained log has reached the limit of {MAX_WITHDRAWAL_COUNT} withdrawals"
+        )));
+    }
+    let tap = state.streams.get_tap_mut(request.tap)?;
+    tap.ledger.record_withdrawal(ledger_version, request.time_ms.clone())?;
+    let (next_epoch, processing) = (tap.next_epoch, &mut state.processing);
+    let unsealed = state
+        .streams
+        .list_streams(request.tap)
+        .filter(|(_, stream)| stream.status != StreamStatus::Sealed);
+    let batch_counts = unsealed.map(|(stream_id, stream)| {
+        let saved_count = stream
+            .saved_prefix
+            .batch_count
+            .max(processing.get_planned_batch_count(stream_id));
+        (
+            stream_id,
+            batch_counts
+                .get(&stream_id)
+                .map_or(saved_count, |&held_count| held_count.max(saved_count)),
+        )
+    });
+    let (Range { start, end }, floor_ms) = (request.time_ms.clone(), processing.get_joinable_from_ms());
+    let withdrawal = Withdrawal {
+        request,
+        index: withdrawal_index,
+        ledger_version,
+        next_epoch,
+        batch_counts: batch_counts.collect(),
+        floor_ms,
+        is_mask_pending: start < floor_ms,
+        pending_ms: start.max(processing.live.get_floor().0)..end.min(processing.counted_until_ms),
+    };
+    // The planner sees a conflict, and reads the log's index again.
+    processing.live.plan_count += 1;
+    processing.sums_version += 1;
+    processing.withdrawals.total_count += 1;
+    processing.withdrawals.entries.push(withdrawal);
+    Ok(())
+}
+
+/// Undoes the withdrawals that await their correction. Fails if one of them has had any effect.
+pub(super) fn cancel_withdrawals(state: &mut ClusterState) -> Result<(), Rejection> {
+    let processing = &mut state.processing;
+    let cancelled = Vec::from_iter(
+        processing
+            .withdrawals
+            .entries
+            .extract_if(.., |entry| !entry.pending_ms.is_empty()),
+    );
+    for withdrawal in cancelled.iter().rev() {
+        let WithdrawalRequest { tap, time_ms, .. } = &withdrawal.request;
+        let is_unapplied = withdrawal.get_mask_ms().is_empty()
+            && withdrawal.pending_ms.end == time_ms.end.min(processing.counted_until_ms);
+        if !is_unapplied
+            || !state
+                .streams
+                .get_tap_mut(*tap)?
+                .ledger
+                .cancel_withdrawal(withdrawal.ledger_version, time_ms)
+        {
+            return Err(Rejection::Invalid(
+                "a part of the withdrawal is in effect, or files were sent since; send the records again instead"
+                    .into(),
+            ));
+        }
+    }
+    processing.live.plan_count += 1;
+    processing.sums_version += 1;
+    Ok(())
+}

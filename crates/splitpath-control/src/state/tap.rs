@@ -1,0 +1,78 @@
+//! The entry of one tap in the registry.
+
+use super::file_ledger::LedgerState;
+use super::tap_changes::{TapChange, TapChangeKind};
+use serde::{Deserialize, Serialize};
+use splitpath_record::time::{HOUR_MS, align_down};
+use splitpath_record::{SavedPrefix, SourceQuality};
+use std::collections::BTreeMap;
+
+const RECENT_FENCE_MS: u64 = 600_000;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tap {
+    pub name: String,
+    /// The epoch of the tap's next stream.
+    pub next_epoch: u32,
+    /// The end of the tap's last sealed stream that was no supplement, with the highest watermark of all its seals.
+    pub last_seal: SavedPrefix,
+    /// Oldest first. Empty for a tap that has been active since the cluster was created.
+    pub changes: Vec<TapChange>,
+    pub ledger: LedgerState,
+    /// The sum over the sealed supplements, which `last_seal` leaves out.
+    pub supplement_quality: SourceQuality,
+    /// The cluster's clock when the latest running processes found their stream fenced, by epoch.
+    pub fence_times_ms: BTreeMap<u32, u64>,
+}
+
+impl Tap {
+    /// Returns the empty prefix with which the tap's next stream starts.
+    pub fn get_resume_point(&self) -> SavedPrefix {
+        SavedPrefix {
+            batch_count: 0,
+            totals: Default::default(),
+            ..self.last_seal.clone()
+        }
+    }
+
+    /// Counts the running processes that were fenced in the 10 minutes before `now_ms`.
+    pub fn count_recent_fences(&self, now_ms: u64) -> usize {
+        self.fence_times_ms
+            .values()
+            .filter(|time_ms| now_ms.abs_diff(**time_ms) < RECENT_FENCE_MS)
+            .count()
+    }
+
+    pub fn get_retirement_ms(&self) -> Option<u64> {
+        self.changes
+            .last()
+            .filter(|change| change.kind == TapChangeKind::Retired)
+            .map(|change| change.time_ms)
+    }
+
+    /// Returns the event time from which reports wait for this tap, or `None` if it has reached its retirement.
+    pub fn get_awaited_from_ms(&self, saved_watermark_ms: u64) -> Option<u64> {
+        match self.get_retirement_ms() {
+            Some(retirement_ms) => (saved_watermark_ms < retirement_ms).then_some(saved_watermark_ms),
+            None => Some(
+                self.changes
+                    .last()
+                    .map_or(0, |change| change.time_ms)
+                    .max(saved_watermark_ms),
+            ),
+        }
+    }
+
+    /// Returns a sentence for each change within the hour, and for each retirement that lasts into it.
+    pub fn list_hour_notes(&self, hour_start_ms: u64) -> impl Iterator<Item = String> {
+        self.changes.iter().enumerate().filter_map(move |(index, change)| {
+            let note = format!("tap {} was {change}", self.name);
+            if change.kind != TapChangeKind::Retired {
+                return (align_down(change.time_ms, HOUR_MS) == hour_start_ms).then_some(note);
+            }
+            let ends_later = |next: &TapChange| next.kind == TapChangeKind::Restored && next.time_ms > hour_start_ms;
+            (change.time_ms < hour_start_ms + HOUR_MS && self.changes.get(index + 1).is_none_or(ends_later))
+                .then(|| note + ", so this hour does not wait for its later records")
+        })
+    }
+}
