@@ -13,6 +13,8 @@ use std::net::IpAddr;
 const MAX_APPLICATION_COUNT: usize = 16_384;
 const MAX_APPLICATION_NAME_BYTES: usize = 64;
 const MAX_LOSS_SCOPE_COUNT: usize = 256;
+/// An exporter can report any 64-bit value, and a sum must not become negative.
+const MAX_LOST_RECORD_COUNT: u128 = 1 << 40;
 const LOSS_TARGETS: [Target; 6] = [
     Target::DroppedPackets,
     Target::IgnoredPackets,
@@ -200,7 +202,7 @@ impl Metadata {
         let quality = SourceQuality {
             lost_packets: dropped_packets + ignored_packets + unsent_packets,
             lost_bytes: ignored_bytes + unsent_bytes,
-            lost_records: unsent_records as u64,
+            lost_records: unsent_records.min(MAX_LOST_RECORD_COUNT) as u64,
             ..SourceQuality::default()
         };
         quality.has_loss().then_some((quality, previous.export_ms))

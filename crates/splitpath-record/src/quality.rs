@@ -46,11 +46,48 @@ pub struct SourceQuality {
     pub impossible_records: u64,
     /// The bytes of those records.
     pub impossible_bytes: u128,
-    /// Each loss adds 1 in every interval that the lost input can belong to. A source leaves this 0.
+    /// Each loss adds 1 in every interval that the lost input can belong to. A source sets this to 1 if it may retract
+    /// the loss, or if no other counter describes it.
     pub loss_marks: u64,
 }
 
+/// Returns the `SourceQuality` in which each counter is `$result` of that counter in `$first` and in `$second`.
+macro_rules! combine_counters {
+    ($first:expr, $second:expr, |$left:pat_param, $right:pat_param| $result:expr) => {
+        combine_counters!($first, $second, |$left, $right| $result;
+            rejected_records rejected_bytes sequence_gaps undecodable_sets socket_drops clock_steps estimated_bytes
+            listening_gaps lost_messages lost_records lost_packets lost_bytes filtered_bytes impossible_records
+            impossible_bytes loss_marks)
+    };
+    ($first:expr, $second:expr, |$left:pat_param, $right:pat_param| $result:expr; $($field:ident)*) => {
+        SourceQuality { $($field: { let [$left, $right] = [$first.$field, $second.$field]; $result }),* }
+    };
+}
+
 impl SourceQuality {
+    /// Returns a retractable loss of unknown size.
+    pub fn new_mark() -> Self {
+        Self {
+            loss_marks: 1,
+            ..Self::default()
+        }
+    }
+
+    /// Returns the counters that cancel this loss, if it was reported with `loss_marks` 1 for the same intervals.
+    /// They are negative in two's complement, so that every sum of counters applies them.
+    pub fn to_retraction(self) -> Self {
+        combine_counters!(self, self, |count, _| count.wrapping_neg())
+    }
+
+    pub fn is_retraction(&self) -> bool {
+        self.loss_marks.cast_signed() < 0
+    }
+
+    /// Returns a sum without the retractions whose losses a withdrawal has removed.
+    pub fn without_retractions(self) -> Self {
+        combine_counters!(self, self, |count, _| count.cast_signed().max(0).cast_unsigned())
+    }
+
     /// Whether input was lost or rejected.
     pub fn has_loss(&self) -> bool {
         self.to_losses() != Self::default()
@@ -69,39 +106,17 @@ impl SourceQuality {
     }
 }
 
+/// Wraps, since a retraction has negative counters.
 impl std::ops::AddAssign for SourceQuality {
     fn add_assign(&mut self, other: Self) {
-        self.rejected_records += other.rejected_records;
-        self.rejected_bytes += other.rejected_bytes;
-        self.sequence_gaps += other.sequence_gaps;
-        self.undecodable_sets += other.undecodable_sets;
-        self.socket_drops += other.socket_drops;
-        self.clock_steps += other.clock_steps;
-        self.estimated_bytes += other.estimated_bytes;
-        self.listening_gaps += other.listening_gaps;
-        self.lost_messages += other.lost_messages;
-        // An exporter can report any 64-bit value.
-        self.lost_records = self.lost_records.saturating_add(other.lost_records);
-        self.lost_packets += other.lost_packets;
-        self.lost_bytes += other.lost_bytes;
-        self.filtered_bytes += other.filtered_bytes;
-        self.impossible_records += other.impossible_records;
-        self.impossible_bytes += other.impossible_bytes;
-        self.loss_marks += other.loss_marks;
+        *self = combine_counters!(self, other, |left, right| left.wrapping_add(right));
     }
 }
 
 /// Saturates, since the hours of an earlier release have no exact counters per interval.
 impl std::ops::SubAssign for SourceQuality {
     fn sub_assign(&mut self, other: Self) {
-        macro_rules! subtract_fields {
-            ($($field:ident)*) => { Self { $($field: self.$field.saturating_sub(other.$field)),* } };
-        }
-        *self = subtract_fields!(
-            rejected_records rejected_bytes sequence_gaps undecodable_sets socket_drops clock_steps estimated_bytes
-            listening_gaps lost_messages lost_records lost_packets lost_bytes filtered_bytes impossible_records
-            impossible_bytes loss_marks
-        );
+        *self = combine_counters!(self, other, |left, right| left.saturating_sub(right));
     }
 }
 
@@ -129,23 +144,28 @@ impl DatedQuality {
         let prefix_end_ms = end_ms.min(start_ms + MAX_MARKED_DISTANCE_MS);
         let suffix_start_ms = align_down(end_ms.saturating_sub(MAX_MARKED_DISTANCE_MS), INTERVAL_MS).max(prefix_end_ms);
         let mark = SourceQuality {
-            loss_marks: 1,
+            loss_marks: self.quality.loss_marks.max(1),
             ..SourceQuality::default()
+        };
+        let counters = SourceQuality {
+            loss_marks: 0,
+            ..self.quality
         };
         [start_ms..prefix_end_ms, suffix_start_ms..end_ms]
             .into_iter()
             .filter(|_| self.quality.has_loss())
             .flat_map(|time_ms| time_ms.step_by(INTERVAL_MS as usize))
             .map(move |interval_ms| (end_ms.min(interval_ms + INTERVAL_MS) - SLICE_MS, mark))
-            .chain([(end_ms - SLICE_MS, self.quality)])
+            .chain([(end_ms - SLICE_MS, counters)])
     }
 }
 
 /// The quality counters of the batch under construction.
 #[derive(Default)]
 pub(crate) struct BatchQuality {
-    /// By (start, end) of the time range.
-    dated: BTreeMap<(u64, u64), SourceQuality>,
+    /// By the start and end of the time range, and whether they are retractable. The others of a range share one mark.
+    dated: BTreeMap<(u64, u64, bool), SourceQuality>,
+    pub retractions: Vec<DatedQuality>,
     /// Waits for a batch with a watermark or a record, which gives it a time.
     undated: SourceQuality,
     /// The slices of the latest batch that has records.
@@ -168,25 +188,29 @@ impl BatchQuality {
     }
 
     pub fn add_dated(&mut self, time_ms: Range<u64>, quality: SourceQuality) {
-        self.cumulative += quality;
-        self.insert_range(time_ms, quality);
+        if !quality.is_retraction() {
+            self.cumulative += quality;
+            self.insert_range(time_ms, quality);
+        } else if self.retractions.len() < MAX_BATCH_RANGE_COUNT {
+            let time_ms = align_to_slices(time_ms);
+            self.retractions.push(DatedQuality { time_ms, quality });
+        }
     }
 
     fn insert_range(&mut self, time_ms: Range<u64>, mut quality: SourceQuality) {
         if quality == SourceQuality::default() {
             return;
         }
-        let start_ms = align_down(time_ms.start.clamp(MIN_TIME_MS, MAX_TIME_MS - 1), SLICE_MS);
-        let mut key = (
-            start_ms,
-            time_ms.end.clamp(start_ms + 1, MAX_TIME_MS).next_multiple_of(SLICE_MS),
-        );
+        let time_ms = align_to_slices(time_ms);
+        let mut key = (time_ms.start, time_ms.end, quality.loss_marks > 0);
         if self.dated.len() >= MAX_BATCH_RANGE_COUNT
             && !self.dated.contains_key(&key)
             && let Some((last_key, last_quality)) = self.dated.pop_last()
         {
-            key = (key.0.min(last_key.0), key.1.max(last_key.1));
+            key = (key.0.min(last_key.0), key.1.max(last_key.1), false);
             quality += last_quality;
+            // One mark remains after all retractions.
+            quality.loss_marks += u64::from(quality.loss_marks > 0);
         }
         *self.dated.entry(key).or_default() += quality;
     }
@@ -228,10 +252,17 @@ impl BatchQuality {
             let quality = std::mem::take(&mut self.undated);
             self.insert_range(time_ms, quality);
         }
-        let create_entry = |((start_ms, end_ms), quality)| DatedQuality {
+        let create_entry = |((start_ms, end_ms, _), quality)| DatedQuality {
             time_ms: start_ms..end_ms,
             quality,
         };
-        std::mem::take(&mut self.dated).into_iter().map(create_entry).collect()
+        let entries = std::mem::take(&mut self.dated).into_iter().map(create_entry);
+        entries.chain(self.retractions.drain(..)).collect()
     }
+}
+
+/// Returns the valid slices that `time_ms` overlaps, and at least one.
+fn align_to_slices(time_ms: Range<u64>) -> Range<u64> {
+    let start_ms = align_down(time_ms.start.clamp(MIN_TIME_MS, MAX_TIME_MS - 1), SLICE_MS);
+    start_ms..time_ms.end.clamp(start_ms + 1, MAX_TIME_MS).next_multiple_of(SLICE_MS)
 }

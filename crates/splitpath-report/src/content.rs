@@ -161,12 +161,18 @@ impl HourContent {
         }
     }
 
+    /// Returns the entries of `source_quality` that a version states.
+    pub(crate) fn list_defects(&self) -> BTreeMap<(Interval, TapId), SourceQuality> {
+        let entries = self.source_quality.iter();
+        drop_defaults(&entries.map(|(key, sum)| (*key, sum.without_retractions())).collect())
+    }
+
     /// The taps with records, withdrawn records or a non-zero quality counter.
     pub(crate) fn list_active_taps(&self) -> BTreeSet<TapId> {
         let mut taps = self.totals.list_traffic_taps();
         taps.extend(self.totals.iter_outcomes().map(|(key, _)| key.tap));
         taps.extend(self.tap_counters.keys().map(|(_, tap)| tap));
-        taps.extend(drop_defaults(&self.source_quality).keys().map(|(_, tap)| tap));
+        taps.extend(self.list_defects().keys().map(|(_, tap)| tap));
         taps.extend(drop_defaults(&self.withdrawn).keys().map(|(_, tap)| tap));
         taps
     }

@@ -140,7 +140,7 @@ impl HourSummary {
             row.withdrawn_bytes += counters.bytes.cast_signed();
             row.withdrawn_packets += counters.packets.cast_signed();
         }
-        for ((_, tap), quality) in &content.source_quality {
+        for ((_, tap), quality) in &content.list_defects() {
             taps.entry(*tap).or_default().source_quality += *quality;
         }
         for (key, counters) in content.totals.iter_outcomes() {

@@ -103,7 +103,7 @@ impl ReportVersion {
     /// Checks `content` against its tap counters and encodes it as version 1.
     pub fn new(content: &HourContent, reason: &str, published_at_ms: Option<u64>) -> Result<Self, CheckError> {
         content.check_tap_counters()?;
-        let source_quality = content.source_quality.values().copied().sum();
+        let source_quality = content.list_defects().into_values().sum();
         let header = VersionHeader {
             hour_start_ms: content.hour_start_ms,
             version: 1,
@@ -137,7 +137,7 @@ impl ReportVersion {
         );
         let tap_counters: TapCounterSection = (
             content.tap_counters.clone(),
-            drop_defaults(&content.source_quality),
+            content.list_defects(),
             drop_defaults(&content.withdrawn),
         );
         version.append_section(SectionKind::TapCounters, &tap_counters);

@@ -24,7 +24,7 @@ pub(super) fn mark_losses(state: &ClusterState, hour: &mut HourContent) {
                     .source_quality
                     .entry((Interval::from_time_ms(interval_ms), tap))
                     .or_default();
-                quality.loss_marks = quality.loss_marks.max(1);
+                quality.loss_marks = quality.without_retractions().loss_marks.max(1);
                 hour.tap_names
                     .entry(tap)
                     .or_insert_with(|| state.streams.taps[&tap].name.clone());
