@@ -7,7 +7,7 @@ use crate::raft::state_machine::AppliedState;
 use crate::raft::store::RaftStore;
 use crate::raft::{EncodedCommand, Raft, SeededRuntime};
 use crate::recovery::gate::RecoveryGate;
-use crate::{ClusterState, Command, ControlConfig, NodeDescriptor};
+use crate::{ClusterState, Command, ControlConfig, NodeDescriptor, Rejection};
 use anyhow::Context;
 use parking_lot::Mutex;
 use splitpath_record::NodeId;
@@ -46,6 +46,10 @@ pub struct ControlService {
 impl ControlService {
     pub fn get_applied_state(&self) -> Arc<ClusterState> {
         self.applied.borrow().state.clone()
+    }
+
+    pub fn encode_command(&self, command: &Command) -> Result<EncodedCommand, Rejection> {
+        EncodedCommand::from_command(command, self.get_applied_state().cluster_version)
     }
 
     pub fn list_other_up_voters(&self) -> Vec<NodeId> {
@@ -92,7 +96,7 @@ impl ControlService {
 pub async fn commit_command(service: &ControlService, command: Command) -> anyhow::Result<()> {
     Ok(service
         .raft
-        .client_write(EncodedCommand::from_command(&command)?)
+        .client_write(service.encode_command(&command)?)
         .await?
         .data
         .result?)

@@ -4,7 +4,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::RwLock;
 use splitpath_control::Control;
-use splitpath_runtime::{Lane, Message, Network, RpcError};
+use splitpath_runtime::{Lane, Message, Network, RequestEncoder, RpcError};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -57,13 +57,13 @@ impl Network for ZoneTrafficMeter {
         address: &'a str,
         lane: Lane,
         method: u16,
-        request: Message,
+        encode_request: RequestEncoder<'a>,
     ) -> BoxFuture<'a, Result<Message, RpcError>> {
         if !self.remote_addresses.read().contains(address) {
-            return self.network.send_request(address, lane, method, request);
+            return self.network.send_request(address, lane, method, encode_request);
         }
-        self.count_message(&request);
-        let response = self.network.send_request(address, lane, method, request);
+        let encode_request = Box::new(|version| encode_request(version).inspect(|request| self.count_message(request)));
+        let response = self.network.send_request(address, lane, method, encode_request);
         response
             .map(|result| result.inspect(|response| self.count_message(response)))
             .boxed()

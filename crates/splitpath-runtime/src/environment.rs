@@ -71,12 +71,15 @@ impl Environment {
         body: Vec<Bytes>,
         timeout: Duration,
     ) -> Result<(R::Response, Bytes), RpcError> {
-        let response = self
-            .network
-            .send_request(address, R::LANE, R::METHOD, Message::encode_value(request, body)?);
+        let mut negotiated_version = 0;
+        let encode_request = Box::new(|version| {
+            negotiated_version = version;
+            Message::encode_value(version, request, body)
+        });
+        let response = self.network.send_request(address, R::LANE, R::METHOD, encode_request);
         tokio::time::timeout(timeout, response)
             .await
             .map_err(|_| RpcError::Unreachable(format!("{address} did not respond within {timeout:?}")))??
-            .decode_value()
+            .decode_value(negotiated_version)
     }
 }

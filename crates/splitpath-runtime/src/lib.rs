@@ -17,6 +17,6 @@ pub use environment::{Environment, Host, WorkClass};
 pub use memory_budget::MemoryBudget;
 pub use retry::{Backoff, PermanentError, RetryPolicy, is_permanent};
 pub use router::{AuditSink, Request, Router};
-pub use rpc::{Access, Lane, Message, Network, Peer, Rpc, RpcError};
+pub use rpc::{Access, ClusterVersion, Lane, Message, Network, Peer, RequestEncoder, Rpc, RpcError};
 pub use splitpath_limits::{Limits, get_limits, set_thread_limits};
-pub use version::{ClusterVersion, SUPPORTED_CLUSTER_VERSIONS, VersionGate, check_cluster_version};
+pub use version::{NEWEST_CLUSTER_VERSION, SUPPORTED_CLUSTER_VERSIONS, VersionGate, check_cluster_version};

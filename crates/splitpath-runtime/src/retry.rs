@@ -134,9 +134,14 @@ mod tests {
             .context("cannot read")
         });
         for expected in [false, true] {
-            let request = Message::encode_value(&FailingRequest { is_permanent: expected }, Vec::new()).unwrap();
+            let request = Message::encode_value(
+                crate::NEWEST_CLUSTER_VERSION,
+                &FailingRequest { is_permanent: expected },
+                Vec::new(),
+            )
+            .unwrap();
             let error = router
-                .dispatch_request(Peer::Node("a".into()), 0, request)
+                .dispatch_request(Peer::Node("a".into()), crate::NEWEST_CLUSTER_VERSION, 0, request)
                 .await
                 .unwrap_err();
             assert_eq!(

@@ -1,7 +1,7 @@
 //! Dispatches incoming requests to their handlers.
 
 use crate::version::VersionGate;
-use crate::{Access, Message, Peer, PermanentError, Rpc, RpcError};
+use crate::{Access, ClusterVersion, Message, Peer, PermanentError, Rpc, RpcError};
 use bytes::Bytes;
 use futures::future::{self, BoxFuture};
 use futures::{FutureExt, TryFutureExt};
@@ -19,7 +19,7 @@ pub struct Request<R> {
 /// Records who requested an administrative action, and a description of it.
 pub type AuditSink = Arc<dyn Fn(&Peer, &str) + Send + Sync>;
 type ResponseFuture = BoxFuture<'static, Result<Message, RpcError>>;
-type Handler = Arc<dyn Fn(Peer, Message) -> Result<ResponseFuture, RpcError> + Send + Sync>;
+type Handler = Arc<dyn Fn(Peer, ClusterVersion, Message) -> Result<ResponseFuture, RpcError> + Send + Sync>;
 
 /// The handlers of one process. Requests run concurrently, in no guaranteed order.
 ///
@@ -63,14 +63,14 @@ impl Router {
         F: Future<Output = anyhow::Result<(R::Response, Vec<Bytes>)>> + Send + 'static,
     {
         let record_action = self.get_audit_sink();
-        let handler: Handler = Arc::new(move |peer, message| {
+        let handler: Handler = Arc::new(move |peer, version, message| {
             peer.authorize_access(R::ACCESS)?;
-            let (header, body): (R, _) = message.decode_value()?;
+            let (header, body): (R, _) = message.decode_value(version)?;
             if R::ACCESS == Access::Admin {
                 record_action(&peer, &header.describe_action());
             }
-            let response = handler(Request { peer, header, body }).map(|result| match result {
-                Ok((response, body)) => Message::encode_value(&response, body),
+            let response = handler(Request { peer, header, body }).map(move |result| match result {
+                Ok((response, body)) => Message::encode_value(version, &response, body),
                 Err(error) => Err(match error.downcast_ref() {
                     Some(RpcError::Denied(cause)) => RpcError::Denied(cause.clone()),
                     _ if error.is::<PermanentError>() => RpcError::Permanent(format!("{error:#}")),
@@ -86,11 +86,17 @@ impl Router {
         );
     }
 
-    pub fn dispatch_request(&self, peer: Peer, method: u16, request: Message) -> ResponseFuture {
+    pub fn dispatch_request(
+        &self,
+        peer: Peer,
+        version: ClusterVersion,
+        method: u16,
+        request: Message,
+    ) -> ResponseFuture {
         let handler = self.handlers.read().get(&method).cloned();
         handler
             .ok_or_else(|| RpcError::Failed(format!("method {method} is unknown, or the node is still starting")))
-            .and_then(|handler| handler(peer, request))
+            .and_then(|handler| handler(peer, version, request))
             .unwrap_or_else(|error| future::err(error).boxed())
     }
 

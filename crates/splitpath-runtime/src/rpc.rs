@@ -5,7 +5,11 @@ use futures::future::BoxFuture;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use splitpath_limits::{Limits, get_limits};
+use splitpath_record::with_schema_version;
 use std::fmt;
+
+/// Fixes the wire protocol, the Raft commands and their effects.
+pub type ClusterVersion = u8;
 
 /// A request type. It may be delivered more than once, or after its caller has timed out.
 pub trait Rpc: Serialize + DeserializeOwned + Send + Sync + 'static {
@@ -137,8 +141,9 @@ pub struct Message {
 }
 
 impl Message {
-    pub fn encode_value(value: &impl Serialize, body: Vec<Bytes>) -> Result<Self, RpcError> {
-        let header = postcard::to_vec(value).map_err(|error| RpcError::Malformed(error.to_string()))?;
+    pub fn encode_value(version: ClusterVersion, value: &impl Serialize, body: Vec<Bytes>) -> Result<Self, RpcError> {
+        let header = with_schema_version(version, || postcard::to_vec(value))
+            .map_err(|error| RpcError::Malformed(error.to_string()))?;
         let message = Self {
             header: header.into(),
             body,
@@ -147,8 +152,9 @@ impl Message {
         Ok(message)
     }
 
-    pub fn decode_value<T: DeserializeOwned>(mut self) -> Result<(T, Bytes), RpcError> {
-        let value = postcard::from_bytes(&self.header).map_err(|error| RpcError::Malformed(error.to_string()))?;
+    pub fn decode_value<T: DeserializeOwned>(mut self, version: ClusterVersion) -> Result<(T, Bytes), RpcError> {
+        let value = with_schema_version(version, || postcard::from_bytes(&self.header))
+            .map_err(|error| RpcError::Malformed(error.to_string()))?;
         Ok((
             value,
             if self.body.len() == 1 {
@@ -204,6 +210,9 @@ impl RpcError {
     }
 }
 
+/// Encodes a request for the newest version that both ends of its connection support. The response has that version too.
+pub type RequestEncoder<'a> = Box<dyn FnOnce(ClusterVersion) -> Result<Message, RpcError> + Send + 'a>;
+
 /// Delivers requests to the [`Router`](crate::Router) at an address (`host:port`), the caller's own included.
 pub trait Network: Send + Sync {
     /// The future may never complete. Dropping it abandons the call; a handler that has started still finishes.
@@ -212,6 +221,6 @@ pub trait Network: Send + Sync {
         address: &'a str,
         lane: Lane,
         method: u16,
-        request: Message,
+        encode_request: RequestEncoder<'a>,
     ) -> BoxFuture<'a, Result<Message, RpcError>>;
 }

@@ -1,18 +1,15 @@
 //! The cluster version, which fixes the wire protocol, the Raft commands and their effects.
 
-use crate::{Peer, RpcError};
+use crate::{ClusterVersion, Peer, RpcError};
 use parking_lot::Mutex;
 use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicU8, Ordering};
 use std::sync::{Arc, Weak};
 
-pub type ClusterVersion = u8;
-
 const OLDEST_CLUSTER_VERSION: ClusterVersion = 2;
-const NEWEST_CLUSTER_VERSION: ClusterVersion = 2;
+pub const NEWEST_CLUSTER_VERSION: ClusterVersion = 3;
 /// The versions at which this program can take part in a cluster. It also converts the stored data of all older ones.
-pub const SUPPORTED_CLUSTER_VERSIONS: RangeInclusive<ClusterVersion> =
-    OLDEST_CLUSTER_VERSION..=NEWEST_CLUSTER_VERSION + cfg!(feature = "next-cluster-version") as ClusterVersion;
+pub const SUPPORTED_CLUSTER_VERSIONS: RangeInclusive<ClusterVersion> = OLDEST_CLUSTER_VERSION..=NEWEST_CLUSTER_VERSION;
 
 /// Fails, with the remedy, if a cluster or its data at `version` is too new for this program.
 pub fn check_cluster_version(version: ClusterVersion) -> anyhow::Result<()> {

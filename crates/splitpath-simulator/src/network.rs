@@ -6,7 +6,7 @@ use crate::world::{SharedWorld, World};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use splitpath_runtime::memory::MemoryDisk;
-use splitpath_runtime::{Lane, Message, Network, Peer, Router, RpcError};
+use splitpath_runtime::{Lane, Message, NEWEST_CLUSTER_VERSION, Network, Peer, RequestEncoder, Router, RpcError};
 use tokio::sync::oneshot;
 
 pub(crate) fn format_address(machine: MachineIndex) -> String {
@@ -32,7 +32,7 @@ impl Network for SimulatedNetwork {
         address: &'a str,
         _lane: Lane,
         method: u16,
-        message: Message,
+        encode_request: RequestEncoder<'a>,
     ) -> BoxFuture<'a, Result<Message, RpcError>> {
         async move {
             let destination = parse_address(address).expect("only simulated machines have addresses");
@@ -40,7 +40,7 @@ impl Network for SimulatedNetwork {
             let payload = Payload::Request {
                 peer: self.peer.clone(),
                 method,
-                message,
+                message: encode_request(NEWEST_CLUSTER_VERSION)?,
             };
             if !self.disk.has_stopped() {
                 self.world.lock().send_packet(Packet {
@@ -174,7 +174,9 @@ pub(crate) fn deliver_packet(world: &SharedWorld, number: u64, packet: Packet, l
     let Some(listener) = listener else { return };
     let (router, disk) = (listener.router.clone(), listener.disk.clone());
     listener.runtime.spawn(async move {
-        let result = router.dispatch_request(peer, method, message).await;
+        let result = router
+            .dispatch_request(peer, NEWEST_CLUSTER_VERSION, method, message)
+            .await;
         tracing::trace!(
             "method {method} from machine {source}: error {:?}",
             result.as_ref().err()

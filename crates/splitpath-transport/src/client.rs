@@ -6,7 +6,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use splitpath_record::Digest;
-use splitpath_runtime::{Lane, Message, Network, Router, RpcError};
+use splitpath_runtime::{Lane, Message, NEWEST_CLUSTER_VERSION, Network, RequestEncoder, Router, RpcError};
 use std::collections::HashMap;
 
 pub struct TcpNetwork {
@@ -67,17 +67,23 @@ impl Network for TcpNetwork {
         address: &'a str,
         lane: Lane,
         method: u16,
-        request: Message,
+        encode_request: RequestEncoder<'a>,
     ) -> BoxFuture<'a, Result<Message, RpcError>> {
         async move {
             match &self.local_node {
                 // The handler gets its own task, so that it finishes even if the caller times out.
                 Some((local_address, router)) if local_address == address => {
-                    tokio::spawn(router.dispatch_request(self.credential.certificate.peer.clone(), method, request))
+                    let peer = self.credential.certificate.peer.clone();
+                    let request = encode_request(NEWEST_CLUSTER_VERSION)?;
+                    tokio::spawn(router.dispatch_request(peer, NEWEST_CLUSTER_VERSION, method, request))
                         .await
                         .map_err(|error| RpcError::Failed(error.to_string()))?
                 }
-                _ => self.get_connection(address, lane).send_request(method, request).await,
+                _ => {
+                    self.get_connection(address, lane)
+                        .send_request(method, encode_request)
+                        .await
+                }
             }
         }
         .boxed()

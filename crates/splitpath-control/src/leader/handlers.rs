@@ -4,13 +4,13 @@ use crate::protocol::{
     Follow, FollowResponse, LeaderResult, ListVoters, NotLeader, POLL_DURATION, Propose, ReadMembership, ReadState,
     ReadVersion, ReadWallClock, Update, VoterList,
 };
+use crate::raft::ApplyOutcome;
 use crate::raft::state_machine::AppliedState;
-use crate::raft::{ApplyOutcome, EncodedCommand};
 use crate::service::ControlService;
 use crate::{ClusterState, Command, MembershipCommand, Rejection};
 use openraft::async_runtime::WatchReceiver;
 use openraft::{LinearizerOption, ReadPolicy};
-use splitpath_runtime::{Access, Peer, Request, Router, RpcError};
+use splitpath_runtime::{Access, NEWEST_CLUSTER_VERSION, Peer, Request, Router, RpcError};
 use std::sync::Arc;
 use tokio::time::timeout;
 
@@ -131,7 +131,11 @@ async fn read_state(service: &ControlService, policy: LinearizerOption) -> Leade
 }
 
 async fn write_command(service: &ControlService, command: &Command) -> LeaderResult<ApplyOutcome> {
-    match EncodedCommand::from_command(command) {
+    if service.get_applied_state().cluster_version < NEWEST_CLUSTER_VERSION {
+        // A new leader may not have applied a raise of the version yet, and would omit the command's newer fields.
+        read_state(service, ReadPolicy::ReadIndex.into()).await?;
+    }
+    match service.encode_command(command) {
         Ok(command) => Ok(service
             .raft
             .client_write(command)

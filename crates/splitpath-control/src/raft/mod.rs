@@ -13,6 +13,7 @@ use bytes::Bytes;
 use openraft::type_config::alias;
 use openraft::{Config, SnapshotPolicy};
 use serde::{Deserialize, Serialize};
+use splitpath_runtime::ClusterVersion;
 use std::{fmt, io};
 
 /// The largest encoded command.
@@ -35,8 +36,9 @@ pub type Snapshot = alias::SnapshotOf<Types, Bytes>;
 pub struct EncodedCommand(Bytes);
 
 impl EncodedCommand {
-    pub fn from_command(command: &Command) -> Result<Self, Rejection> {
-        let content = encode_with_version(command.get_required_version(), command);
+    /// Omits the fields that are newer than both `cluster_version` and the command's required version.
+    pub fn from_command(command: &Command, cluster_version: ClusterVersion) -> Result<Self, Rejection> {
+        let content = encode_with_version(command.get_required_version().max(cluster_version), command);
         if content.len() > MAX_COMMAND_BYTES && !matches!(command, Command::InstallState(_)) {
             return Err(Rejection::Invalid(format!(
                 "command of {} bytes exceeds {MAX_COMMAND_BYTES}",

@@ -52,7 +52,7 @@ impl ApplicationStoreBuilder<Types, RaftStore, StateMachine, TempDir> for TestSt
         ];
         let payloads = commands
             .iter()
-            .map(|command| EntryPayload::Normal(EncodedCommand::from_command(command).unwrap()));
+            .map(|command| EntryPayload::Normal(EncodedCommand::from_command(command, 3).unwrap()));
         payloads
             .zip(0..)
             .map(|(payload, index)| RaftEntry {
@@ -145,7 +145,7 @@ async fn intact_data_of_another_version_is_refused_and_zeros_are_a_torn_tail() {
         );
     }
 
-    let command = EncodedCommand::from_command(&Command::Membership(MembershipCommand::MarkDown(vec![1]))).unwrap();
+    let command = EncodedCommand::from_command(&Command::Membership(MembershipCommand::MarkDown(vec![1])), 3).unwrap();
     for content in [
         command.0.slice(..command.0.len() - 1),
         [&command.0[..], &[0]].concat().into(),

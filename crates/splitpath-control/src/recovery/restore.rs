@@ -64,7 +64,6 @@ pub(super) async fn remove_marker(service: &ControlService) -> Result<()> {
 /// Returns the command that must precede a forced quorum if this node's log comes from a backup.
 pub(super) async fn create_command(service: &ControlService) -> Result<Option<EncodedCommand>> {
     let wall_time_ms = service.environment.host.get_wall_time_ms();
-    let command =
-        EncodedCommand::from_command(&Command::Processing(ProcessingCommand::RecordRestore { wall_time_ms }))?;
+    let command = service.encode_command(&Command::Processing(ProcessingCommand::RecordRestore { wall_time_ms }))?;
     Ok(read_marker(service).await?.map(|_| command))
 }

@@ -26,7 +26,10 @@ pub enum Command {
 impl Command {
     /// Returns the cluster version from which the command is accepted. A new or changed command names its own here.
     pub fn get_required_version(&self) -> ClusterVersion {
-        *SUPPORTED_CLUSTER_VERSIONS.start()
+        match self {
+            Self::Initialize(_) => *SUPPORTED_CLUSTER_VERSIONS.end(),
+            _ => *SUPPORTED_CLUSTER_VERSIONS.start(),
+        }
     }
 }
 

@@ -3,11 +3,12 @@
 use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use splitpath_record::with_schema_version;
 use splitpath_runtime::{ClusterVersion, check_cluster_version};
 use std::io;
 
 pub fn encode_with_version(version: ClusterVersion, value: &impl Serialize) -> Bytes {
-    postcard::to_vec(&(version, value))
+    with_schema_version(version, || postcard::to_vec(&(version, value)))
         .expect("control types are serializable")
         .into()
 }
@@ -16,7 +17,7 @@ pub fn encode_with_version(version: ClusterVersion, value: &impl Serialize) -> B
 pub fn decode_with_version<T: DeserializeOwned>(encoded: &[u8]) -> io::Result<T> {
     let (&version, content) = encoded.split_first().ok_or(io::ErrorKind::UnexpectedEof)?;
     check_cluster_version(version).map_err(io::Error::other)?;
-    decode_exactly(content)
+    with_schema_version(version, || decode_exactly(content))
 }
 
 /// Decodes all of `content`, which is intact. Skipping it instead would silently drop committed changes.

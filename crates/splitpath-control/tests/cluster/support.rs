@@ -7,7 +7,10 @@ use splitpath_control::{
 };
 use splitpath_runtime::memory::MemoryDisk;
 use splitpath_runtime::os::OsDisk;
-use splitpath_runtime::{Environment, Host, Lane, Message, Network, Peer, Router, RpcError, WorkClass};
+use splitpath_runtime::{
+    Environment, Host, Lane, Message, NEWEST_CLUSTER_VERSION, Network, Peer, RequestEncoder, Router, RpcError,
+    WorkClass,
+};
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::path::PathBuf;
@@ -76,9 +79,10 @@ impl Network for MemoryNetwork {
         address: &'a str,
         _: Lane,
         method: u16,
-        request: Message,
+        encode_request: RequestEncoder<'a>,
     ) -> BoxFuture<'a, Result<Message, RpcError>> {
         Box::pin(async move {
+            let request = encode_request(NEWEST_CLUSTER_VERSION)?;
             let is_killed =
                 matches!(self.peer, Peer::Node(_)) && !self.topology.lock().routers.contains_key(&self.address);
             self.transmit_message(&self.address, address).await;
@@ -92,9 +96,10 @@ impl Network for MemoryNetwork {
                 .filter(|_| !is_killed && !is_refused)
                 .cloned();
             let router = router.ok_or_else(|| RpcError::Unreachable(format!("{address} refused the connection")))?;
-            let response = tokio::spawn(router.dispatch_request(self.peer.clone(), method, request))
-                .await
-                .unwrap();
+            let response =
+                tokio::spawn(router.dispatch_request(self.peer.clone(), NEWEST_CLUSTER_VERSION, method, request))
+                    .await
+                    .unwrap();
             self.transmit_message(address, &self.address).await;
             response
         })

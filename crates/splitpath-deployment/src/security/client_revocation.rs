@@ -5,7 +5,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use serde::{Deserialize, Serialize};
 use splitpath_record::Digest;
-use splitpath_runtime::{Environment, Lane, Message, Network, Request, Router, RpcError, define_rpc};
+use splitpath_runtime::{Environment, Lane, Message, Network, Request, RequestEncoder, Router, RpcError, define_rpc};
 use splitpath_transport::Credential;
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -85,14 +85,14 @@ impl Network for RevocationCheckingNetwork {
         address: &'a str,
         lane: Lane,
         method: u16,
-        request: Message,
+        encode_request: RequestEncoder<'a>,
     ) -> BoxFuture<'a, Result<Message, RpcError>> {
         async move {
             self.refresh_task.clone().await;
             self.source
                 .environment
                 .network
-                .send_request(address, lane, method, request)
+                .send_request(address, lane, method, encode_request)
                 .await
         }
         .boxed()

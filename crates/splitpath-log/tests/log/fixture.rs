@@ -6,7 +6,7 @@ use splitpath_record::{
     Batch, BatchHeader, BlockInfo, DatedQuality, SavedPrefix, SequenceSet, SourceQuality, StreamId,
 };
 use splitpath_runtime::memory::MemoryDisk;
-use splitpath_runtime::{Disk, Environment, Lane, Message, Network, RpcError, os};
+use splitpath_runtime::{Disk, Environment, Lane, Message, Network, RequestEncoder, RpcError, os};
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -25,7 +25,7 @@ impl Network for UnusedNetwork {
         _: &str,
         _: Lane,
         _: u16,
-        _: Message,
+        _: RequestEncoder,
     ) -> futures::future::BoxFuture<'_, Result<Message, RpcError>> {
         unreachable!("the log does not use the network")
     }

@@ -3,7 +3,7 @@
 use crate::cluster::*;
 use splitpath_control::state::streams::StreamsCommand;
 use splitpath_runtime::memory::DiskFaults;
-use splitpath_runtime::{Message, Peer, Rpc, RpcError};
+use splitpath_runtime::{Message, NEWEST_CLUSTER_VERSION, Peer, Rpc, RpcError};
 use splitpath_storage::StorageConfig;
 use splitpath_storage::protocol::{CopyBatches, ReadStreamTail, StreamTail};
 
@@ -100,9 +100,13 @@ async fn request_for_another_node_or_from_another_tap_is_refused() {
         source: peer.id,
     };
     let send_as_tap = |name: &str| {
-        let message = Message::encode_value(&copy, Vec::new()).unwrap();
-        node.router
-            .dispatch_request(Peer::Tap(name.into()), CopyBatches::METHOD, message)
+        let message = Message::encode_value(NEWEST_CLUSTER_VERSION, &copy, Vec::new()).unwrap();
+        node.router.dispatch_request(
+            Peer::Tap(name.into()),
+            NEWEST_CLUSTER_VERSION,
+            CopyBatches::METHOD,
+            message,
+        )
     };
     assert!(send_as_tap("east").await.is_ok());
     assert!(matches!(send_as_tap("west").await, Err(RpcError::Denied(_))));

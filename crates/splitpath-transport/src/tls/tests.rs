@@ -54,7 +54,7 @@ async fn only_a_client_that_supports_the_cluster_version_reaches_the_router() {
         tokio::spawn(serve_requests(listener, create_credential(&pem, node_versions), router));
         let network = TcpNetwork::new(create_credential(&pem, client_versions));
         let error = network
-            .send_request(&address, Lane::Control, 0, Message::default())
+            .send_request(&address, Lane::Control, 0, Box::new(|_| Ok(Message::default())))
             .await
             .unwrap_err();
         assert!(

@@ -4,7 +4,7 @@ use crate::samples::unpack_sample;
 use futures::future::BoxFuture;
 use splitpath_node::{Node, NodeConfig};
 use splitpath_runtime::memory::{DiskFaults, MemoryDisk};
-use splitpath_runtime::{Disk, Environment, Lane, Message, Network, Router, RpcError, os};
+use splitpath_runtime::{Disk, Environment, Lane, Message, Network, RequestEncoder, Router, RpcError, os};
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -12,7 +12,7 @@ use std::sync::Arc;
 struct SilentNetwork;
 
 impl Network for SilentNetwork {
-    fn send_request(&self, _: &str, _: Lane, _: u16, _: Message) -> BoxFuture<'_, Result<Message, RpcError>> {
+    fn send_request(&self, _: &str, _: Lane, _: u16, _: RequestEncoder) -> BoxFuture<'_, Result<Message, RpcError>> {
         Box::pin(std::future::pending())
     }
 }

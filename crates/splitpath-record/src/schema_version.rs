@@ -1,0 +1,63 @@
+//! Lets one type have the binary encodings of several cluster versions. See "Changing a format" in docs/storage.md.
+
+use std::cell::Cell;
+
+thread_local! {
+    // serde passes no context to a field's functions, so the version reaches them through the thread.
+    static SCHEMA_VERSION: Cell<u8> = const { Cell::new(u8::MAX) };
+}
+
+/// Runs `convert`, which encodes or decodes values without the fields that were added after cluster version `version`.
+///
+/// Outside this function, encodings have all fields.
+pub fn with_schema_version<T>(version: u8, convert: impl FnOnce() -> T) -> T {
+    let outer_version = SCHEMA_VERSION.replace(version);
+    let result = convert();
+    SCHEMA_VERSION.set(outer_version);
+    result
+}
+
+/// For `#[serde(with)]` on a field that cluster version 3 added. Older data gives it its default value.
+pub mod since_v3 {
+    use super::SCHEMA_VERSION;
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    pub fn serialize<T: Serialize, S: Serializer>(value: &T, serializer: S) -> Result<S::Ok, S::Error> {
+        if SCHEMA_VERSION.get() >= 3 {
+            value.serialize(serializer)
+        } else {
+            // postcard encodes this as zero bytes.
+            serializer.serialize_unit()
+        }
+    }
+
+    pub fn deserialize<'de, T: Deserialize<'de> + Default, D: Deserializer<'de>>(
+        deserializer: D,
+    ) -> Result<T, D::Error> {
+        if SCHEMA_VERSION.get() >= 3 {
+            T::deserialize(deserializer)
+        } else {
+            Ok(T::default())
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use serde::{Deserialize, Serialize};
+
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    struct Extended(u8, #[serde(with = "since_v3")] u8, u8);
+
+    #[test]
+    fn added_field_is_encoded_only_from_its_version() {
+        for (version, encoded, decoded) in [(2, &[1, 3][..], Extended(1, 0, 3)), (3, &[1, 2, 3], Extended(1, 2, 3))] {
+            with_schema_version(version, || {
+                assert_eq!(postcard::to_vec(&Extended(1, 2, 3)).unwrap(), encoded);
+                assert_eq!(postcard::from_bytes_exact::<Extended>(encoded).unwrap(), decoded);
+            });
+            assert_eq!(postcard::to_vec(&Extended(1, 2, 3)).unwrap(), [1, 2, 3]);
+        }
+    }
+}
