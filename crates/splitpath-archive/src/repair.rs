@@ -61,6 +61,11 @@ impl Archive {
 
     /// Verifies or restores the unverified publications, newest first, until `latest_id` is no longer the newest.
     async fn repair_chain(&self, latest_id: Option<PublicationId>, pass: &mut ScrubPass) -> Result<()> {
+        if let Some(id) = latest_id
+            && let Err(error) = self.download_from_parent(id).await
+        {
+            tracing::info!(sequence = id.sequence, "cannot copy a publication from the parent node: {error:#}");
+        }
         self.extend_catalog(latest_id).await?;
         let chain = self.catalog.read().chain.clone();
         pass.unverified.extend(&chain[pass.queued_count..]);

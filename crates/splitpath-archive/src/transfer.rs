@@ -7,7 +7,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use futures::{Stream, StreamExt, stream};
 use splitpath_control::{ControlClient, PublicationId};
 use splitpath_record::NodeId;
-use splitpath_runtime::Environment;
+use splitpath_runtime::{Environment, RetryPolicy};
 
 use crate::Archive;
 use crate::protocol::{CopyPublication, MAX_RANGE_LENGTH, ReadManifest, ReadRange};
@@ -17,6 +17,8 @@ use crate::store::format_file_name;
 const READ_TIMEOUT: Duration = Duration::from_secs(5);
 /// Peers are asked concurrently, so that one paused peer delays nothing.
 const CONCURRENT_PEER_COUNT: usize = 3;
+/// How long a node waits for its parent in the broadcast tree to get a new publication.
+const PARENT_TIMEOUT: Duration = Duration::from_secs(60);
 
 impl Archive {
     /// Downloads the manifest of `id` from the first peer that has an intact one.
@@ -30,6 +32,30 @@ impl Archive {
             self.download_file(&address, id, &manifest).await
         })
         .await
+    }
+
+    /// Downloads `id` from this node's parent in the broadcast tree, if it is the newest publication and not stored yet.
+    /// Does nothing if that parent is one of the first holders, which [`Self::download_publication`] asks anyway.
+    pub(crate) async fn download_from_parent(&self, id: PublicationId) -> Result<()> {
+        let mut backoff = RetryPolicy::URGENT.create_backoff();
+        while let Some(address) = self.find_parent_address(id)
+            && !self.access_store(move |store| store.has_files(&[id])).await?
+        {
+            match request_manifest(&self.environment, &address, id).await {
+                Ok(manifest) => return self.download_file(&address, id, &manifest).await,
+                Err(error) if backoff.get_failure_duration() >= PARENT_TIMEOUT => return Err(error),
+                Err(_) => backoff.wait_after_failure().await,
+            }
+        }
+        Ok(())
+    }
+
+    fn find_parent_address(&self, id: PublicationId) -> Option<String> {
+        let state = self.control.get_state();
+        let holders = &state.archive.holders;
+        let parent = state.membership.find_tree_parent(holders, self.control.node_id())?;
+        let is_relayed = state.archive.latest_id == Some(id) && !holders.contains(&parent);
+        state.membership.get_address(parent).filter(|_| is_relayed).map(str::to_owned)
     }
 
     /// Stores a prepared publication, and returns this node's identifier.

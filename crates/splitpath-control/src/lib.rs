@@ -1,6 +1,7 @@
 //! The replicated control state and its Raft adapter.
 
 mod bootstrap;
+mod broadcast_tree;
 mod client;
 mod clock;
 mod config;

@@ -19,6 +19,8 @@ use tokio::time::timeout;
 /// A transfer that takes longer than this, plus its length at [`SLOW_BYTES_PER_SECOND`], is also sent to another node.
 const HEDGE_DELAY: Duration = Duration::from_millis(500);
 const SLOW_BYTES_PER_SECOND: f64 = 4e6;
+/// In an overloaded cluster every transfer is slow, and further hedges would only add to the load.
+const MAX_HEDGE_COUNT: usize = 3;
 /// After this many hedge delays, both copies may go to one zone.
 const ZONE_HEDGE_COUNT: u32 = 6;
 /// Smaller content is hashed on the calling thread, which costs less than waking another.
@@ -171,7 +173,7 @@ impl Storage {
         ))
     }
 
-    async fn verify_digest(&self, digest: Digest, content: &Bytes) -> Result<()> {
+    pub(crate) async fn verify_digest(&self, digest: Digest, content: &Bytes) -> Result<()> {
         ensure!(
             self.compute_digest(content.clone()).await == digest,
             "the received blob does not have digest {digest}"
@@ -224,6 +226,7 @@ async fn run_hedged<T, F: Future<Output = Result<T>>>(
             }
             Ok(Some(Err(error))) => last_error = error,
             Ok(None) => return Err(last_error),
+            Err(_) if running.len() + results.len() >= required_count + MAX_HEDGE_COUNT => continue,
             Err(_) => {}
         }
         running.extend(candidates.next().map(&transfer));

@@ -2,6 +2,7 @@
 
 mod admission;
 mod batch_transfer;
+mod blob_broadcast;
 mod blobs;
 mod budget;
 mod cleanup;

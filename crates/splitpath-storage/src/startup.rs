@@ -1,7 +1,7 @@
 //! Starts the handlers and background tasks of a node's storage.
 
 use crate::storage::Storage;
-use crate::{StorageConfig, batch_transfer, blobs, repair, stream_service};
+use crate::{StorageConfig, batch_transfer, blob_broadcast, blobs, repair, stream_service};
 use anyhow::Result;
 use splitpath_control::Control;
 use splitpath_runtime::{Environment, Router};
@@ -22,6 +22,7 @@ impl Storage {
         stream_service::register_handlers(&storage, router);
         batch_transfer::register_handlers(&storage, router);
         blobs::register_handlers(&storage, router);
+        blob_broadcast::register_handler(&storage, router);
         repair::register_handlers(&storage, router);
         tokio::spawn(storage.clone().run_cleanup());
         tokio::spawn(storage.clone().run_repair());

@@ -19,7 +19,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
-use tokio::sync::watch;
+use tokio::sync::{OnceCell, watch};
 use tokio::time::timeout;
 
 /// The timeout of a request that carries batches or a blob between nodes.
@@ -68,6 +68,8 @@ pub struct SharedStorage {
     pub(crate) blob_store: BlobStore,
     /// The commits that may yet refer to each local blob.
     pub(crate) blob_purposes: Mutex<BTreeMap<Digest, BTreeSet<BlobPurpose>>>,
+    /// The blobs that this node has just fetched, or is fetching, for itself and its children in the broadcast tree.
+    pub(crate) broadcast_blobs: Mutex<BTreeMap<Digest, Arc<OnceCell<Bytes>>>>,
     /// The size of log and blobs at which the file system would be full.
     pub(crate) file_system_bytes: AtomicU64,
     /// See [`DiskUsage::checkpoint_bytes`].
@@ -104,6 +106,7 @@ impl Storage {
             config,
             control,
             blob_purposes: Mutex::default(),
+            broadcast_blobs: Mutex::default(),
             file_system_bytes: AtomicU64::default(),
             checkpoint_bytes: AtomicU64::default(),
             counters: Mutex::default(),

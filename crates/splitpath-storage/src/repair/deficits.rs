@@ -3,7 +3,7 @@
 use super::inventories::NodeInventories;
 use serde::{Deserialize, Serialize};
 use splitpath_control::state::streams::{COPY_COUNT, StreamStatus};
-use splitpath_control::{ClusterState, Member};
+use splitpath_control::{ClusterState, Member, MembershipState};
 use splitpath_record::{BlobRef, Digest, NodeId, SequenceSet, StreamId};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -67,9 +67,10 @@ pub(crate) struct Deficit {
     pub is_urgent: bool,
 }
 
-/// Returns the deficits of `saved`, urgent ones first. `state` must not be older than that of any inventoryed node,
+/// Returns the deficits of `saved`, urgent ones first. `state` must not be older than that of any node in `inventories`,
 /// which may have deleted what has expired since.
 pub(crate) fn find_deficits(state: &ClusterState, saved: &SavedData, inventories: &NodeInventories) -> Vec<Deficit> {
+    let has_too_few_copies = create_deficit_check(&state.membership);
     let mut deficits = find_blob_deficits(state, saved, inventories);
     let mut copies: BTreeMap<StreamId, Vec<(NodeId, &SequenceSet)>> = BTreeMap::new();
     for (&node, inventory) in inventories {
@@ -94,7 +95,7 @@ pub(crate) fn find_deficits(state: &ClusterState, saved: &SavedData, inventories
                 ]
             };
             groups = groups.into_iter().flat_map(split_group).collect();
-            groups.retain(|(sequences, holders)| !sequences.is_empty() && has_too_few_copies(state, holders));
+            groups.retain(|(sequences, holders)| !sequences.is_empty() && has_too_few_copies(holders));
         }
         for (sequences, holders) in groups {
             let urgent = sequences.intersection(&state.processing.get_unprocessed_sequences(stream));
@@ -121,6 +122,7 @@ fn find_blob_deficits(state: &ClusterState, saved: &SavedData, inventories: &Nod
             .for_each(|digest| additional_holders.entry(*digest).or_default().push(node));
     }
     let urgent: BTreeSet<_> = state.processing.list_recovery_blobs().map(|blob| blob.digest).collect();
+    let has_too_few_copies = create_deficit_check(&state.membership);
     let mut visited = BTreeSet::new();
     let mut deficits = Vec::new();
     for blob in state.list_blobs() {
@@ -138,7 +140,7 @@ fn find_blob_deficits(state: &ClusterState, saved: &SavedData, inventories: &Nod
             .filter(has_copy)
             .chain(additional_holders.get(&blob.digest).into_iter().flatten());
         let holders = Vec::from_iter(holders.copied().collect::<BTreeSet<_>>());
-        if has_too_few_copies(state, &holders) {
+        if has_too_few_copies(&holders) {
             deficits.push(Deficit {
                 data: StoredData::Blob(blob.clone()),
                 holders,
@@ -149,11 +151,12 @@ fn find_blob_deficits(state: &ClusterState, saved: &SavedData, inventories: &Nod
     deficits
 }
 
-fn has_too_few_copies(state: &ClusterState, holders: &[NodeId]) -> bool {
-    holders
-        .iter()
-        .filter(|node| state.membership.members.get(node).is_some_and(Member::is_active))
-        .count()
-        < COPY_COUNT
-        || !state.membership.has_enough_zones(holders.iter().copied())
+/// Returns a function that tells whether data on the given holders needs another copy. The members are scanned once.
+fn create_deficit_check(membership: &MembershipState) -> impl Fn(&[NodeId]) -> bool {
+    let has_two_zones = membership.has_two_zones();
+    move |holders| {
+        let is_active = |node: &&NodeId| membership.members.get(node).is_some_and(Member::is_active);
+        holders.iter().filter(is_active).count() < COPY_COUNT
+            || has_two_zones && !membership.spans_zones(holders.iter().copied())
+    }
 }

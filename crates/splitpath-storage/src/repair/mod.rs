@@ -7,6 +7,7 @@ pub(crate) mod deficits;
 pub(crate) mod inventories;
 pub(crate) mod loss;
 mod lost_batches;
+mod slow_nodes;
 mod transfer;
 
 use crate::{ReplicationStatus, Storage};
@@ -14,6 +15,7 @@ use anyhow::Result;
 use deficits::{Deficit, SavedData, find_deficits};
 use futures::future::join_all;
 use inventories::{NodeInventories, fetch_inventories};
+use slow_nodes::SlowNodes;
 use splitpath_control::state::processing::{ProcessingCommand, RecoveryPlan};
 use splitpath_control::{ClusterState, Command, Member};
 use splitpath_record::NodeId;
@@ -41,6 +43,7 @@ pub(crate) fn register_handlers(storage: &Storage, router: &Router) {
 #[derive(Default)]
 struct Repair {
     inventories: NodeInventories,
+    slow_nodes: SlowNodes,
     under_replicated_since: Option<Instant>,
     lost_since: Option<Instant>,
     /// When a transfer to each node last failed.
@@ -74,8 +77,10 @@ impl Repair {
     async fn run_round(&mut self, storage: &Storage) -> Result<bool> {
         let state = storage.control.get_state();
         let saved = SavedData::new(&state, &self.inventories);
-        self.inventories = fetch_inventories(&storage.environment, &state).await;
+        let inventories = fetch_inventories(&storage.environment, &state).await;
         let state = storage.control.fetch_state().await?;
+        let previous_inventories = std::mem::replace(&mut self.inventories, inventories);
+        self.slow_nodes.record_round(&state.membership, previous_inventories, &self.inventories);
         let deficits = find_deficits(&state, &saved, &self.inventories);
         let status = ReplicationStatus::new(&state, &self.inventories, &deficits);
         let has_every_inventory = status.unreachable_nodes.is_empty();
@@ -104,11 +109,8 @@ impl Repair {
         }
         let duration = self.under_replicated_since.get_or_insert_with(Instant::now).elapsed();
         let is_due = has_every_inventory || duration >= Duration::from_millis(storage.config.repair_delay_ms);
-        self.run_transfers(
-            storage,
-            &state,
-            deficits.iter().filter(|deficit| is_due || deficit.is_urgent).collect(),
-        )
+        let needs_copy = |deficit: &&Deficit| (is_due || deficit.is_urgent) && !self.slow_nodes.may_hold_data(&state, &deficit.data);
+        self.run_transfers(storage, &state, deficits.iter().filter(needs_copy).collect())
         .await
     }
 

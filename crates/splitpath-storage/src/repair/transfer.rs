@@ -7,9 +7,10 @@ use crate::storage::pace_transfer;
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use splitpath_control::state::streams::COPY_COUNT;
-use splitpath_control::{ClusterState, Member};
+use splitpath_control::{ClusterState, MembershipState};
 use splitpath_record::NodeId;
 use splitpath_runtime::{Request, define_rpc};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 use tokio::time::Instant;
 
@@ -29,18 +30,31 @@ pub(crate) struct RepairCopies {
 
 define_rpc!(RepairCopies => (), method = 231, lane = Control, access = Node);
 
-/// Returns those of `candidates` on which another copy of data on `holders` helps.
-fn select_destinations(state: &ClusterState, holders: &[NodeId], candidates: &[NodeId]) -> Vec<NodeId> {
-    let membership = &state.membership;
-    let (spreading, others): (Vec<_>, _) = (candidates.iter().filter(|node| !holders.contains(node)))
-        .partition(|&&node| membership.has_enough_zones(holders.iter().copied().chain([node])));
-    let active_holders = holders
-        .iter()
-        .filter(|node| membership.members.get(node).is_some_and(Member::is_active));
-    if spreading.is_empty() && active_holders.count() < COPY_COUNT {
-        others
-    } else {
-        spreading
+/// Decides on which nodes another copy helps. It scans the members once, so that no decision has to.
+struct DestinationRule<'a> {
+    membership: &'a MembershipState,
+    has_two_zones: bool,
+    /// The zones that have space for a copy.
+    available_zones: BTreeSet<&'a str>,
+}
+
+impl<'a> DestinationRule<'a> {
+    fn new(membership: &'a MembershipState, destinations: &[NodeId]) -> Self {
+        Self {
+            membership,
+            has_two_zones: membership.has_two_zones(),
+            available_zones: destinations.iter().filter_map(|&node| membership.get_zone(node)).collect(),
+        }
+    }
+
+    /// Returns the predicate of the destinations for data on `holders`.
+    fn create_filter(&self, holders: &[NodeId]) -> impl Fn(&NodeId) -> bool {
+        let members = holders.iter().filter_map(|node| self.membership.members.get(node));
+        let zones = Vec::from_iter(members.filter(|member| member.is_active()).map(|member| &*member.profile.zone));
+        let excluded_zone = zones.first().copied().filter(|zone| {
+            self.has_two_zones && (zones.len() >= COPY_COUNT || self.available_zones.iter().any(|other| other != zone))
+        });
+        move |node| !holders.contains(node) && excluded_zone.is_none_or(|zone| self.membership.get_zone(*node) != Some(zone))
     }
 }
 
@@ -51,31 +65,31 @@ pub(super) fn plan_transfers<'a>(
     destinations: &[NodeId],
     state: &ClusterState,
 ) -> Vec<RepairCopies> {
-    let mut transfers: Vec<RepairCopies> = Vec::new();
+    let rule = DestinationRule::new(&state.membership, destinations);
+    let mut idle_destinations = VecDeque::from_iter(destinations.iter().copied());
+    let mut transfers_by_source = BTreeMap::<NodeId, RepairCopies>::new();
     for Deficit { data, holders, .. } in deficits {
-        let destinations = select_destinations(state, holders, destinations);
-        let is_suitable =
-            |transfer: &&mut RepairCopies| holders.contains(&transfer.source) && destinations.contains(&transfer.node);
-        if let Some(transfer) = transfers.iter_mut().find(is_suitable) {
-            transfer
-                .items
-                .extend((transfer.items.len() < MAX_ITEM_COUNT).then(|| data.clone()));
-        } else if let Some(&source) = holders
-            .iter()
-            .find(|&&node| transfers.iter().all(|transfer| transfer.source != node))
-            && let Some(&node) = destinations
-                .iter()
-                .find(|&node| transfers.iter().all(|transfer| transfer.node != *node))
+        let is_destination = rule.create_filter(holders);
+        let has_suitable_transfer =
+            |source: &&NodeId| transfers_by_source.get(source).is_some_and(|transfer| is_destination(&transfer.node));
+        if let Some(source) = holders.iter().find(has_suitable_transfer) {
+            transfers_by_source.entry(*source).and_modify(|RepairCopies { items, .. }| {
+                items.extend((items.len() < MAX_ITEM_COUNT).then(|| data.clone()));
+            });
+        } else if let Some(&source) = holders.iter().find(|source| !transfers_by_source.contains_key(source))
+            && let Some(index) = idle_destinations.iter().position(&is_destination)
+            && let Some(node) = idle_destinations.remove(index)
         {
-            transfers.push(RepairCopies {
+            let transfer = RepairCopies {
                 node,
                 source,
                 state_version: state.version,
                 items: vec![data.clone()],
-            });
+            };
+            transfers_by_source.insert(source, transfer);
         }
     }
-    transfers
+    transfers_by_source.into_values().collect()
 }
 
 impl Storage {
@@ -127,8 +141,12 @@ impl Storage {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use splitpath_control::MembershipState;
     use splitpath_record::StreamId;
+
+    fn select_destinations(state: &ClusterState, holders: &[NodeId], candidates: &[NodeId]) -> Vec<NodeId> {
+        let rule = DestinationRule::new(&state.membership, candidates);
+        candidates.iter().copied().filter(rule.create_filter(holders)).collect()
+    }
 
     #[test]
     fn second_copy_goes_to_another_zone_unless_that_has_no_space() {

@@ -31,3 +31,25 @@ async fn blob_needs_two_working_disks_and_one_intact_copy() {
     first.disk.set_faults(faults);
     assert!(second.storage.put_blob(CONTENT, PURPOSE).await.is_err());
 }
+
+#[tokio::test]
+async fn broadcast_blob_reaches_the_last_nodes_without_its_holders() {
+    let nodes: [StorageNode; 12] = start_cluster(StorageConfig::default()).await;
+    let blob = nodes[0].storage.put_blob(CONTENT, PURPOSE).await.unwrap();
+    let membership = &nodes[0].control.get_state().membership;
+    let (near_nodes, far_nodes): (Vec<_>, Vec<_>) = nodes.iter().partition(|node| {
+        let parent = membership.find_tree_parent(&blob.holders, node.id);
+        parent.is_none_or(|parent| blob.holders.contains(&parent))
+    });
+    for node in near_nodes {
+        assert_eq!(node.storage.get_broadcast_blob(&blob).await.unwrap(), CONTENT);
+    }
+    for holder in nodes.iter().filter(|node| blob.holders.contains(&node.id)) {
+        holder.router.remove_handlers();
+    }
+    assert_eq!(far_nodes.len(), 2);
+    for node in far_nodes {
+        assert!(node.storage.get_blob(&blob).await.is_err());
+        assert_eq!(node.storage.get_broadcast_blob(&blob).await.unwrap(), CONTENT);
+    }
+}
