@@ -64,7 +64,10 @@ impl Archive {
         if let Some(id) = latest_id
             && let Err(error) = self.download_from_parent(id).await
         {
-            tracing::info!(sequence = id.sequence, "cannot copy a publication from the parent node: {error:#}");
+            tracing::info!(
+                sequence = id.sequence,
+                "cannot copy a publication from the parent node: {error:#}"
+            );
         }
         self.extend_catalog(latest_id).await?;
         let chain = self.catalog.read().chain.clone();

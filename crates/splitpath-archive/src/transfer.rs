@@ -55,7 +55,11 @@ impl Archive {
         let holders = &state.archive.holders;
         let parent = state.membership.find_tree_parent(holders, self.control.node_id())?;
         let is_relayed = state.archive.latest_id == Some(id) && !holders.contains(&parent);
-        state.membership.get_address(parent).filter(|_| is_relayed).map(str::to_owned)
+        state
+            .membership
+            .get_address(parent)
+            .filter(|_| is_relayed)
+            .map(str::to_owned)
     }
 
     /// Stores a prepared publication, and returns this node's identifier.

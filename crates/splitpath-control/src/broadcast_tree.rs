@@ -12,8 +12,9 @@ impl MembershipState {
     /// Returns `None` if `node` is a source or serves no data, or if no source is up. A parent always precedes its
     /// child in an order that depends only on `sources`, so nodes with different states cannot form a cycle.
     pub fn find_tree_parent(&self, sources: &[NodeId], node: NodeId) -> Option<NodeId> {
-        let (roots, mut others): (Vec<_>, Vec<_>) =
-            self.select_nodes(Member::serves_data).partition(|node| sources.contains(node));
+        let (roots, mut others): (Vec<_>, Vec<_>) = self
+            .select_nodes(Member::serves_data)
+            .partition(|node| sources.contains(node));
         // Objects with other sources get other inner nodes.
         let first_source = *sources.first()?;
         others.sort_by_key(|&node| node < first_source);
@@ -41,7 +42,9 @@ mod tests {
             let mut child_counts = vec![0; member_count];
             let mut depth = 0;
             for node in membership.select_nodes(Member::is_up) {
-                let path = Vec::from_iter(std::iter::successors(Some(node), |&node| membership.find_tree_parent(&SOURCES, node)));
+                let path = Vec::from_iter(std::iter::successors(Some(node), |&node| {
+                    membership.find_tree_parent(&SOURCES, node)
+                }));
                 assert!(SOURCES.contains(path.last().unwrap()));
                 assert!(path.iter().all(|&node| membership.is_up(node)));
                 depth = depth.max(path.len() - 1);

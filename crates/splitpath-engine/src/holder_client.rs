@@ -1,11 +1,11 @@
 //! Sends requests about a stream's batches to whichever nodes hold them.
 
-use crate::protocol::{GetReadDelay, HolderPage, ReadSliceIndex, SliceIndex};
+use crate::protocol::{GetReadDelay, HolderPage, ListCopies, ReadSliceIndex, SliceIndex};
 use crate::services::Services;
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use splitpath_control::state::membership::MembershipState;
 use splitpath_control::state::processing::BlockSelection;
 use splitpath_control::state::streams::COPY_COUNT;
@@ -21,6 +21,12 @@ const HOLDER_TIMEOUT: Duration = Duration::from_secs(30);
 const PENALTY_FACTOR: u32 = 4;
 /// While a call is unanswered, the holder is asked this often whether its disk is the cause.
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// All calls of a node to one holder share a probe. Each owner adds this to the time for which they reuse its result.
+const PROBE_INTERVAL_PER_OWNER: Duration = Duration::from_millis(20);
+/// How long the coordinator's list of a stream's copies is reused.
+const COPY_LIST_MAX_AGE: Duration = Duration::from_secs(1);
+/// The timeout of a probe, and of a request for that list.
+const QUERY_TIMEOUT: Duration = Duration::from_secs(3);
 /// A call is hedged once a read of the holder has waited this long for the disk.
 const STALLED_READ_DELAY_MS: u64 = 1500;
 /// A holder with a stalled disk is asked last for this long.
@@ -144,8 +150,18 @@ impl Services {
     async fn wait_for_stalled_disk(&self, node: NodeId) {
         loop {
             tokio::time::sleep(PROBE_INTERVAL).await;
-            let response = self.call_node(node, &GetReadDelay, PROBE_INTERVAL).await;
-            if response.is_ok_and(|(delay_ms, _)| delay_ms >= STALLED_READ_DELAY_MS) {
+            let probe_disk = async {
+                let response = self.call_node(node, &GetReadDelay, QUERY_TIMEOUT).await;
+                response.is_ok_and(|(delay_ms, _)| delay_ms >= STALLED_READ_DELAY_MS)
+            };
+            let owner_count = self.control.get_state().membership.assignment.len();
+            let max_age = (PROBE_INTERVAL_PER_OWNER * owner_count as u32).max(PROBE_INTERVAL / 2);
+            if self
+                .holder_history
+                .disk_probes
+                .get_or_fetch(node, max_age, probe_disk)
+                .await
+            {
                 return;
             }
         }
@@ -164,7 +180,9 @@ impl Services {
         let (mut calls, mut unhedged_node) = (FuturesUnordered::new(), None);
         loop {
             if unhedged_node.is_none()
-                && let Some(node) = self.choose_candidate(stream, preferred_holder, &tried_nodes)
+                && let Some(node) = self
+                    .choose_candidate(stream, first_sequence, preferred_holder, &tried_nodes)
+                    .await
             {
                 let (request, started_at) = (create_request(node), Instant::now());
                 calls.push(async move { (node, started_at, self.call_node(node, &request, HOLDER_TIMEOUT).await) });
@@ -180,7 +198,7 @@ impl Services {
                 finished_call = calls.next() => finished_call,
                 Some(node) = stalled_node => {
                     tracing::info!("hedging a read of stream {stream}: the disk of node {node:016x} is stalled");
-                    self.holder_history.lock().penalty_deadlines.insert(node, Instant::now() + STALL_PENALTY);
+                    self.holder_history.penalize_node(node, STALL_PENALTY);
                     unhedged_node = None;
                     continue;
                 }
@@ -189,18 +207,16 @@ impl Services {
                 break;
             };
             unhedged_node.take_if(|unhedged| *unhedged == node);
-            let mut history = self.holder_history.lock();
             let error = match result {
                 Ok(response) => {
-                    history.last_holders.insert(stream.tap, node);
+                    self.holder_history.last_holders.lock().insert(stream.tap, node);
                     return Ok(response);
                 }
                 Err(error) => error,
             };
             if matches!(error, RpcError::Unreachable(_)) {
-                history
-                    .penalty_deadlines
-                    .insert(node, Instant::now() + started_at.elapsed() * PENALTY_FACTOR);
+                self.holder_history
+                    .penalize_node(node, started_at.elapsed() * PENALTY_FACTOR);
             }
             causes.push(error.to_string());
             permanent_errors.extend(Some(error).filter(RpcError::is_permanent));
@@ -220,28 +236,51 @@ impl Services {
         )
     }
 
-    /// Returns the next node to ask. All owners use the same order, so a second holder also hashes only once.
-    fn choose_candidate(&self, stream: StreamId, preferred: NodeId, tried_nodes: &BTreeSet<NodeId>) -> Option<NodeId> {
-        let state = self.control.get_state();
-        let mut history = self.holder_history.lock();
-        history
-            .penalty_deadlines
-            .retain(|_, deadline| *deadline > Instant::now());
-        let eligible = state
-            .streams
-            .streams
-            .get(&stream)
-            .into_iter()
-            .flat_map(|stream| &stream.eligible);
-        let mut candidates = std::iter::once(&preferred)
-            .chain(history.last_holders.get(&stream.tap))
-            .chain(eligible)
-            .chain(state.membership.members.keys())
-            .filter(|node| state.membership.is_up(**node) && !tried_nodes.contains(node));
-        candidates
-            .clone()
-            .find(|node| !history.is_penalized(**node))
-            .or(candidates.next())
-            .copied()
+    /// Returns the next node to ask for batch `sequence`. All owners use the same order, so a second holder also
+    /// hashes only once.
+    async fn choose_candidate(
+        &self,
+        stream: StreamId,
+        sequence: u64,
+        preferred: NodeId,
+        tried_nodes: &BTreeSet<NodeId>,
+    ) -> Option<NodeId> {
+        let history = &self.holder_history;
+        let choose_best = |candidates: &[NodeId]| {
+            let membership = &self.control.get_state().membership;
+            let untried = candidates
+                .iter()
+                .copied()
+                .filter(|node| membership.is_up(*node) && !tried_nodes.contains(node));
+            untried.min_by_key(|&node| history.is_penalized(node))
+        };
+        let mut candidates = vec![preferred];
+        candidates.extend(history.last_holders.lock().get(&stream.tap));
+        if let Some(stream) = self.control.get_state().streams.streams.get(&stream) {
+            candidates.extend(&stream.eligible);
+        }
+        if choose_best(&candidates).is_none_or(|node| history.is_penalized(node)) {
+            candidates.extend(self.locate_batch(stream, sequence).await);
+        }
+        choose_best(&candidates)
+    }
+
+    /// Returns the nodes that have reported batch `sequence` to the coordinator.
+    async fn locate_batch(&self, stream: StreamId, sequence: u64) -> Vec<NodeId> {
+        if self.control.get_state().cluster_version < 3 {
+            // The coordinator may not know `ListCopies`.
+            return self.control.get_state().membership.members.keys().copied().collect();
+        }
+        let fetch_copies = async {
+            let leader = *self.control.subscribe_leader().borrow();
+            let (copies, _) = self.call_node(leader?, &ListCopies(stream), QUERY_TIMEOUT).await.ok()?;
+            Some(copies)
+        };
+        let reported_copies = &self.holder_history.reported_copies;
+        let mut copies = reported_copies
+            .get_or_fetch(stream, COPY_LIST_MAX_AGE, fetch_copies.map(Option::unwrap_or_default))
+            .await;
+        copies.retain(|(_, held)| held.contains(sequence));
+        copies.into_iter().map(|(node, _)| node).collect()
     }
 }

@@ -20,6 +20,7 @@ mod owner;
 mod protocol;
 mod rules;
 mod services;
+mod shared_results;
 mod status;
 
 pub use breakdown::BreakdownQuery;

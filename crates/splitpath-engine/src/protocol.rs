@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use splitpath_control::state::processing::{BlockSelection, InputCounters, Revision};
 use splitpath_join::{HeadRange, HeadVolumes};
 use splitpath_record::time::{HOUR_MS, INTERVAL_MS, align_down};
-use splitpath_record::{BlobRef, NodeId, PartitionSet, SourceQuality, TapCounters, TapId};
+use splitpath_record::{BlobRef, NodeId, PartitionSet, SequenceSet, SourceQuality, StreamId, TapCounters, TapId};
 use splitpath_runtime::define_rpc;
 use splitpath_storage::Inventory;
 use std::collections::BTreeMap;
@@ -35,6 +35,12 @@ pub(crate) struct NodeReport {
 pub(crate) type StageProgress = BTreeMap<Revision, (u64, f64)>;
 
 define_rpc!(PollNode => NodeReport, method = 300, lane = Control, access = Node);
+
+/// Asks the coordinator which batches of a stream each node has last reported.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ListCopies(pub StreamId);
+
+define_rpc!(ListCopies => Vec<(NodeId, SequenceSet)>, method = 1701, lane = Control, access = Node);
 
 /// Returns the age, in milliseconds, of a holder's oldest unfinished read of its log.
 #[derive(Serialize, Deserialize)]

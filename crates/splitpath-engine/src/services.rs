@@ -40,7 +40,7 @@ pub(crate) struct Services {
     /// The keys by which corrections have last filtered this node's data, with the lists that they came from.
     pub key_sets: tokio::sync::Mutex<VecDeque<(Vec<BlobRef>, Arc<KeySet>)>>,
     pub stage_progress: Mutex<StageProgress>,
-    pub holder_history: Mutex<HolderHistory>,
+    pub holder_history: HolderHistory,
     pub load: Mutex<OwnerLoad>,
     /// From this node's partitions of live work, which are a random sample of all flows.
     pub clock_samples: Mutex<ClockSamples>,

@@ -166,9 +166,7 @@ impl SegmentCatalog {
             return;
         }
         let previous = std::mem::replace(&mut state.saved_prefix, prefix.clone());
-        if previous.watermark_ms / SLICE_MS != prefix.watermark_ms / SLICE_MS
-            || state.late.get_bounds().end > previous.batch_count
-        {
+        if previous.watermark_ms / SLICE_MS != prefix.watermark_ms / SLICE_MS {
             self.changes.send_replace(());
         }
     }

@@ -241,8 +241,8 @@ impl Log {
         self.shared.damage_count.load(Ordering::Relaxed)
     }
 
-    /// Signals when a saved watermark enters another slice, a late batch becomes saved, or the held batches change
-    /// in any other way than by the next unsaved batch of a stream.
+    /// Signals when a saved watermark enters another slice, or the held batches change in any other way than by the
+    /// next unsaved batch of a stream.
     pub fn subscribe(&self) -> watch::Receiver<()> {
         self.shared.reader.catalog.read().changes.subscribe()
     }

@@ -37,7 +37,12 @@ impl Storage {
             });
             Default::default()
         };
-        let entry = self.broadcast_blobs.lock().entry(blob.digest).or_insert_with(create_entry).clone();
+        let entry = self
+            .broadcast_blobs
+            .lock()
+            .entry(blob.digest)
+            .or_insert_with(create_entry)
+            .clone();
         let fetch_content = || async {
             match self.fetch_from_parent(blob).await {
                 Some(content) => Ok(content),
@@ -50,7 +55,11 @@ impl Storage {
     /// Returns `None` if this node has no parent, or the parent fails.
     async fn fetch_from_parent(&self, blob: &BlobRef) -> Option<Bytes> {
         let own_id = self.control.node_id();
-        let parent = self.control.get_state().membership.find_tree_parent(&blob.holders, own_id)?;
+        let parent = self
+            .control
+            .get_state()
+            .membership
+            .find_tree_parent(&blob.holders, own_id)?;
         let request = RelayBlob(blob.clone());
         let mut states = self.control.subscribe();
         let ((), content) = tokio::select! {

@@ -226,6 +226,11 @@ impl Storage {
         self.log.subscribe()
     }
 
+    /// See [`Log::find_held`].
+    pub fn find_held(&self, stream: StreamId, sequences: &SequenceSet) -> SequenceSet {
+        self.log.find_held(stream, sequences)
+    }
+
     /// See [`Log::limit_block_count`].
     pub fn limit_block_count(&self, stream: StreamId, sequences: &SequenceSet, max_block_count: u64) -> SequenceSet {
         self.log.limit_block_count(stream, sequences, max_block_count)

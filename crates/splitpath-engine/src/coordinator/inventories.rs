@@ -9,13 +9,15 @@ use splitpath_record::time::{HOUR_MS, MAX_TIME_MS, SLICE_MS, align_down};
 use splitpath_record::{NodeId, SequenceSet, SourceQuality, StreamId, TapId};
 use splitpath_storage::DiskUsage;
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use tokio::time::Instant;
 
 /// The latest reports of the nodes. They may be out of date, but a saved prefix stays saved.
 #[derive(Default)]
 pub(super) struct Inventories {
     pub reports: BTreeMap<NodeId, NodeReport>,
+    /// The streams of each of `reports`, so that finding the holders of one takes no scan of all nodes.
+    copies: BTreeSet<(StreamId, NodeId)>,
     /// The longest saved prefix reported for each stream that is not known to be sealed.
     streams: BTreeMap<StreamId, ReportedPrefix>,
     /// Each tap's highest watermark in a report or a seal, and when this coordinator first saw it.
@@ -45,6 +47,7 @@ impl Inventories {
     /// Drops the reports of nodes that are down, and replaces sealed streams with the watermarks of their seals.
     pub fn apply_state(&mut self, state: &ClusterState) {
         self.reports.retain(|&node, _| state.membership.is_up(node));
+        self.copies.retain(|(_, node)| self.reports.contains_key(node));
         self.streams
             .retain(|&stream, _| state.streams.get_status(stream) != Some(StreamStatus::Sealed));
         for (&tap_id, tap) in &state.streams.taps {
@@ -54,7 +57,16 @@ impl Inventories {
     }
 
     pub fn insert_report(&mut self, state: &ClusterState, node: NodeId, report: NodeReport) {
+        for &stream in self
+            .reports
+            .get(&node)
+            .iter()
+            .flat_map(|report| report.inventory.streams.keys())
+        {
+            self.copies.remove(&(stream, node));
+        }
         for (stream, inventory) in &report.inventory.streams {
+            self.copies.insert((*stream, node));
             if state.streams.get_status(*stream) == Some(StreamStatus::Sealed) {
                 continue;
             }
@@ -205,6 +217,12 @@ impl Inventories {
             .min(self.get_excess_bytes())
     }
 
+    /// Returns each node that has reported batches of `stream`, with those batches.
+    pub fn list_copies(&self, stream: StreamId) -> impl Iterator<Item = (NodeId, &SequenceSet)> {
+        let copies = self.copies.range((stream, NodeId::MIN)..=(stream, NodeId::MAX));
+        copies.map(|(stream, node)| (*node, &self.reports[node].inventory.streams[stream].held))
+    }
+
     /// Returns the node that is up and holds most of `sequences`. Among equals, it has the smallest entry in `loads`.
     pub fn choose_holder(
         &self,
@@ -213,9 +231,13 @@ impl Inventories {
         sequences: &SequenceSet,
         loads: &BTreeMap<NodeId, u64>,
     ) -> NodeId {
-        let nodes = state.membership.select_nodes(Member::serves_data);
-        nodes
-            .min_by_key(|&node| (Reverse(self.rank_holder(node, stream, sequences)), loads.get(&node)))
+        let copies = self
+            .list_copies(stream)
+            .filter(|(node, _)| state.membership.is_up(*node));
+        copies
+            .min_by_key(|(node, held)| (Reverse(rank_copy(held, sequences)), loads.get(node)))
+            .map(|(node, _)| node)
+            .or_else(|| state.membership.select_nodes(Member::serves_data).next())
             .unwrap_or_default()
     }
 
@@ -228,29 +250,18 @@ impl Inventories {
         holder: NodeId,
     ) -> Option<NodeId> {
         let zone = state.membership.get_zone(holder)?;
-        let nodes = state
-            .membership
-            .select_nodes(|member| member.serves_data() && member.profile.zone != zone);
-        let ((held_count, _), node) = nodes
-            .filter_map(|node| Some((self.rank_holder(node, stream, sequences)?, node)))
-            .max()?;
+        let is_in_other_zone = |node| state.membership.is_up(node) && state.membership.get_zone(node) != Some(zone);
+        let copies = self.list_copies(stream).filter(|(node, _)| is_in_other_zone(*node));
+        let ((held_count, _), node) = copies.map(|(node, held)| (rank_copy(held, sequences), node)).max()?;
         (2 * held_count >= sequences.len()).then_some(node)
     }
+}
 
-    /// Returns how many of `sequences` the `node` has reported, and a tie-breaker.
-    fn rank_holder(&self, node: NodeId, stream: StreamId, sequences: &SequenceSet) -> Option<(u64, u64)> {
-        let inventory = self.reports.get(&node)?.inventory.streams.get(&stream)?;
-        let held_count = inventory.held.intersection(sequences).len();
-        // Batches that are newer than all reports are most likely where the preceding ones are.
-        Some((
-            held_count,
-            if held_count == 0 {
-                inventory.held.get_bounds().end
-            } else {
-                0
-            },
-        ))
-    }
+/// Returns how many of `sequences` are `held`, and a tie-breaker.
+fn rank_copy(held: &SequenceSet, sequences: &SequenceSet) -> (u64, u64) {
+    let held_count = held.intersection(sequences).len();
+    // Batches that are newer than all reports are most likely where the preceding ones are.
+    (held_count, if held_count == 0 { held.get_bounds().end } else { 0 })
 }
 
 /// Returns the earliest time from which a tap is awaited. If all are retired or begin later, that time

@@ -18,6 +18,7 @@ mod sums;
 mod throttle;
 pub(crate) mod withdrawal;
 
+use crate::protocol::ListCopies;
 use crate::rules::GetDryRun;
 use crate::services::Services;
 use crate::status::GetStatus;
@@ -48,6 +49,8 @@ pub(crate) fn start_coordinator(services: Arc<Services>, router: &Router) -> imp
     router.register_handler(move |request: Request<GetDryRun>| handle.clone().get_dry_run(request.header.id));
     let handle = coordinator.clone();
     router.register_handler(move |request: Request<GetStatus>| handle.clone().serve_status(request.header));
+    let handle = coordinator.clone();
+    router.register_handler(move |request: Request<ListCopies>| std::future::ready(handle.list_copies(request.header)));
     async move {
         let control = &coordinator.services.control;
         control.wait_until_ready().await;

@@ -23,6 +23,9 @@ use tokio::time::Instant;
 
 /// How often new batches are checked for late records and for a prefetch, while no further slice becomes ready.
 const INDEX_READ_INTERVAL: Duration = Duration::from_secs(2);
+/// Each member adds this to the least time between two idle passes. A pass is linear in the stream count, so one for
+/// each node's report would be quadratic.
+const PASS_INTERVAL_PER_MEMBER: Duration = Duration::from_micros(200);
 /// A plan lists this many of the latest ranges of a stream's late slices, and the bounds of the others.
 const MAX_LATE_RANGE_COUNT: usize = 64;
 
@@ -85,6 +88,7 @@ impl Coordinator {
                 .as_ref()
                 .and_then(|plan| plan.step.as_ref())
                 .map(|(step, _)| step.time_ms.clone());
+            let next_pass_at = started_at + PASS_INTERVAL_PER_MEMBER * state.membership.members.len() as u32;
             drop(state);
             if let Some(plan) = plan {
                 if self
@@ -105,6 +109,9 @@ impl Coordinator {
                 biased;
                 change = states.changed() => change?,
                 change = inventories.changed() => change?,
+            }
+            if next_pass_at > Instant::now() {
+                tokio::time::sleep_until(next_pass_at).await;
             }
         }
     }

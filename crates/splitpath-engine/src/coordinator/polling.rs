@@ -1,10 +1,11 @@
 //! Polls the nodes for their reports.
 
 use super::Coordinator;
-use crate::protocol::PollNode;
+use crate::protocol::{ListCopies, PollNode};
+use anyhow::{Result, ensure};
 use futures::future::join_all;
 use splitpath_control::{ClusterState, Member};
-use splitpath_record::NodeId;
+use splitpath_record::{NodeId, SequenceSet};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio_util::sync::CancellationToken;
@@ -59,6 +60,15 @@ impl Coordinator {
             known_version: None,
         });
         join_all(requests.map(|request| self.fetch_report(request, REFRESH_TIMEOUT))).await;
+    }
+
+    pub(super) fn list_copies(&self, ListCopies(stream): ListCopies) -> Result<Vec<(NodeId, SequenceSet)>> {
+        ensure!(self.services.control.is_leader(), "this node is not the leader");
+        let inventories = self.inventories.borrow();
+        Ok(inventories
+            .list_copies(stream)
+            .map(|(node, held)| (node, held.clone()))
+            .collect())
     }
 
     /// Stores the node's report and returns its version. Unreachable nodes are left to the failure detector.

@@ -64,7 +64,12 @@ impl ReadPlanner {
     }
 
     /// Spreads the inputs over their holders, largest first.
-    fn assign_holders(&mut self, context: &PlanContext, mut inputs: Vec<StreamInput>) -> Vec<StreamRead> {
+    fn assign_holders(&mut self, context: &PlanContext, inputs: Vec<StreamInput>) -> Vec<StreamRead> {
+        let mut inputs = Vec::from_iter(
+            inputs
+                .into_iter()
+                .flat_map(|input| divide_by_holder(context.inventories, input)),
+        );
         // Both holders of a busy link serve half of it. Otherwise one node's network would limit the step.
         for index in 0..inputs.len() {
             let (stream, sequences, size_bytes) = inputs[index].clone();
@@ -91,6 +96,25 @@ impl ReadPlanner {
             }
         });
         reads.collect()
+    }
+}
+
+/// Divides an input so that one node has reported all batches of each part. After a hedged save, none may have all.
+fn divide_by_holder(inventories: &Inventories, (stream, sequences, size_bytes): StreamInput) -> Vec<StreamInput> {
+    let mut remaining = sequences.clone();
+    let mut parts = Vec::new();
+    loop {
+        let held_parts = inventories
+            .list_copies(stream)
+            .map(|(_, held)| held.intersection(&remaining));
+        let largest = held_parts.max_by_key(SequenceSet::len).filter(|part| !part.is_empty());
+        let part = largest.unwrap_or_else(|| remaining.clone());
+        remaining = remaining.difference(&part);
+        let part_bytes = u128::from(size_bytes) * u128::from(part.len()) / u128::from(sequences.len().max(1));
+        parts.push((stream, part, part_bytes as u64));
+        if remaining.is_empty() {
+            return parts;
+        }
     }
 }
 

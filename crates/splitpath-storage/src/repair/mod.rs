@@ -80,7 +80,8 @@ impl Repair {
         let inventories = fetch_inventories(&storage.environment, &state).await;
         let state = storage.control.fetch_state().await?;
         let previous_inventories = std::mem::replace(&mut self.inventories, inventories);
-        self.slow_nodes.record_round(&state.membership, previous_inventories, &self.inventories);
+        self.slow_nodes
+            .record_round(&state.membership, previous_inventories, &self.inventories);
         let deficits = find_deficits(&state, &saved, &self.inventories);
         let status = ReplicationStatus::new(&state, &self.inventories, &deficits);
         let has_every_inventory = status.unreachable_nodes.is_empty();
@@ -109,9 +110,10 @@ impl Repair {
         }
         let duration = self.under_replicated_since.get_or_insert_with(Instant::now).elapsed();
         let is_due = has_every_inventory || duration >= Duration::from_millis(storage.config.repair_delay_ms);
-        let needs_copy = |deficit: &&Deficit| (is_due || deficit.is_urgent) && !self.slow_nodes.may_hold_data(&state, &deficit.data);
+        let needs_copy =
+            |deficit: &&Deficit| (is_due || deficit.is_urgent) && !self.slow_nodes.may_hold_data(&state, &deficit.data);
         self.run_transfers(storage, &state, deficits.iter().filter(needs_copy).collect())
-        .await
+            .await
     }
 
     async fn run_transfers(

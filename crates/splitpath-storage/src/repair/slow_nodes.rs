@@ -17,8 +17,15 @@ pub(super) struct SlowNodes(BTreeMap<NodeId, (Instant, Option<NodeInventory>)>);
 
 impl SlowNodes {
     /// Records a round that yielded `current`, after one that yielded `previous`.
-    pub fn record_round(&mut self, membership: &MembershipState, mut previous: NodeInventories, current: &NodeInventories) {
-        let missing_nodes = membership.select_nodes(Member::serves_data).filter(|node| !current.contains_key(node));
+    pub fn record_round(
+        &mut self,
+        membership: &MembershipState,
+        mut previous: NodeInventories,
+        current: &NodeInventories,
+    ) {
+        let missing_nodes = membership
+            .select_nodes(Member::serves_data)
+            .filter(|node| !current.contains_key(node));
         let create_entry = |node| {
             let known = self.0.remove(&node);
             (node, known.unwrap_or_else(|| (Instant::now(), previous.remove(&node))))
@@ -33,7 +40,11 @@ impl SlowNodes {
         recent_nodes.any(|(node, (_, inventory))| match (inventory, data) {
             (None, _) => true,
             (Some(inventory), StoredData::Batches { stream, .. }) => {
-                let is_eligible = state.streams.streams.get(stream).is_some_and(|stream| stream.eligible.contains(node));
+                let is_eligible = state
+                    .streams
+                    .streams
+                    .get(stream)
+                    .is_some_and(|stream| stream.eligible.contains(node));
                 is_eligible || inventory.log.streams.contains_key(stream)
             }
             (Some(inventory), StoredData::Blob(blob)) => {
@@ -56,7 +67,10 @@ mod tests {
             ..ClusterState::default()
         };
         state.membership.members.get_mut(&2).unwrap().status = MemberStatus::Down;
-        let create_stream = |node: NodeId| StreamId { tap: node as u16, epoch: 0 };
+        let create_stream = |node: NodeId| StreamId {
+            tap: node as u16,
+            epoch: 0,
+        };
         let create_inventory = |node| {
             let mut inventory = NodeInventory::default();
             inventory.log.streams.insert(create_stream(node), Default::default());
@@ -64,7 +78,10 @@ mod tests {
         };
         let list_delays = |slow_nodes: &SlowNodes| {
             [0, 1, 2].map(|node| {
-                let data = StoredData::Batches { stream: create_stream(node), sequences: (0..1).into() };
+                let data = StoredData::Batches {
+                    stream: create_stream(node),
+                    sequences: (0..1).into(),
+                };
                 slow_nodes.may_hold_data(&state, &data)
             })
         };

@@ -43,18 +43,27 @@ impl<'a> DestinationRule<'a> {
         Self {
             membership,
             has_two_zones: membership.has_two_zones(),
-            available_zones: destinations.iter().filter_map(|&node| membership.get_zone(node)).collect(),
+            available_zones: destinations
+                .iter()
+                .filter_map(|&node| membership.get_zone(node))
+                .collect(),
         }
     }
 
     /// Returns the predicate of the destinations for data on `holders`.
     fn create_filter(&self, holders: &[NodeId]) -> impl Fn(&NodeId) -> bool {
         let members = holders.iter().filter_map(|node| self.membership.members.get(node));
-        let zones = Vec::from_iter(members.filter(|member| member.is_active()).map(|member| &*member.profile.zone));
+        let zones = Vec::from_iter(
+            members
+                .filter(|member| member.is_active())
+                .map(|member| &*member.profile.zone),
+        );
         let excluded_zone = zones.first().copied().filter(|zone| {
             self.has_two_zones && (zones.len() >= COPY_COUNT || self.available_zones.iter().any(|other| other != zone))
         });
-        move |node| !holders.contains(node) && excluded_zone.is_none_or(|zone| self.membership.get_zone(*node) != Some(zone))
+        move |node| {
+            !holders.contains(node) && excluded_zone.is_none_or(|zone| self.membership.get_zone(*node) != Some(zone))
+        }
     }
 }
 
@@ -70,12 +79,17 @@ pub(super) fn plan_transfers<'a>(
     let mut transfers_by_source = BTreeMap::<NodeId, RepairCopies>::new();
     for Deficit { data, holders, .. } in deficits {
         let is_destination = rule.create_filter(holders);
-        let has_suitable_transfer =
-            |source: &&NodeId| transfers_by_source.get(source).is_some_and(|transfer| is_destination(&transfer.node));
+        let has_suitable_transfer = |source: &&NodeId| {
+            transfers_by_source
+                .get(source)
+                .is_some_and(|transfer| is_destination(&transfer.node))
+        };
         if let Some(source) = holders.iter().find(has_suitable_transfer) {
-            transfers_by_source.entry(*source).and_modify(|RepairCopies { items, .. }| {
-                items.extend((items.len() < MAX_ITEM_COUNT).then(|| data.clone()));
-            });
+            transfers_by_source
+                .entry(*source)
+                .and_modify(|RepairCopies { items, .. }| {
+                    items.extend((items.len() < MAX_ITEM_COUNT).then(|| data.clone()));
+                });
         } else if let Some(&source) = holders.iter().find(|source| !transfers_by_source.contains_key(source))
             && let Some(index) = idle_destinations.iter().position(&is_destination)
             && let Some(node) = idle_destinations.remove(index)
