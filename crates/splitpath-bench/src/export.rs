@@ -29,7 +29,11 @@ pub fn export_workload(
     let tick = Duration::from_millis(EXPORT_TICK_MS);
     let message_seconds = TYPICAL_RECORDS_PER_MESSAGE / (trace.estimate_record_rate(tap_index) * MAX_RATE_FACTOR);
     let message_interval = Duration::from_secs_f64(message_seconds).min(tick);
-    let mut exporter = TraceExporter::new(trace, tap_index, version, workload.get_lateness());
+    let mut lateness = workload.get_lateness(tap_index);
+    // A live tap's watermark is this far behind when the trace ends.
+    lateness.until_ms -= TraceExporter::get_max_delay_ms(&trace);
+    let start_ms = start_ms + lateness.tap_delay_ms;
+    let mut exporter = TraceExporter::new(trace, tap_index, version, lateness);
     let local_address: IpAddr = if destinations.iter().any(SocketAddr::is_ipv6) {
         Ipv6Addr::UNSPECIFIED.into()
     } else {

@@ -6,8 +6,7 @@ use anyhow::Result;
 use splitpath_control::ControlClient;
 use splitpath_deployment::arguments::{SaveReport, SenderArguments};
 use splitpath_deployment::usage::measure_usage;
-use splitpath_generator::{GeneratorSource, LateSource, Trace};
-use splitpath_record::Source;
+use splitpath_generator::{LateSource, Trace};
 use splitpath_tap::{EventTimeSchedule, TapConfig, TapEvent, run_tap};
 use std::num::NonZeroU64;
 use std::sync::Arc;
@@ -26,21 +25,14 @@ pub async fn send_generated_records(
 ) -> Result<SentLoad> {
     let ((trace, tap_index), mut config) = (workload.find_tap(&sender.name)?, sender.build_config()?);
     let environment = client.environment().clone();
+    let lateness = workload.get_lateness(tap_index);
     if let Some(start_ms) = start_ms {
         let now_ms = environment.host.get_wall_time_ms();
         let start = Instant::now() + Duration::from_millis(start_ms) - Duration::from_millis(now_ms);
-        set_schedule(&mut config, &trace, tap_index, start);
+        set_schedule(&mut config, &trace, tap_index, start, lateness.tap_delay_ms);
     }
-    let (truth, source, pass_count): (_, Box<dyn Source>, _) = match workload.get_lateness() {
-        Some(lateness) => {
-            let source = LateSource::new(&trace, tap_index, lateness);
-            (source.get_truth_handle(), Box::new(source), 2)
-        }
-        None => {
-            let source = GeneratorSource::new(trace.clone(), tap_index);
-            (source.get_truth_handle(), Box::new(source), 1)
-        }
-    };
+    let source = LateSource::new(&trace, tap_index, lateness);
+    let truth = source.get_truth_handle();
     let show_progress = sender.create_observer();
     let observer = Arc::new(move |event: TapEvent| {
         show_progress(event);
@@ -48,10 +40,9 @@ pub async fn send_generated_records(
             saves.send_modify(|saves| saves.push(save));
         }
     });
-    let generated_count = run_tap(environment, client.clone(), config, source, observer)
+    let generated_count = run_tap(environment, client.clone(), config, Box::new(source), observer)
         .await?
-        .record_count
-        * pass_count;
+        .record_count;
     Ok(SentLoad {
         usage: measure_usage()?,
         generator_cpu_seconds: measure_seconds_per_record(&trace, tap_index)? * generated_count as f64,
@@ -59,10 +50,10 @@ pub async fn send_generated_records(
     })
 }
 
-fn set_schedule(config: &mut TapConfig, trace: &Trace, tap_index: usize, start: Instant) {
+fn set_schedule(config: &mut TapConfig, trace: &Trace, tap_index: usize, start: Instant, tap_delay_ms: u64) {
     let settings = trace.settings();
     config.records_per_second = NonZeroU64::new(trace.estimate_record_rate(tap_index).ceil() as u64);
-    let time_ms = settings.start_ms..settings.start_ms + settings.duration_ms;
+    let time_ms = settings.start_ms..settings.start_ms + settings.duration_ms + tap_delay_ms;
     config.event_time_schedule = Some(EventTimeSchedule { start, time_ms });
 }
 

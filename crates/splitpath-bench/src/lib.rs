@@ -12,7 +12,6 @@ use anyhow::Result;
 use splitpath_deployment::arguments::{ClusterArguments, SummaryFormat};
 use splitpath_deployment::config::{create_directory, read_config, write_config, write_text};
 use splitpath_deployment::local::{ClusterPlan, run_with_cluster};
-use splitpath_generator::Trace;
 use splitpath_runtime::Host;
 use splitpath_runtime::os::OsHost;
 use std::net::SocketAddr;
@@ -88,7 +87,7 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     match arguments.step {
         None => run_local_benchmark(arguments).await,
         Some(BenchStep::Prepare { output_dir, workload }) => {
-            let trace = Trace::new(workload.trace.clone())?;
+            let trace = workload.create_trace()?;
             create_directory(&output_dir)?;
             write_text(&output_dir.join("rules.toml"), &trace.format_rules())?;
             write_config(&output_dir.join("workload.toml"), &workload)?;
@@ -116,7 +115,7 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
 }
 
 async fn run_local_benchmark(arguments: Arguments) -> Result<()> {
-    let trace = Trace::new(arguments.workload.trace.clone())?;
+    let trace = arguments.workload.create_trace()?;
     let is_real_time = arguments.real_time || arguments.workload.input != BenchInput::Generator;
     let (taps, rules_text) = (trace.tap_names().to_vec(), Some(trace.format_rules()));
     let plan = ClusterPlan {

@@ -8,7 +8,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use splitpath_deployment::arguments::SenderArguments;
 use splitpath_deployment::local::{Lifetime, build_command};
 use splitpath_deployment::usage::{ResourceUsage, read_child_cpu_seconds, read_peak_resident_bytes};
-use splitpath_generator::{CLIENT_PREFIXES, TraceExporter};
+use splitpath_generator::{CLIENT_PREFIXES, ExporterStyle, LINK_INTERFACE, TraceExporter};
 use splitpath_netflow::testing::INSPECTED_MAPPING;
 use std::net::SocketAddr;
 use std::process::Stdio;
@@ -55,9 +55,13 @@ pub async fn send_through_live_tap(
             "--max-delay={}ms",
             trace_age_ms + TraceExporter::get_max_delay_ms(&trace)
         ),
-        format!("--field={INSPECTED_MAPPING}"),
     ];
-    options.extend(CLIENT_PREFIXES.map(|prefix| format!("--subscriber-prefix={prefix}")));
+    if trace.settings().exporter_style.is_some_and(ExporterStyle::is_router) {
+        options.push(format!("--interface={LINK_INTERFACE}"));
+    } else {
+        options.push(format!("--field={INSPECTED_MAPPING}"));
+        options.extend(CLIENT_PREFIXES.map(|prefix| format!("--subscriber-prefix={prefix}")));
+    }
     let mut tap = spawn_tap(&options)?;
     let process_id = tap
         .id()

@@ -16,8 +16,10 @@ use std::time::Duration;
 use tokio::sync::watch;
 use tokio::time::sleep;
 
-/// Each tap adds this much to the polling interval of all, which bounds the load on the leader.
-const POLL_INTERVAL_PER_TAP: Duration = Duration::from_millis(4);
+/// The cost of a status grows with the number of taps.
+const POLL_INTERVAL_PER_TAP: Duration = Duration::from_millis(2);
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(20);
+const MAX_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -38,13 +40,22 @@ pub struct Arguments {
 #[derive(Serialize, Deserialize)]
 pub struct TapResult {
     pub started_at_ms: u64,
-    /// When the last hour was published.
-    pub published_at_ms: u64,
-    /// From this tap's watermark that closes the first hour to that hour's publication.
-    pub report_delay_ms: u64,
+    /// When the first hour ended, if a run in real time crossed its end.
+    pub hour_ended_at_ms: Option<u64>,
+    /// When this tap's watermark that closes the first hour was saved.
+    pub closed_at_ms: u64,
+    /// Only the first tap has them.
+    pub publications: Option<PublicationTimes>,
     pub has_late_records: bool,
     pub saves: Vec<SaveReport>,
     pub load: SentLoad,
+}
+
+/// When the first and the last hour were published.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct PublicationTimes {
+    pub first_at_ms: u64,
+    pub last_at_ms: u64,
 }
 
 pub async fn send_load(arguments: Arguments) -> Result<()> {
@@ -72,32 +83,30 @@ pub async fn send_load(arguments: Arguments) -> Result<()> {
         )
         .await
     };
-    let poll_interval = POLL_INTERVAL_PER_TAP * trace.tap_names().len() as u32;
-    let measure_report_delay = async {
-        let hour_end_ms = align_down(trace.settings().start_ms, HOUR_MS) + HOUR_MS;
-        let closes_hour =
-            |save: &&SaveReport| save.watermark_ms >= hour_end_ms + JoinSettings::default().join_window_ms;
-        let closing_save = saves
-            .wait_for(|saves| saves.last().filter(closes_hour).is_some())
-            .await
-            .ok();
-        let closed_at_ms = closing_save.and_then(|saves| Some(saves.iter().find(closes_hour)?.saved_at_ms));
+    let hour_end_ms = align_down(trace.settings().start_ms, HOUR_MS) + HOUR_MS;
+    let closes_hour = |save: &SaveReport| save.watermark_ms >= hour_end_ms + JoinSettings::default().join_window_ms;
+    let poll_interval = (POLL_INTERVAL_PER_TAP * trace.tap_names().len() as u32).clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL);
+    let observe_publications = async {
+        // One tap observes for all, so that the benchmark itself does not load the leader.
+        if tap_index > 0 {
+            return Ok(None);
+        }
+        drop(saves.wait_for(|saves| saves.last().is_some_and(closes_hour)).await);
         wait_for_publication(&client, hour_end_ms, poll_interval).await;
-        Ok(closed_at_ms.map_or(0, |time_ms| host.get_wall_time_ms().saturating_sub(time_ms)))
+        let first_at_ms = host.get_wall_time_ms();
+        wait_for_publication(&client, align_down(trace.get_final_watermark_ms(), HOUR_MS), poll_interval).await;
+        Ok(Some(PublicationTimes { first_at_ms, last_at_ms: host.get_wall_time_ms() }))
     };
-    let (load, report_delay_ms) = tokio::try_join!(send, measure_report_delay)?;
-    wait_for_publication(
-        &client,
-        align_down(trace.get_final_watermark_ms(), HOUR_MS),
-        poll_interval,
-    )
-    .await;
+    let (load, publications) = tokio::try_join!(send, observe_publications)?;
+    let saves = saves.borrow().clone();
+    let hour_length_ms = hour_end_ms - trace.settings().start_ms;
     let result = TapResult {
         started_at_ms,
-        published_at_ms: host.get_wall_time_ms(),
-        report_delay_ms,
-        has_late_records: workload.late_one_in.is_some(),
-        saves: saves.borrow().clone(),
+        hour_ended_at_ms: real_time_from.filter(|_| hour_length_ms < trace.settings().duration_ms).map(|start_ms| start_ms + hour_length_ms),
+        closed_at_ms: saves.iter().find(|save| closes_hour(save)).map_or(0, |save| save.saved_at_ms),
+        publications,
+        has_late_records: workload.has_late_records(),
+        saves,
         load,
     };
     write_text(&result_path, &serde_json::to_string(&result)?)

@@ -39,6 +39,8 @@ struct BenchSummary {
     save_latency_max_ms: f64,
     /// From the last watermark that the first hour needs to its report.
     report_delay_ms: u64,
+    /// Includes the join window and the taps' delays. Only a run in real time across an hour's end has it.
+    hour_end_to_report_ms: Option<u64>,
     max_version: u32,
     stored_bytes_per_flow: f64,
     max_node_memory_mib: u64,
@@ -98,8 +100,10 @@ async fn compute_summary(client: &ControlClient, taps: Vec<TapResult>) -> Result
     );
     let get_latency_ms =
         |per_mille: usize| latencies_us[(latencies_us.len() * per_mille).div_ceil(1000) - 1] as f64 / 1e3;
-    let find_minimum = |get_value: fn(&TapResult) -> u64| taps.iter().map(get_value).min().unwrap_or(0);
-    let wall_ms = find_minimum(|tap| tap.published_at_ms).saturating_sub(find_minimum(|tap| tap.started_at_ms));
+    let publications = taps.iter().find_map(|tap| tap.publications).context("the first tap's result is missing")?;
+    let started_at_ms = taps.iter().map(|tap| tap.started_at_ms).min().unwrap_or(0);
+    let closed_at_ms = taps.iter().map(|tap| tap.closed_at_ms).max().unwrap_or(0);
+    let wall_ms = publications.last_at_ms.saturating_sub(started_at_ms);
     let tap_cpu_seconds: f64 = taps.iter().map(|tap| tap.load.usage.cpu_seconds).sum();
     let generator_cpu_seconds: f64 = taps.iter().map(|tap| tap.load.generator_cpu_seconds).sum();
     let node_cpu_seconds: f64 = nodes.iter().map(|node| node.cpu_seconds).sum();
@@ -120,8 +124,8 @@ async fn compute_summary(client: &ControlClient, taps: Vec<TapResult>) -> Result
         save_latency_p99_ms: get_latency_ms(990),
         save_latency_p999_ms: get_latency_ms(999),
         save_latency_max_ms: get_latency_ms(1000),
-        // The tap that finished last waited least. Each difference uses one machine's clock.
-        report_delay_ms: find_minimum(|tap| tap.report_delay_ms),
+        report_delay_ms: publications.first_at_ms.saturating_sub(closed_at_ms),
+        hour_end_to_report_ms: taps[0].hour_ended_at_ms.map(|time_ms| publications.first_at_ms.saturating_sub(time_ms)),
         max_version: reports.iter().map(|report| report.version).max().unwrap_or(0),
         stored_bytes_per_flow: taps
             .iter()
@@ -186,11 +190,11 @@ impl fmt::Display for BenchSummary {
             output,
             "Save latency  p50 {p50:.1} ms, p99 {p99:.1} ms, p99.9 {p999:.1} ms, worst {worst:.1} ms"
         )?;
-        writeln!(
-            output,
-            "Report delay  {} ms after the last watermark",
-            self.report_delay_ms
-        )?;
+        write!(output, "Report delay  {} ms after the last watermark", self.report_delay_ms)?;
+        if let Some(delay_ms) = self.hour_end_to_report_ms {
+            write!(output, ", {delay_ms} ms after the hour's end")?;
+        }
+        writeln!(output, "; the highest version is {}", self.max_version)?;
         writeln!(
             output,
             "Log           {:.1} bytes per flow and copy",

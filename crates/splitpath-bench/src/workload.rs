@@ -1,8 +1,8 @@
 //! What a benchmark sends, and by which input.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
-use splitpath_generator::{Lateness, Trace, TraceSettings};
+use splitpath_generator::{ExporterStyle, Lateness, LatenessModel, Trace, TraceSettings};
 use splitpath_record::time::parse_duration_ms;
 use std::num::NonZeroU64;
 use std::sync::Arc;
@@ -30,28 +30,55 @@ pub struct BenchWorkload {
     #[arg(long, value_enum, default_value_t)]
     #[serde(default)]
     pub input: BenchInput,
-    /// Deliver one record in N behind its tap's watermark
-    #[arg(long, value_name = "N")]
-    pub late_one_in: Option<NonZeroU64>,
-    /// How far behind the watermark those records are
-    #[arg(long = "lateness", value_name = "DURATION", default_value = "60s", value_parser = parse_duration_ms)]
+    /// Deliver one record in N behind its tap's watermark. A list, such as 100,10000, gives a heavy tail
+    #[arg(long, value_name = "N", value_delimiter = ',')]
     #[serde(default)]
-    lateness_ms: u64,
+    late_one_in: Vec<NonZeroU64>,
+    /// How far behind the watermark those records are at most, for each N, such as 2m,30m
+    #[arg(long = "lateness", value_name = "DURATION", default_value = "60s", value_parser = parse_duration_ms)]
+    #[arg(value_delimiter = ',')]
+    #[serde(default)]
+    lateness_ms: Vec<u64>,
+    /// Deliver all records of the first tap this far behind its watermark
+    #[arg(long = "late-tap", value_name = "DURATION", value_parser = parse_duration_ms)]
+    late_tap_ms: Option<u64>,
     #[command(flatten)]
     pub trace: TraceSettings,
 }
 
 impl BenchWorkload {
-    pub fn get_lateness(&self) -> Option<Lateness> {
-        self.late_one_in.map(|divisor| Lateness {
-            divisor: divisor.get(),
-            delay_ms: self.lateness_ms,
-        })
+    /// Fails if an option is out of range or contradicts another.
+    pub fn create_trace(&self) -> Result<Trace> {
+        ensure!(
+            self.late_one_in.is_empty() || self.late_one_in.len() == self.lateness_ms.len(),
+            "--late-one-in has {} values, but --lateness has {}",
+            self.late_one_in.len(),
+            self.lateness_ms.len()
+        );
+        ensure!(
+            self.input != BenchInput::Netflow9 || self.trace.exporter_style != Some(ExporterStyle::Probe),
+            "--exporter-style probe needs IPFIX, because NetFlow v9 has no reverse elements"
+        );
+        Trace::new(self.trace.clone())
+    }
+
+    pub fn has_late_records(&self) -> bool {
+        !self.late_one_in.is_empty() || self.late_tap_ms.is_some()
+    }
+
+    pub fn get_lateness(&self, tap_index: usize) -> LatenessModel {
+        let create_class = |(divisor, &delay_ms): (&NonZeroU64, _)| Lateness { divisor: divisor.get(), delay_ms };
+        LatenessModel {
+            classes: self.late_one_in.iter().zip(&self.lateness_ms).map(create_class).collect(),
+            tap_delay_ms: self.late_tap_ms.filter(|_| tap_index == 0).unwrap_or(0),
+            // Otherwise the last late records would arrive in one burst, which real exporters do not send.
+            until_ms: self.trace.start_ms + self.trace.duration_ms,
+        }
     }
 
     /// Returns the trace, and the index of `tap_name` in it.
     pub fn find_tap(&self, tap_name: &str) -> Result<(Arc<Trace>, usize)> {
-        let trace = Trace::new(self.trace.clone())?;
+        let trace = self.create_trace()?;
         let tap_index = trace.tap_names().iter().position(|name| name == tap_name);
         Ok((
             Arc::new(trace),

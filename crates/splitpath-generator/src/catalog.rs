@@ -4,11 +4,13 @@ use crate::TraceSettings;
 use crate::profiles::{MIX_COUNT, Mix, PROFILES, Profile, ServiceIdentity};
 use crate::random::Random;
 use std::net::{Ipv4Addr, Ipv6Addr};
+use std::sync::Arc;
 
 /// An index into [`ServiceCatalog::labels`].
 pub(crate) type LabelIndex = u8;
 pub(crate) const ONE_SIDED_LABEL: LabelIndex = 0;
 pub(crate) const OVERLOAD_LABEL: LabelIndex = 1;
+pub(crate) const OTHER_LABEL: LabelIndex = 2;
 
 /// A service's servers fill one IPv4 /28.
 pub(crate) const SERVERS_PER_SERVICE: u32 = 16;
@@ -26,7 +28,7 @@ const HOST_NAMES: [&str; 8] = [
 const NETWORK_COUNT: u32 = 4096;
 
 pub(crate) struct SyntheticService {
-    pub profile: &'static Profile,
+    pub profile: Arc<Profile>,
     pub label: LabelIndex,
     /// The number of the service's first server.
     pub first_server: u32,
@@ -64,7 +66,7 @@ impl SyntheticService {
             ServiceIdentity::Conditions => String::new(),
             ServiceIdentity::Unknown => return None,
         };
-        let Profile { label, conditions, .. } = profile;
+        let Profile { label, conditions, .. } = **profile;
         let rule = format!("[[rule]]\nlabel = \"{label}\"\napplication = \"{application}\"\n{identity}{conditions}");
         Some(format!("{}\n", rule.trim_end()))
     }
@@ -114,12 +116,13 @@ impl ServiceCatalog {
         let has_many_services =
             |profile: &Profile| matches!(profile.identity, ServiceIdentity::Name | ServiceIdentity::Prefix);
         let family_count = PROFILES.iter().filter(|profile| has_many_services(profile)).count() as u32;
-        let mut labels = vec!["unclassified-one-sided", "unclassified-overload"];
+        let mut labels = vec!["unclassified-one-sided", "unclassified-overload", "other"];
         let mut services = Vec::new();
         let mut weighted_profiles: [Vec<ServiceRange>; MIX_COUNT] = Default::default();
         let mut prefix_count = 0;
         let mut random = Random::new(settings.seed, 1);
         for profile in &PROFILES {
+let profile = &Arc::new(profile.adapt_to_exporter(settings.exporter_style));
             let label = labels
                 .iter()
                 .position(|&label| label == profile.label)
@@ -159,8 +162,8 @@ impl ServiceCatalog {
                 let has_regex_rule = random.draw_bool(settings.regex_share);
                 let first_server = network * SERVERS_PER_SERVICE;
                 services.push(SyntheticService {
-                    profile,
-                    label,
+profile: profile.clone(),
+label,
                     first_server,
                     application,
                     has_regex_rule,

@@ -1,7 +1,7 @@
 //! One simulated connection, its true label, and the records that taps export for it.
 
-use crate::Trace;
-use crate::catalog::{self, LabelIndex, ONE_SIDED_LABEL, OVERLOAD_LABEL, SERVERS_PER_SERVICE};
+use crate::{ExporterStyle, Trace, TraceSettings};
+use crate::catalog::{self, LabelIndex, ONE_SIDED_LABEL, OTHER_LABEL, OVERLOAD_LABEL, SERVERS_PER_SERVICE};
 use crate::population::{KEY_BITS, Population, Routing};
 use crate::profiles::{Mix, Profile, ServiceIdentity};
 use crate::random::Random;
@@ -97,7 +97,7 @@ impl<'a> SyntheticConnection<'a> {
         }
 
         let service = trace.catalog.draw_service(population.mix, &mut random);
-        let profile = service.profile;
+        let profile = &*service.profile;
         let server = match population.mix {
             Mix::ReusedKey | Mix::Unanswered => catalog::draw_shared_server(&mut arrival.key_random),
             _ => service.first_server + random.draw_zipf(SERVERS_PER_SERVICE),
@@ -123,6 +123,8 @@ impl<'a> SyntheticConnection<'a> {
             has_half[SERVER] & is_bypassed[SERVER],
         ] {
             [false, false] if is_one_way => ONE_SIDED_LABEL,
+// Only its name identifies a service on a shared server.
+[false, false] if population.mix == Mix::ReusedKey && !settings.has_evidence() => OTHER_LABEL,
             [false, false] => service.label,
             _ => OVERLOAD_LABEL,
         };
@@ -132,11 +134,14 @@ impl<'a> SyntheticConnection<'a> {
             MIN_DATA_RATIO
         };
         let (byte_counts, packet_counts) = compute_counters(data_bytes, duration_ms, min_ratio, is_upload);
+let reply_delay_ms = 1 + u64::from(random.draw_zipf(MAX_REPLY_DELAY_MS as u32));
+// A two-way record has one start for both halves.
+let has_reply_time = settings.exporter_style != Some(ExporterStyle::Probe);
         Some(Self {
             label,
             start_ms: arrival.start_ms,
             duration_ms,
-            delays_ms: [0, 1 + u64::from(random.draw_zipf(MAX_REPLY_DELAY_MS as u32))],
+            delays_ms: [0, reply_delay_ms * u64::from(has_reply_time)],
             links: arrival.links,
             has_half,
             is_new_flow: true,
@@ -178,7 +183,7 @@ impl<'a> SyntheticConnection<'a> {
             links: [0; 2],
             has_half: [true; 2],
             is_new_flow: true,
-            profile: service.profile,
+            profile: &service.profile,
             endpoints: addresses.map(|address| Endpoint {
                 address: IpAddr::V4(address).into(),
                 port: 0,
@@ -203,8 +208,8 @@ impl<'a> SyntheticConnection<'a> {
     /// Returns the record of `half` that begins `elapsed_ms` into the connection, which is at most `duration_ms`.
     /// `origin_ms` is the start of the trace on the exporting tap's clock.
     #[inline(always)]
-    pub fn export_record(&self, half: usize, elapsed_ms: u64, export_timeout_ms: u64, origin_ms: u64) -> Record<'a> {
-        let next_elapsed_ms = (elapsed_ms + export_timeout_ms).min(self.duration_ms + 1);
+    pub fn export_record(&self, half: usize, elapsed_ms: u64, settings: &TraceSettings, origin_ms: u64) -> Record<'a> {
+        let next_elapsed_ms = (elapsed_ms + settings.export_timeout_ms).min(self.duration_ms + 1);
         let (is_first, is_last) = (elapsed_ms == 0, next_elapsed_ms > self.duration_ms);
         let prorate = |total: u64| {
             let count_before =
@@ -218,12 +223,15 @@ impl<'a> SyntheticConnection<'a> {
         let wire = &self.profile.wire;
         let is_tcp = wire.protocol == protocol::TCP;
         let flags = self.data_flags | if is_first { SYN } else { 0 } | if is_last { self.closing_flags } else { 0 };
-        let has_evidence = is_first && !self.is_bypassed[half];
+        let has_role = is_first && settings.has_evidence();
+let has_evidence = has_role && !self.is_bypassed[half];
         let select_evidence =
             |is_visible: bool, value: &'a [u8]| select_unpredictable(has_evidence & is_visible, value, b"");
         let half_start_ms = origin_ms + self.start_ms + self.delays_ms[half];
+// Where an exporter repeats the start, a tap takes the previous record's end instead.
+let starts_at_previous_end = !is_first && settings.exporter_style == Some(ExporterStyle::RepeatingRouter);
         Record {
-            start_ms: half_start_ms + elapsed_ms,
+            start_ms: half_start_ms + elapsed_ms - u64::from(starts_at_previous_end),
             end_ms: half_start_ms + next_elapsed_ms - 1,
             protocol: wire.protocol,
             source: self.endpoints[half],
@@ -232,7 +240,7 @@ impl<'a> SyntheticConnection<'a> {
             packet_count: prorate(self.packet_counts[half]) + 1,
             direction: [Direction::Out, Direction::In][half],
             tcp_flags: select_unpredictable(is_tcp, flags, 0),
-            role: select_unpredictable(is_tcp & is_first, [Role::Client, Role::Server][half], Role::Unknown),
+            role: select_unpredictable(is_tcp & has_role, [Role::Client, Role::Server][half], Role::Unknown),
             is_bypassed: self.is_bypassed[half],
             is_estimate: false,
             app_protocol: select_evidence(true, wire.app_protocols[half].as_bytes()),
@@ -267,6 +275,9 @@ fn compute_counters(data_bytes: u64, duration_ms: u64, min_ratio: u64, is_upload
 #[inline(always)]
 fn draw_bypassed_halves(trace: &Trace, arrival: &Arrival, random: &mut Random) -> [bool; 2] {
     let settings = &trace.settings;
+    if !settings.has_evidence() {
+return [false; 2];
+}
     let is_bypassed_at_site = random.draw_bool(settings.site_bypass_share)
         && settings
             .site_bypass_period_ms

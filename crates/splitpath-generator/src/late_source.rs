@@ -1,77 +1,96 @@
 //! A source that delivers some of its records behind its watermark.
 
-use crate::{GeneratorSource, Trace, TruthHandle};
-use anyhow::Result;
+use crate::{GeneratorSource, LatenessModel, Trace, TruthHandle};
+use anyhow::{Context, Result};
 use splitpath_record::{BatchBuilder, Record, Source, SourceProgress};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-/// Which records of a tap are late, and by how much event time.
-#[derive(Clone, Copy, Debug)]
-pub struct Lateness {
-    /// One in this many records is late.
-    pub divisor: u64,
-    pub delay_ms: u64,
-}
+/// A record without its evidence, and that evidence.
+type OwnedRecord = (Record<'static>, [Box<[u8]>; 3]);
 
-impl Lateness {
-    pub(crate) fn selects_record(&self, record: &Record) -> bool {
-        record.start_ms.is_multiple_of(self.divisor)
-    }
-}
-
-/// Reads one tap of a trace twice: once for the on-time records and the watermark, and with a delay for the rest.
+/// One tap of a trace. It holds the late records in memory, and generates them again when it resumes.
 pub struct LateSource {
-    on_time: GeneratorSource,
-    delayed: GeneratorSource,
-    lateness: Lateness,
+    trace: Arc<Trace>,
+    tap_index: usize,
+    source: GeneratorSource,
+    lateness: LatenessModel,
+    /// By arrival time.
+    held_records: BTreeMap<u64, Vec<OwnedRecord>>,
+    /// The late records with an arrival time up to this one are delivered.
+    delivered_ms: u64,
 }
 
 impl LateSource {
-    pub fn new(trace: &Arc<Trace>, tap_index: usize, lateness: Lateness) -> Self {
-        let [on_time, delayed] = [(); 2].map(|()| GeneratorSource::new(trace.clone(), tap_index));
+    pub fn new(trace: &Arc<Trace>, tap_index: usize, lateness: impl Into<LatenessModel>) -> Self {
         Self {
-            on_time,
-            delayed,
-            lateness,
+            trace: trace.clone(),
+            tap_index,
+            source: GeneratorSource::new(trace.clone(), tap_index),
+            lateness: lateness.into(),
+            held_records: BTreeMap::new(),
+            delivered_ms: 0,
         }
     }
 
     pub fn get_truth_handle(&self) -> TruthHandle {
-        self.on_time.get_truth_handle()
+        self.source.get_truth_handle()
     }
+}
+
+fn hold_record(held_records: &mut BTreeMap<u64, Vec<OwnedRecord>>, arrival_ms: u64, record: &Record) {
+    let without_evidence = Record {
+        app_protocol: b"",
+        server_name: b"",
+        content_type: b"",
+        ..*record
+    };
+    let evidence = [record.app_protocol, record.server_name, record.content_type].map(Box::from);
+    held_records.entry(arrival_ms).or_default().push((without_evidence, evidence));
 }
 
 impl Source for LateSource {
     fn resume_from(&mut self, position: &[u8], watermark_ms: u64) -> Result<()> {
-        let (on_time_position, delayed_position) = position.split_at(position.len() / 2);
-        self.on_time.resume_from(on_time_position, watermark_ms)?;
-        self.delayed.resume_from(delayed_position, watermark_ms)
+        let (source_position, delivered_ms) = match position {
+            [] => (position, &[0; 8]),
+            _ => position.split_last_chunk().context("the position is truncated")?,
+        };
+        self.source.resume_from(source_position, watermark_ms)?;
+        self.delivered_ms = u64::from_le_bytes(*delivered_ms);
+        self.held_records.clear();
+        self.trace.generate_records(self.tap_index, 0..self.source.elapsed_ms, |record| {
+            let arrival_ms = self.lateness.find_arrival_ms(record);
+            if let Some(arrival_ms) = arrival_ms.filter(|&time_ms| time_ms > self.delivered_ms) {
+                hold_record(&mut self.held_records, arrival_ms, record);
+            }
+        });
+        Ok(())
     }
 
     fn read_records(&mut self, builder: &mut BatchBuilder, max_record_count: usize) -> Result<SourceProgress> {
-        let lateness @ Lateness { delay_ms, .. } = self.lateness;
-        let mut push_record = |record: &Record, is_late: bool| {
-            if lateness.selects_record(record) == is_late {
-                builder.push(record);
+        let mut progress = self.source.read_until(u64::MAX, max_record_count, |record| {
+            match self.lateness.find_arrival_ms(record) {
+                Some(arrival_ms) => hold_record(&mut self.held_records, arrival_ms, record),
+                None => builder.push(record),
             }
-        };
-        let on_time = self
-            .on_time
-            .read_until(u64::MAX, max_record_count, |record| push_record(record, false));
-        let limit_ms = if on_time.is_finished {
-            u64::MAX
-        } else {
-            on_time.watermark_ms - delay_ms
-        };
-        let delayed = self
-            .delayed
-            .read_until(limit_ms, max_record_count, |record| push_record(record, true));
-        Ok(SourceProgress {
-            // Skipped records count too, so that the tap's rate also spreads the last late records over time.
-            record_count: on_time.record_count.max(delayed.record_count),
-            position: [on_time.position, delayed.position].concat().into(),
-            is_finished: delayed.is_finished && on_time.is_finished,
-            ..on_time
-        })
+        });
+        // Records that are generated later start after the watermark, so they also arrive after `delivered_ms`.
+        let limit_ms = if progress.is_finished { u64::MAX } else { progress.watermark_ms };
+        let mut late_count = 0;
+        while late_count < max_record_count
+            && let Some(entry) = self.held_records.first_entry().filter(|entry| *entry.key() <= limit_ms)
+        {
+            self.delivered_ms = *entry.key();
+            for (record, [app_protocol, server_name, content_type]) in &entry.remove() {
+                builder.push(&Record { app_protocol, server_name, content_type, ..*record });
+                late_count += 1;
+            }
+        }
+        // Held records count when they are generated. After the trace's end, the tap's rate spreads the rest over time.
+        progress.record_count = progress.record_count.max(late_count as u64);
+        progress.watermark_ms = (progress.watermark_ms + self.lateness.tap_delay_ms).min(self.trace.get_final_watermark_ms());
+        progress.position = [&progress.position[..], &self.delivered_ms.to_le_bytes()].concat().into();
+        progress.is_finished &= self.held_records.is_empty();
+        Ok(progress)
     }
 }

@@ -6,7 +6,9 @@
 mod catalog;
 mod connection;
 mod export;
+mod export_template;
 mod late_source;
+mod lateness;
 mod load_curve;
 mod population;
 mod profiles;
@@ -21,8 +23,10 @@ mod truth;
 
 pub use connection::CLIENT_PREFIXES;
 pub use export::{EXPORT_TICK_MS, TraceExporter};
-pub use late_source::{LateSource, Lateness};
-pub use settings::TraceSettings;
+pub use export_template::LINK_INTERFACE;
+pub use late_source::LateSource;
+pub use lateness::{Lateness, LatenessModel};
+pub use settings::{ExporterStyle, TraceSettings};
 pub use source::{GeneratorSource, TruthHandle};
 pub use trace::Trace;
 pub use trace_files::{FileFormat, TraceFiles, write_trace_files};

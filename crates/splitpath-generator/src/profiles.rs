@@ -1,5 +1,6 @@
 //! The kinds of application in a trace: what their records show, and which rule recognises them.
 
+use crate::ExporterStyle;
 use splitpath_record::protocol::{TCP, UDP};
 
 /// A distribution over profiles: an index into [`Profile::weights`].
@@ -109,6 +110,17 @@ impl Profile {
             needs_both_halves: true,
             ..self
         }
+    }
+
+    /// Returns the profile with a rule that needs only what an exporter of `style` sends.
+    pub fn adapt_to_exporter(self, style: Option<ExporterStyle>) -> Self {
+        let (identity, conditions) = match style {
+            // No such exporter states a protocol for each half.
+            Some(_) if self.wire.server_port == CALL.server_port => (Conditions, "server_port = [3478]"),
+            Some(style) if style.is_router() && self.identity == Name => (Prefix, ""),
+            _ => return self,
+        };
+        Self { identity, conditions, needs_both_halves: false, ..self }
     }
 
     const fn with_upload(self) -> Self {

@@ -1,6 +1,7 @@
 //! The parameters of a trace, which are also its command-line options.
 
 use anyhow::{Context, Result, ensure};
+use clap::builder::ArgPredicate;
 use clap::{Arg, Args, Command, FromArgMatches};
 use serde::{Deserialize, Serialize};
 use splitpath_record::time::{DAY_MS, HOUR_MS, MAX_TIME_MS, MIN_TIME_MS, parse_duration_ms};
@@ -13,6 +14,23 @@ pub(crate) const MAX_REPLY_DELAY_MS: u64 = 200;
 const MAX_CLOCK_SKEW_MS: u64 = 20_000;
 const MAX_DURATION_MS: u64 = 400 * DAY_MS;
 const PRESET_HELP: &str = "Use harder defaults: more two-way flows and interim records, hot keys and 3,500 rules";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum ExporterStyle {
+    /// Fixed-length one-way records with interfaces and no evidence, from four observation domains
+    Router,
+    /// A router whose interim records repeat the flow's start and flags
+    RepeatingRouter,
+    /// Two-way records with server names
+    Probe,
+}
+
+impl ExporterStyle {
+    pub fn is_router(self) -> bool {
+        self != Self::Probe
+    }
+}
 
 /// Equal settings give the same records on every machine.
 #[derive(Args, Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -72,8 +90,12 @@ pub struct TraceSettings {
     /// Share of named services whose rule is a regular expression
     #[arg(long, value_name = "SHARE", default_value_t = 0.0)]
     pub regex_share: f64,
+    /// The device that meters each link [default: a probe that sends one-way records]
+    #[arg(long, value_enum, value_name = "STYLE")]
+    pub exporter_style: Option<ExporterStyle>,
     /// Time after which a tap exports an interim record of an open connection
     #[arg(long = "export-timeout", value_name = "DURATION", default_value = "60s", value_parser = parse_duration_ms)]
+    #[arg(default_value_if("exporter_style", ArgPredicate::IsPresent, "60s"))]
     #[arg(default_value_if("preset", "carrier", "15s"))]
     pub export_timeout_ms: u64,
     /// Largest difference between two taps' clocks, at most 20s
@@ -107,7 +129,9 @@ impl TraceSettings {
     pub(crate) fn check_limits(&self) -> Result<()> {
         check_range("--taps", self.tap_count, 1..=4096)?;
         check_range("--rate", self.flows_per_second, 1e-6..=2e7)?;
-        check_range("--services", self.service_count, 1..=16_000)?;
+        // Without evidence, each service needs a prefix of its own.
+let max_service_count = if self.has_evidence() { 16_000 } else { 4000 };
+check_range("--services", self.service_count, 1..=max_service_count)?;
         check_range("--hot-keys", self.hot_key_count, 1..=250)?;
         check_range("--hot-key-share", self.hot_key_share, 0.0..=0.9)?;
         check_range("--site-taps", self.site_tap_count, 1..=self.tap_count)?;
@@ -143,6 +167,11 @@ impl TraceSettings {
         ]
         .into_iter()
         .try_for_each(|(option, share)| check_range(option, share, 0.0..=1.0))
+    }
+
+    #[inline]
+    pub(crate) fn has_evidence(&self) -> bool {
+        !self.exporter_style.is_some_and(ExporterStyle::is_router)
     }
 
     /// Returns the time, from the start of the trace, before which all clients start and stop. The rest of the trace

@@ -1,5 +1,6 @@
 //! One tap of a trace as a resumable source.
 
+use crate::trace_records::separate_halves;
 use crate::truth::TruthAccumulator;
 use crate::{GroundTruth, Trace};
 use anyhow::{Context, Result};
@@ -17,7 +18,7 @@ pub struct GeneratorSource {
     position_prefix: Vec<u8>,
     peak_records_per_ms: f64,
     /// From the start of the trace.
-    elapsed_ms: u64,
+    pub(crate) elapsed_ms: u64,
 }
 
 /// Access to the ground truth that a [`GeneratorSource`] counts while it is read.
@@ -73,7 +74,17 @@ impl GeneratorSource {
         &mut self,
         watermark_limit_ms: u64,
         max_record_count: usize,
-        mut emit_record: impl FnMut(&Record),
+        emit_record: impl FnMut(&Record),
+    ) -> SourceProgress {
+        self.read_halves_until(watermark_limit_ms, max_record_count, separate_halves(emit_record))
+    }
+
+    /// Like [`Self::read_until`], but passes a client's record together with the server's if the tap sees both.
+    pub(crate) fn read_halves_until(
+        &mut self,
+        watermark_limit_ms: u64,
+        max_record_count: usize,
+        mut emit_halves: impl FnMut(&Record, Option<&Record>),
     ) -> SourceProgress {
         let TruthHandle {
             trace,
@@ -100,9 +111,9 @@ impl GeneratorSource {
         };
         let mut record_count = 0;
         for (period_ms, truth) in [(start_ms..boundary_ms, None), (boundary_ms..end_ms, Some(accumulator))] {
-            trace.generate_and_count(*tap_index, period_ms, truth, |record| {
-                record_count += 1;
-                emit_record(record);
+            trace.generate_and_count(*tap_index, period_ms, truth, |record, reply| {
+                record_count += 1 + u64::from(reply.is_some());
+                emit_halves(record, reply);
             });
         }
         self.elapsed_ms = end_ms;

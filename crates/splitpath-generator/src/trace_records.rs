@@ -19,7 +19,7 @@ impl Trace {
     /// Periods that partition `0..duration_ms` give every record once, in no particular order. No record starts before
     /// its period; one may start after it by the clock skew and a round trip.
     pub fn generate_records(&self, tap_index: usize, period_ms: Range<u64>, emit_record: impl FnMut(&Record)) {
-        self.generate_and_count(tap_index, period_ms, None, emit_record);
+        self.generate_and_count(tap_index, period_ms, None, separate_halves(emit_record));
     }
 
     /// Returns a tap's share of the ground truth. The shares of all taps add up to the expected report.
@@ -41,7 +41,7 @@ impl Trace {
         counted_ms: u64,
         truth: &mut TruthAccumulator,
     ) -> GroundTruth {
-        self.generate_and_count(tap_index, counted_ms..self.settings.duration_ms, Some(truth), |_| {});
+        self.generate_and_count(tap_index, counted_ms..self.settings.duration_ms, Some(truth), |_, _| {});
         truth.to_ground_truth(&self.catalog.labels, &self.tap_names()[tap_index])
     }
 
@@ -50,7 +50,7 @@ impl Trace {
         tap_index: usize,
         period_ms: Range<u64>,
         truth: Option<&mut TruthAccumulator>,
-        emit_record: impl FnMut(&Record),
+        emit_halves: impl FnMut(&Record, Option<&Record>),
     ) {
         let period_ms = intersect_periods(&period_ms, &(0..self.settings.get_active_span_ms()));
         let (failing_link, failure_ms) = (self.topology.failing_link(), &self.topology.failure_period_ms);
@@ -58,7 +58,7 @@ impl Trace {
             trace: self,
             tap_index,
             truth,
-            emit_record,
+            emit_halves,
             arrivals: Vec::new(),
         };
         if tap_index == failing_link {
@@ -76,6 +76,14 @@ impl Trace {
     }
 }
 
+pub(crate) fn separate_halves(mut emit_record: impl FnMut(&Record)) -> impl FnMut(&Record, Option<&Record>) {
+    #[inline(always)]
+    move |record, reply| {
+        emit_record(record);
+        reply.map(&mut emit_record);
+    }
+}
+
 fn intersect_periods(left: &Range<u64>, right: &Range<u64>) -> Range<u64> {
     left.start.max(right.start)..left.end.min(right.end)
 }
@@ -84,12 +92,13 @@ struct RecordEmitter<'a, F> {
     trace: &'a Trace,
     tap_index: usize,
     truth: Option<&'a mut TruthAccumulator>,
-    emit_record: F,
+    /// Gets a record, and that of the server half if the tap sees both.
+    emit_halves: F,
     /// An empty buffer.
     arrivals: Vec<Arrival>,
 }
 
-impl<F: FnMut(&Record)> RecordEmitter<'_, F> {
+impl<F: FnMut(&Record, Option<&Record>)> RecordEmitter<'_, F> {
     /// Exports the keepalive traffic that makes each hot key one flow, however its bursts are spaced.
     fn export_tunnels(&mut self, period_ms: Range<u64>) {
         let settings = &self.trace.settings;
@@ -206,21 +215,23 @@ impl<F: FnMut(&Record)> RecordEmitter<'_, F> {
     #[inline(always)]
     fn export_halves(&mut self, connection: &SyntheticConnection, visible_halves: [bool; 2], elapsed_ms: u64) {
         // With a constant half, the connection's arrays stay in registers.
-        if visible_halves[CLIENT] && connection.has_half[CLIENT] {
-            self.export_half::<CLIENT>(connection, elapsed_ms);
-        }
-        if visible_halves[SERVER] && connection.has_half[SERVER] {
-            self.export_half::<SERVER>(connection, elapsed_ms);
+        let is_exported = |half: usize| visible_halves[half] && connection.has_half[half];
+        let request = is_exported(CLIENT).then(|| self.count_half::<CLIENT>(connection, elapsed_ms));
+        let reply = is_exported(SERVER).then(|| self.count_half::<SERVER>(connection, elapsed_ms));
+        match (&request, &reply) {
+            (Some(request), reply) => (self.emit_halves)(request, reply.as_ref()),
+            (None, Some(reply)) => (self.emit_halves)(reply, None),
+            (None, None) => {}
         }
     }
 
+    /// Returns the record of one half, after adding it to the ground truth.
     #[inline(always)]
-    fn export_half<const HALF: usize>(&mut self, connection: &SyntheticConnection, elapsed_ms: u64) {
+    fn count_half<'a, const HALF: usize>(&mut self, connection: &SyntheticConnection<'a>, elapsed_ms: u64) -> Record<'a> {
         let Trace { topology, settings, .. } = self.trace;
         let origin_ms = settings.start_ms + topology.clock_offsets_ms[self.tap_index];
-        let record = connection.export_record(HALF, elapsed_ms, settings.export_timeout_ms, origin_ms);
-        (self.emit_record)(&record);
-        let Some(truth) = &mut self.truth else { return };
+        let record = connection.export_record(HALF, elapsed_ms, settings, origin_ms);
+        let Some(truth) = &mut self.truth else { return record };
         truth.add_record(connection.label, &record);
         let other_tap = topology.find_tap(connection.links[1 - HALF], connection.start_ms + elapsed_ms);
         if other_tap != self.tap_index {
@@ -234,5 +245,6 @@ impl<F: FnMut(&Record)> RecordEmitter<'_, F> {
             let reply_ms = connection.start_ms + connection.delays_ms[SERVER] + topology.clock_offsets_ms[other_tap];
             truth.add_flow(connection.label, record.start_ms.min(settings.start_ms + reply_ms));
         }
+record
     }
 }
