@@ -43,3 +43,13 @@ arrivals in a loop of their own, skipping connections that have ended before an 
 a constant index removed 13% of the instructions (cachegrind). `measure_generator` took 1.40, 1.20, 1.62 s against 1.49,
 1.32, 1.72, run at once on one core. The rest is mostly about 15 random draws per connection. Fewer draws would change
 every seeded trace, and with it the workload of every test, so the records were kept identical.
+
+## Exporter styles and lateness
+The tap patches gained 1.27 times on the carrier preset and 1.10 on another export, so one style is no basis for tuning. A style
+is a setting of the trace and not only of the encoder, because the ground truth depends on it: a router's records have no
+names, and a two-way record has one start. Labelling all of a router's named services `other` was the least code, but it
+would have made classification and totals cheaper than they are, so they get prefix rules instead.
+
+The late source used to generate each tap twice, which doubled the generator's CPU on the busiest machines and allowed one
+delay only. It now holds the late records in memory. Its last late records all had the final watermark, and so one send time:
+that alone was the 897 ms save latency on five nodes (2,414 to 37 ms without it). `bench` now sends them on time.

@@ -61,3 +61,19 @@ spool's entries had changed under version 1.
 ## Mistakes
 The first samples had no Raft snapshot: the command that was repeated 1,030 times to force one never reached the log. The
 second had no index files, because no node had restarted. Both showed only in a listing of the files' contents.
+
+## The first rolling upgrade, 0.2.0 to 0.3.0
+Most of the control state and many requests gained fields, and postcard has no optional ones.
+
+| option | result |
+|---|---|
+| Freeze a copy of the state machine and of every changed request, as for 0.1.0 | That copy has 2,300 lines, and this one would also have to run live, beside old nodes. Rejected on paper |
+| Append new fields after a message's end, where 0.2.0 ignores them | Works only for the outermost struct. Rejected on paper |
+| Mark a field `since_v3`, and let the encoder leave it out | Chosen. One type, and 40 lines |
+
+serde gives a field no context, so the version travels in a thread-local. A request is now encoded after its connection's
+handshake, which is the first moment at which the version is known. A new leader can lag behind a committed raise of the
+version and would then drop new fields from a command, so below the newest version it first confirms its state.
+
+The test with the feature `next-cluster-version` could not see any of this, since both builds had the same types. It now
+builds 0.2.0 from the git history.

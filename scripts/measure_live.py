@@ -1,7 +1,7 @@
-"""Measures the CPU time of collectors on one real-time export, in alternating runs, and checks their results.
+"""Measures the CPU time of collectors that all receive one real-time export at once, and checks their results.
 
 A collector is `nfcapd`, or the path of a splitpath binary of any release that has live taps. Options after `--` select
-the traffic, as for `splitpath bench`. Each run prints one line of JSON.
+the traffic, as for `splitpath bench`. Each round prints one line of JSON for each collector.
 """
 
 import argparse
@@ -17,27 +17,32 @@ import time
 import tomllib
 from collections import Counter
 from contextlib import ExitStack
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from datetime import datetime
 from pathlib import Path
 from typing import Any
 
-START_DELAY_MS = 2000
+START_DELAY_MS = 3000
 TRANSMISSION_MARGIN_MS = 5000
 HOUR_MS = 3_600_000
 JOIN_WINDOW_MS = 30_000
+REPORT_TIMEOUT_S = 60
+CLIENT_PREFIXES = ["100.64.0.0/10", "3fff::/20", "192.0.2.0/24"]
 
 Json = dict[str, Any]
+Command = list[object]
 
 
 def run_command(*arguments: object) -> str:
     return subprocess.run(list(map(str, arguments)), check=True, stdout=subprocess.PIPE, text=True).stdout
 
 
-def find_free_port() -> int:
-    with socket.socket(type=socket.SOCK_DGRAM) as probe:
-        probe.bind(("127.0.0.1", 0))
-        return int(probe.getsockname()[1])
+def find_free_ports(count: int) -> list[int]:
+    with ExitStack() as sockets:
+        probes = [sockets.enter_context(socket.socket(type=socket.SOCK_DGRAM)) for _ in range(count)]
+        for probe in probes:
+            probe.bind(("127.0.0.1", 0))
+        return [probe.getsockname()[1] for probe in probes]
 
 
 def read_cpu_seconds(process_id: int) -> float:
@@ -47,88 +52,136 @@ def read_cpu_seconds(process_id: int) -> float:
 
 @dataclass
 class Export:
-    """One run of the workload in `directory`, which `binary` sends."""
+    """One run of a workload."""
 
-    binary: str
     directory: Path
+    workload: Json
     taps: list[str]
+    # The ground truth of each tap, once it is sent.
+    truths: list[Json] = field(default_factory=list)
 
-    def feed_collectors(self, commands: dict[int, list[object]], start_ms: int) -> tuple[list[Json], float]:
-        """Runs the collector of each port. Returns each tap's ground truth, and the collectors' CPU seconds."""
-        with ExitStack() as processes:
+    def sum_counters(self) -> Counter[tuple[int, str, str]]:
+        """Returns the expected value of each hour, label and counter name."""
+        counters: Counter[tuple[int, str, str]] = Counter()
+        for hour_ms, hour in (item for truth in self.truths for item in truth["hours"].items()):
+            for label, row in hour["rows"].items():
+                counters.update({(int(hour_ms), label, name): value for name, value in row.items()})
+        return counters
 
-            def start_process(command: list[object]) -> subprocess.Popen[bytes]:
-                process = subprocess.Popen(list(map(str, command)), stdout=subprocess.PIPE)
-                processes.callback(process.kill)
-                return process
-
-            collectors = [start_process(command) for command in commands.values()]
-            export = [self.binary, "bench", "export", f"--workload={self.directory}/workload.toml"]
-            senders = [
-                start_process([*export, f"--name={tap}", f"--to=127.0.0.1:{port}", f"--real-time-from={start_ms}"])
-                for tap, port in zip(self.taps, commands, strict=True)
-            ]
-            truths = [json.loads(sender.communicate()[0]) for sender in senders]
-            time.sleep(0.5)
-            for collector in collectors:
-                collector.send_signal(signal.SIGTERM)
-            usages = [os.wait4(collector.pid, 0)[2] for collector in collectors]
-        return truths, sum(usage.ru_utime + usage.ru_stime for usage in usages)
+    def compute_total(self, counter_name: str) -> int:
+        return sum(value for (_, _, name), value in self.sum_counters().items() if name == counter_name)
 
 
-def measure_nfcapd(export: Export) -> tuple[list[Json], float, float]:
-    commands: dict[int, list[object]] = {}
-    for tap in export.taps:
-        port, output_directory = find_free_port(), export.directory / "flows" / tap
-        output_directory.mkdir(parents=True)
-        commands[port] = ["nfcapd", "-b", "127.0.0.1", "-p", port, "-B", 16 << 20, "-w", output_directory]
-    truths, cpu_seconds = export.feed_collectors(commands, int(time.time() * 1000) + START_DELAY_MS)
-    statistics = run_command("nfdump", "-I", "-R", export.directory / "flows")
-    expected_count = sum(truth["record_count"] for truth in truths)
-    if not re.search(rf"^Flows: {expected_count}$", statistics, re.MULTILINE):
-        sys.exit(f"nfcapd did not store all {expected_count} records:\n{statistics}")
-    return truths, cpu_seconds, 0.0
+@dataclass
+class Nfcapd:
+    export: Export
+    directory: Path
+
+    def build_command(self, tap: str, port: int, _start_ms: int) -> Command:
+        (self.directory / tap).mkdir(parents=True)
+        return ["nfcapd", "-b", "127.0.0.1", "-p", port, "-B", 16 << 20, "-w", self.directory / tap]
+
+    def finish_run(self) -> tuple[bool, float]:
+        """Returns whether the result is exact, and the CPU seconds of the nodes."""
+        statistics = run_command("nfdump", "-I", "-R", self.directory)
+        return bool(re.search(rf"^Packets: {self.export.compute_total('packets')}$", statistics, re.MULTILINE)), 0.0
 
 
-def check_reports(truths: list[Json], reports: list[Json]) -> None:
-    differences: Counter[tuple[int, str, str]] = Counter()
-    for field in ("bytes", "packets", "flows"):
-        for hour_ms, hour in (item for truth in truths for item in truth["hours"].items()):
-            differences.update({(int(hour_ms), label, field): row[field] for label, row in hour["rows"].items()})
-        for report in reports:
+class Splitpath:
+    def __init__(self, export: Export, directory: Path, binary: str, node_count: int, cleanup: ExitStack) -> None:
+        self.export = export
+        self.directory = directory
+        self.binary = binary
+        self.node_count = node_count
+        self.client = f"--cluster={directory}/client.toml"
+        self.tap_help = run_command(binary, "tap", "--help")
+        options = [f"--nodes={node_count}", f"--taps={','.join(export.taps)}", f"--rules={export.directory}/rules.toml"]
+        run_command(binary, "cluster", "up", f"--data-dir={directory}", *options)
+        cleanup.callback(run_command, binary, "cluster", "down", f"--data-dir={directory}")
+
+    def build_command(self, tap: str, port: int, start_ms: int) -> Command:
+        trace = self.export.workload["trace"]
+        protocol = "tcp" if self.export.workload["input"] == "ipfix-tcp" else "udp"
+        options = [
+            f"--listen-{protocol}=127.0.0.1:{port}",
+            f"--max-delay={start_ms - trace['start_ms'] + trace['export_timeout_ms'] + TRANSMISSION_MARGIN_MS}ms",
+            f"--home-node=node-{self.export.taps.index(tap) % self.node_count + 1}",
+            f"--spool-dir={self.directory / tap}",
+        ]
+        if trace.get("exporter_style", "").endswith("router"):
+            options += ["--interface=11"]
+        else:
+            options += ["--field=inspected=30000", *(f"--subscriber-prefix={prefix}" for prefix in CLIENT_PREFIXES)]
+        # Release 0.1.0 has no options for directions.
+        options = [option for option in options if option.partition("=")[0] in self.tap_help]
+        return [self.binary, "tap", self.client, f"--name={tap}", *options]
+
+    def is_report_exact(self) -> bool:
+        counters: Counter[tuple[int, str, str]] = Counter()
+        for report in json.loads(run_command(self.binary, "report", self.client, "--format=json")):
             hour_ms = int(datetime.fromisoformat(report["hour"]).timestamp() * 1000)
-            differences.subtract({(hour_ms, row["label"], field): row[field] for row in report["rows"]})
-    if any(differences.values()):
-        sys.exit(f"the reports differ from the ground truth: {differences}")
+            for row in report["rows"]:
+                counters.update({(hour_ms, row["label"], name): row[name] for name in ("bytes", "packets", "flows")})
+        return counters == self.export.sum_counters()
+
+    def finish_run(self) -> tuple[bool, float]:
+        """Returns whether the result is exact, and the CPU seconds of the nodes."""
+        watermark_ms = max(self.export.sum_counters())[0] + HOUR_MS + JOIN_WINDOW_MS
+        for tap in self.export.taps:
+            run_command(self.binary, "tap", self.client, f"--name={tap}", f"--until={watermark_ms}")
+        deadline = time.monotonic() + REPORT_TIMEOUT_S
+        while not (is_exact := self.is_report_exact()) and time.monotonic() < deadline:
+            time.sleep(0.5)
+        return is_exact, sum(read_cpu_seconds(int(path.read_text())) for path in self.directory.glob("node-*.pid"))
 
 
-def measure_splitpath(export: Export, binary: str, node_count: int) -> tuple[list[Json], float, float]:
-    workload = tomllib.loads((export.directory / "workload.toml").read_text())
-    trace, cluster = workload["trace"], export.directory / "cluster"
-    client = f"--cluster={cluster}/client.toml"
-    options = [f"--nodes={node_count}", f"--taps={','.join(export.taps)}", f"--rules={export.directory}/rules.toml"]
-    run_command(binary, "cluster", "up", f"--data-dir={cluster}", *options)
-    try:
-        start_ms = int(time.time() * 1000) + START_DELAY_MS
-        max_delay_ms = start_ms - trace["start_ms"] + trace["export_timeout_ms"] + TRANSMISSION_MARGIN_MS
-        protocol = "tcp" if workload["input"] == "ipfix-tcp" else "udp"
-        commands: dict[int, list[object]] = {}
-        for index, tap in enumerate(export.taps):
-            port = find_free_port()
-            options = [f"--listen-{protocol}=127.0.0.1:{port}", f"--max-delay={max_delay_ms}ms"]
-            options += [f"--home-node=node-{index % node_count + 1}", f"--spool-dir={export.directory}/{tap}"]
-            commands[port] = [binary, "tap", client, f"--name={tap}", "--field=inspected=30000", *options]
-        truths, tap_seconds = export.feed_collectors(commands, start_ms)
-        hours = {int(hour_ms) for truth in truths for hour_ms in truth["hours"]}
-        for tap in export.taps:
-            run_command(binary, "tap", client, f"--name={tap}", f"--until={max(hours) + HOUR_MS + JOIN_WINDOW_MS}")
-        while len(reports := json.loads(run_command(binary, "report", client, "--format=json"))) < len(hours):
-            time.sleep(0.2)
-        node_seconds = sum(read_cpu_seconds(int(path.read_text())) for path in cluster.glob("node-*.pid"))
-    finally:
-        run_command(binary, "cluster", "down", f"--data-dir={cluster}")
-    check_reports(truths, reports)
-    return truths, tap_seconds, node_seconds
+def measure_round(arguments: argparse.Namespace, cleanup: ExitStack) -> list[Json]:
+    def start_process(command: Command) -> subprocess.Popen[bytes]:
+        process = subprocess.Popen(list(map(str, command)), stdout=subprocess.PIPE)
+        cleanup.callback(process.kill)
+        return process
+
+    directory = Path(cleanup.enter_context(tempfile.TemporaryDirectory()))
+    tap_list = run_command(arguments.binary, "bench", "prepare", f"--output-dir={directory}", *arguments.traffic)
+    export = Export(directory, tomllib.loads((directory / "workload.toml").read_text()), tap_list.strip().split(","))
+    collectors: list[Nfcapd | Splitpath] = [
+        Nfcapd(export, directory / str(index))
+        if name == "nfcapd"
+        else Splitpath(export, directory / str(index), name, arguments.nodes, cleanup)
+        for index, name in enumerate(arguments.collector)
+    ]
+    start_ms = int(time.time() * 1000) + START_DELAY_MS
+    free_ports = find_free_ports(len(collectors) * len(export.taps))
+    ports = [{tap: free_ports.pop() for tap in export.taps} for _ in collectors]
+    receivers = [
+        [start_process(collector.build_command(tap, port, start_ms)) for tap, port in tap_ports.items()]
+        for collector, tap_ports in zip(collectors, ports, strict=True)
+    ]
+    send = [arguments.binary, "bench", "export", f"--workload={directory}/workload.toml", "--real-time-from", start_ms]
+    senders = [
+        start_process([*send, f"--name={tap}", *(f"--to=127.0.0.1:{tap_ports[tap]}" for tap_ports in ports)])
+        for tap in export.taps
+    ]
+    export.truths = [json.loads(sender.communicate()[0]) for sender in senders]
+    time.sleep(0.5)
+    for process in (process for processes in receivers for process in processes):
+        process.send_signal(signal.SIGTERM)
+    results = []
+    for name, collector, processes in zip(arguments.collector, collectors, receivers, strict=True):
+        usages = [os.wait4(process.pid, 0)[2] for process in processes]
+        tap_seconds = sum(usage.ru_utime + usage.ru_stime for usage in usages)
+        is_exact, node_seconds = collector.finish_run()
+        result = {
+            "collector": name,
+            "is_exact": is_exact,
+            "tap_seconds": round(tap_seconds, 2),
+            "node_seconds": round(node_seconds, 2),
+            "records_per_tap_second": round(sum(truth["record_count"] for truth in export.truths) / tap_seconds),
+            "flows_per_cpu_second": round(export.compute_total("flows") / (tap_seconds + node_seconds)),
+        }
+        print(json.dumps(result), flush=True)
+        results.append(result)
+    return results
 
 
 def main() -> None:
@@ -140,24 +193,12 @@ def main() -> None:
     parser.add_argument("traffic", nargs="+", metavar="BENCH_OPTION")
     arguments = parser.parse_args()
     os.environ.setdefault("SPLITPATH_LOG", "error")
-    for collector in arguments.collector * arguments.rounds:
-        with tempfile.TemporaryDirectory() as directory:
-            taps = run_command(arguments.binary, "bench", "prepare", f"--output-dir={directory}", *arguments.traffic)
-            export = Export(arguments.binary, Path(directory), taps.strip().split(","))
-            truths, tap_seconds, node_seconds = (
-                measure_nfcapd(export)
-                if collector == "nfcapd"
-                else measure_splitpath(export, collector, arguments.nodes)
-            )
-        rows = [row for truth in truths for hour in truth["hours"].values() for row in hour["rows"].values()]
-        result = {
-            "collector": collector,
-            "tap_seconds": round(tap_seconds, 2),
-            "node_seconds": round(node_seconds, 2),
-            "records_per_tap_second": round(sum(truth["record_count"] for truth in truths) / tap_seconds),
-            "flows_per_cpu_second": round(sum(row["flows"] for row in rows) / (tap_seconds + node_seconds)),
-        }
-        print(json.dumps(result), flush=True)
+    results = []
+    for _ in range(arguments.rounds):
+        with ExitStack() as cleanup:
+            results += measure_round(arguments, cleanup)
+    if not all(result["is_exact"] for result in results):
+        sys.exit("a result differs from the ground truth")
 
 
 if __name__ == "__main__":

@@ -61,7 +61,9 @@ class Recorder:
     """Runs `binary` in the current directory, which is temporary."""
 
     def __init__(self, binary: Path, output_directory: Path, base_port: int) -> None:
-        self.binary, self.output_directory, self.base_port = binary, output_directory, base_port
+        self.binary = binary
+        self.output_directory = output_directory
+        self.base_port = base_port
         self.exporter = socket.socket(type=socket.SOCK_DGRAM)
         self.collector_address = ("127.0.0.1", base_port + 12)
         self.udp_tap = f"--name link03 --spool-dir spool --field direction=61 --listen-udp 127.0.0.1:{base_port + 12}"
@@ -122,6 +124,7 @@ class Recorder:
             client, server = build_halves(label, start_ms, 40_000 + index)
             files["link02-sent"].append(client)
             files.setdefault(server_file, []).append(server)
+        files["link04-withdrawn"] = list(build_halves("withdrawn", START_MS + 10 * MINUTE_MS, 41_000))
         Path("input").mkdir()
         for name, rows in files.items():
             with Path(f"input/{name}.csv").open("w", newline="") as file:
@@ -147,7 +150,7 @@ class Recorder:
         self.run_command("credential token --name planning")
         revoked_id = self.run_command("credential issue --role reader --name former --output former.pem")
         self.run_command(f"taps add link04 --from {START_MS}")
-        self.run_command(f"tap --name link04 --until {START_MS + 30 * MINUTE_MS}")
+        self.run_command(f"tap --name link04 --until {START_MS + 30 * MINUTE_MS} input/link04-withdrawn.csv")
         self.run_command("taps retire link04")
         self.run_command(f"tap --name link01 --until {UPGRADE_MS} input/link01-sent.csv")
         Path("watched").mkdir()
@@ -166,13 +169,17 @@ class Recorder:
             with ThreadPoolExecutor(4) as executor:
                 command = f"credential revoke {revoked_id}"
                 list(executor.map(self.run_command, [command] * SNAPSHOT_ENTRY_COUNT))
+            self.record_billing()
             # node-3 misses the last commands, a correction and its publication.
             os.kill(int(Path("cluster/node-3.pid").read_text()), signal.SIGKILL)
             self.save_output("backup-report.json", "report --format json")
-            self.save_archive("backup", "cluster/node-3", "control", "reports")
+            self.run_command(f"backup {self.output_directory}/backup.tar.gz")
             self.run_command("links set-group transit link01,link02")
             self.run_command(f"tap --name link01 --until {UPGRADE_MS} input/link01-correction.csv")
             self.wait_for_label(0, "corrected", 51_000)
+            self.run_command("bills issue link01 --month 2027-01 --allow-incomplete")
+            self.save_output("contracts.json", "contracts list --format json")
+            self.save_output("bill.json", "bills show link01 --month 2027-01 --format json")
             self.save_output("report.json", "report --format json")
             self.save_output("report-version-1.json", "report --format json --version 1")
             self.save_output("empty-hour.json", "report --format json --hour 2027-01-03T12:00")
@@ -184,6 +191,19 @@ class Recorder:
             udp_tap.kill()
         self.save_archive("cluster", "cluster", "node-1", "node-2", "node-3")
         self.save_archive("taps", ".", "input", "spool", "watched")
+
+    def record_billing(self) -> None:
+        """Withdraws a file, and issues a bill that the later correction and a new price adjust."""
+        period = "--from 2027-01-04T00:10:00Z --to 2027-01-04T00:15:00Z"
+        self.run_command(f"records withdraw --tap link04 {period} --reason misconfigured --confirm")
+        wait_until("the withdrawal is published", lambda: "misconfigured" in self.run_command("versions list"))
+        self.run_command(f"links declare-outage link04 {period}")
+        self.run_command("links set-capacity 200G link01 --from 2027-01-04T01:00")
+        terms = "--currency EUR --commit 1G --price 0.85 --tiers 2G=0.60 --billing-zone Asia/Shanghai"
+        self.run_command(f"contracts set link01 {terms}")
+        self.run_command("contracts set link01 --price 0.70 --from 2027-07-01")
+        self.run_command("bills issue link01 --month 2027-01 --allow-incomplete")
+        self.run_command("contracts set link01 --price 0.80 --from 2027-01-16 --to 2027-02-01")
 
     def record_continuation(self) -> None:
         """Sends the remaining input without an upgrade, which gives the reports that an upgrade must also give."""

@@ -65,8 +65,10 @@ pub async fn send_load(arguments: Arguments) -> Result<()> {
         result: result_path,
         real_time_from,
     } = arguments;
-    let (workload, client): (BenchWorkload, _) = (read_config(&workload)?, sender.cluster.connect()?);
-    let ((trace, _), host) = (workload.find_tap(&sender.name)?, &client.environment().host);
+    let workload: BenchWorkload = read_config(&workload)?;
+    let client = sender.cluster.connect()?;
+    let (trace, tap_index) = workload.find_tap(&sender.name)?;
+    let host = &client.environment().host;
     let started_at_ms = real_time_from.unwrap_or(host.get_wall_time_ms());
     let (save_sender, mut saves) = watch::channel(Vec::new());
     let send = async {
@@ -85,7 +87,8 @@ pub async fn send_load(arguments: Arguments) -> Result<()> {
     };
     let hour_end_ms = align_down(trace.settings().start_ms, HOUR_MS) + HOUR_MS;
     let closes_hour = |save: &SaveReport| save.watermark_ms >= hour_end_ms + JoinSettings::default().join_window_ms;
-    let poll_interval = (POLL_INTERVAL_PER_TAP * trace.tap_names().len() as u32).clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL);
+    let poll_interval =
+        (POLL_INTERVAL_PER_TAP * trace.tap_names().len() as u32).clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL);
     let observe_publications = async {
         // One tap observes for all, so that the benchmark itself does not load the leader.
         if tap_index > 0 {
@@ -94,16 +97,29 @@ pub async fn send_load(arguments: Arguments) -> Result<()> {
         drop(saves.wait_for(|saves| saves.last().is_some_and(closes_hour)).await);
         wait_for_publication(&client, hour_end_ms, poll_interval).await;
         let first_at_ms = host.get_wall_time_ms();
-        wait_for_publication(&client, align_down(trace.get_final_watermark_ms(), HOUR_MS), poll_interval).await;
-        Ok(Some(PublicationTimes { first_at_ms, last_at_ms: host.get_wall_time_ms() }))
+        wait_for_publication(
+            &client,
+            align_down(trace.get_final_watermark_ms(), HOUR_MS),
+            poll_interval,
+        )
+        .await;
+        Ok(Some(PublicationTimes {
+            first_at_ms,
+            last_at_ms: host.get_wall_time_ms(),
+        }))
     };
     let (load, publications) = tokio::try_join!(send, observe_publications)?;
     let saves = saves.borrow().clone();
     let hour_length_ms = hour_end_ms - trace.settings().start_ms;
     let result = TapResult {
         started_at_ms,
-        hour_ended_at_ms: real_time_from.filter(|_| hour_length_ms < trace.settings().duration_ms).map(|start_ms| start_ms + hour_length_ms),
-        closed_at_ms: saves.iter().find(|save| closes_hour(save)).map_or(0, |save| save.saved_at_ms),
+        hour_ended_at_ms: real_time_from
+            .filter(|_| hour_length_ms < trace.settings().duration_ms)
+            .map(|start_ms| start_ms + hour_length_ms),
+        closed_at_ms: saves
+            .iter()
+            .find(|save| closes_hour(save))
+            .map_or(0, |save| save.saved_at_ms),
         publications,
         has_late_records: workload.has_late_records(),
         saves,

@@ -100,7 +100,10 @@ async fn compute_summary(client: &ControlClient, taps: Vec<TapResult>) -> Result
     );
     let get_latency_ms =
         |per_mille: usize| latencies_us[(latencies_us.len() * per_mille).div_ceil(1000) - 1] as f64 / 1e3;
-    let publications = taps.iter().find_map(|tap| tap.publications).context("the first tap's result is missing")?;
+    let publications = taps
+        .iter()
+        .find_map(|tap| tap.publications)
+        .context("the first tap's result is missing")?;
     let started_at_ms = taps.iter().map(|tap| tap.started_at_ms).min().unwrap_or(0);
     let closed_at_ms = taps.iter().map(|tap| tap.closed_at_ms).max().unwrap_or(0);
     let wall_ms = publications.last_at_ms.saturating_sub(started_at_ms);
@@ -125,7 +128,9 @@ async fn compute_summary(client: &ControlClient, taps: Vec<TapResult>) -> Result
         save_latency_p999_ms: get_latency_ms(999),
         save_latency_max_ms: get_latency_ms(1000),
         report_delay_ms: publications.first_at_ms.saturating_sub(closed_at_ms),
-        hour_end_to_report_ms: taps[0].hour_ended_at_ms.map(|time_ms| publications.first_at_ms.saturating_sub(time_ms)),
+        hour_end_to_report_ms: taps[0]
+            .hour_ended_at_ms
+            .map(|time_ms| publications.first_at_ms.saturating_sub(time_ms)),
         max_version: reports.iter().map(|report| report.version).max().unwrap_or(0),
         stored_bytes_per_flow: taps
             .iter()
@@ -190,7 +195,11 @@ impl fmt::Display for BenchSummary {
             output,
             "Save latency  p50 {p50:.1} ms, p99 {p99:.1} ms, p99.9 {p999:.1} ms, worst {worst:.1} ms"
         )?;
-        write!(output, "Report delay  {} ms after the last watermark", self.report_delay_ms)?;
+        write!(
+            output,
+            "Report delay  {} ms after the last watermark",
+            self.report_delay_ms
+        )?;
         if let Some(delay_ms) = self.hour_end_to_report_ms {
             write!(output, ", {delay_ms} ms after the hour's end")?;
         }

@@ -67,9 +67,17 @@ impl BenchWorkload {
     }
 
     pub fn get_lateness(&self, tap_index: usize) -> LatenessModel {
-        let create_class = |(divisor, &delay_ms): (&NonZeroU64, _)| Lateness { divisor: divisor.get(), delay_ms };
+        let create_class = |(divisor, &delay_ms): (&NonZeroU64, _)| Lateness {
+            divisor: divisor.get(),
+            delay_ms,
+        };
         LatenessModel {
-            classes: self.late_one_in.iter().zip(&self.lateness_ms).map(create_class).collect(),
+            classes: self
+                .late_one_in
+                .iter()
+                .zip(&self.lateness_ms)
+                .map(create_class)
+                .collect(),
             tap_delay_ms: self.late_tap_ms.filter(|_| tap_index == 0).unwrap_or(0),
             // Otherwise the last late records would arrive in one burst, which real exporters do not send.
             until_ms: self.trace.start_ms + self.trace.duration_ms,

@@ -122,7 +122,7 @@ impl ServiceCatalog {
         let mut prefix_count = 0;
         let mut random = Random::new(settings.seed, 1);
         for profile in &PROFILES {
-let profile = &Arc::new(profile.adapt_to_exporter(settings.exporter_style));
+            let profile = &Arc::new(profile.adapt_to_exporter(settings.exporter_style));
             let label = labels
                 .iter()
                 .position(|&label| label == profile.label)
@@ -162,8 +162,8 @@ let profile = &Arc::new(profile.adapt_to_exporter(settings.exporter_style));
                 let has_regex_rule = random.draw_bool(settings.regex_share);
                 let first_server = network * SERVERS_PER_SERVICE;
                 services.push(SyntheticService {
-profile: profile.clone(),
-label,
+                    profile: profile.clone(),
+                    label,
                     first_server,
                     application,
                     has_regex_rule,

@@ -1,11 +1,11 @@
 //! One simulated connection, its true label, and the records that taps export for it.
 
-use crate::{ExporterStyle, Trace, TraceSettings};
 use crate::catalog::{self, LabelIndex, ONE_SIDED_LABEL, OTHER_LABEL, OVERLOAD_LABEL, SERVERS_PER_SERVICE};
 use crate::population::{KEY_BITS, Population, Routing};
 use crate::profiles::{Mix, Profile, ServiceIdentity};
 use crate::random::Random;
 use crate::settings::MAX_REPLY_DELAY_MS;
+use crate::{ExporterStyle, Trace, TraceSettings};
 use splitpath_record::tcp_flags::{FIN, PSH, RST, SYN};
 use splitpath_record::{Address, Direction, Endpoint, Record, Role, protocol};
 use std::hint::select_unpredictable;
@@ -123,8 +123,8 @@ impl<'a> SyntheticConnection<'a> {
             has_half[SERVER] & is_bypassed[SERVER],
         ] {
             [false, false] if is_one_way => ONE_SIDED_LABEL,
-// Only its name identifies a service on a shared server.
-[false, false] if population.mix == Mix::ReusedKey && !settings.has_evidence() => OTHER_LABEL,
+            // Only its name identifies a service on a shared server.
+            [false, false] if population.mix == Mix::ReusedKey && !settings.has_evidence() => OTHER_LABEL,
             [false, false] => service.label,
             _ => OVERLOAD_LABEL,
         };
@@ -134,9 +134,9 @@ impl<'a> SyntheticConnection<'a> {
             MIN_DATA_RATIO
         };
         let (byte_counts, packet_counts) = compute_counters(data_bytes, duration_ms, min_ratio, is_upload);
-let reply_delay_ms = 1 + u64::from(random.draw_zipf(MAX_REPLY_DELAY_MS as u32));
-// A two-way record has one start for both halves.
-let has_reply_time = settings.exporter_style != Some(ExporterStyle::Probe);
+        let reply_delay_ms = 1 + u64::from(random.draw_zipf(MAX_REPLY_DELAY_MS as u32));
+        // A two-way record has one start for both halves.
+        let has_reply_time = settings.exporter_style != Some(ExporterStyle::Probe);
         Some(Self {
             label,
             start_ms: arrival.start_ms,
@@ -224,12 +224,12 @@ let has_reply_time = settings.exporter_style != Some(ExporterStyle::Probe);
         let is_tcp = wire.protocol == protocol::TCP;
         let flags = self.data_flags | if is_first { SYN } else { 0 } | if is_last { self.closing_flags } else { 0 };
         let has_role = is_first && settings.has_evidence();
-let has_evidence = has_role && !self.is_bypassed[half];
+        let has_evidence = has_role && !self.is_bypassed[half];
         let select_evidence =
             |is_visible: bool, value: &'a [u8]| select_unpredictable(has_evidence & is_visible, value, b"");
         let half_start_ms = origin_ms + self.start_ms + self.delays_ms[half];
-// Where an exporter repeats the start, a tap takes the previous record's end instead.
-let starts_at_previous_end = !is_first && settings.exporter_style == Some(ExporterStyle::RepeatingRouter);
+        // Where an exporter repeats the start, a tap takes the previous record's end instead.
+        let starts_at_previous_end = !is_first && settings.exporter_style == Some(ExporterStyle::RepeatingRouter);
         Record {
             start_ms: half_start_ms + elapsed_ms - u64::from(starts_at_previous_end),
             end_ms: half_start_ms + next_elapsed_ms - 1,
@@ -276,8 +276,8 @@ fn compute_counters(data_bytes: u64, duration_ms: u64, min_ratio: u64, is_upload
 fn draw_bypassed_halves(trace: &Trace, arrival: &Arrival, random: &mut Random) -> [bool; 2] {
     let settings = &trace.settings;
     if !settings.has_evidence() {
-return [false; 2];
-}
+        return [false; 2];
+    }
     let is_bypassed_at_site = random.draw_bool(settings.site_bypass_share)
         && settings
             .site_bypass_period_ms

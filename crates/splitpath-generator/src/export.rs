@@ -50,14 +50,23 @@ impl FlowCache {
         match reply {
             Some(reply) if self.style == Some(ExporterStyle::Probe) && reply.is_bypassed == record.is_bypassed => {
                 let content_type = reply.content_type;
-                self.add_flow(Record { content_type, ..*record }, *reply);
+                self.add_flow(
+                    Record {
+                        content_type,
+                        ..*record
+                    },
+                    *reply,
+                );
             }
-            _ => std::iter::once(record).chain(reply).for_each(|half| self.add_flow(*half, Record::default())),
+            _ => std::iter::once(record)
+                .chain(reply)
+                .for_each(|half| self.add_flow(*half, Record::default())),
         }
     }
 
     fn add_flow(&mut self, mut forward: Record, reverse: Record) {
-        let is_cut = forward.end_ms + 1 - forward.start_ms >= self.active_timeout_ms && forward.tcp_flags & (FIN | RST) == 0;
+        let is_cut =
+            forward.end_ms + 1 - forward.start_ms >= self.active_timeout_ms && forward.tcp_flags & (FIN | RST) == 0;
         let mut arrival_ms = self.lateness.find_arrival_ms(&forward);
         if self.style.is_some() && forward.tcp_flags & PSH != 0 {
             forward.tcp_flags |= ACK;
@@ -84,7 +93,12 @@ impl FlowCache {
         let template_index = usize::from(!forward.source.address.is_ipv4());
         let DueFlows { headers, content } = &mut self.due_flows[tick_index];
         let offset = content.len();
-        let flow = ExportedFlow { forward, reverse, line_card, is_cut };
+        let flow = ExportedFlow {
+            forward,
+            reverse,
+            line_card,
+            is_cut,
+        };
         flow.append_fields(&self.templates[template_index], content);
         let domain = line_card % count_domains(self.style);
         headers.push((domain as u8, template_index as u8, (content.len() - offset) as u16));
@@ -92,7 +106,11 @@ impl FlowCache {
 }
 
 fn count_domains(style: Option<ExporterStyle>) -> u64 {
-    if style == Some(ExporterStyle::Router) { LINE_CARD_COUNT } else { 1 }
+    if style == Some(ExporterStyle::Router) {
+        LINE_CARD_COUNT
+    } else {
+        1
+    }
 }
 
 struct ObservationDomain {
@@ -125,7 +143,10 @@ impl TraceExporter {
         let start_ms = trace.settings.start_ms;
         let style = trace.settings.exporter_style;
         let create_domain = |domain| ObservationDomain {
-            encoder: TestExporter { domain, ..TestExporter::new(version, start_ms) },
+            encoder: TestExporter {
+                domain,
+                ..TestExporter::new(version, start_ms)
+            },
             open_sets: Default::default(),
         };
         Self {
@@ -165,7 +186,9 @@ impl TraceExporter {
         let elapsed_ms = cache.now_ms - self.start_ms;
         if elapsed_ms.is_multiple_of(GENERATION_PERIOD_MS) {
             let limit_ms = cache.now_ms + GENERATION_PERIOD_MS;
-            let progress = self.source.read_halves_until(limit_ms, usize::MAX, |record, reply| cache.add_halves(record, reply));
+            let progress = self
+                .source
+                .read_halves_until(limit_ms, usize::MAX, |record, reply| cache.add_halves(record, reply));
             self.is_source_finished = progress.is_finished;
         }
         let DueFlows { headers, content } = cache.due_flows.pop_front().unwrap_or_default();
@@ -194,7 +217,11 @@ impl TraceExporter {
         let is_last_tick = self.is_source_finished && cache.due_flows.is_empty();
         if is_last_tick || (elapsed_ms + EXPORT_TICK_MS).is_multiple_of(FLUSH_PERIOD_MS) {
             for domain in &mut self.domains {
-                messages.extend([0, 1].into_iter().filter_map(|template_index| domain.finish_message(template_index)));
+                messages.extend(
+                    [0, 1]
+                        .into_iter()
+                        .filter_map(|template_index| domain.finish_message(template_index)),
+                );
             }
         }
         Some(messages)

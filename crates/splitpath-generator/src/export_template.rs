@@ -26,14 +26,22 @@ pub(crate) struct ExportedFlow<'a> {
 
 /// Returns the fields of the IPv4 or IPv6 template. `version` is 10 for IPFIX or 9 for NetFlow v9.
 pub(crate) fn list_fields(style: Option<ExporterStyle>, version: u16, is_ipv6: bool) -> Vec<FieldSpecifier> {
-    let mut standard = if is_ipv6 { vec![(27, 16), (28, 16)] } else { vec![(8, 4), (12, 4)] };
+    let mut standard = if is_ipv6 {
+        vec![(27, 16), (28, 16)]
+    } else {
+        vec![(8, 4), (12, 4)]
+    };
     // Start, end, bytes, packets, ports, protocol and TCP flags.
     standard.extend([(152, 8), (153, 8), (1, 8), (2, 8), (7, 2), (11, 2), (4, 1), (6, 1)]);
     let is_router = style.is_some_and(ExporterStyle::is_router);
     if is_router {
         // Interfaces and metering direction. A tap skips the rest: class of service, AS numbers, masks and next hop.
         standard.extend([(10, 4), (14, 4), (61, 1), (5, 1), (16, 4), (17, 4)]);
-        standard.extend(if is_ipv6 { [(29, 1), (30, 1), (62, 16)] } else { [(9, 1), (13, 1), (15, 4)] });
+        standard.extend(if is_ipv6 {
+            [(29, 1), (30, 1), (62, 16)]
+        } else {
+            [(9, 1), (13, 1), (15, 4)]
+        });
         standard.extend((style == Some(ExporterStyle::RepeatingRouter)).then_some((136, 1)));
     } else {
         // The initiator, the `inspected` column and the application's name.
@@ -74,7 +82,11 @@ impl ExportedFlow<'_> {
     }
 
     fn get_integer(&self, enterprise: u32, id: u16) -> u64 {
-        let record = if enterprise == REVERSE_ENTERPRISE { &self.reverse } else { &self.forward };
+        let record = if enterprise == REVERSE_ENTERPRISE {
+            &self.reverse
+        } else {
+            &self.forward
+        };
         match id {
             1 => record.byte_count,
             2 => record.packet_count,

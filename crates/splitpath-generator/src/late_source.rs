@@ -46,7 +46,10 @@ fn hold_record(held_records: &mut BTreeMap<u64, Vec<OwnedRecord>>, arrival_ms: u
         ..*record
     };
     let evidence = [record.app_protocol, record.server_name, record.content_type].map(Box::from);
-    held_records.entry(arrival_ms).or_default().push((without_evidence, evidence));
+    held_records
+        .entry(arrival_ms)
+        .or_default()
+        .push((without_evidence, evidence));
 }
 
 impl Source for LateSource {
@@ -58,12 +61,13 @@ impl Source for LateSource {
         self.source.resume_from(source_position, watermark_ms)?;
         self.delivered_ms = u64::from_le_bytes(*delivered_ms);
         self.held_records.clear();
-        self.trace.generate_records(self.tap_index, 0..self.source.elapsed_ms, |record| {
-            let arrival_ms = self.lateness.find_arrival_ms(record);
-            if let Some(arrival_ms) = arrival_ms.filter(|&time_ms| time_ms > self.delivered_ms) {
-                hold_record(&mut self.held_records, arrival_ms, record);
-            }
-        });
+        self.trace
+            .generate_records(self.tap_index, 0..self.source.elapsed_ms, |record| {
+                let arrival_ms = self.lateness.find_arrival_ms(record);
+                if let Some(arrival_ms) = arrival_ms.filter(|&time_ms| time_ms > self.delivered_ms) {
+                    hold_record(&mut self.held_records, arrival_ms, record);
+                }
+            });
         Ok(())
     }
 
@@ -74,22 +78,34 @@ impl Source for LateSource {
                 None => builder.push(record),
             }
         });
-        // Records that are generated later start after the watermark, so they also arrive after `delivered_ms`.
-        let limit_ms = if progress.is_finished { u64::MAX } else { progress.watermark_ms };
+        // Records that are generated later arrive at the watermark or later, and so after `delivered_ms`.
+        let limit_ms = if progress.is_finished {
+            u64::MAX
+        } else {
+            progress.watermark_ms
+        };
         let mut late_count = 0;
         while late_count < max_record_count
-            && let Some(entry) = self.held_records.first_entry().filter(|entry| *entry.key() <= limit_ms)
+            && let Some(entry) = self.held_records.first_entry().filter(|entry| *entry.key() < limit_ms)
         {
             self.delivered_ms = *entry.key();
             for (record, [app_protocol, server_name, content_type]) in &entry.remove() {
-                builder.push(&Record { app_protocol, server_name, content_type, ..*record });
+                builder.push(&Record {
+                    app_protocol,
+                    server_name,
+                    content_type,
+                    ..*record
+                });
                 late_count += 1;
             }
         }
         // Held records count when they are generated. After the trace's end, the tap's rate spreads the rest over time.
         progress.record_count = progress.record_count.max(late_count as u64);
-        progress.watermark_ms = (progress.watermark_ms + self.lateness.tap_delay_ms).min(self.trace.get_final_watermark_ms());
-        progress.position = [&progress.position[..], &self.delivered_ms.to_le_bytes()].concat().into();
+        progress.watermark_ms =
+            (progress.watermark_ms + self.lateness.tap_delay_ms).min(self.trace.get_final_watermark_ms());
+        progress.position = [&progress.position[..], &self.delivered_ms.to_le_bytes()]
+            .concat()
+            .into();
         progress.is_finished &= self.held_records.is_empty();
         Ok(progress)
     }

@@ -35,7 +35,10 @@ impl LatenessModel {
     #[inline]
     pub(crate) fn find_arrival_ms(&self, record: &Record) -> Option<u64> {
         let mut random = Random::new(record.start_ms, record.byte_count << 16 | u64::from(record.source.port));
-        let class = self.classes.iter().find(|class| random.draw_below(class.divisor) == 0)?;
+        let class = self
+            .classes
+            .iter()
+            .find(|class| random.draw_below(class.divisor) == 0)?;
         Some(record.start_ms + 1 + random.draw_below(class.delay_ms)).filter(|&time_ms| time_ms < self.until_ms)
     }
 }

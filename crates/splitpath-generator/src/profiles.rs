@@ -120,7 +120,12 @@ impl Profile {
             Some(style) if style.is_router() && self.identity == Name => (Prefix, ""),
             _ => return self,
         };
-        Self { identity, conditions, needs_both_halves: false, ..self }
+        Self {
+            identity,
+            conditions,
+            needs_both_halves: false,
+            ..self
+        }
     }
 
     const fn with_upload(self) -> Self {

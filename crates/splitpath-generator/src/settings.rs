@@ -130,8 +130,8 @@ impl TraceSettings {
         check_range("--taps", self.tap_count, 1..=4096)?;
         check_range("--rate", self.flows_per_second, 1e-6..=2e7)?;
         // Without evidence, each service needs a prefix of its own.
-let max_service_count = if self.has_evidence() { 16_000 } else { 4000 };
-check_range("--services", self.service_count, 1..=max_service_count)?;
+        let max_service_count = if self.has_evidence() { 16_000 } else { 4000 };
+        check_range("--services", self.service_count, 1..=max_service_count)?;
         check_range("--hot-keys", self.hot_key_count, 1..=250)?;
         check_range("--hot-key-share", self.hot_key_share, 0.0..=0.9)?;
         check_range("--site-taps", self.site_tap_count, 1..=self.tap_count)?;

@@ -227,7 +227,11 @@ impl<F: FnMut(&Record, Option<&Record>)> RecordEmitter<'_, F> {
 
     /// Returns the record of one half, after adding it to the ground truth.
     #[inline(always)]
-    fn count_half<'a, const HALF: usize>(&mut self, connection: &SyntheticConnection<'a>, elapsed_ms: u64) -> Record<'a> {
+    fn count_half<'a, const HALF: usize>(
+        &mut self,
+        connection: &SyntheticConnection<'a>,
+        elapsed_ms: u64,
+    ) -> Record<'a> {
         let Trace { topology, settings, .. } = self.trace;
         let origin_ms = settings.start_ms + topology.clock_offsets_ms[self.tap_index];
         let record = connection.export_record(HALF, elapsed_ms, settings, origin_ms);
@@ -245,6 +249,6 @@ impl<F: FnMut(&Record, Option<&Record>)> RecordEmitter<'_, F> {
             let reply_ms = connection.start_ms + connection.delays_ms[SERVER] + topology.clock_offsets_ms[other_tap];
             truth.add_flow(connection.label, record.start_ms.min(settings.start_ms + reply_ms));
         }
-record
+        record
     }
 }

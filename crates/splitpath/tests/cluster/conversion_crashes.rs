@@ -1,6 +1,6 @@
 //! Stops a node that converts the files of commit a523f5e at each of its disk operations.
 
-use crate::samples::unpack_sample;
+use crate::samples::{RELEASES, unpack_sample};
 use futures::future::BoxFuture;
 use splitpath_node::{Node, NodeConfig};
 use splitpath_runtime::memory::{DiskFaults, MemoryDisk};
@@ -29,7 +29,7 @@ fn copy_directory(source: &Path, disk: &MemoryDisk, destination: &Path) {
 
 fn load_sample_disk() -> MemoryDisk {
     let (directory, disk) = (tempfile::TempDir::new().unwrap(), MemoryDisk::new(1));
-    unpack_sample("cluster.tar.gz", directory.path());
+    unpack_sample(RELEASES[0], "cluster.tar.gz", directory.path());
     copy_directory(&directory.path().join("node-1"), &disk, Path::new("/node"));
     disk
 }

@@ -1,4 +1,4 @@
-//! Opens the data that commit a523f5e stored. samples/README.md describes it.
+//! Opens the data that earlier releases stored. samples/README.md describes it.
 
 use crate::support::*;
 use serde_json::Value;
@@ -11,33 +11,36 @@ use tempfile::TempDir;
 
 const UPGRADE_TIME: &str = "2027-01-04T02:20:00Z";
 const CLOSE_TIME: &str = "2027-01-04T03:00:30Z";
-/// The last two options were the only behaviour of that release.
-const STATEMENT_ARGUMENTS: &str = "statement --from 2027-01-04 --to 2027-01-04T02:00 --as-of 3 --links-version 2 \
+/// The commits of 0.1.0 and 0.2.0.
+pub const RELEASES: [&str; 2] = ["a523f5e", "437620a"];
+/// The last two options were the only behaviour of 0.1.0.
+const FIRST_STATEMENT_ARGUMENTS: &str = "statement --from 2027-01-04 --to 2027-01-04T02:00 --as-of 3 --links-version 2 \
     --missing zero --undirected third-direction";
 const RECORDED_ADDRESSES: [&str; 3] = ["127.0.0.1:21980", "127.0.0.1:21984", "127.0.0.1:21988"];
 
-fn get_sample_path(name: &str) -> PathBuf {
+fn get_sample_path(release: &str, name: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR"))
-        .join("../../samples/a523f5e")
+        .join("../../samples")
+        .join(release)
         .join(name)
 }
 
-pub fn unpack_sample(name: &str, directory: &Path) {
+pub fn unpack_sample(release: &str, name: &str, directory: &Path) {
     expect_success(
         Command::new("tar")
             .arg("-xzf")
-            .arg(get_sample_path(name))
+            .arg(get_sample_path(release, name))
             .arg("-C")
             .arg(directory),
     );
 }
 
-fn read_expected(name: &str) -> Value {
-    serde_json::from_slice(&fs::read(get_sample_path("expected").join(name)).unwrap()).unwrap()
+fn read_expected(release: &str, name: &str) -> Value {
+    serde_json::from_slice(&fs::read(get_sample_path(release, "expected").join(name)).unwrap()).unwrap()
 }
 
 /// Fails unless `actual` equals `expected`, apart from the object keys that later releases have added.
-fn check_subset(expected: &Value, actual: &Value, path: &str) -> Result<(), String> {
+pub fn check_subset(expected: &Value, actual: &Value, path: &str) -> Result<(), String> {
     match (expected, actual) {
         (Value::Object(fields), _) => fields
             .iter()
@@ -51,28 +54,33 @@ fn check_subset(expected: &Value, actual: &Value, path: &str) -> Result<(), Stri
 
 /// The sample's input and spool, and a stopped cluster with new credentials, free ports and no data directories.
 struct SampleSite {
+    release: &'static str,
     cluster: TestCluster,
     tap_directory: TempDir,
 }
 
 impl SampleSite {
-    fn create() -> Self {
+    fn create(release: &'static str) -> Self {
         let tap_directory = TempDir::new().unwrap();
-        unpack_sample("taps.tar.gz", tap_directory.path());
+        unpack_sample(release, "taps.tar.gz", tap_directory.path());
         let cluster = TestCluster::start(
             3,
             &["link01".to_owned()],
             &tap_directory.path().join("input/rules.toml"),
         );
         cluster.stop_nodes();
-        let site = Self { cluster, tap_directory };
+        let site = Self {
+            release,
+            cluster,
+            tap_directory,
+        };
         (1..=3).for_each(|number| fs::remove_dir_all(site.get_node_path(number, "")).unwrap());
         site
     }
 
-    fn create_with_nodes() -> Self {
-        let site = Self::create();
-        unpack_sample("cluster.tar.gz", site.cluster.directory.path());
+    fn create_with_nodes(release: &'static str) -> Self {
+        let site = Self::create(release);
+        unpack_sample(release, "cluster.tar.gz", site.cluster.directory.path());
         (1..=3).for_each(|number| site.replace_addresses(number));
         site
     }
@@ -127,28 +135,46 @@ impl SampleSite {
 
     fn check_output(&self, arguments: &str, expected: &Value) -> Result<(), String> {
         let output = expect_success(&mut self.cluster.build_command(&format!("{arguments} --format json")));
-        check_subset(expected, &serde_json::from_str(&output).unwrap(), arguments)
+        check_subset(
+            expected,
+            &serde_json::from_str(&output).unwrap(),
+            &format!("{}: {arguments}", self.release),
+        )
+    }
+
+    fn finish_upgrade(&self) {
+        expect_success(&mut self.cluster.build_command("nodes finish-upgrade"));
     }
 
     fn assert_published_data(&self) {
-        let mut links = read_expected("links.json");
-        // The conversion adds a version with the life of link04.
-        links["version"] = 3.into();
-        let mut statement = read_expected("statement.json");
-        // That release also called a statement complete if a link had intervals without records, as link03 has.
-        statement["range"]
-            .as_object_mut()
-            .unwrap()
-            .remove("is_complete")
-            .unwrap();
-        for (arguments, expected) in [
-            ("report", read_expected("report.json")),
-            ("report --version 1", read_expected("report-version-1.json")),
-            ("report --hour 2027-01-03T12:00", read_expected("empty-hour.json")),
-            ("versions list", read_expected("versions.json")),
-            ("links list", links),
-            (STATEMENT_ARGUMENTS, statement),
-        ] {
+        let read_output = |name| read_expected(self.release, name);
+        let mut links = read_output("links.json");
+        let mut statement = read_output("statement.json");
+        let mut outputs = vec![
+            ("report", read_output("report.json")),
+            ("report --version 1", read_output("report-version-1.json")),
+            ("report --hour 2027-01-03T12:00", read_output("empty-hour.json")),
+            ("versions list", read_output("versions.json")),
+        ];
+        if self.release == RELEASES[0] {
+            // The conversion adds a version with the life of link04.
+            links["version"] = 3.into();
+            // That release also called a statement complete if a link had intervals without records, as link03 has.
+            statement["range"]
+                .as_object_mut()
+                .unwrap()
+                .remove("is_complete")
+                .unwrap();
+            outputs.push((FIRST_STATEMENT_ARGUMENTS, statement));
+        } else {
+            outputs.extend([
+                ("statement --from 2027-01-04 --to 2027-01-04T02:00", statement),
+                ("contracts list", read_output("contracts.json")),
+                ("bills show link01 --month 2027-01", read_output("bill.json")),
+            ]);
+        }
+        outputs.push(("links list", links));
+        for (arguments, expected) in outputs {
             self.check_output(arguments, &expected).unwrap();
         }
         let credentials = expect_success(&mut self.cluster.build_command("credential list"));
@@ -158,7 +184,8 @@ impl SampleSite {
 
     /// Sends the remaining input. The reports must equal those of a cluster that was never upgraded.
     fn assert_exact_continuation(&self) {
-        let mut hours = read_expected("final-report.json");
+        self.finish_upgrade();
+        let mut hours = read_expected(self.release, "final-report.json");
         for hour in &mut hours.as_array_mut().unwrap()[1..] {
             hour.as_object_mut()
                 .unwrap()
@@ -197,92 +224,114 @@ impl SampleSite {
 
 #[test]
 fn cluster_keeps_its_digests_and_continues_exactly() {
-    let site = SampleSite::create_with_nodes();
-    expect_success(&mut site.cluster.build_up_command(3));
-    site.assert_published_data();
+    for release in RELEASES {
+        let site = SampleSite::create_with_nodes(release);
+        expect_success(&mut site.cluster.build_up_command(3));
+        site.assert_published_data();
+        site.finish_upgrade();
+        site.assert_published_data();
 
-    let directory = site.tap_directory.path();
-    fs::copy(
-        directory.join("input/link02-sent.csv"),
-        directory.join("watched/again.csv"),
-    )
-    .unwrap();
-    for options in [
-        "--name link01 input/link01-sent.csv",
-        "--name link02 --spool-dir watch-spool --watch watched",
-    ] {
-        expect_success(&mut site.build_tap_command(&format!("{options} --until {UPGRADE_TIME}")));
+        let directory = site.tap_directory.path();
+        fs::copy(
+            directory.join("input/link02-sent.csv"),
+            directory.join("watched/again.csv"),
+        )
+        .unwrap();
+        for options in [
+            "--name link01 input/link01-sent.csv",
+            "--name link02 --spool-dir watch-spool --watch watched",
+        ] {
+            expect_success(&mut site.build_tap_command(&format!("{options} --until {UPGRADE_TIME}")));
+        }
+        assert!(!directory.join("watched/again.csv").exists());
+        site.assert_exact_continuation();
     }
-    assert!(!directory.join("watched/again.csv").exists());
-    site.assert_exact_continuation();
 }
 
 #[test]
 fn voter_with_an_old_disk_of_the_old_format_catches_up() {
-    let site = SampleSite::create_with_nodes();
-    let unconverted = fs::read(site.get_raft_path(3)).unwrap();
-    expect_success(&mut site.cluster.build_up_command(3));
-    site.cluster.stop_nodes();
-    fs::write(site.get_raft_path(3), unconverted).unwrap();
-    expect_success(&mut site.cluster.build_up_command(3));
-    site.assert_published_data();
-    site.assert_exact_continuation();
+    for release in RELEASES {
+        let site = SampleSite::create_with_nodes(release);
+        let unconverted = fs::read(site.get_raft_path(3)).unwrap();
+        expect_success(&mut site.cluster.build_up_command(3));
+        site.cluster.stop_nodes();
+        fs::write(site.get_raft_path(3), unconverted).unwrap();
+        expect_success(&mut site.cluster.build_up_command(3));
+        site.assert_published_data();
+        site.assert_exact_continuation();
+    }
 }
 
 #[test]
 fn kills_during_the_conversion_lose_nothing() {
-    let site = SampleSite::create_with_nodes();
-    for round in 0..24 {
-        let _nodes = [1, 2, 3].map(|number| site.spawn_node(number));
-        std::thread::sleep(Duration::from_millis(2).mul_f64(1.35f64.powi(round)));
+    for release in RELEASES {
+        let site = SampleSite::create_with_nodes(release);
+        for round in 0..24 {
+            let _nodes = [1, 2, 3].map(|number| site.spawn_node(number));
+            std::thread::sleep(Duration::from_millis(2).mul_f64(1.35f64.powi(round)));
+        }
+        expect_success(&mut site.cluster.build_up_command(3));
+        site.assert_published_data();
+        site.assert_exact_continuation();
     }
-    expect_success(&mut site.cluster.build_up_command(3));
-    site.assert_published_data();
-    site.assert_exact_continuation();
 }
 
 #[test]
 fn kills_of_taps_during_the_conversion_lose_and_repeat_nothing() {
-    let site = SampleSite::create_with_nodes();
-    expect_success(&mut site.cluster.build_up_command(3));
-    // The delay keeps the open hour from being closed by the clock.
-    let live_options =
-        "--name link03 --spool-dir spool --field direction=61 --listen-udp 127.0.0.1:0 --max-delay 10000d";
-    for round in 0..24 {
-        let _taps = [live_options, "--name link01 input/link01-sent.csv"]
-            .map(|options| Process::spawn(site.build_tap_command(options).stderr(Stdio::null())));
-        std::thread::sleep(Duration::from_millis(2).mul_f64(1.35f64.powi(round)));
+    for release in RELEASES {
+        let site = SampleSite::create_with_nodes(release);
+        expect_success(&mut site.cluster.build_up_command(3));
+        site.finish_upgrade();
+        // The delay keeps the open hour from being closed by the clock.
+        let live_options =
+            "--name link03 --spool-dir spool --field direction=61 --listen-udp 127.0.0.1:0 --max-delay 10000d";
+        for round in 0..24 {
+            let _taps = [live_options, "--name link01 input/link01-sent.csv"]
+                .map(|options| Process::spawn(site.build_tap_command(options).stderr(Stdio::null())));
+            std::thread::sleep(Duration::from_millis(2).mul_f64(1.35f64.powi(round)));
+        }
+        let identity = fs::read_to_string(site.tap_directory.path().join("spool/identity")).unwrap();
+        assert!(!identity.starts_with("format 1 "), "{identity}");
+        site.assert_exact_continuation();
     }
-    let identity = fs::read_to_string(site.tap_directory.path().join("spool/identity")).unwrap();
-    assert!(!identity.starts_with("format 1 "), "{identity}");
-    site.assert_exact_continuation();
 }
 
 #[test]
 fn backup_is_restored() {
-    let site = SampleSite::create();
-    let mut restore = build_command("restore --config");
-    expect_success(
-        restore
-            .arg(site.get_node_path(3, ".toml"))
-            .arg(get_sample_path("backup.tar.gz")),
-    );
-    site.replace_addresses(3);
-    expect_success(&mut site.cluster.build_up_command(3));
-    site.check_output("report --to 2027-01-04T02:00", &read_expected("backup-report.json"))
+    for release in RELEASES {
+        let site = SampleSite::create(release);
+        let mut restore = build_command("restore --config");
+        expect_success(
+            restore
+                .arg(site.get_node_path(3, ".toml"))
+                .arg(get_sample_path(release, "backup.tar.gz")),
+        );
+        site.replace_addresses(3);
+        expect_success(&mut site.cluster.build_up_command(3));
+        site.check_output(
+            "report --to 2027-01-04T02:00",
+            &read_expected(release, "backup-report.json"),
+        )
         .unwrap();
-    expect_success(&mut site.cluster.build_command("versions verify"));
+        expect_success(&mut site.cluster.build_command("versions verify"));
+    }
 }
 
 #[test]
 fn binary_trace_gives_the_same_rows() {
-    let directory = TempDir::new().unwrap();
-    unpack_sample("taps.tar.gz", directory.path());
-    let mut replay = build_command("replay --format json --rules input/rules.toml");
-    let report = expect_success(replay.arg(get_sample_path("link01.trace")).current_dir(&directory));
-    let expected = read_expected("trace-report.json").to_string();
-    assert_eq!(
-        splitpath_generator::compare_reports(&expected, &report).unwrap(),
-        [""; 0]
-    );
+    for release in RELEASES {
+        let directory = TempDir::new().unwrap();
+        unpack_sample(release, "taps.tar.gz", directory.path());
+        let mut replay = build_command("replay --format json --rules input/rules.toml");
+        let report = expect_success(
+            replay
+                .arg(get_sample_path(release, "link01.trace"))
+                .current_dir(&directory),
+        );
+        let expected = read_expected(release, "trace-report.json").to_string();
+        assert_eq!(
+            splitpath_generator::compare_reports(&expected, &report).unwrap(),
+            [""; 0]
+        );
+    }
 }

@@ -163,16 +163,20 @@ pub struct TestCluster {
 }
 
 impl TestCluster {
+    pub fn create_stopped(taps: &[String]) -> Self {
+        Self {
+            directory: TempDir::new().unwrap(),
+            taps: taps.join(","),
+        }
+    }
+
     pub fn start(node_count: usize, taps: &[String], rules_path: &Path) -> Self {
         Self::start_with_options(node_count, taps, rules_path, "")
     }
 
     /// `options` are further space-separated arguments of `cluster up`.
     pub fn start_with_options(node_count: usize, taps: &[String], rules_path: &Path, options: &str) -> Self {
-        let cluster = Self {
-            directory: TempDir::new().unwrap(),
-            taps: taps.join(","),
-        };
+        let cluster = Self::create_stopped(taps);
         expect_success(
             cluster
                 .build_up_command(node_count)
