@@ -1,8 +1,9 @@
 //! Chooses a flow record's byte and packet counters among the several kinds that it may have.
 
 use crate::element::{Target, TargetSet};
-use crate::profile::{ExporterProfile, Warning};
+use crate::profile::ExporterProfile;
 use crate::values::Values;
+use crate::warning::Warning;
 
 /// Values of element 233 (firewallEvent).
 const DELETED_EVENT: u64 = 2;
@@ -149,6 +150,10 @@ fn interpret_post_counters(
     let resembles_reply = !is_equal || score > 0;
     if is_collected && resembles_reply {
         counters.halves[1] = post_counters;
+    }
+    // These bytes are no copy. Leaving them out would also leave no bytes to mark as an estimate.
+    if !is_collected && byte_count == 0 {
+        counters.halves[0] = post_counters;
     }
     if is_collected != resembles_reply || is_collected && score < MIN_TRUSTED_REPLY_SCORE {
         counters.is_estimate = [true; 2];

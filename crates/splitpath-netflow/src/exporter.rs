@@ -30,3 +30,20 @@ impl std::fmt::Display for Exporter {
         }
     }
 }
+
+/// One observation domain, such as a line card, across its exporter's restarts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ExportDomain {
+    /// `None` if the input does not state it.
+    pub exporter: Option<IpAddr>,
+    pub id: u32,
+}
+
+impl std::fmt::Display for ExportDomain {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(formatter, "observation domain {}", self.id)?;
+        self.exporter
+            .iter()
+            .try_for_each(|address| write!(formatter, " of exporter {address}"))
+    }
+}

@@ -2,6 +2,7 @@
 //!
 //! The types that are imported here have kept their encoding. A change to one of them must first copy it here.
 
+use crate::element::Element;
 use crate::exporter::Exporter;
 use crate::half_map::HalfKey;
 use crate::interim::{DeltaState, InterimTable, OpenHalf, TotalState};
@@ -10,16 +11,51 @@ use crate::sampling::{Sampling, SamplingScope};
 use crate::sequence::{MessageSummary, RecordCounts};
 use crate::session::PendingSet;
 use crate::session_table::SessionTable;
-use crate::template::{TemplateDefinition, TemplateField};
-use crate::{CollectorSettings, ExporterOptions, FieldMapping};
+use crate::template::TemplateDefinition;
+use crate::{CollectorSettings, ExporterOptions};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::num::NonZeroU32;
 
+#[derive(Serialize, Deserialize)]
+#[rustfmt::skip]
+enum TargetV1 {
+    ServerName, ContentType, AppProtocol, SourceAddress, DestinationAddress, TaggedServerName, SourcePort,
+    DestinationPort, Protocol, Bytes, Packets, ReverseBytes, ReversePackets, Direction, Inspected, TcpFlags,
+    ReverseTcpFlags, PostBytes, PostPackets, TotalBytes, TotalPackets, ReverseTotalBytes, ReverseTotalPackets,
+    StartSeconds, EndSeconds, StartMilliseconds, EndMilliseconds, StartNtp, EndNtp, StartUptime, EndUptime, StartDelta,
+    EndDelta, DurationMilliseconds, BootTime, EndReason, BiflowDirection, IngressInterface, SamplerId, SamplingInterval,
+    SampledPackets, SkippedPackets, SamplingPopulation, ApplicationId, ApplicationPort, Ignore, EgressInterface,
+    IngressVlan, EgressVlan, MeteringPoint, InitiatorBytes, InitiatorPackets, ResponderBytes, ResponderPackets,
+    FrameBytes, InitialTcpFlags, FirewallEvent, NatEvent, EventTime, TranslatedSourceAddress,
+    TranslatedDestinationAddress, TranslatedDestinationPort, OtherKey, ActiveTimeoutSeconds, SamplingAlgorithm,
+    SamplingSize, SamplingProbability, SampledTime, SkippedTime, ProcessScope, MeterScope, ExporterAddress, DomainScope,
+    TemplateScope, DroppedPackets, IgnoredPackets, IgnoredBytes, UnsentRecords, UnsentPackets, UnsentBytes,
+}
+
+#[derive(Serialize, Deserialize)]
+struct FieldMappingV1 {
+    target: TargetV1,
+    element: Element,
+}
+
+#[derive(Serialize, Deserialize)]
+struct TemplateFieldV1 {
+    target: TargetV1,
+    length: u16,
+}
+
+/// `Target` begins with the variants of `TargetV1`, so the types that hold them have the same encoding.
+fn convert_targets<T: DeserializeOwned>(stored: &impl Serialize) -> T {
+    let encoded = postcard::to_vec(stored).expect("a frozen type is serializable");
+    postcard::from_bytes(&encoded).expect("the current type has the same encoding")
+}
+
 /// The settings as spool format 1 stores them.
 #[derive(Serialize, Deserialize)]
 pub struct CollectorSettingsV1 {
-    field_mappings: Vec<FieldMapping>,
+    field_mappings: Vec<FieldMappingV1>,
     sampling_interval: Option<NonZeroU32>,
     has_running_totals: bool,
     template_timeout_ms: u64,
@@ -34,7 +70,7 @@ impl From<CollectorSettingsV1> for CollectorSettings {
             template_timeout_ms,
         } = stored;
         let options = ExporterOptions {
-            field_mappings,
+            field_mappings: convert_targets(&field_mappings),
             sampling_interval,
             has_running_totals,
         };
@@ -78,7 +114,7 @@ struct SessionV1 {
 
 #[derive(Deserialize)]
 struct TemplateV1 {
-    fields: Vec<TemplateField>,
+    fields: Vec<TemplateFieldV1>,
     _target_mask: u64,
     _min_record_length: usize,
     is_options: bool,
@@ -135,7 +171,7 @@ pub(crate) fn decode_state(encoded: &[u8]) -> anyhow::Result<(CollectorSettings,
 }
 
 fn insert_session(table: &mut SessionTable, exporter: Exporter, version: u16, domain: u32, stored: SessionV1) {
-    let (key, session) = table.insert_session(exporter, version, domain, 0);
+    let (key, session) = table.insert_session(exporter, version, domain, 0, |_| true);
     if let Some((sequence, counts)) = stored.previous_message {
         let time = ExportTime {
             unix_ms: stored.last_received_ms,
@@ -151,7 +187,7 @@ fn insert_session(table: &mut SessionTable, exporter: Exporter, version: u16, do
         session.templates.insert(
             id,
             TemplateDefinition {
-                fields,
+                fields: convert_targets(&fields),
                 is_options,
                 is_converted: true,
             }

@@ -32,6 +32,9 @@ pub(crate) struct ProcessMetadata {
     pub application_names: ApplicationNames,
     boot_ms: Option<u64>,
     active_timeout_ms: Option<u64>,
+    /// The current message has announced a sampling rate.
+    #[serde(skip)]
+    pub has_new_rates: bool,
 }
 
 /// The sampling of an exporter before it restarted, reconnected or began a file with new sequence numbers.
@@ -117,8 +120,10 @@ impl Metadata {
             process.active_timeout_ms = active_timeout_ms.or(process.active_timeout_ms);
         }
 
-        if Sampling::TARGETS.iter().any(|&target| values.has_target(target)) {
-            let sampling = Sampling::from_values(values).unwrap_or(Sampling::NONE);
+        let has_sampling_fields = Sampling::TARGETS.iter().any(|&target| values.has_target(target));
+        if let Some(sampling) = Sampling::from_values(values).or(has_sampling_fields.then_some(Sampling::NONE)) {
+            self.is_sampling_announced = true;
+            process.has_new_rates = true;
             let create_template_scope = |id| SamplingScope::Template {
                 domain: scope_domain.unwrap_or(domain),
                 template_id: id as u16,
@@ -231,36 +236,57 @@ impl Metadata {
             .any(SamplingTable::has_interface_rates)
     }
 
-    /// Returns `None` if the flow record may be sampled at a rate that has not come.
-    pub fn find_sampling(
+    /// A domain that announces its own sampling never takes the rate of another, such as another line card's.
+    fn select_table<'a>(&'a self, process: &'a ProcessMetadata) -> &'a SamplingTable {
+        if self.is_sampling_announced {
+            &self.sampling
+        } else {
+            &process.sampling
+        }
+    }
+
+    pub fn find_announced_rate(&self, query: SamplingQuery, process: &ProcessMetadata) -> Option<Sampling> {
+        self.select_table(process).infer_rate(query)
+    }
+
+    /// Like `find_announced_rate`, but if several rates may apply, returns one that is not exact.
+    pub fn find_possible_rate(&self, query: SamplingQuery, process: &ProcessMetadata) -> Option<Sampling> {
+        let mut rates = self.select_table(process).iter_possible_rates(query);
+        self.find_announced_rate(query, process)
+            .or_else(|| rates.find(|rate| !rate.is_exact()))
+    }
+
+    /// Returns whether a flow record without an announced rate may be sampled at one that has not come.
+    pub fn may_be_sampled(
         &self,
         query: SamplingQuery,
         template: &Template,
         export_ms: u64,
         process: &ProcessMetadata,
-    ) -> Option<Sampling> {
-        // A domain that announces its own sampling never takes the rate of another, such as another line card's.
-        if self.is_sampling_announced {
-            return self.sampling.infer_rate(query);
-        }
-        process.sampling.infer_rate(query).or_else(|| {
-            let was_sampled = self.previous_sampling.as_ref().is_some_and(|previous| {
-                export_ms < previous.expiry_ms && previous.template_digests.contains(&template.digest)
-            });
-            let may_be_sampled = was_sampled
-                || query.sampler.is_some_and(|sampler| sampler > 0)
-                || process.sampling.iter_possible_rates(query).next().is_some();
-            (!may_be_sampled).then_some(Sampling::NONE)
-        })
+    ) -> bool {
+        let was_sampled = self.previous_sampling.as_ref().is_some_and(|previous| {
+            export_ms < previous.expiry_ms && previous.template_digests.contains(&template.digest)
+        });
+        self.is_sampling_announced
+            || was_sampled
+            || query.sampler.is_some_and(|sampler| sampler > 0)
+            || process.sampling.iter_possible_rates(query).next().is_some()
     }
 
-    /// Returns the most probable rate of a record for which `find_sampling` has none.
+    pub fn remove_template(&mut self, template_id: u16) {
+        self.loss_totals.retain(|key, _| key[0] != u64::from(template_id));
+        self.sampling
+            .0
+            .retain(|scope, _| !matches!(scope, SamplingScope::Template { template_id: id, .. } if *id == template_id));
+    }
+
+    /// Returns the most probable rate of a record without an announced one.
     pub fn estimate_sampling(&self, query: SamplingQuery) -> Sampling {
         (self
             .previous_sampling
             .as_ref()
             .and_then(|previous| previous.table.infer_rate(query)))
         .or_else(|| self.sampling.find_rate(SamplingQuery { sampler: None, ..query }))
-        .unwrap_or(Sampling::NONE)
+        .map_or(Sampling::NONE, |sampling| sampling.check_plausibility().0)
     }
 }

@@ -3,7 +3,6 @@
 use crate::message::{ExportMessage, ExportTime, IPFIX_VERSION};
 use serde::{Deserialize, Serialize};
 use splitpath_record::SourceQuality;
-use std::ops::Range;
 
 /// How long a gap stays open for reordered messages.
 const REORDER_TIMEOUT_MS: u64 = 2000;
@@ -15,6 +14,8 @@ const MAX_GAP_LENGTH: u32 = 1 << 27;
 const MAX_INITIAL_SEQUENCE: u32 = 1 << 16;
 /// The largest step back that reordering explains within one second of export time.
 const MAX_REORDER_DISTANCE: u32 = 4096;
+/// No observation domain exports this many records or messages.
+const MAX_NUMBERS_PER_SECOND: u64 = 1 << 21;
 /// An exporter that restarts is silent for at least this long, unless its new numbers show the restart.
 const MIN_RESTART_SILENCE_MS: u64 = 30_000;
 /// After this many consecutive messages from before the expected number, they are the new numbering.
@@ -43,6 +44,18 @@ pub(crate) struct MessageSummary {
     pub time: ExportTime,
 }
 
+impl MessageSummary {
+    /// Returns whether `other` is this message or a later one of its sequence.
+    pub fn precedes(self, other: Self) -> bool {
+        let is_ordered = match other.sequence.wrapping_sub(self.sequence) {
+            // An IPFIX message without records has the number of the next one.
+            0 => self.counts.flow_count <= other.counts.flow_count,
+            step => step < MAX_GAP_LENGTH,
+        };
+        is_ordered && self.time.unix_ms <= other.time.unix_ms
+    }
+}
+
 /// Consecutive messages after a gap.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct MessageSpan {
@@ -66,8 +79,8 @@ pub(crate) enum Discontinuity {
 pub(crate) struct SequenceGap {
     pub quality: SourceQuality,
     pub cause: String,
-    /// The export times of the messages on both sides.
-    pub export_ms: Range<u64>,
+    /// The messages on both sides.
+    pub bounds: [MessageSummary; 2],
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -135,12 +148,60 @@ impl SequenceTracker {
             .is_some_and(|newest| sequence.wrapping_sub(newest.sequence).cast_signed() > 0)
     }
 
-    pub fn find_discontinuity(&self, message: &ExportMessage, max_silence_ms: u64) -> Option<Discontinuity> {
-        let (settled, newest) = (self.settled?, self.get_newest()?);
-        let silence_ms = message.time.unix_ms.checked_sub(newest.time.unix_ms)?;
+    /// Returns how far the number of `message` is from the newest one, in either direction.
+    pub fn measure_offset(&self, message: &ExportMessage) -> u32 {
+        self.get_newest().map_or(0, |newest| {
+            message
+                .sequence
+                .wrapping_sub(newest.sequence)
+                .cast_signed()
+                .unsigned_abs()
+        })
+    }
+
+    pub fn may_share_boot(&self, message: &ExportMessage) -> bool {
+        self.get_newest()
+            .is_some_and(|newest| newest.time.may_share_boot(message.time))
+    }
+
+    /// Returns whether an open gap lacks `message`.
+    pub fn is_awaited(&self, message: &ExportMessage) -> bool {
+        self.may_share_boot(message)
+            && !self.spans.is_empty()
+            && !self.is_ahead(message.sequence)
+            && !self.contains_number(message.sequence)
+    }
+
+    /// Returns whether neither loss, reordering nor a restart explains `message`, so that another exporter has sent it.
+    pub fn is_from_other_exporter(&self, message: &ExportMessage) -> bool {
+        let Some(newest) = self.get_newest() else {
+            return false;
+        };
+        let offset = self.measure_offset(message);
+        let elapsed_ms = message.time.unix_ms.abs_diff(newest.time.unix_ms);
+        let is_unrelated = match (newest.time.uptime_ms, message.time.uptime_ms) {
+            // A step of the exporter's clock changes its boot time, but not its uptime.
+            (Some(newest_ms), Some(uptime_ms)) if offset > 1 && !newest.time.may_share_boot(message.time) => {
+                u64::from(uptime_ms.wrapping_sub(newest_ms).cast_signed().unsigned_abs())
+                    > elapsed_ms + MIN_RESTART_SILENCE_MS
+            }
+            _ => u64::from(offset) > (elapsed_ms / 1000 + 1) * MAX_NUMBERS_PER_SECOND,
+        };
+        is_unrelated && !self.is_restart(message, false)
+    }
+
+    /// With `allows_any_uptime`, a new numbering is a restart even if its uptime is too long for a reboot.
+    fn is_restart(&self, message: &ExportMessage, allows_any_uptime: bool) -> bool {
+        let Some((settled, newest)) = self.settled.zip(self.get_newest()) else {
+            return false;
+        };
+        let Some(silence_ms) = message.time.unix_ms.checked_sub(newest.time.unix_ms) else {
+            return false;
+        };
         let step = message.sequence.wrapping_sub(settled.sequence);
         let is_renumbered = step >= MAX_GAP_LENGTH;
-        let has_rebooted = !newest.time.may_share_boot(message.time)
+        let is_same_boot = newest.time.may_share_boot(message.time);
+        let has_rebooted = !is_same_boot
             && message
                 .time
                 .uptime_ms
@@ -148,7 +209,17 @@ impl SequenceTracker {
             && (is_renumbered || message.time.uptime_ms < newest.time.uptime_ms && step != 1);
         let is_initial =
             message.sequence < MAX_INITIAL_SEQUENCE && (silence_ms > 0 || step.wrapping_neg() > MAX_REORDER_DISTANCE);
-        if has_rebooted || is_renumbered && (is_initial || silence_ms >= MIN_RESTART_SILENCE_MS) {
+        has_rebooted
+            || is_renumbered
+                && (allows_any_uptime || is_same_boot)
+                && (is_initial || silence_ms >= MIN_RESTART_SILENCE_MS)
+    }
+
+    pub fn find_discontinuity(&self, message: &ExportMessage, max_silence_ms: u64) -> Option<Discontinuity> {
+        let (settled, newest) = (self.settled?, self.get_newest()?);
+        let silence_ms = message.time.unix_ms.checked_sub(newest.time.unix_ms)?;
+        let step = message.sequence.wrapping_sub(settled.sequence);
+        if self.is_restart(message, true) {
             Some(Discontinuity::Restart)
         } else {
             (silence_ms > max_silence_ms
@@ -159,7 +230,7 @@ impl SequenceTracker {
         }
     }
 
-    fn is_consecutive(&self, previous: MessageSummary, next: MessageSummary) -> bool {
+    pub fn is_consecutive(&self, previous: MessageSummary, next: MessageSummary) -> bool {
         let step = next.sequence.wrapping_sub(previous.sequence);
         let explains_step = |counts: RecordCounts| counts.is_incomplete || counts.is_step(step);
         match self.version {
@@ -248,6 +319,10 @@ impl SequenceTracker {
         }
         let MessageSpan { first: next, last, .. } = self.spans.remove(0);
         let previous = self.settled.replace(last)?;
+        Some(self.describe_gap(previous, next))
+    }
+
+    pub fn describe_gap(&self, previous: MessageSummary, next: MessageSummary) -> SequenceGap {
         let step = u64::from(next.sequence.wrapping_sub(previous.sequence));
         let mut quality = SourceQuality {
             sequence_gaps: 1,
@@ -261,10 +336,10 @@ impl SequenceTracker {
             }
         }
         let cause = format!("sequence number {} follows {}", next.sequence, previous.sequence);
-        Some(SequenceGap {
+        SequenceGap {
             quality,
             cause,
-            export_ms: previous.time.unix_ms..next.time.unix_ms,
-        })
+            bounds: [previous, next],
+        }
     }
 }

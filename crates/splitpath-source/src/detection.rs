@@ -60,6 +60,7 @@ impl Decoder for ExporterOptionCheck {
             cause,
             length,
             byte_count,
+            time_ms: None,
         }))
     }
 

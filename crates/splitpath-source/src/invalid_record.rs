@@ -11,4 +11,6 @@ pub struct InvalidRecord {
     pub length: usize,
     /// The record's `bytes` value, if it is readable.
     pub byte_count: Option<u64>,
+    /// The record's start and end, if either is readable.
+    pub time_ms: Option<std::ops::Range<u64>>,
 }

@@ -37,6 +37,7 @@ impl Decoder for IpfixDecoder {
                 cause,
                 length: input.len(),
                 byte_count: None,
+                time_ms: None,
             })
         };
         let frame = match read_ipfix_frame(input).map_err(|error| reject_rest(error.to_string()))? {

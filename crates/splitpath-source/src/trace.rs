@@ -253,6 +253,7 @@ impl TraceDecoder {
             cause,
             length,
             byte_count: None,
+            time_ms: None,
         }))
     }
 }

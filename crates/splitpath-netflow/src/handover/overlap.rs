@@ -379,7 +379,7 @@ impl Handover {
             let session_key = collector.select_session(exporter, &message, discarded);
             self.following_keys.remove(&session_key);
             let (session, mut context) = collector.open_session(session_key, discarded);
-            session.report_gaps(u64::MAX, 0, &mut context.destination);
+            session.report_gaps(u64::MAX, 0, &mut context);
             let own_sequence = std::mem::replace(&mut session.sequence, inherited.saved.sequence.clone());
             let [own_number, saved_number] =
                 [&own_sequence, &session.sequence].map(|sequence| Some(sequence.get_newest()?.sequence));
@@ -413,7 +413,7 @@ impl Handover {
             .retain(|key| collector.sessions.entries.contains_key(key));
         for &key in &self.following_keys {
             let (session, mut context) = collector.open_session(key, discarded);
-            session.report_gaps(now_ms, 0, &mut context.destination);
+            session.report_gaps(now_ms, 0, &mut context);
             let export_ms = session.sequence.get_newest().map_or(0, |newest| newest.time.unix_ms);
             if std::mem::take(&mut discarded.has_loss) {
                 collector.interim_table.mark_incomplete(export_ms);

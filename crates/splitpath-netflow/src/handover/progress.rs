@@ -301,7 +301,7 @@ impl ExportProgress {
                 let newest_ms = session.sequence.get_newest().map_or(0, |newest| newest.time.unix_ms);
                 let since_ms = session
                     .received_ms
-                    .saturating_sub(newest_ms.saturating_sub(gap.export_ms.start));
+                    .saturating_sub(newest_ms.saturating_sub(gap.bounds[0].time.unix_ms));
                 session.report_loss(gap.quality, &gap.cause, since_ms..session.received_ms, output);
             }
         }

@@ -1,9 +1,9 @@
 //! Which interfaces belong to which link.
 
-use crate::Observation;
+use crate::{CoverageFindings, CoverageMonitor, CoverageOptions, ExportDomain, Observation};
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
-use splitpath_record::Address;
+use splitpath_record::{Address, DatedQuality};
 use std::fmt;
 use std::net::IpAddr;
 use std::str::FromStr;
@@ -62,6 +62,10 @@ pub struct InterfaceMapping {
 impl InterfaceMapping {
     pub fn exporter(&self) -> Option<IpAddr> {
         self.exporter
+    }
+
+    pub fn index(&self) -> u32 {
+        self.index
     }
 
     fn get_key(&self) -> (Option<IpAddr>, u32, Option<u16>) {
@@ -123,13 +127,8 @@ pub struct LinkOptions {
     mappings: Vec<InterfaceMapping>,
     /// `None` is the link that has the tap's name.
     selected_link: Option<String>,
-    /// A bit for each index modulo 64 that can concern the selected link, by `get_missing_fields`.
-    index_bits: [u64; 4],
-}
 
-#[inline(always)]
-fn get_missing_fields<T>(exporter: Option<T>, vlan: Option<u16>) -> usize {
-    usize::from(exporter.is_none()) | usize::from(vlan.is_none()) << 1
+    pub coverage: CoverageOptions,
 }
 
 impl LinkOptions {
@@ -162,21 +161,10 @@ impl LinkOptions {
     }
 
     fn from_sorted(mappings: Vec<InterfaceMapping>, selected_link: Option<String>) -> Self {
-        // A record that lacks a field which a mapping of its index needs is rejected on every link.
-        let index_bits = std::array::from_fn(|missing_fields| {
-            let is_relevant = |mapping: &&InterfaceMapping| {
-                mapping.link == selected_link
-                    || missing_fields & !get_missing_fields(mapping.exporter, mapping.vlan) != 0
-            };
-            mappings
-                .iter()
-                .filter(is_relevant)
-                .fold(0, |bits, mapping| bits | 1u64.wrapping_shl(mapping.index))
-        });
         Self {
             mappings,
             selected_link,
-            index_bits,
+            coverage: CoverageOptions::default(),
         }
     }
 
@@ -192,7 +180,10 @@ impl LinkOptions {
         links.dedup();
         links
             .into_iter()
-            .map(|selected_link| Self::from_sorted(self.mappings.clone(), selected_link))
+            .map(|selected_link| Self {
+                coverage: self.coverage.clone(),
+                ..Self::from_sorted(self.mappings.clone(), selected_link)
+            })
             .collect()
     }
 
@@ -202,7 +193,10 @@ impl LinkOptions {
 
     /// Replaces the mappings with the `mappings` of other options.
     pub fn set_mappings(&mut self, mappings: Vec<InterfaceMapping>) {
-        *self = Self::from_sorted(mappings, self.selected_link.take());
+        *self = Self {
+            coverage: std::mem::take(&mut self.coverage),
+            ..Self::from_sorted(mappings, self.selected_link.take())
+        };
     }
 
     /// Returns the name of the selected link, unless it is the tap's own name.
@@ -220,16 +214,25 @@ impl LinkOptions {
         mapping.link == self.selected_link
     }
 
-    /// Returns false for most records that the selected link neither gets nor rejects.
-    #[inline(always)]
-    pub(super) fn may_concern_link(&self, observation: &Observation) -> bool {
-        let get_bit = |index: Option<u32>| index.map_or(0, |index| 1u64.wrapping_shl(index));
-        let bits = get_bit(observation.ingress_interface) | get_bit(observation.egress_interface);
-        let missing_fields = get_missing_fields(
-            observation.exporter,
-            observation.ingress_vlan.or(observation.egress_vlan),
-        );
-        bits == 0 || bits & self.index_bits[missing_fields] != 0
+    /// Returns the interface indexes that the selected link has on the exporter of `domain`.
+    fn iter_indexes(&self, domain: ExportDomain) -> impl Iterator<Item = u32> {
+        let mappings = self.mappings.iter().filter(move |mapping| {
+            self.is_selected(mapping) && mapping.exporter.is_none_or(|address| Some(address) == domain.exporter)
+        });
+        mappings.map(|mapping| mapping.index)
+    }
+
+    pub(super) fn is_mapped(&self, domain: ExportDomain, index: u32) -> bool {
+        self.iter_indexes(domain).any(|mapped| mapped == index)
+    }
+
+    /// Updates the selected link's `monitor`, and returns its new marks and retractions.
+    pub fn apply_coverage(&self, monitor: &mut CoverageMonitor, findings: CoverageFindings) -> Vec<DatedQuality> {
+        monitor.apply_findings(findings, &self.coverage, |domain, index| self.is_mapped(domain, index))
+    }
+
+    pub(super) fn has_interface(&self, domain: ExportDomain) -> bool {
+        self.iter_indexes(domain).next().is_some()
     }
 
     /// Fails if there are mappings, and a record with `observation` lacks the fields that they need.

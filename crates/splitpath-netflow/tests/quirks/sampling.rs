@@ -19,7 +19,46 @@ fn sampled_records_are_scaled_and_marked() {
         assert_eq!(list_bytes(&fixture.decode_flow(&[(1, 7)], &[])), [expected]);
         assert_eq!(list_bytes(&fixture.decode_flow(&[(1, 7), (34, 2)], &[])), [(14, true)]);
         fixture.collector.settings.options.sampling_interval = 1.try_into().ok();
-        assert_eq!(list_bytes(&fixture.decode_flow(&[(1, 7)], &[])), [(7, false)]);
+        assert_eq!(list_bytes(&fixture.decode_flow(&[(1, 7)], &[])), [(7, expected.1)]);
+        assert_eq!(fixture.has_alarm("differs from --sampling-interval"), expected.1);
+    }
+}
+
+#[test]
+fn doubtful_rate_gives_estimates_and_an_alarm() {
+    for (fields, expected_bytes, expected_alarm) in [
+        (&[(34, 1000u32.swap_bytes().into())][..], 7000, "little-endian"),
+        (&[(34, 1024u32.swap_bytes().into())], 7168, "little-endian"),
+        (&[(34, u32::MAX.into())], 7, "exceeds 65,536"),
+        (&[(390, 1), (396, 1), (397, 63)], 7, "flow sampling"),
+        (&[(304, 6), (331, 0), (332, 1023)], 7, "hash-based"),
+    ] {
+        for is_in_options in [false, true] {
+            let mut fixture = CollectorFixture::new(10);
+            let mut flow = vec![(1, 7)];
+            match is_in_options {
+                true => fixture.send_options(&encode_integers(&[&[(149, 0)], fields].concat())),
+                false => flow.extend(fields),
+            }
+            assert_eq!(fixture.decode_bytes(&flow), [(expected_bytes, true)], "{fields:?}");
+            assert!(fixture.has_alarm(expected_alarm), "{fields:?}");
+        }
+    }
+}
+
+#[test]
+fn records_before_the_announcement_of_their_rate_are_marked() {
+    for (options_domain, interval) in [(0, 1), (0, 1000), (6, 1000)] {
+        let mut fixture = CollectorFixture::new(9);
+        for _ in 0..2 {
+            assert_eq!(fixture.decode_bytes(&[(1, 7)]), [(7, false)]);
+            fixture.exporter.export_seconds += 600;
+        }
+        fixture.exporter.domain = options_domain;
+        (0..2).for_each(|_| fixture.send_options(&encode_integers(&[(1, 0), (34, interval)])));
+        let expected = Vec::from_iter((interval > 1).then_some(NOW_MS..NOW_MS + 600_001));
+        assert_eq!(fixture.results.loss_times_ms, expected);
+        assert_eq!(fixture.has_alarm("announced after"), interval > 1);
     }
 }
 

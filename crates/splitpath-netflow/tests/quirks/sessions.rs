@@ -2,7 +2,7 @@
 
 use crate::fixture::*;
 use splitpath_netflow::Collector;
-use splitpath_netflow::testing::{INSPECTED_MAPPING, encode_set};
+use splitpath_netflow::testing::{INSPECTED_MAPPING, TestExporter, encode_set};
 use splitpath_record::{Endpoint, Record, Role, SourceQuality};
 use std::net::IpAddr;
 
@@ -264,4 +264,88 @@ fn state_of_a523f5e_keeps_its_templates_options_totals_and_waiting_data() {
         (fixture.release_bytes(), fixture.results.quality),
         (vec![(70, true)], SourceQuality::default())
     );
+}
+
+#[test]
+fn new_templates_replace_the_unused_ones() {
+    let mut fixture = CollectorFixture::new(10);
+    let flow = build_flow(&[(1, 7)], &[]);
+    for id in 256..600 {
+        fixture.send_template(id, 0, &flow);
+        [id, 256].into_iter().for_each(|id| fixture.send_data(id, &flow));
+    }
+    fixture.send_data(257, &flow);
+    assert_eq!(fixture.release_bytes().len(), 2 * (600 - 256));
+    assert_eq!(fixture.results.quality.undecodable_sets, 1);
+}
+
+#[test]
+fn constant_clock_offset_raises_an_alarm_and_a_replay_does_not() {
+    for (offset_seconds, speed, expected) in [(28_800, 1, true), (-90, 1, true), (-50, 1, false), (-28_800, 60, false)]
+    {
+        let mut fixture = CollectorFixture::new(10);
+        let mut router = TestExporter::new(10, NOW_MS.saturating_add_signed(offset_seconds * 1000));
+        for _ in 0..5 {
+            fixture.deliver_message(&router.encode_record_templates());
+            router.export_seconds += speed;
+            fixture.exporter.export_seconds += 1;
+        }
+        assert_eq!(fixture.has_alarm("clock"), expected, "offset {offset_seconds}");
+        fixture.decode_bytes(&[(1, 7)]);
+        assert!(!fixture.has_alarm("clock"));
+    }
+}
+
+#[test]
+fn routers_behind_one_relay_socket_have_their_own_sessions() {
+    for version in [9, 10] {
+        let mut fixture = CollectorFixture::new(version);
+        let mut routers = [(4_000_000, 100), (700_000, 1000)].map(|(sequence, interval)| {
+            let uptime_ms = sequence * 100;
+            (
+                TestExporter {
+                    sequence,
+                    uptime_ms,
+                    ..TestExporter::new(version, NOW_MS)
+                },
+                interval,
+            )
+        });
+        for minute in 0..5 {
+            for (router, interval) in &mut routers {
+                std::mem::swap(&mut fixture.exporter, router);
+                if minute == 0 {
+                    fixture.send_options(&encode_integers(&[(3, 0), (34, *interval)]));
+                }
+                assert_eq!(fixture.decode_bytes(&[(1, 1)]), [(*interval, true)]);
+                std::mem::swap(&mut fixture.exporter, router);
+                router.export_seconds += 60;
+                router.uptime_ms += 60_000;
+            }
+        }
+        assert_eq!(fixture.release_bytes(), []);
+        assert_eq!(fixture.results.quality, SourceQuality::default());
+        assert!(fixture.has_alarm("relay"));
+    }
+}
+
+#[test]
+fn port_per_datagram_hides_no_loss_and_invents_none() {
+    for (indexes, expected_lost_count) in [(&[0, 1, 2, 4, 5][..], 1), (&[0, 2, 1, 3, 5, 4, 5], 0)] {
+        let mut fixture = CollectorFixture::new(9);
+        let messages = Vec::from_iter((0..6).map(|index| match index % 4 {
+            0 => fixture.exporter.encode_record_templates(),
+            _ => fixture.exporter.encode_records(&[Record {
+                start_ms: NOW_MS,
+                end_ms: NOW_MS,
+                ..Record::default()
+            }]),
+        }));
+        for &index in indexes {
+            fixture.port += 1;
+            fixture.deliver_message(&messages[index]);
+        }
+        assert_eq!(fixture.release_bytes().len() as u64, 4 - expected_lost_count);
+        assert_eq!(fixture.results.quality.lost_messages, expected_lost_count);
+    }
 }

@@ -11,8 +11,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use xxhash_rust::xxh3::xxh3_64;
 
-/// Covers the frames, the entries and the snapshots. Those of format 1 are still read.
-const FORMAT_VERSION: u32 = 2;
+/// Covers the frames, the entries and the snapshots. Those of earlier formats are still read.
+pub(super) const FORMAT_VERSION: u8 = 3;
 
 /// Each start of the tap is a run with its own segments, so that a restored disk never reuses a position.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -83,8 +83,8 @@ impl SpoolDirectory {
 
     /// Raises the format of an older spool, so that the older program refuses it from then on.
     fn establish_identity(&self, tap_name: &str) -> Result<()> {
-        let [old_identity, identity] =
-            [1, FORMAT_VERSION].map(|version| format!("format {version} of tap {tap_name:?}"));
+        let format_identity = |version| format!("format {version} of tap {tap_name:?}");
+        let identity = format_identity(FORMAT_VERSION);
         let path = self.path.join("identity");
         self.disk.create_directory(&self.path)?;
         match self
@@ -93,7 +93,7 @@ impl SpoolDirectory {
             .map(|content| String::from_utf8_lossy(&content).into_owned())
         {
             Ok(stored) if stored == identity => return Ok(()),
-            Ok(stored) => ensure!(stored == old_identity, "it holds {stored}, expected {identity}"),
+            Ok(stored) => ensure!((1..FORMAT_VERSION).any(|version| stored == format_identity(version)), "it holds {stored}, expected {identity}"),
             Err(error) => ignore_not_found(Err(error))?,
         }
         Ok(self.disk.replace_file(&path, identity.as_bytes())?)

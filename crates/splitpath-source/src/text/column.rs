@@ -37,6 +37,10 @@ pub(super) enum Column {
     TranslatedSourceAddress,
     TranslatedDestinationAddress,
     TranslatedDestinationPort,
+    ForwardingStatus,
+    /// These apply only to a row without IPv4 addresses, since a template can have fields of both families.
+    SourceIpv6Address,
+    DestinationIpv6Address,
     Sampled,
 }
 
@@ -70,8 +74,8 @@ const NFDUMP_NAMES: &[(&str, Column)] = &[
     ("te last t_last lastseen", Column::End),
     ("td duration", Column::Duration),
     ("pr proto", Column::Protocol),
-    ("sa src4_addr src6_addr srcaddr", Column::SourceAddress),
-    ("da dst4_addr dst6_addr dstaddr", Column::DestinationAddress),
+    ("sa src4_addr srcaddr", Column::SourceAddress),
+    ("da dst4_addr dstaddr", Column::DestinationAddress),
     ("sp src_port srcport", Column::SourcePort),
     ("dp dst_port dstport", Column::DestinationPort),
     ("ibyt in_bytes bytes inbytes", Column::Bytes),
@@ -91,6 +95,9 @@ const NFDUMP_NAMES: &[(&str, Column)] = &[
     ("src4_xlt_ip src6_xlt_ip", Column::TranslatedSourceAddress),
     ("dst4_xlt_ip dst6_xlt_ip", Column::TranslatedDestinationAddress),
     ("dst_xlt_port", Column::TranslatedDestinationPort),
+    ("fwd fwd_status fwdstatus", Column::ForwardingStatus),
+    ("src6_addr", Column::SourceIpv6Address),
+    ("dst6_addr", Column::DestinationIpv6Address),
     ("sampled", Column::Sampled),
 ];
 

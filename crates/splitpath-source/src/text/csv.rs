@@ -166,7 +166,7 @@ impl CsvDecoder {
         let header = self.header.as_ref().expect("read_row has found the header");
         Err(match field_error {
             Some(_) if let Some(cause) = self.nfdump.rejection_cause.take() => {
-                describe_row(&RowFields { row, header }, line_number, cause, length)
+                describe_row(&mut self.parser, &RowFields { row, header }, line_number, cause, length)
             }
             Some(error) => {
                 let column_number = header.get_field_index(error.column) + 1;
@@ -174,7 +174,7 @@ impl CsvDecoder {
                     "line {line_number}, column {column_number} ({})",
                     header.dialect.format_name(error.column)
                 );
-                error.describe_record(&RowFields { row, header }, location, length)
+                error.describe_record(&mut self.parser, &RowFields { row, header }, location, length)
             }
             None => {
                 let location = format!(
@@ -191,6 +191,7 @@ impl CsvDecoder {
                     cause,
                     length,
                     byte_count: None,
+                    time_ms: None,
                 })
             }
         })
@@ -206,6 +207,7 @@ impl CsvDecoder {
             cause: error.cause.to_owned(),
             length,
             byte_count: None,
+            time_ms: None,
         })
     }
 
@@ -266,6 +268,7 @@ fn build_line_error(line_number: usize, cause: String, length: usize) -> Box<Inv
         cause,
         length,
         byte_count: None,
+        time_ms: None,
     })
 }
 

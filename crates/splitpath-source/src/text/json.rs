@@ -25,7 +25,7 @@ pub(crate) struct JsonDecoder {
 impl JsonDecoder {
     pub fn new(options: &DecodeOptions) -> Self {
         Self {
-            splitter: ObjectSplitter::default(),
+            splitter: ObjectSplitter::new(Dialect::default()),
             parser: RecordParser::new(options.time_zone.clone()),
             nfdump: NfdumpReader::new(&options.exporter),
             vector_reader: None,
@@ -65,9 +65,10 @@ impl JsonDecoder {
             .map(|()| length)
             .map_err(|error| {
                 if let Some(cause) = self.nfdump.rejection_cause.take() {
-                    return describe_row(&object, line_number, cause, length);
+                    return describe_row(&mut self.parser, &object, line_number, cause, length);
                 }
                 error.describe_record(
+                    &mut self.parser,
                     &object,
                     format!(
                         "line {line_number}, column {}",
@@ -123,6 +124,7 @@ impl JsonDecoder {
             cause: format!("invalid JSON: expected {expected}"),
             length: memchr(b'\n', input).map_or(input.len(), |end| end + 1),
             byte_count: None,
+            time_ms: None,
         }))
     }
 }

@@ -42,7 +42,6 @@ enum ValueLocation {
     Unescaped,
 }
 
-#[derive(Default)]
 pub(super) struct ObjectSplitter {
     dialect: Dialect,
     /// The prefixes seen at each member index.
@@ -87,7 +86,9 @@ impl ObjectSplitter {
     pub fn new(dialect: Dialect) -> Self {
         Self {
             dialect,
-            ..Self::default()
+            prefixes: Vec::new(),
+            values: [ValueLocation::Absent; _],
+            unescaped_values: [const { Bytes::new() }; _],
         }
     }
 
@@ -97,7 +98,7 @@ impl ObjectSplitter {
         &'a mut self,
         input: &'a [u8],
     ) -> Result<Object<'a>, ObjectError> {
-        self.values = Default::default();
+        self.values.fill(ValueLocation::Absent);
         let (mut offset, mut newline_count) = (0, 0);
         for member_index in 0..MAX_MEMBER_COUNT {
             let rest = &input[offset..];

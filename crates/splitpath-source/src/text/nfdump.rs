@@ -56,7 +56,8 @@ const ADDRESS_ELEMENTS: [(Column, u16); 4] = [
     (Column::TranslatedSourceAddress, 225),
     (Column::TranslatedDestinationAddress, 226),
 ];
-const OPTIONAL_ELEMENTS: [(Column, u16); 10] = [
+const OPTIONAL_ELEMENTS: [(Column, u16); 11] = [
+    (Column::ForwardingStatus, 89),
     (Column::ReverseBytes, 23),
     (Column::ReversePackets, 24),
     (Column::IngressInterface, 10),
@@ -72,6 +73,13 @@ const OPTIONAL_ELEMENTS: [(Column, u16); 10] = [
 /// Presents nfdump's fields as the standard ones, without those that `NfdumpReader` parses itself.
 struct StandardFields<'a, F>(&'a F);
 
+impl<'a, F: Fields<'a>> StandardFields<'_, F> {
+    fn is_ipv6(&self) -> bool {
+        let is_unset = |column| matches!(self.0.get_field(column).trim_whitespace(), b"" | b"0.0.0.0");
+        !is_unset(Column::SourceIpv6Address) && is_unset(Column::SourceAddress) && is_unset(Column::DestinationAddress)
+    }
+}
+
 impl<'a, F: Fields<'a>> Fields<'a> for StandardFields<'_, F> {
     #[inline(always)]
     fn get_field(&self, column: Column) -> TextField<'a> {
@@ -79,6 +87,10 @@ impl<'a, F: Fields<'a>> Fields<'a> for StandardFields<'_, F> {
         match column {
             Column::End => self.0.get_field(Column::Start),
             Column::TcpFlags => TextField::EMPTY,
+            Column::SourceAddress if field.length == 0 || self.is_ipv6() => self.0.get_field(Column::SourceIpv6Address),
+            Column::DestinationAddress if field.length == 0 || self.is_ipv6() => {
+                self.0.get_field(Column::DestinationIpv6Address)
+            }
             Column::Protocol => {
                 let name = field.trim_whitespace();
                 let known = PROTOCOL_NUMBERS
@@ -200,7 +212,7 @@ fn fill_row<'a>(row: &mut CollectedRow, parser: &mut RecordParser, fields: &impl
             .for_each(|(id, value)| row.push_integer(restore_id(id), value));
     })?;
     for (column, id) in ADDRESS_ELEMENTS {
-        if let Some(address) = parse_address(fields.get_field(column)) {
+        if let Some(address) = parse_address(StandardFields(fields).get_field(column)) {
             row.push_address(id, address);
         }
     }

@@ -44,7 +44,13 @@ pub(super) struct FieldError {
 impl FieldError {
     /// Describes the error in a unit of `length` bytes at `location`. Addresses are not repeated, as it may be logged.
     #[cold]
-    pub fn describe_record<'a>(&self, fields: &impl Fields<'a>, location: String, length: usize) -> Box<InvalidRecord> {
+    pub fn describe_record<'a>(
+        &self,
+        parser: &mut RecordParser,
+        fields: &impl Fields<'a>,
+        location: String,
+        length: usize,
+    ) -> Box<InvalidRecord> {
         let field = fields.get_field(self.column);
         let actual = match self.column {
             _ if field.length == 0 => "no value".to_owned(),
@@ -57,6 +63,7 @@ impl FieldError {
             cause: format!("expected {}, got {actual}", self.expected),
             length,
             byte_count,
+            time_ms: parser.read_time_range(fields),
         })
     }
 }
@@ -64,6 +71,7 @@ impl FieldError {
 /// Describes a unit of `length` bytes that is invalid for a `cause` that concerns no single column.
 #[cold]
 pub(super) fn describe_row<'a>(
+    parser: &mut RecordParser,
     fields: &impl Fields<'a>,
     line_number: usize,
     cause: String,
@@ -74,6 +82,7 @@ pub(super) fn describe_row<'a>(
         cause,
         length,
         byte_count: parse_byte_count(fields).ok(),
+        time_ms: parser.read_time_range(fields),
     })
 }
 
@@ -167,6 +176,14 @@ impl RecordParser {
             None => self.times.parse_field(fields.get_field(column)),
         }
         .map_err(|expected| FieldError { column, expected })
+    }
+
+    /// Returns the event times that an invalid record can belong to.
+    fn read_time_range<'a>(&mut self, fields: &impl Fields<'a>) -> Option<std::ops::Range<u64>> {
+        let [start_ms, end_ms] = [Column::Start, Column::End].map(|column| self.parse_time(fields, column).ok());
+        let time_ms = start_ms.or(end_ms)?..end_ms.or(start_ms)?;
+        // Times that contradict each other say less than those of the neighbouring records.
+        (time_ms.end.checked_sub(time_ms.start)? <= MAX_RECORD_DURATION_MS).then_some(time_ms)
     }
 }
 

@@ -43,6 +43,7 @@ impl<D: TextDecoder> RowLimiter<D> {
                 cause: format!("the record exceeds {MAX_UNIT_BYTES} bytes"),
                 length: self.skip_line(input).max(1),
                 byte_count: None,
+                time_ms: None,
             })),
             result => result,
         }

@@ -7,7 +7,7 @@ use futures::future::{join_all, try_join_all};
 use splitpath_control::ControlClient;
 use splitpath_deployment::arguments::SenderArguments;
 use splitpath_deployment::signals::{run_interruptible, wait_for_termination};
-use splitpath_netflow::{FieldMapping, InterfaceMapping, LinkOptions};
+use splitpath_netflow::{CoverageOptions, FieldMapping, InterfaceMapping, LinkOptions};
 use splitpath_record::time::{HOUR_MS, align_down, format_time};
 use splitpath_runtime::WorkClass;
 use splitpath_source::{DecodeOptions, FileOptions, FileSource, SharedPositionSource, SourceKind};
@@ -46,6 +46,8 @@ pub struct Arguments {
     /// Records on no such interface are not saved [default LINK: --name]
     #[arg(long = "interface", value_name = "[EXPORTER/]INDEX[.VLAN][=LINK]")]
     interfaces: Vec<InterfaceMapping>,
+    #[command(flatten)]
+    coverage: CoverageOptions,
     #[command(flatten)]
     decode: DecodeArguments,
     /// Flow records as CSV, JSON Lines, IPFIX or a binary trace, optionally compressed with gzip or zstd
@@ -119,7 +121,16 @@ impl Arguments {
             "--interface gives every saved record its direction, so --subscriber-prefix and --field direction= cannot take effect"
         );
         self.live.check_options(&self.interfaces)?;
-        LinkOptions::new(&self.sender.name, &self.interfaces)
+        for confirmed in &self.coverage.confirmed_interfaces {
+            ensure!(
+                self.interfaces.iter().any(|mapping| mapping.index() == confirmed.index),
+                "--confirm-interface cannot take effect, because no --interface has the index {}",
+                confirmed.index
+            );
+        }
+        let mut options = LinkOptions::new(&self.sender.name, &self.interfaces)?;
+        options.coverage = self.coverage.clone();
+        Ok(options)
     }
 }
 

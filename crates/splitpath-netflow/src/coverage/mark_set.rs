@@ -1,0 +1,57 @@
+//! The intervals that one cause has marked as partial, and whose marks can still be lifted.
+
+use serde::{Deserialize, Serialize};
+use splitpath_record::time::INTERVAL_MS;
+use splitpath_record::{DatedQuality, SequenceSet, SourceQuality};
+
+/// Bounds the size of a live position, which holds these sets.
+const MAX_RANGE_COUNT: usize = 16;
+/// A day. A `DatedQuality` leaves out the middle of a very long range, so its retraction could differ from its marks.
+const MAX_RANGE_LENGTH: usize = 288;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct MarkSet {
+    pub intervals: SequenceSet,
+    /// The marks before this interval are final, and are not listed.
+    first_interval: u64,
+}
+
+impl MarkSet {
+    pub fn finalize_before(&mut self, interval: u64) {
+        self.first_interval = self.first_interval.max(interval);
+        self.intervals.take_before(interval);
+    }
+
+    /// Appends the marks and retractions to `changes` after which exactly `intervals` are marked.
+    pub fn replace_intervals(&mut self, mut intervals: SequenceSet, changes: &mut Vec<DatedQuality>) {
+        intervals.take_before(self.first_interval);
+        let mark = SourceQuality::new_mark();
+        append_changes(&intervals.difference(&self.intervals), mark, changes);
+        append_changes(&self.intervals.difference(&intervals), mark.to_retraction(), changes);
+        self.first_interval = self.first_interval.max(remove_old_ranges(&mut intervals));
+        self.intervals = intervals;
+    }
+}
+
+pub(super) fn append_changes(intervals: &SequenceSet, quality: SourceQuality, changes: &mut Vec<DatedQuality>) {
+    for range in intervals.ranges() {
+        changes.extend(range.clone().step_by(MAX_RANGE_LENGTH).map(|start| DatedQuality {
+            time_ms: start * INTERVAL_MS..range.end.min(start + MAX_RANGE_LENGTH as u64) * INTERVAL_MS,
+            quality,
+        }));
+    }
+}
+
+/// Keeps the last `MAX_RANGE_COUNT` ranges of `intervals`. Returns the end of the removed ones, or 0.
+pub(super) fn remove_old_ranges(intervals: &mut SequenceSet) -> u64 {
+    let Some(end) = intervals
+        .ranges()
+        .iter()
+        .nth_back(MAX_RANGE_COUNT)
+        .map(|range| range.end)
+    else {
+        return 0;
+    };
+    intervals.take_before(end);
+    end
+}

@@ -1,0 +1,11 @@
+//! Finds the traffic that a link lacks although no sequence number shows a loss.
+
+mod findings;
+mod mark_set;
+mod monitor;
+mod options;
+
+pub use findings::CoverageFindings;
+pub(crate) use findings::IntervalTraffic;
+pub use monitor::CoverageMonitor;
+pub use options::CoverageOptions;

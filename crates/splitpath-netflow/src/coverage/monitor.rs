@@ -1,0 +1,311 @@
+//! Marks a link's intervals for silent exporters, unknown interfaces and renamed interfaces, and lifts those marks.
+//!
+//! It compares sets of intervals and has no clock, so a backlog, or files in any order, give the same marks as live
+//! input. See journal/silent-exporters.md for the thresholds.
+
+use super::findings::{AnnouncedName, CoverageFindings, IntervalTraffic, MAX_DOMAIN_COUNT};
+use super::mark_set::{MarkSet, append_changes, remove_old_ranges};
+use super::options::CoverageOptions;
+use crate::ExportDomain;
+use serde::{Deserialize, Serialize};
+use splitpath_record::time::{INTERVAL_MS, format_time};
+use splitpath_record::{AlarmKind, DatedQuality, SequenceSet, SourceQuality};
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+/// A domain carries the link in an interval if it has this percentage of the link's bytes.
+const MIN_CARRIED_PERCENT: u128 = 1;
+/// A domain is steady once it has carried the link for this many consecutive intervals, from its first one.
+const MIN_INITIAL_STEADY_COUNT: u64 = 3;
+/// The same for a domain that has paused before.
+const MIN_STEADY_COUNT: u64 = 6;
+/// A silence counts once other domains have carried the link in this many of its first `SILENCE_WINDOW_COUNT` intervals.
+const MIN_SILENT_COUNT: u64 = 2;
+const SILENCE_WINDOW_COUNT: u64 = 12;
+/// The flows that an exporter held when it fell silent began up to this many intervals earlier.
+const UNEXPORTED_COUNT: u64 = 2;
+/// Routers also give interface 0 to their own and to discarded packets, which stay below this percentage of the bytes.
+const MAX_UNKNOWN_PERCENT: u128 = 2;
+/// The number of intervals whose traffic is kept, because further records are expected for them.
+const RECENT_COUNT: usize = 3;
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct RecentInterval {
+    traffic: IntervalTraffic,
+    /// It is marked for its unknown interfaces.
+    is_marked: bool,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct InterfaceIdentity {
+    expected: AnnouncedName,
+    current: AnnouncedName,
+    marks: MarkSet,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct DomainCoverage {
+    /// The intervals with records of the domain, or with proof that it had none.
+    received_intervals: SequenceSet,
+    carried_intervals: SequenceSet,
+    silence_marks: MarkSet,
+    /// The first interval of a marked silence that has not ended.
+    silent_since: Option<u64>,
+    /// The interval that the latest records end with, apart from isolated ones with wrong times.
+    current_interval: u64,
+    /// Those nearest to `current_interval`.
+    recent_intervals: BTreeMap<u64, RecentInterval>,
+    interfaces: BTreeMap<u32, InterfaceIdentity>,
+}
+
+/// The state of one link. It must be saved together with the marks that `apply_findings` returns.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct CoverageMonitor {
+    domains: BTreeMap<ExportDomain, DomainCoverage>,
+}
+
+impl CoverageMonitor {
+    /// Returns the new marks and retractions. `is_mapped` says whether an interface index belongs to the link.
+    pub(crate) fn apply_findings(
+        &mut self,
+        mut findings: CoverageFindings,
+        options: &CoverageOptions,
+        is_mapped: impl Fn(ExportDomain, u32) -> bool,
+    ) -> Vec<DatedQuality> {
+        let mut changes = Vec::new();
+        self.add_traffic(&findings, &mut changes);
+        let carried_ranges = self
+            .domains
+            .values()
+            .flat_map(|domain| domain.carried_intervals.ranges());
+        let link_intervals: SequenceSet = carried_ranges.cloned().collect();
+        for key in Vec::from_iter(self.domains.keys().copied()) {
+            let (intervals, silent_since) = self.find_silences(key, &link_intervals, options.is_retired(key));
+            let domain = self.domains.entry(key).or_default();
+            domain.silence_marks.replace_intervals(intervals, &mut changes);
+            domain.silent_since = silent_since;
+            for (index, names) in findings.0.remove(&key).unwrap_or_default().interface_names {
+                for name in names {
+                    let identity = domain
+                        .interfaces
+                        .entry(index)
+                        .or_insert_with(|| InterfaceIdentity::new(&name));
+                    identity.set_name(name, &link_intervals, &mut changes);
+                }
+            }
+            // The marks of an index that is no longer mapped stay: its records were those of another interface.
+            domain.interfaces.retain(|&index, _| is_mapped(key, index));
+            for (&index, identity) in &mut domain.interfaces {
+                if options.is_confirmed(index, &identity.current.name) {
+                    identity.expected = identity.current.clone();
+                }
+                identity.update_marks(&link_intervals, &mut changes);
+            }
+            domain.remove_old_intervals();
+        }
+        while self.domains.len() > MAX_DOMAIN_COUNT
+            && let Some((&key, _)) = self
+                .domains
+                .iter()
+                .min_by_key(|(_, domain)| (domain.silent_since.is_some(), domain.carried_intervals.get_bounds().end))
+        {
+            self.domains.remove(&key);
+        }
+        changes
+    }
+
+    fn add_traffic(&mut self, findings: &CoverageFindings, changes: &mut Vec<DatedQuality>) {
+        let mut changed_intervals = SequenceSet::default();
+        for (key, findings) in &findings.0 {
+            let domain = self.domains.entry(*key).or_default();
+            let intervals = findings
+                .traffic
+                .keys()
+                .map(|&interval| interval..interval + 1)
+                .collect();
+            domain.received_intervals = domain
+                .received_intervals
+                .union(&findings.continuous_intervals.union(&intervals));
+            domain.add_traffic(&findings.traffic, changes);
+            changed_intervals = changed_intervals.union(&intervals);
+        }
+        for interval in changed_intervals.iter() {
+            let get_bytes = |domain: &DomainCoverage| Some(domain.recent_intervals.get(&interval)?.traffic.link_bytes);
+            let link_bytes: u128 = self.domains.values().filter_map(get_bytes).sum();
+            for domain in self.domains.values_mut() {
+                let range = interval..interval + 1;
+                match get_bytes(domain).map(|byte_count| byte_count * 100 > link_bytes * MIN_CARRIED_PERCENT) {
+                    Some(true) => domain.carried_intervals.insert_range(range),
+                    Some(false) => domain.carried_intervals = domain.carried_intervals.difference(&range.into()),
+                    None => {}
+                }
+            }
+        }
+    }
+
+    /// Returns the intervals that the silences of the domain `key` make partial, and the start of one that continues.
+    fn find_silences(
+        &self,
+        key: ExportDomain,
+        link_intervals: &SequenceSet,
+        is_retired: bool,
+    ) -> (SequenceSet, Option<u64>) {
+        let domain = &self.domains[&key];
+        let marked = &domain.silence_marks.intervals;
+        let candidates = link_intervals.union(marked);
+        let received = domain.received_intervals.ranges();
+        let mut intervals = SequenceSet::default();
+        let mut silent_since = None;
+        for (index, previous) in received.iter().enumerate() {
+            let start = previous.end;
+            let end = received.get(index + 1).map_or(u64::MAX - 1, |next| next.start);
+            let window = start..end.min(start + SILENCE_WINDOW_COUNT);
+            let min_count = MIN_SILENT_COUNT.min(end - start);
+            let is_loss = marked.intersection(&(start..end).into()).len() >= min_count
+                || candidates.intersection(&window.into()).len() >= min_count
+                    && domain
+                        .find_steady_range(start)
+                        .is_some_and(|range| self.has_continuing_peer(key, range));
+            let has_ended = candidates.contains(end - 1);
+            if is_loss && (has_ended || !is_retired) {
+                let range = start.saturating_sub(UNEXPORTED_COUNT)..end + 1;
+                intervals = intervals.union(&candidates.intersection(&range.into()));
+                silent_since = (!has_ended).then_some(start);
+            }
+        }
+        (intervals, silent_since)
+    }
+
+    /// Returns whether another domain than `key` carried the link both before the last of `intervals` and after it. One
+    /// that only begins then has replaced `key`, as after a failover or a change of address.
+    fn has_continuing_peer(&self, key: ExportDomain, intervals: Range<u64>) -> bool {
+        let earlier = (intervals.start..intervals.end - 1).into();
+        let mut others = self.domains.iter().filter(|(other_key, _)| **other_key != key);
+        others.any(|(_, DomainCoverage { carried_intervals, .. })| {
+            !carried_intervals.is_disjoint(&earlier) && carried_intervals.get_bounds().end > intervals.end + 1
+        })
+    }
+
+    /// Returns the causes that keep marking the link, each with its remedy.
+    pub fn list_alarms(&self) -> Vec<(AlarmKind, String)> {
+        let mut alarms = Vec::new();
+        for (key, domain) in &self.domains {
+            if let Some(interval) = domain.silent_since {
+                let message = format!(
+                    "{key} has been silent since {} while others continue, so the link's intervals are partial; restore \
+                     its export, or give --retired-exporter {}/{} if it carries no traffic any more",
+                    format_time(interval * INTERVAL_MS),
+                    key.exporter.map(|address| address.to_string()).unwrap_or_default(),
+                    key.id
+                );
+                alarms.push((AlarmKind::QuietExporter, message));
+            }
+            if domain.recent_intervals.values().any(|recent| recent.is_marked) {
+                let message = format!(
+                    "{key} gives 0 (unknown) as the ingress or egress interface of over {MAX_UNKNOWN_PERCENT}% of its \
+                     bytes, so the link's intervals are partial; make it export both interfaces (Juniper: \
+                     nexthop-learning) and the forwarding status, or map interface 0 to a link of its own"
+                );
+                alarms.push((AlarmKind::AmbiguousInput, message));
+            }
+            for (index, identity) in domain.interfaces.iter().filter(|(_, identity)| identity.is_renamed()) {
+                let message = format!(
+                    "{key} has renamed interface {index} from \"{}\" to \"{}\", so the link's intervals are partial; \
+                     correct --interface if the indexes were renumbered, or else give --confirm-interface {index}=NAME \
+                     with the new name",
+                    identity.expected.name, identity.current.name
+                );
+                alarms.push((AlarmKind::AmbiguousInput, message));
+            }
+        }
+        alarms
+    }
+}
+
+impl DomainCoverage {
+    fn add_traffic(&mut self, traffic: &BTreeMap<u64, IntervalTraffic>, changes: &mut Vec<DatedQuality>) {
+        let intervals: SequenceSet = traffic.keys().map(|&interval| interval..interval + 1).collect();
+        let sum_bytes = |range: &&Range<u64>| -> u128 {
+            traffic
+                .range((*range).clone())
+                .map(|(_, added)| added.total_bytes)
+                .sum()
+        };
+        if let Some(busiest) = intervals.ranges().iter().max_by_key(sum_bytes) {
+            self.current_interval = busiest.end - 1;
+        }
+        // The first records of an interval, or a few late ones, are no sample of it.
+        let mut totals = Vec::from_iter(self.recent_intervals.values().map(|recent| recent.traffic.total_bytes));
+        totals.sort_unstable();
+        let median_bytes = totals.get(totals.len() / 2).copied().unwrap_or(0);
+        for (&interval, &added) in traffic {
+            let RecentInterval { traffic, is_marked } = self.recent_intervals.entry(interval).or_default();
+            *traffic += added;
+            let is_material = traffic.unknown_bytes * 100 > traffic.total_bytes.max(median_bytes) * MAX_UNKNOWN_PERCENT;
+            if std::mem::replace(is_marked, is_material) != is_material {
+                let mark = SourceQuality::new_mark();
+                let quality = if is_material { mark } else { mark.to_retraction() };
+                append_changes(&(interval..interval + 1).into(), quality, changes);
+            }
+        }
+    }
+
+    /// Returns the intervals in which the domain steadily carried the link just before a silence from `silent_since`.
+    fn find_steady_range(&self, silent_since: u64) -> Option<Range<u64>> {
+        let intervals = self
+            .carried_intervals
+            .union(&self.silence_marks.intervals)
+            .take_before(silent_since);
+        let (last, earlier) = intervals.ranges().split_last()?;
+        let min_count = if earlier.is_empty() {
+            MIN_INITIAL_STEADY_COUNT
+        } else {
+            MIN_STEADY_COUNT
+        };
+        // The last message can be exported in the interval after that of its records.
+        (last.end + 1 >= silent_since && last.end - last.start >= min_count).then(|| last.clone())
+    }
+
+    fn remove_old_intervals(&mut self) {
+        remove_old_ranges(&mut self.carried_intervals);
+        if remove_old_ranges(&mut self.received_intervals) > 0 {
+            self.silence_marks
+                .finalize_before(self.received_intervals.get_bounds().start + 1);
+        }
+        let mut intervals = Vec::from_iter(self.recent_intervals.keys().copied());
+        intervals.sort_by_key(|interval| interval.abs_diff(self.current_interval));
+        intervals.truncate(RECENT_COUNT);
+        self.recent_intervals.retain(|interval, _| intervals.contains(interval));
+    }
+}
+
+impl InterfaceIdentity {
+    fn new(name: &AnnouncedName) -> Self {
+        Self {
+            expected: name.clone(),
+            current: name.clone(),
+            marks: MarkSet::default(),
+        }
+    }
+
+    fn is_renamed(&self) -> bool {
+        self.current.name != self.expected.name
+    }
+
+    fn set_name(&mut self, announced: AnnouncedName, link_intervals: &SequenceSet, changes: &mut Vec<DatedQuality>) {
+        if announced.name != self.expected.name {
+            self.current = announced;
+        } else if announced.interval >= self.current.interval {
+            // The intervals in which it had another name stay marked.
+            self.update_marks(&link_intervals.clone().take_before(announced.interval + 1), changes);
+            *self = Self::new(&announced);
+        }
+    }
+
+    fn update_marks(&mut self, link_intervals: &SequenceSet, changes: &mut Vec<DatedQuality>) {
+        let end = if self.is_renamed() { u64::MAX } else { 0 };
+        let range = self.expected.interval.min(self.current.interval)..end;
+        self.marks
+            .replace_intervals(link_intervals.intersection(&range.into()), changes);
+    }
+}

@@ -1,0 +1,112 @@
+//! Lifts the mark of a sequence gap once a later file delivers its messages.
+//!
+//! Files come in any order and may repeat each other, so they fall into different sessions. The messages of all of
+//! them are therefore listed here, by their sequence numbers and export times.
+
+use crate::sequence::{MessageSummary, SequenceGap, SequenceTracker};
+use crate::{Defect, DefectKind, Output};
+use serde::{Deserialize, Serialize};
+use splitpath_record::DatedQuality;
+use std::collections::VecDeque;
+
+/// Of message ranges, and of gaps. Older gaps keep their marks.
+const MAX_ENTRY_COUNT: usize = 256;
+
+/// The first and the last of some consecutive messages, or the messages on both sides of a gap.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct MessageRange {
+    domain: u32,
+    first: MessageSummary,
+    last: MessageSummary,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct FileGaps {
+    /// The latest comes first.
+    received_ranges: VecDeque<MessageRange>,
+    marked_gaps: VecDeque<(MessageRange, DatedQuality)>,
+}
+
+impl FileGaps {
+    pub fn add_message(&mut self, domain: u32, message: MessageSummary, sequence: &SequenceTracker) {
+        let latest = self.received_ranges.iter_mut().find(|range| range.domain == domain);
+        match latest.filter(|range| range.last.precedes(message) && sequence.is_consecutive(range.last, message)) {
+            Some(range) => range.last = message,
+            None => {
+                self.received_ranges.truncate(MAX_ENTRY_COUNT - 1);
+                self.received_ranges.push_front(MessageRange {
+                    domain,
+                    first: message,
+                    last: message,
+                });
+            }
+        }
+    }
+
+    /// Returns whether all messages between `first` and `last` were received.
+    pub fn is_filled(&self, domain: u32, [first, last]: [MessageSummary; 2], sequence: &SequenceTracker) -> bool {
+        let is_reached = |known: MessageSummary, next: MessageSummary| {
+            let has_counts = !known.counts.is_incomplete && !next.counts.is_incomplete;
+            next.precedes(known) || has_counts && known.precedes(next) && sequence.is_consecutive(known, next)
+        };
+        let mut known = first;
+        for _ in 0..=self.received_ranges.len() {
+            if is_reached(known, last) {
+                return true;
+            }
+            let extends_known = |range: &&MessageRange| {
+                range.domain == domain
+                    && is_reached(known, range.first)
+                    && known.precedes(range.last)
+                    && !range.last.precedes(known)
+            };
+            let Some(range) = self.received_ranges.iter().find(extends_known) else {
+                break;
+            };
+            known = range.last;
+        }
+        false
+    }
+
+    /// Returns the gap between `last`, which ends a file, and a later file of its sequence that was delivered earlier.
+    pub fn find_following_gap(
+        &self,
+        domain: u32,
+        last: MessageSummary,
+        sequence: &SequenceTracker,
+    ) -> Option<SequenceGap> {
+        let ranges = self.received_ranges.iter().filter(|range| range.domain == domain);
+        let later = ranges
+            .map(|range| range.first)
+            .filter(|&first| last.precedes(first) && last.time.unix_ms < first.time.unix_ms);
+        let next = later.min_by_key(|first| (first.time.unix_ms, first.sequence.wrapping_sub(last.sequence)))?;
+        let mut gaps = self.marked_gaps.iter();
+        let is_marked =
+            gaps.any(|(gap, _)| gap.domain == domain && gap.first.precedes(last) && next.precedes(gap.last));
+        (!is_marked).then(|| sequence.describe_gap(last, next))
+    }
+
+    pub fn add_gap(&mut self, domain: u32, [first, last]: [MessageSummary; 2], mark: DatedQuality) {
+        self.marked_gaps.truncate(MAX_ENTRY_COUNT - 1);
+        self.marked_gaps
+            .push_front((MessageRange { domain, first, last }, mark));
+    }
+
+    pub fn retract_filled_gaps(&mut self, domain: u32, sequence: &SequenceTracker, output: &mut dyn Output) {
+        for (gap, mark) in std::mem::take(&mut self.marked_gaps) {
+            if gap.domain == domain && self.is_filled(domain, [gap.first, gap.last], sequence) {
+                output.report_defect(&Defect {
+                    kind: DefectKind::Loss(&mark.quality.to_retraction()),
+                    cause: &format!(
+                        "the messages before sequence number {} of domain {domain} have arrived",
+                        gap.last.sequence
+                    ),
+                    content: &[],
+                    time_ms: Some(mark.time_ms),
+                });
+            } else {
+                self.marked_gaps.push_back((gap, mark));
+            }
+        }
+    }
+}
