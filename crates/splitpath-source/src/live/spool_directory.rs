@@ -93,7 +93,10 @@ impl SpoolDirectory {
             .map(|content| String::from_utf8_lossy(&content).into_owned())
         {
             Ok(stored) if stored == identity => return Ok(()),
-            Ok(stored) => ensure!((1..FORMAT_VERSION).any(|version| stored == format_identity(version)), "it holds {stored}, expected {identity}"),
+            Ok(stored) => ensure!(
+                (1..FORMAT_VERSION).any(|version| stored == format_identity(version)),
+                "it holds {stored}, expected {identity}"
+            ),
             Err(error) => ignore_not_found(Err(error))?,
         }
         Ok(self.disk.replace_file(&path, identity.as_bytes())?)

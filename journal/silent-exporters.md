@@ -1,0 +1,47 @@
+# Losses that no sequence number shows
+
+## Problem
+
+With one of a link's two routers silent, half the rate was billed as complete. So was a link whose router gave egress
+interface 0, or renumbered its interfaces. A mark blocks a bill, so healthy links must stay unmarked and a mark must be liftable.
+Until now, marks could only be added.
+
+## Lifting a mark
+
+| option | result |
+|---|---|
+| a counter per cause, and a counter of lifts | changes eight stored formats: batches, segment indexes, the plan, sums, versions, seals, spools and backups |
+| a declaration in the link settings, applied by statements | needs the cause in each version too, and hourly reports would stay marked |
+| **a retraction: the same loss with negated counters** | no format changes. Sums wrap, and a lifted hour equals one that never had the loss |
+
+Two traps. Losses of one range in one batch shared one mark, so lifting one would have lifted both: retractable losses now carry
+their own count. And a withdrawal removes marks that the tap may still retract: a version clamps negative sums to 0.
+
+The operator's declarations are options of the tap, like the mappings that they concern. The price is a restart of a live tap.
+
+## Finding a silence
+
+| option | result |
+|---|---|
+| wall time since the last message | says nothing about files or a backlog |
+| export time against the other exporters' | one wrong clock marks and lifts hours with every message, and files that come router by router look silent |
+| **sets of intervals per observation domain** | independent of order and clock. The expected marks are computed again per batch, and the difference is sent |
+
+The state is in the live position, not in the spool's snapshot. It must be saved atomically with the marks, or a standby would
+retract marks that were never made.
+
+The thresholds are judgements, not measurements: no capture that is available has a silent line card.
+
+| threshold | reason |
+|---|---|
+| 1% of the link, for 3 intervals from the first or 6 after a pause | a backup path with occasional flows is not steady |
+| 2 silent intervals | two exporters never begin an interval at the same moment |
+| a peer must have shared the link before | otherwise a failover, or a standby that sees another source address, marks for ever |
+| unknown interfaces above 2% of the domain's bytes | measured against the link's bytes, a router's discarded packets would mark every quiet link on it |
+| that share uses the median of recent intervals as its least denominator | an interval's first records are short flows, among which discarded scans dominate |
+
+## Relays
+
+NetFlow's uptime tells routers behind one socket apart. IPFIX has only sequence numbers, and a false split would hide a loss. So it
+splits only at a distance that no loss can explain. If one such session announces sampling, the others stop counting as exact.
+Two IPFIX routers with nearby numbers stay one session, and show as gaps and restarts.
