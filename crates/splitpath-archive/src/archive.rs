@@ -8,6 +8,7 @@ use parking_lot::RwLock;
 use splitpath_control::{Control, PublicationId};
 use splitpath_runtime::{Environment, WorkClass};
 use tokio::sync::Semaphore;
+use tokio_util::sync::CancellationToken;
 
 use crate::catalog::{ArchivedVersion, VersionCatalog};
 use crate::publication::Manifest;
@@ -24,6 +25,7 @@ pub struct Archive {
     pub(crate) store: Arc<PublicationStore>,
     pub(crate) catalog: Arc<RwLock<VersionCatalog>>,
     pub(crate) query_permits: Arc<Semaphore>,
+    pub(crate) cancellation: CancellationToken,
     /// Set while the background repair keeps failing.
     pub(crate) repair_alarm: Arc<RwLock<Option<String>>>,
     /// Held while the catalog is being extended.
@@ -44,6 +46,7 @@ impl Archive {
             control,
             store,
             query_permits,
+            cancellation: CancellationToken::new(),
             catalog: Arc::default(),
             repair_alarm: Arc::default(),
             catch_up_lock: Arc::default(),
@@ -56,6 +59,11 @@ impl Archive {
 
     pub fn get_wall_time_ms(&self) -> u64 {
         self.environment.host.get_wall_time_ms()
+    }
+
+    /// In a query, the token is cancelled once nobody waits for the result.
+    pub fn get_cancellation_token(&self) -> CancellationToken {
+        self.cancellation.clone()
     }
 
     /// Runs a part of a query on a blocking thread.

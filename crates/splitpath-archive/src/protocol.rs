@@ -53,12 +53,13 @@ pub struct RunQuery<Q>(pub Q);
 impl<Q: ArchiveQuery> Rpc for RunQuery<Q> {
     const METHOD: u16 = Q::METHOD;
     const LANE: Lane = Lane::Bulk;
-    const ACCESS: Access = Access::Read;
+    const ACCESS: Access = Q::ACCESS;
+    const IS_CANCELLABLE: bool = true;
     type Response = Result<(), QueryError>;
 }
 
-define_rpc!(ReadManifest => (), method = 400, lane = Bulk, access = Read);
-define_rpc!(ReadRange => (), method = 401, lane = Bulk, access = Read);
+define_rpc!(ReadManifest => (), method = 400, lane = Bulk, access = Confidential);
+define_rpc!(ReadRange => (), method = 401, lane = Bulk, access = Confidential);
 define_rpc!(CopyPublication => NodeId, method = 402, lane = Bulk, access = Node);
 define_rpc!(CheckCopies => (), method = 403, lane = Bulk, access = Admin);
 define_rpc!(HasPublications => bool, method = 409, lane = Bulk, access = Read);

@@ -8,6 +8,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use splitpath_report::range::{Statement, StatementQuery, TrafficQuery, TrafficReport};
 use splitpath_report::{HourDiff, VersionFeed, VersionInfo};
+use splitpath_runtime::Access;
 
 use crate::{Archive, DiffQuery, FeedQuery, HourQuery, ReportPage, VersionListQuery};
 
@@ -17,6 +18,7 @@ const QUEUE_TIMEOUT: Duration = Duration::from_secs(30);
 pub trait ArchiveQuery: Serialize + DeserializeOwned + Send + Sync + 'static {
     /// The method number of the query's RPC.
     const METHOD: u16;
+    const ACCESS: Access = Access::Confidential;
     /// How long a client waits for one node.
     const TIMEOUT: Duration;
     type Output: Serialize + DeserializeOwned + Send + 'static;
@@ -28,9 +30,11 @@ pub trait ArchiveQuery: Serialize + DeserializeOwned + Send + Sync + 'static {
 /// Implements [`ArchiveQuery`] with an async `function` of the archive and the query.
 #[macro_export]
 macro_rules! define_query {
-    ($query:ty => $output:ty, $function:path, method = $method:literal, timeout_seconds = $timeout:literal) => {
+    ($query:ty => $output:ty, $function:path, method = $method:literal, timeout_seconds = $timeout:literal
+        $(, access = $access:ident)?) => {
         impl $crate::ArchiveQuery for $query {
             const METHOD: u16 = $method;
+            $(const ACCESS: splitpath_runtime::Access = splitpath_runtime::Access::$access;)?
             const TIMEOUT: std::time::Duration = std::time::Duration::from_secs($timeout);
             type Output = $output;
 
@@ -41,12 +45,18 @@ macro_rules! define_query {
     };
 }
 
-define_query!(HourQuery => ReportPage, Archive::query_hours, method = 410, timeout_seconds = 15);
-define_query!(VersionListQuery => Vec<VersionInfo>, Archive::list_versions, method = 411, timeout_seconds = 15);
-define_query!(DiffQuery => HourDiff, Archive::diff_versions, method = 412, timeout_seconds = 30);
-define_query!(TrafficQuery => TrafficReport, Archive::aggregate_range, method = 413, timeout_seconds = 300);
+define_query!(HourQuery => ReportPage, Archive::query_hours, method = 410, timeout_seconds = 15, access = Read);
+define_query!(
+    VersionListQuery => Vec<VersionInfo>, Archive::list_versions,
+    method = 411, timeout_seconds = 15, access = Read
+);
+define_query!(DiffQuery => HourDiff, Archive::diff_versions, method = 412, timeout_seconds = 30, access = Read);
+define_query!(
+    TrafficQuery => TrafficReport, Archive::aggregate_range,
+    method = 413, timeout_seconds = 300, access = Read
+);
 define_query!(StatementQuery => Statement, Archive::aggregate_range, method = 414, timeout_seconds = 120);
-define_query!(FeedQuery => VersionFeed, Archive::read_feed, method = 421, timeout_seconds = 15);
+define_query!(FeedQuery => VersionFeed, Archive::read_feed, method = 421, timeout_seconds = 15, access = Read);
 
 impl Archive {
     /// Answers `query` from everything that was published before the call. An invalid query fails with a
@@ -56,7 +66,9 @@ impl Archive {
         let permit =
             permit.with_context(|| format!("the node is busy with {MAX_CONCURRENT_QUERY_COUNT} queries"))??;
         // The task keeps the permit while its blocking work runs, even if the caller gives up.
-        let archive = self.clone();
+        let mut archive = self.clone();
+        archive.cancellation = self.cancellation.child_token();
+        let _cancellation_guard = archive.get_cancellation_token().drop_guard();
         tokio::spawn(async move {
             let _permit = permit;
             query.compute_output(&archive).await

@@ -67,6 +67,8 @@ pub fn rank_servers(sample: &RecordSample, scope: &BreakdownScope) -> ServerRank
         SubjectTotals::default(),
     );
     let (mut examined_bytes, mut unexamined_bytes, mut subscriber_prefixes) = (0, 0, HashSet::new());
+    let mut subscriber_networks = HashSet::new();
+    let mut named_flows = Vec::new();
     for key in &key_sample.keys {
         let key_records = &sample.records[&key.hash];
         let records = Vec::from_iter(
@@ -90,7 +92,13 @@ pub fn rank_servers(sample: &RecordSample, scope: &BreakdownScope) -> ServerRank
                     .iter()
                     .map(|&address| get_prefix(address, SERVER_PREFIX_LENGTHS)),
             );
-            let (first, mut byte_count) = (flow[0].1, 0);
+            subscriber_networks.extend(
+                subscribers
+                    .iter()
+                    .map(|&address| get_prefix(address, CLIENT_PREFIX_LENGTHS)),
+            );
+            let first = flow[0].1;
+            let mut byte_count = 0;
             if first.start_ms <= scope.uncertain_until_ms {
                 continue;
             }
@@ -118,16 +126,21 @@ pub fn rank_servers(sample: &RecordSample, scope: &BreakdownScope) -> ServerRank
             let client = get_prefix(client.address, CLIENT_PREFIX_LENGTHS);
             examined_bytes += byte_count;
             ports.add_flow((first.protocol, server.port), client, byte_count);
-            if let Some(domain) = find_registered_domain(server_name).filter(|_| !subscribers.contains(&server.address))
-            {
-                domains.add_flow(domain, client, byte_count);
-            }
             // Without a direction, the server can be a subscriber.
             if !subscribers.is_empty() {
                 prefixes.add_flow(get_prefix(server.address, SERVER_PREFIX_LENGTHS), client, byte_count);
+                named_flows.extend(
+                    find_registered_domain(server_name).map(|domain| (server.address, domain, client, byte_count)),
+                );
             }
         }
         unexamined_bytes += key_sample.scale_bytes(key, remaining_bytes);
+    }
+    // Any flow can show that a server is a subscriber, such as one that it opened as a client.
+    for (server, domain, client, byte_count) in named_flows {
+        if !subscriber_networks.contains(&get_prefix(server, CLIENT_PREFIX_LENGTHS)) {
+            domains.add_flow(domain, client, byte_count);
+        }
     }
     prefixes.0.retain(|prefix, _| !subscriber_prefixes.contains(prefix));
     ServerRanking {
@@ -249,7 +262,8 @@ mod tests {
             ("10.0.0.N", 20, "192.0.2.1", Direction::Out, [1, 1, 1]),
             ("10.0.0.N", 19, "192.0.2.1", Direction::Out, [0, 0, 0]),
             ("10.0.0.N", 20, "192.0.2.1", Direction::In, [0, 0, 1]),
-            ("10.0.0.N", 20, "192.0.2.1", Direction::Unknown, [1, 0, 1]),
+            ("10.0.0.N", 20, "192.0.2.1", Direction::Unknown, [0, 0, 1]),
+            ("10.0.0.N", 40, "10.0.0.7", Direction::Out, [0, 0, 1]),
             ("10.0.0.N", 20, "10.0.0.200", Direction::Out, [1, 0, 1]),
             ("2001:db8:0:N::1", 20, "2001:db8:ffff::1", Direction::Out, [0, 0, 0]),
             ("2001:db8:N::1", 20, "2001:db8:ffff::1", Direction::Out, [1, 1, 1]),

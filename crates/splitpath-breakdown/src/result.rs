@@ -119,6 +119,7 @@ impl Report for Breakdown {
             format!("The reports have {reported}. {method} {} flow keys: {examined}.\n", servers.key_count),
             format!("Not examined: {unexamined} in long flows of any label.\n"),
             format!("Entries with fewer than {MIN_CLIENT_COUNT} clients are omitted. The other formats have whole rules to paste.\n"),
+            "Domains and prefixes are listed only from flows whose direction shows that the server is not a subscriber.\n".to_owned(),
             self.range.format_footer(),
         ]
         .concat()

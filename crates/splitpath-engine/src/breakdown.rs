@@ -36,7 +36,7 @@ pub struct BreakdownQuery {
     pub options: BreakdownOptions,
 }
 
-define_rpc!(BreakdownQuery => Result<Breakdown, QueryError>, method = 370, lane = Bulk, access = Read);
+define_rpc!(BreakdownQuery => Result<Breakdown, QueryError>, method = 370, lane = Bulk, access = Confidential);
 
 impl BreakdownQuery {
     pub async fn send_to(&self, client: &ControlClient) -> Result<Breakdown> {

@@ -5,6 +5,8 @@ use rust_xlsxwriter::{ExcelDateTime, Format, Workbook};
 use splitpath_planning::dispute::{ImportOptions, PeerSamples, SampleUnit, import_samples};
 use splitpath_record::time::INTERVAL_MS;
 use splitpath_report::range::{find_time_zone, parse_utc_time};
+use std::io::{Cursor, Write};
+use tokio_util::sync::CancellationToken;
 
 /// The bytes of one interval at 1 Mbit/s.
 const MEGABIT_BYTES: i128 = 37_500_000;
@@ -16,7 +18,9 @@ fn import_file(content: impl AsRef<[u8]>, options: &ImportOptions) -> Result<Pee
         content.as_ref(),
         options,
         &find_time_zone(Some("Europe/Berlin")).unwrap(),
+        &CancellationToken::new(),
     )
+    .map(|imported| imported.samples)
     .map_err(|error| error.0)
 }
 
@@ -36,7 +40,7 @@ fn every_spelling_gives_the_same_samples() {
         CLEAN_FILE.replace('\n', "\r").trim_end(),
         "\u{feff}Traffic in and out, by time\r\n\r\nTIME;Out (Mbit/s);In (Mbit/s)\r\n14.01.2027 10:05;4,0;3\r\n;;\r\n14.01.2027 10:00;2;1.200,0\r\n95th percentile;4;1200\r\n",
         "Date,Time,Rx kbps,Rx packets,Tx Gbps\n1/14/27,10:00 AM,\"1,200,000\",7,0.002\n1/14/27,10:05:01 am,3000,7,4e-3\nTotal,,1,2,3\n",
-        "timestamp\tin\tout\n1799917200\t1.2 Gbit/s\t2M\n1799917500000\t3 Mbps\t4000 kbps\n1799917800\tNaN\tU\n",
+        "timestamp\tin\tout_bps\n1799917200\t1.2 Gbit/s\t2M\n1799917500000\t3 Mbps\t4000 kbps\n1799917800\tNaN\tU\n",
         "start|inBytes|outBytes\n14-Jan-2027 09:00 UTC|45000000000|75000000\nJan 14, 2027 10:05|112500000|150000000\n",
         "time,Inbound in bytes/s,Outbound in bytes/s\n46401.416666667,150000000,250000\n2027/01/14 10:05,375000,500000\n2027/01/14 10:05,375000,500000\n",
         // The inbound counter wraps at 64 bits and the outbound one at 32. The second poll is 3 s late.
@@ -170,6 +174,208 @@ fn counter_reset_and_missed_poll_give_no_samples() {
         Vec::from_iter(samples.values().map(|bytes| bytes[0] / MEGABIT_BYTES)),
         [1, 2, 3]
     );
+}
+
+/// Returns two rows of 80 and 40 Mbit/s. `{}` in `name` is the direction, and `value` is that of the first row.
+fn build_unit_file(name: &str, value: f64, suffix: &str) -> String {
+    let [inbound, outbound] = ["In", "Out"].map(|direction| name.replace("{}", direction));
+    let half = value / 2.0;
+    format!(
+        "time,{inbound},{outbound}\n1799917200,{value}{suffix},{value}{suffix}\n1799917500,{half}{suffix},{half}{suffix}\n"
+    )
+}
+
+#[test]
+fn stated_unit_is_applied() {
+    let expected = build_samples("2027-01-14T09:00", &[[80, 80], [40, 40]]);
+    for (name, value, suffix) in [
+        ("{}Mbps", 80.0, ""),
+        ("{}_MBPS", 80.0, ""),
+        ("100G xe-0/0/10 link B {} (Mb/s)", 80.0, ""),
+        ("{} (Tbit/s)", 8e-5, ""),
+        ("{} kilobits per second", 8e4, ""),
+        ("Bits {} per second", 8e7, ""),
+        ("{} (Kibit/s)", 78_125.0, ""),
+        ("{} (B/s)", 1e7, ""),
+        ("{}BytesPerSec", 1e7, ""),
+        ("{} (kB/s)", 1e4, ""),
+        ("{} (KiB/s)", 9765.625, ""),
+        ("{} (KiB)", 2_929_687.5, ""),
+        ("rate(ifHC{}Octets[5m])", 1e7, ""),
+        ("increase(ifHC{}Octets[1m])", 6e8, ""),
+        ("if{}Octets_delta", 3e9, ""),
+        ("{}", 1e4, " kB/s"),
+        ("{}", 3e9, " bytes"),
+        ("{} (bps)", 80.0, "M"),
+    ] {
+        assert_eq!(
+            import_file(build_unit_file(name, value, suffix), &ImportOptions::default()),
+            expected,
+            "{name} {suffix}"
+        );
+    }
+    let content = build_unit_file("{}", 8e4, "").replacen('\n', "\n,kbit/s,kbit/s\n", 1);
+    assert_eq!(import_file(content, &ImportOptions::default()), expected);
+}
+
+#[test]
+fn ambiguous_unit_is_refused_until_it_is_given() {
+    let expected = build_samples("2027-01-14T09:00", &[[80, 80], [40, 40]]);
+    for (name, value, suffix, cause, unit) in [
+        ("{} (Bps)", 1e7, "", "bits or bytes", SampleUnit::BytesPerSecond),
+        ("{} (KBytes/s)", 1e4, "", "1,024", SampleUnit::KilobytesPerSecond),
+        ("{}KBps", 9765.625, "", "1,024", SampleUnit::KibibytesPerSecond),
+        ("{} (MBytes)", 3000.0, "", "1,024", SampleUnit::Megabytes),
+        ("{}_gigabytes", 3.0, "", "1,024", SampleUnit::Gigabytes),
+        ("{}", 10.0, " MB/s", "1,024", SampleUnit::MegabytesPerSecond),
+        ("{} (Mbit)", 80.0, "", "per second or per interval", SampleUnit::Mbps),
+        (
+            "{}OCTETS",
+            1e7,
+            "",
+            "per second or per interval",
+            SampleUnit::BytesPerSecond,
+        ),
+        (
+            "{}_bytes_rate",
+            1e7,
+            "",
+            "per second or per interval",
+            SampleUnit::BytesPerSecond,
+        ),
+        ("{} bytes per 300 s", 3e9, "", "neither per second", SampleUnit::Bytes),
+        ("{} (1000 bps)", 8e4, "", "factor", SampleUnit::Kbps),
+        ("{} bps x1000", 8e4, "", "factor", SampleUnit::Kbps),
+        ("{} bit/s (k)", 8e4, "", "factor", SampleUnit::Kbps),
+        ("{}_k_bytes", 3e6, "", "factor", SampleUnit::Kilobytes),
+        ("{} bytes (millions)", 3000.0, "", "factor", SampleUnit::Megabytes),
+        ("rate(ifHC{}Octets[5m]) * 8", 8e7, "", "factor", SampleUnit::Bps),
+        ("ifHC{}Octets (bps)", 8e7, "", "different units", SampleUnit::Bps),
+        ("{}", 80.0, "M", "no known unit", SampleUnit::Bps),
+        ("{} (bytes)", 80.0, "M", "has no unit", SampleUnit::Bps),
+    ] {
+        let content = build_unit_file(name, value, suffix);
+        let error = import_file(&content, &ImportOptions::default()).expect_err(name);
+        assert!(error.contains(cause) && error.contains("--unit"), "{error}");
+        assert_eq!(
+            import_file(content, &build_unit_options(Some(unit))),
+            expected,
+            "{name}"
+        );
+    }
+}
+
+fn build_unit_options(unit: Option<SampleUnit>) -> ImportOptions {
+    ImportOptions {
+        unit,
+        ..ImportOptions::default()
+    }
+}
+
+#[test]
+fn counter_width_is_never_guessed() {
+    let import_counts = |name: &str, unit, counts: &[i128]| {
+        let rows = counts
+            .iter()
+            .enumerate()
+            .map(|(index, count)| format!("{},{count},{count}\n", 1_799_917_200 + index * 300));
+        let content = format!(
+            "time,{},{}\n{}",
+            name.replace("{}", "In"),
+            name.replace("{}", "Out"),
+            String::from_iter(rows)
+        );
+        import_file(content, &build_unit_options(unit))
+            .map(|samples| Vec::from_iter(samples.values().map(|bytes| bytes[0])))
+    };
+    let near_wrap = [(1 << 32) - 150, (1 << 32) - 50, 60, 180];
+    assert_eq!(import_counts("if{}Octets", None, &near_wrap), Ok(vec![100, 110, 120]));
+    assert_eq!(import_counts("ifHC{}Octets", None, &near_wrap), Ok(vec![100, 120]));
+    assert_eq!(
+        import_counts("ifHC{}Octets", Some(SampleUnit::Counter), &near_wrap),
+        Ok(vec![100, 120])
+    );
+    assert_eq!(
+        import_counts("{}", Some(SampleUnit::Counter32), &near_wrap),
+        Ok(vec![100, 110, 120])
+    );
+    assert_eq!(
+        import_counts("{}", Some(SampleUnit::Counter64), &near_wrap),
+        Ok(vec![100, 120])
+    );
+    for unit in [None, Some(SampleUnit::Counter)] {
+        let error = import_counts("{}_counter", unit, &near_wrap).unwrap_err();
+        assert!(error.contains("row 4: the decrease can be a wrap"), "{error}");
+    }
+    let reset = [3_000_000_000, 3_000_000_100, 60, 180];
+    assert_eq!(import_counts("if{}Octets", None, &reset), Ok(vec![100, 120]));
+    for name in ["if{}Octets", "ifHC{}Octets"] {
+        let error = import_counts(name, None, &[900, 700, 800, 600, 950]).unwrap_err();
+        assert!(error.contains("may not be a running count"), "{error}");
+    }
+}
+
+/// Returns a workbook whose `sheet_count` sheets share one part, in which each of `row_count` cells is `text`.
+fn build_workbook(sheet_count: usize, row_count: usize, text: &str, styles: &str) -> Vec<u8> {
+    let encode_relationship = |kind, target| {
+        let kind = format!("http://schemas.openxmlformats.org/officeDocument/2006/relationships/{kind}");
+        format!(r#"<Relationships><Relationship Id="1" Type="{kind}" Target="{target}"/></Relationships>"#)
+    };
+    let sheets = String::from_iter((0..sheet_count).map(|index| format!(r#"<sheet name="{index}" r:id="1"/>"#)));
+    let rows = r#"<row><c t="s"><v>0</v></c></row>"#.repeat(row_count);
+    let mut archive = zip::ZipWriter::new(Cursor::new(Vec::new()));
+    for (name, content) in [
+        ("_rels/.rels", encode_relationship("officeDocument", "xl/workbook.xml")),
+        ("xl/_rels/workbook.xml.rels", encode_relationship("worksheet", "1.xml")),
+        (
+            "xl/workbook.xml",
+            format!("<workbook><sheets>{sheets}</sheets></workbook>"),
+        ),
+        ("xl/sharedStrings.xml", format!("<sst><si><t>{text}</t></si></sst>")),
+        ("xl/styles.xml", format!("<styleSheet>{styles}</styleSheet>")),
+        (
+            "xl/1.xml",
+            format!("<worksheet><sheetData>{rows}</sheetData></worksheet>"),
+        ),
+    ] {
+        archive
+            .start_file(name, zip::write::SimpleFileOptions::default())
+            .unwrap();
+        archive.write_all(content.as_bytes()).unwrap();
+    }
+    archive.finish().unwrap().into_inner()
+}
+
+#[test]
+fn references_in_a_workbook_do_not_multiply_its_size() {
+    let long_text = "x".repeat(4 << 20);
+    let styles = r#"<xf numFmtId="200"/>"#.repeat(100_000);
+    let styles =
+        format!(r#"<numFmts><numFmt numFmtId="200" formatCode="{long_text}"/></numFmts><cellXfs>{styles}</cellXfs>"#);
+    for (workbook, cause) in [
+        (build_workbook(1, 100_000, &long_text, ""), "bytes in its cells"),
+        (build_workbook(1000, 100_000, "x", ""), "the same cells repeatedly"),
+        (build_workbook(1001, 1, "x", ""), "more than 1000 sheets"),
+        (build_workbook(1, 1, "x", &styles), "100000 styles"),
+    ] {
+        let error = import_file(workbook, &ImportOptions::default()).unwrap_err();
+        assert!(error.contains(cause), "{error}");
+    }
+}
+
+#[test]
+fn cancelled_import_stops() {
+    let cancellation = CancellationToken::new();
+    cancellation.cancel();
+    for content in [CLEAN_FILE.into(), build_workbook(1, 1, "x", "")] {
+        let result = import_samples(
+            &content,
+            &ImportOptions::default(),
+            &jiff::tz::TimeZone::UTC,
+            &cancellation,
+        );
+        assert!(result.unwrap_err().0.contains("cancelled"));
+    }
 }
 
 proptest! {

@@ -26,7 +26,8 @@ type Handler = Arc<dyn Fn(Peer, ClusterVersion, Message) -> Result<ResponseFutur
 /// Every handler must finish in bounded time: a long poll needs its own timeout.
 #[derive(Clone, Default)]
 pub struct Router {
-    handlers: Arc<RwLock<BTreeMap<u16, Handler>>>,
+    /// Each handler with its [`Rpc::IS_CANCELLABLE`].
+    handlers: Arc<RwLock<BTreeMap<u16, (Handler, bool)>>>,
     audit_sink: Option<AuditSink>,
     version_gate: VersionGate,
 }
@@ -80,7 +81,10 @@ impl Router {
             Ok(response.boxed())
         });
         assert!(
-            self.handlers.write().insert(R::METHOD, handler).is_none(),
+            self.handlers
+                .write()
+                .insert(R::METHOD, (handler, R::IS_CANCELLABLE))
+                .is_none(),
             "method {} has two handlers",
             R::METHOD
         );
@@ -96,8 +100,12 @@ impl Router {
         let handler = self.handlers.read().get(&method).cloned();
         handler
             .ok_or_else(|| RpcError::Failed(format!("method {method} is unknown, or the node is still starting")))
-            .and_then(|handler| handler(peer, version, request))
+            .and_then(|(handler, _)| handler(peer, version, request))
             .unwrap_or_else(|error| future::err(error).boxed())
+    }
+
+    pub fn is_cancellable(&self, method: u16) -> bool {
+        matches!(self.handlers.read().get(&method), Some((_, true)))
     }
 
     /// Drops all handlers, which frees the services that they refer to.

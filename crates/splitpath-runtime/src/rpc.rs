@@ -17,6 +17,8 @@ pub trait Rpc: Serialize + DeserializeOwned + Send + Sync + 'static {
     const METHOD: u16;
     const LANE: Lane;
     const ACCESS: Access;
+    /// Whether the handler is dropped when its caller disconnects.
+    const IS_CANCELLABLE: bool = false;
     type Response: Serialize + DeserializeOwned + Send + 'static;
 
     /// The audit log's entry for a request with [`Access::Admin`].
@@ -59,6 +61,8 @@ pub enum Access {
     Admin,
     /// Any authenticated peer.
     Read,
+    /// Any authenticated peer but a tap, whose credential is stored at a remote site.
+    Confidential,
 }
 
 /// The authenticated sender of a request, with the name in its credential.
@@ -106,7 +110,7 @@ impl Peer {
     /// Fails unless this peer has `access`.
     pub fn authorize_access(&self, access: Access) -> Result<(), RpcError> {
         match (self, access) {
-            (Self::Node(_), _) | (_, Access::Read) => Ok(()),
+            (Self::Node(_), _) | (_, Access::Read) | (Self::Admin(_) | Self::Reader(_), Access::Confidential) => Ok(()),
             (Self::Admin(_), Access::Admin | Access::Tap) | (Self::Tap(_) | Self::Taps(_), Access::Tap) => Ok(()),
             _ => Err(RpcError::Denied(format!(
                 "the credential of {self} does not grant {access:?} access"

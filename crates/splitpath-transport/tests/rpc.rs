@@ -48,6 +48,38 @@ async fn concurrent_calls_get_their_own_responses() {
     ));
 }
 
+#[derive(Serialize, Deserialize)]
+struct CancellableQuery;
+
+impl splitpath_runtime::Rpc for CancellableQuery {
+    const METHOD: u16 = 1600;
+    const LANE: splitpath_runtime::Lane = splitpath_runtime::Lane::Bulk;
+    const ACCESS: splitpath_runtime::Access = splitpath_runtime::Access::Node;
+    const IS_CANCELLABLE: bool = true;
+    type Response = ();
+}
+
+#[tokio::test]
+async fn cancellable_handler_is_dropped_when_its_caller_disconnects() {
+    let (client, ..) = start_endpoint().await;
+    let (_, router, address) = start_endpoint().await;
+    let (start_sender, mut starts) = tokio::sync::mpsc::unbounded_channel();
+    router.register_handler(move |_: Request<CancellableQuery>| {
+        let (mut sender, receiver) = tokio::sync::oneshot::channel::<()>();
+        start_sender.send(receiver).unwrap();
+        async move {
+            sender.closed().await;
+            Ok(())
+        }
+    });
+    let handler_end = tokio::select! {
+        result = client.call(&address, &CancellableQuery, TIMEOUT) => panic!("{result:?}"),
+        receiver = starts.recv() => receiver.unwrap(),
+    };
+    drop(client);
+    assert!(tokio::time::timeout(TIMEOUT, handler_end).await.is_ok());
+}
+
 #[tokio::test]
 async fn oversized_frame_is_refused_from_its_prefix() {
     let prefix = [1, 0, 9, 0, 1, 0, 0, 0, 0, 0, 0, 0, 255, 255, 255, 255];

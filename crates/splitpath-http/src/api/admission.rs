@@ -10,16 +10,18 @@ use axum::http::header::RETRY_AFTER;
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use tokio::sync::Semaphore;
+use tokio_util::sync::CancellationToken;
 
 use crate::error::ApiError;
 
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(30);
 const RETRY_AFTER_SECONDS: &str = "10";
 
-/// Runs `request` once it has one of `permits`, or refuses it after a timeout.
+/// Runs `request` once it has one of `permits`, or refuses it after a timeout. The request gets a
+/// [`CancellationToken`] as an extension, which is cancelled when the client disconnects.
 pub async fn admit_request(
     State(permits): State<Arc<Semaphore>>,
-    request: Request,
+    mut request: Request,
     next: Next,
 ) -> Result<Response, ApiError> {
     let Ok(permit) = tokio::time::timeout(QUEUE_TIMEOUT, permits.acquire_owned()).await else {
@@ -27,6 +29,9 @@ pub async fn admit_request(
             "the request waited {QUEUE_TIMEOUT:?} for other reports"
         )));
     };
+    let cancellation = CancellationToken::new();
+    request.extensions_mut().insert(cancellation.clone());
+    let _cancellation_guard = cancellation.drop_guard();
     // The task keeps the permit while its blocking work runs, even if the client disconnects.
     let task = tokio::spawn(async move {
         let _permit = permit;
@@ -48,6 +53,18 @@ mod tests {
     use super::*;
     use axum::{Router, middleware, routing};
     use tower::ServiceExt;
+
+    #[tokio::test(start_paused = true)]
+    async fn abandoned_request_is_cancelled() {
+        let permits = Arc::new(Semaphore::new(1));
+        let wait_for_cancellation = async |token: axum::Extension<CancellationToken>| token.cancelled().await;
+        let router = Router::new()
+            .route("/", routing::get(wait_for_cancellation))
+            .layer(middleware::from_fn_with_state(permits.clone(), admit_request));
+        let response = router.oneshot(Request::<String>::default());
+        assert!(tokio::time::timeout(QUEUE_TIMEOUT, response).await.is_err());
+        assert!(tokio::time::timeout(QUEUE_TIMEOUT, permits.acquire()).await.is_ok());
+    }
 
     #[tokio::test(start_paused = true)]
     async fn abandoned_request_keeps_its_permit_until_its_work_ends() {

@@ -1,5 +1,7 @@
 //! Reports over a range of time.
 
+use anyhow::Context;
+use axum::Extension;
 use axum::body::Bytes;
 use axum::extract::State;
 use axum::extract::rejection::BytesRejection;
@@ -12,6 +14,7 @@ use splitpath_planning::dispute::{Dispute, DisputeOptions, DisputeQuery, ImportO
 use splitpath_report::range::{
     RangeParameters, Statement, StatementOptions, StatementQuery, TrafficOptions, TrafficQuery, TrafficReport,
 };
+use tokio_util::sync::CancellationToken;
 
 use super::parameters::Query;
 use super::response::OutputParameters;
@@ -100,24 +103,21 @@ pub async fn post_dispute(
     Query(options): Query<DisputeOptions>,
     Query(import): Query<ImportOptions>,
     Query(output): Query<OutputParameters>,
+    Extension(cancellation): Extension<CancellationToken>,
     content: Result<Bytes, BytesRejection>,
 ) -> Result<Response, ApiError> {
     let content = content.map_err(|rejection| ApiError::new(rejection.status(), rejection.body_text()))?;
-    output
-        .build_response(
-            "dispute",
-            state
-                .node
-                .archive
-                .run_query(DisputeQuery {
-                    range,
-                    options,
-                    import,
-                    content,
-                })
-                .await?,
-        )
+    let dispute = state.node.archive.run_query(DisputeQuery {
+        range,
+        options,
+        import,
+        content,
+    });
+    let dispute = cancellation
+        .run_until_cancelled(dispute)
         .await
+        .context("the request was cancelled")??;
+    output.build_response("dispute", dispute).await
 }
 
 /// A label's top server domains, prefixes and ports, in at most an hour. The default range is the last hour

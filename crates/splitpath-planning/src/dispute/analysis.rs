@@ -108,6 +108,8 @@ pub(super) struct DisputeInput {
     /// Extends past the disputed range by the largest time shift.
     pub own: SampleSet,
     pub peer: PeerSamples,
+    /// See [`ImportedSamples::wrap_interval_bytes`](super::ImportedSamples::wrap_interval_bytes).
+    pub wrap_interval_bytes: Option<i128>,
     pub time_ms: Range<u64>,
     pub coverage: Coverage,
     pub invoiced_rate: Option<i128>,
@@ -277,6 +279,20 @@ impl DisputeInput {
                 .copied()
                 .filter(|_| indexes.contains(&index))
         };
+        let compared_bytes = indexes
+            .clone()
+            .filter_map(|index| get_peer(index).and(get_own(index, 0)));
+        if let Some((wrap_bytes, peak_bytes)) = self.wrap_interval_bytes.zip(compared_bytes.flatten().max())
+            && peak_bytes >= wrap_bytes
+        {
+            let [wrap_rate, peak_rate] =
+                [wrap_bytes, peak_bytes].map(|bytes| compute_rate(bytes, INTERVAL_MS) / 1_000_000);
+            return Err(QueryError(format!(
+                "the file's counters fit in 32 bits, which wrap unnoticed above {wrap_rate} Mbit/s, and {:?} reaches \
+                 {peak_rate} Mbit/s; ask the peer for ifHCInOctets and ifHCOutOctets",
+                self.link
+            )));
+        }
         let collect_values = |get_values: &dyn Fn(usize) -> IntervalBytes| -> Vec<_> {
             let values = (0..to_index(context.range.time_ms.end))
                 .map(|index| get_values(index).filter(|values| *values != [0; 2]));

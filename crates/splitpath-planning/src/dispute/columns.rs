@@ -1,11 +1,12 @@
-//! Finds the time, inbound and outbound columns of a sample file, and their unit.
+//! Finds the time, inbound and outbound columns of a sample file.
 
 use anyhow::{Result, bail};
 use heck::ToSnakeCase;
 use serde::{Deserialize, Serialize};
-use utoipa::{IntoParams, ToSchema};
+use utoipa::IntoParams;
 
 use super::table::{SampleTable, TableRow};
+use super::units::{SampleUnit, parse_measure};
 
 /// Titles and comments can precede the header.
 const MAX_TITLE_ROW_COUNT: usize = 100;
@@ -17,6 +18,7 @@ const IN_WORDS: &[&str] = &[
     "ingress",
     "input",
     "rx",
+    "receive",
     "received",
     "ifinoctets",
     "ifhcinoctets",
@@ -31,6 +33,7 @@ const OUT_WORDS: &[&str] = &[
     "output",
     "tx",
     "sent",
+    "transmit",
     "transmitted",
     "ifoutoctets",
     "ifhcoutoctets",
@@ -53,22 +56,6 @@ const IGNORED_WORDS: &[&str] = &[
     "zone",
     "unpublished",
 ];
-
-/// What the numbers of a sample file mean.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, Serialize, Deserialize, ToSchema)]
-#[serde(rename_all = "kebab-case")]
-pub enum SampleUnit {
-    /// Bits per second
-    Bps,
-    Kbps,
-    Mbps,
-    Gbps,
-    BytesPerSecond,
-    /// The bytes of each interval
-    Bytes,
-    /// A running count of octets, such as SNMP's ifHCInOctets
-    Counter,
-}
 
 /// Settles what the header of a sample file leaves open.
 #[derive(Clone, Debug, Default, clap::Args, Serialize, Deserialize, IntoParams)]
@@ -94,8 +81,8 @@ pub(super) struct SampleColumns {
     pub header_index: usize,
     /// One column, or a date and a time of day.
     pub time: Vec<usize>,
-    /// The index and the unit of the inbound and the outbound column.
-    pub directions: [(usize, Option<SampleUnit>); 2],
+    /// The inbound and the outbound column.
+    pub directions: [usize; 2],
 }
 
 /// Returns the index of the header row, and its candidates for the time, inbound and outbound columns.
@@ -139,6 +126,7 @@ impl SampleColumns {
     pub fn new(
         table: &SampleTable,
         (header_index, [times, inbound, outbound]): (usize, [Vec<usize>; 3]),
+        options: &ImportOptions,
     ) -> Result<Self> {
         let header = &table.rows[header_index];
         let find_only = |word, other| {
@@ -155,72 +143,36 @@ impl SampleColumns {
             header_index,
             time,
             directions: [
-                choose_column(header, &inbound, "in")?,
-                choose_column(header, &outbound, "out")?,
+                choose_column(header, &inbound, "in", options)?,
+                choose_column(header, &outbound, "out", options)?,
             ],
         })
     }
 }
 
-/// Columns with different units give the same traffic, so any of them will do. Those with the same unit do not.
-fn choose_column(header: &TableRow, candidates: &[usize], direction: &str) -> Result<(usize, Option<SampleUnit>)> {
+/// Columns with different units give the same traffic, so any of them will do, unless `options.unit` describes one of
+/// them. Those with the same unit do not.
+fn choose_column(header: &TableRow, candidates: &[usize], direction: &str, options: &ImportOptions) -> Result<usize> {
     let columns = || {
         candidates
             .iter()
-            .map(|&index| (index, find_unit(header.get_cell(index))))
+            .map(|&index| (index, parse_measure(header.get_cell(index)).unwrap_or_default()))
     };
     let (index, unit) = columns()
         .find(|(_, unit)| unit.is_some())
         .unwrap_or((candidates[0], None));
-    if let Some((other, _)) = columns().find(|&(other, other_unit)| other != index && other_unit == unit) {
+    if let Some((other, _)) =
+        columns().find(|&(other, other_unit)| other != index && (other_unit == unit || options.unit.is_some()))
+    {
         let [first, second] = [index, other].map(|index| header.get_cell(index));
         bail!(
             "row {}: the columns {first:?} and {second:?} both fit; choose one with --{direction}-column",
             header.number
         );
     }
-    Ok((index, unit))
+    Ok(index)
 }
 
 fn has_word(name: &str, words: &[&str]) -> bool {
     name.to_snake_case().split('_').any(|word| words.contains(&word))
-}
-
-/// Returns `None` for a unit that [`SampleUnit`] lacks, such as megabytes, so that it is never taken for another.
-fn find_unit(name: &str) -> Option<SampleUnit> {
-    let lowercase = name.to_lowercase();
-    let is_rate = has_word(name, &["s", "sec", "second"]);
-    let has_prefix = |short: &str, long: &str| {
-        ["bps", "bit"]
-            .iter()
-            .any(|unit| lowercase.contains(&format!("{short}{unit}")))
-            || lowercase.contains(&format!("{long}bit"))
-            || (lowercase.contains(&format!("{short}b/s")) && name.contains("b/s"))
-    };
-    let units = [
-        (
-            name.contains("MBps") || name.contains("KBps") || name.contains("kBps") || name.contains("GBps"),
-            None,
-        ),
-        (has_prefix("k", "kilo"), Some(SampleUnit::Kbps)),
-        (has_prefix("m", "mega"), Some(SampleUnit::Mbps)),
-        (has_prefix("g", "giga"), Some(SampleUnit::Gbps)),
-        (
-            has_word(name, &["bps"]) || (is_rate && has_word(name, &["bit", "bits"])),
-            Some(SampleUnit::Bps),
-        ),
-        (
-            is_rate && has_word(name, &["bytes", "octets"]),
-            Some(SampleUnit::BytesPerSecond),
-        ),
-        (
-            has_word(name, &["counter"]) || (lowercase.contains("if") && lowercase.contains("octets")),
-            Some(SampleUnit::Counter),
-        ),
-        (
-            has_word(name, &["bytes"]) || lowercase.contains("octets"),
-            Some(SampleUnit::Bytes),
-        ),
-    ];
-    units.into_iter().find(|(is_match, _)| *is_match)?.1
 }

@@ -2,58 +2,56 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use jiff::tz::TimeZone;
-use splitpath_record::time::{INTERVAL_MS, align_down, format_time};
-use splitpath_report::output::parse_rate;
+use splitpath_record::time::{INTERVAL_MS, align_down};
 use splitpath_report::range::QueryError;
+use tokio_util::sync::CancellationToken;
 
-use super::columns::{ImportOptions, SampleColumns, SampleUnit, find_header};
-use super::numbers::{find_decimal_separator, is_missing_value, normalize_number};
-use super::table::{TableRow, find_table};
+use super::columns::{ImportOptions, SampleColumns, find_header};
+use super::counters::{find_counter_width, resembles_counter, subtract_counters};
+use super::numbers::{find_decimal_separator, is_missing_value};
+use super::readings::{MeasuredSpan, Reading, find_poll_interval_ms, parse_readings};
+use super::table::{TableRow, check_cancellation, find_table};
 use super::times::{is_time, parse_times};
+use super::units::Measure;
 
-/// Polls that are further apart give only a mean over several intervals, which is no sample.
-const MAX_STEP_MS: u64 = INTERVAL_MS * 3 / 2;
 /// This many rows without a time can precede or follow the samples, such as units or totals.
 const MAX_COMMENT_ROW_COUNT: usize = 20;
-/// A shorter series of byte counts can rise throughout by chance.
-const MIN_COUNTER_ROW_COUNT: usize = 3;
-/// Above every 64-bit counter.
-const MAX_VALUE: f64 = 2e19;
 
 /// The inbound and outbound bytes, as the file calls them, by the start of their interval.
 pub type PeerSamples = BTreeMap<u64, [i128; 2]>;
 
-/// One direction's number in one row.
-#[derive(Clone, Copy)]
-struct Reading {
-    row: u64,
-    time_ms: u64,
-    value: f64,
-    /// The value of a counter, which can exceed the precision of `value`.
-    count: u64,
-}
-
-/// The mean rate of one direction between two times.
-struct MeasuredSpan {
-    start_ms: u64,
-    duration_ms: u64,
-    bytes: f64,
+#[derive(Debug)]
+pub struct ImportedSamples {
+    pub samples: PeerSamples,
+    /// For 32-bit counters, the bytes per interval from which a counter can wrap unnoticed between two polls.
+    pub wrap_interval_bytes: Option<i128>,
 }
 
 /// Reads the CSV or xlsx file `content`. Times without an offset are in `zone`.
-pub fn import_samples(content: &[u8], options: &ImportOptions, zone: &TimeZone) -> Result<PeerSamples, QueryError> {
-    read_samples(content, options, zone).map_err(|error| QueryError(format!("cannot read the sample file: {error:#}")))
+pub fn import_samples(
+    content: &[u8],
+    options: &ImportOptions,
+    zone: &TimeZone,
+    cancellation: &CancellationToken,
+) -> Result<ImportedSamples, QueryError> {
+    read_samples(content, options, zone, cancellation)
+        .map_err(|error| QueryError(format!("cannot read the sample file: {error:#}")))
 }
 
-fn read_samples(content: &[u8], options: &ImportOptions, zone: &TimeZone) -> Result<PeerSamples> {
-    let table = find_table(content, |table| find_header(table, options).is_some())?.unwrap_or_default();
+fn read_samples(
+    content: &[u8],
+    options: &ImportOptions,
+    zone: &TimeZone,
+    cancellation: &CancellationToken,
+) -> Result<ImportedSamples> {
+    let table = find_table(content, cancellation, |table| find_header(table, options).is_some())?.unwrap_or_default();
     let header = find_header(&table, options).context(
         "it is not a CSV or xlsx file with a header such as time,in_bps,out_bps; for other names, use --time-column, \
          --in-column and --out-column",
     )?;
-    let columns = SampleColumns::new(&table, header)?;
+    let columns = SampleColumns::new(&table, header, options)?;
     let get_time = |row: &TableRow| {
         Vec::from_iter(columns.time.iter().map(|&column| row.get_cell(column)))
             .join(" ")
@@ -77,10 +75,12 @@ fn read_samples(content: &[u8], options: &ImportOptions, zone: &TimeZone) -> Res
                 .take_while(is_comment)
                 .count(),
     );
-    rows.drain(..rows.iter().take(MAX_COMMENT_ROW_COUNT).take_while(is_comment).count());
+    let subheader_count = rows.iter().take(MAX_COMMENT_ROW_COUNT).take_while(is_comment).count();
+    let subheaders = Vec::from_iter(rows.drain(..subheader_count));
     let times_ms = parse_times(
         &Vec::from_iter(rows.iter().map(|row| (row.number, get_time(row)))),
         zone,
+        cancellation,
     )?;
 
     let iter_cells = |column| {
@@ -93,21 +93,23 @@ fn read_samples(content: &[u8], options: &ImportOptions, zone: &TimeZone) -> Res
     let all_cells = columns
         .directions
         .iter()
-        .flat_map(|&(column, _)| iter_cells(column))
+        .flat_map(|&column| iter_cells(column))
         .map(|(row, _, text)| (row, text));
     let separator = find_decimal_separator(all_cells, table.decimal_separator)?;
-    let [inbound, outbound] = columns.directions.map(|(column, unit)| {
-        let spans = read_column(
-            iter_cells(column),
-            separator,
-            options.unit.or(unit),
-            options.unit.is_some(),
-        );
-        spans
-            .map(sum_intervals)
-            .with_context(|| format!("column {:?}", header_row.get_cell(column)))
+    let [inbound, outbound] = columns.directions.map(|column| {
+        check_cancellation(cancellation)?;
+        // The unit can be in a row of its own below the header.
+        let units = subheaders.iter().map(|row| row.get_cell(column));
+        let units = units.filter(|text| text.starts_with(|first: char| !first.is_ascii_digit()));
+        let name = units.fold(header_row.get_cell(column).to_owned(), |name, unit| {
+            format!("{name} {unit}")
+        });
+        parse_readings(iter_cells(column), separator, &name, options.unit)
+            .and_then(|readings| convert_readings(&readings, options.unit.is_some()))
+            .with_context(|| format!("column {name:?}"))
     });
-    let (inbound, outbound) = (inbound?, outbound?);
+    let (inbound, inbound_wrap_bytes) = inbound?;
+    let (outbound, outbound_wrap_bytes) = outbound?;
     let samples: PeerSamples = inbound
         .into_iter()
         .filter_map(|(time_ms, bytes)| Some((time_ms, [bytes, *outbound.get(&time_ms)?])))
@@ -116,115 +118,45 @@ fn read_samples(content: &[u8], options: &ImportOptions, zone: &TimeZone) -> Res
         !samples.is_empty(),
         "it has no interval with a value for both directions"
     );
-    Ok(samples)
+    let wrap_interval_bytes = inbound_wrap_bytes.into_iter().chain(outbound_wrap_bytes).min();
+    Ok(ImportedSamples {
+        samples,
+        wrap_interval_bytes,
+    })
 }
 
-fn read_column<'a>(
-    cells: impl Iterator<Item = (u64, u64, &'a str)> + Clone,
-    separator: char,
-    unit: Option<SampleUnit>,
-    is_unit_explicit: bool,
-) -> Result<Vec<MeasuredSpan>> {
-    // Cells such as "12.5 Gbit/s" have their own unit.
-    let has_own_units = cells
-        .clone()
-        .all(|(.., text)| text.ends_with(char::is_alphabetic) && !text.ends_with("Bps"));
-    let unit = if has_own_units {
-        SampleUnit::Bps
-    } else {
-        unit.context("its name has no known unit; give one with --unit")?
-    };
-    let parse_cell = |(row, time_ms, text): (u64, u64, &str)| {
-        let number = normalize_number(text, separator).unwrap_or_default();
-        let value = if has_own_units {
-            parse_rate(&number).ok().map(|rate| rate as f64)
-        } else {
-            number.parse().ok()
+/// Returns the bytes of each interval, and the limit for [`ImportedSamples::wrap_interval_bytes`].
+fn convert_readings(readings: &[Reading], is_unit_explicit: bool) -> Result<(BTreeMap<u64, i128>, Option<i128>)> {
+    let duration_ms = find_poll_interval_ms(readings)?;
+    let spans = readings.iter().map(|reading| {
+        let bytes_per_unit = match reading.measure {
+            Measure::Rate { bytes_per_second } => bytes_per_second * duration_ms as f64 / 1000.0,
+            Measure::Volume { bytes } => bytes,
+            Measure::Counter { width_bits } => return Err(width_bits),
         };
-        let value = value.filter(|value| (0.0..MAX_VALUE).contains(value));
-        let value = value.ok_or_else(|| anyhow!("row {row}: {text:?} is not a number from 0 to {MAX_VALUE:e}"))?;
-        Ok(Reading {
-            row,
-            time_ms,
-            value,
-            count: number.parse().unwrap_or(value as u64),
-        })
-    };
-    let mut readings: Vec<_> = cells.map(parse_cell).collect::<Result<_>>()?;
-    readings.sort_by_key(|reading| reading.time_ms);
-    readings.dedup_by_key(|reading| (reading.time_ms, reading.value));
-    if let Some([first, second]) = readings
-        .array_windows()
-        .find(|[first, second]| first.time_ms == second.time_ms)
-    {
-        bail!(
-            "rows {} and {} have different values for {}; the file must hold one link, and its local times need --time-zone",
-            first.row,
-            second.row,
-            format_time(first.time_ms)
-        );
-    }
-    let mut steps_ms: Vec<_> = readings
-        .array_windows()
-        .map(|[first, second]| second.time_ms - first.time_ms)
-        .collect();
-    steps_ms.sort_unstable();
-    let step_ms = steps_ms.get(steps_ms.len() / 4).copied().unwrap_or(INTERVAL_MS);
-    ensure!(
-        step_ms <= MAX_STEP_MS,
-        "its rows are {} s apart, but a sample covers 300 s",
-        step_ms / 1000
-    );
-    // Pollers jitter by seconds around a step of whole minutes.
-    let duration_ms = if step_ms < 45_000 {
-        step_ms
-    } else {
-        align_down(step_ms + 30_000, 60_000)
-    };
-    let bytes_per_bit_rate = duration_ms as f64 / 8000.0;
-    let bytes_per_unit = match unit {
-        SampleUnit::Counter => return Ok(readings.array_windows().filter_map(subtract_counters).collect()),
-        SampleUnit::Bytes if !is_unit_explicit && resembles_counter(&readings) => {
-            bail!("its values keep rising, so they may be a running count; choose --unit counter or --unit bytes")
-        }
-        SampleUnit::Bytes => 1.0,
-        SampleUnit::BytesPerSecond => bytes_per_bit_rate * 8.0,
-        SampleUnit::Bps => bytes_per_bit_rate,
-        SampleUnit::Kbps => bytes_per_bit_rate * 1e3,
-        SampleUnit::Mbps => bytes_per_bit_rate * 1e6,
-        SampleUnit::Gbps => bytes_per_bit_rate * 1e9,
-    };
-    Ok(readings
-        .iter()
-        .map(|reading| MeasuredSpan {
+        Ok(MeasuredSpan {
             start_ms: reading.time_ms,
             duration_ms,
             bytes: reading.value * bytes_per_unit,
         })
-        .collect())
-}
-
-/// Traffic rises in about half of its steps, and a counter in all but its wraps and resets.
-fn resembles_counter(readings: &[Reading]) -> bool {
-    let rise_count = readings
-        .array_windows()
-        .filter(|[first, second]| second.value > first.value)
-        .count();
-    readings.len() >= MIN_COUNTER_ROW_COUNT && rise_count * 10 >= (readings.len() - 1) * 9
-}
-
-/// Returns `None` after a missed poll or a reset of the counter.
-fn subtract_counters([first, second]: &[Reading; 2]) -> Option<MeasuredSpan> {
-    let modulus = if first.count < 1 << 32 { 1u128 << 32 } else { 1 << 64 };
-    // A decrease is a wrap if the counter was in the upper half of its range, and otherwise a reset.
-    let wrapped = || Some(modulus - u128::from(first.count - second.count)).filter(|&bytes| bytes < modulus / 2);
-    let bytes = second.count.checked_sub(first.count).map(u128::from).or_else(wrapped)?;
-    let duration_ms = second.time_ms - first.time_ms;
-    (duration_ms <= MAX_STEP_MS).then_some(MeasuredSpan {
-        start_ms: first.time_ms,
-        duration_ms,
-        bytes: bytes as f64,
-    })
+    });
+    match spans.collect() {
+        Ok(spans) => {
+            let is_volume = readings
+                .iter()
+                .all(|reading| matches!(reading.measure, Measure::Volume { .. }));
+            ensure!(
+                is_unit_explicit || !is_volume || !resembles_counter(readings),
+                "its values keep rising, so they may be a running count; choose --unit counter or --unit bytes"
+            );
+            Ok((sum_intervals(spans), None))
+        }
+        Err(width_bits) => {
+            let width_bits = find_counter_width(readings, width_bits, is_unit_explicit)?;
+            let wrap_bytes = (width_bits == 32).then(|| (i128::from(INTERVAL_MS) << 32) / i128::from(duration_ms));
+            Ok((sum_intervals(subtract_counters(readings, width_bits)), wrap_bytes))
+        }
+    }
 }
 
 /// Gives each interval the mean rate of the spans whose middle it contains. Dividing a span between two intervals

@@ -14,7 +14,7 @@ use utoipa::IntoParams;
 use super::analysis::{Dispute, DisputeInput};
 use super::columns::ImportOptions;
 use super::fit::MAX_SHIFT;
-use super::import::import_samples;
+use super::import::{ImportedSamples, import_samples};
 use crate::billing::BillingStore;
 
 const MAX_RANGE_DAYS: u64 = 370;
@@ -66,8 +66,12 @@ async fn compute_dispute(
         .map_err(QueryError)?
         .map(i128::from);
     let zone = find_time_zone(range.time_zone.as_deref())?;
-    let peer = archive
-        .run_blocking(move || import_samples(&content, &import, &zone))
+    let cancellation = archive.get_cancellation_token();
+    let ImportedSamples {
+        samples: peer,
+        wrap_interval_bytes,
+    } = archive
+        .run_blocking(move || import_samples(&content, &import, &zone, &cancellation))
         .await?;
     let file_ms = peer.keys().next().map_or(0, |first_ms| *first_ms)
         ..peer.keys().next_back().map_or(0, |last_ms| last_ms + INTERVAL_MS);
@@ -107,6 +111,7 @@ async fn compute_dispute(
         terms: terms.unwrap_or_default(),
         own,
         peer,
+        wrap_interval_bytes,
         time_ms,
         coverage,
         invoiced_rate,

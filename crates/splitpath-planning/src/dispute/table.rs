@@ -1,33 +1,32 @@
 //! Reads a CSV or xlsx file as rows of text.
 
-use std::io::{self, Cursor, Read};
-
 use anyhow::{Context, Result, bail, ensure};
-use calamine::{Data, Reader, Xlsx};
+use calamine::{Data, DataRef, Reader};
+use tokio_util::sync::CancellationToken;
+
+use super::workbook::open_workbook;
 
 /// Over a year of 5-minute samples.
 pub const MAX_SAMPLE_FILE_BYTES: usize = 8 << 20;
-const MAX_UNPACKED_BYTES: u64 = 64 << 20;
 /// Bounds the memory of the rows of one file.
 const MAX_CELL_COUNT: usize = 1 << 21;
 /// No time, number or column name is longer.
-const MAX_CELL_BYTES: usize = 128;
+const MAX_CELL_BYTES: usize = 512;
+const MAX_TEXT_BYTES: usize = 32 << 20;
 const DELIMITERS: [u8; 4] = *b",;\t|";
 
 /// A row that is not empty.
 pub(super) struct TableRow {
     /// From 1, as an editor or a spreadsheet shows it.
     pub number: u64,
-    /// The index and the trimmed text of each cell that is not empty.
+    /// The index and the trimmed text of each cell that is not empty, in ascending order of index.
     pub cells: Vec<(usize, String)>,
 }
 
 impl TableRow {
     pub fn get_cell(&self, column: usize) -> &str {
-        self.cells
-            .iter()
-            .find(|(index, _)| *index == column)
-            .map_or("", |(_, text)| text)
+        let position = self.cells.binary_search_by_key(&column, |(index, _)| *index);
+        position.map_or("", |position| &self.cells[position].1)
     }
 }
 
@@ -37,19 +36,25 @@ pub(super) struct SampleTable {
     /// The decimal separator that the kind of file implies, if any.
     pub decimal_separator: Option<char>,
     cell_count: usize,
+    text_bytes: usize,
 }
 
 impl SampleTable {
     fn push_cell(&mut self, number: u64, column: usize, text: &str) -> Result<()> {
-        let text = text.trim();
+        // Many cells can share one long string, so the work per cell must not depend on its length.
+        let text = text[..text.floor_char_boundary(MAX_CELL_BYTES)].trim();
         if !text.is_empty() {
             self.cell_count += 1;
+            self.text_bytes += text.len();
             ensure!(
-                self.cell_count <= MAX_CELL_COUNT,
-                "it has more than {MAX_CELL_COUNT} cells"
+                self.cell_count <= MAX_CELL_COUNT && self.text_bytes <= MAX_TEXT_BYTES,
+                "it has more than {MAX_CELL_COUNT} cells, or more than {MAX_TEXT_BYTES} bytes in its cells"
             );
-            let cell = (column, text[..text.floor_char_boundary(MAX_CELL_BYTES)].to_owned());
+            let cell = (column, text.to_owned());
             match self.rows.last_mut().filter(|row| row.number == number) {
+                Some(row) if row.cells.last().is_some_and(|(index, _)| *index >= column) => {
+                    bail!("the cells of row {number} are out of order")
+                }
                 Some(row) => row.cells.push(cell),
                 None => self.rows.push(TableRow {
                     number,
@@ -63,24 +68,35 @@ impl SampleTable {
 
 /// Returns the reading of `content` for which `has_header` holds: one of its worksheets, or its text with one of the
 /// usual delimiters.
-pub(super) fn find_table(content: &[u8], has_header: impl Fn(&SampleTable) -> bool) -> Result<Option<SampleTable>> {
+pub(super) fn find_table(
+    content: &[u8],
+    cancellation: &CancellationToken,
+    has_header: impl Fn(&SampleTable) -> bool,
+) -> Result<Option<SampleTable>> {
     ensure!(
         content.len() <= MAX_SAMPLE_FILE_BYTES,
         "it exceeds the limit of {MAX_SAMPLE_FILE_BYTES} bytes"
     );
     if content.starts_with(b"PK\x03\x04") {
-        return find_worksheet(content, has_header).context("as an xlsx workbook");
+        return find_worksheet(content, cancellation, has_header).context("as an xlsx workbook");
     }
     let (text, ..) = encoding_rs::UTF_8.decode(content);
     // Rows are numbered by the line feeds that end them.
     let text = text.replace("\r\n", "\n").replace('\r', "\n") + "\n";
-    let mut tables = DELIMITERS.into_iter().map(|delimiter| read_csv(&text, delimiter));
+    let mut tables = DELIMITERS
+        .into_iter()
+        .map(|delimiter| read_csv(&text, delimiter, cancellation));
     tables
         .find(|table| table.as_ref().map_or(true, &has_header))
         .transpose()
 }
 
-fn read_csv(text: &str, delimiter: u8) -> Result<SampleTable> {
+pub(super) fn check_cancellation(cancellation: &CancellationToken) -> Result<()> {
+    ensure!(!cancellation.is_cancelled(), "the request was cancelled");
+    Ok(())
+}
+
+fn read_csv(text: &str, delimiter: u8, cancellation: &CancellationToken) -> Result<SampleTable> {
     let mut table = SampleTable {
         decimal_separator: (delimiter == b',').then_some('.'),
         ..SampleTable::default()
@@ -92,6 +108,7 @@ fn read_csv(text: &str, delimiter: u8) -> Result<SampleTable> {
         .from_reader(text.as_bytes());
     let mut record = csv::StringRecord::new();
     while reader.read_record(&mut record)? {
+        check_cancellation(cancellation)?;
         let number = reader.position().line() - 1;
         record
             .iter()
@@ -101,9 +118,13 @@ fn read_csv(text: &str, delimiter: u8) -> Result<SampleTable> {
     Ok(table)
 }
 
-fn find_worksheet(content: &[u8], has_header: impl Fn(&SampleTable) -> bool) -> Result<Option<SampleTable>> {
-    check_unpacked_size(content)?;
-    let (mut workbook, mut found) = (Xlsx::new(Cursor::new(content))?, None);
+fn find_worksheet(
+    content: &[u8],
+    cancellation: &CancellationToken,
+    has_header: impl Fn(&SampleTable) -> bool,
+) -> Result<Option<SampleTable>> {
+    let mut workbook = open_workbook(content)?;
+    let mut found = None;
     for name in workbook.sheet_names() {
         let mut table = SampleTable {
             decimal_separator: Some('.'),
@@ -116,11 +137,12 @@ fn find_worksheet(content: &[u8], has_header: impl Fn(&SampleTable) -> bool) -> 
         };
         while let Some(cell) = cells.next_cell()? {
             let (row, column) = cell.get_position();
-            table.push_cell(
-                u64::from(row) + 1,
-                column as usize,
-                &format_cell(cell.get_value().clone().into()),
-            )?;
+            let number = u64::from(row) + 1;
+            match cell.get_value() {
+                DataRef::SharedString(text) => table.push_cell(number, column as usize, text),
+                value => table.push_cell(number, column as usize, &format_cell(value.clone().into())),
+            }?;
+            check_cancellation(cancellation)?;
         }
         if has_header(&table)
             && let Some((first_name, _)) = found.replace((name.clone(), table))
@@ -142,20 +164,4 @@ fn format_cell(value: Data) -> String {
         serial if serial.fract() == 0.0 => format!("{year}-{month:02}-{day:02}"),
         _ => format!("{year}-{month:02}-{day:02} {time_of_day}"),
     }
-}
-
-/// Unpacks the archive once, since the sizes that it declares can be false.
-fn check_unpacked_size(content: &[u8]) -> Result<()> {
-    let (mut archive, mut size_bytes) = (zip::ZipArchive::new(Cursor::new(content))?, 0);
-    for index in 0..archive.len() {
-        size_bytes += io::copy(
-            &mut archive.by_index(index)?.take(MAX_UNPACKED_BYTES + 1),
-            &mut io::sink(),
-        )?;
-        ensure!(
-            size_bytes <= MAX_UNPACKED_BYTES,
-            "it unpacks to more than {MAX_UNPACKED_BYTES} bytes"
-        );
-    }
-    Ok(())
 }

@@ -8,6 +8,9 @@ use jiff::tz::TimeZone;
 use jiff::{SignedDuration, Timestamp};
 use splitpath_record::time::{MAX_TIME_MS, MIN_TIME_MS};
 use splitpath_report::range::parse_utc_time;
+use tokio_util::sync::CancellationToken;
+
+use super::table::check_cancellation;
 
 /// `/`, `.`, `-` and `,` are spaces by the time that these apply.
 const UNAMBIGUOUS_DATES: [&str; 6] = ["%Y %m %d", "%d %b %Y", "%d %B %Y", "%b %d %Y", "%B %d %Y", "%d %b %y"];
@@ -108,14 +111,20 @@ pub(super) fn is_time(text: &str) -> bool {
 }
 
 /// Parses `cells`, each with its row number, into milliseconds. Times without an offset are in `zone`.
-pub(super) fn parse_times(cells: &[(u64, String)], zone: &TimeZone) -> Result<Vec<u64>> {
+pub(super) fn parse_times(
+    cells: &[(u64, String)],
+    zone: &TimeZone,
+    cancellation: &CancellationToken,
+) -> Result<Vec<u64>> {
     let [day_first, month_first] = [true, false].map(|is_day_first| {
         let mut parser = PeerTimeParser::new(is_day_first);
         cells
             .iter()
+            .take_while(|_| !cancellation.is_cancelled())
             .map_while(|(_, text)| parser.parse_time(text))
             .collect::<Vec<_>>()
     });
+    check_cancellation(cancellation)?;
     if let Some((row, text)) = cells.get(day_first.len().max(month_first.len())) {
         bail!(
             "row {row}: {text:?} is not a time such as 2027-01-04 10:05, or orders day and month unlike the rows before it"

@@ -44,6 +44,23 @@ fn rpc_needs_a_valid_certificate_with_the_right_role() {
 
     let (_, reader) = issue_client(&cluster, "reader", "planner");
     expect_success(&mut build_client_command(&reader, "report"));
+    expect_success(&mut build_client_command(&tap, "report"));
+    for command in ["contracts list", "bills list"] {
+        expect_success(&mut build_client_command(&reader, command));
+    }
+    for command in [
+        "contracts list",
+        "bills list",
+        "bills show link02 --month 2026-01",
+        "statement --month 2026-01",
+        "dispute --link link02 /dev/null",
+        "breakdown",
+    ] {
+        expect_failure(
+            &mut build_client_command(&tap, command),
+            &["access denied", "Confidential"],
+        );
+    }
     for config in [&reader, &tap] {
         expect_failure(
             &mut build_client_command(config, "credential token --name x"),

@@ -64,7 +64,7 @@ export async function loadBreakdown({ label = "other", application, start, minut
       createEntrySection("Prefixes", servers.prefixes, servers.examined_bytes),
       createEntrySection("Ports", servers.ports, servers.examined_bytes),
       createCaption(
-        "An entry needs 20 distinct clients. A prefix also needs directions which show that it has no subscriber. ",
+        "An entry needs 20 distinct clients. A domain or prefix also needs directions that rule out a subscriber. ",
         "Choose a rule's label, and paste it above more general rules.",
       ),
     ],

@@ -13,7 +13,9 @@ import { buildSampleChart } from "../series.js";
 import { formatTimeRange, localizeTimes } from "../time.js";
 import { createElement } from "../vendor/preact.js";
 
-const UNITS = ["bps", "kbps", "mbps", "gbps", "bytes-per-second", "bytes", "counter"];
+const BYTE_UNITS = ["bytes", "kilobytes", "megabytes", "gigabytes", "kibibytes", "mebibytes", "gibibytes"];
+const BYTE_RATE_UNITS = BYTE_UNITS.map((unit) => `${unit}-per-second`);
+const UNITS = ["bps", "kbps", "mbps", "gbps", ...BYTE_RATE_UNITS, ...BYTE_UNITS, "counter", "counter32", "counter64"];
 const TEXT_OPTIONS = {
   invoiced_rate: "Invoiced rate, as 103.2G",
   time_column: "Time column",
