@@ -2,6 +2,7 @@
 
 use crate::config::ControlConfig;
 use crate::error::ControlError;
+use crate::follower::PollResult;
 use crate::identity::Identity;
 use crate::locator::{Locator, REQUEST_TIMEOUT};
 use crate::protocol::{Propose, ReadVersion};
@@ -15,11 +16,11 @@ use crate::state::membership::NodeProfile;
 use crate::{ClusterState, Command, Initialization, NodeDescriptor, bootstrap, follower, leader, upgrade};
 use anyhow::{Context, anyhow, ensure};
 use splitpath_record::NodeId;
-use splitpath_runtime::{Environment, Router};
+use splitpath_runtime::{Environment, Lane, Router};
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::sync::watch;
-use tokio::task::AbortHandle;
+use tokio::sync::{mpsc, watch};
+use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::timeout;
 
 /// The limit of each step of `shut_down`.
@@ -53,7 +54,8 @@ impl Control {
             config.directory.join(identity.format_raft_file_name()),
         )
         .await?;
-        let writer_task = tokio::spawn(store.clone().run_writer()).abort_handle();
+        let consensus_runtime = router.get_lane_runtime(Lane::Consensus);
+        let writer_task = consensus_runtime.spawn(store.clone().run_writer()).abort_handle();
         let state_machine = StateMachine::new(store.clone());
         let applied = state_machine.subscribe();
         let gate = Arc::new(RecoveryGate::new(stored_identity.is_none()));
@@ -67,8 +69,9 @@ impl Control {
             ..raft::create_config()
         };
         let raft = Raft::new(node.id, Arc::new(raft_config), clients, store.clone(), state_machine);
-        let raft = SeededRuntime::scope(environment.host.generate_random(), raft)
-            .await
+        let raft = consensus_runtime
+            .spawn(SeededRuntime::scope(environment.host.generate_random(), raft))
+            .await?
             .context("cannot start Raft")?;
 
         let service = Arc::new(ControlService {
@@ -96,10 +99,7 @@ impl Control {
         bootstrap::register_handlers(&service, router);
         recovery::register_handlers(&service, router);
         upgrade::register_handlers(router);
-        let tasks = SeededRuntime::scope(
-            service.environment.host.generate_random(),
-            run_tasks(service.clone(), router.clone()),
-        );
+        let tasks = run_tasks(service.clone(), router.clone());
         Ok(Self {
             service,
             tasks: [writer_task, tokio::spawn(tasks).abort_handle()].into(),
@@ -217,13 +217,37 @@ fn check_config(config: &ControlConfig, node: &NodeDescriptor) -> anyhow::Result
     Ok(ClusterState::default().apply_command(Command::Initialize(initialization))?)
 }
 
-async fn run_tasks(service: Arc<ControlService>, router: Router) {
-    let result = futures::try_join!(
+async fn run_consensus_tasks(service: Arc<ControlService>, polls: mpsc::Sender<PollResult>) -> anyhow::Result<()> {
+    futures::try_join!(
         bootstrap::create_raft_group(&service),
         recovery::run_recovery(&service),
         recovery::force::complete_restore(&service),
         leader::run_leader_tasks(&service),
-        follower::follow_leader(&service),
+        follower::follow_leader(&service, &polls),
+    )
+    .map(drop)
+}
+
+/// The local state changes only on the thread of this task, so that its other tasks see no change between two awaits.
+async fn run_tasks(service: Arc<ControlService>, router: Router) {
+    let (poll_sender, polls) = mpsc::channel(follower::MAX_QUEUED_POLL_COUNT);
+    let mut consensus_task = JoinSet::new();
+    consensus_task.spawn_on(
+        SeededRuntime::scope(
+            service.environment.host.generate_random(),
+            run_consensus_tasks(service.clone(), poll_sender),
+        ),
+        &router.get_lane_runtime(Lane::Consensus),
+    );
+    let result = futures::try_join!(
+        async {
+            consensus_task
+                .join_all()
+                .await
+                .into_iter()
+                .collect::<anyhow::Result<()>>()
+        },
+        follower::apply_polls(&service, polls),
         upgrade::follow_cluster_version(&service, &router),
     );
     service.leader.send_replace(None);

@@ -1,6 +1,7 @@
 //! Keeps a node's copy of the state current, by long polls to the leader.
 //!
 //! Every node does this, the leader too. A node that does not vote therefore needs no Raft log and no disk writes.
+//! The polls are heartbeats, so they run on the consensus thread, and do not wait until their commands are applied.
 
 use crate::ControlError;
 use crate::identity::Identity;
@@ -12,6 +13,7 @@ use splitpath_runtime::{Request, Router};
 use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
+use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until};
 
 /// Longer than the failure detector needs to release the name of a node that has moved to another address.
@@ -19,6 +21,11 @@ const MAX_REJECTION_COUNT: u32 = 10;
 /// Each member adds this much to the least time between the polls of another node, which bounds the leader's request
 /// rate.
 const POLL_INTERVAL_PER_MEMBER: Duration = Duration::from_millis(1);
+/// A node whose main thread hangs stops polling once this many results wait, and is then marked as down.
+pub const MAX_QUEUED_POLL_COUNT: usize = 64;
+
+/// `None` if no leader has answered.
+pub type PollResult = Option<FollowResponse>;
 
 pub fn register_handlers(service: &Arc<ControlService>, router: &Router) {
     service.register_handler(router, async |service, request: Request<Announcement>| {
@@ -28,37 +35,37 @@ pub fn register_handlers(service: &Arc<ControlService>, router: &Router) {
 }
 
 /// Returns only with the reason why this node cannot be a member.
-pub async fn follow_leader(service: &ControlService) -> Result<()> {
+pub async fn follow_leader(service: &ControlService, polls: &mpsc::Sender<PollResult>) -> Result<()> {
+    let mut request = Follow {
+        node: service.node.clone(),
+        cluster_id: None,
+        version: 0,
+        history_checksum: 0,
+        is_connected: false,
+    };
     let mut rejection_count = 0;
     loop {
-        let start = Instant::now();
-        let is_connected = service.leader.borrow().is_some();
-        let (cluster_id, version) = (service.identity.lock().cluster_id, service.state.borrow().version);
-        let history_checksum = service.state.borrow().history_checksum;
-        let request = Follow {
-            node: service.node.clone(),
-            cluster_id,
-            version,
-            history_checksum,
-            is_connected,
+        let next_poll_at =
+            Instant::now() + POLL_INTERVAL_PER_MEMBER * service.state.borrow().membership.members.len() as u32;
+        request.cluster_id = service.identity.lock().cluster_id;
+        let timeout = if request.is_connected {
+            Duration::ZERO
+        } else {
+            REQUEST_TIMEOUT
         };
-        let timeout = if is_connected { Duration::ZERO } else { REQUEST_TIMEOUT };
-        let leader = match service
+        let response = match service
             .locator
             .call_leader(&request, timeout)
             .await
             .and_then(|result| Ok(result?))
         {
-            Ok(FollowResponse { leader, update }) => {
+            Ok(response) => {
                 rejection_count = 0;
-                if leader != service.node.id {
-                    *service.last_leader_contact.lock() = Some((leader, Instant::now()));
-                }
-                apply_update(service, update).await?;
-                Some(leader)
+                record_response(service, &response, &mut request).await?;
+                Some(response)
             }
             Err(ControlError::Unavailable(cause)) => {
-                if !is_connected {
+                if !request.is_connected {
                     tracing::warn!("{cause}");
                 }
                 service.locator.update_addresses(&service.state.borrow().membership);
@@ -75,26 +82,32 @@ pub async fn follow_leader(service: &ControlService) -> Result<()> {
                 None
             }
         };
-        service
-            .leader
-            .send_if_modified(|current| mem::replace(current, leader) != leader);
-        let next_poll = start + POLL_INTERVAL_PER_MEMBER * service.state.borrow().membership.members.len() as u32;
-        if next_poll > Instant::now() && leader != Some(service.node.id) {
-            sleep_until(next_poll).await;
+        request.is_connected = response.is_some();
+        let is_leader = response
+            .as_ref()
+            .is_some_and(|response| response.leader == service.node.id);
+        polls
+            .send(response)
+            .await
+            .ok()
+            .context("the control service has stopped")?;
+        if next_poll_at > Instant::now() && !is_leader {
+            sleep_until(next_poll_at).await;
         }
     }
 }
 
-async fn apply_update(service: &ControlService, update: Update) -> Result<()> {
-    match update {
-        Update::Commands(commands) if commands.is_empty() => {}
+/// Makes `request` continue after `response`. The first response also binds the data directory to the cluster.
+async fn record_response(service: &ControlService, response: &FollowResponse, request: &mut Follow) -> Result<()> {
+    if response.leader != service.node.id {
+        *service.last_leader_contact.lock() = Some((response.leader, Instant::now()));
+    }
+    match &response.update {
         Update::Commands(commands) => {
-            let mut result = anyhow::Ok(());
-            service.state.send_modify(|state| {
-                let state = Arc::make_mut(state);
-                result = commands.iter().try_for_each(|command| Ok(command.apply_to(state)??));
-            });
-            result.context("cannot apply a command that the leader accepted; the nodes may run different versions")?;
+            for command in commands {
+                request.version += 1;
+                request.history_checksum = command.extend_checksum(request.history_checksum);
+            }
         }
         Update::State(state) => {
             if service.identity.lock().cluster_id.is_none() {
@@ -107,8 +120,39 @@ async fn apply_update(service: &ControlService, update: Update) -> Result<()> {
                     .await?;
                 *service.identity.lock() = identity;
             }
-            service.state.send_replace(state);
+            request.version = state.version;
+            request.history_checksum = state.history_checksum;
         }
+    }
+    Ok(())
+}
+
+/// Applies the results of [`follow_leader`] to the node's copy of the state.
+pub async fn apply_polls(service: &ControlService, mut polls: mpsc::Receiver<PollResult>) -> Result<()> {
+    while let Some(response) = polls.recv().await {
+        let leader = response.as_ref().map(|response| response.leader);
+        if let Some(response) = response {
+            apply_update(service, response.update)?;
+        }
+        service
+            .leader
+            .send_if_modified(|current| mem::replace(current, leader) != leader);
+    }
+    Ok(())
+}
+
+fn apply_update(service: &ControlService, update: Update) -> Result<()> {
+    match update {
+        Update::Commands(commands) if commands.is_empty() => {}
+        Update::Commands(commands) => {
+            let mut result = anyhow::Ok(());
+            service.state.send_modify(|state| {
+                let state = Arc::make_mut(state);
+                result = commands.iter().try_for_each(|command| Ok(command.apply_to(state)??));
+            });
+            result.context("cannot apply a command that the leader accepted; the nodes may run different versions")?;
+        }
+        Update::State(state) => drop(service.state.send_replace(state)),
     }
     if service.state.borrow().membership.is_up(service.node.id) {
         service

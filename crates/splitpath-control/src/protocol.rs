@@ -12,11 +12,11 @@ use std::time::Duration;
 /// How long the leader holds a [`Follow`] request while the state does not change.
 pub const POLL_DURATION: Duration = Duration::from_secs(1);
 
-define_rpc!(Identify => Identification, method = 100, lane = Control, access = Node);
-define_rpc!(Announcement => (), method = 101, lane = Control, access = Node);
-define_rpc!(Follow => LeaderResult<Result<FollowResponse, Rejection>>, method = 102, lane = Control, access = Node);
-define_rpc!(Propose => LeaderResult<ApplyOutcome>, method = 103, lane = Control, access = Tap);
-define_rpc!(ReadVersion => LeaderResult<u64>, method = 104, lane = Control, access = Node);
+define_rpc!(Identify => Identification, method = 100, lane = Consensus, access = Node);
+define_rpc!(Announcement => (), method = 101, lane = Consensus, access = Node);
+define_rpc!(Follow => LeaderResult<Result<FollowResponse, Rejection>>, method = 102, lane = Consensus, access = Node);
+define_rpc!(Propose => LeaderResult<ApplyOutcome>, method = 103, lane = Consensus, access = Tap);
+define_rpc!(ReadVersion => LeaderResult<u64>, method = 104, lane = Consensus, access = Node);
 define_rpc!(ReadState => LeaderResult<Option<(ReadState, ClusterState)>>, method = 105, lane = Control, access = Read);
 define_rpc!(ListVoters => LeaderResult<VoterList>, method = 106, lane = Control, access = Read);
 define_rpc!(ReadMembership => LeaderResult<Option<MembershipState>>, method = 107, lane = Control, access = Read);

@@ -19,6 +19,7 @@ use splitpath_node::status::count_standbys;
 use splitpath_node::zones::fetch_zone_status;
 use splitpath_record::{AlarmKind, PartitionSet};
 use splitpath_report::output::format_variant;
+use splitpath_runtime::os::list_longest_polls;
 use std::time::Duration;
 use tokio::time::timeout;
 
@@ -125,6 +126,14 @@ impl Metrics {
             "owned_partitions",
             "Partitions that the node owns",
             partition_count as f64,
+        );
+        self.add_family(
+            "longest_poll_seconds",
+            "Longest time that one task has blocked the thread in the last one to two minutes",
+            ["thread"],
+            list_longest_polls()
+                .into_iter()
+                .map(|(thread, duration)| ([thread], duration.as_secs_f64())),
         );
 
         let (usage, counters) = (node.storage.get_disk_usage(), node.storage.get_counters());

@@ -9,11 +9,13 @@ use tokio::sync::oneshot;
 /// The scheduling class of blocking work, in the order of priority under overload.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum WorkClass {
-    /// Disk access and a tap's source. Starts at once, at normal priority.
+    /// Disk access and a tap's source. A bounded number of threads, at normal priority.
     Io,
-    /// Scatter, join and classification. Up to two threads, at reduced priority.
+    /// A short computation that must wait neither for a join nor for a hung disk. At normal priority.
+    Urgent,
+    /// Scatter, join and classification. One thread per core, at reduced priority.
     Compute,
-    /// Repair, scrubbing and corrections. Up to two threads, at the lowest priority.
+    /// Repair, scrubbing and corrections. One thread per core, at the lowest priority.
     Background,
 }
 

@@ -4,6 +4,7 @@
 
 mod disk;
 mod environment;
+mod lane;
 pub mod memory;
 mod memory_budget;
 pub mod os;
@@ -14,9 +15,10 @@ mod version;
 
 pub use disk::{DIRECT_IO_ALIGNMENT, Disk, File, OpenMode};
 pub use environment::{Environment, Host, WorkClass};
+pub use lane::{Lane, LaneRuntimes};
 pub use memory_budget::MemoryBudget;
 pub use retry::{Backoff, PermanentError, RetryPolicy, is_permanent};
 pub use router::{AuditSink, Request, Router};
-pub use rpc::{Access, ClusterVersion, Lane, Message, Network, Peer, RequestEncoder, Rpc, RpcError};
+pub use rpc::{Access, ClusterVersion, Message, Network, Peer, RequestEncoder, Rpc, RpcError};
 pub use splitpath_limits::{Limits, get_limits, set_thread_limits};
 pub use version::{NEWEST_CLUSTER_VERSION, SUPPORTED_CLUSTER_VERSIONS, VersionGate, check_cluster_version};

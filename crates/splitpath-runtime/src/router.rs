@@ -1,13 +1,14 @@
 //! Dispatches incoming requests to their handlers.
 
 use crate::version::VersionGate;
-use crate::{Access, ClusterVersion, Message, Peer, PermanentError, Rpc, RpcError};
+use crate::{Access, ClusterVersion, Lane, LaneRuntimes, Message, Peer, PermanentError, Rpc, RpcError};
 use bytes::Bytes;
-use futures::future::{self, BoxFuture};
+use futures::future::BoxFuture;
 use futures::{FutureExt, TryFutureExt};
 use parking_lot::RwLock;
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use tokio::runtime::Handle;
 
 /// An authorized, decoded request.
 pub struct Request<R> {
@@ -21,13 +22,20 @@ pub type AuditSink = Arc<dyn Fn(&Peer, &str) + Send + Sync>;
 type ResponseFuture = BoxFuture<'static, Result<Message, RpcError>>;
 type Handler = Arc<dyn Fn(Peer, ClusterVersion, Message) -> Result<ResponseFuture, RpcError> + Send + Sync>;
 
+/// A handler, with the constants of its [`Rpc`].
+struct Route {
+    handler: Handler,
+    lane: Lane,
+    is_cancellable: bool,
+}
+
 /// The handlers of one process. Requests run concurrently, in no guaranteed order.
 ///
 /// Every handler must finish in bounded time: a long poll needs its own timeout.
 #[derive(Clone, Default)]
 pub struct Router {
-    /// Each handler with its [`Rpc::IS_CANCELLABLE`].
-    handlers: Arc<RwLock<BTreeMap<u16, (Handler, bool)>>>,
+    handlers: Arc<RwLock<BTreeMap<u16, Route>>>,
+    lane_runtimes: LaneRuntimes,
     audit_sink: Option<AuditSink>,
     version_gate: VersionGate,
 }
@@ -39,6 +47,25 @@ impl Router {
             audit_sink: Some(audit_sink),
             ..Self::default()
         }
+    }
+
+    pub fn with_lane_runtimes(self, lane_runtimes: LaneRuntimes) -> Self {
+        Self { lane_runtimes, ..self }
+    }
+
+    pub fn get_lane_runtime(&self, lane: Lane) -> Handle {
+        self.lane_runtimes.get_runtime(lane)
+    }
+
+    /// Returns `None` while `method` has no handler.
+    pub fn find_lane(&self, method: u16) -> Option<Lane> {
+        self.handlers.read().get(&method).map(|route| route.lane)
+    }
+
+    /// Returns the runtime on which the result of [`Self::dispatch_request`] for `method` must be polled.
+    pub fn get_method_runtime(&self, method: u16) -> Handle {
+        self.find_lane(method)
+            .map_or_else(Handle::current, |lane| self.get_lane_runtime(lane))
     }
 
     /// For a handler that serves administrators among other peers.
@@ -80,16 +107,19 @@ impl Router {
             });
             Ok(response.boxed())
         });
+        let route = Route {
+            handler,
+            lane: R::LANE,
+            is_cancellable: R::IS_CANCELLABLE,
+        };
         assert!(
-            self.handlers
-                .write()
-                .insert(R::METHOD, (handler, R::IS_CANCELLABLE))
-                .is_none(),
+            self.handlers.write().insert(R::METHOD, route).is_none(),
             "method {} has two handlers",
             R::METHOD
         );
     }
 
+    /// The request is decoded, and its handler called, only once the result is polled.
     pub fn dispatch_request(
         &self,
         peer: Peer,
@@ -97,15 +127,17 @@ impl Router {
         method: u16,
         request: Message,
     ) -> ResponseFuture {
-        let handler = self.handlers.read().get(&method).cloned();
-        handler
-            .ok_or_else(|| RpcError::Failed(format!("method {method} is unknown, or the node is still starting")))
-            .and_then(|(handler, _)| handler(peer, version, request))
-            .unwrap_or_else(|error| future::err(error).boxed())
+        let handler = self.handlers.read().get(&method).map(|route| route.handler.clone());
+        let create_error =
+            move || RpcError::Failed(format!("method {method} is unknown, or the node is still starting"));
+        async move { handler.ok_or_else(create_error)?(peer, version, request)?.await }.boxed()
     }
 
     pub fn is_cancellable(&self, method: u16) -> bool {
-        matches!(self.handlers.read().get(&method), Some((_, true)))
+        self.handlers
+            .read()
+            .get(&method)
+            .is_some_and(|route| route.is_cancellable)
     }
 
     /// Drops all handlers, which frees the services that they refer to.

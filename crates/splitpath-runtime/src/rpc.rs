@@ -1,5 +1,6 @@
 //! Typed remote procedure calls: a postcard header and an opaque body.
 
+use crate::Lane;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use serde::de::DeserializeOwned;
@@ -42,14 +43,6 @@ macro_rules! define_rpc {
             type Response = $response;
         }
     };
-}
-
-/// Each lane has its own connection, so that large transfers do not delay heartbeats or saving.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub enum Lane {
-    Control,
-    Save,
-    Bulk,
 }
 
 /// The credential that a request needs. A node may send every request.

@@ -186,7 +186,7 @@ impl Storage {
             return Digest::from_content(&content);
         }
         self.environment
-            .run_blocking(WorkClass::Io, move || Digest::from_content(&content))
+            .run_blocking(WorkClass::Urgent, move || Digest::from_content(&content))
             .await
     }
 }

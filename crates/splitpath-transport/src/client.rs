@@ -8,10 +8,18 @@ use parking_lot::Mutex;
 use splitpath_record::Digest;
 use splitpath_runtime::{Lane, Message, NEWEST_CLUSTER_VERSION, Network, RequestEncoder, Router, RpcError};
 use std::collections::HashMap;
+use std::sync::Arc;
+use tokio::runtime::Handle;
+use tokio::sync::Semaphore;
+
+/// A node that calls all others would otherwise start so many handshakes that they all time out. Raft and saving do not
+/// wait for this limit.
+const MAX_CONCURRENT_CONNECTS: usize = 64;
 
 pub struct TcpNetwork {
     credential: Credential,
     pool: Mutex<ConnectionPool>,
+    connect_permits: Arc<Semaphore>,
     local_node: Option<(String, Router)>,
 }
 
@@ -27,6 +35,7 @@ impl TcpNetwork {
         Self {
             credential,
             pool: Mutex::default(),
+            connect_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_CONNECTS)),
             local_node: None,
         }
     }
@@ -40,7 +49,12 @@ impl TcpNetwork {
     }
 
     fn get_connection(&self, address: &str, lane: Lane) -> Connection {
-        let open_connection = || Connection::open(address.to_owned(), self.credential.clone());
+        let open_connection = || {
+            let router = self.local_node.as_ref().map(|(_, router)| router);
+            let runtime = router.map_or_else(Handle::current, |router| router.get_lane_runtime(lane));
+            let permits = matches!(lane, Lane::Control | Lane::Bulk).then(|| self.connect_permits.clone());
+            Connection::open(address.to_owned(), self.credential.clone(), &runtime, permits)
+        };
         let mut pool = self.pool.lock();
         let certificate_id = self.credential.get_current_id();
         if pool.certificate_id != certificate_id {
@@ -75,7 +89,9 @@ impl Network for TcpNetwork {
                 Some((local_address, router)) if local_address == address => {
                     let peer = self.credential.certificate.peer.clone();
                     let request = encode_request(NEWEST_CLUSTER_VERSION)?;
-                    tokio::spawn(router.dispatch_request(peer, NEWEST_CLUSTER_VERSION, method, request))
+                    router
+                        .get_method_runtime(method)
+                        .spawn(router.dispatch_request(peer, NEWEST_CLUSTER_VERSION, method, request))
                         .await
                         .map_err(|error| RpcError::Failed(error.to_string()))?
                 }

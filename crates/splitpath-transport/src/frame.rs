@@ -6,7 +6,7 @@ use bytes::{Buf, BufMut, Bytes};
 use splitpath_runtime::Message;
 use std::io;
 use std::time::Duration;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::time::timeout;
 
 const FORMAT_VERSION: u16 = 1;
@@ -26,6 +26,14 @@ pub struct RpcFrame {
     pub method: u16,
     pub call_id: u32,
     pub message: Message,
+}
+
+/// Returns the method of the next frame without consuming it, or `None` if too few bytes have arrived.
+pub(crate) async fn peek_method(reader: &mut (impl AsyncBufRead + Unpin)) -> io::Result<Option<u16>> {
+    match *reader.fill_buf().await? {
+        [_, _, low, high, ..] => Ok(Some(u16::from_le_bytes([low, high]))),
+        _ => Ok(None),
+    }
 }
 
 /// Reads one frame. Its lengths are checked before any memory is allocated.

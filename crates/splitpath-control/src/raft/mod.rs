@@ -62,10 +62,15 @@ impl EncodedCommand {
         }
         state.cluster_version = state.cluster_version.max(required);
         splitpath_runtime::check_cluster_version(state.cluster_version).map_err(io::Error::other)?;
-        let mut hasher = crc32fast::Hasher::new_with_initial(state.history_checksum);
-        hasher.update(&self.0);
-        state.history_checksum = hasher.finalize();
+        state.history_checksum = self.extend_checksum(state.history_checksum);
         Ok(Ok(()))
+    }
+
+    /// Returns the history checksum of a state that has `history_checksum` and then accepts this command.
+    pub fn extend_checksum(&self, history_checksum: u32) -> u32 {
+        let mut hasher = crc32fast::Hasher::new_with_initial(history_checksum);
+        hasher.update(&self.0);
+        hasher.finalize()
     }
 }
 

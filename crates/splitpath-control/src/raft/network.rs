@@ -52,12 +52,12 @@ struct InstallSnapshot {
     meta: SnapshotMeta,
 }
 
-define_rpc!(Envelope<AppendEntriesRequest<Types>> => RaftAppendResponse, method = 110, lane = Control, access = Node);
-define_rpc!(Envelope<RequestVote> => VoteResponse<Types>, method = 111, lane = Control, access = Node);
-define_rpc!(Envelope<InstallSnapshot> => SnapshotResponse<Types>, method = 112, lane = Control, access = Node);
+define_rpc!(Envelope<AppendEntriesRequest<Types>> => RaftAppendResponse, method = 110, lane = Consensus, access = Node);
+define_rpc!(Envelope<RequestVote> => VoteResponse<Types>, method = 111, lane = Consensus, access = Node);
+define_rpc!(Envelope<InstallSnapshot> => SnapshotResponse<Types>, method = 112, lane = Consensus, access = Node);
 define_rpc!(
     Envelope<TransferLeaderRequest<Types>> => TransferLeaderResponse<Types>,
-    method = 113, lane = Control, access = Node
+    method = 113, lane = Consensus, access = Node
 );
 
 pub fn register_handlers(service: &Arc<ControlService>, router: &Router) {

@@ -44,10 +44,10 @@ struct Fence {
     term: u64,
 }
 
-define_rpc!(ReadVoterState => VoterState, method = 120, lane = Control, access = Read);
-define_rpc!(Fence => VoterState, method = 121, lane = Control, access = Node);
-define_rpc!(force::ForceVoters => (), method = 122, lane = Control, access = Admin);
-define_rpc!(backup::BackUpControlState => backup::ControlFiles, method = 123, lane = Control, access = Admin);
+define_rpc!(ReadVoterState => VoterState, method = 120, lane = Consensus, access = Read);
+define_rpc!(Fence => VoterState, method = 121, lane = Consensus, access = Node);
+define_rpc!(force::ForceVoters => (), method = 122, lane = Consensus, access = Admin);
+define_rpc!(backup::BackUpControlState => backup::ControlFiles, method = 123, lane = Consensus, access = Admin);
 
 pub fn register_handlers(service: &Arc<ControlService>, router: &Router) {
     service.register_handler(router, async |service, _: Request<ReadVoterState>| {

@@ -14,6 +14,7 @@ const BACKGROUND_NICENESS: i32 = 15;
 pub struct OsHost {
     /// `None`: all available cores.
     core_count: Option<usize>,
+    urgent_pool: OnceLock<ThreadPool>,
     compute_pool: OnceLock<ThreadPool>,
     background_pool: OnceLock<ThreadPool>,
 }
@@ -58,6 +59,7 @@ impl Host for OsHost {
     fn spawn_blocking(&self, class: WorkClass, work: Box<dyn FnOnce() + Send>) {
         let (pool, name, niceness) = match class {
             WorkClass::Io => return drop(tokio::task::spawn_blocking(work)),
+            WorkClass::Urgent => (&self.urgent_pool, "urgent", 0),
             WorkClass::Compute => (&self.compute_pool, "compute", COMPUTE_NICENESS),
             WorkClass::Background => (&self.background_pool, "background", BACKGROUND_NICENESS),
         };

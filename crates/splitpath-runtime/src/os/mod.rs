@@ -2,9 +2,11 @@
 
 mod direct_io;
 mod disk;
+mod event_loops;
 mod host;
 
 pub use disk::OsDisk;
+pub use event_loops::{build_event_loop, list_longest_polls, start_event_loop, start_lane_threads};
 pub use host::OsHost;
 
 use crate::{Environment, Network};

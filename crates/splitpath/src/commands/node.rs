@@ -16,7 +16,7 @@ use splitpath_deployment::signals::wait_for_termination;
 use splitpath_deployment::usage::{GetResourceUsage, measure_usage};
 use splitpath_http::{AccessPolicy, HttpState, build_router, serve_http};
 use splitpath_node::{Node, NodeConfig};
-use splitpath_runtime::os::{OsHost, create_environment};
+use splitpath_runtime::os::{OsHost, create_environment, start_event_loop, start_lane_threads};
 use splitpath_runtime::{Peer, Request, Router};
 use splitpath_transport::{TcpNetwork, TlsAcceptor, bind_listener, create_https_acceptor, serve_requests};
 use std::path::{Path, PathBuf};
@@ -43,7 +43,12 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         file.credential.display()
     );
     let termination = wait_for_termination()?;
-    let listener = bind_listener(file.listen_address.as_ref().unwrap_or(&file.address)).await?;
+    // Handshakes have their own thread, so that they neither delay Raft and saving nor wait for other work.
+    let accept_runtime = start_event_loop("accept")?;
+    let listen_address = file.listen_address.as_ref().unwrap_or(&file.address).clone();
+    let listener = accept_runtime
+        .spawn(async move { bind_listener(&listen_address).await })
+        .await??;
     let http_listener = match &file.http_address {
         Some(address) => Some(bind_http_listener(address, path, &file).await?),
         None => None,
@@ -56,7 +61,7 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
 
     load_revocations(&config.directory, &credential)?;
     let directory = config.directory.clone();
-    let router = Router::with_audit_sink(create_audit_sink(&directory));
+    let router = Router::with_audit_sink(create_audit_sink(&directory)).with_lane_runtimes(start_lane_threads()?);
     router.register_handler(async |_: Request<GetResourceUsage>| measure_usage());
     register_expiry_handler(credential.clone(), &router);
     register_revocation_handler(credential.clone(), &router);
@@ -69,7 +74,7 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     if let Some(thread_count) = file.compute_threads {
         environment.host = Arc::new(OsHost::with_core_count(thread_count.get()));
     }
-    tokio::spawn(serve_requests(listener, credential.clone(), router.clone()));
+    accept_runtime.spawn(serve_requests(listener, credential.clone(), router.clone()));
     let client = ControlClient::new(environment.clone(), vec![file.address.clone()]);
     let node = Arc::new(Node::start(environment, config, &router).await?);
     tokio::spawn(follow_revocations(directory, credential, node.control.clone()));
