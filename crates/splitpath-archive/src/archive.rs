@@ -12,7 +12,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::catalog::{ArchivedVersion, VersionCatalog};
 use crate::publication::Manifest;
-use crate::store::PublicationStore;
+use crate::store::{PublicationStore, READ_HEDGE_DELAY};
 
 /// Bounds the threads and the memory that readers take from a node.
 pub(crate) const MAX_CONCURRENT_QUERY_COUNT: usize = 3;
@@ -87,10 +87,17 @@ impl Archive {
         let mut manifests = Vec::new();
         let mut next_id = latest_id;
         while let Some(id) = next_id.filter(|id| id.sequence >= known_count) {
-            let manifest = match self
-                .access_store(move |store| Manifest::decode(id, &store.read_manifest(id)?))
-                .await
-            {
+            let local_read = self.access_store(move |store| Manifest::decode(id, &store.read_manifest(id)?));
+            let download = async {
+                tokio::time::sleep(READ_HEDGE_DELAY).await;
+                self.download_manifest(id).await
+            };
+            let manifest = tokio::select! {
+                biased;
+                result = local_read => result,
+                Ok(manifest) = download => Ok(manifest),
+            };
+            let manifest = match manifest {
                 Ok(manifest) => manifest,
                 Err(_) => self.download_manifest(id).await?,
             };

@@ -7,7 +7,7 @@ use anyhow::{Result, ensure};
 use bytes::Bytes;
 use splitpath_control::Control;
 use splitpath_report::range::{QueryError, StatementQuery, TrafficQuery};
-use splitpath_runtime::{Environment, Request, Router, Rpc};
+use splitpath_runtime::{Environment, Peer, Request, Router, Rpc};
 use std::path::PathBuf;
 
 impl Archive {
@@ -87,7 +87,12 @@ pub fn register_query<Q: ArchiveQuery>(archive: &Archive, router: &Router) {
     router.register_body_handler(move |request: Request<RunQuery<Q>>| {
         let archive = archive.clone();
         async move {
-            match archive.run_query(request.header.0).await {
+            let result = match request.peer {
+                // A forwarded query is not forwarded again.
+                Peer::Node(_) => archive.run_local_query(request.header.0).await,
+                _ => archive.run_query(request.header.0).await,
+            };
+            match result {
                 Ok(output) => Ok((Ok(()), vec![Bytes::from(postcard::to_vec(&output)?)])),
                 Err(error) => Ok((Err(error.downcast::<QueryError>()?), Vec::new())),
             }

@@ -1,17 +1,20 @@
 //! Numbers new versions and syncs them to enough nodes for their publication to be committed.
 
 use std::collections::BTreeSet;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, ensure};
-use futures::{FutureExt, StreamExt, stream};
+use anyhow::{Result, anyhow, ensure};
+use futures::future::select;
+use futures::{StreamExt, stream};
 use splitpath_control::{ArchiveCommand, ArchiveState, ClusterState, Member, PublicationId};
 use splitpath_record::NodeId;
 use splitpath_record::time::{HOUR_MS, align_down, format_time};
 use splitpath_report::{HourContent, ReportVersion, SectionReader};
 use splitpath_runtime::{RetryPolicy, WorkClass};
-use tokio::time::Instant;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep};
 
 use crate::Archive;
 use crate::catalog::ArchivedVersion;
@@ -26,6 +29,10 @@ const REPLICATION_TIMEOUT: Duration = Duration::from_secs(30);
 /// One copy may take this long, plus the time to transfer the file at [`MIN_COPY_BYTES_PER_MS`].
 const BASE_COPY_TIMEOUT: Duration = Duration::from_secs(5);
 const MIN_COPY_BYTES_PER_MS: u64 = 2_000;
+/// A node with a slow, full or hung disk stays up, so the third copy is awaited only for this share of the copy timeout.
+const THIRD_COPY_TIMEOUT_DIVISOR: u32 = 10;
+/// A copy in a second zone is awaited for this many copy timeouts, which exceeds the detection of a zone that is cut off.
+const ZONE_TIMEOUT_FACTOR: u32 = 2;
 
 /// The encoded versions of a publication that is being prepared.
 pub struct PublicationDraft<'a> {
@@ -70,7 +77,7 @@ impl PublicationDraft<'_> {
         Ok(())
     }
 
-    /// Syncs the versions to three nodes, or to two while only two are up, and to two zones while two are up.
+    /// Syncs the versions to three nodes in two zones or, if those do not store them in time, to any two nodes.
     ///
     /// Nothing is published until the returned command is committed. It is rejected if another publication was
     /// committed in between.
@@ -129,42 +136,62 @@ impl Archive {
             id,
             source: self.control.node_id(),
         };
-        let request_copy =
-            |address: String| async move { self.environment.call(&address, request, copy_timeout).await };
-        let deadline = Instant::now() + REPLICATION_TIMEOUT;
-        let mut states = self.control.subscribe();
-        let mut holders = BTreeSet::from([request.source]);
-        let mut last_error = anyhow!("the cluster has no other member");
-        let mut backoff = RetryPolicy::URGENT.create_backoff();
-        while Instant::now() < deadline {
-            let mut copies = stream::iter(self.list_peer_addresses())
-                .map(request_copy)
-                .buffer_unordered(CONCURRENT_COPY_COUNT);
-            loop {
-                let has_enough_copies = states.wait_for(|state| is_replicated(state, &holders));
-                tokio::select! {
-                    biased;
-                    true = has_enough_copies.map(|result| result.is_ok()) => return Ok(holders.into_iter().collect()),
-                    response = copies.next() => match response {
-                        Some(Ok(holder)) => drop(holders.insert(holder)),
-                        Some(Err(error)) => last_error = error.into(),
-                        None => break,
-                    },
+        let started_at = Instant::now();
+        let holders = watch::Sender::new(BTreeSet::from([request.source]));
+        let request_copies = async {
+            let mut last_error = anyhow!("the cluster has no other member");
+            let mut backoff = RetryPolicy::URGENT.create_backoff();
+            let mut call_timeout = copy_timeout;
+            while started_at.elapsed() < REPLICATION_TIMEOUT + ZONE_TIMEOUT_FACTOR * copy_timeout {
+                let mut copies = stream::iter(self.list_peer_addresses())
+                    .map(|address| async move { self.environment.call(&address, request, call_timeout).await })
+                    .buffer_unordered(CONCURRENT_COPY_COUNT);
+                while let Some(response) = copies.next().await {
+                    match response {
+                        Ok(holder) => drop(holders.send_if_modified(|holders| holders.insert(holder))),
+                        Err(error) => last_error = error.into(),
+                    }
+                }
+                drop(copies);
+                // If every peer's disk is slow, a constant timeout would never let a copy finish.
+                call_timeout = copy_timeout + started_at.elapsed();
+                backoff.wait_after_failure().await;
+            }
+            last_error
+        };
+        let wait_for_copies = |delay, max_copy_count, needs_zones| {
+            let mut holders = holders.subscribe();
+            let mut states = self.control.subscribe();
+            async move {
+                sleep(delay).await;
+                while !is_replicated(
+                    &states.borrow_and_update(),
+                    &holders.borrow_and_update(),
+                    max_copy_count,
+                    needs_zones,
+                ) {
+                    select(pin!(states.changed()), pin!(holders.changed())).await;
                 }
             }
-            backoff.wait_after_failure().await;
+        };
+        tokio::select! {
+            biased;
+            () = wait_for_copies(Duration::ZERO, TARGET_COPY_COUNT, true) => {}
+            () = wait_for_copies(copy_timeout / THIRD_COPY_TIMEOUT_DIVISOR, MIN_COPY_COUNT, true) => {}
+            () = wait_for_copies(copy_timeout * ZONE_TIMEOUT_FACTOR, MIN_COPY_COUNT, false) => {}
+            error = request_copies => {
+                let copy_count = holders.borrow().len();
+                return Err(error.context(format!("only {copy_count} nodes synced publication {}", id.sequence)));
+            }
         }
-        Err(last_error).with_context(|| format!("only {} nodes synced publication {}", holders.len(), id.sequence))
+        Ok(holders.borrow().iter().copied().collect())
     }
 }
 
-fn is_replicated(state: &ClusterState, holders: &BTreeSet<NodeId>) -> bool {
-    let required_count = state
-        .membership
-        .select_nodes(Member::serves_data)
-        .count()
-        .clamp(MIN_COPY_COUNT, TARGET_COPY_COUNT);
-    holders.len() >= required_count && state.membership.has_enough_zones(holders.iter().copied())
+fn is_replicated(state: &ClusterState, holders: &BTreeSet<NodeId>, max_copy_count: usize, needs_zones: bool) -> bool {
+    let up_count = state.membership.select_nodes(Member::serves_data).count();
+    holders.len() >= up_count.clamp(MIN_COPY_COUNT, max_copy_count)
+        && (!needs_zones || state.membership.has_enough_zones(holders.iter().copied()))
 }
 
 fn check_hours(hours: &[HourContent], published_until_ms: u64, seen_hours: &mut BTreeSet<u64>) -> Result<()> {

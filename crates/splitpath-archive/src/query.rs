@@ -6,10 +6,12 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use splitpath_control::ControlClient;
 use splitpath_report::range::{Statement, StatementQuery, TrafficQuery, TrafficReport};
 use splitpath_report::{HourDiff, VersionFeed, VersionInfo};
 use splitpath_runtime::Access;
 
+use crate::protocol::RunQuery;
 use crate::{Archive, DiffQuery, FeedQuery, HourQuery, ReportPage, VersionListQuery};
 
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(30);
@@ -61,7 +63,25 @@ define_query!(FeedQuery => VersionFeed, Archive::read_feed, method = 421, timeou
 impl Archive {
     /// Answers `query` from everything that was published before the call. An invalid query fails with a
     /// [`QueryError`](splitpath_report::range::QueryError).
+    ///
+    /// If the local disk hangs, a peer answers instead.
     pub async fn run_query<Q: ArchiveQuery>(&self, query: Q) -> Result<Q::Output> {
+        let encoded_query = postcard::to_vec(&query)?;
+        let forward_query = async {
+            self.store.wait_for_stalled_read().await;
+            let client = ControlClient::new(self.environment.clone(), self.list_peer_addresses());
+            let request = RunQuery::<Q>(postcard::from_bytes_exact(&encoded_query)?);
+            let (validity, body) = client.call_any_with_body(&request, Q::TIMEOUT).await?;
+            anyhow::Ok(validity.map(|()| body))
+        };
+        tokio::select! {
+            biased;
+            result = self.run_local_query(query) => result,
+            Ok(body) = forward_query => Ok(postcard::from_bytes_exact(&body?)?),
+        }
+    }
+
+    pub(crate) async fn run_local_query<Q: ArchiveQuery>(&self, query: Q) -> Result<Q::Output> {
         let permit = tokio::time::timeout(QUEUE_TIMEOUT, self.query_permits.clone().acquire_owned()).await;
         let permit =
             permit.with_context(|| format!("the node is busy with {MAX_CONCURRENT_QUERY_COUNT} queries"))??;

@@ -1,7 +1,10 @@
-//! One node's directory of publication files. All methods block.
+//! One node's directory of publication files. All methods that are not `async` block.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
@@ -10,11 +13,17 @@ use splitpath_runtime::{Disk, OpenMode};
 
 use crate::publication::{PREFIX_LENGTH, parse_manifest_length, verify_publication};
 
+/// A read that takes longer than this is also sent to a peer.
+pub const READ_HEDGE_DELAY: Duration = Duration::from_secs(1);
+
 pub struct PublicationStore {
     disk: Arc<dyn Disk>,
     directory: PathBuf,
     /// Two writers of one publication would share a temporary file.
     write_lock: Mutex<()>,
+    read_count: AtomicU64,
+    /// The value of `read_count` at the start of each unfinished read.
+    pending_reads: Mutex<BTreeSet<u64>>,
 }
 
 impl PublicationStore {
@@ -25,6 +34,8 @@ impl PublicationStore {
             disk,
             directory,
             write_lock: Mutex::new(()),
+            read_count: AtomicU64::default(),
+            pending_reads: Mutex::default(),
         })
     }
 
@@ -52,7 +63,22 @@ impl PublicationStore {
             );
             Ok(file.read_at(offset, length)?)
         };
-        read_file().with_context(|| format!("cannot read {length} bytes at offset {offset} of {}", path.display()))
+        let read_id = self.read_count.fetch_add(1, Ordering::Relaxed);
+        self.pending_reads.lock().insert(read_id);
+        let result = read_file();
+        self.pending_reads.lock().remove(&read_id);
+        result.with_context(|| format!("cannot read {length} bytes at offset {offset} of {}", path.display()))
+    }
+
+    /// Returns once some read has waited for the disk for at least [`READ_HEDGE_DELAY`].
+    pub async fn wait_for_stalled_read(&self) {
+        loop {
+            let oldest_id = self.pending_reads.lock().first().copied();
+            tokio::time::sleep(READ_HEDGE_DELAY).await;
+            if oldest_id.is_some_and(|read_id| self.pending_reads.lock().contains(&read_id)) {
+                return;
+            }
+        }
     }
 
     /// Reads the unverified, encoded manifest of `id`.

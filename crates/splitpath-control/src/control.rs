@@ -9,7 +9,7 @@ use crate::protocol::{Propose, ReadVersion};
 use crate::raft::network::ClientFactory;
 use crate::raft::state_machine::StateMachine;
 use crate::raft::store::RaftStore;
-use crate::raft::{self, Raft, SeededRuntime};
+use crate::raft::{self, MovedAddresses, Raft, SeededRuntime};
 use crate::recovery::{self, gate::RecoveryGate};
 use crate::service::ControlService;
 use crate::state::membership::NodeProfile;
@@ -59,7 +59,9 @@ impl Control {
         let state_machine = StateMachine::new(store.clone());
         let applied = state_machine.subscribe();
         let gate = Arc::new(RecoveryGate::new(stored_identity.is_none()));
+        let moved_addresses = MovedAddresses::default();
         let clients = ClientFactory {
+            moved_addresses: moved_addresses.clone(),
             environment: environment.clone(),
             gate: gate.clone(),
             own_address: node.address.clone(),
@@ -83,6 +85,7 @@ impl Control {
             raft,
             store,
             gate,
+            moved_addresses,
             applied,
             audit_sink: router.get_audit_sink(),
             heartbeats: Default::default(),
@@ -222,6 +225,7 @@ async fn run_consensus_tasks(service: Arc<ControlService>, polls: mpsc::Sender<P
         bootstrap::create_raft_group(&service),
         recovery::run_recovery(&service),
         recovery::force::complete_restore(&service),
+        recovery::moved_voters::follow_moved_voters(&service),
         leader::run_leader_tasks(&service),
         follower::follow_leader(&service, &polls),
     )

@@ -5,7 +5,7 @@ use crate::identity::Identity;
 use crate::locator::Locator;
 use crate::raft::state_machine::AppliedState;
 use crate::raft::store::RaftStore;
-use crate::raft::{EncodedCommand, Raft, SeededRuntime};
+use crate::raft::{EncodedCommand, MovedAddresses, Raft, SeededRuntime};
 use crate::recovery::gate::RecoveryGate;
 use crate::{ClusterState, Command, ControlConfig, NodeDescriptor, Rejection};
 use anyhow::Context;
@@ -29,6 +29,7 @@ pub struct ControlService {
     pub raft: Raft,
     pub store: RaftStore,
     pub gate: Arc<RecoveryGate>,
+    pub moved_addresses: MovedAddresses,
     /// The state of the local Raft state machine. Only the leader reads it.
     pub applied: watch::Receiver<AppliedState>,
     pub heartbeats: HeartbeatTable,

@@ -16,6 +16,11 @@ pub enum OpenMode {
     Create,
 }
 
+/// Whether `error` says that the file system or the user's quota has no space left.
+pub fn is_disk_full(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+}
+
 /// A file system. A creation, rename or removal is durable only after `sync_directory`.
 pub trait Disk: Send + Sync {
     /// Opens `path` for reading and writing.

@@ -13,7 +13,7 @@ mod router;
 mod rpc;
 mod version;
 
-pub use disk::{DIRECT_IO_ALIGNMENT, Disk, File, OpenMode};
+pub use disk::{DIRECT_IO_ALIGNMENT, Disk, File, OpenMode, is_disk_full};
 pub use environment::{Environment, Host, WorkClass};
 pub use lane::{Lane, LaneRuntimes};
 pub use memory_budget::MemoryBudget;

@@ -1,6 +1,8 @@
 //! An in-process cluster of nodes that run only control and the archive.
 
+use crate::pausable_disk::PausableDisk;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use splitpath_archive::{Archive, HourQuery};
@@ -18,6 +20,8 @@ pub struct ArchiveNode {
     /// Connects to this node.
     pub client: ControlClient,
     pub address: String,
+    /// Holds the archive, but not the Raft log.
+    pub disk: Arc<PausableDisk>,
     directory: TempDir,
 }
 
@@ -52,6 +56,11 @@ impl ArchiveNode {
         };
         let control = Control::start(environment.clone(), config, &router).await.unwrap();
         let client = ControlClient::new(environment.clone(), vec![address.clone()]);
+        let disk = Arc::new(PausableDisk::default());
+        let environment = Environment {
+            disk: disk.clone(),
+            ..environment
+        };
         let archive = Archive::start(environment, directory.path().join("archive"), control.clone(), &router)
             .await
             .unwrap();
@@ -62,6 +71,7 @@ impl ArchiveNode {
             router,
             client,
             address,
+            disk,
             directory,
         }
     }
@@ -90,7 +100,7 @@ impl ArchiveNode {
     }
 
     pub async fn query_reports(&self, query: HourQuery) -> Vec<HourReport> {
-        self.archive.query_hours(query).await.unwrap().reports
+        self.archive.run_query(query).await.unwrap().reports
     }
 
     /// The complete publication files, in sequence order.

@@ -2,5 +2,7 @@
 
 mod cluster;
 mod history;
+mod hung_disk;
+mod pausable_disk;
 mod publication;
 mod repair;

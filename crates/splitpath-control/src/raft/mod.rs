@@ -12,8 +12,12 @@ use crate::{ClusterState, Command, Rejection};
 use bytes::Bytes;
 use openraft::type_config::alias;
 use openraft::{Config, SnapshotPolicy};
+use parking_lot::Mutex;
+use splitpath_record::NodeId;
 use serde::{Deserialize, Serialize};
 use splitpath_runtime::ClusterVersion;
+use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::{fmt, io};
 
 /// The largest encoded command.
@@ -93,6 +97,9 @@ pub struct ApplyOutcome {
     pub version: u64,
     pub result: Result<(), Rejection>,
 }
+
+/// The address at which a voter last answered, by its id and the address that the Raft log has for it.
+pub type MovedAddresses = Arc<Mutex<BTreeMap<(NodeId, String), String>>>;
 
 pub fn create_config() -> Config {
     Config {

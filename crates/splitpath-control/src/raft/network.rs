@@ -1,6 +1,6 @@
 //! Carries openraft's messages between voters.
 
-use super::{LogId, Snapshot, SnapshotMeta, Types, Vote};
+use super::{LogId, MovedAddresses, Snapshot, SnapshotMeta, Types, Vote};
 use crate::recovery::gate::RecoveryGate;
 use crate::service::ControlService;
 use anyhow::ensure;
@@ -128,6 +128,7 @@ pub struct ClientFactory {
     pub environment: Environment,
     pub gate: Arc<RecoveryGate>,
     pub own_address: String,
+    pub moved_addresses: MovedAddresses,
 }
 
 impl RaftNetworkFactory<Types> for ClientFactory {
@@ -163,10 +164,12 @@ impl Client {
             source_address: self.factory.own_address.clone(),
             message,
         };
+        let key = (self.target, self.address.clone());
+        let address = self.factory.moved_addresses.lock().get(&key).cloned().unwrap_or(key.1);
         let response = self
             .factory
             .environment
-            .call_with_body(&self.address, &envelope, body, timeout)
+            .call_with_body(&address, &envelope, body, timeout)
             .await;
         response
             .map(|(response, _)| response)

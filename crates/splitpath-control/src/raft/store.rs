@@ -8,7 +8,7 @@ use anyhow::Context;
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{EntryPayload, LogIdOptionExt, LogState, RaftLogReader};
 use parking_lot::Mutex;
-use splitpath_runtime::{Disk, Environment, File, OpenMode, RetryPolicy, WorkClass};
+use splitpath_runtime::{Disk, Environment, File, OpenMode, RetryPolicy, WorkClass, is_disk_full};
 use std::collections::BTreeMap;
 use std::ops::RangeBounds;
 use std::path::{Path, PathBuf};
@@ -78,11 +78,18 @@ pub struct RaftStore {
 impl RaftStore {
     /// Loads the valid prefix of the file at `path`, if any. Changes complete only while `run_writer` runs.
     pub async fn open(environment: Environment, path: PathBuf) -> anyhow::Result<Self> {
-        let (disk, file_path) = (environment.disk.clone(), path.clone());
-        let content = environment
-            .run_blocking(WorkClass::Io, move || load_content(&*disk, &file_path))
-            .await;
-        let content = content.with_context(|| format!("cannot open {}", path.display()))?;
+        let content = loop {
+            let disk = environment.disk.clone();
+            let file_path = path.clone();
+            let load = move || load_content(&*disk, &file_path);
+            match environment.run_blocking(WorkClass::Io, load).await {
+                Err(error) if error.downcast_ref().is_some_and(is_disk_full) => {
+                    tracing::error!("cannot write {}, retrying: {error}", path.display());
+                    tokio::time::sleep(RetryPolicy::BACKGROUND.get_delay(Duration::ZERO)).await;
+                }
+                result => break result.with_context(|| format!("cannot open {}", path.display()))?,
+            }
+        };
         Ok(Self {
             environment,
             path: path.into(),
@@ -176,7 +183,16 @@ fn load_content(disk: &dyn Disk, path: &Path) -> anyhow::Result<Content> {
     }
     // This also converts a file of an older format, atomically.
     // What was read may be only in the page cache, if the previous process died before or during a sync.
-    disk.replace_file(path, &content.encode_file())?;
+    match disk.replace_file(path, &content.encode_file()) {
+        // Writing the same bytes in place makes them durable too, and needs no space unless the file system copies them.
+        Err(error) if is_disk_full(&error) => {
+            let existing = disk.open_file(path, OpenMode::Existing)?;
+            existing.write_at(0, &file)?;
+            existing.sync_data()?;
+            disk.sync_directory(path.parent().unwrap_or(path))?;
+        }
+        result => result?,
+    }
     Ok(content)
 }
 

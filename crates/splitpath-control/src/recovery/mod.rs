@@ -10,6 +10,7 @@
 pub mod backup;
 pub mod force;
 pub mod gate;
+pub mod moved_voters;
 pub mod restore;
 pub mod voter_states;
 

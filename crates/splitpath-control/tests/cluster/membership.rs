@@ -226,3 +226,44 @@ async fn voter_moves_to_another_address() {
     cluster.kill_nodes([1]).await;
     cluster.commit_commands(0, 1).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn cluster_returns_after_all_addresses_have_changed() {
+    // With an offset of 1, two nodes take the former addresses of others.
+    for offset in [3, 1] {
+        let mut cluster = ControlCluster::start(3).await;
+        let version = cluster.commit_commands(0, 5).await;
+        cluster.kill_nodes(0..3).await;
+        cluster.seeds = (offset..offset + 3).map(get_name).collect();
+        for index in (0..3).rev() {
+            std::fs::rename(cluster.get_directory(index), cluster.get_directory(index + offset)).unwrap();
+            cluster.start_named_node(index + offset, get_name(index)).await;
+        }
+        cluster.wait_until_healthy().await;
+        sleep(Duration::from_secs(5)).await;
+        cluster.kill_nodes([offset + 1]).await;
+        assert!(cluster.commit_commands(offset, 1).await > version);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn nodes_start_on_full_disks_and_resume_once_space_is_free() {
+    let mut cluster = ControlCluster::new(3, 0);
+    cluster.memory_disks = (0..3).map(|index| (index, MemoryDisk::new(0))).collect();
+    cluster.start_nodes(0..3).await;
+    cluster.wait_until_healthy().await;
+    cluster.kill_nodes(0..3).await;
+    for disk in cluster.memory_disks.values() {
+        disk.set_faults(DiskFaults {
+            capacity_bytes: Some(disk.list_files().iter().map(|(_, length)| length).sum()),
+            ..DiskFaults::default()
+        });
+    }
+    cluster.start_nodes(0..3).await;
+    sleep(Duration::from_secs(20)).await;
+    for disk in cluster.memory_disks.values() {
+        disk.set_faults(DiskFaults::default());
+    }
+    cluster.wait_until_healthy().await;
+    cluster.commit_commands(0, 1).await;
+}

@@ -4,8 +4,7 @@ use crate::config::create_directory;
 use anyhow::{Context, Result};
 use rustix::process::Pid;
 use std::fs::{self, File, TryLockError};
-use std::io::Write;
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 
 const LOCK_FILE_NAME: &str = "lock";
@@ -14,12 +13,24 @@ const LOCK_FILE_NAME: &str = "lock";
 pub fn lock_directory(data_directory: &Path) -> Result<File> {
     create_directory(data_directory)?;
     let path = data_directory.join(LOCK_FILE_NAME);
-    let file = File::options().create(true).append(true).mode(0o600).open(&path);
-    let mut file = file.with_context(|| format!("cannot open {}", path.display()))?;
+    let file = File::options()
+        .create(true)
+        .truncate(false)
+        .write(true)
+        .mode(0o600)
+        .open(&path);
+    let file = file.with_context(|| format!("cannot open {}", path.display()))?;
     file.try_lock()
         .with_context(|| format!("another node is running in {}", data_directory.display()))?;
-    file.set_len(0)?;
-    file.write_all(std::process::id().to_string().as_bytes())?;
+    // Overwriting in place needs no free space on most file systems.
+    let pid = std::process::id().to_string();
+    match file.write_all_at(pid.as_bytes(), 0) {
+        Ok(()) => file.set_len(pid.len() as u64)?,
+        Err(error) => {
+            tracing::warn!("cannot write the process id to {}: {error}", path.display());
+            file.set_len(0)?;
+        }
+    }
     Ok(file)
 }
 

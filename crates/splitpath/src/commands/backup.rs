@@ -10,7 +10,7 @@ use splitpath_deployment::local::directory_lock::lock_directory;
 use splitpath_node::backup::{copy_backup_files, write_backup_files};
 use splitpath_runtime::Disk;
 use splitpath_runtime::os::OsDisk;
-use std::fs::File;
+use std::fs::{self, File};
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 use tempfile::NamedTempFile;
@@ -33,10 +33,10 @@ pub struct RestoreArguments {
 }
 
 pub async fn write_backup(BackupArguments { cluster, file }: BackupArguments) -> Result<()> {
-    let (client, path) = (cluster.connect()?, std::path::absolute(&file)?);
-    let (directory, describe_failure) = (path.parent().unwrap_or(&path), || {
-        format!("cannot write {}", file.display())
-    });
+    let client = cluster.connect()?;
+    let describe_failure = || format!("cannot write {}", file.display());
+    let path = resolve_destination(&file).with_context(describe_failure)?;
+    let directory = path.parent().unwrap_or(&path);
     let temporary_file = NamedTempFile::new_in(directory).with_context(describe_failure)?;
     let mut archive = tar::Builder::new(GzEncoder::new(temporary_file, Compression::fast()));
     let mut header = tar::Header::new_gnu();
@@ -61,6 +61,21 @@ pub async fn write_backup(BackupArguments { cluster, file }: BackupArguments) ->
         file.display()
     );
     Ok(())
+}
+
+/// Follows symbolic links, also to a file that does not exist yet. A rename would replace the link itself.
+fn resolve_destination(file: &Path) -> Result<PathBuf> {
+    match fs::metadata(file) {
+        Ok(metadata) => anyhow::ensure!(metadata.is_file(), "it is not a regular file"),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+        // This includes a cycle of links, so the loop below ends.
+        Err(error) => return Err(error.into()),
+    }
+    let mut path = std::path::absolute(file)?;
+    while path.is_symlink() {
+        path.set_file_name(fs::read_link(&path)?);
+    }
+    Ok(path)
 }
 
 pub fn restore_backup(RestoreArguments { config, file }: RestoreArguments) -> Result<()> {

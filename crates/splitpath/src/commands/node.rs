@@ -56,7 +56,7 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     // Blocking threads can write until the process ends, so only the process's exit may release the lock.
     std::mem::forget(lock_directory(&config.directory)?);
     if let Some(pid_file) = &file.pid_file {
-        write_text(&path.with_file_name(pid_file), &format!("{}\n", std::process::id()))?;
+        write_pid_file(&path.with_file_name(pid_file))?;
     }
 
     load_revocations(&config.directory, &credential)?;
@@ -98,6 +98,18 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     }
     tracing::info!("node stopped");
     Ok(())
+}
+
+/// On a full disk the node runs without the file, since it must still serve its data.
+fn write_pid_file(path: &Path) -> Result<()> {
+    match write_text(path, &format!("{}\n", std::process::id())) {
+        Err(error) if error.downcast_ref().is_some_and(splitpath_runtime::is_disk_full) => {
+            tracing::warn!("{error:#}");
+            _ = std::fs::remove_file(path);
+            Ok(())
+        }
+        result => result,
+    }
 }
 
 /// Also returns the TLS acceptor, which only a loopback address can do without.

@@ -61,18 +61,18 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     change_tap(&client, &name, change).await?;
     println!("tap {name} is {change}");
     if kind == TapChangeKind::Retired {
-        complete_retirement(&client, &name, time_ms).await?;
+        complete_retirement(&client, &name).await?;
     }
     Ok(())
 }
 
-/// Seals the tap's stream if its watermark has reached `retirement_ms`, and otherwise says what remains to be done.
-async fn complete_retirement(client: &ControlClient, name: &str, retirement_ms: u64) -> Result<()> {
+/// Seals the tap's stream if no report waits for it any more, and otherwise says what remains to be done.
+async fn complete_retirement(client: &ControlClient, name: &str) -> Result<()> {
     let status = splitpath_engine::fetch_status(client).await?;
     if status
         .taps
         .iter()
-        .any(|tap| tap.name == name && tap.watermark_ms >= retirement_ms)
+        .any(|tap| tap.name == name && tap.awaited_from_ms.is_none())
     {
         retire_tap_now(client, name).await?;
     } else {

@@ -276,3 +276,31 @@ fn either_of_two_sites_is_destroyed_without_loss_or_operator() {
         assert_eq!(cluster.fetch_status()["zones"]["survives_zone_loss"], false);
     }
 }
+
+#[test]
+fn backup_replaces_the_target_of_a_symbolic_link() {
+    let cluster = start_cluster(2);
+    let directory = cluster.directory.path();
+    fs::create_dir(directory.join("remote")).unwrap();
+    for (link, target) in [
+        ("latest", "remote/link"),
+        ("remote/link", "backup.tar.gz"),
+        ("cycle", "cycle"),
+    ] {
+        std::os::unix::fs::symlink(target, directory.join(link)).unwrap();
+    }
+    let target_path = directory.join("remote/backup.tar.gz");
+    // The target does not exist in the first iteration.
+    for _ in 0..2 {
+        expect_success(cluster.build_command("backup").arg(directory.join("latest")));
+        expect_success(Command::new("tar").arg("-tzf").arg(&target_path));
+        assert!(directory.join("latest").is_symlink());
+        fs::write(&target_path, "previous backup").unwrap();
+    }
+    for (name, expected_cause) in [("remote", "not a regular file"), ("cycle", "symbolic links")] {
+        expect_failure(
+            cluster.build_command("backup").arg(directory.join(name)),
+            &[expected_cause],
+        );
+    }
+}
