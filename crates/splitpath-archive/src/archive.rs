@@ -104,9 +104,10 @@ impl Archive {
             next_id = manifest.previous;
             manifests.push((id, manifest));
         }
+        let state = self.control.get_state();
         let mut catalog = self.catalog.write();
         for (id, manifest) in manifests.into_iter().rev() {
-            catalog.append_publication(&self.store, id, manifest);
+            catalog.append_publication(&self.store, id, manifest, &state.restores);
         }
         Ok(())
     }

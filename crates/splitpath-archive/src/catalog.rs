@@ -5,8 +5,10 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use anyhow::Result;
-use splitpath_control::PublicationId;
+use splitpath_control::state::restores::RestoreHistory;
+use splitpath_control::{ClusterState, PublicationId};
 use splitpath_record::time::HOUR_MS;
+use splitpath_report::range::QueryError;
 use splitpath_report::{ReportVersion, Section, SectionReader, VersionHeader};
 
 use crate::publication::{Manifest, verify_section};
@@ -17,21 +19,29 @@ pub enum ArchivedVersion {
     Stored {
         store: Arc<PublicationStore>,
         publication: PublicationId,
+        publication_number: u64,
         body_offset: u64,
         header: VersionHeader,
     },
-    /// Version 1 of an hour that closed without records.
+    /// The first version of an hour that closed without records.
     Empty(ReportVersion),
 }
 
 impl ArchivedVersion {
-    pub fn new_empty(hour_start_ms: u64) -> Arc<Self> {
-        Arc::new(Self::Empty(ReportVersion::new_empty(hour_start_ms)))
+    pub fn new_empty(hour_start_ms: u64, restores: &RestoreHistory) -> Arc<Self> {
+        let version = restores.get_first_version(hour_start_ms);
+        Arc::new(Self::Empty(ReportVersion::new_empty_with_number(
+            hour_start_ms,
+            version,
+        )))
     }
 
-    /// The position of the version's publication in the chain, from 1. It is 0 for a version that is not stored.
+    /// Returns 0 for a version that is not stored.
     pub fn get_publication_number(&self) -> u64 {
-        self.get_publication().map_or(0, |id| id.sequence + 1)
+        match self {
+            Self::Stored { publication_number, .. } => *publication_number,
+            Self::Empty(_) => 0,
+        }
     }
 
     pub fn get_publication(&self) -> Option<PublicationId> {
@@ -73,7 +83,7 @@ impl SectionReader for ArchivedVersion {
 pub struct VersionCatalog {
     /// Indexed by sequence.
     pub chain: Vec<PublicationId>,
-    /// By hour start. Element `i` is version `i + 1`.
+    /// By hour start. Oldest first. A restore leaves a gap in their numbers.
     hours: BTreeMap<u64, Vec<Arc<ArchivedVersion>>>,
 }
 
@@ -83,15 +93,17 @@ impl VersionCatalog {
         store: &Arc<PublicationStore>,
         publication: PublicationId,
         manifest: Manifest,
+        restores: &RestoreHistory,
     ) {
         self.chain.push(publication);
         for (body_offset, header) in manifest.into_located_headers() {
             let versions = self.hours.entry(header.hour_start_ms).or_default();
-            if versions.is_empty() && header.version > 1 {
-                versions.push(ArchivedVersion::new_empty(header.hour_start_ms));
+            if versions.is_empty() && header.previous_digest.is_some() {
+                versions.push(ArchivedVersion::new_empty(header.hour_start_ms, restores));
             }
             versions.push(Arc::new(ArchivedVersion::Stored {
                 store: store.clone(),
+                publication_number: restores.get_publication_number(Some(publication)),
                 publication,
                 body_offset,
                 header,
@@ -113,5 +125,20 @@ impl VersionCatalog {
 
     pub fn get_latest_version(&self, hour_start_ms: u64) -> Option<&Arc<ArchivedVersion>> {
         self.hours.get(&hour_start_ms)?.last()
+    }
+}
+
+/// Fails unless `number`, the value of `parameter`, is 0 or names a publication of `state`.
+pub fn check_publication_number(state: &ClusterState, parameter: &str, number: u64) -> Result<(), QueryError> {
+    let newest_number = state.get_publication_number();
+    match state.restores.find_gap_start(number) {
+        Some(kept_number) => Err(QueryError(format!(
+            "{parameter} is {number}, but that publication was lost when a backup was restored; \
+             discard the versions that you read after publication {kept_number}, and continue from that one"
+        ))),
+        None if number > newest_number => Err(QueryError(format!(
+            "{parameter} is {number}, but the newest publication is {newest_number}"
+        ))),
+        None => Ok(()),
     }
 }

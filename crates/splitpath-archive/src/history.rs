@@ -7,6 +7,7 @@ use splitpath_report::range::QueryError;
 use splitpath_report::{HourDiff, SectionReader, VersionFeed, VersionInfo};
 use splitpath_runtime::WorkClass;
 
+use crate::catalog::check_publication_number;
 use crate::{Archive, HourQuery, VersionSelection};
 
 /// Asks for the [`VersionInfo`] of each selected version.
@@ -56,11 +57,9 @@ impl Archive {
     }
 
     pub(crate) async fn read_feed(&self, FeedQuery { since }: FeedQuery) -> Result<VersionFeed> {
-        let newest = self.synchronize_catalog().await?.archive.count_publications();
-        ensure!(
-            since <= newest,
-            QueryError(format!("since is {since}, but the newest publication is {newest}"))
-        );
+        let state = self.synchronize_catalog().await?;
+        check_publication_number(&state, "since", since)?;
+        let newest = state.get_publication_number();
         let catalog = self.catalog.read();
         let versions = catalog
             .iter_hours(0..u64::MAX)
@@ -84,8 +83,10 @@ impl Archive {
     pub(crate) async fn diff_versions(&self, query: DiffQuery) -> Result<HourDiff> {
         let hour = HourQuery::for_hour(query.time_ms, VersionSelection::All);
         let versions = self.select_versions(hour).await?;
-        let new_version = query.new_version.unwrap_or(versions.len() as u32);
-        let old_version = query.old_version.unwrap_or(new_version.saturating_sub(1).max(1));
+        let numbers = Vec::from_iter(versions.iter().map(|version| version.get_header().version));
+        let new_version = query.new_version.or(numbers.last().copied()).unwrap_or(1);
+        let previous_version = numbers.iter().copied().rfind(|&number| number < new_version);
+        let old_version = query.old_version.or(previous_version).unwrap_or(new_version);
         let find_version = |number| {
             VersionSelection::Number(number)
                 .select_from(&versions)
@@ -117,12 +118,15 @@ impl Archive {
         }
         for versions in self.catalog.read().iter_hours(0..u64::MAX) {
             let mut previous_digest = None;
-            for (number, header) in (1..).zip(versions.iter().map(|version| version.get_header())) {
+            let mut previous_number = 0;
+            for header in versions.iter().map(|version| version.get_header()) {
                 ensure!(
-                    (header.version, header.previous_digest) == (number, previous_digest),
-                    "version {number} of hour {} does not follow its predecessor",
+                    header.version > previous_number && header.previous_digest == previous_digest,
+                    "version {} of hour {} does not follow its predecessor",
+                    header.version,
                     format_time(header.hour_start_ms)
                 );
+                previous_number = header.version;
                 previous_digest = Some(header.compute_digest());
                 verification.version_count += 1;
             }

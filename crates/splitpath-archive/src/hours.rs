@@ -10,7 +10,7 @@ use splitpath_report::{HourContent, HourReport, SectionKind, SectionReader};
 use splitpath_runtime::get_limits;
 
 use crate::Archive;
-use crate::catalog::ArchivedVersion;
+use crate::catalog::{ArchivedVersion, check_publication_number};
 
 /// Upper estimate of the encoded size of the fields that a report takes from its header.
 const HEADER_BYTES: u64 = 1024;
@@ -33,15 +33,17 @@ impl From<Option<u32>> for VersionSelection {
 }
 
 impl VersionSelection {
-    /// Selects from `versions`, whose element `i` is version `i + 1`.
+    /// Selects from `versions`, which are in ascending order.
     pub(crate) fn select_from(self, versions: &[Arc<ArchivedVersion>]) -> &[Arc<ArchivedVersion>] {
-        let number = match self {
+        let end_index = match self {
             Self::All => return versions,
             Self::Latest => versions.len(),
-            Self::Number(number) => number as usize,
+            Self::Number(number) => versions
+                .binary_search_by_key(&number, |version| version.get_header().version)
+                .map_or(0, |index| index + 1),
             Self::AsOf(as_of) => versions.partition_point(|version| version.get_publication_number() <= as_of),
         };
-        versions.get(number.wrapping_sub(1)..number).unwrap_or_default()
+        versions.get(end_index.wrapping_sub(1)..end_index).unwrap_or_default()
     }
 }
 
@@ -144,19 +146,26 @@ impl Archive {
     /// The latest version of an hour, or `None` if the hour is not published. The catalog must have reached `state`.
     pub(crate) fn find_latest_version(&self, state: &ArchiveState, hour_start_ms: u64) -> Option<Arc<ArchivedVersion>> {
         let stored = self.catalog.read().get_latest_version(hour_start_ms).cloned();
-        stored.or_else(|| (hour_start_ms < state.published_until_ms).then(|| ArchivedVersion::new_empty(hour_start_ms)))
+        stored.or_else(|| {
+            (hour_start_ms < state.published_until_ms)
+                .then(|| ArchivedVersion::new_empty(hour_start_ms, &self.control.get_state().restores))
+        })
     }
 
     /// Synchronizes the catalog, and returns the versions that `query` selects, ordered by hour and version.
     pub(crate) async fn select_versions(&self, query: HourQuery) -> Result<Vec<Arc<ArchivedVersion>>> {
-        let published_until_ms = self.synchronize_catalog().await?.archive.published_until_ms;
+        let state = self.synchronize_catalog().await?;
+        if let VersionSelection::AsOf(as_of) = query.versions {
+            check_publication_number(&state, "as_of", as_of)?;
+        }
+        let published_until_ms = state.archive.published_until_ms;
         let catalog = self.catalog.read();
         let is_published_hour =
             query == HourQuery::for_hour(query.from_ms, query.versions) && query.from_ms < published_until_ms;
         if is_published_hour && catalog.get_latest_version(query.from_ms).is_none() {
             return Ok(query
                 .versions
-                .select_from(&[ArchivedVersion::new_empty(query.from_ms)])
+                .select_from(&[ArchivedVersion::new_empty(query.from_ms, &state.restores)])
                 .to_vec());
         }
         let hours = catalog.iter_hours(query.from_ms..query.to_ms);

@@ -2,7 +2,7 @@
 //!
 //! A *publication* is one immutable file with the versions that one Raft entry published. Each publication names the
 //! digest of the previous one and Raft holds the digest of the newest, so a node can verify every byte that it reads
-//! from its own disk or from a peer. A publication is synced to three nodes before it is committed, and every other
+//! from its own disk or from a peer. A publication is synced to two or three nodes before it is committed, and every other
 //! node copies it afterwards.
 
 mod archive;

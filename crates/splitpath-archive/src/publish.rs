@@ -8,6 +8,7 @@ use std::time::Duration;
 use anyhow::{Result, anyhow, ensure};
 use futures::future::select;
 use futures::{StreamExt, stream};
+use splitpath_control::state::restores::RestoreHistory;
 use splitpath_control::{ArchiveCommand, ArchiveState, ClusterState, Member, PublicationId};
 use splitpath_record::NodeId;
 use splitpath_record::time::{HOUR_MS, align_down, format_time};
@@ -67,10 +68,11 @@ impl PublicationDraft<'_> {
         let hours: Vec<_> = hours.into_iter().map(pair_with_previous).collect();
         let (environment, reason) = (&self.archive.environment, self.reason.clone());
         let wall_time_ms = environment.host.get_wall_time_ms();
+        let restores = self.archive.control.get_state().restores.clone();
         self.versions.extend(
             environment
                 .run_blocking(WorkClass::Io, move || {
-                    build_versions(hours, &reason, wall_time_ms, compares_notes)
+                    build_versions(hours, &restores, &reason, wall_time_ms, compares_notes)
                 })
                 .await?,
         );
@@ -214,6 +216,7 @@ fn check_hours(hours: &[HourContent], published_until_ms: u64, seen_hours: &mut 
 /// Encodes the next version of each hour that differs from its previous version.
 fn build_versions(
     hours: Vec<(HourContent, Option<Arc<ArchivedVersion>>)>,
+    restores: &RestoreHistory,
     reason: &str,
     wall_time_ms: u64,
     compares_notes: bool,
@@ -224,10 +227,12 @@ fn build_versions(
         let is_needed = match previous {
             Some(previous) => {
                 version.header.link_after(previous.get_header());
+                version.header.version = restores.raise_number(version.header.version);
                 !version.has_same_counters(&content, previous.get_header())
                     || compares_notes && version.header.notes != previous.get_header().notes
             }
             None => {
+                version.header.version = restores.get_first_version(content.hour_start_ms);
                 let empty = ReportVersion::new_empty(content.hour_start_ms);
                 !content.notes.is_empty()
                     || !content.tap_counters.is_empty()

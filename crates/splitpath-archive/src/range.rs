@@ -12,7 +12,7 @@ use splitpath_report::range::{Aggregator, QueryError, RangeContext, RangeParamet
 use splitpath_runtime::WorkClass;
 
 use crate::Archive;
-use crate::catalog::ArchivedVersion;
+use crate::catalog::{ArchivedVersion, check_publication_number};
 
 const READ_AHEAD_VERSION_COUNT: usize = 96;
 const READER_COUNT: usize = 8;
@@ -85,13 +85,8 @@ impl Archive {
         state: &ClusterState,
         parameters: &RangeParameters,
     ) -> Result<(RangeContext, Vec<Arc<ArchivedVersion>>), QueryError> {
-        let publication_count = state.archive.count_publications();
-        let as_of = parameters.as_of.unwrap_or(publication_count);
-        if as_of > publication_count {
-            return Err(QueryError(format!(
-                "as_of is {as_of}, but the newest publication is {publication_count}"
-            )));
-        }
+        let as_of = parameters.as_of.unwrap_or(state.get_publication_number());
+        check_publication_number(state, "as_of", as_of)?;
         let links_version = parameters.links_version.unwrap_or(state.links.get_current().version);
         let links = state.links.find_version(links_version);
         let links = links.ok_or_else(|| QueryError(format!("the link settings have no version {links_version}")))?;

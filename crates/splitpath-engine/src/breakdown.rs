@@ -112,7 +112,7 @@ async fn compute_breakdown(
     );
     let (settings, retained_from_ms) = (
         state.settings.join,
-        state.processing.live.get_floor().0.next_multiple_of(INTERVAL_MS),
+        state.processing.get_joinable_from_ms().next_multiple_of(INTERVAL_MS),
     );
     let create_error = |cause: &str| QueryError(format!("the range from {} {cause}", range.format_period()));
     ensure!(
@@ -123,7 +123,7 @@ async fn compute_breakdown(
     ensure!(
         range_ms.start >= retained_from_ms,
         create_error(&format!(
-            "starts before the retained log, which starts at {}",
+            "is past retention: it starts before the retained log, which starts at {}",
             format_time(retained_from_ms)
         ))
     );

@@ -395,7 +395,7 @@ impl Metrics {
         };
         let page = node
             .archive
-            .query_hours(HourQuery::for_hour(time_ms, VersionSelection::Latest))
+            .run_query(HourQuery::for_hour(time_ms, VersionSelection::Latest))
             .await?;
         let taps = || {
             page.reports

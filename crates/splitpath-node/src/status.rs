@@ -156,7 +156,7 @@ pub async fn fetch_cluster_status(client: &ControlClient) -> Result<ClusterStatu
                 digest: digest.to_string(),
             })
             .collect(),
-        publication: state.archive.count_publications(),
+        publication: state.get_publication_number(),
         cluster_version: state.cluster_version,
         billing_version: state.billing.version,
         links_version: state.links.get_current().version,

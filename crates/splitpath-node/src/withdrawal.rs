@@ -44,8 +44,9 @@ pub async fn withdraw_records(
     is_confirmed: bool,
 ) -> Result<WithdrawalSummary> {
     let state = client.fetch_state().await?;
-    let (tap, (floor_ms, _)) = (state.streams.require_tap(&tap_name)?, state.processing.live.get_floor());
-    let retained_from = (time_ms.start < floor_ms).then(|| format_time(floor_ms));
+    let tap = state.streams.require_tap(&tap_name)?;
+    let retained_from_ms = state.processing.get_joinable_from_ms();
+    let retained_from = (time_ms.start < retained_from_ms).then(|| format_time(retained_from_ms));
     let request = WithdrawalRequest {
         id: client.environment().host.generate_random(),
         tap,

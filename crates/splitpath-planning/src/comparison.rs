@@ -72,7 +72,7 @@ async fn compare_periods(archive: &Archive, ComparisonQuery { range, options }: 
         let interval_count = archive.resolve_context(&state, &range)?.count_intervals() as u64;
         // Both periods and their interval counts must come from the same publications.
         let range = RangeParameters {
-            as_of: range.as_of.or(Some(state.archive.count_publications())),
+            as_of: range.as_of.or(Some(state.get_publication_number())),
             ..range
         };
         let options = StatementOptions {

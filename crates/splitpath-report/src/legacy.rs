@@ -209,7 +209,7 @@ pub(crate) fn compute_legacy_counter_digest(content: &HourContent) -> Option<Dig
 
 /// Returns the header and body of version 1 of an hour without records. That version is never stored, but later
 /// versions and statements cite its digest, so it keeps this encoding in all releases.
-pub(crate) fn encode_empty_version(hour_start_ms: u64) -> (Vec<u8>, Vec<u8>) {
+pub(crate) fn encode_empty_version(hour_start_ms: u64, version: u32) -> (Vec<u8>, Vec<u8>) {
     let (mut sections, mut body) = (Vec::new(), Vec::new());
     for (kind, empty_collection_count) in [
         (SectionKind::Summary, 3),
@@ -226,7 +226,7 @@ pub(crate) fn encode_empty_version(hour_start_ms: u64) -> (Vec<u8>, Vec<u8>) {
     let reason = "closed without records".to_owned();
     let header = VersionHeaderV2 {
         hour_start_ms,
-        version: 1,
+        version,
         reason,
         sections,
         ..VersionHeaderV2::default()

@@ -153,7 +153,12 @@ impl ReportVersion {
 
     /// Version 1 of an hour that closed without records. It depends only on the hour, so it is never stored.
     pub fn new_empty(hour_start_ms: u64) -> Self {
-        let (header, body) = encode_empty_version(hour_start_ms);
+        Self::new_empty_with_number(hour_start_ms, 1)
+    }
+
+    /// Like `new_empty`, for an hour whose first version is not 1 because of a restore.
+    pub fn new_empty_with_number(hour_start_ms: u64, version: u32) -> Self {
+        let (header, body) = encode_empty_version(hour_start_ms, version);
         Self {
             header: VersionHeader::decode(&header).expect("the header was just encoded"),
             body,

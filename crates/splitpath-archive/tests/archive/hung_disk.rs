@@ -1,7 +1,7 @@
 //! One node whose disk hangs, while it still answers heartbeats.
 
 use crate::cluster::{start_cluster, wait_until};
-use splitpath_archive::{HourQuery, fetch_reports};
+use splitpath_archive::HourQuery;
 use splitpath_record::time::HOUR_MS;
 use splitpath_report::testing::{START_MS, create_hour};
 
@@ -34,8 +34,4 @@ async fn node_with_a_hung_disk_answers_queries_through_a_peer() {
     for _ in 0..4 {
         assert_eq!(nodes[2].query_reports(HourQuery::default()).await, expected);
     }
-    assert_eq!(
-        fetch_reports(&nodes[2].client, HourQuery::default()).await.unwrap(),
-        expected
-    );
 }

@@ -84,13 +84,12 @@ async fn mismatch_blocks_publication() {
 }
 
 #[tokio::test]
-async fn two_copies_suffice_only_while_two_nodes_are_up() {
+async fn two_copies_suffice_while_the_third_node_does_not_answer() {
     let nodes = start_cluster(3).await;
     nodes[2].control.shut_down().await;
     nodes[2].router.remove_handlers();
     let command = nodes[0].publish_hours(vec![create_hour(START_MS, 1)]).await;
     assert_eq!(command.next.holders.len(), 2);
-    assert!(!nodes[0].control.get_state().membership.members[&nodes[2].control.node_id()].is_up());
 }
 
 #[tokio::test]

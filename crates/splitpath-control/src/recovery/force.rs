@@ -75,8 +75,11 @@ pub(super) async fn append_configuration(service: &ControlService, request: Forc
     );
     let vote = Vote::new_committed(term, NO_CANDIDATE);
     // The restore is recorded first, so that no leader serves a tap from the old state.
-    let restore = restore::create_command(service).await?.map(EntryPayload::Normal);
-    let payloads = restore.into_iter().chain([EntryPayload::Membership(voters.into())]);
+    let restore = restore::create_commands(service)
+        .await?
+        .into_iter()
+        .map(EntryPayload::Normal);
+    let payloads = restore.chain([EntryPayload::Membership(voters.into())]);
     let create_entry = |(payload, index)| RaftEntry {
         log_id: LogId::new(vote.leader_id, index),
         payload,

@@ -5,7 +5,7 @@ use crate::raft::EncodedCommand;
 use crate::service::ControlService;
 use crate::state::processing::ProcessingCommand;
 use anyhow::{Context, Result};
-use splitpath_runtime::{Disk, WorkClass};
+use splitpath_runtime::{Disk, SUPPORTED_CLUSTER_VERSIONS, WorkClass};
 use std::io;
 use std::path::Path;
 
@@ -61,9 +61,23 @@ pub(super) async fn remove_marker(service: &ControlService) -> Result<()> {
     Ok(())
 }
 
-/// Returns the command that must precede a forced quorum if this node's log comes from a backup.
-pub(super) async fn create_command(service: &ControlService) -> Result<Option<EncodedCommand>> {
+/// Returns the commands that must precede a forced quorum if this node's log comes from a backup.
+///
+/// No node of the backup's release is left, and only the newest cluster version avoids reusing numbers.
+pub(super) async fn create_commands(service: &ControlService) -> Result<Vec<EncodedCommand>> {
+    if read_marker(service).await?.is_none() {
+        return Ok(Vec::new());
+    }
     let wall_time_ms = service.environment.host.get_wall_time_ms();
-    let command = service.encode_command(&Command::Processing(ProcessingCommand::RecordRestore { wall_time_ms }))?;
-    Ok(read_marker(service).await?.map(|_| command))
+    let commands = [
+        Command::RaiseClusterVersion(*SUPPORTED_CLUSTER_VERSIONS.end()),
+        Command::Processing(ProcessingCommand::RecordRestore { wall_time_ms }),
+    ];
+    let encode_command = |command| {
+        Ok(EncodedCommand::from_command(
+            command,
+            *SUPPORTED_CLUSTER_VERSIONS.start(),
+        )?)
+    };
+    commands.iter().map(encode_command).collect()
 }

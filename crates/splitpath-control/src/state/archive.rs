@@ -26,11 +26,6 @@ pub struct ArchiveState {
 }
 
 impl ArchiveState {
-    /// Publications are numbered from 1, so this is also the number of the newest one.
-    pub fn count_publications(&self) -> u64 {
-        self.latest_id.map_or(0, |latest_id| latest_id.sequence + 1)
-    }
-
     pub(crate) fn apply_command(&mut self, command: ArchiveCommand) -> Result<(), Rejection> {
         if *self != command.expected && *self != command.next {
             return Err(Rejection::Invalid(format!(

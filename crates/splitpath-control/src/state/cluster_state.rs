@@ -1,7 +1,7 @@
 //! The whole replicated state, and the blobs that it refers to.
 
 use super::processing::BlobPurpose;
-use super::{archive, billing, credentials, encoding, links, membership, processing, settings, streams};
+use super::{archive, billing, credentials, encoding, links, membership, processing, restores, settings, streams};
 use serde::{Deserialize, Serialize};
 use splitpath_record::BlobRef;
 use splitpath_runtime::ClusterVersion;
@@ -20,6 +20,8 @@ pub struct ClusterState {
     pub streams: streams::StreamsState,
     pub processing: processing::ProcessingState,
     pub archive: archive::ArchiveState,
+    #[serde(with = "splitpath_record::since_v3")]
+    pub restores: restores::RestoreHistory,
     pub credentials: credentials::CredentialsState,
     pub links: links::LinksState,
     pub billing: billing::BillingState,
@@ -28,6 +30,11 @@ pub struct ClusterState {
 impl ClusterState {
     pub fn is_initialized(&self) -> bool {
         self.version > 0
+    }
+
+    /// Returns the number of the newest publication, or 0 if there is none.
+    pub fn get_publication_number(&self) -> u64 {
+        self.restores.get_publication_number(self.archive.latest_id)
     }
 
     /// Returns every blob that this state refers to. A blob can occur more than once.

@@ -28,6 +28,7 @@ impl Command {
     pub fn get_required_version(&self) -> ClusterVersion {
         match self {
             Self::Initialize(_) => *SUPPORTED_CLUSTER_VERSIONS.end(),
+            Self::Processing(command) if command.needs_version_3() => 3,
             _ => *SUPPORTED_CLUSTER_VERSIONS.start(),
         }
     }

@@ -12,6 +12,7 @@ pub mod links;
 pub mod membership;
 pub mod processing;
 mod rejection;
+pub mod restores;
 pub mod settings;
 mod stream_changes;
 pub mod streams;

@@ -52,15 +52,14 @@ impl Tap {
 
     /// Returns the event time from which reports wait for this tap, or `None` if it has reached its retirement.
     pub fn get_awaited_from_ms(&self, saved_watermark_ms: u64) -> Option<u64> {
-        match self.get_retirement_ms() {
-            Some(retirement_ms) => (saved_watermark_ms < retirement_ms).then_some(saved_watermark_ms),
-            None => Some(
-                self.changes
-                    .last()
-                    .map_or(0, |change| change.time_ms)
-                    .max(saved_watermark_ms),
-            ),
-        }
+        let activation = self
+            .changes
+            .iter()
+            .rfind(|change| change.kind != TapChangeKind::Retired);
+        let from_ms = activation.map_or(0, |change| change.time_ms).max(saved_watermark_ms);
+        self.get_retirement_ms()
+            .is_none_or(|retirement_ms| from_ms < retirement_ms)
+            .then_some(from_ms)
     }
 
     /// Returns a sentence for each change within the hour, and for each retirement that lasts into it.

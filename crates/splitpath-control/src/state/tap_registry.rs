@@ -73,6 +73,19 @@ mod tests {
     }
 
     #[test]
+    fn retirement_of_a_tap_without_a_watermark_delays_no_hour_before_its_start() {
+        for (retirement_hour, expected_ms) in [(8, Some(5 * HOUR_MS)), (5, None), (3, None)] {
+            let mut state = StreamsState::default();
+            apply_change(&mut state, 0, Added, 5).unwrap();
+            apply_change(&mut state, 1, Retired, retirement_hour).unwrap();
+            assert_eq!(state.taps[&0].get_awaited_from_ms(0), expected_ms);
+            apply_change(&mut state, 2, Restored, 20).unwrap();
+            apply_change(&mut state, 3, Retired, 30).unwrap();
+            assert_eq!(state.taps[&0].get_awaited_from_ms(0), Some(20 * HOUR_MS));
+        }
+    }
+
+    #[test]
     fn a_repeated_command_has_no_effect_and_a_conflicting_one_is_rejected() {
         let mut state = StreamsState::default();
         assert!(

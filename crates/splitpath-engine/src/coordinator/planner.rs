@@ -75,15 +75,16 @@ impl Coordinator {
                 return Ok(());
             }
             let (config, wall_time_ms) = (&self.services.config, self.services.environment.host.get_wall_time_ms());
-            let plan = planner.create_plan(
-                &PlanContext {
+            let (plan, needs_restart) = {
+                let context = &PlanContext {
                     state: &state,
                     config,
                     inventories: &inventories.borrow(),
                     now: Instant::now(),
-                },
-                wall_time_ms,
-            );
+                };
+                let plan = planner.create_plan(context, wall_time_ms);
+                (plan, planner.steps.needs_span_end(context))
+            };
             let step_ms = plan
                 .as_ref()
                 .and_then(|plan| plan.step.as_ref())
@@ -104,6 +105,14 @@ impl Coordinator {
                 }
                 planner.plan_count += 1;
                 continue;
+            }
+            if needs_restart {
+                tracing::info!("repeating the last steps, so that a checkpoint can free the full disk");
+                return self
+                    .services
+                    .change_track(revision, TrackChange::Restart)
+                    .await
+                    .map(drop);
             }
             tokio::select! {
                 biased;
@@ -308,7 +317,8 @@ impl Planner {
         // A full node uses the committed watermark to tell which taps are the slowest.
         let is_watermark_needed = ready_until_ms > track.ready_until_ms && context.inventories.get_excess_bytes() > 0;
         let has_late_input = !self.late_slices_ms.is_empty();
-        let adds_checkpoint = step.is_none() && self.steps.needs_idle_checkpoint(context);
+        let adds_checkpoint =
+            step.is_none() && state.processing.can_add_checkpoint() && self.steps.needs_idle_checkpoint(context);
         if adds_checkpoint {
             self.catalog.shrink_remaining_batches();
         }

@@ -83,7 +83,7 @@ impl Coordinator {
                 .chain(offsets.iter().filter_map(|offset| describe_clock_alarm(&state, offset)))
                 .chain(list_warnings(&state))
                 .collect(),
-            retained_from_ms: live.get_floor().0,
+            retained_from_ms: state.processing.get_joinable_from_ms(),
 
             rules: state.processing.rules.schedule.clone().into_iter().collect(),
             correction,

@@ -136,12 +136,21 @@ impl StepBuilder {
         *now - self.commit_planned_at >= IDLE_TIMEOUT
             && inventories.has_full_disk()
             && processing.is_drained()
-            && processing.can_add_checkpoint()
             && inventories
                 .get_saved_input(state)
                 .watermarks_ms
                 .into_values()
                 .any(allows_floor)
+    }
+
+    /// Whether only the open span prevents an idle checkpoint.
+    pub fn needs_span_end(&self, context: &PlanContext) -> bool {
+        let processing = &context.state.processing;
+        context.state.cluster_version >= 3
+            && !processing.live.spans.is_empty()
+            && processing.corrections.is_empty()
+            && processing.get_track_state() == TrackState::Advancing
+            && self.needs_idle_checkpoint(context)
     }
 
     /// Returns the next time at which a publication waits for totals: the last hour's close, or the end of a replay.

@@ -153,6 +153,12 @@ async fn change_rules(
         .call_any(&request, REQUEST_TIMEOUT)
         .await?
         .map_err(anyhow::Error::msg)?;
+    if request.from_ms.is_none() && mode != RuleChangeMode::Activate && from_ms > 0 {
+        eprintln!(
+            "flows before {} are past retention, and keep their labels",
+            format_time(from_ms)
+        );
+    }
     let from = if from_ms == 0 {
         "the first record".to_owned()
     } else {

@@ -86,3 +86,20 @@ fn reads_from_a_hung_disk_are_hedged() {
     let read_log = |number| std::fs::read_to_string(cluster.directory.path().join(format!("node-{number}.log")));
     assert!((1..=3).any(|number| read_log(number).unwrap().contains("hedging a read")));
 }
+
+#[test]
+fn report_is_read_through_a_node_whose_disk_hangs() {
+    let trace = TestTrace::generate("--taps 2 --rate 5 --duration 60s");
+    let cluster = TestCluster::start(3, &trace.taps, &trace.get_rules_path());
+    for tap in &trace.taps {
+        cluster.start_tap(&trace, tap, "").wait_for_success();
+    }
+    cluster.wait_for_truth(&trace);
+    let directory = cluster.directory.path();
+    let client_path = directory.join("client.toml");
+    let mut client: toml::Table = std::fs::read_to_string(&client_path).unwrap().parse().unwrap();
+    client["nodes"].as_array_mut().unwrap().truncate(1);
+    std::fs::write(client_path, client.to_string()).unwrap();
+    let _lease_holder = block_file_opens(&directory.join("node-1/reports"));
+    trace.check_report(&cluster.fetch_report()).unwrap();
+}

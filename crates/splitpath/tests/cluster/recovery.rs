@@ -174,7 +174,8 @@ fn check_restore(restore_backup: impl Fn(&TestCluster, &std::path::Path)) {
     drop(tap);
     send_file(&cluster, "west", &encode_records([HOUR + 1200], 50), 2, "");
     send_file(&cluster, "east", &encode_records([HOUR + 1200], 50), 2, "");
-    wait_for_hour(&cluster, 1, 100);
+    let lost_hour = wait_for_hour(&cluster, 1, 100);
+    let lost_status = cluster.fetch_status();
     destroy_nodes(&cluster, &[1, 2, 3]);
 
     restore_backup(&cluster, &path);
@@ -182,8 +183,25 @@ fn check_restore(restore_backup: impl Fn(&TestCluster, &std::path::Path)) {
     expect_success(&mut cluster.build_command("versions verify"));
     send_file(&cluster, "west", &encode_records([HOUR + 1201], 7), 2, "");
     send_file(&cluster, "east", &encode_records([HOUR + 1201], 7), 2, "");
-    assert!(has_loss_note(&wait_for_hour(&cluster, 1, 14)));
+    let second_hour = wait_for_hour(&cluster, 1, 14);
+    assert!(has_loss_note(&second_hour));
+    assert_ne!(second_hour["version"], lost_hour["version"]);
+    let lost_number = &lost_status["publication"];
+    for arguments in [
+        format!("versions feed --since {lost_number}"),
+        format!("statement --link east --month 2024-01 --as-of {lost_number}"),
+    ] {
+        expect_failure(&mut cluster.build_command(&arguments), &["a backup was restored"]);
+    }
+    assert_eq!(cluster.fetch_status()["retained_from"], second_hour["hour"]);
+    let breakdown = format!("breakdown --from {START} --to {}", START + HOUR);
+    expect_failure(&mut cluster.build_command(&breakdown), &["past retention"]);
     assert_eq!(wait_for_hour(&cluster, 0, 2100), first_hour);
+    send_file(&cluster, "east", &encode_records([900], 5), 2, "--allow-duplicates");
+    assert!(wait_for_hour(&cluster, 0, 2105)["version"].as_u64() > Some(START));
+    for arguments in [&format!("versions diff --hour {START}"), "versions verify"] {
+        expect_success(&mut cluster.build_command(arguments));
+    }
 }
 
 #[test]

@@ -86,3 +86,26 @@ fn late_records_larger_than_the_budget_are_counted_and_deleted() {
     });
     wait_until_within_budget(&cluster, &["log_bytes"], BUDGET_BYTES);
 }
+
+#[test]
+fn full_disk_is_freed_while_the_watermarks_stand_inside_an_hour() {
+    const BUDGET_BYTES: u64 = 1 << 20;
+    let trace = TestTrace::generate("--taps 2 --rate 40 --duration 30m");
+    let cluster = TestCluster::start(2, &trace.taps, &trace.get_rules_path());
+    let options = format!("--until {}", START_MS + HOUR_MS / 4 * 3);
+    for tap in &trace.taps {
+        expect_success(cluster.build_tap_command(tap, &options).arg(trace.get_tap_path(tap)));
+    }
+    wait_until(|| {
+        let status = cluster.fetch_status();
+        (status["pending_bytes"].as_u64() > Some(BUDGET_BYTES))
+            .then_some(())
+            .ok_or(status.to_string())
+    });
+    cluster.reconfigure_nodes(2, "storage", &format!("disk_budget_bytes = {BUDGET_BYTES}"));
+    wait_until_within_budget(&cluster, &["log_bytes"], BUDGET_BYTES / 2);
+    for tap in &trace.taps {
+        expect_success(&mut cluster.build_tap_command(tap, &format!("--until {FINAL_WATERMARK}")));
+    }
+    assert_eq!(cluster.wait_for_truth(&trace), [1]);
+}

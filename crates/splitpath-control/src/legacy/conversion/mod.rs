@@ -15,6 +15,7 @@ impl From<ClusterStateV1> for ClusterState {
     fn from(old: ClusterStateV1) -> Self {
         let archive = crate::ArchiveState::from(old.archive);
         let mut state = Self {
+            restores: Default::default(),
             version: old.version,
             history_checksum: old.history_checksum,
             cluster_version: *SUPPORTED_CLUSTER_VERSIONS.start(),

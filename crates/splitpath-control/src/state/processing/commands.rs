@@ -52,6 +52,18 @@ pub enum ProcessingCommand {
     },
 }
 
+impl ProcessingCommand {
+    pub(crate) fn needs_version_3(&self) -> bool {
+        matches!(
+            self,
+            Self::Track {
+                change: TrackChange::Restart,
+                ..
+            }
+        )
+    }
+}
+
 pub(crate) fn apply_command(state: &mut ClusterState, command: ProcessingCommand) -> Result<(), Rejection> {
     match command {
         ProcessingCommand::Track { revision, change } => change_track(state, revision, change)?,

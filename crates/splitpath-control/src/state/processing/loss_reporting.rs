@@ -35,9 +35,11 @@ pub fn get_known_watermark_ms(state: &ClusterState, tap: TapId) -> u64 {
         .live
         .ready_until_ms
         .min(registration.get_retirement_ms().unwrap_or(u64::MAX));
-    registration
-        .get_awaited_from_ms(watermark_ms)
-        .map_or(watermark_ms, |time_ms| time_ms.max(ready_until_ms))
+    let awaited_from_ms = registration.get_awaited_from_ms(watermark_ms);
+    awaited_from_ms
+        .filter(|_| registration.get_retirement_ms().is_none())
+        .unwrap_or(watermark_ms)
+        .max(ready_until_ms)
 }
 
 /// Reports that `tap` may have saved records up to `end_ms` in batches that the control state does not know.
@@ -77,6 +79,14 @@ impl ClusterState {
 
 /// Takes into account that the taps may have saved more, and opened more streams, than a restored state knows.
 pub(super) fn record_restore(state: &mut ClusterState, wall_time_ms: u64) {
+    if state.cluster_version >= 3 {
+        // Only a tap with `--allow-future`, or a clock that is behind, puts a published hour after the present.
+        let is_ahead = state.archive.published_until_ms > wall_time_ms + splitpath_record::time::HOUR_MS;
+        let unpublished_from_ms = if is_ahead { u64::MAX } else { wall_time_ms };
+        state
+            .restores
+            .add_restore(&state.archive, wall_time_ms, unpublished_from_ms);
+    }
     for tap in Vec::from_iter(state.streams.taps.keys().copied()) {
         let end_ms = wall_time_ms.min(state.streams.taps[&tap].get_retirement_ms().unwrap_or(u64::MAX));
         let text = format!(

@@ -63,9 +63,15 @@ pub fn get_next_step_policy(state: &ClusterState) -> (LabelPolicy, u64) {
 /// Returns the first interval whose flows can still be reclassified.
 pub fn get_reclassifiable_from_ms(state: &ClusterState) -> u64 {
     let (floor_ms, _) = state.processing.live.get_floor();
+    let frozen_until_ms = if state.cluster_version >= 3 {
+        state.processing.released.frozen_until_ms
+    } else {
+        0
+    };
     floor_ms
         .saturating_sub(state.settings.join.get_lookahead_ms())
         .next_multiple_of(INTERVAL_MS)
+        .max(frozen_until_ms)
 }
 
 impl ProcessingState {

@@ -41,6 +41,9 @@ pub enum TrackChange {
     },
     /// Drops the [spare checkpoints](super::ProcessingState::list_spare_checkpoints).
     DropSpareCheckpoints,
+    /// Repeats the steps since the newest checkpoint. That ends the open span, which no new step may do while the
+    /// watermarks stand still.
+    Restart,
 }
 
 /// Gives the unfinished work of nodes that own no partitions any more to the new owners.
@@ -154,6 +157,7 @@ pub(super) fn change_track(state: &mut ClusterState, revision: Revision, change:
             retention::advance_floor(state, floor_ms)?;
         }
         TrackChange::DropSpareCheckpoints => state.processing.drop_spare_checkpoints(),
+        TrackChange::Restart => state.processing.restart_live_track(u64::MAX, &state.settings.join),
     }
     let unpublished_from_ms = get_unpublished_from_ms(state);
     state

@@ -211,7 +211,7 @@ async fn print_summary(cluster: &LocalCluster<'_>, trace: &Trace, truth: &Ground
         "Correction: {late_tap} sent {late_bytes} late, which made version {} of hour {}.",
         diff.new_version, diff.hour
     );
-    let since = cluster.client.fetch_state().await?.archive.count_publications() - 1;
+    let since = cluster.client.fetch_state().await?.get_publication_number() - 1;
     let feed = fetch_result(&cluster.client, FeedQuery { since }).await?;
     println!("Feed: versions after publication {since}: {}.", feed.versions.len());
     println!("  splitpath versions feed --since {since}");
